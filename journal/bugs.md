@@ -3,7 +3,7 @@
 ## A fetch waited for carried bytes whose sender had been expelled
 
 Found by reading, then reproduced by
-`a_fetch_does_not_wait_for_carried_bytes_whose_sender_was_expelled` in `crates/protocol/tests/traps.rs`.
+`a_fetch_does_not_wait_for_carried_bytes_whose_sender_was_expelled` in `crates/protocol/tests/traps/fetching.rs`.
 
 1. A worker on host A holds a listed handle, and fetches it.
 2. A carried handle to the same value is on its way to A from the owner's host.
@@ -39,7 +39,7 @@ after 34 to 54 messages in 24 runs. Those 64 parcels are still counted, not weig
 ## A new owner took a confirmation that was meant for the old one
 
 Found by the simulator: seed 18304, one of the first 50,000. Scripted as
-`a_pull_for_the_old_owner_does_not_count_as_a_repair` in `crates/protocol/tests/traps.rs`.
+`a_pull_for_the_old_owner_does_not_count_as_a_repair` in `crates/protocol/tests/traps/failover.rs`.
 
 1. Owner A asks a new backup C for a value, and C starts to pull it. A is expelled.
 2. The new owner B lacks the value, so its inventory does not name it. The inventory is delayed.
@@ -83,7 +83,7 @@ is gone again.
 ## A late load found a freed value that a returning host had brought back
 
 Found by the simulator: seed 995 with `--actions 120000 --ambush`, and five others. Scripted as
-`a_late_load_does_not_find_a_freed_container_that_a_host_brings_back` in `crates/protocol/tests/traps.rs`.
+`a_late_load_does_not_find_a_freed_container_that_a_host_brings_back` in `crates/protocol/tests/traps/failover.rs`.
 
 1. Host B is expelled while it keeps a value V, which contains W. Everyone drops both, and they are freed.
 2. B returns and offers its copies. The owner wants any that it lacks and has a holder for.
@@ -134,7 +134,7 @@ put that has tried every group now asks for one more, with a backup that it has 
 
 Found by `moorings check --seed 33 --hosts 5 --workers 30 --seconds 215 --puts 100 --faults
 isolate-two,crash,leave,pause-29,pause-33,busy,join,delay`. Scripted in `witnesses`, in
-`crates/protocol/tests/traps.rs`.
+`crates/protocol/tests/traps/`.
 
 1. A worker holds O, which alone holds I. Both of O's keepers are cut off and expelled.
 2. Their entries for I are struck, so I is freed, although its own backup is healthy.

@@ -57,7 +57,7 @@ loss, the first keeper to return may be an old one with stale tickets: 2 of the 
 Both oracles used to excuse all the contents and open tickets of a lost value. They now do so only in
 the cases above, or after a third host has been lost or drained. With either rule left out (`NoWitness`,
 `NoTicketsBack`), the simulator and the model check both report the loss. The scripts are the modules
-`witnesses` and `gaps` in `crates/protocol/tests/traps.rs`.
+`witnesses` and `gaps` in `crates/protocol/tests/traps/`.
 
 Three later seeds failed through faults of the stricter oracle, and not of the protocol. In 6013 an expelled
 node handed its copy to another that was expelled too, and that copy was not counted. In 20141 (with

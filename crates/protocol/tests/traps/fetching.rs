@@ -1,0 +1,108 @@
+//! A fetch races a drop, a lost keeper or a carried handle.
+
+use super::*;
+
+#[test]
+fn a_fetch_of_an_unknown_or_freed_id_is_refused_at_once() {
+    let (mut k, [o, _b, a]) = cluster();
+    let freed = k.put_for(o, a);
+    k.drop(a, freed);
+    k.assert_all_freed();
+    let unknown = Handle { value: ValueId::new(freed.value.group(), 999), ..freed };
+    for handle in [freed, unknown] {
+        assert!(k.node(a.node).clone().fetch(a, CallId(0), handle).is_err());
+    }
+}
+
+#[test]
+fn a_fetch_that_is_waiting_fails_when_the_last_copy_is_lost() {
+    let (mut k, [o, b, _c, _d, a]) = cluster();
+    let v = k.put_for(o, a);
+    k.begin(a, Op::Fetch(v));
+    k.expel(o);
+    k.expel(b);
+    k.install(a);
+    k.come_to_rest();
+    assert_eq!(k.result(a), Some(Err(Reason::ValueLost)));
+}
+
+#[test]
+fn a_fetch_does_not_wait_for_carried_bytes_whose_sender_was_expelled() {
+    let (mut k, [o, b, a, _c, _d]) = cluster();
+    let v = k.put(o, &[]);
+    k.send(o, a, v);
+    k.settle();
+    let carried = k.carry(o, v);
+    k.pass(o, a, carried);
+    k.deliver(o, a);
+    k.begin(a, Op::Fetch(v));
+    k.expel(o);
+    k.expel(b);
+    k.install(a);
+    assert_ne!(k.view().owner_of(v.value), Some(a.node));
+    k.come_to_rest();
+    assert_eq!(k.result(a), Some(Err(Reason::ValueLost)));
+}
+
+#[test]
+fn a_slow_fetch_keeps_the_value_after_its_handle_is_dropped() {
+    let (mut k, [o, _b, a]) = cluster();
+    let v = k.put_for(o, a);
+    k.begin(a, Op::Fetch(v));
+    k.drop(a, v);
+    k.settle_only(|step| !matches!(step, Step::Pull { .. }));
+    assert_eq!(k.listed(v), [entry(a)]);
+    k.assert_all_freed();
+    assert!(matches!(k.result(a), Some(Ok(Outcome::Fetched { .. }))));
+}
+
+#[test]
+fn every_host_that_had_a_copy_gives_it_back() {
+    let (mut k, [o, _b, a]) = cluster();
+    let v = k.put_for(o, a);
+    k.fetch(a, v).unwrap();
+    assert_eq!(k.copies(v).len(), 3);
+    k.drop(a, v);
+    k.assert_all_freed();
+}
+
+#[test]
+fn forgetting_a_holder_does_not_break_its_neighbours_fetch() {
+    let (mut k, [o, _b, a, c]) = cluster();
+    let v = k.put_for(o, a);
+    k.send(a, c, v);
+    k.fetch(a, v).unwrap();
+    k.begin(c, Op::Fetch(v));
+    let carried = k.carry(a, v);
+    k.settle_only(|step| !matches!(step, Step::Pull { .. }));
+    assert_eq!(k.listed(v), [entry(c)]);
+    k.drop(a, carried);
+    k.assert_last_holder(c, v);
+}
+
+#[test]
+fn forgetting_a_holder_does_not_break_a_forward_that_is_in_flight() {
+    let (mut k, [o, _b, a, c]) = cluster();
+    let v = k.put_for(o, a);
+    k.fetch(a, v).unwrap();
+    k.send(a, c, v);
+    let carried = k.carry(a, v);
+    k.drop(a, carried);
+    k.settle_with_slow_link(a, c);
+    assert_eq!(k.listed(v), [entry(a)]);
+    k.assert_last_holder(c, v);
+}
+
+#[test]
+fn a_forgotten_holder_forwards_the_bytes_with_the_handle() {
+    let (mut k, [o, _b, a, c]) = cluster();
+    let v = k.put_for(o, a);
+    k.fetch(a, v).unwrap();
+    let carried = k.carry(a, v);
+    k.settle();
+    assert_eq!(k.copies(v), [a.node]);
+    k.pass(a, c, carried);
+    k.settle_only(|step| !matches!(step, Step::Pull { .. }));
+    assert_eq!((k.handles(c), k.copies(v)), (vec![], vec![a.node]));
+    k.assert_last_holder(c, carried);
+}

@@ -1,0 +1,97 @@
+//! Both keepers of a value that only an open ticket holds are cut off and expelled.
+
+use moorings_protocol::Ticket;
+
+use super::*;
+
+fn only_in_ticket(k: &mut Cluster, worker: WorkerId) -> (Handle, Ticket) {
+    let v = k.put(worker, &[]);
+    let ticket = k.issue(worker, TicketKind::Open, v);
+    k.drop(worker, v);
+    k.settle();
+    (v, ticket)
+}
+
+fn cut_off(k: &mut Cluster, workers: [WorkerId; 2]) {
+    workers.into_iter().for_each(|worker| k.expel(worker));
+    k.come_to_rest();
+}
+
+fn bring_back(k: &mut Cluster, worker: WorkerId) {
+    k.step(Step::Return(worker.node));
+    k.come_to_rest();
+}
+
+#[test]
+fn a_load_that_finds_the_value_lost_works_once_either_keeper_returns() {
+    for keeper in 0..2 {
+        let (mut k, [o, b, a, _c]) = cluster();
+        let (v, ticket) = only_in_ticket(&mut k, o);
+        cut_off(&mut k, [o, b]);
+        assert_eq!(k.call(a, Op::Load(ticket.clone())), Err(Reason::ValueLost));
+        bring_back(&mut k, [o, b][keeper]);
+        assert_eq!(k.call(a, Op::Load(ticket.clone())), Ok(Outcome::Nothing));
+        // The second keeper still has the ticket, and must not revive it.
+        bring_back(&mut k, [b, o][keeper]);
+        k.assert_last_holder(a, v);
+        assert_eq!(k.call(a, Op::Load(ticket)), Err(Reason::Expired));
+        assert!(k.view().group_of(v.value).is_none());
+    }
+}
+
+#[test]
+fn such_a_load_does_not_spend_the_tickets_other_values() {
+    let (mut k, [o, b, a, _c, d]) = cluster();
+    let (lost, spared) = (k.put_for(o, a), k.put_for(d, a));
+    let ticket = Ticket { handles: vec![lost, spared], ..k.ticket(a, TicketKind::Open, lost) };
+    k.call(a, Op::Issue(ticket.clone(), None)).unwrap();
+    [lost, spared].into_iter().for_each(|handle| k.drop(a, handle));
+    cut_off(&mut k, [o, b]);
+    assert_eq!(k.call(a, Op::Load(ticket.clone())), Err(Reason::ValueLost));
+    bring_back(&mut k, b);
+    assert_eq!(k.call(a, Op::Load(ticket)), Ok(Outcome::Nothing));
+    k.drop(a, lost);
+    k.assert_last_holder(a, spared);
+}
+
+#[test]
+fn a_ticket_that_is_cancelled_meanwhile_stays_cancelled_through_a_failover() {
+    let (mut k, [o, b, p, q, _r]) = cluster();
+    let (v, ticket) = only_in_ticket(&mut k, o);
+    cut_off(&mut k, [o, b]);
+    let heir = k.view().owner_of(v.value).unwrap();
+    let a = if heir == p.node { q } else { p };
+    k.call(a, Op::Cancel(ticket.clone())).unwrap();
+    assert_eq!(k.call(a, Op::Load(ticket)), Err(Reason::Expired));
+    k.step(Step::Expel(heir));
+    k.come_to_rest();
+    bring_back(&mut k, o);
+    k.assert_all_freed();
+}
+
+#[test]
+fn after_one_loss_a_returning_keeper_is_not_believed() {
+    for keeper in 0..2 {
+        let (mut k, [o, b, a]) = cluster();
+        let (v, ticket) = only_in_ticket(&mut k, o);
+        k.expel([o, b][keeper]);
+        k.come_to_rest();
+        k.call(a, Op::Load(ticket)).unwrap();
+        bring_back(&mut k, [o, b][keeper]);
+        k.assert_last_holder(a, v);
+    }
+}
+
+#[test]
+fn hosts_that_never_return_do_not_make_the_view_grow() {
+    let (mut k, [_]) = cluster();
+    for _ in 0..20 {
+        (0..2).for_each(|_| k.step(Step::Join));
+        k.come_to_rest();
+        let newest: Vec<NodeId> = k.view().members.keys().skip(1).copied().collect();
+        newest.into_iter().for_each(|node| k.step(Step::Expel(node)));
+        k.come_to_rest();
+    }
+    let foreign = k.view().groups.values().filter(|group| group.creator != NodeId(1));
+    assert_eq!(foreign.count(), 8);
+}

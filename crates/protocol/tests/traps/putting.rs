@@ -1,0 +1,77 @@
+//! A put meets a silent, full or missing backup.
+
+use super::*;
+
+/// Every backup that is pulling says that it has no room, until no new one is tried.
+fn fill_every_store(k: &mut Cluster) {
+    for _ in 0..k.view().members.len() {
+        k.settle_only(|step| !matches!(step, Step::Pull { .. }));
+        for step in k.owed_steps() {
+            if let Step::Pull { node, value, .. } = step {
+                k.step(Step::NoRoom(node, value));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_worker_that_dies_before_its_put_is_saved_leaks_nothing() {
+    let (mut k, [o, b, _a]) = cluster();
+    k.begin(o, Op::Put(Vec::new()));
+    k.deliver(o, b);
+    k.begin(o, Op::Exit);
+    k.assert_all_freed();
+}
+
+#[test]
+fn a_put_goes_round_a_silent_backup() {
+    let (mut k, [o, b, a]) = cluster();
+    k.begin(o, Op::Put(Vec::new()));
+    k.settle_without(b);
+    assert_eq!(k.result(o), None);
+    k.step(Step::Timer(o.node));
+    k.settle_without(b);
+    let v = k.handles(o)[0];
+    assert_eq!(k.copies(v), [o.node, a.node]);
+    k.assert_last_holder(o, v);
+}
+
+#[test]
+fn a_put_into_full_stores_says_why_it_waited() {
+    let (mut k, [o, _b, _a]) = cluster();
+    k.begin(o, Op::Put(Vec::new()));
+    fill_every_store(&mut k);
+    assert_eq!(k.call(o, Op::Abandon(CallId(0))), Err(Reason::BackupFull));
+    k.assert_all_freed();
+}
+
+#[test]
+fn a_put_into_full_stores_ends_when_one_has_room() {
+    let (mut k, [o, b, a]) = cluster();
+    k.begin(o, Op::Put(Vec::new()));
+    fill_every_store(&mut k);
+    k.settle_without(b);
+    let v = k.handles(o)[0];
+    assert_eq!(k.copies(v), [o.node, a.node]);
+    k.assert_last_holder(o, v);
+}
+
+#[test]
+fn a_put_with_no_second_host_fails_at_once() {
+    let (mut k, [o]) = cluster();
+    assert_eq!(k.call(o, Op::Put(Vec::new())), Err(Reason::NoBackup));
+    k.assert_all_freed();
+}
+
+#[test]
+fn a_hot_value_costs_its_owner_one_message_a_window() {
+    let (mut k, [o, _b, a, c]) = cluster();
+    let v = k.put_for(o, a);
+    for _ in 0..1000 {
+        k.send(a, c, v);
+        k.deliver(a, c);
+    }
+    k.step(Step::Flush(c.node, o.node));
+    k.step(Step::Flush(a.node, o.node));
+    assert_eq!(k.messages_in_flight(), 1);
+}

@@ -1,0 +1,69 @@
+//! A handle is in bytes that are loaded twice, late or never.
+
+use super::*;
+
+#[test]
+fn the_same_bytes_are_loaded_twice_while_the_value_lives() {
+    let (mut k, [o, _b, a, c]) = cluster();
+    for kind in [TicketKind::Addressed(vec![a]), TicketKind::Open] {
+        let v = k.put(o, &[]);
+        let ticket = k.issue(o, kind, v);
+        k.drop(o, v);
+        assert_eq!(k.call(a, Op::Load(ticket.clone())), Ok(Outcome::Nothing));
+        // The second load gets a handle of its own, and does not share the first's.
+        assert_eq!(k.call(c, Op::Load(ticket)), Ok(Outcome::Nothing));
+        k.drop(a, v);
+        k.assert_last_holder(c, v);
+    }
+}
+
+#[test]
+fn the_same_bytes_are_loaded_again_after_the_value_is_freed() {
+    let (mut k, [o, _b, a]) = cluster();
+    for kind in [TicketKind::Addressed(vec![a]), TicketKind::Open] {
+        let v = k.put(o, &[]);
+        let ticket = k.issue(o, kind, v);
+        k.drop(o, v);
+        assert_eq!(k.call(a, Op::Load(ticket.clone())), Ok(Outcome::Nothing));
+        k.assert_last_holder(a, v);
+        assert_eq!(k.call(a, Op::Load(ticket)), Err(Reason::Expired));
+        k.assert_all_freed();
+    }
+}
+
+#[test]
+fn an_addressees_first_load_needs_no_network() {
+    let (mut k, [o, _b, a]) = cluster();
+    let v = k.put(o, &[]);
+    let ticket = k.issue(o, TicketKind::Addressed(vec![a]), v);
+    k.drop(o, v);
+    k.begin(a, Op::Load(ticket));
+    assert_eq!((k.result(a), k.messages_in_flight()), (Some(Ok(Outcome::Nothing)), 0));
+    k.assert_last_holder(a, v);
+}
+
+#[test]
+fn a_forgotten_pickle_can_be_seen_and_cancelled_even_after_a_failover() {
+    let (mut k, [o, b, a]) = cluster();
+    let v = k.put_for(o, a);
+    let ticket = k.issue(a, TicketKind::Open, v);
+    k.begin(a, Op::Exit);
+    k.expel(o);
+    k.come_to_rest();
+    let listing = k.node(b.node).listing(v.value).unwrap();
+    assert_eq!((listing.holders, listing.open_tickets[0].0), (vec![], ticket.id));
+    k.step(Step::Sweep(ticket.id));
+    k.assert_all_freed();
+}
+
+#[test]
+fn a_forgotten_pickle_with_a_time_limit_lets_go() {
+    let (mut k, [o, _b, a]) = cluster();
+    let v = k.put_for(o, a);
+    let ticket = k.ticket(a, TicketKind::Open, v);
+    k.call(a, Op::Issue(ticket, Some(Duration::from_secs(5)))).unwrap();
+    k.drop(a, v);
+    k.settle();
+    assert_eq!(k.copies(v).len(), 2);
+    k.assert_all_freed();
+}

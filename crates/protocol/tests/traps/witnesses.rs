@@ -1,0 +1,143 @@
+//! Both keepers of a container are cut off and expelled, and one returns.
+
+use super::*;
+
+/// Expels the value's keepers, lets the rest do all that they will, and names the backup.
+fn cut_off_keepers(k: &mut Cluster, handle: Handle) -> NodeId {
+    let keepers = k.view().group_of(handle.value).unwrap().keepers.clone();
+    keepers.iter().for_each(|keeper| k.step(Step::Expel(*keeper)));
+    k.come_to_rest();
+    keepers[1]
+}
+
+/// A value that `o` has put and `b` backs up, and the one inside it, which `p` has put.
+fn nest(k: &mut Cluster, o: WorkerId, p: WorkerId) -> (Handle, Handle) {
+    let inner = k.put_for(p, o);
+    let outer = k.put(o, &[inner]);
+    k.drop(o, inner);
+    k.settle();
+    (outer, inner)
+}
+
+fn assert_whole(k: &mut Cluster, worker: WorkerId, nest: &[Handle]) {
+    k.come_to_rest();
+    for pair in nest.windows(2) {
+        assert_eq!(k.fetch(worker, pair[0]), Ok(vec![pair[1]]));
+        k.drop(worker, pair[0]);
+    }
+    k.assert_last_holder(worker, nest[nest.len() - 1]);
+}
+
+#[test]
+fn the_contents_outlast_the_keepers_even_if_the_holder_was_never_listed() {
+    let (mut k, [o, _b, p, _q, a]) = cluster();
+    let (outer, inner) = nest(&mut k, o, p);
+    k.pass(o, a, outer);
+    k.deliver(o, a);
+    let backup = cut_off_keepers(&mut k, outer);
+    assert_eq!((k.fetch(a, outer), k.copies(inner).len()), (Err(Reason::ValueLost), 2));
+    k.step(Step::Return(backup));
+    assert_whole(&mut k, a, &[outer, inner]);
+}
+
+#[test]
+fn the_contents_are_freed_when_the_lost_container_is_dropped() {
+    let (mut k, [o, _b, p, _q, a]) = cluster();
+    let ((dropped, freed), (held, kept)) = (nest(&mut k, o, p), nest(&mut k, o, p));
+    [dropped, held].into_iter().for_each(|outer| k.pass(o, a, outer));
+    k.settle();
+    cut_off_keepers(&mut k, dropped);
+    k.drop(a, dropped);
+    k.settle();
+    assert!(k.copies(freed).is_empty() && !k.copies(kept).is_empty());
+    k.drop(a, held);
+    k.assert_all_freed();
+}
+
+#[test]
+fn a_deep_nest_comes_back_though_its_levels_had_the_same_owner() {
+    for keeper in 0..2 {
+        let (mut k, [o, _b, _p, _q, a]) = cluster();
+        let mut nest = vec![k.put(o, &[])];
+        for _ in 0..6 {
+            nest.insert(0, k.put(o, &nest[..1]));
+            k.drop(o, nest[1]);
+        }
+        k.pass(o, a, nest[0]);
+        k.deliver(o, a);
+        let keepers = [o.node, cut_off_keepers(&mut k, nest[0])];
+        k.step(Step::Return(keepers[keeper]));
+        assert_whole(&mut k, a, &nest);
+    }
+}
+
+#[test]
+fn a_witness_stays_one_after_it_has_passed_the_container_on() {
+    let (mut k, [o, _b, p, a, c]) = cluster();
+    let (outer, inner) = nest(&mut k, o, p);
+    k.pass(o, a, outer);
+    k.settle();
+    k.pass(a, c, outer);
+    k.settle();
+    assert_eq!(k.node(c.node).containers_of(inner.value), []);
+    let backup = cut_off_keepers(&mut k, outer);
+    k.step(Step::Return(backup));
+    assert_whole(&mut k, c, &[outer, inner]);
+}
+
+#[test]
+fn a_loader_becomes_a_witness() {
+    let (mut k, [o, _b, p, _q, a]) = cluster();
+    let (outer, inner) = nest(&mut k, o, p);
+    let ticket = k.issue(o, TicketKind::Open, outer);
+    k.call(a, Op::Load(ticket)).unwrap();
+    let backup = cut_off_keepers(&mut k, outer);
+    k.step(Step::Return(backup));
+    assert_whole(&mut k, a, &[outer, inner]);
+}
+
+#[test]
+fn a_new_backup_is_a_witness_until_it_has_its_copy() {
+    let (mut k, [o, b, a]) = cluster();
+    let (outer, inner) = nest(&mut k, o, a);
+    k.expel(b);
+    k.install(o);
+    k.install(a);
+    k.pass(o, a, outer);
+    k.deliver(o, a);
+    k.expel(o);
+    k.install(a);
+    k.come_to_rest();
+    k.step(Step::Return(b.node));
+    assert_whole(&mut k, a, &[outer, inner]);
+}
+
+#[test]
+fn a_witness_that_is_lost_is_replaced() {
+    let (mut k, [o, _b, p, _q, a, c]) = cluster();
+    let (outer, inner) = nest(&mut k, o, p);
+    k.pass(o, a, outer);
+    k.settle();
+    k.pass(a, c, outer);
+    k.settle();
+    k.expel(a);
+    k.come_to_rest();
+    let backup = cut_off_keepers(&mut k, outer);
+    k.step(Step::Return(backup));
+    assert_whole(&mut k, c, &[outer, inner]);
+}
+
+#[test]
+fn the_lost_containers_new_owner_is_lost_too() {
+    let (mut k, [o, _b, p, _q, a, _r, _s]) = cluster();
+    let (outer, inner) = nest(&mut k, o, p);
+    k.pass(o, a, outer);
+    k.settle();
+    let backup = cut_off_keepers(&mut k, outer);
+    let heir = k.view().owner_of(outer.value).unwrap();
+    assert_ne!(heir, a.node);
+    k.step(Step::Expel(heir));
+    k.come_to_rest();
+    k.step(Step::Return(backup));
+    assert_whole(&mut k, a, &[outer, inner]);
+}

@@ -215,9 +215,9 @@ We kept the first. The simulator's oracle is right to object and was left as it 
 An owner waited for only its 8 latest gaps. Two hosts of four were expelled together, one survivor inherited more
 groups than that, and it retired one whose tickets then came back too late. It now waits for all that the latest loss left, up to 64.
 
-## The oracle's, and not yet mended: a load that ends with a lost handle (seed 7832)
+## The oracle's: a load that ends with a lost handle (seed 7832)
 
 A late load is told that a value is there. Both its keepers then crash while the load waits to spend the ticket, and 39 s
-later the load returns a handle whose fetch would raise `ValueLost`. The oracle calls that an early free, because an earlier
+later the load returns a handle whose fetch would raise `ValueLost`. The oracle called that an early free, because an earlier
 owner had once freed the value, rightly, and it survived only on a host that never heard. A [second reader](test-changes.md) agrees that the oracle is wrong here,
-and that it should ask for a copy at the time of the owner's answer. Until it does, the seed fails.
+and that it should ask for a copy at the time of the owner's answer. It now does, and the seed is in CI.

@@ -110,3 +110,10 @@ said that the value was there. No node discarded it after that: its keepers cras
 forgets the old free only if a copy exists when the load ends, here at 63.5 s. A repair as strict would ask for a copy at the time of the owner's
 answer, and would not excuse every lost value. The load does ignore the next owner's `Gone` when it spends, so the user learns of the
 loss only at the fetch. The oracle is unchanged, and the seed still fails.
+
+## The oracle again: changes that await a second reader
+
+**Seed 7832: a late load whose value is lost before it ends.** The trace was read a third time. At 23.55 s the owner had a
+copy and listed the loader, its backup had one too, and no node discarded either: they crashed at 24.43 and 24.51 s. The old rule
+wanted a copy at the end of the load. The new one also accepts none, but only if an owner that had a copy was lost *during that load*,
+and the last copy went with a crash. If any node discards the last copy, or only a host that was not the owner had one, it still fails.

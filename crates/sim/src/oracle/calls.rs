@@ -1,6 +1,6 @@
 //! How calls end: with the right answer, or with an error that a fault explains.
 
-use moorings_protocol::{CallId, Handle, Outcome, Reason, TicketKind, ValueId, WorkerId};
+use moorings_protocol::{CallId, Handle, Outcome, Reason, TicketKind, Time, ValueId, WorkerId};
 
 use super::{Oracle, Verdict, ensure};
 use crate::cluster::{Cluster, Tag};
@@ -13,6 +13,7 @@ pub struct Call {
     /// The ids that a put has been given so far.
     pub attempts: Vec<ValueId>,
     pub abandoned: bool,
+    began: Time,
 }
 
 /// Tickets are named by their index in [`Oracle::tickets`].
@@ -32,7 +33,14 @@ pub enum Goal {
 }
 
 impl Oracle {
-    pub fn begin(&mut self, worker: WorkerId, id: CallId, goal: Goal, handles: Vec<Handle>) {
+    pub fn begin(
+        &mut self,
+        now: Time,
+        worker: WorkerId,
+        id: CallId,
+        goal: Goal,
+        handles: Vec<Handle>,
+    ) {
         let Some(machine) = self.workers.get(&worker).map(|worker| worker.machine) else { return };
         self.note_touched(&handles, machine);
         match goal {
@@ -41,7 +49,7 @@ impl Oracle {
             Goal::Load(index) | Goal::Cancel(index) => self.tickets[index].spenders += 1,
             _ => {}
         }
-        let call = Call { goal, handles, attempts: Vec::new(), abandoned: false };
+        let call = Call { goal, handles, attempts: Vec::new(), abandoned: false, began: now };
         self.workers.get_mut(&worker).map(|worker| worker.calls.insert(id, call));
     }
 
@@ -122,7 +130,7 @@ impl Oracle {
                     TicketKind::Open => state.spent |= is_live,
                     TicketKind::Reusable => {}
                 }
-                self.on_loaded(&call.handles);
+                self.on_loaded(&call.handles, call.began);
                 return Ok(call.handles);
             }
             (Goal::Cancel(index), Outcome::Nothing) => self.tickets[index].spent |= is_live,

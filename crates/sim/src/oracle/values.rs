@@ -21,6 +21,10 @@ pub(super) struct Value {
     /// It was lost, and so was one more host that it had reached, or the cluster's last member.
     pub lost_thrice: bool,
     freed: bool,
+    /// When an owner that had a copy was last lost.
+    owner_lost_at: Option<Time>,
+    /// The last copy to go went with a crash, so no node chose to let go of it.
+    crashed_out: bool,
     /// The nodes that had been expelled before it was put, as far as its creator knew.
     gone_before: Vec<NodeId>,
     /// The copies that hosts have brought back from an expulsion.
@@ -78,6 +82,8 @@ impl Oracle {
             forfeit: false,
             lost_thrice: false,
             freed: false,
+            owner_lost_at: None,
+            crashed_out: false,
             gone_before: self.lost.iter().copied().filter(is_gone).collect(),
             stranded: 0,
             touched: 1 << machine | machines(cluster, keepers),
@@ -115,11 +121,14 @@ impl Oracle {
 
     /// A late load may rightly find a freed value, if its owner was replaced before the backup heard
     /// or a returning host brought it back. From then on it is held to every promise, contents too.
-    pub(super) fn on_loaded(&mut self, handles: &[Handle]) {
+    /// It must still have a copy, unless its owner had one during the load and crashes took them all.
+    pub(super) fn on_loaded(&mut self, handles: &[Handle], began: Time) {
         let disturbed = self.disturbed;
         for handle in handles.iter().filter(|handle| !handle.carried) {
             let value = self.value(handle.value);
-            value.freed &= value.touched & disturbed == 0 || value.copies == 0;
+            let lost_meanwhile = value.crashed_out && value.owner_lost_at >= Some(began);
+            let was_found = value.copies != 0 || lost_meanwhile;
+            value.freed &= value.touched & disturbed == 0 || !was_found;
         }
     }
 
@@ -196,6 +205,7 @@ impl Oracle {
         let was_offered = self.value(id).stranded & 1 << machine != 0;
         self.remove_copy(machine, id);
         let value = self.value(id);
+        value.crashed_out = false;
         value.relied_on |= if was_offered { value.copies & machines(cluster, heirs) } else { 0 };
         let left = value.relied_on | value.copies & on_keepers;
         let due = if value.exposed.is_some() { 1 } else { copies_due(cluster) };
@@ -208,11 +218,19 @@ impl Oracle {
     }
 
     pub(super) fn lose_copies(&mut self, machine: usize) {
-        self.stored.clone().into_iter().for_each(|id| self.remove_copy(machine, id));
+        for id in self.stored.clone() {
+            let value = self.value(id);
+            value.crashed_out |= value.copies & 1 << machine != 0;
+            self.remove_copy(machine, id);
+        }
     }
 
     pub(super) fn lose_keeper_of_all(&mut self, cluster: &Cluster, view: &View, node: NodeId) {
         for id in self.stored.clone() {
+            let (value, its_machine) = (self.value(id), machines(cluster, &[node]));
+            if keepers(view, id).first() == Some(&node) && value.copies & its_machine != 0 {
+                value.owner_lost_at = Some(cluster.now);
+            }
             if keepers(view, id).contains(&node) {
                 self.lose_keeper(cluster, id, node);
             }

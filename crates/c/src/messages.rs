@@ -186,7 +186,7 @@ fn unpack(
     handles: Vec<Handle>,
     sender: &str,
 ) -> Result<moorings_message> {
-    let Some(range) = body::decode(&encoded) else {
+    let Some(bytes) = body::decode(&encoded) else {
         return Err(Error {
             status: moorings_status::MOORINGS_BAD_MESSAGE,
             message: "a body that only Python can read was discarded; \
@@ -195,7 +195,6 @@ fn unpack(
         });
     };
     let handles: Vec<_> = handles.into_iter().map(moorings_handle::new).collect();
-    let bytes = &encoded[range];
     let body = moorings_body {
         data: bytes.as_ptr().cast(),
         nbytes: bytes.len(),

@@ -5,7 +5,6 @@ use std::{
     mem::MaybeUninit,
     os::unix::ffi::OsStrExt,
     path::Path,
-    time::Duration,
 };
 
 use moorings_client::{Wait, Worker};
@@ -15,9 +14,6 @@ use crate::{
     status::{answer, guard, moorings_status},
     tables::{moorings_id, moorings_worker},
 };
-
-/// A node that takes longer to see a worker leave will find out when it wakes.
-const CLOSE_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Joins the cluster as a new worker, through this host's node.
 ///
@@ -51,7 +47,7 @@ pub extern "C" fn moorings_worker_id(
 #[unsafe(no_mangle)]
 pub extern "C" fn moorings_close(worker: moorings_worker) {
     guard(|| match worker.take() {
-        Some((worker, _handles)) => worker.close(Wait::at_most(CLOSE_PATIENCE)).or(Ok(())),
+        Some((worker, _handles)) => worker.close(Wait::at_most(Worker::CLOSE_PATIENCE)).or(Ok(())),
         None => Ok(()),
     });
 }

@@ -6,8 +6,8 @@ use moorings_ipc::{Call, Outcome};
 
 use crate::{
     Buffer, Handle, Result, Wait, Worker,
-    call::Pending,
     error::{nonsense, refused},
+    session::Pending,
 };
 
 /// Enough to keep every link busy, and few enough that one worker can't swamp its node.

@@ -12,9 +12,8 @@ use smallvec::SmallVec;
 
 use crate::{
     Description, Error, ErrorKind, Result, Wait, Worker,
-    buffer::LARGE_BYTES,
     error::nonsense,
-    session::{End, Session},
+    session::{End, LARGE_BYTES, Session},
 };
 
 pub(crate) const INLINE_META_BYTES: usize = 16;
@@ -234,12 +233,6 @@ impl fmt::Debug for Handle {
     }
 }
 
-impl Session {
-    pub(crate) fn drop_all(&self, held: &[protocol::Handle]) {
-        held.iter().for_each(|&handle| self.tell(&Request::Drop(handle), true));
-    }
-}
-
 impl Worker {
     /// Checks `handles` and this worker, and waits until its node can vouch for them.
     pub(crate) fn admit(&self, handles: &[&Handle], wait: Wait) -> Result<()> {
@@ -267,8 +260,8 @@ pub(crate) fn private_copies(handles: &[&Handle]) -> Result<Vec<Handle>> {
     handles.iter().map(|handle| handle.duplicate()).collect()
 }
 
-pub(crate) fn labels_of(handles: &[Handle]) -> Vec<u8> {
+pub(crate) fn labels_of<'a>(handles: impl IntoIterator<Item = &'a Handle>) -> Vec<u8> {
     let mut labels = Vec::new();
-    handles.iter().for_each(|handle| handle.write_label(&mut labels));
+    handles.into_iter().for_each(|handle| handle.write_label(&mut labels));
     labels
 }

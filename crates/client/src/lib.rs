@@ -19,16 +19,14 @@
 
 #![forbid(unsafe_code)]
 
+mod address;
 mod buffer;
-mod call;
 mod connect;
 mod description;
 mod error;
 mod fetch;
 mod handle;
-mod heartbeat;
-mod notices;
-mod outbox;
+pub mod plain;
 mod put;
 mod recv;
 mod send;
@@ -37,6 +35,7 @@ mod ticket;
 mod wait;
 mod worker;
 
+pub use address::To;
 pub use buffer::Buffer;
 pub use connect::{default_address, operate};
 pub use description::{Description, Order};
@@ -47,7 +46,6 @@ pub use moorings_ipc::Operation;
 pub use moorings_protocol::{ClusterId, WorkerId};
 pub use put::{Draft, Value};
 pub use recv::{Body, Message};
-pub use send::To;
 pub use ticket::{Terms, ticket_id};
 pub use wait::Wait;
 pub use worker::Worker;

@@ -77,11 +77,12 @@ impl Worker {
         let staged = self.stage(value, wait)?;
         let call = staged.put_call(value.site)?;
         let (worker, meta) = (self.clone(), value.meta.to_vec());
-        self.call_in_background(call, move |answer| {
+        let complete = move |answer: Result<Outcome>| {
             let label = new_label(staged.trailer_bytes, &meta);
             drop(staged);
             done(answer.and_then(|outcome| Handle::from_outcome(&worker, outcome, &label)));
-        })
+        };
+        self.call_in_background(call, Box::new(complete))
     }
 
     /// Room for `len` bytes, all zero, to be written in place and then sealed.

@@ -2,15 +2,14 @@
 
 use std::ops::Deref;
 
-use moorings_ipc::{Call, Delivery, Outcome, frame};
-use moorings_protocol::{self as protocol, CallId, WorkerId};
-use moorings_shm::Inlet;
+use moorings_ipc::{Call, Delivery, Outcome};
+use moorings_protocol::WorkerId;
 
 use crate::{
-    Buffer, Error, ErrorKind, Handle, Result, Wait, Worker,
+    Buffer, ErrorKind, Handle, Result, Wait, Worker,
     error::nonsense,
     send::{INLINE, WRAPPED},
-    session::Step,
+    session::{Inbox, Step, Unwrapping},
 };
 
 #[derive(Debug)]
@@ -39,28 +38,6 @@ impl Deref for Body {
             Bytes::Copied(bytes) => bytes,
             Bytes::Pinned { buffer, start } => &buffer[*start..],
         }
-    }
-}
-
-pub(crate) struct Inbox {
-    inlet: Inlet,
-    reader: frame::Reader,
-    /// The next message, while its body is being fetched. It stays here if the caller gives up.
-    unwrapping: Option<Unwrapping>,
-    /// Met by `recv_many` after it had messages to return.
-    failure: Option<Error>,
-}
-
-struct Unwrapping {
-    sender: WorkerId,
-    handles: Vec<protocol::Handle>,
-    wrapper: protocol::Handle,
-    fetch: Option<CallId>,
-}
-
-impl Inbox {
-    pub fn new(inlet: Inlet) -> Self {
-        Self { inlet, reader: frame::Reader::default(), unwrapping: None, failure: None }
     }
 }
 

@@ -5,12 +5,13 @@
 
 use std::mem;
 
-use moorings_ipc::{Address, Call, MAX_INLINE_BODY, Outcome, Request};
+use moorings_ipc::{Call, MAX_INLINE_BODY, Request};
 use moorings_protocol::WorkerId;
 
 use crate::{
-    Error, ErrorKind, Handle, Result, Wait, Worker, error::nonsense, notices::Peers,
-    outbox::Outbox, session::Step,
+    Error, ErrorKind, Handle, Result, To, Wait, Worker,
+    handle::labels_of,
+    session::{Outbox, Step},
 };
 
 pub(crate) const INLINE: u8 = 0;
@@ -21,47 +22,6 @@ const MAX_HANDLES_AT_ONCE: usize = 1024;
 
 /// A message may be late by 1% of the time since any of its handles arrived or was last sent.
 const IDLE_MS_PER_SLACK_MS: u32 = 100;
-
-/// A worker to address.
-#[derive(Clone, Copy, Debug)]
-pub enum To<'a> {
-    Id(WorkerId),
-    /// A name, or an id as [`Worker::id`] writes it.
-    Text(&'a str),
-}
-
-impl From<WorkerId> for To<'_> {
-    fn from(id: WorkerId) -> Self {
-        Self::Id(id)
-    }
-}
-
-impl<'a> From<&'a str> for To<'a> {
-    fn from(text: &'a str) -> Self {
-        Self::Text(text)
-    }
-}
-
-impl<'a> From<&'a String> for To<'a> {
-    fn from(text: &'a String) -> Self {
-        Self::Text(text)
-    }
-}
-
-impl Peers {
-    fn find(&self, to: To) -> Option<WorkerId> {
-        match to {
-            To::Id(id) => self.live.contains(&id).then_some(id),
-            To::Text(text) => self.by_text.get(text).copied(),
-        }
-    }
-}
-
-/// The cluster and the worker, if `text` is an id rather than a name.
-pub(crate) fn parse_id(text: &str) -> Option<(u64, WorkerId)> {
-    let (cluster, worker) = text.split_once('-').filter(|(cluster, _)| cluster.len() == 16)?;
-    Some((u64::from_str_radix(cluster, 16).ok()?, worker.parse().ok()?))
-}
 
 /// What became of a message that was offered to the ring.
 enum Offer {
@@ -159,43 +119,7 @@ impl Worker {
     }
 
     fn wrap_body(&self, body: &[u8], handles: &[&Handle], wait: Wait) -> Result<Handle> {
-        let mut labels = Vec::new();
-        handles.iter().for_each(|handle| handle.write_label(&mut labels));
-        self.wrap(&[&labels, body], wait)
-    }
-
-    /// The live worker that `to` means. The answer is remembered until that worker goes.
-    pub fn resolve<'a>(&self, to: impl Into<To<'a>>, wait: Wait) -> Result<WorkerId> {
-        let (to, session) = (to.into(), self.session());
-        session.check()?;
-        if let Some(id) = session.notices().peers.find(to) {
-            return Ok(id);
-        }
-        let call = Call::Resolve(self.address_of(to)?);
-        let Outcome::Worker(id) = session.call(call, "the receiver to be found", wait)? else {
-            return Err(nonsense("the node's answer about a worker"));
-        };
-        let peers = &mut session.notices().peers;
-        if let To::Text(text) = to
-            && peers.live.contains(&id)
-        {
-            peers.by_text.insert(text.into(), id);
-        }
-        Ok(id)
-    }
-
-    fn address_of(&self, to: To) -> Result<Address> {
-        match to {
-            To::Id(id) => Ok(Address::Id(id)),
-            To::Text(text) => match parse_id(text) {
-                None => Ok(Address::Name(text.into())),
-                Some((cluster, id)) if cluster == self.cluster().0 => Ok(Address::Id(id)),
-                Some(_) => Err(Error::new(
-                    ErrorKind::PeerGone,
-                    format!("worker {text} is in another cluster; connect both to the same one"),
-                )),
-            },
-        }
+        self.wrap(&[&labels_of(handles.iter().copied()), body], wait)
     }
 
     /// Returns once everything sent so far has reached its receiver's host.

@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Error, ErrorKind, Handle, Result, To, Wait, Worker,
-    call::Undo,
     error::refused,
     handle::{labels_of, private_copies},
+    session::Undo,
 };
 
 /// The last byte is the version of the format.

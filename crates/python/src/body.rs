@@ -4,13 +4,12 @@
 
 use std::sync::Mutex;
 
-use moorings_client as client;
+use moorings_client::{self as client, plain::MARK as PLAIN};
 use pyo3::{exceptions::PyException, prelude::*, sync::PyOnceLock, types::PyBytes};
 
 use crate::{buffers::Borrowed, errors::BadMessage, handle::Handle, plain};
 
-const PLAIN: u8 = 0xf5;
-const PICKLE: u8 = 0xf6;
+const PICKLE: u8 = PLAIN + 1;
 
 /// Room for a typical body, so that it takes one allocation.
 const USUAL_BYTES: usize = 128;

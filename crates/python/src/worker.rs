@@ -4,7 +4,6 @@ use std::{
     ffi::OsStr,
     path::PathBuf,
     sync::{Mutex, MutexGuard, PoisonError},
-    time::Duration,
 };
 
 use moorings_client::{self as client, Terms, To, Value, Wait};
@@ -22,9 +21,6 @@ use crate::{
     message::Message,
 };
 
-/// A node that takes longer to see a worker leave will find out when it wakes.
-const CLOSE_PATIENCE: Duration = Duration::from_secs(5);
-
 static OPEN_WORKERS: Mutex<Vec<client::Worker>> = Mutex::new(Vec::new());
 
 /// These locks are taken under the GIL and no Python runs inside them, so a fork finds them free.
@@ -36,7 +32,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 /// `multiprocessing.Queue`, may still need to pickle handles.
 pub fn close_all_at_exit() {
     extern "C" fn close_all() {
-        let wait = Wait::at_most(CLOSE_PATIENCE);
+        let wait = Wait::at_most(client::Worker::CLOSE_PATIENCE);
         for worker in lock(&OPEN_WORKERS).iter() {
             let _ = worker.close(wait);
         }
@@ -235,7 +231,8 @@ impl Worker {
     /// Drops every handle and leaves the cluster. Fetched arrays stay correct.
     fn close(&self, py: Python) -> PyResult<()> {
         lock(&OPEN_WORKERS).retain(|worker| *worker != self.worker);
-        blocking(py, Some(CLOSE_PATIENCE.as_secs_f64()), |wait| self.worker.close(wait).or(Ok(())))
+        let patience = client::Worker::CLOSE_PATIENCE.as_secs_f64();
+        blocking(py, Some(patience), |wait| self.worker.close(wait).or(Ok(())))
     }
 }
 

@@ -5,11 +5,8 @@ use std::{mem, sync::atomic::Ordering::Relaxed};
 use moorings_ipc::{Call, Outcome, Request};
 use moorings_protocol::{self as protocol, CallId, Ticket};
 
-use crate::{
-    ErrorKind, Result, Wait,
-    session::{Session, Step},
-    wait::GRACE,
-};
+use super::{Session, Step};
+use crate::{ErrorKind, Result, Wait, wait::GRACE};
 
 /// What to take back, beyond what the answer itself brings, if a call succeeds too late.
 #[derive(Default)]
@@ -56,7 +53,7 @@ impl Session {
     }
 
     /// Lets go of all that an unwanted answer brought. Returns the further call, if that takes one.
-    pub fn discard(&self, answer: Result<Outcome>, undo: Undo) -> Option<CallId> {
+    pub(super) fn discard(&self, answer: Result<Outcome>, undo: Undo) -> Option<CallId> {
         let mut handles = match answer.ok()? {
             Outcome::Nothing | Outcome::Worker(_) => Vec::new(),
             Outcome::Handle(handle) => vec![handle],
@@ -79,7 +76,7 @@ impl Session {
                 follow_up = Some(id);
             }
         }
-        handles.into_iter().for_each(|handle| self.tell(&Request::Drop(handle), true));
+        self.drop_all(&handles);
         follow_up
     }
 }

@@ -10,14 +10,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use crate::{outbox::Outbox, session::Session};
+use super::{Outbox, Session};
 
 /// How long it may wait for room in the ring before it looks at the socket again.
 const ROOM_PATIENCE: Duration = Duration::from_millis(50);
 
 const FREEING_INTERVAL: Duration = Duration::from_secs(1);
 
-pub(crate) fn start(session: Arc<Session>) -> io::Result<()> {
+pub(super) fn start(session: Arc<Session>) -> io::Result<()> {
     let builder = thread::Builder::new().name("moorings-beat".into());
     builder.spawn(move || run(&session)).map(drop)
 }

@@ -7,7 +7,8 @@ use moorings_protocol::{CallId, WorkerId};
 use moorings_shm::Inlet;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::{Result, call::Undo, session::Session};
+use super::{Session, Undo};
+use crate::Result;
 
 pub(crate) type Completion = Box<dyn FnOnce(Result<Outcome>) + Send>;
 

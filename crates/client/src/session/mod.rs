@@ -1,23 +1,44 @@
-//! What all of one worker's threads, handles and buffers share.
+//! What all of one worker's threads, handles and buffers share: its side of the rings.
+//!
+//! Nothing in here knows of a [`Handle`](crate::Handle), a buffer or a worker. They are built on it.
 //!
 //! Locks are taken in the order inbox, notices, outbox, pins. None is held while waiting.
+
+mod background;
+mod call;
+mod heartbeat;
+mod inbox;
+mod notices;
+mod outbox;
+mod pins;
 
 use std::{
     io,
     os::fd::{AsFd, OwnedFd},
     sync::{
         Arc, Mutex, MutexGuard, OnceLock, PoisonError,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{
+            AtomicBool, AtomicU64,
+            Ordering::{Relaxed, SeqCst},
+        },
     },
     time::Duration,
 };
 
-use moorings_ipc::{Request, Welcome};
+use moorings_ipc::{Call, Request, Welcome};
+use moorings_protocol::{self as protocol, CallId};
 use moorings_shm::{Arena, Bellpull, Connection, Signal, WorkerSession, boottime, fork};
 
-use crate::{
-    Error, ErrorKind, Result, Wait, buffer::Pins, notices::Notices, outbox::Outbox, recv::Inbox,
+pub(crate) use self::{
+    background::Completer,
+    call::{Pending, Undo},
+    inbox::{Inbox, Unwrapping},
+    notices::{Completion, Peers},
+    outbox::Outbox,
+    pins::LARGE_BYTES,
 };
+use self::{notices::Notices, pins::Pins};
+use crate::{Error, ErrorKind, Result, Wait};
 
 /// The node renews a lease without waking anyone, so a lapsed one is polled.
 const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -35,10 +56,10 @@ pub(crate) enum End {
 pub(crate) struct Session {
     pub welcome: Welcome,
     pub shared: Arc<WorkerSession>,
-    pub connection: Arc<Connection>,
+    connection: Arc<Connection>,
     pub next_serial: AtomicU64,
     /// A thread is waiting for the node to confirm that the worker has left.
-    pub leaving: AtomicBool,
+    leaving: AtomicBool,
     disconnected: AtomicBool,
     inherited: AtomicBool,
     end: OnceLock<End>,
@@ -55,7 +76,7 @@ pub(crate) enum Step<'a, T> {
     Await(&'a Signal),
 }
 
-pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
@@ -67,7 +88,7 @@ impl Session {
     ) -> io::Result<Arc<Self>> {
         let ends = WorkerSession::open(session.as_fd(), Bellpull::open([bell_event, bell_state])?)?;
         let arena = Arena::open(arena)?;
-        fork::watched(|| {
+        let session = fork::watched(|| {
             Ok(Self {
                 welcome,
                 shared: ends.session,
@@ -82,7 +103,9 @@ impl Session {
                 outbox: Mutex::new(Outbox::new(ends.requests)),
                 pins: Mutex::new(Pins::new(arena)),
             })
-        })
+        })?;
+        heartbeat::start(session.clone())?;
+        Ok(session)
     }
 
     pub fn inbox(&self) -> MutexGuard<'_, Inbox> {
@@ -96,7 +119,7 @@ impl Session {
         notices
     }
 
-    pub fn pins(&self) -> MutexGuard<'_, Pins> {
+    fn pins(&self) -> MutexGuard<'_, Pins> {
         lock(&self.pins)
     }
 
@@ -122,11 +145,15 @@ impl Session {
         let _ = self.request(|outbox| outbox.push(request, urgent));
     }
 
+    pub fn drop_all(&self, held: &[protocol::Handle]) {
+        held.iter().for_each(|&handle| self.tell(&Request::Drop(handle), true));
+    }
+
     pub fn is_inherited(&self) -> bool {
         self.inherited.load(Relaxed)
     }
 
-    pub fn is_disconnected(&self) -> bool {
+    fn is_disconnected(&self) -> bool {
         self.disconnected.load(Relaxed)
     }
 
@@ -146,8 +173,33 @@ impl Session {
         self.end.get().copied()
     }
 
+    /// Leaves, and waits for the node to say that it has seen that.
+    pub fn close(&self, wait: Wait) -> Result<()> {
+        let Some(call) = self.leave(true) else { return Ok(()) };
+        let result = self.wait_for("the node to see this worker leave", wait, || {
+            let done = self.notices().answers.remove(&call).is_some()
+                || self.is_disconnected()
+                || self.shared.is_expelled();
+            Ok(if done { Step::Ready(()) } else { Step::Await(self.shared.notice_signal()) })
+        });
+        self.leaving.store(false, SeqCst);
+        self.connection.nudge();
+        result
+    }
+
+    /// Ends the worker and tells the node, unless it has ended already.
+    pub fn leave(&self, will_wait: bool) -> Option<CallId> {
+        let call = self.new_call_id();
+        let told = self.request(|outbox| {
+            self.leaving.store(will_wait, SeqCst);
+            self.finish(End::Closed);
+            outbox.push(&Request::Call(call, Call::Leave), true)
+        });
+        told.ok().map(|()| call)
+    }
+
     /// Ends the worker, unless it has ended already, and wakes all who wait.
-    pub fn finish(&self, end: End) {
+    fn finish(&self, end: End) {
         if self.ended().is_none() {
             let _ = self.end.set(end);
         }
@@ -164,7 +216,7 @@ impl Session {
     }
 
     #[cold]
-    pub fn explain(&self, end: End) -> Error {
+    fn explain(&self, end: End) -> Error {
         let (kind, what) = match end {
             End::Closed => (ErrorKind::Refused, "was closed, which dropped its handles"),
             End::Expelled => (ErrorKind::Expelled, "was expelled, and its handles are void"),

@@ -1,0 +1,71 @@
+//! The bodies of messages and tickets that every language can read.
+//!
+//! A plain body is [`MARK`] and then a tree of [`Token`]s, each container before its items.
+
+use serde::{Deserialize, Serialize};
+
+pub const MARK: u8 = 0xf5;
+
+/// Named for the Python type that it stands for. Its place in this list is its tag on the wire.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Token<'a> {
+    None,
+    False,
+    True,
+    Int(i64),
+    Float(f64),
+    /// In UTF-8.
+    Str(#[serde(with = "serde_bytes")] &'a [u8]),
+    Bytes(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// This many items follow.
+    Tuple(usize),
+    List(usize),
+    /// This many keys follow, each with its value.
+    Dict(usize),
+    /// The next of the handles that travel beside the bytes.
+    Handle,
+}
+
+impl<'a> Token<'a> {
+    #[inline]
+    pub fn write(self, out: &mut Vec<u8>) {
+        postcard::to_io(&self, out).expect("a token is plain data, and a Vec has room");
+    }
+
+    /// Takes the first token off `bytes`. `None` if they are empty or malformed.
+    #[inline]
+    pub fn read(bytes: &mut &'a [u8]) -> Option<Self> {
+        let (token, rest) = postcard::take_from_bytes(bytes).ok()?;
+        *bytes = rest;
+        Some(token)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Token::*, *};
+
+    #[test]
+    fn tokens_keep_the_bytes_that_other_programs_were_built_with() {
+        let cases: [(Token, &[u8]); 11] = [
+            (None, &[0]),
+            (False, &[1]),
+            (True, &[2]),
+            (Int(-65), &[3, 0x81, 1]),
+            (Float(2.0), &[4, 0, 0, 0, 0, 0, 0, 0, 0x40]),
+            (Str(b"a"), &[5, 1, b'a']),
+            (Bytes(b""), &[6, 0]),
+            (Tuple(2), &[7, 2]),
+            (List(300), &[8, 0xac, 2]),
+            (Dict(1), &[9, 1]),
+            (Handle, &[10]),
+        ];
+        for (token, mut bytes) in cases {
+            let mut written = Vec::new();
+            token.write(&mut written);
+            assert_eq!(written, bytes);
+            assert!(Token::read(&mut &bytes[..bytes.len() - 1]).is_none());
+            assert_eq!((Token::read(&mut bytes), bytes.len()), (Some(token), 0));
+        }
+    }
+}

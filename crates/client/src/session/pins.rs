@@ -1,0 +1,110 @@
+//! Which stretches of the node's memory are in use here, through forks and the node's death.
+
+use std::{
+    os::fd::OwnedFd,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use moorings_ipc::{Pin, Request};
+use moorings_shm::Arena;
+use rustc_hash::FxHashMap;
+
+use super::Session;
+use crate::{Result, Wait, error::nonsense};
+
+/// Letting go of this much memory is worth waking the node for.
+pub(crate) const LARGE_BYTES: u64 = 64 << 20;
+
+/// How long a fork waits for a full ring to take its request.
+const FORK_PATIENCE: Duration = Duration::from_secs(1);
+
+pub(super) struct Pins {
+    /// Given up when the worker has ended, so that stale handles keep no memory mapped.
+    arena: Option<Arc<Arena>>,
+    /// The same, for as long as a buffer has it.
+    in_use: Weak<Arena>,
+    live: FxHashMap<u64, Pin>,
+    /// A forked child has had some, and we can't tell when it has finished with them.
+    inherited: bool,
+}
+
+impl Pins {
+    pub fn new(arena: Arena) -> Self {
+        let arena = Arc::new(arena);
+        let in_use = Arc::downgrade(&arena);
+        Self { arena: Some(arena), in_use, live: FxHashMap::default(), inherited: false }
+    }
+
+    /// Hands out no more buffers, and says whether the last has gone.
+    pub fn close(&mut self) -> bool {
+        self.arena = None;
+        self.live.is_empty()
+    }
+}
+
+impl Session {
+    /// Notes that a buffer lies on `pin`, and gives it the memory to read.
+    pub fn lend(&self, pin: Pin) -> Result<Arc<Arena>> {
+        let mut pins = self.pins();
+        let Some(arena) = pins.arena.clone() else {
+            drop(pins);
+            self.unpin(pin);
+            return Err(self.check().expect_err("pins close only after the end"));
+        };
+        arena.bytes(pin.offset, pin.len).ok_or_else(|| nonsense("a value's address"))?;
+        pins.live.insert(pin.id, pin);
+        Ok(arena)
+    }
+
+    /// The buffer on `pin` has gone.
+    pub fn take_back(&self, pin: Pin) {
+        if self.is_inherited() {
+            return;
+        }
+        self.unpin(pin);
+        self.pins().live.remove(&pin.id);
+        if self.ended().is_some() {
+            self.connection.nudge();
+        }
+    }
+
+    pub(super) fn unpin(&self, pin: Pin) {
+        if !self.connection.is_shared_with_children() && !self.is_disconnected() {
+            let request = Request::Unpin(pin.id);
+            let _ = self.with_outbox(|outbox| outbox.push(&request, pin.len >= LARGE_BYTES));
+        }
+    }
+
+    /// A dead node frees nothing, so its workers free all but their buffers. No more can be made.
+    pub(super) fn free_around_buffers(&self) {
+        let mut pins = self.pins();
+        pins.close();
+        let Some(arena) = pins.in_use.upgrade().filter(|_| !pins.inherited) else { return };
+        let stretches = pins.live.values().map(|pin| pin.offset..pin.offset + pin.len).collect();
+        drop(pins);
+        let _ = arena.keep_only(stretches);
+    }
+
+    /// Has the node keep what is pinned now for as long as the returned descriptor is open.
+    pub(super) fn pin_for_child(&self) -> Option<OwnedFd> {
+        let has_pins = {
+            let mut pins = self.pins();
+            pins.inherited |= !pins.live.is_empty();
+            !pins.live.is_empty()
+        };
+        if !has_pins || self.is_disconnected() {
+            return None;
+        }
+        let pipe = self.connection.send_pipe().ok().filter(|_| {
+            self.with_outbox(|outbox| outbox.push(&Request::Fork, true)).is_ok()
+                && self.await_empty_outbox(Wait::at_most(FORK_PATIENCE)).is_ok()
+        });
+        if pipe.is_none() {
+            // The node could not be told. Never unpinning, and letting the child hold the socket
+            // open, wastes memory but keeps the child's arrays right.
+            self.connection.share_with_children();
+        }
+        pipe
+    }
+}

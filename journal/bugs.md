@@ -196,19 +196,28 @@ old backup was first, and its list of open tickets closed the gap. The real keep
 the values that they held were discarded. We had written this down as a limit. It is lost data, so now the view says
 when a group's earlier keepers took over, and only a keeper at least that recent closes the gap.
 
-## Not fixed: a ticket that ended on a lone host can come back (seed 8177)
+## A ticket that ended on a lone host could come back (seed 8177)
 
 Of two hosts, the backup is expelled. The owner, alone, confirms that an open ticket is cancelled. The backup returns
 with its old tickets, and the owner crashes before it can correct them. The value is then held until someone cancels the
-ticket again, which breaks the fifth promise. Only the crashed host knew, so there are three choices:
+ticket again, which breaks the fifth promise. Only the crashed host knew, so we saw three choices:
 
 | | cost |
 | --- | --- |
-| **believe the returning host** | this leak, after two losses; `moorings why` shows it |
+| believe the returning host | this leak, after two losses; `moorings why` shows it |
 | don't believe it | unspent tickets are lost, after the same two losses |
 | don't end a ticket without a backup | after one loss, a cluster of two can't load a pickled handle |
 
-We kept the first. The simulator's oracle is right to object and was left as it is, so the seed fails.
+We kept the first for a while, with the seed failing. We had overlooked that a lone host has one other party: the registry.
+It now records the ended ticket in the view before it answers, and forgets the record once it has a backup again. That costs
+one write to the registry for each load or cancel, and only while the host is alone. The model check then showed that an operator's
+`cancel` returned before the record was made, so that waits too.
+
+## A dead worker's ticket call held its values (seed 2905)
+
+A call that makes or loads a ticket held its values until every owner had answered, even after its worker had died. That was
+harmless while only keepers could delay an answer. Once a witness could too, an unrelated silent host delayed a free. The holds now
+end with the worker.
 
 ## Too many gaps at once (seed 404)
 

@@ -47,16 +47,35 @@ A load used to spend the ticket with the same question that asked whether the va
 value lost, that spent the ticket's other values and freed them. A load now asks first and spends
 afterwards, which costs one more round trip to the owner.
 
-Two things remain, and [the protocol](../docs/protocol.md#what-is-not-promised) states them. A container
-that only an open ticket holds does not come back. It would need a witness that no handoff picks, and
-a silent one would delay the freeing of values that it never had anything to do with. And with a third
-loss, the first keeper to return may be an old one with stale tickets: 2 of the first 3,000 seeds.
+With a third loss, the first keeper to return may be an old one with stale tickets: 2 of the first 3,000 seeds.
+[The protocol](../docs/protocol.md#what-is-not-promised) states that limit.
+
+## The second design: a witness that holds nothing
+
+The first witness held the contents for as long as the container lived (last in 082fffa). That had two faults. A silent
+witness delayed freeing them, which failed [the 30-minute check](audit.md#the-30-minutes) for 2 of 853,135 values. And for that
+reason we dared not give a witness to a container that only an open ticket held, so such a container did not come back.
+
+| option | why not |
+| --- | --- |
+| The container's owner deletes the witness's entries for it | Our first plan, and unsafe. A node that is listed covers further handoffs without asking, so nobody else may delete its entry. |
+| The contents' own keepers are the witnesses | They may delay those values anyway. But a put would have to wait for one of them, and it can't go round one that is silent. |
+| A third keeper for every group, without the bytes | It would do away with gaps after two losses, but every open ticket would wait for three hosts. |
+| **The witness holds the contents only while the container has a new owner that lacks it** | Chosen. |
+
+Rule 6 already keeps an expelled node's entries until every member has reported, so a witness that first lists the contents
+in that report is in time. We had used that rule for stand-ins, and had not seen that it serves here too. A witness now costs
+no handoffs and no entries in a healthy cluster.
+
+A witness can then be any node, so a container with an open ticket always gets one. The price is that such a ticket is
+made and spent with three hosts' confirmation, and waits if any of them is silent. We did not let a spend go round a silent witness,
+since it could later revive the ticket.
 
 ## How it is checked
 
-Both oracles used to excuse all the contents and open tickets of a lost value. They now do so only in
-the cases above, or after a third host has been lost or drained. With either rule left out (`NoWitness`,
-`NoTicketsBack`), the simulator and the model check both report the loss. The scripts are the modules
+Both oracles used to excuse all the contents and open tickets of a lost value. They now do so only
+after a third host has been lost or drained. With a rule left out (`NoWitness`, `NoTicketWitness`,
+`NoTicketsBack`, `SpendAlone`), the model check reports the loss or the leak. The scripts are the modules
 `witnesses` and `gaps` in `crates/protocol/tests/traps/`.
 
 Three later seeds failed through faults of the stricter oracle, and not of the protocol. In 6013 an expelled

@@ -354,7 +354,6 @@ def test_a_machine_that_sleeps_expels_no_host(start, connect):
     assert a.alive and b.stats()["expelled"] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known miss: journal/audit.md")
 def test_contents_do_not_wait_for_a_silent_host_that_once_saw_their_container(start, connect):
     cluster = start(6, carry_limit=1)
     a = connect(cluster.nodes[0])

@@ -131,6 +131,11 @@ impl Cluster {
                 for node in self.view().members.keys().copied().collect::<Vec<_>>() {
                     self.give(node, &Input::CancelHere(ticket))?;
                 }
+                // The operator's command waits for this.
+                let spends = self.spends_to_record();
+                if !spends.is_empty() {
+                    self.publish(spends);
+                }
             }
         }
         self.forfeit_the_unwitnessed();
@@ -165,6 +170,12 @@ impl Cluster {
         let current = self.members().filter(|m| m.node.view().number == self.view().number);
         let wanting = current.filter(|machine| !machine.node.wanted_changes().is_empty());
         wanting.map(|machine| Step::Propose(machine.node.id())).collect()
+    }
+
+    /// The ended tickets that lone owners need the view to show.
+    pub(crate) fn spends_to_record(&self) -> Vec<Change> {
+        let wanted = self.members().flat_map(|machine| machine.node.wanted_changes());
+        wanted.filter(|change| matches!(change, Change::Spend(..))).collect()
     }
 
     pub(crate) fn machine(&self, id: NodeId) -> Option<&Shared<Machine>> {

@@ -192,6 +192,9 @@ impl Cluster {
             ensure(at < LONGEST_RUN, || format!("{node} sets a timer again and again"))?;
             return Ok(Some(Step::Timer(node)));
         }
+        if !self.spends_to_record().is_empty() {
+            return Ok(self.tidying_steps().pop());
+        }
         if let Some(((worker, _), op)) = self.oracle.calls.iter().find(|c| self.is_live(c.0.0)) {
             return Err(format!("{worker} waits for ever in {op:?}"));
         }
@@ -228,17 +231,14 @@ impl Cluster {
     }
 
     /// Contents outlast the loss of their container's keepers, but perhaps not that of one host more.
-    /// Nor does a container have a witness for the sake of an open ticket.
     pub(crate) fn forfeit_the_unwitnessed(&mut self) {
-        let too_many = self.has_lost_more_than_keepers();
+        if !self.has_lost_more_than_keepers() {
+            return;
+        }
         let oracle = self.oracle.clone();
-        for (value, facts) in oracle.values.iter().filter(|(_, f)| f.health > Health::Weakened) {
-            let mut open = oracle.tickets.values().filter(|t| t.ticket.kind == TicketKind::Open);
-            if too_many || open.any(|t| t.ticket.handles.iter().any(|h| h.value == *value)) {
-                for inner in &facts.inner {
-                    self.oracle.edit(|oracle| oracle.worsen(inner.value, Health::Forfeit));
-                }
-            }
+        let lost = oracle.values.values().filter(|facts| facts.health > Health::Weakened);
+        for inner in lost.flat_map(|facts| &facts.inner) {
+            self.oracle.edit(|oracle| oracle.worsen(inner.value, Health::Forfeit));
         }
     }
 
@@ -247,11 +247,6 @@ impl Cluster {
         let nodes = (1..).map(NodeId).take_while(|node| view.knows_node(*node));
         let upsets = nodes.filter(|node| view.members.get(node).is_none_or(|m| m.draining));
         upsets.count() > 1 + usize::from(view.backups)
-    }
-
-    /// Whether open tickets for this value must outlast the loss of both its keepers.
-    fn tickets_outlast(&self, handle: Handle) -> bool {
-        !handle.nested && !self.has_lost_more_than_keepers()
     }
 
     /// Takes what a node tells a worker. Every error needs a cause.
@@ -378,7 +373,7 @@ impl Cluster {
                     let is_unspent = !self.relying_on(&self.oracle.tickets[&ticket.id]).is_empty();
                     let outlasts = ticket.kind == TicketKind::Open
                         && is_unspent
-                        && self.tickets_outlast(*handle);
+                        && !self.has_lost_more_than_keepers();
                     (is_lost(handle) && !outlasts) || !promised.iter().any(keeps_it)
                 })
             }
@@ -450,7 +445,7 @@ impl Cluster {
         let held = self.oracle.handles.iter().filter(|held| self.is_live(held.0));
         let held = self.oracle.with_contents(held.map(|held| (held.0.node, held.1)).collect());
         let is_held =
-            |handle| self.tickets_outlast(handle) || held.iter().any(|held| held.1 == handle);
+            |handle| !self.has_lost_more_than_keepers() || held.iter().any(|held| held.1 == handle);
         for (_, handle @ Handle { value, carried, .. }) in self.promised() {
             let health = self.oracle.values[&value].health;
             if carried

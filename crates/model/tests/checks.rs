@@ -21,6 +21,10 @@ enum Start {
     Empty,
     /// Only an open ticket holds it. There are three nodes.
     InOpenTicket,
+    /// The same among two nodes.
+    InOpenTicketOfTwo,
+    /// Only an open ticket holds it, and it alone holds a value that node 3 owns.
+    NestInOpenTicket,
     /// Node 3 owns and holds an outer value, which alone holds the first.
     Nest,
     /// The same, and node 3's handle is carried.
@@ -42,11 +46,15 @@ impl Start {
             Self::HeldBesideNeighbour | Self::InOpenTicket => Cluster::lean(3, &[[1, 2]], settings),
             Self::Empty => return Cluster::lean(3, &[[1, 2], [1, 3]], settings),
             Self::Nest | Self::CarriedNest => Cluster::lean(3, &[[1, 2], [3, 2]], settings),
+            Self::InOpenTicketOfTwo => Cluster::lean(2, &[[1, 2]], settings),
+            Self::NestInOpenTicket => Cluster::lean(3, &[[1, 2], [3, 2]], settings),
             Self::CarriedOnItsWay => Cluster::lean(4, &[[1, 2]], settings),
             Self::Unpruned { backups } => Cluster::new(2, Settings { backups, ..settings }),
         };
         let workers @ [first, _, third, fourth] = k.workers();
-        let value = k.put(first, &[]);
+        let inner = matches!(self, Self::NestInOpenTicket).then(|| k.put_for(third, first));
+        let value = k.put(first, inner.as_slice());
+        inner.into_iter().for_each(|inner| k.drop(first, inner));
         match self {
             Self::Held { by: 1, .. } | Self::Unpruned { .. } | Self::Empty => {}
             Self::Held { by, .. } => k.pass(first, workers[by - 1], value),
@@ -54,7 +62,7 @@ impl Start {
                 k.add_worker(NodeId(3));
                 k.pass(first, third, value);
             }
-            Self::InOpenTicket => {
+            Self::InOpenTicket | Self::InOpenTicketOfTwo | Self::NestInOpenTicket => {
                 k.issue(first, TicketKind::Open, value);
                 k.drop(first, value);
             }
@@ -292,11 +300,18 @@ part!(both_keepers_cut_off {
         nodes!(Start::InOpenTicket, expulsions: 2, returns: 1) => {
             open_tickets_must_come_back: NoTicketsBack;
         },
+        nodes!(Start::NestInOpenTicket, expulsions: 2, returns: 1) => {
+            an_open_ticket_must_have_a_witness: NoTicketWitness;
+        },
+        nodes!(Start::InOpenTicketOfTwo, expulsions: 2, returns: 1, cancels: 1, tidying: true) => {
+            a_lone_owner_must_record_what_ends: SpendAlone;
+        },
     ],
     large: [
         nodes!(AT_THIRD, expulsions: 2, returns: 1, fetches: 1, early_timers: 1),
         nodes!(AT_THIRD, expulsions: 2, returns: 1, tidying: true),
         nodes!(AT_THIRD, expulsions: 2, returns: 2),
+        nodes!(Start::NestInOpenTicket, expulsions: 2, cancels: 1),
         nodes!(AT_THIRD, expulsions: 2, returns: 1, issue: Issue::Open, issues: 1),
     ],
     largest: [nodes!(Start::InOpenTicket, expulsions: 2, returns: 1, loads: 1), nodes!(Start::Nest, expulsions: 2, returns: 1)],

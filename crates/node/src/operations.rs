@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, str::FromStr, sync::Arc, thread, time::Duration};
 
 use moorings_ipc::{Failure, FailureKind, Operation};
-use moorings_protocol::{Change, NodeId, ParseIdError, ValueId, View, WorkerId};
+use moorings_protocol::{Change, NodeId, ParseIdError, TicketId, ValueId, View, WorkerId};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::json;
 
@@ -16,6 +16,7 @@ use crate::{
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const CANCEL_POLLS: u32 = 100;
 
 type Result<T> = std::result::Result<T, Failure>;
 
@@ -29,13 +30,7 @@ pub(crate) fn perform(inbox: &Inbox, operation: Operation) -> Result<String> {
         Operation::Status => Ok(text(cluster.status())),
         Operation::List { limit } => Ok(text(cluster.inventory(limit))),
         Operation::Why { value } => cluster.why(cluster.parse(&value)?).map(text),
-        Operation::Cancel { ticket } => {
-            let answers = cluster.ask_all::<bool>(Question::Cancel(cluster.parse(&ticket)?));
-            let silent: Vec<_> =
-                answers.iter().filter(|a| a.1.is_none()).map(|a| a.0.to_string()).collect();
-            let found = answers.iter().any(|(_, found)| *found == Some(true));
-            Ok(text(json!({ "cancelled": found, "silent_hosts": silent })))
-        }
+        Operation::Cancel { ticket } => cluster.cancel(cluster.parse(&ticket)?).map(text),
         Operation::Drain => {
             cluster.drain().map(|()| text(json!({ "drained": cluster.me.to_string() })))
         }
@@ -172,6 +167,26 @@ impl<'a> Cluster<'a> {
             }));
         }
         holders.sort_by(|a, b| b.age_s.total_cmp(&a.age_s));
+    }
+
+    fn cancel(&self, ticket: TicketId) -> Result<serde_json::Value> {
+        let answers = self.ask_all::<bool>(Question::Cancel(ticket));
+        let that_said = |answers: &[(NodeId, Option<bool>)], said| -> Vec<NodeId> {
+            answers.iter().filter(|(_, answer)| *answer == said).map(|(node, _)| *node).collect()
+        };
+        let silent: Vec<_> = that_said(&answers, None).iter().map(NodeId::to_string).collect();
+        let mut unfinished = that_said(&answers, Some(true));
+        let result = json!({ "cancelled": !unfinished.is_empty(), "silent_hosts": silent });
+        // An owner with no backup has finished only when the registry knows.
+        for _ in 0..CANCEL_POLLS {
+            unfinished = that_said(&self.ask(unfinished, Question::Cancel(ticket)), Some(true));
+            if unfinished.is_empty() {
+                return Ok(result);
+            }
+            thread::sleep(POLL_INTERVAL);
+        }
+        let message = "the registry has not recorded the cancellation; try again";
+        Err(Failure::new(FailureKind::Unavailable, message))
     }
 
     fn drain(&self) -> Result<()> {

@@ -10,7 +10,7 @@ pub enum Holder {
     Worker(u32),
     /// Tickets that are addressed to this worker, or that it made reusable.
     Ticket(u32),
-    /// Copies of values that contain the handle, and their witnesses.
+    /// Copies of values that contain the handle, and witnesses that have stepped in for them.
     Contained,
     /// An expelled node was handed the value, and may have passed it on.
     StandIn,

@@ -125,6 +125,9 @@ impl Host {
         if node.advance(now) {
             self.turns_left = TURNS;
         }
+        if std::mem::take(&mut node.awaits_view) {
+            self.membership.hurry();
+        }
         let (second, rate) = (Duration::from_secs(1), self.settings.early_flushes_per_s);
         while rate > 0
             && self.budget_whole_at < now + second

@@ -1,6 +1,6 @@
 //! What nodes say to each other. Links deliver these once and in order.
 //!
-//! Each handle in a `Parcel`, `Contents` or `Witness` is a handoff. Both ends number a link's
+//! Each handle in a `Parcel` or in `Contents` is a handoff. Both ends number a link's
 //! handoffs by counting, so the numbers are not sent. Workers are named by their index on their node.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -88,13 +88,25 @@ pub enum Message {
     AskView,
     View(Arc<View>),
 
-    /// From a container's keeper: hold the handles inside it until it is freed.
+    /// From a container's keeper: remember what is inside it, in case its keepers are lost.
     Witness {
         value: ValueId,
         inner: Vec<Handle>,
     },
     /// From a witness to the container's owner. Answered by `Dismiss` when the container is freed.
-    Watch(ValueId),
+    Watch {
+        value: ValueId,
+        tickets: Vec<(TicketId, Option<Duration>)>,
+        is_holding: bool,
+    },
+    /// The owner has the container, so its witness need not hold the contents.
+    Rest(ValueId),
+    /// Like `Mirror`, to a witness. Answered by `Mirrored` if it has a token.
+    WitnessTicket {
+        token: Option<u64>,
+        value: ValueId,
+        op: TicketOp,
+    },
     Dismiss(ValueId),
 }
 

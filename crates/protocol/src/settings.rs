@@ -90,6 +90,10 @@ pub enum Flaw {
     ContentsNotHeld,
     /// Only the copies of a value hold the handles inside it, so they go if its keepers are cut off.
     NoWitness,
+    /// Only its keepers know of a container's open tickets.
+    NoTicketWitness,
+    /// An owner with no backup ends an open ticket without recording that in the view.
+    SpendAlone,
     /// A carried handle is delivered and covered before its bytes have arrived.
     CarriedWithoutBytes,
     /// A worker's handles stay held after it has gone.

@@ -1,16 +1,22 @@
 //! Who is in the cluster and where values live. Views are numbered, and each follows from the last.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, GroupId, NodeId, Settings, ValueId};
+use crate::{ClusterId, GroupId, NodeId, Settings, TicketId, ValueId};
 
 /// How many different backups a node can choose between for a put.
 const GROUPS_PER_NODE: usize = 3;
 
 /// A node whose backups all let it down can ask for more, up to this many.
 const MOST_GROUPS_PER_NODE: usize = 12;
+
+/// The view is read every second, so it must stay small whatever a lone host does.
+const MOST_SPENT: usize = 16_384;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct View {
@@ -55,6 +61,8 @@ pub struct Group {
     pub keepers_since: u64,
     /// The same for the keepers before these.
     pub earlier_keepers_since: u64,
+    /// Open tickets that ended while the owner had no backup to tell. An old keeper still has them.
+    pub spent: BTreeSet<TicketId>,
 }
 
 impl Group {
@@ -79,6 +87,10 @@ pub enum Change {
     Widen(NodeId),
     /// The group is empty, and nobody can put in it any more.
     Retire(GroupId),
+    /// This open ticket has ended, and the group has no backup to tell.
+    Spend(GroupId, TicketId),
+    /// The group has a backup again, which knows its open tickets.
+    ForgetSpent(GroupId),
 }
 
 impl View {
@@ -127,6 +139,12 @@ impl View {
     pub fn relieved_keepers(&self, group: &Group) -> Option<Vec<NodeId>> {
         let staying = self.staying(&group.keepers);
         (staying.len() < group.keepers.len() && staying.len() >= self.copies()).then_some(staying)
+    }
+
+    /// False once it is recorded, or if there is no room.
+    pub fn can_record_spent(&self, group: GroupId, ticket: TicketId) -> bool {
+        self.groups.get(&group).is_some_and(|group| !group.spent.contains(&ticket))
+            && self.groups.values().map(|group| group.spent.len()).sum::<usize>() < MOST_SPENT
     }
 
     /// The least busy member that keeps none of this node's groups, if the node may have another.
@@ -195,6 +213,14 @@ impl View {
             Change::Retire(id) => {
                 self.groups.remove(&id);
             }
+            Change::Spend(id, ticket) => {
+                if self.can_record_spent(id, ticket) {
+                    self.groups.entry(id).and_modify(|group| _ = group.spent.insert(ticket));
+                }
+            }
+            Change::ForgetSpent(id) => {
+                self.groups.entry(id).and_modify(|group| group.spent.clear());
+            }
         }
     }
 
@@ -221,6 +247,7 @@ impl View {
                 owner_since: since,
                 keepers_since: since,
                 earlier_keepers_since: 0,
+                spent: BTreeSet::new(),
             },
         );
         id

@@ -21,15 +21,6 @@ pub enum Stranded {
     Tickets(GroupId, StrandedTickets),
 }
 
-/// An inventory or a change to a ticket that some backups have yet to confirm.
-#[derive(Clone, Debug, Hash)]
-pub(super) struct Mirroring {
-    pub group: GroupId,
-    waiting_on: Vec<NodeId>,
-    /// What to say, and to whom, once they have.
-    then: Option<(NodeId, Message)>,
-}
-
 impl Node {
     /// What to take into the next membership, and the values to discard.
     pub fn into_stranded(self) -> (Vec<Stranded>, Vec<ValueId>) {
@@ -84,7 +75,7 @@ impl Node {
                 r.unsaved_on.clone_from(&backups);
             }
             self.tell_backups(value.group(), &Message::Keep(handle));
-            self.replace_witness(value);
+            self.rest_witnesses(value);
             self.end_put_if_saved(value);
         } else if let Some(owner) = self.view.owner_of(value) {
             self.tell(owner, Message::Kept(value));
@@ -130,13 +121,11 @@ impl Node {
             let Some(record) = self.record_mut(value) else { continue };
             record.unsaved_on = if handle.is_some() { backups.clone() } else { Vec::new() };
             values.extend(handle);
-            tickets.extend(record.tickets.iter().map(|(id, ticket)| {
-                (value, *id, ticket.deadline.map(|deadline| deadline.saturating_sub(now)))
-            }));
+            tickets.extend(record.tickets.iter().map(|(id, ticket)| (value, *id, ticket.ttl(now))));
         }
         let gap = self.ledgers[&group].gap.clone();
         let inventory = |token| Message::Inventory { token, group, values, tickets, gap };
-        self.mirror(group, then, inventory);
+        self.mirror_inventory(group, then, inventory);
     }
 
     pub(super) fn on_inventory(
@@ -157,30 +146,6 @@ impl Node {
         values.iter().for_each(|handle| self.keep(*handle, Purpose::Repair));
         for &(value, ticket, ttl) in tickets {
             self.apply_ticket_op(value, TicketOp::Save(ticket, ttl));
-        }
-    }
-
-    /// Sends the group's backups a message with a token, and says `then` once all have confirmed it.
-    pub(super) fn mirror(
-        &mut self,
-        group: GroupId,
-        then: Option<(NodeId, Message)>,
-        message: impl FnOnce(u64) -> Message,
-    ) {
-        let token = self.new_token();
-        self.tell_backups(group, &message(token));
-        self.mirrorings
-            .insert(token, Mirroring { group, waiting_on: self.backups_of(group), then });
-        self.on_mirrored(self.me, token);
-    }
-
-    pub(super) fn on_mirrored(&mut self, from: NodeId, token: u64) {
-        let Some(mirroring) = self.mirrorings.get_mut(&token) else { return };
-        mirroring.waiting_on.retain(|backup| *backup != from);
-        if mirroring.waiting_on.is_empty()
-            && let Some((to, message)) = self.mirrorings.remove(&token).and_then(|m| m.then)
-        {
-            self.tell(to, message);
         }
     }
 

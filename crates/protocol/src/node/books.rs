@@ -122,14 +122,10 @@ impl Node {
     }
 
     /// Rule 2: holds each handle in the sender's name until `to` covers its handoff.
+    /// The message with these handles must be the next on the link that has any.
     pub(super) fn hand_off(&mut self, to: NodeId, handles: &[Handle], sender: Holder) {
         let containers = handles.iter().filter(|handle| handle.nested && !handle.carried);
         self.appoint_witness(to, containers.map(|handle| handle.value));
-        self.count_handoffs(to, handles, sender);
-    }
-
-    /// The message with these handles must be the next on the link that has any.
-    pub(super) fn count_handoffs(&mut self, to: NodeId, handles: &[Handle], sender: Holder) {
         for &handle in handles {
             let holds_on = !self.settings.has(Flaw::NoHoldInTransit);
             let Some(account) = self.account(to) else { return };

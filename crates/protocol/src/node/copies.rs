@@ -213,11 +213,14 @@ impl Node {
                 self.note_lacking(value, from, view)
             };
         };
-        let holds = wanted && !self.settings.has(Flaw::ContentsNotHeld);
+        // A copy that holds them already may not be listed yet, so the handoffs wait for that too.
+        let holds = self.copies.contains_key(&value) && !self.settings.has(Flaw::ContentsNotHeld);
         self.take_handoffs(from, &inner, holds.then_some(Holder::Contained));
         if wanted {
             self.copies.entry(value).and_modify(|copy| copy.inner = Some(inner));
             self.copies_to_review.push(value);
+        } else if holds {
+            inner.iter().for_each(|handle| self.release(*handle, Holder::Contained, Grip::Handle));
         }
     }
 

@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use super::{Node, witness::Witness};
+use super::Node;
 use crate::{Flaw, GroupId, Handle, Message, NodeId, TicketId, TicketOp, Time, ValueId};
 
 /// Hosts that never return must not make the view grow, so an owner waits only for its latest gaps.
@@ -85,15 +85,26 @@ impl Node {
             return self.tell(from, done);
         };
         for (handle, id, ttl) in tickets {
-            // Without a witness, a container's contents may have been freed.
-            let is_whole = !handle.nested
-                || (self.record(handle.value))
-                    .is_some_and(|r| r.witnesses.values().any(|w| *w == Witness::Watching));
-            if is_whole && !cancelled.contains(&id) && !self.settings.has(Flaw::NoTicketsBack) {
+            let has_ended = cancelled.contains(&id) || self.view.groups[&group].spent.contains(&id);
+            if !has_ended && !self.settings.has(Flaw::NoTicketsBack) {
                 self.apply_ticket_op(handle.value, TicketOp::Save(id, ttl));
             }
         }
         self.send_inventory(group, Some((from, done)));
+    }
+
+    /// A witness is believed about one container, so that its contents wait for a keeper's return.
+    pub(super) fn restore_witnessed_tickets(
+        &mut self,
+        value: ValueId,
+        tickets: &[(TicketId, Option<Duration>)],
+    ) {
+        for &(id, ttl) in tickets {
+            let gap = self.ledgers[&value.group()].gap.as_ref();
+            if gap.is_some_and(|cancelled| !cancelled.contains(&id)) {
+                self.apply_ticket_op(value, TicketOp::Save(id, ttl));
+            }
+        }
     }
 
     /// Whether the ticket would hold the value if a keeper returned with it.

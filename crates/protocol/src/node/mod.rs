@@ -11,6 +11,7 @@ mod gap;
 mod inspect;
 mod list;
 mod mail;
+mod mirror;
 mod owner;
 mod put;
 mod tickets;
@@ -53,8 +54,8 @@ pub struct Node {
     /// The values whose bytes this host has or is pulling, for whatever reason.
     /// Boxed, since most of a table's buckets are empty.
     copies: Table<ValueId, Box<copies::Copy>>,
-    /// As a witness: the containers whose contents this node holds in case their keepers are lost.
-    witnessed: Table<ValueId, Vec<Handle>>,
+    /// As a witness: the containers whose contents this node will hold if their keepers are lost.
+    witnessed: Table<ValueId, witness::Witnessed>,
 
     /// Parcels, by receiver and sender, that wait for carried bytes or behind one that does.
     held_back: BTreeMap<(u32, WorkerId), VecDeque<Parcel>>,
@@ -63,7 +64,7 @@ pub struct Node {
     /// Those that this host was keeping when it was expelled, until their new owners know them.
     stranded_tickets: BTreeMap<GroupId, gap::StrandedTickets>,
     asks: BTreeMap<u64, tickets::Ask>,
-    mirrorings: BTreeMap<u64, backup::Mirroring>,
+    mirrorings: BTreeMap<u64, mirror::Mirroring>,
     timers: BTreeSet<(Time, Timer)>,
 
     next_worker: u32,
@@ -71,6 +72,8 @@ pub struct Node {
     next_token: u64,
     /// Peers with bookkeeping about a large value.
     hurried: BTreeSet<NodeId>,
+    /// A call has begun to wait for one of [`Self::wanted_changes`].
+    pub(crate) awaits_view: bool,
 
     // Work that `settle` finishes before any call returns. Queues, so deep nests need no deep stack.
     loopback: VecDeque<Message>,
@@ -142,6 +145,7 @@ impl Node {
             next_serial: random >> 25,
             next_token: 0,
             hurried: BTreeSet::new(),
+            awaits_view: false,
             loopback: VecDeque::new(),
             copies_to_review: Vec::new(),
             peers_to_flush: BTreeSet::new(),
@@ -186,6 +190,7 @@ impl Node {
         let calls = self.calls.range((index, CallId(0))..=(index, CallId(u64::MAX)));
         for key in calls.map(|(key, _)| *key).collect::<Vec<_>>() {
             self.stop_call(key);
+            self.orphan_asks(key);
         }
         self.drop_tickets_where(|holder, _| holder == index);
         if !self.settings.has(Flaw::DeadWorkerHolds) {
@@ -284,8 +289,14 @@ impl Node {
             Message::Unwanted(values) => self.on_unwanted(from, values),
             Message::AskContents(value) => self.on_ask_contents(from, value),
             Message::Contents { value, inner } => self.on_contents(from, view, value, inner),
-            Message::Witness { value, inner } => self.on_witness(from, value, inner),
-            Message::Watch(value) => self.on_watch(from, view, value),
+            Message::Witness { value, inner } => self.on_witness(view, value, inner),
+            Message::Watch { value, tickets, is_holding } => {
+                self.on_watch(from, view, value, &tickets, is_holding);
+            }
+            Message::Rest(value) => self.on_rest(from, value),
+            Message::WitnessTicket { token, value, op } => {
+                self.on_witness_ticket(from, token, value, op);
+            }
             Message::Dismiss(value) => self.on_dismiss(from, value),
             Message::Ask { token, handle, op } => self.on_ask(from, view, token, handle, op),
             Message::Answer { token, fate } => self.on_answer(token, fate),

@@ -1,6 +1,6 @@
 //! The owner's side of listing: holder lists, the barrier (rule 6), and freeing.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use super::{CallKey, Node, list::HolderList, witness::Witness};
 use crate::{
@@ -29,7 +29,7 @@ pub(super) struct Record {
     pub unsaved_on: Vec<NodeId>,
     /// The put that is waiting for them.
     pub put: Option<CallKey>,
-    /// For a container, the other nodes that hold what is inside it.
+    /// For a container, the other nodes that know what is inside it.
     pub witnesses: BTreeMap<NodeId, Witness>,
     /// An add made this record, so the value was lost or had been freed. A host that returns can
     /// bring it back, but the values inside it may be gone for good.
@@ -40,6 +40,12 @@ pub(super) struct Record {
 pub(super) struct OpenTicket {
     pub since: Time,
     pub deadline: Option<Time>,
+}
+
+impl OpenTicket {
+    pub fn ttl(&self, now: Time) -> Option<Duration> {
+        self.deadline.map(|deadline| deadline.saturating_sub(now))
+    }
 }
 
 impl Record {

@@ -210,7 +210,7 @@ impl Node {
             .min_by_key(|id| {
                 let backups = self.view.groups[id].backups();
                 let records = backups.iter().map(|backup| &self.peers[backup].as_backup);
-                let avoided = records.clone().any(|record| record.avoid_until > self.now);
+                let avoided = backups.iter().any(|backup| self.is_avoided(*backup));
                 // A group with a second backup is being drained, and should be left to finish.
                 let bytes_sent = records.map(|record| record.bytes_sent).max();
                 (avoided, backups.len(), !self.view.spans_racks(&self.view.groups[id]), bytes_sent)
@@ -245,6 +245,10 @@ impl Node {
 
     fn latest_backups(&self, put: &Put) -> Vec<NodeId> {
         put.attempts.last().map(|value| self.backups_of(value.group())).unwrap_or_default()
+    }
+
+    pub(super) fn is_avoided(&self, peer: NodeId) -> bool {
+        self.peers[&peer].as_backup.avoid_until > self.now
     }
 
     fn avoid(&mut self, peer: NodeId) {

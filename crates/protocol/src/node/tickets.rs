@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use super::{Call, CallKey, Misuse, Node, Outcome, Reason, Timer, owner::OpenTicket};
 use crate::{
-    CallId, Content, Fate, Flaw, GroupId, Handle, Holder, Message, NodeId, Ticket, TicketId,
-    TicketKind, TicketOp, Time, ValueId, WorkerId, holds::Grip,
+    CallId, Change, Content, Fate, Flaw, GroupId, Handle, Holder, Message, NodeId, Ticket,
+    TicketId, TicketKind, TicketOp, Time, ValueId, WorkerId, holds::Grip,
 };
 
 #[derive(Clone, Debug, Hash)]
@@ -32,7 +32,7 @@ pub(super) struct Ask {
 #[derive(Clone, Debug, Hash)]
 pub(super) struct Asks {
     goal: Goal,
-    /// Held in transit until then.
+    /// Held in transit until then, or until the worker goes.
     handles: Vec<Handle>,
     unanswered: usize,
     worst: Fate,
@@ -115,15 +115,17 @@ impl Node {
     }
 
     /// Cancels what this node has of a ticket that is known only by its id. An operator asks every
-    /// node. Returns whether there was anything.
+    /// node, and again until there is nothing. Returns whether there was anything.
     pub fn cancel_here(&mut self, id: TicketId) -> bool {
         let values: Vec<ValueId> = (self.ledgers.values())
             .flat_map(|ledger| ledger.records.keys_where(|_, r| r.tickets.contains_key(&id)))
             .collect();
         values.iter().for_each(|value| self.expire_open_ticket(*value, id));
+        self.witnessed.iter_mut().for_each(|(_, container)| _ = container.tickets.remove(&id));
         let held = self.drop_tickets_where(|_, ticket| ticket == id);
         self.settle();
-        held || !values.is_empty()
+        let is_unrecorded = |change| matches!(change, Change::Spend(_, ticket) if ticket == id);
+        held || !values.is_empty() || self.spends_to_record().any(is_unrecorded)
     }
 
     /// Takes over handles that are already held in the name of `holder`'s tickets.
@@ -154,6 +156,20 @@ impl Node {
         let keys: Vec<_> = self.tickets.keys().copied().filter(|key| test(key.0, key.1)).collect();
         keys.iter().for_each(|&(holder, id)| self.drop_ticket(holder, id));
         !keys.is_empty()
+    }
+
+    /// Lets go of what the call of a worker that has gone was holding, since an answer may be long
+    /// in coming. A ticket that it was making is withdrawn, and one that it was loading is still spent.
+    pub(super) fn orphan_asks(&mut self, key: CallKey) {
+        let Some(Call::Asks(Asks { goal, handles, .. })) = self.calls.get(&key).cloned() else {
+            return;
+        };
+        if let Goal::Issue(id) = goal {
+            self.calls.remove(&key);
+            self.asks.retain(|_, ask| ask.call != Some(key));
+            self.withdraw(id, &handles);
+        }
+        handles.iter().for_each(|h| self.release(*h, Holder::Worker(key.0), Grip::Transit));
     }
 
     /// Asks again under new tokens. An answer to the old question must not end the call: the ticket
@@ -204,22 +220,7 @@ impl Node {
         {
             self.tell(to, answer);
         }
-        self.mirror(group, then, |token| Message::Mirror { token, value, op });
-        self.apply_ticket_op(value, op);
-    }
-
-    pub(super) fn on_mirror(
-        &mut self,
-        from: NodeId,
-        view: u64,
-        token: u64,
-        value: ValueId,
-        op: TicketOp,
-    ) {
-        if self.is_current(value.group(), view) {
-            self.apply_ticket_op(value, op);
-            self.tell(from, Message::Mirrored { token });
-        }
+        self.change_tickets(value, op, then);
     }
 
     pub(super) fn on_answer(&mut self, token: u64, fate: Fate) {
@@ -256,11 +257,10 @@ impl Node {
 
     /// A backup does this by its own clock too, in case the owner is lost before it can say so.
     pub(super) fn expire_open_ticket(&mut self, value: ValueId, id: TicketId) {
-        let op = TicketOp::Spend(id);
-        if self.owns(value.group()) {
-            self.mirror(value.group(), None, |token| Message::Mirror { token, value, op });
+        match self.owns(value.group()) {
+            true => self.change_tickets(value, TicketOp::Spend(id), None),
+            false => self.apply_ticket_op(value, TicketOp::Spend(id)),
         }
-        self.apply_ticket_op(value, op);
     }
 
     pub(super) fn erase_open_ticket(&mut self, value: ValueId, id: TicketId) {
@@ -319,6 +319,13 @@ impl Node {
         self.tell(owner, Message::Ask { token, handle, op });
     }
 
+    /// Nobody will ever have this ticket's bytes, so nobody else would cancel it.
+    fn withdraw(&mut self, id: TicketId, handles: &[Handle]) {
+        for &handle in handles {
+            self.ask(Ask { call: None, handle, op: TicketOp::Spend(id) });
+        }
+    }
+
     fn end_asks_if_answered(&mut self, key: CallKey) {
         let Some(Call::Asks(asks @ Asks { unanswered: 0, .. })) = self.calls.get_mut(&key) else {
             return;
@@ -337,20 +344,18 @@ impl Node {
         let Some(Call::Asks(Asks { goal, handles, worst, .. })) = self.calls.remove(&key) else {
             return;
         };
-        let holder = Holder::Worker(key.0);
-        let all_alive = worst == Fate::Alive;
-        let succeeded = all_alive && self.workers.contains_key(&key.0);
-        for handle in handles {
-            match goal {
-                Goal::Load | Goal::Spend if succeeded => self.acquire(handle, holder, Grip::Handle),
-                // Nobody will ever have the ticket's bytes, so nobody else would withdraw it.
-                Goal::Issue(id) if !succeeded => {
-                    self.ask(Ask { call: None, handle, op: TicketOp::Spend(id) });
-                }
-                _ => {}
-            }
-            self.release(handle, holder, Grip::Transit);
+        if !self.workers.contains_key(&key.0) {
+            return;
         }
+        let (holder, all_alive) = (Holder::Worker(key.0), worst == Fate::Alive);
+        match goal {
+            Goal::Load | Goal::Spend if all_alive => {
+                handles.iter().for_each(|handle| self.acquire(*handle, holder, Grip::Handle));
+            }
+            Goal::Issue(id) if !all_alive => self.withdraw(id, &handles),
+            _ => {}
+        }
+        handles.iter().for_each(|handle| self.release(*handle, holder, Grip::Transit));
         let result = match goal {
             Goal::Issue(_) if !all_alive => Err(Reason::ValueLost),
             Goal::LoadOpen(_) if !all_alive => Err(Reason::ValueLost),

@@ -32,10 +32,8 @@ impl Node {
         for value in self.holds.keys_where(|value, _| new_owner.contains(&value.group())) {
             self.relist(value);
         }
-        for value in self.witnessed.keys_where(|value, _| new_owner.contains(&value.group())) {
-            self.watch(value);
-        }
-        self.replace_witnesses(&new_owner);
+        self.review_witnessing(&new_owner);
+        self.review_mirrorings();
         stand_ins.sort_unstable();
         for stand_in in stand_ins {
             self.stand_in(stand_in);
@@ -84,9 +82,12 @@ impl Node {
                     let ready = is_mirrored() || self.settings.has(Flaw::DrainEarly);
                     ready.then_some(Change::Relieve(id))
                 } else {
-                    None
+                    let is_shared = !group.backups().is_empty() && ledger.gap.is_none();
+                    (!group.spent.is_empty() && is_shared && is_mirrored())
+                        .then_some(Change::ForgetSpent(id))
                 }
             })
+            .chain(self.spends_to_record())
             .chain(self.needs_another_backup().then_some(Change::Widen(self.me)))
             .collect()
     }

@@ -95,3 +95,17 @@ fn hosts_that_never_return_do_not_make_the_view_grow() {
     let foreign = k.view().groups.values().filter(|group| group.creator != NodeId(1));
     assert_eq!(foreign.count(), 8);
 }
+
+#[test]
+fn a_ticket_that_ends_on_a_lone_host_stays_ended_when_that_host_is_lost() {
+    let (mut k, [o, b]) = cluster();
+    let (_, ticket) = only_in_ticket(&mut k, o);
+    k.expel(b);
+    k.settle();
+    k.begin(o, Op::Cancel(ticket));
+    k.come_to_rest();
+    assert_eq!(k.result(o), Some(Ok(Outcome::Nothing)));
+    k.step(Step::Return(b.node));
+    k.expel(o);
+    k.assert_all_freed();
+}

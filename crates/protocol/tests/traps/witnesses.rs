@@ -141,3 +141,79 @@ fn the_lost_containers_new_owner_is_lost_too() {
     k.step(Step::Return(backup));
     assert_whole(&mut k, a, &[outer, inner]);
 }
+
+#[test]
+fn a_silent_witness_does_not_delay_the_contents() {
+    let (mut k, [o, _b, p, _q, a]) = cluster();
+    let (outer, inner) = nest(&mut k, o, p);
+    k.send(o, a, outer);
+    k.settle();
+    k.drop(a, outer);
+    k.settle();
+    k.drop(o, outer);
+    k.settle_without(a);
+    assert_eq!(k.copies(inner), []);
+    k.assert_all_freed();
+}
+
+#[test]
+fn a_witness_steps_back_once_the_new_owner_has_the_container() {
+    let (mut k, [o, _b, p, _q, a]) = cluster();
+    let (outer, inner) = nest(&mut k, o, p);
+    k.pass(o, a, outer);
+    k.settle();
+    let backup = cut_off_keepers(&mut k, outer);
+    assert!(k.listed(inner).contains(&(a.node, Holder::Contained)));
+    k.step(Step::Return(backup));
+    k.come_to_rest();
+    let keepers = &k.view().group_of(outer.value).unwrap().keepers;
+    assert!(k.listed(inner).iter().all(|(node, _)| keepers.contains(node)));
+    assert_whole(&mut k, a, &[outer, inner]);
+}
+
+#[test]
+fn a_container_that_only_an_open_ticket_holds_comes_back_whole() {
+    let (mut k, [o, _b, p, _q, a]) = cluster();
+    let (outer, inner) = nest(&mut k, o, p);
+    let ticket = k.issue(o, TicketKind::Open, outer);
+    k.drop(o, outer);
+    k.settle();
+    let backup = cut_off_keepers(&mut k, outer);
+    assert_eq!(k.call(a, Op::Load(ticket.clone())), Err(Reason::ValueLost));
+    k.step(Step::Return(backup));
+    k.come_to_rest();
+    k.call(a, Op::Load(ticket)).unwrap();
+    assert_whole(&mut k, a, &[outer, inner]);
+}
+
+#[test]
+fn cancelling_that_ticket_frees_the_contents_though_no_keeper_returns() {
+    for is_before in [true, false] {
+        let (mut k, [o, _b, p, _q, a]) = cluster();
+        let (outer, _) = nest(&mut k, o, p);
+        let ticket = k.issue(o, TicketKind::Open, outer);
+        if is_before {
+            k.call(o, Op::Cancel(ticket.clone())).unwrap();
+        }
+        cut_off_keepers(&mut k, outer);
+        if !is_before {
+            k.call(a, Op::Cancel(ticket)).unwrap();
+        }
+        k.assert_all_freed();
+    }
+}
+
+#[test]
+fn a_dead_workers_ticket_does_not_wait_for_a_silent_witness() {
+    let (mut k, [o, b, a]) = cluster();
+    let inner = k.put(o, &[]);
+    let outer = k.put(o, &[inner]);
+    k.begin(o, Op::Issue(k.ticket(o, TicketKind::Open, outer), None));
+    let silent = if k.copies(outer).contains(&a.node) { b } else { a };
+    k.settle_without(silent);
+    assert_eq!(k.result(o), None);
+    k.begin(o, Op::Exit);
+    k.settle_without(silent);
+    assert_eq!(k.copies(outer), []);
+    k.assert_all_freed();
+}

@@ -1,0 +1,131 @@
+//! An owner answers for its open tickets only once whoever would outlive it knows the same.
+//!
+//! That is its backups, and a container's witness. An owner that is alone has only the registry.
+
+use std::collections::BTreeSet;
+
+use super::Node;
+use crate::{Change, Flaw, GroupId, Message, NodeId, TicketId, TicketOp, ValueId};
+
+/// An inventory or a change to a ticket that has yet to be confirmed.
+#[derive(Clone, Debug, Hash)]
+pub(super) struct Mirroring {
+    pub group: GroupId,
+    value: Option<ValueId>,
+    backups: Vec<NodeId>,
+    witnesses: BTreeSet<NodeId>,
+    /// A ticket that has ended, which the view has yet to show.
+    unrecorded: Option<TicketId>,
+    /// What to say, and to whom, once it is.
+    then: Option<(NodeId, Message)>,
+}
+
+impl Node {
+    pub(super) fn mirror_inventory(
+        &mut self,
+        group: GroupId,
+        then: Option<(NodeId, Message)>,
+        inventory: impl FnOnce(u64) -> Message,
+    ) {
+        let (token, backups) = (self.new_token(), self.backups_of(group));
+        self.tell_backups(group, &inventory(token));
+        let witnesses = BTreeSet::new();
+        let mirroring =
+            Mirroring { group, value: None, backups, witnesses, unrecorded: None, then };
+        self.mirrorings.insert(token, mirroring);
+        self.end_mirroring_if_confirmed(token);
+    }
+
+    /// Makes a change to an owned value's open tickets, for a call on the node that `then` names.
+    pub(super) fn change_tickets(
+        &mut self,
+        value: ValueId,
+        op: TicketOp,
+        then: Option<(NodeId, Message)>,
+    ) {
+        let (token, group) = (self.new_token(), value.group());
+        let backups = self.backups_of(group);
+        self.tell_backups(group, &Message::Mirror { token, value, op });
+        if let TicketOp::Save(..) = op {
+            self.apply_ticket_op(value, op);
+            self.appoint_ticket_witness(value, then.as_ref().map_or(self.me, |(asker, _)| *asker));
+        }
+        let witnesses = self.witnesses_to_confirm(value, op);
+        for witness in &witnesses {
+            self.tell(*witness, Message::WitnessTicket { token: Some(token), value, op });
+        }
+        let mut unrecorded = None;
+        if let TicketOp::Spend(id) = op {
+            let is_alone = self.view.backups && backups.is_empty();
+            let needs_record = is_alone && !self.settings.has(Flaw::SpendAlone);
+            unrecorded = (needs_record && self.view.can_record_spent(group, id)).then_some(id);
+            self.awaits_view |= unrecorded.is_some();
+            self.apply_ticket_op(value, op);
+        }
+        let value = Some(value);
+        self.mirrorings
+            .insert(token, Mirroring { group, value, backups, witnesses, unrecorded, then });
+        self.end_mirroring_if_confirmed(token);
+    }
+
+    pub(super) fn on_mirror(
+        &mut self,
+        from: NodeId,
+        view: u64,
+        token: u64,
+        value: ValueId,
+        op: TicketOp,
+    ) {
+        if self.is_current(value.group(), view) {
+            self.apply_ticket_op(value, op);
+            self.tell(from, Message::Mirrored { token });
+        }
+    }
+
+    /// A witness that has become a backup confirms as each, in that order.
+    pub(super) fn on_mirrored(&mut self, from: NodeId, token: u64) {
+        let Some(mirroring) = self.mirrorings.get_mut(&token) else { return };
+        match mirroring.backups.iter().position(|backup| *backup == from) {
+            Some(index) => _ = mirroring.backups.remove(index),
+            None => _ = mirroring.witnesses.remove(&from),
+        }
+        self.end_mirroring_if_confirmed(token);
+    }
+
+    /// Stops waiting for witnesses that the new view has expelled, and for what it has recorded.
+    pub(super) fn review_mirrorings(&mut self) {
+        for mirroring in self.mirrorings.values_mut() {
+            mirroring.witnesses.retain(|witness| self.view.members.contains_key(witness));
+            mirroring.unrecorded.take_if(|id| !self.view.can_record_spent(mirroring.group, *id));
+        }
+        for token in self.mirrorings.keys().copied().collect::<Vec<_>>() {
+            self.end_mirroring_if_confirmed(token);
+        }
+    }
+
+    pub(super) fn spends_to_record(&self) -> impl Iterator<Item = Change> {
+        self.mirrorings.values().filter_map(|m| Some(Change::Spend(m.group, m.unrecorded?)))
+    }
+
+    fn witnesses_to_confirm(&self, value: ValueId, op: TicketOp) -> BTreeSet<NodeId> {
+        match op {
+            TicketOp::Check(_) => BTreeSet::new(),
+            _ if self.record(value).is_some() => self.ticket_witnesses(value).collect(),
+            // An earlier change has freed it, and its witnesses may not have heard.
+            _ => (self.mirrorings.values().filter(|earlier| earlier.value == Some(value)))
+                .flat_map(|earlier| earlier.witnesses.iter().copied())
+                .collect(),
+        }
+    }
+
+    fn end_mirroring_if_confirmed(&mut self, token: u64) {
+        let Mirroring { backups, witnesses, unrecorded, .. } = &self.mirrorings[&token];
+        if backups.is_empty()
+            && witnesses.is_empty()
+            && unrecorded.is_none()
+            && let Some((to, message)) = self.mirrorings.remove(&token).and_then(|m| m.then)
+        {
+            self.tell(to, message);
+        }
+    }
+}

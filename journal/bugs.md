@@ -167,6 +167,9 @@ Found by reading the node and the client. Each has a test in `crates/cli/tests/c
   free in 15 s. Once smaller puts are being refused too, the largest holds the line until it has waited 5 s.
   A strict queue would let one put that can never fit stop the host for 20 s.
   (`small_puts_do_not_starve_a_large_one`)
+  That test still failed in 8 of 56 runs. Only the refusal of a *later* put made the largest hold the line, and a
+  producer that drops a value and puts the next at once takes its own megabyte, so it is never refused. Now any
+  smaller put's refusal counts: 80 runs of 80 passed, and the slowest took 2.5 s.
 - **A lost wake-up.** A crowded node wakes a receiver late, and only if its ring is unread. One thread polled,
   emptied the ring and took one message of two, and another slept through its whole timeout beside the second.
   A thread that leaves a message behind now wakes the others.

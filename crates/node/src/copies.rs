@@ -187,13 +187,14 @@ impl Daemon {
             self.now < largest.since + LONGEST_HOLD
                 && self.waiting(largest.call.0, largest.call.1).is_some()
         });
-        let ahead = largest.filter(|largest| largest.len > len && largest.since <= claim.since);
-        if ahead.is_some_and(|ahead| ahead.holds_line) {
+        let larger = largest.filter(|largest| largest.len > len);
+        if larger.is_some_and(|larger| larger.holds_line && larger.since <= claim.since) {
             return;
         }
         let Some(room) = self.allocate(len, Room::Saved) else {
-            self.copies.largest_refused = match ahead {
-                Some(ahead) => Some(Claim { holds_line: true, ..ahead }),
+            self.copies.largest_refused = match larger {
+                // An older claim counts too: newer ones may each find room that they just freed.
+                Some(larger) => Some(Claim { holds_line: true, ..larger }),
                 None if self.now >= claim.since + LONGEST_HOLD => largest,
                 None => largest.filter(|largest| largest.len >= len).or(Some(claim)),
             };

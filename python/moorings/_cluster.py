@@ -15,7 +15,7 @@ import sys
 import sysconfig
 import tempfile
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any, Self
 
@@ -265,9 +265,18 @@ def flags(settings: dict[str, Any]) -> list[str]:
 
 def default_memory(hosts: int) -> int:
     machine = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    with contextlib.suppress(OSError, ValueError):  # No container, or one without a limit.
-        machine = min(machine, int(Path("/sys/fs/cgroup/memory.max").read_text()))
-    return max(machine // 2 // hosts, 64 << 20) >> 20 << 20
+    usable = min([machine, *cgroup_limits(Path("/proc/self/cgroup"), Path("/sys/fs/cgroup"))])
+    return max(usable // 2 // hosts, 64 << 20) >> 20 << 20
+
+
+def cgroup_limits(membership: Path, root: Path) -> Iterator[int]:
+    """As `moorings node` reads them. A container's is at the root, and a batch job's further in."""
+    group = ""
+    with contextlib.suppress(OSError):
+        group = membership.read_text().partition("0::/")[2].partition("\n")[0]
+    for level in (Path(group), *Path(group).parents):
+        with contextlib.suppress(OSError, ValueError):  # This level has no limit.
+            yield int((root / level / "memory.max").read_text())
 
 
 def executable() -> str:

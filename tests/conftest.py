@@ -1,5 +1,4 @@
 import contextlib
-import socket
 import subprocess
 import urllib.request
 import uuid
@@ -10,38 +9,22 @@ import moorings
 
 pytest.register_assert_rewrite("support", "toolchain")
 
-from support import ROOT, eventually, leave_out  # noqa: E402
+from support import ROOT, etcd_command, eventually, free_port  # noqa: E402
 from toolchain import Toolchain  # noqa: E402
-
-
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return probe.getsockname()[1]
 
 
 @pytest.fixture(scope="session")
 def etcd(tmp_path_factory):
     """The host and port of a real etcd."""
-    program = ROOT / ".tools" / "etcd"
-    if not program.exists():
-        leave_out("needs etcd: run scripts/install-etcd")
     directory = tmp_path_factory.mktemp("etcd")
     clients, peers = (f"http://127.0.0.1:{free_port()}" for _ in range(2))
-    flags = {
-        "data-dir": directory / "data",
-        "listen-client-urls": clients,
-        "advertise-client-urls": clients,
-        "listen-peer-urls": peers,
-        "initial-advertise-peer-urls": peers,
-        "initial-cluster": f"default={peers}",
-    }
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
     def healthy():
         with contextlib.suppress(OSError), direct.open(f"{clients}/health", timeout=1) as reply:
             return b"true" in reply.read()
 
-    words = [program, *(f"--{name}={value}" for name, value in flags.items())]
+    words = etcd_command(directory / "data", clients, peers)
     with open(directory / "log", "w") as log, subprocess.Popen(words, stderr=log) as server:
         try:
             eventually(healthy, 60, (directory / "log").read_text)

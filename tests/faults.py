@@ -12,7 +12,7 @@ import urllib.request
 import numpy as np
 
 import moorings
-from support import MB, ROOT, WARM_POOL_BYTES, command, eventually, leave_out, noise, shared_bytes
+from support import MB, WARM_POOL_BYTES, command, etcd_command, eventually, noise, shared_bytes
 
 EXPELLED_BY_SECONDS = 33
 
@@ -138,9 +138,6 @@ class Traffic:
 
 class Etcd:
     def __init__(self, directory, members):
-        self.program = ROOT / ".tools" / "etcd"
-        if not self.program.exists():
-            leave_out("needs etcd: run scripts/install-etcd")
         self.data = directory
         # An address of its own, so that nobody takes its ports while it is down.
         host = f"127.254.{os.getpid() // 256 % 256}.{os.getpid() % 256}"
@@ -159,16 +156,8 @@ class Etcd:
     def start(self):
         everyone = ",".join(f"m{index}={peer}" for index, peer in enumerate(self.peers))
         for index, (client, peer) in enumerate(zip(self.clients, self.peers, strict=True)):
-            flags = {
-                "name": f"m{index}",
-                "data-dir": self.data / f"m{index}",
-                "listen-client-urls": f"http://{client}",
-                "advertise-client-urls": f"http://{client}",
-                "listen-peer-urls": peer,
-                "initial-advertise-peer-urls": peer,
-                "initial-cluster": everyone,
-            }
-            words = [self.program, *(f"--{name}={value}" for name, value in flags.items())]
+            name = f"m{index}"
+            words = etcd_command(self.data / name, f"http://{client}", peer, name, everyone)
             self.processes.append(subprocess.Popen(words, stderr=subprocess.DEVNULL))
         eventually(self.leader, 60)
 

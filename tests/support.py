@@ -3,6 +3,7 @@
 import contextlib
 import multiprocessing
 import os
+import socket
 import subprocess
 import sys
 import textwrap
@@ -27,6 +28,31 @@ SETTLE_SECONDS = 1.5
 def leave_out(reason):
     """Skips a test that lacks something, except in CI, where nothing may be left out."""
     (pytest.fail if os.environ.get("CI") == "true" else pytest.skip)(reason)
+
+
+def free_port():
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        return probe.getsockname()[1]
+
+
+def etcd_program():
+    if not (program := ROOT / ".tools" / "etcd").exists():
+        leave_out("needs etcd: run scripts/install-etcd")
+    return program
+
+
+def etcd_command(data, clients, peers, name="default", everyone=None):
+    """Starts one member of etcd, which is alone unless `everyone` lists them all."""
+    flags = {
+        "name": name,
+        "data-dir": data,
+        "listen-client-urls": clients,
+        "advertise-client-urls": clients,
+        "listen-peer-urls": peers,
+        "initial-advertise-peer-urls": peers,
+        "initial-cluster": everyone or f"{name}={peers}",
+    }
+    return [etcd_program(), *(f"--{flag}={value}" for flag, value in flags.items())]
 
 
 def eventually(condition, seconds=RECLAIM_SECONDS, explain=lambda: ""):

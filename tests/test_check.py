@@ -10,18 +10,16 @@ import sys
 import time
 from contextlib import ExitStack
 from dataclasses import replace
-from pathlib import Path
 
 import pytest
 
 import moorings
 from moorings.check import plan
 from moorings.check.record import Clock
-from support import leave_out
+from support import ROOT, etcd_program
 
 pytestmark = [pytest.mark.heavy, pytest.mark.timeout(900)]
 
-ROOT = Path(__file__).parent.parent
 CHECK = [sys.executable, "-m", "moorings.check"]
 CORES = min(len(os.sched_getaffinity(0)), 16)
 LOAD = ["--puts", str(8 + 2 * CORES), "--handoffs", str(50 * CORES)]
@@ -50,9 +48,7 @@ def debug_build():
 
 @pytest.fixture(scope="module")
 def verdict_of(tmp_path_factory):
-    etcd = ROOT / ".tools" / "etcd"
-    if not etcd.exists():
-        leave_out("needs etcd: run scripts/install-etcd")
+    etcd = etcd_program()
     runs = {
         name: ["--seconds", CLEAN_SECONDS, "--faults", ",".join(faults + WORKER_FAULTS)]
         for name, faults in CLEAN.items()

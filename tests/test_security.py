@@ -7,8 +7,7 @@ import subprocess
 import pytest
 
 import moorings
-from conftest import free_port
-from support import MB, ROOT, command, leave_out, noise
+from support import MB, command, etcd_command, free_port, noise
 from toolchain import need
 
 NOBODY = 65534
@@ -123,14 +122,11 @@ def certify(directory):
 def strict_etcd(tmp_path):
     """The URL of an etcd that demands client certificates, and the settings that satisfy it."""
     need("openssl")
-    if not (program := ROOT / ".tools" / "etcd").exists():
-        leave_out("needs etcd: run scripts/install-etcd")
     settings = certify(tmp_path / "site")
     address, peers = f"127.0.0.1:{free_port()}", f"http://127.0.0.1:{free_port()}"
-    words = [program, "--client-cert-auth", "--trusted-ca-file=ca.pem", "--cert-file=server.pem"]
-    words += ["--key-file=server.key", f"--initial-cluster=default={peers}"]
-    words += [f"--{use}-client-urls=https://{address}" for use in ("listen", "advertise")]
-    words += [f"--{use}-peer-urls={peers}" for use in ("listen", "initial-advertise")]
+    words = etcd_command("data", f"https://{address}", peers)
+    words += ["--client-cert-auth", "--trusted-ca-file=ca.pem"]
+    words += ["--cert-file=server.pem", "--key-file=server.key"]
     with subprocess.Popen(words, cwd=tmp_path / "site") as server:
         yield f"etcd://{address}", settings
         server.kill()

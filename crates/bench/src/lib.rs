@@ -2,6 +2,9 @@
 //!
 //! [`Play`] takes the place of a Python worker in `counts`, `bytes` and `steps`. [`Relay`] runs the
 //! chains of `relay`, beside one.
+//!
+//! One copy of the Python benchmark drives both this build and the baseline's, which has only
+//! [`Relay`]. That is why it keeps its own flags and lines.
 
 mod counts;
 mod parent;

@@ -233,3 +233,51 @@ A late load is told that a value is there. Both its keepers then crash while the
 later the load returns a handle whose fetch would raise `ValueLost`. The oracle called that an early free, because an earlier
 owner had once freed the value, rightly, and it survived only on a host that never heard. A [second reader](test-changes.md) agrees that the oracle is wrong here,
 and that it should ask for a copy at the time of the owner's answer. It now does, and the seed is in CI.
+
+and that it should ask for a copy at the time of the owner's answer. Until it does, the seed fails.
+
+## Five more in the node
+
+Each was suspected from reading, and then shown by a test with real processes.
+
+- **`fetch_rows` raised `ValueLost` for a value that `fetch` could read.** The node asked only the keepers, and did
+  not know that a returning host was offering the value. It no longer judges that a value is lost: when no keeper has
+  the part, it asks the protocol for the whole, and cuts the part from that.
+  (`part_of_a_value_can_be_fetched_while_its_owner_is_recovering_it`)
+- **One silent owner stopped every repair.** Two of its values took both of a new backup's turns, and a healthy owner's
+  8 values still had no backup 15 s later. Each list of sources now has its own queue.
+  (`repairs_from_a_silent_host_do_not_hold_up_the_others`)
+- **Repairs without room were all tried every 20 ms**, which woke an idle node 263 times in 4 s, and all started at once
+  when room came. They now wait in order of size, and those that fit go back to their queues.
+  (`repairs_without_room_let_the_node_sleep_and_go_on_once_there_is_some`)
+- **Large unsaved puts blocked each other.** Two hosts of 16 MB with two puts of 7 MB each saved none, since a backup could
+  go only a quarter beyond the capacity. One that starts within the capacity may now be as large as the unsaved puts, and its
+  excess does not count against a fetch. Holding puts back earlier would not do: one of 12 MB on each host blocks too.
+  (`hosts_that_are_full_of_large_unsaved_puts_still_back_each_other_up`)
+- **A node among the dead members of an old cluster said nothing.** It is right to expel nobody, since it can't tell that
+  from a partition. Its log and `moorings status` now say so, with the commands to run.
+  (`test_a_node_among_the_dead_members_of_an_old_cluster_says_what_to_do`)
+
+## A killed node's memory, and a forked child
+
+A child shared its parent's lock on the whole arena, so a worker that had forked could free nothing. The lock is now on
+an opening of the file that no child keeps, and each child gets a lock of its own on just the arrays that it inherits.
+(`test_a_forked_child_keeps_only_its_own_arrays_of_a_killed_nodes_memory`)
+
+A paused worker still keeps everything until it resumes or dies. Only it and the dead node knew its pins. A lock for
+each pin would let the other workers free the rest, but costs every fetch two system calls on one list that the whole host
+shares. A table of pins in shared memory would do too, and was not built. Neither helps when the paused worker is the
+only one: then no running process has the file.
+
+## Not found: a wait of 32 s
+
+One exchange of 12,000 took 32 s in [a run](../docs/performance.md) that lost 17% of its CPU and did not hold its rate. We
+read the loop, the rings, the links and the pulls for a lost wake-up, and found none. The loop looks at every ring at least
+once a second. A link is dialed again after 2 s without an acknowledgement, a handshake ends after 3 s, and a silent pull
+after 5 s. The waits near 30 s all end in an error or an expulsion.
+
+The run's own figures point at the benchmark. No worker was ever over 569 ms late with its load, so no put or fetch took
+longer than that. The worst direct wait and the worst relayed one were 32,374 and 32,580 ms, which suggests one exchange
+that was late before its paths parted. A wait counts from its planned start, and a worker that has fallen behind its plan
+still serves its load between events, so it can slip without bound while it never looks late. That is an inference: the run
+did not record when each exchange really began.

@@ -203,3 +203,33 @@ def test_workers_expelled_in_the_middle_of_a_put_harm_nothing(start, connect):
         saved.check()
     del held, saved
     await_pools_only(*cluster.nodes)
+
+
+FORKER = """
+    import os, sys, numpy as np, moorings
+    worker = moorings.connect(sys.argv[1])
+    handles = [worker.put(np.full(1 << 20, number)) for number in range(24)]
+    for_child = handles[7].fetch()
+    if not os.fork():
+        sys.stdin.readline()
+        print(set(for_child.tolist()), flush=True)
+        os._exit(0)
+    del for_child
+    kept = handles[9].fetch() if sys.argv[2] == "keeps" else np.array([9])
+    print(flush=True)
+    os.wait()
+    print(set(kept.tolist()))
+"""
+
+
+@pytest.mark.parametrize("parent", ["keeps", "lets go"])
+def test_a_forked_child_keeps_only_its_own_arrays_of_a_killed_nodes_memory(start, parent):
+    node = start(2, memory=512 * MB).nodes[0]
+    descriptors = Path(f"/proc/{node.pid}/fd").iterdir()
+    arena = next(path for path in descriptors if "moorings-arena" in os.readlink(path))
+    with open(arena, "rb") as pages, script(FORKER, node.address, parent) as forker:
+        forker.stdout.readline()
+        node.kill()
+        eventually(lambda: os.fstat(pages.fileno()).st_blocks * 512 <= 20 * MB)
+        time.sleep(SETTLE_SECONDS)
+        assert forker.communicate("\n", timeout=10)[0] == "{7}\n{9}\n"

@@ -73,3 +73,19 @@ def test_pip_installs_the_package_and_the_native_command(tmp_path, monkeypatch):
     """
     subprocess.run([programs / "python", "-c", program], check=True, cwd=tmp_path)
     subprocess.run([programs / "moorings", "up", "--help"], check=True, cwd=tmp_path)
+
+
+def test_a_node_among_the_dead_members_of_an_old_cluster_says_what_to_do(start, connect, tmp_path):
+    cluster = start(3, log_directory=tmp_path / "old", expel_after=6)
+    dead = list(cluster.nodes)
+    for node in dead:
+        node.kill()
+    newcomer = cluster.add_node()
+    advice = "; ".join(f"moorings expel {id}" for id in sorted(node.id for node in dead))
+    eventually(lambda: any(advice in log.read_text() for log in tmp_path.glob("old/*.log")))
+    assert advice in command("status", node=newcomer).stdout
+    for node in dead:
+        command("expel", node.id, node=newcomer)
+    cluster.add_node()
+    assert connect(newcomer).put(b"saved").fetch() == b"saved"
+    assert "expel" not in command("status", node=newcomer).stdout.replace("expelled", "")

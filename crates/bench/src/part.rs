@@ -147,7 +147,7 @@ impl<'a> Part<'a> {
 /// A program's own arrays are mapped already, so no timed wait should pay for mapping these.
 fn map_every_page(file: File) -> io::Result<Arena> {
     let len = file.metadata()?.len();
-    let mapped = Arena::open(file.into())?;
+    let mapped = Arena::open_unclaimed(file.into())?;
     for byte in mapped.bytes(0, len).unwrap_or_default().iter().step_by(page_bytes()) {
         black_box(*byte);
     }

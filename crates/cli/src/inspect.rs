@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use moorings_client::{Wait, operate};
 use moorings_ipc::Operation;
-use moorings_node::report::{Counts, HolderKind, Holding, Inventory, Status, Why};
+use moorings_node::report::{self, Counts, HolderKind, Holding, Inventory, Status, Why};
 use serde::de::DeserializeOwned;
 use tabwriter::TabWriter;
 
@@ -72,6 +72,10 @@ pub fn status(target: &Target) -> Result<()> {
         for worker in hosts.iter().flat_map(|(_, host)| &host.silent_workers) {
             let called = worker.name.as_ref().unwrap_or(&worker.id);
             writeln!(out, "{called} has been silent for {}", age(worker.silent_s))?;
+        }
+        let silent: Vec<_> = hosts.iter().filter(|host| !host.1.reachable).map(|h| h.0).collect();
+        if let Some(advice) = report::advice_when_outnumbered(&silent, hosts.len()) {
+            writeln!(out, "{advice}")?;
         }
         Ok(())
     })

@@ -46,8 +46,10 @@ pub enum Waiting {
         /// The view that it began in, and the call to make again if that has no backup for it.
         retry: Option<(u64, Call)>,
     },
+    /// `part` is a start and a length, if the caller wants no more.
     Fetching {
         size: u64,
+        part: Option<(u64, u64)>,
     },
     /// `pull` is absent while there is no room.
     Range {
@@ -97,7 +99,7 @@ impl Daemon {
             }
             Call::Fetch { handle, range: None } => {
                 node.fetch(worker, id, handle)?;
-                Waiting::Fetching { size: handle.size }
+                Waiting::Fetching { size: handle.size, part: None }
             }
             Call::Fetch { handle, range: Some((start, end)) } => {
                 let len = end.checked_sub(start).filter(|_| end <= handle.size).ok_or(Misuse)?;
@@ -141,7 +143,7 @@ impl Daemon {
             Waiting::Saving { blob, .. } => moving(blob.len() + self.bytes_being_saved_by(worker)),
             Waiting::Range { len, .. } => moving(*len),
             // The copy may be queued behind others, so the measure is all that is on its way.
-            Waiting::Fetching { size } => moving(size + self.copies.wanted_bytes()),
+            Waiting::Fetching { size, .. } => moving(size + self.copies.wanted_bytes()),
             Waiting::View { call: Call::Put { .. } | Call::Resave(_), .. } => BACKUP_WAIT,
             Waiting::View { .. } | Waiting::Peers(_) => moving(0),
         };
@@ -194,6 +196,21 @@ impl Daemon {
         self.workers.notify(worker, &Notice::Done(id, answer));
     }
 
+    /// No keeper has the value. Only the protocol knows whether it can be had from another host,
+    /// such as one that has returned, so the part is cut from a whole fetch.
+    pub(crate) fn fetch_whole_for_part(&mut self, worker: WorkerId, id: CallId) {
+        let Some(Waiting::Range { handle, start, len, pull, .. }) = self.waiting(worker, id) else {
+            return;
+        };
+        let (handle, part) = (*handle, Some((*start, *len)));
+        pull.take().inspect(|pull| self.copies.forget_pull(pull));
+        self.wait(worker, id, Waiting::Fetching { size: handle.size, part });
+        if let Some(node) = self.host.node_mut() {
+            // The call made this handle for itself, so the worker holds it.
+            _ = node.fetch(worker, id, handle).and_then(|()| node.drop_handle(worker, handle));
+        }
+    }
+
     /// Answers a fetch with part of a blob.
     pub(crate) fn lend(
         &mut self,
@@ -222,6 +239,14 @@ impl Daemon {
             Ok(protocol::Outcome::Fetched { value, inner }) => {
                 let blob =
                     self.copies.blob(value).expect("a fetch ends only once its copy is here");
+                if let Some(&mut Waiting::Fetching { part: Some(part), .. }) =
+                    self.waiting(worker, id)
+                {
+                    if let Some(node) = self.host.node_mut() {
+                        inner.into_iter().for_each(|handle| _ = node.drop_handle(worker, handle));
+                    }
+                    return self.lend((worker, id), blob, part, Vec::new());
+                }
                 let whole = (0, blob.len());
                 return self.lend((worker, id), blob, whole, inner);
             }

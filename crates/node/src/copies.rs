@@ -1,17 +1,14 @@
 //! The bytes behind the protocol's copies: finding room for them, pulling them, and serving them.
 
-use std::{cmp::Reverse, collections::VecDeque, mem::take, sync::Arc, time::Duration};
+use std::{cmp::Reverse, mem::take, sync::Arc, time::Duration};
 
 use moorings_ipc::Outcome;
-use moorings_protocol::{CallId, NodeId, Purpose, Reason, Time, ValueId, WorkerId};
+use moorings_protocol::{CallId, NodeId, Purpose, Time, ValueId, WorkerId};
 use moorings_shm::{Blob, BlobMut, Room};
 use moorings_transport::{Pull, PullId};
 use rustc_hash::FxHashMap;
 
-use crate::{calls::Waiting, daemon::Daemon};
-
-/// After a loss, copying goes this many values at a time, so that it leaves room for the real work.
-const PARALLEL_REPAIRS: usize = 2;
+use crate::{calls::Waiting, daemon::Daemon, repairs::Repairs};
 
 /// How long a large put may keep smaller ones from the room that comes free. It may never fit.
 const LONGEST_HOLD: Duration = Duration::from_secs(5);
@@ -39,8 +36,7 @@ pub struct Copies {
     /// The most that an allocation has been short of since the last eviction.
     room_wanted: u64,
     largest_refused: Option<Claim>,
-    repairs_due: VecDeque<ValueId>,
-    repairs_running: Vec<ValueId>,
+    repairs: Repairs,
 }
 
 struct Wanted {
@@ -90,16 +86,6 @@ impl Copies {
         let (blobs, origins) = (take(&mut self.blobs), take(&mut self.origins));
         *self = Self { blobs, origins, ..Self::default() };
     }
-
-    fn stop_wanting(&mut self, value: ValueId) {
-        if let Some(wanted) = self.wanted.remove(&value) {
-            self.wanted_bytes -= wanted.size;
-            if let Some(pull) = wanted.pull {
-                self.forget_pull(&pull);
-            }
-            self.repairs_running.retain(|other| *other != value);
-        }
-    }
 }
 
 impl Daemon {
@@ -115,8 +101,7 @@ impl Daemon {
         self.transport.withdraw(value);
         self.copies.blobs.remove(&value);
         self.copies.origins.remove(&value);
-        self.copies.stop_wanting(value);
-        self.start_repairs();
+        self.stop_wanting(value);
     }
 
     pub(crate) fn on_pull(
@@ -132,27 +117,31 @@ impl Daemon {
             copies.wanted_bytes += size;
             Wanted { size, sources: Vec::new(), purpose, pull: None, lacks_room: false }
         });
-        (wanted.sources, wanted.purpose) = (sources, purpose);
+        let old_sources = std::mem::replace(&mut wanted.sources, sources);
+        let was_running = copies.repairs.forget(value, size, &old_sources);
+        wanted.purpose = purpose;
         match &wanted.pull {
-            Some(pull) => pull.set_sources(peers),
-            None if purpose == Purpose::Repair => {
-                copies.repairs_due.push_back(value);
-                self.start_repairs();
+            Some(pull) => {
+                pull.set_sources(peers);
+                if was_running {
+                    copies.repairs.started(value, &wanted.sources);
+                }
             }
+            None if purpose == Purpose::Repair => self.queue_repair(value),
             None => self.start_pull(value, 0),
         }
+        self.start_repairs(&old_sources);
     }
 
     pub(crate) fn on_pulled(&mut self, pull: PullId, blob: Blob) {
         match self.copies.pulls.remove(&pull) {
             Some(Target::Whole(value)) => {
                 self.publish(value, Arc::new(blob));
-                self.copies.stop_wanting(value);
+                self.stop_wanting(value);
                 if let Some(node) = self.host.node_mut() {
                     node.pulled(value);
                 }
                 self.act();
-                self.start_repairs();
             }
             Some(Target::Range(worker, id)) => {
                 let whole = (0, blob.len());
@@ -168,7 +157,7 @@ impl Daemon {
         match self.copies.pulls.get(&pull) {
             Some(Target::Whole(_)) => node.source_lacks(value, source, view),
             Some(&Target::Range(worker, id)) if node.proves_lost(value, source, view) => {
-                self.on_done(worker, id, Err(Reason::ValueLost));
+                self.fetch_whole_for_part(worker, id);
             }
             _ => {}
         }
@@ -222,7 +211,7 @@ impl Daemon {
         }
         let keepers = self.host.node().map(|node| node.keepers_to_ask(value)).unwrap_or_default();
         if keepers.is_empty() {
-            return self.on_done(worker, id, Err(Reason::ValueLost));
+            return self.fetch_whole_for_part(worker, id);
         }
         let peers = self.peers(&keepers);
         if let Some(Waiting::Range { pull: Some(pull), sources, .. }) = self.waiting(worker, id) {
@@ -241,8 +230,17 @@ impl Daemon {
     pub(crate) fn retry_waiting_for_room(&mut self) {
         let unsaved_bytes = if self.copies.is_waiting() { self.unsaved_bytes() } else { 0 };
         for value in take(&mut self.copies.without_room) {
-            self.start_pull(value, unsaved_bytes);
+            match self.copies.wanted.get(&value).map(|wanted| wanted.purpose) {
+                Some(Purpose::Repair) => self.queue_repair(value),
+                _ => self.start_pull(value, unsaved_bytes),
+            }
             self.act();
+        }
+        let usage = self.store.usage();
+        let free_bytes = usage.capacity.saturating_sub(usage.used);
+        if let Some((fitting, shortfall)) = self.copies.repairs.take_fitting(free_bytes, self.now) {
+            self.copies.room_wanted = self.copies.room_wanted.max(shortfall);
+            fitting.into_iter().for_each(|value| self.queue_repair(value));
         }
         // A worker that went with a part on its way leaves its entry behind.
         let sessions = &self.workers.sessions;
@@ -263,16 +261,34 @@ impl Daemon {
         self.copies.blobs.insert(value, blob);
     }
 
-    fn start_repairs(&mut self) {
-        while self.copies.repairs_running.len() < PARALLEL_REPAIRS
-            && let Some(value) = self.copies.repairs_due.pop_front()
-        {
-            self.start_pull(value, 0);
+    fn stop_wanting(&mut self, value: ValueId) {
+        let Some(wanted) = self.copies.wanted.remove(&value) else { return };
+        self.copies.wanted_bytes -= wanted.size;
+        wanted.pull.inspect(|pull| self.copies.forget_pull(pull));
+        if self.copies.repairs.forget(value, wanted.size, &wanted.sources) {
+            self.start_repairs(&wanted.sources);
+        }
+    }
+
+    fn queue_repair(&mut self, value: ValueId) {
+        let Some(sources) = self.copies.wanted.get(&value).map(|w| w.sources.clone()) else {
+            return;
+        };
+        self.copies.repairs.enqueue(value, &sources);
+        self.start_repairs(&sources);
+    }
+
+    fn start_repairs(&mut self, sources: &[NodeId]) {
+        while let Some(value) = self.copies.repairs.next_due(sources) {
+            let is_due = |w: &Wanted| w.purpose == Purpose::Repair && w.sources == sources;
+            if self.copies.wanted.get(&value).is_some_and(is_due) {
+                self.start_pull(value, 0);
+            }
         }
     }
 
     /// Hosts that are full of unsaved puts would wait for each other. So a backup may go beyond the
-    /// capacity by `unsaved_bytes`, but never so far that fetches are refused.
+    /// capacity by `unsaved_bytes`.
     fn start_pull(&mut self, value: ValueId, unsaved_bytes: u64) {
         let Some(wanted) = self.copies.wanted.get(&value).filter(|w| w.pull.is_none()) else {
             return;
@@ -289,6 +305,9 @@ impl Daemon {
         });
         let Some(wanted) = self.copies.wanted.get_mut(&value) else { return };
         let Some(pull) = pull else {
+            if purpose == Purpose::Repair {
+                return self.copies.repairs.found_no_room(value, size);
+            }
             self.copies.without_room.push(value);
             if !std::mem::replace(&mut wanted.lacks_room, true)
                 && purpose == Purpose::Backup
@@ -301,7 +320,7 @@ impl Daemon {
         self.copies.pulls.insert(pull.id(), Target::Whole(value));
         wanted.pull = Some(pull);
         if purpose == Purpose::Repair {
-            self.copies.repairs_running.push(value);
+            self.copies.repairs.started(value, &wanted.sources);
         }
     }
 

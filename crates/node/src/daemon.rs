@@ -29,7 +29,7 @@ use crate::{
     door::Door,
     links::Links,
     names::Names,
-    registry,
+    registry, report,
     slack::{self, Slack},
     workers::{Attached, Workers},
 };
@@ -147,6 +147,7 @@ pub struct Daemon {
     registry: mpsc::Sender<RegistryRequest>,
     doorbell: Doorbell,
     door: Door,
+    is_outnumbered: bool,
     next_chores: Time,
     stop_at: Option<Time>,
     failure: Option<io::Error>,
@@ -188,6 +189,7 @@ impl Daemon {
             door: Door::open(&config, &store, &doorbell, inbox.clone())?,
             settings: config.settings,
             memory_bytes: config.memory_bytes,
+            is_outnumbered: false,
             next_chores: Time::ZERO,
             stop_at: None,
             failure: None,
@@ -365,11 +367,23 @@ impl Daemon {
             Input::Transport(transport::Event::Question { question, answer }) => {
                 answer.send(self.answer_peer(&question));
             }
-            Input::Registry(reply) => self.host.handle_registry(reply),
+            Input::Registry(reply) => {
+                self.host.handle_registry(reply);
+                self.warn_if_outnumbered();
+            }
             Input::Name(name, worker) => self.on_name(name, worker),
             Input::RoomFreed => self.next_chores = self.now,
             Input::Attach { socket, name, reply } => _ = reply.send(self.attach(socket, name)),
             Input::Run(work) => work(self),
+        }
+    }
+
+    fn warn_if_outnumbered(&mut self) {
+        let Some(node) = self.host.node() else { return };
+        let silent: Vec<_> = self.host.silent_peers().map(|(node, _)| node.to_string()).collect();
+        let advice = report::advice_when_outnumbered(&silent, node.view().members.len());
+        if !std::mem::replace(&mut self.is_outnumbered, advice.is_some()) {
+            advice.inspect(|advice| warn!("{advice}"));
         }
     }
 

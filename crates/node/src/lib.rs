@@ -14,6 +14,7 @@ mod links;
 mod names;
 mod operations;
 mod registry;
+mod repairs;
 pub mod report;
 mod slack;
 mod survey;

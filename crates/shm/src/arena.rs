@@ -14,7 +14,8 @@ use std::{
 use rustix::mm::ProtFlags;
 
 use crate::{
-    claim, fork,
+    claim::Claim,
+    fork,
     mapping::{Mapping, READ_WRITE},
 };
 
@@ -22,33 +23,36 @@ use crate::{
 pub struct Arena {
     file: OwnedFd,
     mapping: Mapping,
-    /// Otherwise `file` is the node's own opening, whose claim then outlives the node.
-    has_own_claim: bool,
+    /// Without one, `file` is the node's own opening, whose claim then outlives the node.
+    claim: Option<Arc<Claim>>,
 }
 
 impl Arena {
+    /// If the node is dead by the time that this is dropped, that frees all that no other process keeps.
     pub fn open(file: OwnedFd) -> io::Result<Self> {
-        let own = claim::claim_apart(file.as_fd()).ok();
-        let (has_own_claim, file) = (own.is_some(), own.unwrap_or(file));
+        let claim = Claim::on_all_of(file.as_fd()).ok();
+        let file = claim.as_ref().map_or(Ok(file), |claim| claim.file_to_map())?;
+        Ok(Self { claim, ..Self::open_unclaimed(file)? })
+    }
+
+    /// For a file that is not a node's. None of it is ever freed.
+    pub fn open_unclaimed(file: OwnedFd) -> io::Result<Self> {
         let len = rustix::fs::fstat(&file)?.st_size as usize;
         let mapping = Mapping::shared(file.as_fd(), 0, len, ProtFlags::READ)?;
         mapping.leave_out_of_core_dumps();
-        Ok(Self { file, mapping, has_own_claim })
+        Ok(Self { file, mapping, claim: None })
     }
 
-    /// If the node is dead, frees all that neither these stretches nor another worker's cover. The
-    /// caller, and any child that it has forked, must never again use anything outside them.
-    pub fn keep_only(&self, mut stretches: Vec<Range<u64>>) -> io::Result<()> {
-        let (page, end) = (page_bytes() as u64, self.mapping.len() as u64);
-        stretches.sort_unstable_by_key(|stretch| stretch.start);
-        let mut kept_until = 0;
-        for stretch in stretches.into_iter().chain(std::iter::once(end..end)) {
-            if self.has_own_claim {
-                claim::give_up(self.file.as_fd(), kept_until..stretch.start / page * page)?;
-            }
-            kept_until = kept_until.max(stretch.end.next_multiple_of(page));
-        }
-        Ok(())
+    /// If the node is dead, frees all that neither these stretches nor another process's cover. The
+    /// caller must never again use anything outside them.
+    pub fn keep_only(&self, stretches: Vec<Range<u64>>) -> io::Result<()> {
+        self.claim.as_ref().map_or(Ok(()), |claim| claim.shrink_to(stretches))
+    }
+
+    /// Just before a fork: keeps these stretches from [`Self::keep_only`], in any process, for as
+    /// long as the descriptor is open.
+    pub fn keep_for_child(&self, stretches: Vec<Range<u64>>) -> Option<OwnedFd> {
+        self.claim.as_ref()?.for_child(stretches)
     }
 
     /// `None` if the stretch is not inside the arena.

@@ -2,36 +2,119 @@
 //!
 //! The node knew what was pinned, and the workers don't know each other. So each of them holds a
 //! shared lock on the whole arena, which the kernel drops when it dies. A worker that outlives the
-//! node shrinks its lock to what it has pinned, and frees whatever nobody has locked. Locks only
-//! shrink from then on, so what is found unlocked stays so.
+//! node shrinks its lock to what it has pinned, and frees whatever nobody has locked. A forked child
+//! is given a lock of its own on what it inherits. No lock is ever taken on what is not locked
+//! already, so what is found unlocked stays so.
 
 use std::{
     fs::File,
     io,
     ops::Range,
     os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
 };
 
 use rustix::fs::{FallocateFlags, fallocate};
 
+use crate::{fork, page_bytes};
+
 /// To a lock, an empty range means all of the file.
 const ALL: Range<u64> = 0..0;
+
+/// The kernel keeps a file's locks in a list, so a child's stretches are joined into this many.
+const MOST_LOCKS_FOR_A_CHILD: usize = 256;
 
 /// Locks the whole file for as long as this opening of it lasts, in any process.
 pub(crate) fn claim(file: BorrowedFd) -> io::Result<()> {
     lock(file, libc::F_OFD_SETLK, libc::F_RDLCK, &ALL).map(drop)
 }
 
-/// Opens the file afresh, so that its claim is this process's own.
-pub(crate) fn claim_apart(file: BorrowedFd) -> io::Result<OwnedFd> {
+/// One worker's claim. Dropping it frees all that nobody else claims.
+pub(crate) struct Claim {
+    /// An opening that is never mapped, since a child's mappings would keep its locks alive.
+    locked: OwnedFd,
+    /// An opening with no locks, for mapping.
+    plain: OwnedFd,
+    len: u64,
+    /// A child relies on this very claim, or this is a child's copy. Either way it must not shrink.
+    is_shared: AtomicBool,
+}
+
+impl Claim {
+    pub fn on_all_of(file: BorrowedFd) -> io::Result<Arc<Self>> {
+        let len = rustix::fs::fstat(file)?.st_size as u64;
+        fork::watched(|| {
+            let (locked, plain) = (reopen(file)?, reopen(file)?);
+            claim(locked.as_fd())?;
+            Ok(Self { locked, plain, len, is_shared: AtomicBool::new(false) })
+        })
+    }
+
+    pub fn file_to_map(&self) -> io::Result<OwnedFd> {
+        self.plain.try_clone()
+    }
+
+    pub fn shrink_to(&self, mut stretches: Vec<Range<u64>>) -> io::Result<()> {
+        if self.is_shared.load(SeqCst) {
+            return Ok(());
+        }
+        stretches.sort_unstable_by_key(|stretch| stretch.start);
+        let mut kept_until = 0;
+        for pages in stretches.into_iter().map(pages_of).chain(std::iter::once(self.len..self.len))
+        {
+            give_up(self.locked.as_fd(), kept_until..pages.start)?;
+            kept_until = kept_until.max(pages.end);
+        }
+        Ok(())
+    }
+
+    /// A claim on these stretches that lasts as long as the descriptor. Failing that, the child
+    /// shares this one.
+    pub fn for_child(&self, mut stretches: Vec<Range<u64>>) -> Option<OwnedFd> {
+        stretches.retain(|stretch| !stretch.is_empty());
+        stretches.sort_unstable_by_key(|stretch| stretch.start);
+        let own = reopen(self.plain.as_fd()).and_then(|own| {
+            for run in stretches.chunks(stretches.len() / MOST_LOCKS_FOR_A_CHILD + 1) {
+                let end = run.iter().map(|stretch| stretch.end).fold(0, u64::max);
+                lock(own.as_fd(), libc::F_OFD_SETLK, libc::F_RDLCK, &pages_of(run[0].start..end))?;
+            }
+            Ok(own)
+        });
+        self.is_shared.fetch_or(own.is_err(), SeqCst);
+        own.ok()
+    }
+}
+
+impl fork::Watcher for Claim {
+    fn in_child(&self) {
+        if !self.is_shared.swap(true, SeqCst) {
+            // SAFETY: both descriptors are ours, and the number stays taken by a copy of the other.
+            unsafe { libc::dup3(self.plain.as_raw_fd(), self.locked.as_raw_fd(), libc::O_CLOEXEC) };
+        }
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        let _ = self.shrink_to(Vec::new());
+    }
+}
+
+fn reopen(file: BorrowedFd) -> io::Result<OwnedFd> {
     let path = format!("/proc/self/fd/{}", file.as_raw_fd());
-    let own = File::options().read(true).write(true).open(path)?;
-    claim(own.as_fd())?;
-    Ok(own.into())
+    Ok(File::options().read(true).write(true).open(path)?.into())
+}
+
+fn pages_of(stretch: Range<u64>) -> Range<u64> {
+    let page = page_bytes() as u64;
+    stretch.start / page * page..stretch.end.next_multiple_of(page)
 }
 
 /// Gives up this part of a claim, and frees the pages of it that nobody else claims.
-pub(crate) fn give_up(file: BorrowedFd, pages: Range<u64>) -> io::Result<()> {
+fn give_up(file: BorrowedFd, pages: Range<u64>) -> io::Result<()> {
     let mut parts = vec![pages];
     while let Some(part) = parts.pop() {
         if part.is_empty() {

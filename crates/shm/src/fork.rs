@@ -8,9 +8,9 @@ use std::{
 };
 
 pub trait Watcher: Send + Sync {
-    /// Runs in the parent. Only the child keeps the descriptor that this returns.
-    fn before_fork(&self) -> Option<OwnedFd> {
-        None
+    /// Runs in the parent. Only the child keeps the descriptors that this returns.
+    fn before_fork(&self) -> Vec<OwnedFd> {
+        Vec::new()
     }
 
     /// Runs in the child, where a lock may be held by a thread that no longer exists.
@@ -23,7 +23,7 @@ static WATCHERS: Mutex<Watchers> = Mutex::new(Vec::new());
 
 struct Forking {
     registered: MutexGuard<'static, Watchers>,
-    watchers: Vec<(Arc<dyn Watcher>, Option<OwnedFd>)>,
+    watchers: Vec<(Arc<dyn Watcher>, Vec<OwnedFd>)>,
 }
 
 thread_local! {

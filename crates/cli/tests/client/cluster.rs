@@ -17,7 +17,7 @@ use tempfile::TempDir;
 pub const MB: usize = 1 << 20;
 
 /// The promised limit on reclaiming.
-const RECLAIM: Duration = Duration::from_secs(15);
+pub const RECLAIM: Duration = Duration::from_secs(15);
 
 pub struct Cluster {
     nodes: Vec<Child>,
@@ -74,6 +74,23 @@ impl Cluster {
             fs::read_link(path).is_ok_and(|file| file.to_string_lossy().contains("moorings-arena"))
         };
         File::open(open.map(|entry| entry.unwrap().path()).find(is_arena).unwrap()).unwrap()
+    }
+
+    /// Returns once the host `by` has the new view. Nodes' ids count up in the order of joining.
+    pub fn expel(&self, host: usize, by: usize) {
+        let expel = Operation::Expel { node: format!("n{}", host + 1) };
+        operate(Some(&self.address(by)), expel, patient()).unwrap();
+    }
+
+    /// How often the thread with the node's loop has gone to sleep.
+    pub fn sleeps(&self, host: usize) -> u64 {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.nodes[host].id())).unwrap();
+        let status = (threads
+            .filter_map(|t| fs::read_to_string(t.ok()?.path().join("status")).ok()))
+        .find(|status| status.starts_with("Name:\ttransport\n"))
+        .unwrap();
+        let count = status.lines().find_map(|line| line.strip_prefix("voluntary_ctxt_switches:"));
+        count.unwrap().trim().parse().unwrap()
     }
 
     pub fn count(&self, what: &str) -> u64 {

@@ -4,6 +4,7 @@ mod cluster;
 mod faults;
 mod garbage;
 mod messages;
+mod repairs;
 mod room;
 mod tickets;
 mod values;

@@ -28,6 +28,25 @@ fn hosts_that_are_full_of_unsaved_puts_still_back_each_other_up() {
     cluster.await_empty();
 }
 
+#[test]
+fn hosts_that_are_full_of_large_unsaved_puts_still_back_each_other_up() {
+    let cluster = Cluster::start(2, &[("--memory", "16777216")]);
+    let workers = [cluster.worker(0, "a"), cluster.worker(1, "b")];
+    for (count, len) in [(2, 7 * MB), (1, 12 * MB)] {
+        let drafts = workers.iter().flat_map(|w| (0..count).map(|_| w.create(len, patient())));
+        let drafts: Vec<_> = drafts.map(Result::unwrap).collect();
+        thread::scope(|scope| {
+            for mut draft in drafts {
+                scope.spawn(move || {
+                    draft.bytes_mut().fill(7);
+                    assert_holds(&draft.seal(b"", "", within_ms(15_000)).unwrap(), &vec![7; len]);
+                });
+            }
+        });
+        cluster.await_empty();
+    }
+}
+
 /// Sixteen producers wait for room, and each value that they put is dropped 200 ms later.
 #[test]
 fn small_puts_do_not_starve_a_large_one() {

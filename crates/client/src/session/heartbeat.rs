@@ -23,6 +23,7 @@ pub(super) fn start(session: Arc<Session>) -> io::Result<()> {
 }
 
 fn run(session: &Session) {
+    let mut dead_nodes_arena = None;
     while !is_finished(session) {
         session.shared.beat();
         // Late answers to abandoned calls may hold memory, and no other thread need ever look.
@@ -37,11 +38,16 @@ fn run(session: &Session) {
             thread::sleep(FREEING_INTERVAL.max(began.elapsed() * 10));
         } else if session.connection.wait(sleep) || session.with_outbox(|out| out.is_corrupt()) {
             // After its welcome, a node writes nothing to the socket.
+            dead_nodes_arena = session.pins().arena();
             session.disconnect();
         }
     }
     session.connection.close();
     session.disconnect();
+    // Letting go frees what nobody claims, and a dying node's claim can outlast its socket.
+    if dead_nodes_arena.is_some() {
+        thread::sleep(FREEING_INTERVAL);
+    }
 }
 
 /// The node keeps buffers pinned only while the socket is open, so it outlasts the worker.

@@ -294,8 +294,9 @@ impl Session {
 }
 
 impl fork::Watcher for Session {
-    fn before_fork(&self) -> Option<OwnedFd> {
-        self.pin_for_child()
+    fn before_fork(&self) -> Vec<OwnedFd> {
+        let claim = self.pins().claim_for_child();
+        claim.into_iter().chain(self.pin_for_child()).collect()
     }
 
     fn in_child(&self) {

@@ -1,6 +1,7 @@
 //! Which stretches of the node's memory are in use here, through forks and the node's death.
 
 use std::{
+    ops::Range,
     os::fd::OwnedFd,
     sync::{Arc, Weak},
     time::Duration,
@@ -25,21 +26,32 @@ pub(super) struct Pins {
     /// The same, for as long as a buffer has it.
     in_use: Weak<Arena>,
     live: FxHashMap<u64, Pin>,
-    /// A forked child has had some, and we can't tell when it has finished with them.
-    inherited: bool,
 }
 
 impl Pins {
     pub fn new(arena: Arena) -> Self {
         let arena = Arc::new(arena);
         let in_use = Arc::downgrade(&arena);
-        Self { arena: Some(arena), in_use, live: FxHashMap::default(), inherited: false }
+        Self { arena: Some(arena), in_use, live: FxHashMap::default() }
     }
 
     /// Hands out no more buffers, and says whether the last has gone.
     pub fn close(&mut self) -> bool {
         self.arena = None;
         self.live.is_empty()
+    }
+
+    pub fn arena(&self) -> Option<Arc<Arena>> {
+        self.in_use.upgrade()
+    }
+
+    /// Should the node die, no worker frees what is pinned now while the descriptor is open.
+    pub fn claim_for_child(&self) -> Option<OwnedFd> {
+        self.arena().filter(|_| !self.live.is_empty())?.keep_for_child(self.stretches())
+    }
+
+    fn stretches(&self) -> Vec<Range<u64>> {
+        self.live.values().map(|pin| pin.offset..pin.offset + pin.len).collect()
     }
 }
 
@@ -80,20 +92,15 @@ impl Session {
     pub(super) fn free_around_buffers(&self) {
         let mut pins = self.pins();
         pins.close();
-        let Some(arena) = pins.in_use.upgrade().filter(|_| !pins.inherited) else { return };
-        let stretches = pins.live.values().map(|pin| pin.offset..pin.offset + pin.len).collect();
+        let Some(arena) = pins.arena() else { return };
+        let stretches = pins.stretches();
         drop(pins);
         let _ = arena.keep_only(stretches);
     }
 
     /// Has the node keep what is pinned now for as long as the returned descriptor is open.
     pub(super) fn pin_for_child(&self) -> Option<OwnedFd> {
-        let has_pins = {
-            let mut pins = self.pins();
-            pins.inherited |= !pins.live.is_empty();
-            !pins.live.is_empty()
-        };
-        if !has_pins || self.is_disconnected() {
+        if self.pins().live.is_empty() || self.is_disconnected() {
             return None;
         }
         let pipe = self.connection.send_pipe().ok().filter(|_| {

@@ -20,6 +20,8 @@ pub(super) struct Ledger {
     /// The system's page: the unit in which memory comes and goes.
     page_bytes: u64,
     used: u64,
+    /// How far a backup has taken `used` beyond the overdraft limit, and it has not come back since.
+    excused: u64,
     free: Stretches,
     /// The part of `free` that may be resident.
     warm: Stretches,
@@ -43,6 +45,7 @@ impl Ledger {
             capacity,
             page_bytes,
             used: 0,
+            excused: 0,
             free,
             warm: Stretches::default(),
             unused: Stretches::default(),
@@ -92,9 +95,10 @@ impl Ledger {
             && match room {
                 Room::Saved => self.used + bytes <= self.capacity,
                 Room::Overdrawn(by) => {
-                    self.used + bytes <= self.capacity + by.min(self.capacity / 4)
+                    let by = if self.used > self.capacity { by.min(self.capacity / 4) } else { by };
+                    self.used + bytes <= self.capacity.saturating_add(by)
                 }
-                Room::Fetched => self.used <= self.overdraft_limit(),
+                Room::Fetched => self.used <= self.overdraft_limit() + self.excused,
             }
     }
 
@@ -115,6 +119,9 @@ impl Ledger {
         }
         self.remove_from_free(&pages);
         self.used += bytes;
+        if matches!(room, Room::Overdrawn(_)) {
+            self.excused = self.used.saturating_sub(self.overdraft_limit());
+        }
         self.wants_warming |= (self.page_bytes + 1..=HUGE_PAGE_BYTES).contains(&bytes)
             && self.capacity >= LEAST_CAPACITY_TO_WARM
             && self.warm.shortest_of_at_least(HUGE_PAGE_BYTES).is_none();
@@ -138,6 +145,7 @@ impl Ledger {
 
     fn return_pages(&mut self, pages: Range<u64>) {
         self.used -= pages.end - pages.start;
+        self.excused = self.excused.min(self.used.saturating_sub(self.overdraft_limit()));
         self.free.insert(pages.clone());
         self.warm.insert(pages);
     }

@@ -35,7 +35,8 @@ const PUNCHABLE: &str = "a memfd that is not write-sealed can be punched";
 pub enum Room {
     /// A keeper's copy, which must fit within the capacity.
     Saved,
-    /// The same, but it may go this many bytes beyond, and at most a quarter of the capacity.
+    /// The same, but it may go this many bytes beyond. Only one that starts within the capacity may
+    /// go beyond it by over a quarter, and that excess does not count against a reader's copy.
     Overdrawn(u64),
     /// A reader's copy. One of any size up to the capacity is admitted unless the store is already
     /// over a quarter beyond it. So a full host can fetch, and resident memory never passes 2.25

@@ -1,0 +1,83 @@
+//! The order in which values that are short of a copy are pulled.
+//!
+//! Repairs go a few at a time, so that they leave the network to the real work. Those that have the
+//! same sources share a queue, so a silent host holds up only the repairs that need it.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use moorings_protocol::{NodeId, Time, ValueId};
+use rustc_hash::FxHashMap;
+
+const RUNNING_PER_QUEUE: usize = 2;
+
+/// A store can stay full for hours, and nobody is waiting.
+const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Repairs {
+    queues: FxHashMap<Vec<NodeId>, Queue>,
+    /// By size.
+    without_room: BTreeSet<(u64, ValueId)>,
+    bytes_without_room: u64,
+    next_look: Time,
+}
+
+#[derive(Default)]
+struct Queue {
+    due: VecDeque<ValueId>,
+    running: Vec<ValueId>,
+}
+
+impl Repairs {
+    pub fn enqueue(&mut self, value: ValueId, sources: &[NodeId]) {
+        self.queues.entry(sources.to_vec()).or_default().due.push_back(value);
+    }
+
+    /// The next one whose turn it is, which may have ended or changed its sources since it was queued.
+    pub fn next_due(&mut self, sources: &[NodeId]) -> Option<ValueId> {
+        let queue = self.queues.get_mut(sources)?;
+        if queue.due.is_empty() && queue.running.is_empty() {
+            self.queues.remove(sources);
+            return None;
+        }
+        (queue.running.len() < RUNNING_PER_QUEUE).then(|| queue.due.pop_front()).flatten()
+    }
+
+    pub fn started(&mut self, value: ValueId, sources: &[NodeId]) {
+        self.queues.entry(sources.to_vec()).or_default().running.push(value);
+    }
+
+    pub fn found_no_room(&mut self, value: ValueId, size: u64) {
+        if self.without_room.insert((size, value)) {
+            self.bytes_without_room += size;
+        }
+    }
+
+    /// Returns whether it was running.
+    pub fn forget(&mut self, value: ValueId, size: u64, sources: &[NodeId]) -> bool {
+        if self.without_room.remove(&(size, value)) {
+            self.bytes_without_room -= size;
+        }
+        let queue = self.queues.get_mut(sources);
+        queue.is_some_and(|queue| queue.running.extract_if(.., |v| *v == value).count() > 0)
+    }
+
+    /// When it is time to look, gives the smallest that fit in `free_bytes`, and the size of the rest.
+    pub fn take_fitting(&mut self, mut free_bytes: u64, now: Time) -> Option<(Vec<ValueId>, u64)> {
+        if self.without_room.is_empty() || now < self.next_look {
+            return None;
+        }
+        self.next_look = now + LOOK_FOR_ROOM_EVERY;
+        let mut fitting = Vec::new();
+        while let Some(&(size, value)) = self.without_room.first().filter(|r| r.0 <= free_bytes) {
+            self.without_room.pop_first();
+            free_bytes -= size;
+            self.bytes_without_room -= size;
+            fitting.push(value);
+        }
+        Some((fitting, self.bytes_without_room.saturating_sub(free_bytes)))
+    }
+}

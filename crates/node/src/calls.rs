@@ -1,16 +1,15 @@
-//! Workers' calls: each is answered exactly once, and none that can be stopped waits for ever.
+//! The calls that workers have open: what each waits for, and until when.
 
 use std::{sync::Arc, time::Duration};
 
-use moorings_ipc::{Address, Call, Failure, Notice, Outcome};
-use moorings_protocol::{self as protocol, CallId, Flaw, Handle, Misuse, Reason, Time, WorkerId};
+use moorings_ipc::Call;
+use moorings_protocol::{CallId, Handle, NodeId, Time, WorkerId};
 use moorings_shm::Blob;
-use moorings_transport::Pull;
-
-use crate::{copies::Claim, daemon::Daemon, failures};
+use moorings_transport::{Pull, PullId};
+use rustc_hash::FxHashMap;
 
 /// Beyond the time to expel a silent host: enough to fail over, and for memory to come back.
-const SLACK: Duration = Duration::from_secs(15);
+const TIME_TO_RECOVER: Duration = Duration::from_secs(15);
 
 /// Longer than any memory that has been let go can take to come back.
 const ROOM_WAIT: Duration = Duration::from_secs(20);
@@ -21,10 +20,10 @@ const BACKUP_WAIT: Duration = Duration::from_secs(2);
 /// A call is given time to move its bytes at this rate.
 const SLOWEST_BYTES_PER_S: u64 = 5 << 20;
 
-pub struct OpenCall {
-    pub waiting: Waiting,
-    deadline: Time,
-}
+pub type CallKey = (WorkerId, CallId);
+
+/// A start and a length, in bytes.
+pub type Part = (u64, u64);
 
 pub enum Waiting {
     /// `is_unused` once the registry has said that no live worker has the name.
@@ -39,6 +38,7 @@ pub enum Waiting {
     },
     Room {
         len: u64,
+        since: Time,
     },
     Saving {
         blob: Arc<Blob>,
@@ -46,309 +46,148 @@ pub enum Waiting {
         /// The view that it began in, and the call to make again if that has no backup for it.
         retry: Option<(u64, Call)>,
     },
-    /// `part` is a start and a length, if the caller wants no more.
+    /// The protocol is bringing the whole value, of which the caller may want only a part.
     Fetching {
         size: u64,
-        part: Option<(u64, u64)>,
+        part: Option<Part>,
     },
-    /// `pull` is absent while there is no room.
-    Range {
+    /// The node is bringing a part by itself. `pull` is absent while there is no room.
+    Part {
         handle: Handle,
-        start: u64,
-        len: u64,
-        pull: Option<Pull>,
-        sources: Vec<protocol::NodeId>,
+        part: Part,
+        pull: Option<(Pull, Vec<NodeId>)>,
     },
     /// The protocol has it. A ticket's call is kept in case it must be made again in a later view.
     Peers(Option<Call>),
 }
 
-impl Daemon {
-    pub(crate) fn on_call(
-        &mut self,
-        worker: WorkerId,
-        id: CallId,
-        call: Call,
-    ) -> Result<(), Misuse> {
-        let session = self.workers.member(worker).ok_or(Misuse)?;
-        let node =
-            self.host.node_mut().filter(|_| !session.calls.contains_key(&id)).ok_or(Misuse)?;
-        let pinned = |pin| session.pins.get(&pin).cloned().ok_or(Misuse);
-        let view = node.view().number;
-        let waiting = match call {
-            Call::Resolve(address) => {
-                self.resolve(worker, id, address);
-                return Ok(());
-            }
-            Call::Allocate { len } => Waiting::Room { len },
-            Call::Put { pin, ref inner, ref site } => {
-                let blob = pinned(pin)?;
-                node.put(worker, id, blob.len(), inner.clone())?;
-                Waiting::Saving { blob, site: site.as_str().into(), retry: Some((view, call)) }
-            }
-            Call::Wrap { pin } => {
-                let blob = pinned(pin)?;
-                node.wrap(worker, id, blob.len())?;
-                Waiting::Saving { blob, site: "a long message".into(), retry: None }
-            }
-            Call::Resave(handle) => {
-                let blob = self.copies.blob(handle.value).ok_or(Misuse)?;
-                node.resave(worker, id, handle)?;
-                let site = "a carried value, saved again".into();
-                Waiting::Saving { blob, site, retry: Some((view, call)) }
-            }
-            Call::Fetch { handle, range: None } => {
-                node.fetch(worker, id, handle)?;
-                Waiting::Fetching { size: handle.size, part: None }
-            }
-            Call::Fetch { handle, range: Some((start, end)) } => {
-                let len = end.checked_sub(start).filter(|_| end <= handle.size).ok_or(Misuse)?;
-                node.duplicate(worker, handle)?;
-                Waiting::Range { handle, start, len, pull: None, sources: Vec::new() }
-            }
-            Call::Flush(receivers) => {
-                node.flush_mail(worker, id, &receivers)?;
-                Waiting::Peers(None)
-            }
-            Call::Issue { ref ticket, ttl } => {
-                node.issue(worker, id, ticket.clone(), ttl)?;
-                self.workers.handoffs += ticket.handles.len() as u64;
-                Waiting::Peers(Some(call))
-            }
-            Call::Load(ref ticket) => {
-                node.load(worker, id, ticket.clone())?;
-                Waiting::Peers(Some(call))
-            }
-            Call::Cancel(ref ticket) => {
-                node.cancel(worker, id, ticket.clone())?;
-                Waiting::Peers(Some(call))
-            }
-            Call::Leave => {
-                self.remove_worker(worker);
-                self.answer(worker, id, Ok(Outcome::Nothing));
-                return Ok(());
-            }
-        };
-        self.wait(worker, id, waiting);
-        self.advance_call(worker, id);
-        Ok(())
+struct OpenCall {
+    waiting: Waiting,
+    deadline: Time,
+}
+
+pub struct Calls {
+    expel_after: Duration,
+    by_worker: FxHashMap<WorkerId, FxHashMap<CallId, OpenCall>>,
+    count: usize,
+    pulls: FxHashMap<PullId, CallKey>,
+}
+
+impl Calls {
+    pub fn new(expel_after: Duration) -> Self {
+        Self { expel_after, by_worker: FxHashMap::default(), count: 0, pulls: FxHashMap::default() }
     }
 
-    pub(crate) fn wait(&mut self, worker: WorkerId, id: CallId, waiting: Waiting) {
-        let expel_after = self.settings.expel_after;
-        let moving = |len| expel_after + SLACK + Duration::from_secs(len / SLOWEST_BYTES_PER_S);
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    pub fn is_open(&self, (worker, id): CallKey) -> bool {
+        self.by_worker.get(&worker).is_some_and(|calls| calls.contains_key(&id))
+    }
+
+    pub fn waiting(&mut self, (worker, id): CallKey) -> Option<&mut Waiting> {
+        Some(&mut self.by_worker.get_mut(&worker)?.get_mut(&id)?.waiting)
+    }
+
+    /// Opens a call, or gives it something else to wait for and a new deadline. A fetch may be
+    /// queued behind all the `incoming_bytes` that are on their way to this host.
+    pub fn wait(
+        &mut self,
+        (worker, id): CallKey,
+        waiting: Waiting,
+        now: Time,
+        incoming_bytes: u64,
+    ) {
+        let calls = self.by_worker.entry(worker).or_default();
+        let moving = |bytes| {
+            self.expel_after + TIME_TO_RECOVER + Duration::from_secs(bytes / SLOWEST_BYTES_PER_S)
+        };
         let patience = match &waiting {
-            Waiting::Name { .. } => expel_after,
+            Waiting::Name { .. } => self.expel_after,
             Waiting::Room { .. } => ROOM_WAIT,
-            Waiting::Saving { blob, .. } => moving(blob.len() + self.bytes_being_saved_by(worker)),
-            Waiting::Range { len, .. } => moving(*len),
-            // The copy may be queued behind others, so the measure is all that is on its way.
-            Waiting::Fetching { size, .. } => moving(size + self.copies.wanted_bytes()),
+            // A put queues behind those that its worker has not waited for.
+            Waiting::Saving { blob, .. } => moving(blob.len() + unsaved_bytes(calls)),
+            Waiting::Part { part: (_, len), .. } => moving(*len),
+            Waiting::Fetching { size, .. } => moving(size + incoming_bytes),
             Waiting::View { call: Call::Put { .. } | Call::Resave(_), .. } => BACKUP_WAIT,
             Waiting::View { .. } | Waiting::Peers(_) => moving(0),
         };
-        let call = OpenCall { waiting, deadline: self.now + patience };
-        if let Some(session) = self.workers.member(worker) {
-            session.calls.insert(id, call);
+        let replaced = calls.insert(id, OpenCall { waiting, deadline: now + patience });
+        self.count += 1;
+        replaced.inspect(|call| self.forget(call));
+    }
+
+    pub fn close(&mut self, (worker, id): CallKey) -> Option<Waiting> {
+        let call = self.by_worker.get_mut(&worker)?.remove(&id)?;
+        self.forget(&call);
+        Some(call.waiting)
+    }
+
+    pub fn close_all_of(&mut self, worker: WorkerId) {
+        self.by_worker.remove(&worker).unwrap_or_default().values().for_each(|c| self.forget(c));
+    }
+
+    pub fn close_all(&mut self) {
+        *self = Self::new(self.expel_after);
+    }
+
+    /// Gives a call that waits for a part its pull.
+    pub fn set_pull(&mut self, key: CallKey, started: Pull, sources: Vec<NodeId>) {
+        let id = started.id();
+        if let Some(Waiting::Part { pull, .. }) = self.waiting(key) {
+            *pull = Some((started, sources));
+            self.pulls.insert(id, key);
         }
     }
 
-    /// A put queues behind those that its worker has not waited for.
-    fn bytes_being_saved_by(&self, worker: WorkerId) -> u64 {
-        let calls = self.workers.sessions.get(&worker).into_iter().flat_map(|s| s.calls.values());
-        let size = |call: &OpenCall| match &call.waiting {
-            Waiting::Saving { blob, .. } => blob.len(),
-            _ => 0,
-        };
-        calls.map(size).sum()
-    }
-
-    pub(crate) fn waiting(&mut self, worker: WorkerId, id: CallId) -> Option<&mut Waiting> {
-        Some(&mut self.workers.member(worker)?.calls.get_mut(&id)?.waiting)
+    pub fn caller_of(&self, pull: PullId) -> Option<CallKey> {
+        self.pulls.get(&pull).copied()
     }
 
     /// The bytes of the puts that wait for their backups.
-    pub(crate) fn unsaved_bytes(&self) -> u64 {
-        let calls = self.workers.sessions.values().flat_map(|session| session.calls.values());
-        let len = |call: &OpenCall| match &call.waiting {
-            Waiting::Saving { blob, .. } => blob.len(),
-            _ => 0,
-        };
-        calls.map(len).sum()
+    pub fn unsaved_bytes(&self) -> u64 {
+        self.by_worker.values().map(unsaved_bytes).sum()
     }
 
-    pub(crate) fn answer(
-        &mut self,
-        worker: WorkerId,
-        id: CallId,
-        answer: Result<Outcome, Failure>,
-    ) {
-        let call = self.workers.member(worker).and_then(|session| session.calls.remove(&id));
-        if let Some(Waiting::Range { handle, pull, .. }) = call.map(|call| call.waiting) {
-            if let Some(pull) = pull {
-                self.copies.forget_pull(&pull);
-            }
-            if let Some(node) = self.host.node_mut() {
-                // The call made this handle for itself, so the worker holds it.
-                _ = node.drop_handle(worker, handle);
-            }
+    /// Every call, the soonest due first, so that those that have waited longest get room first.
+    pub fn deadlines(&self) -> Vec<(Time, CallKey)> {
+        let mut deadlines = Vec::with_capacity(self.count);
+        for (&worker, calls) in &self.by_worker {
+            deadlines.extend(calls.iter().map(|(&id, call)| (call.deadline, (worker, id))));
         }
-        self.workers.notify(worker, &Notice::Done(id, answer));
+        deadlines.sort_unstable();
+        deadlines
     }
 
-    /// No keeper has the value. Only the protocol knows whether it can be had from another host,
-    /// such as one that has returned, so the part is cut from a whole fetch.
-    pub(crate) fn fetch_whole_for_part(&mut self, worker: WorkerId, id: CallId) {
-        let Some(Waiting::Range { handle, start, len, pull, .. }) = self.waiting(worker, id) else {
-            return;
-        };
-        let (handle, part) = (*handle, Some((*start, *len)));
-        pull.take().inspect(|pull| self.copies.forget_pull(pull));
-        self.wait(worker, id, Waiting::Fetching { size: handle.size, part });
-        if let Some(node) = self.host.node_mut() {
-            // The call made this handle for itself, so the worker holds it.
-            _ = node.fetch(worker, id, handle).and_then(|()| node.drop_handle(worker, handle));
-        }
-    }
-
-    /// Answers a fetch with part of a blob.
-    pub(crate) fn lend(
-        &mut self,
-        (worker, id): (WorkerId, CallId),
-        blob: Arc<Blob>,
-        (start, len): (u64, u64),
-        inner: Vec<Handle>,
-    ) {
-        let Some(session) = self.workers.member(worker) else { return };
-        let pin = session.pin(blob, start, len);
-        if self.settings.has(Flaw::ReusePinned) {
-            session.pins.remove(&pin.id);
-        }
-        self.answer(worker, id, Ok(Outcome::Fetched { pin, inner }));
-    }
-
-    pub(crate) fn on_done(
-        &mut self,
-        worker: WorkerId,
-        id: CallId,
-        result: Result<protocol::Outcome, Reason>,
-    ) {
-        let answer = match result {
-            Ok(protocol::Outcome::Nothing) => Ok(Outcome::Nothing),
-            Ok(protocol::Outcome::Handle(handle)) => Ok(Outcome::Handle(handle)),
-            Ok(protocol::Outcome::Fetched { value, inner }) => {
-                let blob =
-                    self.copies.blob(value).expect("a fetch ends only once its copy is here");
-                if let Some(&mut Waiting::Fetching { part: Some(part), .. }) =
-                    self.waiting(worker, id)
+    /// Notes the registry's latest word on a name, and gives the calls that wait for it.
+    pub fn note_name(&mut self, name: &str, is_now_unused: bool) -> Vec<CallKey> {
+        let mut callers = Vec::new();
+        for (&worker, calls) in &mut self.by_worker {
+            for (&id, call) in calls {
+                if let Waiting::Name { name: wanted, is_unused } = &mut call.waiting
+                    && wanted == name
                 {
-                    if let Some(node) = self.host.node_mut() {
-                        inner.into_iter().for_each(|handle| _ = node.drop_handle(worker, handle));
-                    }
-                    return self.lend((worker, id), blob, part, Vec::new());
+                    *is_unused = is_now_unused;
+                    callers.push((worker, id));
                 }
-                let whole = (0, blob.len());
-                return self.lend((worker, id), blob, whole, inner);
             }
-            Err(reason) => {
-                let Some(waiting) = self.waiting(worker, id) else { return };
-                if let (Reason::Behind, Waiting::Peers(call)) = (reason, &mut *waiting)
-                    && let Some(call) = call.take()
-                {
-                    return self.wait_for_view(worker, id, call);
-                }
-                if let (Reason::NoBackup, Waiting::Saving { retry, .. }) = (reason, &mut *waiting)
-                    && let Some((after, call)) = retry.take()
-                {
-                    self.wait(worker, id, Waiting::View { after, call });
-                    return self.host.catch_up();
-                }
-                Err(failures::explain(reason, waiting))
-            }
-        };
-        self.answer(worker, id, answer);
-    }
-
-    pub(crate) fn wait_for_view(&mut self, worker: WorkerId, id: CallId, call: Call) {
-        let after = self.view.as_ref().map_or(0, |view| view.number);
-        self.wait(worker, id, Waiting::View { after, call });
-        self.host.catch_up();
-    }
-
-    pub(crate) fn abandon(&mut self, worker: WorkerId, id: CallId) {
-        let failure = match self.waiting(worker, id) {
-            None => return,
-            Some(Waiting::Saving { .. } | Waiting::Fetching { .. } | Waiting::Peers(_)) => {
-                if let Some(node) = self.host.node_mut() {
-                    node.abandon(worker, id);
-                }
-                return;
-            }
-            Some(&mut Waiting::Room { len }) => self.store_full(len),
-            Some(waiting) => failures::explain(Reason::Abandoned, waiting),
-        };
-        self.answer(worker, id, Err(failure));
-    }
-
-    /// Ends the calls that are overdue, and gives the rest another try.
-    pub(crate) fn review_calls(&mut self) {
-        let mut calls = Vec::new();
-        for (&worker, session) in &self.workers.sessions {
-            calls.extend(session.calls.iter().map(|(&id, call)| (call.deadline, worker, id)));
         }
-        // Those that have waited longest get the first chance of room.
-        calls.sort_unstable();
-        for (deadline, worker, id) in calls {
-            self.advance_call(worker, id);
-            if deadline <= self.now {
-                self.abandon(worker, id);
-            }
-            self.act();
+        callers
+    }
+
+    fn forget(&mut self, call: &OpenCall) {
+        self.count -= 1;
+        if let Waiting::Part { pull: Some((pull, _)), .. } = &call.waiting {
+            self.pulls.remove(&pull.id());
         }
     }
+}
 
-    /// Takes a call as far as it can go, if it waits on this node rather than on the protocol.
-    fn advance_call(&mut self, worker: WorkerId, id: CallId) {
-        let view = self.view.as_ref().map_or(0, |view| view.number);
-        match self.waiting(worker, id) {
-            Some(&mut Waiting::Room { len }) => {
-                let since = self.workers.sessions[&worker].calls[&id].deadline - ROOM_WAIT;
-                self.allocate_for(Claim { call: (worker, id), len, since, holds_line: false });
-            }
-            Some(&mut Waiting::Range { handle, start, len, .. }) => {
-                self.fetch_range((worker, id), handle.value, start, len);
-            }
-            Some(Waiting::View { after, .. }) if *after < view => self.call_again(worker, id),
-            Some(Waiting::Name { name, .. }) => {
-                let name = name.clone();
-                self.look_up(worker, id, name);
-            }
-            _ => {}
-        }
-    }
-
-    fn call_again(&mut self, worker: WorkerId, id: CallId) {
-        let call = self.workers.member(worker).and_then(|session| session.calls.remove(&id));
-        if let Some(Waiting::View { call, .. }) = call.map(|call| call.waiting)
-            && self.on_call(worker, id, call).is_err()
-        {
-            self.answer(worker, id, Err(failures::dropped_meanwhile()));
-        }
-    }
-
-    fn resolve(&mut self, worker: WorkerId, id: CallId, address: Address) {
-        match address {
-            Address::Name(name) => {
-                self.wait(worker, id, Waiting::Name { name: name.clone(), is_unused: false });
-                self.look_up(worker, id, name);
-            }
-            Address::Id(peer) if self.is_gone(peer) => {
-                self.answer(worker, id, Err(failures::peer_gone(peer)));
-            }
-            Address::Id(peer) if self.view.as_ref().is_some_and(|v| v.knows_node(peer.node)) => {
-                self.introduce(worker, id, peer);
-            }
-            Address::Id(_) => self.wait_for_view(worker, id, Call::Resolve(address)),
-        }
-    }
+fn unsaved_bytes(calls: &FxHashMap<CallId, OpenCall>) -> u64 {
+    let len = |call: &OpenCall| match &call.waiting {
+        Waiting::Saving { blob, .. } => blob.len(),
+        _ => 0,
+    };
+    calls.values().map(len).sum()
 }

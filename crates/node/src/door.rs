@@ -13,7 +13,7 @@ use std::{
         },
     },
     path::{Path, PathBuf},
-    sync::{Arc, mpsc},
+    sync::Arc,
     thread,
     time::{Duration, Instant},
 };
@@ -27,8 +27,8 @@ use tracing::warn;
 
 use crate::{
     Config,
-    daemon::{Inbox, Input},
     failures::{not_a_member, refused},
+    inbox::{Inbox, Input},
     names, operations,
 };
 
@@ -55,7 +55,7 @@ struct Porter {
 }
 
 impl Door {
-    pub(crate) fn open(
+    pub fn open(
         config: &Config,
         store: &Store,
         doorbell: &Doorbell,
@@ -156,10 +156,10 @@ impl Porter {
         };
         let began = Instant::now();
         loop {
-            let (socket, (reply, answer)) =
-                (stream.try_clone().map_err(no_resources)?, mpsc::channel());
-            self.inbox.send(Input::Attach { socket, name: name.clone(), reply });
-            match answer.recv().map_err(|_| not_a_member())?.map_err(no_resources)? {
+            let socket = stream.try_clone().map_err(no_resources)?;
+            let answer =
+                self.inbox.ask(|reply| Input::Attach { socket, name: name.clone(), reply });
+            match answer.ok_or_else(not_a_member)?.map_err(no_resources)? {
                 Some(attached) => {
                     name.map(|name| self.claim(&name, attached.1)).transpose()?;
                     return Ok(attached);

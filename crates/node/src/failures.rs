@@ -4,9 +4,9 @@ use std::fmt::Write;
 
 use bytesize::ByteSize;
 use moorings_ipc::{Call, Failure, FailureKind as Kind};
-use moorings_protocol::{Reason, WorkerId};
+use moorings_protocol::{Host, Reason, WorkerId};
 
-use crate::{calls::Waiting, daemon::Daemon, report::holder_id};
+use crate::{calls::Waiting, copies::Copies, report::holder_id, workers::Workers};
 
 /// How many values, and holders of each, a `StoreFull` names.
 const NAMED: usize = 3;
@@ -62,7 +62,7 @@ pub fn explain(reason: Reason, waiting: &Waiting) -> Failure {
             "no backup host confirmed the value in time; try again, and look for silent hosts with \
              `moorings status`",
         ),
-        (_, Waiting::Fetching { .. } | Waiting::Range { .. }) => (
+        (_, Waiting::Fetching { .. } | Waiting::Part { .. }) => (
             Kind::Unavailable,
             "the value did not arrive in time; try again, and look for silent or full hosts with \
              `moorings status`",
@@ -95,44 +95,40 @@ pub fn refused(message: impl Into<String>) -> Failure {
     Failure::new(Kind::Refused, message)
 }
 
-impl Daemon {
-    pub(crate) fn store_full(&self, len: u64) -> Failure {
-        let usage = self.store.usage();
-        if len > usage.capacity {
-            let (len, capacity) = (ByteSize(len), ByteSize(usage.capacity));
-            let message = format!(
-                "no room for {len} on this host, whose whole store is {capacity}; use smaller \
+pub fn store_full(len: u64, host: &Host, copies: &Copies, workers: &Workers) -> Failure {
+    let usage = copies.allocator.usage();
+    if len > usage.capacity {
+        let (len, capacity) = (ByteSize(len), ByteSize(usage.capacity));
+        let message = format!(
+            "no room for {len} on this host, whose whole store is {capacity}; use smaller \
                  values, or give the node more --memory"
-            );
-            return Failure::new(Kind::StoreFull, message);
-        }
-        let mut message = format!(
-            "no room for {} on this host, which is using {} of {}; drop handles and fetched arrays \
-             that are finished with, or give the node more --memory",
-            ByteSize(len),
-            ByteSize(usage.used),
-            ByteSize(usage.capacity)
         );
-        for (rank, (value, size)) in self.copies.largest(NAMED).into_iter().enumerate() {
-            let lead = if rank == 0 { ". The largest values here:" } else { ";" };
-            _ = write!(message, "{lead} {value} ({})", ByteSize(size));
-            if let Some((site, _)) = self.copies.origin(value).filter(|(site, _)| !site.is_empty())
-            {
-                _ = write!(message, " put at {site}");
-            }
-            let Some(listing) = self.host.node().and_then(|node| node.listing(value)) else {
-                _ = write!(message, ", see `moorings why {value}`");
-                continue;
-            };
-            let workers = listing.holders.iter().map(|&(node, holder, _)| {
-                let id = holder_id(node, holder);
-                let session = id.parse().ok().and_then(|id| self.workers.sessions.get(&id));
-                session.and_then(|session| session.name.clone()).unwrap_or(id)
-            });
-            let tickets = listing.open_tickets.iter().map(|(ticket, _)| format!("ticket {ticket}"));
-            let holders: Vec<String> = workers.chain(tickets).take(NAMED).collect();
-            _ = write!(message, ", held by {}", holders.join(", "));
-        }
-        Failure::new(Kind::StoreFull, message)
+        return Failure::new(Kind::StoreFull, message);
     }
+    let mut message = format!(
+        "no room for {} on this host, which is using {} of {}; drop handles and fetched arrays \
+             that are finished with, or give the node more --memory",
+        ByteSize(len),
+        ByteSize(usage.used),
+        ByteSize(usage.capacity)
+    );
+    for (rank, (value, size)) in copies.largest(NAMED).into_iter().enumerate() {
+        let lead = if rank == 0 { ". The largest values here:" } else { ";" };
+        _ = write!(message, "{lead} {value} ({})", ByteSize(size));
+        if let Some((site, _)) = copies.origin(value).filter(|(site, _)| !site.is_empty()) {
+            _ = write!(message, " put at {site}");
+        }
+        let Some(listing) = host.node().and_then(|node| node.listing(value)) else {
+            _ = write!(message, ", see `moorings why {value}`");
+            continue;
+        };
+        let listed = listing.holders.iter().map(|&(node, holder, _)| {
+            let id = holder_id(node, holder);
+            id.parse().ok().and_then(|id| workers.name_of(id)).unwrap_or(id)
+        });
+        let tickets = listing.open_tickets.iter().map(|(ticket, _)| format!("ticket {ticket}"));
+        let holders: Vec<String> = listed.chain(tickets).take(NAMED).collect();
+        _ = write!(message, ", held by {}", holders.join(", "));
+    }
+    Failure::new(Kind::StoreFull, message)
 }

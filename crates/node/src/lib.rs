@@ -4,18 +4,28 @@
 //! on the protocol's events. Between its turns it moves values of up to a few megabytes, since waking
 //! another thread would cost as much. All else has other threads, which reach it as an `Input`: the
 //! registry, long transfers, and each new connection to the Unix socket.
+//!
+//! `daemon` sleeps and `dispatcher` takes a turn. Each other module has one type that owns its state,
+//! and knows nothing of those two.
 
+mod allocator;
 mod calls;
+mod clerk;
 mod copies;
 mod daemon;
+mod dispatcher;
 mod door;
 mod failures;
+mod inbox;
 mod links;
 mod names;
 mod operations;
+mod peers;
+mod poller;
 mod registry;
 mod repairs;
 pub mod report;
+mod session;
 mod slack;
 mod survey;
 mod workers;

@@ -6,17 +6,24 @@
 use std::{
     collections::VecDeque,
     io::{self, Read, Write},
+    mem::take,
+    net::TcpStream,
+    sync::Arc,
     time::Duration,
 };
 
-use mio::{Interest, event::Event, net::TcpStream};
-use moorings_protocol::{NodeId, Time, wire};
+use moorings_protocol::{
+    Host, LinkError, NodeId, Time,
+    wire::{self, Frame},
+};
+use moorings_transport::Transport;
 use rustc_hash::FxHashMap;
 use tracing::debug;
 
 use crate::{
-    daemon::{Daemon, Source},
-    slack::Deferred,
+    peers,
+    poller::{Poller, Source},
+    slack::{self, Deferred},
 };
 
 /// With no acknowledgement for this long, a new connection is tried. After a partition, TCP would
@@ -31,14 +38,15 @@ const WRITES_PER_TURN: usize = 3;
 
 const READ_BYTES: usize = 64 << 10;
 
-#[derive(Default)]
 pub struct Links {
+    transport: Arc<Transport>,
+    poller: Poller,
     connections: FxHashMap<u32, Connection>,
     routes: FxHashMap<NodeId, Route>,
     /// Links with bytes from this turn, with bytes from earlier turns, and with bytes that can wait.
     fresh: Vec<NodeId>,
     backlog: VecDeque<NodeId>,
-    pub writes: Deferred<NodeId>,
+    writes: Deferred<NodeId>,
     next_id: u32,
     scratch: Vec<u8>,
     /// Some link has unacknowledged messages.
@@ -67,7 +75,34 @@ struct Route {
     blocked: bool,
 }
 
+/// A connection that is out of the table while it is read, since handling a frame can lead anywhere.
+pub struct Reading {
+    id: u32,
+    connection: Connection,
+    scratch: Vec<u8>,
+    acknowledged: u64,
+}
+
 impl Links {
+    pub fn new(transport: Arc<Transport>, poller: Poller) -> Self {
+        Self {
+            transport,
+            poller,
+            connections: FxHashMap::default(),
+            routes: FxHashMap::default(),
+            fresh: Vec::new(),
+            backlog: VecDeque::new(),
+            writes: Deferred::default(),
+            next_id: 0,
+            scratch: Vec::new(),
+            waiting: false,
+        }
+    }
+
+    pub fn next_write(&self) -> Option<Time> {
+        self.writes.next()
+    }
+
     pub fn is_waiting(&self) -> bool {
         self.waiting
     }
@@ -80,133 +115,197 @@ impl Links {
         self.routes.remove(&peer);
         self.connections.retain(|_, connection| connection.peer != peer);
     }
-}
 
-impl Daemon {
-    pub(crate) fn on_link(
+    pub fn forget_all(&mut self) {
+        *self = Self::new(self.transport.clone(), self.poller.clone());
+    }
+
+    pub fn on_connected(
         &mut self,
         me: NodeId,
         peer: NodeId,
         dialed: bool,
-        tcp: std::net::TcpStream,
+        stream: TcpStream,
+        host: &mut Host,
+        now: Time,
     ) {
-        if !self.host.node().is_some_and(|node| node.id() == me && !node.view().has_expelled(peer))
-        {
+        if !host.node().is_some_and(|node| node.id() == me && !node.view().has_expelled(peer)) {
             return;
         }
-        let links = &mut self.links;
-        let route = links.routes.entry(peer).or_default();
+        let route = self.routes.entry(peer).or_default();
         route.dialing &= !dialed;
-        links.next_id = links.next_id.wrapping_add(1);
-        let (id, mut stream) = (links.next_id, TcpStream::from_std(tcp));
-        let interest = Interest::READABLE | Interest::WRITABLE;
-        if self.poll.registry().register(&mut stream, Source::Link(id).into(), interest).is_err() {
+        self.next_id = self.next_id.wrapping_add(1);
+        let id = self.next_id;
+        if self.poller.watch(&stream, Source::Link(id)).is_err() {
             return;
         }
-        links.connections.retain(|_, old| (old.peer, old.dialed) != (peer, dialed));
+        self.connections.retain(|_, old| (old.peer, old.dialed) != (peer, dialed));
         // When both ends dial at once, both settle on the lower id's, so that TCP's own
         // acknowledgements ride on the traffic that comes back.
         let keeps_current = route
             .current
-            .and_then(|id| links.connections.get(&id))
-            .is_some_and(|c| c.dialed == (me < peer) && self.now < c.opened_at + STALL_LIMIT / 2);
-        let connection =
-            Connection { peer, stream, dialed, opened_at: self.now, partial: Vec::new() };
-        links.connections.insert(id, connection);
+            .and_then(|id| self.connections.get(&id))
+            .is_some_and(|c| c.dialed == (me < peer) && now < c.opened_at + STALL_LIMIT / 2);
+        let connection = Connection { peer, stream, dialed, opened_at: now, partial: Vec::new() };
+        self.connections.insert(id, connection);
         if !keeps_current {
             (route.current, route.quiet_since, route.blocked) = (Some(id), None, false);
-            self.host.reconnected(peer);
+            host.reconnected(peer);
         }
     }
 
-    pub(crate) fn on_dial_failed(&mut self, peer: NodeId) {
-        if let Some(route) = self.links.routes.get_mut(&peer) {
+    pub fn on_dial_failed(&mut self, peer: NodeId, host: &mut Host) {
+        if let Some(route) = self.routes.get_mut(&peer) {
             route.dialing = false;
-            if let Some(node) = self.host.node_mut() {
+            if let Some(node) = host.node_mut() {
                 node.suspect(peer);
             }
         }
     }
 
-    pub(crate) fn on_link_ready(&mut self, id: u32, event: &Event) {
-        // Out of the table while in use, since handling a frame can lead anywhere.
-        let Some(mut connection) = self.links.connections.remove(&id) else { return };
-        let mut scratch = std::mem::take(&mut self.links.scratch);
+    pub fn begin_reading(&mut self, id: u32) -> Option<Reading> {
+        let (connection, mut scratch) = (self.connections.remove(&id)?, take(&mut self.scratch));
         scratch.resize(READ_BYTES, 0);
-        let outcome = self.read_frames(&mut connection, &mut scratch, event.is_read_closed());
-        self.links.scratch = scratch;
+        Some(Reading { id, connection, scratch, acknowledged: 0 })
+    }
+
+    pub fn end_reading(
+        &mut self,
+        reading: Reading,
+        outcome: io::Result<()>,
+        is_writable: bool,
+        host: &mut Host,
+        now: Time,
+    ) {
+        let Reading { id, connection, scratch, acknowledged } = reading;
         let peer = connection.peer;
-        self.links.connections.insert(id, connection);
-        if let Err(error) = outcome {
-            return self.close_link(id, &error);
+        self.scratch = scratch;
+        self.connections.insert(id, connection);
+        let mut route = self.routes.get_mut(&peer);
+        if let Some(route) = route.as_mut().filter(|route| acknowledged > route.acknowledged) {
+            (route.acknowledged, route.quiet_since) = (acknowledged, None);
+            (route.redial, route.dial_after) = (Duration::ZERO, Time::ZERO);
         }
-        if let Some(route) = self.links.routes.get_mut(&peer)
-            && route.blocked
-            && route.current == Some(id)
-            && event.is_writable()
+        if let Err(error) = outcome {
+            self.close(id, &error, host);
+        } else if let Some(route) =
+            route.filter(|r| is_writable && r.blocked && r.current == Some(id))
         {
             (route.blocked, route.quiet_since) = (false, None);
-            self.write_to(peer);
+            self.write_to(peer, host, now);
         }
     }
 
     /// Says how long all that the protocol has sent since the last call may wait.
-    pub(crate) fn schedule_writes(&mut self, delay: Duration) {
-        while let Some(peer) = self.host.poll_transmit() {
-            self.links.waiting = true;
+    pub fn schedule(&mut self, delay: Duration, host: &mut Host, now: Time) {
+        while let Some(peer) = host.poll_transmit() {
+            self.waiting = true;
             if !delay.is_zero() {
-                self.links.writes.defer(peer, self.now + delay);
-            } else if !self.links.fresh.contains(&peer) {
-                self.links.fresh.push(peer);
+                self.writes.defer(peer, now + delay);
+            } else if !self.fresh.contains(&peer) {
+                self.fresh.push(peer);
             }
         }
     }
 
-    pub(crate) fn write_to_links(&mut self) {
-        self.schedule_writes(Duration::ZERO);
-        let links = &mut self.links;
-        let (mut peers, due) = (std::mem::take(&mut links.fresh), links.writes.take_due(self.now));
+    pub fn write(&mut self, host: &mut Host, now: Time) {
+        self.schedule(Duration::ZERO, host, now);
+        let (mut peers, due) = (take(&mut self.fresh), self.writes.take_due(now));
         for peer in peers.drain(WRITES_PER_TURN.min(peers.len())..).chain(due) {
-            if !links.backlog.contains(&peer) {
-                links.backlog.push_back(peer);
+            if !self.backlog.contains(&peer) {
+                self.backlog.push_back(peer);
             }
         }
-        peers.extend(links.backlog.drain(..WRITES_PER_TURN.min(links.backlog.len())));
+        peers.extend(self.backlog.drain(..WRITES_PER_TURN.min(self.backlog.len())));
         for peer in peers.drain(..) {
-            self.links.writes.cancel(peer);
-            self.write_to(peer);
+            self.writes.cancel(peer);
+            self.write_to(peer, host, now);
         }
-        self.links.fresh = peers;
+        self.fresh = peers;
         // A connection that closed meanwhile has left its link to be written again.
-        self.schedule_writes(crate::slack::TICK);
+        self.schedule(slack::TICK, host, now);
     }
 
     /// Dials again for each link that has no connection, or one that has stalled.
-    pub(crate) fn mend_links(&mut self) {
+    pub fn mend(&mut self, host: &Host, now: Time) {
         let mut broken = Vec::new();
-        self.links.waiting = false;
-        for (&peer, route) in &mut self.links.routes {
-            if !self.host.awaits_acknowledgement(peer) {
+        self.waiting = false;
+        for (&peer, route) in &mut self.routes {
+            if !host.awaits_acknowledgement(peer) {
                 route.quiet_since = None;
                 continue;
             }
-            self.links.waiting = true;
-            let stalled = self.now > *route.quiet_since.get_or_insert(self.now) + STALL_LIMIT;
+            self.waiting = true;
+            let stalled = now > *route.quiet_since.get_or_insert(now) + STALL_LIMIT;
             if stalled || route.current.is_none() {
                 broken.push(peer);
             }
         }
         for peer in broken {
-            self.dial(peer);
+            self.dial(peer, host, now);
         }
     }
 
-    fn read_frames(
+    fn write_to(&mut self, peer: NodeId, host: &mut Host, now: Time) {
+        loop {
+            let unwritten = host.unwritten(peer);
+            if unwritten.is_empty() {
+                return;
+            }
+            let route = self.routes.entry(peer).or_default();
+            if route.blocked {
+                return;
+            }
+            let current = route.current.and_then(|id| Some((id, self.connections.get_mut(&id)?)));
+            let Some((id, connection)) = current else { return self.dial(peer, host, now) };
+            match connection.stream.write(unwritten) {
+                Ok(len) => host.wrote(peer, len),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => route.blocked = true,
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => self.close(id, &error, host),
+            }
+        }
+    }
+
+    fn close(&mut self, id: u32, error: &io::Error, host: &mut Host) {
+        let Some(Connection { peer, .. }) = self.connections.remove(&id) else { return };
+        debug!("a connection with {peer} has closed: {error}");
+        if let Some(route) = self.routes.get_mut(&peer).filter(|r| r.current == Some(id)) {
+            (route.current, route.blocked) = (None, false);
+            host.reconnected(peer);
+        }
+    }
+
+    fn dial(&mut self, node: NodeId, host: &Host, now: Time) {
+        let Some(peer) = peers::among(&[node], host).pop() else { return };
+        let route = self.routes.entry(node).or_default();
+        if !route.dialing && route.dial_after <= now {
+            route.dialing = true;
+            route.redial = (route.redial * 2).clamp(FIRST_REDIAL, SLOWEST_REDIAL);
+            route.dial_after = now + route.redial;
+            self.transport.dial_link(peer);
+        }
+    }
+}
+
+impl Reading {
+    /// Gives `receive` each whole frame that has arrived.
+    pub fn read_frames(
         &mut self,
-        connection: &mut Connection,
-        scratch: &mut [u8],
         to_the_end: bool,
+        mut receive: impl FnMut(NodeId, Frame) -> Result<(), LinkError>,
     ) -> io::Result<()> {
+        let Self { connection, scratch, acknowledged, .. } = self;
+        // Returns how many bytes the whole frames took.
+        let mut take_frames = |bytes: &[u8]| {
+            let mut used = 0;
+            while let Some((frame, len)) = wire::decode(&bytes[used..]).map_err(io::Error::other)? {
+                let received = frame.received;
+                receive(connection.peer, frame).map_err(io::Error::other)?;
+                (used, *acknowledged) = (used + len, received);
+            }
+            io::Result::Ok(used)
+        };
         loop {
             let len = match connection.stream.read(scratch) {
                 Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
@@ -216,76 +315,17 @@ impl Daemon {
                 Err(error) => return Err(error),
             };
             if connection.partial.is_empty() {
-                let used = self.take_frames(connection.peer, &scratch[..len])?;
+                let used = take_frames(&scratch[..len])?;
                 connection.partial = scratch[used..len].to_vec();
             } else {
                 connection.partial.extend_from_slice(&scratch[..len]);
-                let used = self.take_frames(connection.peer, &connection.partial)?;
+                let used = take_frames(&connection.partial)?;
                 connection.partial.drain(..used);
             }
             // A short read emptied the socket, which saves the read that would say so.
             if len < scratch.len() && !to_the_end {
                 return Ok(());
             }
-        }
-    }
-
-    /// Returns how many bytes the whole frames took.
-    fn take_frames(&mut self, peer: NodeId, bytes: &[u8]) -> io::Result<usize> {
-        let (mut used, mut acknowledged) = (0, 0);
-        while let Some((frame, len)) = wire::decode(&bytes[used..]).map_err(io::Error::other)? {
-            (used, acknowledged) = (used + len, frame.received);
-            self.host.receive(peer, frame).map_err(io::Error::other)?;
-            self.act();
-        }
-        if let Some(route) = self.links.routes.get_mut(&peer)
-            && acknowledged > route.acknowledged
-        {
-            (route.acknowledged, route.quiet_since) = (acknowledged, None);
-            (route.redial, route.dial_after) = (Duration::ZERO, Time::ZERO);
-        }
-        Ok(used)
-    }
-
-    fn write_to(&mut self, peer: NodeId) {
-        loop {
-            let unwritten = self.host.unwritten(peer);
-            if unwritten.is_empty() {
-                return;
-            }
-            let route = self.links.routes.entry(peer).or_default();
-            if route.blocked {
-                return;
-            }
-            let current =
-                route.current.and_then(|id| Some((id, self.links.connections.get_mut(&id)?)));
-            let Some((id, connection)) = current else { return self.dial(peer) };
-            match connection.stream.write(unwritten) {
-                Ok(len) => self.host.wrote(peer, len),
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => route.blocked = true,
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                Err(error) => self.close_link(id, &error),
-            }
-        }
-    }
-
-    fn close_link(&mut self, id: u32, error: &io::Error) {
-        let Some(Connection { peer, .. }) = self.links.connections.remove(&id) else { return };
-        debug!("a connection with {peer} has closed: {error}");
-        if let Some(route) = self.links.routes.get_mut(&peer).filter(|r| r.current == Some(id)) {
-            (route.current, route.blocked) = (None, false);
-            self.host.reconnected(peer);
-        }
-    }
-
-    fn dial(&mut self, node: NodeId) {
-        let Some(peer) = self.peers(&[node]).pop() else { return };
-        let route = self.links.routes.entry(node).or_default();
-        if !route.dialing && route.dial_after <= self.now {
-            route.dialing = true;
-            route.redial = (route.redial * 2).clamp(FIRST_REDIAL, SLOWEST_REDIAL);
-            route.dial_after = self.now + route.redial;
-            self.transport.dial_link(peer);
         }
     }
 }

@@ -1,16 +1,12 @@
-//! Workers' names. The registry says who has each, and this node remembers until that worker goes.
+//! Workers' names, and who has gone. The registry says who has each, and this node remembers until that worker goes.
 
 use std::{collections::VecDeque, io, sync::mpsc, thread, time::Duration};
 
-use moorings_ipc::{Notice, Outcome};
-use moorings_protocol::{CallId, NodeId, Time, WorkerId};
+use moorings_protocol::{Node, NodeId, Time, WorkerId};
 use moorings_registry::{Error, Registry};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::{
-    calls::Waiting,
-    daemon::{Daemon, Inbox, Input},
-};
+use crate::inbox::{Inbox, Input};
 
 const FOLDER: &str = "names";
 
@@ -52,12 +48,14 @@ pub struct Names {
     known: FxHashMap<String, WorkerId>,
     /// For each name that is being looked for: when to ask next, unless asking now, and the pause.
     lookups: FxHashMap<String, (Option<Time>, Duration)>,
+    /// For each worker here, those of whose going it must be told.
+    watched: FxHashMap<WorkerId, FxHashSet<WorkerId>>,
     gone: FxHashSet<WorkerId>,
     gone_in_order: VecDeque<WorkerId>,
 }
 
 impl Names {
-    pub(crate) fn start(registry: Registry, inbox: Inbox) -> io::Result<Self> {
+    pub fn start(registry: Registry, inbox: Inbox) -> io::Result<Self> {
         let (jobs, pending) = mpsc::channel();
         let work = move |job| match job {
             Job::LookUp(name) => {
@@ -78,112 +76,85 @@ impl Names {
             jobs,
             known: FxHashMap::default(),
             lookups: FxHashMap::default(),
+            watched: FxHashMap::default(),
             gone: FxHashSet::default(),
             gone_in_order: VecDeque::new(),
         })
     }
 
-    pub fn release(&self, name: String, worker: WorkerId) {
-        _ = self.jobs.send(Job::Release(name, worker));
+    /// A worker on this host has gone.
+    pub fn release(&mut self, worker: WorkerId, name: Option<String>) {
+        self.watched.remove(&worker);
+        if let Some(name) = name {
+            _ = self.jobs.send(Job::Release(name, worker));
+        }
     }
 
     /// A node that was expelled has missed who went meanwhile.
     pub fn forget_all(&mut self) {
         self.known.clear();
+        self.watched.clear();
     }
-}
 
-impl Daemon {
-    pub(crate) fn is_gone(&self, worker: WorkerId) -> bool {
-        self.host.node().is_some_and(|node| match worker.node == node.id() {
+    pub fn is_gone(&self, worker: WorkerId, node: &Node) -> bool {
+        match worker.node == node.id() {
             true => !node.has_worker(worker),
-            false => node.view().has_expelled(worker.node) || self.names.gone.contains(&worker),
-        })
-    }
-
-    /// Answers a call for a name if it is known, and otherwise asks the registry when that is due.
-    pub(crate) fn look_up(&mut self, worker: WorkerId, id: CallId, name: String) {
-        if let Some(&peer) = self.names.known.get(&name) {
-            return self.introduce(worker, id, peer);
-        }
-        let lookup =
-            self.names.lookups.entry(name.clone()).or_insert((Some(self.now), FIRST_RETRY));
-        if lookup.0.take_if(|due| *due <= self.now).is_some() {
-            _ = self.names.jobs.send(Job::LookUp(name));
+            false => node.view().has_expelled(worker.node) || self.gone.contains(&worker),
         }
     }
 
-    pub(crate) fn on_name(&mut self, name: String, answer: Result<Option<WorkerId>, Error>) {
-        let answer = answer.map(|holder| holder.filter(|holder| !self.is_gone(*holder)));
-        let mut callers = Vec::new();
-        for (&worker, session) in &mut self.workers.sessions {
-            for (&id, call) in &mut session.calls {
-                if let Waiting::Name { name: wanted, is_unused } = &mut call.waiting
-                    && *wanted == name
-                {
-                    *is_unused = matches!(answer, Ok(None) | Err(Error::Invalid(_)));
-                    callers.push((worker, id));
-                }
+    /// Who has the name, if that is known. If not, asks the registry when that is due.
+    pub fn look_up(&mut self, name: &str, now: Time) -> Option<WorkerId> {
+        let known = self.known.get(name).copied();
+        if known.is_none() {
+            let (due, _) = self.lookups.entry(name.into()).or_insert((Some(now), FIRST_RETRY));
+            if due.take_if(|due| *due <= now).is_some() {
+                _ = self.jobs.send(Job::LookUp(name.into()));
             }
         }
-        let is_known =
-            |peer: &WorkerId| self.view.as_ref().is_some_and(|v| v.knows_node(peer.node));
-        if let Some(holder) = answer.unwrap_or(None).filter(is_known) {
-            for (worker, id) in callers {
-                self.introduce(worker, id, holder);
-            }
-            self.names.lookups.remove(&name);
-            self.names.known.insert(name, holder);
-        } else if let Some((due, pause)) = self.names.lookups.get_mut(&name) {
-            (*due, *pause) = (Some(self.now + *pause), (*pause * 2).min(SLOWEST_RETRY));
+        known
+    }
+
+    pub fn found(&mut self, name: String, holder: WorkerId) {
+        self.lookups.remove(&name);
+        self.known.insert(name, holder);
+    }
+
+    pub fn not_found(&mut self, name: &str, now: Time) {
+        if let Some((due, pause)) = self.lookups.get_mut(name) {
+            (*due, *pause) = (Some(now + *pause), (*pause * 2).min(SLOWEST_RETRY));
             // Names that nobody waits for any more would otherwise pile up.
-            let stale = self.now.saturating_sub(SLOWEST_RETRY);
-            self.names.lookups.retain(|_, (due, _)| due.is_none_or(|due| due > stale));
+            let stale = now.saturating_sub(SLOWEST_RETRY);
+            self.lookups.retain(|_, (due, _)| due.is_none_or(|due| due > stale));
         }
     }
 
-    pub(crate) fn introduce(&mut self, worker: WorkerId, id: CallId, peer: WorkerId) {
-        if let Some(session) = self.workers.member(worker) {
-            session.resolved.insert(peer);
-        }
-        self.answer(worker, id, Ok(Outcome::Worker(peer)));
+    pub fn watch(&mut self, watcher: WorkerId, peer: WorkerId) {
+        self.watched.entry(watcher).or_default().insert(peer);
     }
 
-    pub(crate) fn on_bounced(&mut self, sender: WorkerId, receiver: WorkerId) {
-        self.workers.notify(sender, &Notice::Bounced(receiver));
-        self.on_gone(receiver);
-    }
-
-    pub(crate) fn on_gone(&mut self, worker: WorkerId) {
-        let names = &mut self.names;
-        if !names.gone.insert(worker) {
-            return;
+    /// Gives the workers that must be told.
+    pub fn on_gone(&mut self, worker: WorkerId) -> Vec<WorkerId> {
+        if !self.gone.insert(worker) {
+            return Vec::new();
         }
-        names.gone_in_order.push_back(worker);
-        if names.gone_in_order.len() > GONE_REMEMBERED
-            && let Some(oldest) = names.gone_in_order.pop_front()
+        self.gone_in_order.push_back(worker);
+        if self.gone_in_order.len() > GONE_REMEMBERED
+            && let Some(oldest) = self.gone_in_order.pop_front()
         {
-            names.gone.remove(&oldest);
+            self.gone.remove(&oldest);
         }
-        names.known.retain(|_, holder| *holder != worker);
-        let sessions = self.workers.sessions.iter_mut();
-        let watchers = sessions.filter_map(|(id, s)| s.resolved.remove(&worker).then_some(*id));
-        for watcher in watchers.collect::<Vec<_>>() {
-            self.workers.notify(watcher, &Notice::Gone(worker));
-        }
+        self.known.retain(|_, holder| *holder != worker);
+        let watchers = self.watched.iter_mut();
+        watchers.filter_map(|(watcher, peers)| peers.remove(&worker).then_some(*watcher)).collect()
     }
 
-    /// One node is enough to tidy the registry.
-    pub(crate) fn on_node_gone(&mut self, node: NodeId, tidies: bool) {
-        self.names.known.retain(|_, holder| holder.node != node);
-        let resolved = self.workers.sessions.values().flat_map(|session| &session.resolved);
-        let gone: FxHashSet<WorkerId> =
-            resolved.filter(|peer| peer.node == node).copied().collect();
-        for worker in gone {
-            self.on_gone(worker);
+    /// Gives its workers that are being watched.
+    pub fn on_node_gone(&mut self, node: NodeId, tidies_registry: bool) -> FxHashSet<WorkerId> {
+        self.known.retain(|_, holder| holder.node != node);
+        if tidies_registry {
+            _ = self.jobs.send(Job::ReleaseAllOn(node));
         }
-        if tidies {
-            _ = self.names.jobs.send(Job::ReleaseAllOn(node));
-        }
+        self.watched.values().flatten().filter(|peer| peer.node == node).copied().collect()
     }
 }

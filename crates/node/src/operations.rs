@@ -8,20 +8,19 @@ use serde::{Serialize, de::DeserializeOwned};
 use serde_json::json;
 
 use crate::{
-    daemon::Inbox,
     failures::{not_a_member, refused},
+    inbox::{Inbox, Input},
     report::{Counts, HolderKind, Holding, HostStatus, Inventory, Status, Value, Why},
     survey::Question,
 };
 
-const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const CANCEL_POLLS: u32 = 100;
 
 type Result<T> = std::result::Result<T, Failure>;
 
 /// Gives the answer as JSON.
-pub(crate) fn perform(inbox: &Inbox, operation: Operation) -> Result<String> {
+pub fn perform(inbox: &Inbox, operation: Operation) -> Result<String> {
     fn text(answer: impl Serialize) -> String {
         serde_json::to_string(&answer).expect("reports are plain data")
     }
@@ -41,7 +40,7 @@ pub(crate) fn perform(inbox: &Inbox, operation: Operation) -> Result<String> {
 }
 
 /// True unless the worker is known to have gone.
-pub(crate) fn may_be_alive(inbox: &Inbox, worker: WorkerId) -> bool {
+pub fn may_be_alive(inbox: &Inbox, worker: WorkerId) -> bool {
     Cluster::reach(inbox).ok().is_none_or(|cluster| {
         !cluster.view.has_expelled(worker.node)
             && cluster.ask_one(worker.node, Question::IsAlive(worker)).unwrap_or(true)
@@ -56,11 +55,7 @@ struct Cluster<'a> {
 
 impl<'a> Cluster<'a> {
     fn reach(inbox: &'a Inbox) -> Result<Self> {
-        let found = inbox.ask(|daemon, reply| {
-            if let Some(node) = daemon.host.node() {
-                _ = reply.send((node.id(), node.view().clone()));
-            }
-        });
+        let found = inbox.ask(Input::Membership);
         found.map(|(me, view)| Self { inbox, me, view }).ok_or_else(not_a_member)
     }
 
@@ -79,17 +74,7 @@ impl<'a> Cluster<'a> {
         nodes: Vec<NodeId>,
         question: Question,
     ) -> Vec<(NodeId, Option<T>)> {
-        let (me, asked) = (self.me, nodes.clone());
-        let answers = self.inbox.ask(move |daemon, reply| {
-            let own = asked.contains(&me).then(|| (me, daemon.answer_question(&question)));
-            let mut peers = daemon.peers(&asked);
-            peers.retain(|peer| peer.node != me);
-            let ids: Vec<NodeId> = peers.iter().map(|peer| peer.node).collect();
-            let question = serde_json::to_vec(&question).expect("questions are plain data");
-            daemon.transport.ask(peers, question, ANSWER_WITHIN, move |answers| {
-                _ = reply.send(ids.into_iter().zip(answers).chain(own).collect::<Vec<_>>());
-            });
-        });
+        let answers = self.inbox.ask(|reply| Input::Ask { nodes: nodes.clone(), question, reply });
         let answers = answers.unwrap_or_default();
         let answer_of = |node| {
             let (_, answer) = answers.iter().find(|(other, _)| *other == node)?;
@@ -216,7 +201,7 @@ impl<'a> Cluster<'a> {
         is_done: impl Fn(&View) -> Result<bool>,
     ) -> Result<()> {
         is_done(&self.view)?;
-        self.inbox.ask::<()>(|daemon, _| daemon.host.order(change));
+        self.inbox.send(Input::Order(change));
         loop {
             let now = Cluster::reach(self.inbox).ok().filter(|now| now.me == self.me);
             if is_done(&now.ok_or_else(not_a_member)?.view)? {

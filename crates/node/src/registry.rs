@@ -15,7 +15,7 @@ use tracing::{info, warn};
 
 use crate::{
     Config,
-    daemon::{Inbox, Input},
+    inbox::{Inbox, Input},
 };
 
 const VIEW: &str = "view";
@@ -37,7 +37,7 @@ pub fn start(config: &Config, inbox: Inbox) -> io::Result<mpsc::Sender<RegistryR
         for request in pending {
             let reply = match reader.has_the_right_secret() {
                 Ok(true) => reader.carry_out(request),
-                Ok(false) => return inbox.send(Input::Run(Box::new(|d| d.fail(WRONG_SECRET)))),
+                Ok(false) => return inbox.send(Input::Fail(WRONG_SECRET)),
                 Err(error) => Err(error),
             };
             match (&reply, std::mem::replace(&mut was_failing, reply.is_err())) {

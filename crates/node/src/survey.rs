@@ -2,15 +2,18 @@
 
 use std::{sync::Arc, time::Duration};
 
-use moorings_protocol::{Holder, Listing, Node, NodeId, TicketId, ValueId, WorkerId};
+use moorings_protocol::{
+    Holder, Host, Listing, Node, NodeId, TicketId, Time, Traffic, ValueId, WorkerId,
+};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    daemon::Daemon,
+    copies::Copies,
     report::{
         Counts, HolderKind, Holding, HostStatus, Inventory, SilentWorker, Ticket, Value, holder_id,
     },
+    workers::Workers,
 };
 
 /// How many of each value's holders an inventory names.
@@ -33,38 +36,38 @@ pub enum Question {
     IsAlive(WorkerId),
 }
 
-impl Daemon {
-    /// An empty answer reads as none.
-    pub(crate) fn answer_peer(&mut self, question: &[u8]) -> Vec<u8> {
-        let question = serde_json::from_slice(question).ok();
-        question.and_then(|question| self.answer_question(&question)).unwrap_or_default()
-    }
-
-    pub(crate) fn answer_question(&mut self, question: &Question) -> Option<Vec<u8>> {
-        // The answer should reflect whatever the asker did before it asked.
-        self.serve_workers();
-        let node = self.host.node()?;
-        match *question {
-            Question::Status => serde_json::to_vec(&self.status(node)),
-            Question::Inventory { limit } => serde_json::to_vec(&self.inventory(node, limit)),
-            Question::Listing(value) => {
-                serde_json::to_vec(&node.listing(value).map(|l| self.describe(node, l, usize::MAX)))
-            }
-            Question::Holdings(value) => serde_json::to_vec(&self.holdings(node, value)),
-            Question::Cancel(ticket) => {
-                serde_json::to_vec(&self.host.node_mut()?.cancel_here(ticket))
-            }
-            Question::IsAlive(worker) => serde_json::to_vec(&node.has_worker(worker)),
+pub fn answer(
+    question: &Question,
+    host: &mut Host,
+    workers: &Workers,
+    copies: &Copies,
+    now: Time,
+) -> Option<Vec<u8>> {
+    let node = host.node()?;
+    let survey = Survey { node, workers, copies, now };
+    match *question {
+        Question::Status => serde_json::to_vec(&survey.status(host.bookkeeping())),
+        Question::Inventory { limit } => serde_json::to_vec(&survey.inventory(limit)),
+        Question::Listing(value) => {
+            serde_json::to_vec(&node.listing(value).map(|l| survey.describe(l, usize::MAX)))
         }
-        .ok()
+        Question::Holdings(value) => serde_json::to_vec(&survey.holdings(value)),
+        Question::Cancel(ticket) => serde_json::to_vec(&host.node_mut()?.cancel_here(ticket)),
+        Question::IsAlive(worker) => serde_json::to_vec(&node.has_worker(worker)),
     }
+    .ok()
+}
 
-    fn name_of(&self, worker: WorkerId) -> Option<String> {
-        self.workers.sessions.get(&worker)?.name.clone()
-    }
+struct Survey<'a> {
+    node: &'a Node,
+    workers: &'a Workers,
+    copies: &'a Copies,
+    now: Time,
+}
 
-    fn status(&self, node: &Node) -> HostStatus {
-        let (census, usage, traffic) = (node.census(), self.store.usage(), self.host.bookkeeping());
+impl Survey<'_> {
+    fn status(&self, traffic: Traffic) -> HostStatus {
+        let (census, usage) = (self.node.census(), self.copies.allocator.usage());
         let pinned: FxHashMap<_, _> =
             self.workers.pinned().map(|blob| (Arc::as_ptr(blob), blob.len())).collect();
         let counts = Counts {
@@ -74,8 +77,8 @@ impl Daemon {
             under_replicated: census.under_replicated as u64,
             lost: census.lost as u64,
             workers: census.workers as u64,
-            expelled: self.workers.expelled,
-            handoffs: self.workers.handoffs,
+            expelled: self.workers.tally.expelled,
+            handoffs: self.workers.tally.handoffs,
             bookkeeping_messages: traffic.messages,
             bookkeeping_bytes: traffic.bytes,
             memory_bytes: usage.capacity,
@@ -83,21 +86,22 @@ impl Daemon {
             pinned_bytes: pinned.values().sum(),
             warm_bytes: usage.warm,
         };
-        let silent = self.workers.silence.silent().map(|(worker, silent)| SilentWorker {
+        let silent = self.workers.silent().map(|(worker, silent)| SilentWorker {
             id: worker.to_string(),
-            name: self.name_of(worker),
+            name: self.workers.name_of(worker),
             silent_s: silent.as_secs_f64(),
         });
         HostStatus {
             reachable: true,
             counts,
             silent_workers: silent.collect(),
-            expelled_workers: self.workers.lately_expelled.iter().cloned().collect(),
+            expelled_workers: self.workers.tally.lately_expelled.iter().cloned().collect(),
             ..HostStatus::default()
         }
     }
 
-    fn inventory(&self, node: &Node, limit: usize) -> Inventory {
+    fn inventory(&self, limit: usize) -> Inventory {
+        let node = self.node;
         // Whoever loads a spent ticket is listed for a moment, which does not bring the value back.
         let stored = |value| node.listing(value).filter(|listing| listing.size.is_some());
         let held = node.held_tickets().map(|(id, index, handles, age)| Ticket {
@@ -118,13 +122,11 @@ impl Daemon {
         tickets.sort_by(|a, b| b.age_s.total_cmp(&a.age_s));
         tickets.truncate(limit);
         let largest = node.largest_values(limit).into_iter().filter_map(stored);
-        Inventory {
-            values: largest.map(|l| self.describe(node, l, HOLDERS_SHOWN)).collect(),
-            tickets,
-        }
+        Inventory { values: largest.map(|l| self.describe(l, HOLDERS_SHOWN)).collect(), tickets }
     }
 
-    fn describe(&self, node: &Node, listing: Listing, holders_shown: usize) -> Value {
+    fn describe(&self, listing: Listing, holders_shown: usize) -> Value {
+        let node = self.node;
         let listed = listing.holders.iter().map(|&(host, holder, age)| {
             let kind = match holder {
                 _ if node.view().has_expelled(host) => HolderKind::ExpelledHost,
@@ -156,7 +158,8 @@ impl Daemon {
         }
     }
 
-    fn holdings(&self, node: &Node, value: ValueId) -> Vec<(String, Holding)> {
+    fn holdings(&self, value: ValueId) -> Vec<(String, Holding)> {
+        let node = self.node;
         let (me, mut holdings) = (node.id(), Vec::new());
         for hold in node.local_holds(value).into_iter().filter(|hold| !hold.carried) {
             let mut add = |kind, id, name| {
@@ -168,7 +171,7 @@ impl Daemon {
                     let kind =
                         if hold.handles > 0 { HolderKind::Worker } else { HolderKind::Handoff };
                     let worker = WorkerId { node: me, index };
-                    add(kind, worker.to_string(), self.name_of(worker));
+                    add(kind, worker.to_string(), self.workers.name_of(worker));
                 }
                 Holder::Ticket(index) => (node.held_tickets())
                     .filter(|t| t.1 == index && t.2.iter().any(|handle| handle.value == value))
@@ -176,7 +179,7 @@ impl Daemon {
                         add(
                             HolderKind::Ticket,
                             id.to_string(),
-                            self.name_of(WorkerId { node: me, index }),
+                            self.workers.name_of(WorkerId { node: me, index }),
                         );
                     }),
                 Holder::Contained | Holder::StandIn => (node.containers_of(value).into_iter())

@@ -3,7 +3,7 @@
 use std::{
     fs::File,
     os::{
-        fd::AsRawFd,
+        fd::{AsFd, AsRawFd},
         unix::fs::{FileExt, MetadataExt},
     },
     sync::mpsc,

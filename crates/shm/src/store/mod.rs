@@ -100,11 +100,6 @@ impl Store {
         Ok(Self(Arc::new(StopOnDrop(shared))))
     }
 
-    /// The file for workers to map. Its size never changes.
-    pub fn as_fd(&self) -> BorrowedFd<'_> {
-        self.shared().file.fd()
-    }
-
     /// `None` means that there is no room now. The stretch starts on a page if it is over half a
     /// page long, and otherwise on a multiple of 64 bytes.
     pub fn allocate(&self, len: u64, room: Room) -> Option<BlobMut> {
@@ -144,6 +139,7 @@ impl Store {
     }
 }
 
+/// The file for workers to map. Its size never changes.
 impl AsFd for Store {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.shared().file.fd()

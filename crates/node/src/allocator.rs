@@ -1,0 +1,95 @@
+//! Who gets room in the store, and how much is missing.
+
+use std::{mem::take, time::Duration};
+
+use moorings_protocol::{CallId, Time, WorkerId};
+use moorings_shm::{BlobMut, Room, Store, store::Usage};
+
+/// How long a large put may keep smaller ones from the room that comes free. It may never fit.
+const LONGEST_HOLD: Duration = Duration::from_secs(5);
+
+pub struct Allocator {
+    store: Store,
+    capacity: u64,
+    /// The most that an allocation has been short of since the last eviction.
+    shortfall: u64,
+    largest_refused: Option<Refused>,
+}
+
+/// A worker's call for room.
+#[derive(Clone, Copy)]
+pub struct Claim {
+    pub call: (WorkerId, CallId),
+    pub len: u64,
+    pub since: Time,
+}
+
+#[derive(Clone, Copy)]
+struct Refused {
+    claim: Claim,
+    /// Smaller claims have been refused too, and they would take all room as it came free.
+    holds_line: bool,
+}
+
+impl Allocator {
+    pub fn new(store: Store) -> Self {
+        Self { capacity: store.usage().capacity, store, shortfall: 0, largest_refused: None }
+    }
+
+    pub fn capacity(&self) -> u64 {
+        self.capacity
+    }
+
+    pub fn usage(&self) -> Usage {
+        self.store.usage()
+    }
+
+    pub fn allocate(&mut self, len: u64, room: Room) -> Option<BlobMut> {
+        self.note_shortfall(self.usage().used.saturating_add(len).saturating_sub(self.capacity));
+        let blob = self.store.allocate(len, room);
+        if blob.is_none() {
+            // Lengths are rounded up, so a refusal can come without a shortfall.
+            self.note_shortfall(len);
+        }
+        blob
+    }
+
+    /// Room for a put, unless it must wait. `is_open` says whether a call is still waiting.
+    pub fn grant(
+        &mut self,
+        claim: Claim,
+        now: Time,
+        is_open: impl Fn((WorkerId, CallId)) -> bool,
+    ) -> Option<BlobMut> {
+        let largest = (self.largest_refused)
+            .filter(|r| now < r.claim.since + LONGEST_HOLD && is_open(r.claim.call));
+        let larger = largest.filter(|r| r.claim.len > claim.len);
+        if larger.is_some_and(|r| r.holds_line && r.claim.since <= claim.since) {
+            return None;
+        }
+        let room = self.allocate(claim.len, Room::Saved);
+        if room.is_none() {
+            let refused = Refused { claim, holds_line: false };
+            self.largest_refused = match larger {
+                // An older claim counts too: newer ones may each find room that they just freed.
+                Some(larger) => Some(Refused { holds_line: true, ..larger }),
+                None if now >= claim.since + LONGEST_HOLD => largest,
+                None => largest.filter(|r| r.claim.len >= claim.len).or(Some(refused)),
+            };
+        }
+        room
+    }
+
+    pub fn note_shortfall(&mut self, bytes: u64) {
+        self.shortfall = self.shortfall.max(bytes);
+    }
+
+    /// How many bytes of spare copies should be evicted.
+    pub fn take_shortfall(&mut self) -> u64 {
+        take(&mut self.shortfall)
+    }
+
+    pub fn give_free_memory_back(&self) {
+        self.store.empty_pool();
+    }
+}

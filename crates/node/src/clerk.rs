@@ -1,0 +1,314 @@
+//! Answers workers' calls: each exactly once, and none that can be stopped waits for ever.
+
+use std::sync::Arc;
+
+use moorings_ipc::{Address, Call, Failure, Notice, Outcome};
+use moorings_protocol::{
+    self as protocol, Handle, Host, Misuse, NodeId, Reason, Time, ValueId, View, WorkerId,
+};
+use moorings_registry::Error;
+use moorings_shm::Blob;
+
+use crate::{
+    allocator::Claim,
+    calls::{CallKey, Calls, Part, Waiting},
+    copies::Copies,
+    failures,
+    names::Names,
+    peers,
+    workers::Workers,
+};
+
+/// All that a call can need, borrowed for one step. The lender then acts on the protocol's events.
+pub struct Clerk<'a> {
+    pub host: &'a mut Host,
+    pub calls: &'a mut Calls,
+    pub workers: &'a mut Workers,
+    pub copies: &'a mut Copies,
+    pub names: &'a mut Names,
+    pub view: Option<&'a View>,
+    pub now: Time,
+}
+
+impl Clerk<'_> {
+    pub fn on_call(&mut self, key @ (worker, id): CallKey, call: Call) -> Result<(), Misuse> {
+        let node = self.host.node_mut().filter(|_| !self.calls.is_open(key)).ok_or(Misuse)?;
+        let view = node.view().number;
+        let waiting = match call {
+            Call::Resolve(address) => {
+                self.resolve(key, address);
+                return Ok(());
+            }
+            Call::Allocate { len } => Waiting::Room { len, since: self.now },
+            Call::Put { pin, ref inner, ref site } => {
+                let blob = self.workers.pinned_blob(worker, pin).ok_or(Misuse)?;
+                node.put(worker, id, blob.len(), inner.clone())?;
+                Waiting::Saving { blob, site: site.as_str().into(), retry: Some((view, call)) }
+            }
+            Call::Wrap { pin } => {
+                let blob = self.workers.pinned_blob(worker, pin).ok_or(Misuse)?;
+                node.wrap(worker, id, blob.len())?;
+                Waiting::Saving { blob, site: "a long message".into(), retry: None }
+            }
+            Call::Resave(handle) => {
+                let blob = self.copies.blob(handle.value).ok_or(Misuse)?;
+                node.resave(worker, id, handle)?;
+                let site = "a carried value, saved again".into();
+                Waiting::Saving { blob, site, retry: Some((view, call)) }
+            }
+            Call::Fetch { handle, range: None } => {
+                node.fetch(worker, id, handle)?;
+                Waiting::Fetching { size: handle.size, part: None }
+            }
+            Call::Fetch { handle, range: Some((start, end)) } => {
+                let len = end.checked_sub(start).filter(|_| end <= handle.size).ok_or(Misuse)?;
+                node.duplicate(worker, handle)?;
+                Waiting::Part { handle, part: (start, len), pull: None }
+            }
+            Call::Flush(receivers) => {
+                node.flush_mail(worker, id, &receivers)?;
+                Waiting::Peers(None)
+            }
+            Call::Issue { ref ticket, ttl } => {
+                node.issue(worker, id, ticket.clone(), ttl)?;
+                self.workers.tally.handoffs += ticket.handles.len() as u64;
+                Waiting::Peers(Some(call))
+            }
+            Call::Load(ref ticket) => {
+                node.load(worker, id, ticket.clone())?;
+                Waiting::Peers(Some(call))
+            }
+            Call::Cancel(ref ticket) => {
+                node.cancel(worker, id, ticket.clone())?;
+                Waiting::Peers(Some(call))
+            }
+            Call::Leave => {
+                self.remove_worker(worker);
+                self.answer(key, Ok(Outcome::Nothing));
+                return Ok(());
+            }
+        };
+        self.wait(key, waiting);
+        self.advance(key);
+        Ok(())
+    }
+
+    /// Takes a call as far as it can go, if it waits on this node rather than on the protocol.
+    pub fn advance(&mut self, key: CallKey) {
+        let view = self.view_number();
+        match self.calls.waiting(key) {
+            Some(&mut Waiting::Room { len, since }) => {
+                self.find_room(Claim { call: key, len, since })
+            }
+            Some(&mut Waiting::Part { handle, part, .. }) => {
+                self.fetch_part(key, handle.value, part)
+            }
+            Some(Waiting::View { after, .. }) if *after < view => self.call_again(key),
+            Some(Waiting::Name { name, .. }) => {
+                if let Some(peer) = self.names.look_up(name, self.now) {
+                    self.introduce(key, peer);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn abandon(&mut self, key @ (worker, id): CallKey) {
+        let failure = match self.calls.waiting(key) {
+            None => return,
+            Some(Waiting::Saving { .. } | Waiting::Fetching { .. } | Waiting::Peers(_)) => {
+                if let Some(node) = self.host.node_mut() {
+                    node.abandon(worker, id);
+                }
+                return;
+            }
+            Some(&mut Waiting::Room { len, .. }) => self.store_full(len),
+            Some(waiting) => failures::explain(Reason::Abandoned, waiting),
+        };
+        self.answer(key, Err(failure));
+    }
+
+    /// Ends the worker's membership, and leaves its session.
+    pub fn remove_worker(&mut self, worker: WorkerId) {
+        if self.workers.end_membership(worker) {
+            self.calls.close_all_of(worker);
+            self.names.release(worker, self.workers.name_of(worker));
+            if let Some(node) = self.host.node_mut() {
+                node.remove_worker(worker);
+            }
+        }
+    }
+
+    pub fn on_adopt(&mut self, key: CallKey, value: ValueId) {
+        if let Some(Waiting::Saving { blob, site, .. }) = self.calls.waiting(key) {
+            self.copies.adopt(value, blob.clone(), site.clone(), self.now);
+        }
+    }
+
+    pub fn on_done(&mut self, key: CallKey, result: Result<protocol::Outcome, Reason>) {
+        match result {
+            Ok(protocol::Outcome::Nothing) => self.answer(key, Ok(Outcome::Nothing)),
+            Ok(protocol::Outcome::Handle(handle)) => self.answer(key, Ok(Outcome::Handle(handle))),
+            Ok(protocol::Outcome::Fetched { value, inner }) => self.on_fetched(key, value, inner),
+            Err(reason) => self.on_failed(key, reason),
+        }
+    }
+
+    pub fn on_part_pulled(&mut self, key: CallKey, blob: Blob) {
+        let whole = (0, blob.len());
+        self.lend(key, Arc::new(blob), whole, Vec::new());
+    }
+
+    /// No keeper has the value. Only the protocol knows whether it can be had from another host,
+    /// such as one that has returned, so the part is cut from a whole fetch.
+    pub fn on_part_lacking(&mut self, key @ (worker, id): CallKey) {
+        let Some(&mut Waiting::Part { handle, part, .. }) = self.calls.waiting(key) else { return };
+        self.wait(key, Waiting::Fetching { size: handle.size, part: Some(part) });
+        if let Some(node) = self.host.node_mut() {
+            // The call made this handle for itself, so the worker holds it.
+            _ = node.fetch(worker, id, handle).and_then(|()| node.drop_handle(worker, handle));
+        }
+    }
+
+    pub fn on_name(&mut self, name: String, answer: Result<Option<WorkerId>, Error>) {
+        let answer = answer.map(|holder| holder.filter(|&holder| !self.is_gone(holder)));
+        let callers =
+            self.calls.note_name(&name, matches!(answer, Ok(None) | Err(Error::Invalid(_))));
+        match answer.unwrap_or(None).filter(|holder| self.knows_node(holder.node)) {
+            Some(holder) => {
+                callers.into_iter().for_each(|key| self.introduce(key, holder));
+                self.names.found(name, holder);
+            }
+            None => self.names.not_found(&name, self.now),
+        }
+    }
+
+    fn wait(&mut self, key: CallKey, waiting: Waiting) {
+        self.calls.wait(key, waiting, self.now, self.copies.wanted_bytes());
+    }
+
+    fn wait_for_view(&mut self, key: CallKey, after: u64, call: Call) {
+        self.wait(key, Waiting::View { after, call });
+        self.host.catch_up();
+    }
+
+    fn call_again(&mut self, key: CallKey) {
+        if let Some(Waiting::View { call, .. }) = self.calls.close(key)
+            && self.on_call(key, call).is_err()
+        {
+            self.answer(key, Err(failures::dropped_meanwhile()));
+        }
+    }
+
+    fn answer(&mut self, key @ (worker, id): CallKey, answer: Result<Outcome, Failure>) {
+        if let Some(Waiting::Part { handle, .. }) = self.calls.close(key)
+            && let Some(node) = self.host.node_mut()
+        {
+            // The call made this handle for itself, so the worker holds it.
+            _ = node.drop_handle(worker, handle);
+        }
+        self.workers.notify(worker, &Notice::Done(id, answer));
+    }
+
+    fn on_failed(&mut self, key: CallKey, reason: Reason) {
+        let view = self.view_number();
+        let Some(waiting) = self.calls.waiting(key) else { return };
+        let retry = match (reason, &mut *waiting) {
+            (Reason::Behind, Waiting::Peers(call)) => call.take().map(|call| (view, call)),
+            (Reason::NoBackup, Waiting::Saving { retry, .. }) => retry.take(),
+            _ => None,
+        };
+        if let Some((after, call)) = retry {
+            return self.wait_for_view(key, after, call);
+        }
+        let failure = failures::explain(reason, waiting);
+        self.answer(key, Err(failure));
+    }
+
+    fn find_room(&mut self, claim: Claim) {
+        let Claim { call: key, len, .. } = claim;
+        if len > self.copies.allocator.capacity() {
+            return self.answer(key, Err(self.store_full(len)));
+        }
+        // The node does not read it until the worker says that it has been written.
+        if let Some(room) = self.copies.allocator.grant(claim, self.now, |k| self.calls.is_open(k))
+            && let Some(pin) = self.workers.pin(key.0, Arc::new(room.freeze()), 0, len)
+        {
+            self.answer(key, Ok(Outcome::Pinned(pin)));
+        }
+    }
+
+    fn store_full(&self, len: u64) -> Failure {
+        failures::store_full(len, self.host, self.copies, self.workers)
+    }
+
+    fn on_fetched(&mut self, key @ (worker, _): CallKey, value: ValueId, inner: Vec<Handle>) {
+        let blob = self.copies.blob(value).expect("a fetch ends only once its copy is here");
+        let Some(&mut Waiting::Fetching { part: Some(part), .. }) = self.calls.waiting(key) else {
+            let whole = (0, blob.len());
+            return self.lend(key, blob, whole, inner);
+        };
+        if let Some(node) = self.host.node_mut() {
+            inner.into_iter().for_each(|handle| _ = node.drop_handle(worker, handle));
+        }
+        self.lend(key, blob, part, Vec::new());
+    }
+
+    /// Called again for as long as the fetch waits, since room may come free or the keepers change.
+    fn fetch_part(&mut self, key: CallKey, value: ValueId, part: Part) {
+        if let Some(blob) = self.copies.blob(value) {
+            return self.lend(key, blob, part, Vec::new());
+        }
+        let keepers = self.host.node().map(|node| node.keepers_to_ask(value)).unwrap_or_default();
+        if keepers.is_empty() {
+            return self.on_part_lacking(key);
+        }
+        let peers = peers::among(&keepers, self.host);
+        if let Some(Waiting::Part { pull: Some((pull, sources)), .. }) = self.calls.waiting(key) {
+            if *sources != keepers {
+                *sources = keepers;
+                pull.set_sources(peers);
+            }
+        } else if let Some(pull) = self.copies.pull_part(value, part, peers) {
+            self.calls.set_pull(key, pull, keepers);
+        }
+    }
+
+    /// Answers a fetch with part of a blob.
+    fn lend(&mut self, key: CallKey, blob: Arc<Blob>, (start, len): Part, inner: Vec<Handle>) {
+        if let Some(pin) = self.workers.lend(key.0, blob, start, len) {
+            self.answer(key, Ok(Outcome::Fetched { pin, inner }));
+        }
+    }
+
+    fn resolve(&mut self, key: CallKey, address: Address) {
+        match address {
+            Address::Name(name) => {
+                self.wait(key, Waiting::Name { name, is_unused: false });
+                self.advance(key);
+            }
+            Address::Id(peer) if self.is_gone(peer) => {
+                self.answer(key, Err(failures::peer_gone(peer)))
+            }
+            Address::Id(peer) if self.knows_node(peer.node) => self.introduce(key, peer),
+            Address::Id(_) => self.wait_for_view(key, self.view_number(), Call::Resolve(address)),
+        }
+    }
+
+    fn introduce(&mut self, key: CallKey, peer: WorkerId) {
+        self.names.watch(key.0, peer);
+        self.answer(key, Ok(Outcome::Worker(peer)));
+    }
+
+    fn is_gone(&self, worker: WorkerId) -> bool {
+        self.host.node().is_some_and(|node| self.names.is_gone(worker, node))
+    }
+
+    fn knows_node(&self, node: NodeId) -> bool {
+        self.view.is_some_and(|view| view.knows_node(node))
+    }
+
+    fn view_number(&self) -> u64 {
+        self.view.map_or(0, |view| view.number)
+    }
+}

@@ -1,0 +1,174 @@
+//! One worker's rings, socket and pins.
+//!
+//! A session outlives its worker's membership. A process that has left, been expelled or written
+//! garbage may still have arrays, so its pins stay until it unpins them or its socket closes.
+
+use std::{
+    collections::VecDeque,
+    io,
+    mem::take,
+    os::{fd::OwnedFd, unix::net::UnixStream},
+    sync::Arc,
+};
+
+use moorings_ipc::{Delivery, Notice, Pin, frame};
+use moorings_shm::{Blob, NodeSession, Wake, socket};
+use rustc_hash::FxHashMap;
+
+/// Senders are throttled once this much waits for a worker, until half of it has gone.
+const MAILBOX_BYTES: u64 = 16 << 20;
+
+/// More pipes than this, sent ahead of their `Fork`s, are garbage.
+const MAX_UNCLAIMED_PIPES: usize = 1024;
+
+pub struct Session {
+    pub name: Option<String>,
+    pub pid: u32,
+    pub shared: NodeSession,
+    pub pins: FxHashMap<u64, Arc<Blob>>,
+    /// Absent once the worker has written garbage, and while its requests are being served.
+    pub requests: Option<frame::Reader>,
+    is_member: bool,
+    next_pin: u64,
+    socket: UnixStream,
+    pipes: Vec<OwnedFd>,
+    notices: Backlog,
+    deliveries: Backlog,
+    /// For each unread delivery with carried values, where it ends in the stream, and their size.
+    carried: VecDeque<(u64, u64)>,
+    carried_bytes: u64,
+    mailbox_full: bool,
+    /// Among the unwritten deliveries is one with no slack.
+    hurried: bool,
+}
+
+/// Bytes on their way into a ring.
+#[derive(Default)]
+struct Backlog {
+    bytes: Vec<u8>,
+    start: usize,
+    written_ever: u64,
+}
+
+impl Backlog {
+    fn len(&self) -> u64 {
+        (self.bytes.len() - self.start) as u64
+    }
+
+    fn write(&mut self, write: impl FnOnce(&[u8]) -> usize) {
+        let len = write(&self.bytes[self.start..]);
+        self.start += len;
+        self.written_ever += len as u64;
+        if self.start as u64 > self.len() {
+            self.bytes.drain(..take(&mut self.start));
+            self.bytes.shrink_to((2 * self.bytes.len()).max(4096));
+        }
+    }
+}
+
+impl Session {
+    pub fn new(name: Option<String>, socket: UnixStream, shared: NodeSession) -> io::Result<Self> {
+        socket.set_nonblocking(true)?;
+        Ok(Self {
+            name,
+            pid: socket::peer(&socket)?.pid,
+            shared,
+            pins: FxHashMap::default(),
+            requests: Some(frame::Reader::default()),
+            is_member: true,
+            next_pin: 0,
+            socket,
+            pipes: Vec::new(),
+            notices: Backlog::default(),
+            deliveries: Backlog::default(),
+            carried: VecDeque::new(),
+            carried_bytes: 0,
+            mailbox_full: false,
+            hurried: false,
+        })
+    }
+
+    pub fn is_member(&self) -> bool {
+        self.is_member
+    }
+
+    pub fn is_mailbox_full(&self) -> bool {
+        self.mailbox_full
+    }
+
+    pub fn socket(&self) -> &UnixStream {
+        &self.socket
+    }
+
+    pub fn notify(&mut self, notice: &Notice) {
+        frame::encode(notice, &mut self.notices.bytes);
+    }
+
+    pub fn deliver(&mut self, delivery: &Delivery, is_in_a_hurry: bool) {
+        self.hurried |= is_in_a_hurry;
+        let carried: u64 = delivery.handles.iter().filter(|h| h.carried).map(|h| h.size).sum();
+        let backlog = &mut self.deliveries;
+        frame::encode(delivery, &mut backlog.bytes);
+        if carried > 0 {
+            self.carried.push_back((backlog.written_ever + backlog.len(), carried));
+            self.carried_bytes += carried;
+        }
+    }
+
+    /// The pipe that the worker sent ahead of a fork.
+    pub fn take_pipe(&mut self) -> Option<OwnedFd> {
+        self.read_socket();
+        (!self.pipes.is_empty()).then(|| self.pipes.remove(0))
+    }
+
+    /// Lends the worker part of a blob.
+    pub fn pin(&mut self, blob: Arc<Blob>, start: u64, len: u64) -> Pin {
+        self.next_pin += 1;
+        let pin = Pin { id: self.next_pin, offset: blob.offset() + start, len };
+        self.pins.insert(pin.id, blob);
+        pin
+    }
+
+    pub fn has_work(&self, wake: Wake) -> bool {
+        self.requests.is_some() && self.shared.has_work(wake)
+    }
+
+    /// Takes the pipes that have been sent. Returns whether the socket is still open.
+    pub fn read_socket(&mut self) -> bool {
+        loop {
+            match socket::receive(&self.socket, &mut [0; 256], &mut self.pipes) {
+                Ok(0) => return false,
+                Ok(_) => self.pipes.truncate(MAX_UNCLAIMED_PIPES),
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return error.kind() == io::ErrorKind::WouldBlock,
+            }
+        }
+    }
+
+    /// Writes what fits. Returns whether the mailbox is full, if that has changed.
+    pub fn write(&mut self, carried_limit: u64) -> Option<bool> {
+        self.notices.write(|bytes| self.shared.write_notices(bytes));
+        self.deliveries.write(|bytes| self.shared.leave_deliveries(bytes));
+        // What did not fit has no timer, so its worker is woken now and when the rest is written.
+        let is_behind = self.deliveries.len() > 0;
+        if std::mem::replace(&mut self.hurried, is_behind) || is_behind {
+            self.shared.wake_for_deliveries();
+        }
+        while let Some(&(end, size)) = self.carried.front()
+            && end <= self.shared.deliveries_read()
+        {
+            self.carried_bytes -= size;
+            self.carried.pop_front();
+        }
+        let scale = if self.mailbox_full { 2 } else { 1 };
+        let full = self.deliveries.len() * scale > MAILBOX_BYTES
+            || self.carried_bytes.saturating_mul(scale) > carried_limit;
+        (std::mem::replace(&mut self.mailbox_full, full) != full).then_some(full)
+    }
+
+    pub fn end_membership(&mut self) {
+        self.is_member = false;
+        (self.deliveries, self.carried) = Default::default();
+        (self.carried_bytes, self.mailbox_full) = (0, false);
+    }
+}

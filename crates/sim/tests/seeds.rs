@@ -22,11 +22,20 @@ fn a_thousand_seeds_or_more_keep_every_promise() {
 }
 
 #[test]
+fn plots_against_containers_and_open_tickets_break_no_promise() {
+    let seeds = 500.max(125 * rayon::current_num_threads() as u64);
+    let options = |seed| Options { ambush: seed % 2 == 1, plots: true, ..Options::default() };
+    let total = all_pass((0..seeds).map(|seed| (seed, options(seed))).collect());
+    assert!(total.plots > seeds, "{total:?}");
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed_seeds.txt").lines().filter(|line| !line.starts_with('#'));
     let trials = lines.filter_map(|line| line.split_once(':')).flat_map(|(how, seeds)| {
-        let (actions, ambush) = how.strip_suffix(" ambush").map_or((how, false), |n| (n, true));
-        let options = Options { actions: actions.parse().unwrap(), ambush, ..Options::default() };
+        let actions = how.split(' ').next().unwrap().parse().unwrap();
+        let (ambush, plots) = (how.contains("ambush"), how.contains("plots"));
+        let options = Options { actions, ambush, plots, ..Options::default() };
         seeds.split_whitespace().map(move |seed| (seed.parse().unwrap(), options))
     });
     assert!(all_pass(trials.collect()).faults > 0);

@@ -44,7 +44,10 @@ impl Oracle {
         let Some(machine) = self.workers.get(&worker).map(|worker| worker.machine) else { return };
         self.note_touched(&handles, machine);
         match goal {
-            Goal::Issue(_) => self.note_bundled(&handles),
+            Goal::Fetch => self.note_copying(handles[0].value, 1 << machine),
+            Goal::Issue(index) => {
+                self.note_bundled(&handles, self.tickets[index].ticket.kind == TicketKind::Open);
+            }
             Goal::Load(index) if self.tickets[index].ticket.kind != TicketKind::Open => {}
             Goal::Load(index) | Goal::Cancel(index) => self.tickets[index].spenders += 1,
             _ => {}

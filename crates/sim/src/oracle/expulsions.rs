@@ -26,9 +26,9 @@ pub struct Trouble {
 }
 
 impl Oracle {
-    pub fn note_drained(&mut self, node: NodeId, machine: usize) {
+    pub fn note_drained(&mut self, now: Time, node: NodeId, machine: usize) {
         self.drained.insert(node);
-        self.disturbed |= 1 << machine;
+        self.disturb(now, machine);
     }
 
     pub(super) fn troubled_since(&self, machine: Option<usize>, since: Time) -> bool {
@@ -161,10 +161,16 @@ impl Oracle {
         Ok(())
     }
 
+    fn disturb(&mut self, now: Time, machine: usize) {
+        self.disturbed |= 1 << machine;
+        self.unsettled |= 1 << machine;
+        self.calm_since = now;
+    }
+
     fn lose(&mut self, cluster: &Cluster, view: &View, node: NodeId) {
         self.note_repairs(cluster, view);
         self.lost.insert(node);
-        self.disturbed |= 1 << cluster.registry.machine_of(node);
+        self.disturb(cluster.now, cluster.registry.machine_of(node));
         self.lose_keeper_of_all(cluster, view, node);
     }
 }

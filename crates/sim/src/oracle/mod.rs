@@ -91,6 +91,9 @@ pub struct Oracle {
     given_up: BTreeSet<GroupId>,
     /// Machines that have lost or drained a node. Cleaning up after that needs every member.
     disturbed: Machines,
+    /// Those of them that the cluster has not yet had 15 healthy seconds to clean up after.
+    unsettled: Machines,
+    calm_since: Time,
 }
 
 impl Oracle {

@@ -60,8 +60,10 @@ impl Oracle {
     pub fn is_sole(&self, handle: Handle) -> bool {
         let held = self.workers.values().flat_map(|w| w.mailbox.iter().chain([&w.handles]));
         let sent = self.mail.values().flatten().map(|(_, handles)| handles);
+        let value = &self.values[&handle.value];
         !handle.carried
-            && self.values[&handle.value].waits_for.is_empty()
+            && value.containers.is_empty()
+            && value.bundled_with.is_empty()
             && held.chain(sent).flatten().filter(|other| **other == handle).count() == 1
     }
 
@@ -86,10 +88,7 @@ impl Oracle {
 
     /// Whether the ticket must still work, if no more than `spenders` have begun to spend it.
     pub(super) fn must_hold(&self, state: &TicketState, now: Time, spenders: u32) -> bool {
-        let was_lost = |handle: &Handle| {
-            let value = &self.values[&handle.value];
-            value.lost_thrice || (value.was_lost && handle.nested)
-        };
+        let was_lost = |handle: &Handle| self.values[&handle.value].lost_thrice;
         self.may_hold(state, now)
             && state.issued_at.is_some()
             && state.spenders <= spenders

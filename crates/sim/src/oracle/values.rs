@@ -1,6 +1,6 @@
 //! Where each value's copies are: never too few while it is held, and none for long after.
 
-use moorings_protocol::{CallId, Handle, NodeId, TicketKind, Time, ValueId, View, WorkerId};
+use moorings_protocol::{CallId, Handle, NodeId, Time, ValueId, View, WorkerId};
 
 use super::{Goal, Machines, Oracle, RECLAIM_WITHIN, Verdict, ensure, roots::Certainty};
 use crate::cluster::{Cluster, Tag};
@@ -16,7 +16,7 @@ pub(super) struct Value {
     exposed: Option<NodeId>,
     /// It once lost another keeper before that, which explains errors.
     pub was_lost: bool,
-    /// It was inside such a value, which had no witness left or was only in an open ticket.
+    /// It was inside such a value, which may have had no witness left.
     pub forfeit: bool,
     /// It was lost, and so was one more host that it had reached, or the cluster's last member.
     pub lost_thrice: bool,
@@ -29,12 +29,25 @@ pub(super) struct Value {
     gone_before: Vec<NodeId>,
     /// The copies that hosts have brought back from an expulsion.
     stranded: Machines,
-    /// Every machine that has kept it, held it or been sent it.
+    /// Every machine that has kept it, held it, been sent it, or gone for a container's bytes.
+    may_hold: Machines,
+    /// Those, and every machine that a value around it has reached, or one in the same ticket.
     touched: Machines,
-    /// Values that contain it or share a ticket with it, so that their delays are its own.
-    pub waits_for: Vec<ValueId>,
+    pub containers: Vec<ValueId>,
+    /// The values that share a ticket with it, itself included.
+    pub bundled_with: Vec<ValueId>,
+    /// It has been in an open ticket, or inside a value that has, so any host may be its witness.
+    was_in_open_ticket: bool,
+    /// A value around it was lost, at whatever depth.
+    is_inside_lost: bool,
     /// When it last had a reason to stay.
     excused_at: Time,
+}
+
+impl Value {
+    fn neighbours(&self) -> impl Iterator<Item = &ValueId> {
+        self.containers.iter().chain(&self.bundled_with)
+    }
 }
 
 impl Oracle {
@@ -43,12 +56,26 @@ impl Oracle {
     }
 
     pub fn note_touched(&mut self, handles: &[Handle], machine: usize) {
-        handles.iter().for_each(|handle| self.value(handle.value).touched |= 1 << machine);
+        for handle in handles {
+            self.touch(handle.value, 1 << machine);
+            if handle.carried {
+                self.note_copying(handle.value, 1 << machine);
+            }
+        }
     }
 
-    pub(super) fn note_bundled(&mut self, handles: &[Handle]) {
+    /// A host that has a value's bytes, or is getting them, holds the handles inside.
+    pub(super) fn note_copying(&mut self, id: ValueId, machines: Machines) {
+        self.touch(id, machines);
+        self.value(id).inner.clone().iter().for_each(|inner| self.touch(inner.value, machines));
+    }
+
+    pub(super) fn note_bundled(&mut self, handles: &[Handle], is_open: bool) {
         for handle in handles {
-            self.value(handle.value).waits_for.extend(handles.iter().map(|other| other.value));
+            self.value(handle.value).bundled_with.extend(handles.iter().map(|other| other.value));
+        }
+        if is_open {
+            self.mark_within(handles.to_vec(), |value| &mut value.was_in_open_ticket);
         }
     }
 
@@ -68,7 +95,7 @@ impl Oracle {
         };
         attempts.push(id);
         let (bytes, inner) = (*bytes, handles.clone());
-        inner.iter().for_each(|handle| self.value(handle.value).waits_for.push(id));
+        inner.iter().for_each(|handle| self.value(handle.value).containers.push(id));
         let keepers = cluster.node(machine).map_or(&[][..], |node| keepers(node.view(), id));
         let lost: Vec<NodeId> = keepers.iter().copied().filter(|k| self.is_lost(*k)).collect();
         let is_gone = |n: &NodeId| cluster.node(machine).is_some_and(|o| o.view().has_expelled(*n));
@@ -86,12 +113,17 @@ impl Oracle {
             crashed_out: false,
             gone_before: self.lost.iter().copied().filter(is_gone).collect(),
             stranded: 0,
-            touched: 1 << machine | machines(cluster, keepers),
-            waits_for: Vec::new(),
+            may_hold: 0,
+            touched: 0,
+            containers: Vec::new(),
+            bundled_with: Vec::new(),
+            was_in_open_ticket: false,
+            is_inside_lost: false,
             excused_at: cluster.now,
         };
         ensure!(self.values.insert(id, value).is_none(), RightBytes, "{id} was used twice");
         self.stored.insert(id);
+        self.note_copying(id, 1 << machine | machines(cluster, keepers));
         lost.into_iter().for_each(|keeper| self.lose_keeper(cluster, id, keeper));
         self.forfeit_if_unwitnessed(cluster, id);
         Ok(())
@@ -105,7 +137,7 @@ impl Oracle {
             value.excused_at = now;
         }
         value.copies |= 1 << machine;
-        value.touched |= 1 << machine;
+        self.note_copying(id, 1 << machine);
         self.stored.insert(id);
     }
 
@@ -247,13 +279,13 @@ impl Oracle {
 
     /// Takes the owner's word that a repair is over, as an operator would, and looks for the copies.
     pub fn note_repairs(&mut self, cluster: &Cluster, view: &View) {
-        for id in &self.stored {
+        for id in &self.stored.clone() {
             let keepers = keepers(view, *id);
             let settled = keepers.len() == copies_due(cluster) as usize
                 && keepers.iter().all(|keeper| !self.lost.contains(keeper));
             let on_keepers = machines(cluster, keepers);
-            let Some(value) = self.values.get_mut(id) else { continue };
-            value.touched |= on_keepers;
+            self.note_copying(*id, on_keepers);
+            let value = self.value(*id);
             if !settled || value.freed || (value.exposed.is_none() && value.relied_on == on_keepers)
             {
                 continue;
@@ -291,12 +323,25 @@ impl Oracle {
         let all_may_wait = self.troubled_since(None, now);
         let recent = |m: &usize| self.troubled_since(Some(*m), now.saturating_sub(RECLAIM_WITHIN));
         let troubled = (0..cluster.machines.len()).filter(recent).fold(0, |set, m| set | 1 << m);
+        if silent != 0 || all_may_wait || troubled != 0 {
+            self.calm_since = now;
+        } else if now > self.calm_since + RECLAIM_WITHIN {
+            self.unsettled = 0;
+        }
         for id in &self.stored {
-            let others = self.values[id].waits_for.iter().map(|other| self.values[other].touched);
-            let touched = others.fold(self.values[id].touched, |all, more| all | more);
-            let may_wait = touched & silent != 0 || (silent != 0 && touched & self.disturbed != 0);
+            let value = &self.values[id];
+            let touched = self.reach_of(value);
+            let bundle = value.bundled_with.iter().map(|other| self.values[other].may_hold);
+            let may_hold = bundle.fold(value.may_hold, |all, more| all | more);
+            // Cleaning up after a loss needs every member, and so may a lost container's contents.
+            let upset = if value.is_inside_lost { self.disturbed } else { self.unsettled };
+            let may_wait = may_hold & silent != 0 || (silent != 0 && touched & upset != 0);
+            // It shares a container's excuses only for as long as that is stored.
+            let around = value.containers.iter().filter(|other| self.stored.contains(other));
+            let shared = around.map(|other| self.values[other].excused_at).max();
             let Some(value) = self.values.get_mut(id) else { continue };
-            value.touched = touched;
+            (value.touched, value.may_hold) = (touched, may_hold);
+            value.excused_at = value.excused_at.max(shared.unwrap_or_default());
             if all_may_wait || may_wait || may_be_held.contains(id) {
                 value.excused_at = now;
             }
@@ -308,6 +353,12 @@ impl Oracle {
 
     fn value(&mut self, id: ValueId) -> &mut Value {
         self.values.get_mut(&id).expect("every value was once put")
+    }
+
+    fn touch(&mut self, id: ValueId, machines: Machines) {
+        let value = self.value(id);
+        value.may_hold |= machines;
+        value.touched |= machines;
     }
 
     fn remove_copy(&mut self, machine: usize, id: ValueId) {
@@ -327,6 +378,8 @@ impl Oracle {
         let value = self.value(id);
         if *value.exposed.get_or_insert(keeper) != keeper || !cluster.settings.backups {
             value.was_lost = true;
+            let inside = value.inner.clone();
+            self.mark_within(inside, |value| &mut value.is_inside_lost);
         }
     }
 
@@ -336,27 +389,28 @@ impl Oracle {
         if !value.was_lost || value.lost_thrice {
             return;
         }
-        let others = value.waits_for.iter().map(|other| self.values[other].touched);
-        let touched = others.fold(value.touched, |all, more| all | more);
+        let is_witnessed_anywhere = value.was_in_open_ticket && !value.inner.is_empty();
+        let reach = if is_witnessed_anywhere { Machines::MAX } else { self.reach_of(value) };
         let upsets = self.lost.union(&self.drained).filter(|node| {
-            touched & machines(cluster, &[**node]) != 0 && !value.gone_before.contains(node)
+            reach & machines(cluster, &[**node]) != 0 && !value.gone_before.contains(node)
         });
-        let is_only_in_ticket = || {
-            let open = self.tickets.iter().filter(|state| state.ticket.kind == TicketKind::Open);
-            open.flat_map(|state| &state.ticket.handles).any(|handle| handle.value == id)
-                && !self.trace(cluster.now, Certainty::Must).contains(&id)
-        };
-        let lost_thrice =
-            upsets.count() as u32 > copies_due(cluster) || cluster.registry.view.members.is_empty();
-        if !lost_thrice && (value.inner.is_empty() || !is_only_in_ticket()) {
-            return;
+        if upsets.count() as u32 > copies_due(cluster) || cluster.registry.view.members.is_empty() {
+            let inside = value.inner.clone();
+            self.value(id).lost_thrice = true;
+            self.mark_within(inside, |value| &mut value.forfeit);
         }
-        let mut inside = value.inner.clone();
-        self.value(id).lost_thrice = lost_thrice;
-        while let Some(handle) = inside.pop() {
+    }
+
+    fn reach_of(&self, value: &Value) -> Machines {
+        value.neighbours().fold(value.touched, |all, other| all | self.values[other].touched)
+    }
+
+    /// Sets a flag on these values and on all that is inside them.
+    fn mark_within(&mut self, mut handles: Vec<Handle>, flag: fn(&mut Value) -> &mut bool) {
+        while let Some(handle) = handles.pop() {
             let value = self.value(handle.value);
-            if !std::mem::replace(&mut value.forfeit, true) {
-                inside.extend(&value.inner);
+            if !std::mem::replace(flag(value), true) {
+                handles.extend(&value.inner);
             }
         }
     }

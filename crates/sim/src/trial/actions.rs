@@ -149,10 +149,7 @@ impl Trial {
                 let call = self.begin_put(actor, bytes, handle.size, false, inner);
                 self.call(actor, |node| node.resave(id, call, handle))
             }
-            Action::Fetch => {
-                let call = self.begin(actor, Goal::Fetch, vec![handle]);
-                self.call(actor, |node| node.fetch(id, call, handle))
-            }
+            Action::Fetch => self.fetch(actor, handle),
             Action::Flush => {
                 let to: Vec<_> = (0..2).filter_map(|_| Some(self.any_receiver(actor)?.0)).collect();
                 let call = self.begin(actor, Goal::Flush(to.clone(), self.serial), Vec::new());
@@ -211,10 +208,15 @@ impl Trial {
         call
     }
 
-    fn put(&mut self, actor: Actor, inner: Vec<Handle>) -> Verdict {
+    pub(super) fn put(&mut self, actor: Actor, inner: Vec<Handle>) -> Verdict {
         let (bytes, size) = self.new_bytes();
         let call = self.begin_put(actor, bytes, size, false, inner.clone());
         self.call(actor, |node| node.put(actor.0, call, size, inner))
+    }
+
+    pub(super) fn fetch(&mut self, actor: Actor, handle: Handle) -> Verdict {
+        let call = self.begin(actor, Goal::Fetch, vec![handle]);
+        self.call(actor, |node| node.fetch(actor.0, call, handle))
     }
 
     fn forget(&mut self, id: WorkerId, handle: Handle) {
@@ -222,7 +224,7 @@ impl Trial {
         handles.iter().position(|held| *held == handle).map(|index| handles.swap_remove(index));
     }
 
-    fn drop(&mut self, actor @ (id, _): Actor, handle: Handle) -> Verdict {
+    pub(super) fn drop(&mut self, actor @ (id, _): Actor, handle: Handle) -> Verdict {
         self.log(format_args!("{id} drops {handle:?}"));
         self.forget(id, handle);
         self.call(actor, |node| node.drop_handle(id, handle))
@@ -248,7 +250,7 @@ impl Trial {
     }
 
     /// Returns whether there was anybody to send to.
-    fn send(
+    pub(super) fn send(
         &mut self,
         actor @ (id, _): Actor,
         handles: Vec<Handle>,
@@ -283,6 +285,19 @@ impl Trial {
         for worker in &kept_for {
             self.oracle.note_touched(&handles, self.cluster.registry.machine_of(worker.node));
         }
+        let first = handles[0];
+        self.issue_for(actor, kind, handles, kept_for)?;
+        // Often the ticket is then all that holds them.
+        if self.rng.bool() { self.drop(actor, first) } else { Ok(()) }
+    }
+
+    pub(super) fn issue_for(
+        &mut self,
+        actor @ (id, _): Actor,
+        kind: TicketKind,
+        handles: Vec<Handle>,
+        kept_for: Vec<WorkerId>,
+    ) -> Verdict {
         let ticket =
             Ticket { id: TicketId { maker: id, serial: self.next_serial() }, kind, handles };
         let ttl = (self.rng.u8(..3) == 0).then(|| seconds_between(&mut self.rng, 0.01, 8.0));
@@ -290,7 +305,7 @@ impl Trial {
         self.oracle.tickets.push(TicketState {
             ticket: ticket.clone(),
             ttl,
-            asked_at: now,
+            asked_at: self.cluster.now,
             issued_at: None,
             kept_for,
             spenders: 0,
@@ -300,10 +315,7 @@ impl Trial {
         });
         let goal = Goal::Issue(self.oracle.tickets.len() - 1);
         let call = self.begin(actor, goal, ticket.handles.clone());
-        self.call(actor, |node| node.issue(id, call, ticket, ttl))?;
-        // Often the ticket is then all that holds them.
-        let handles = self.oracle.tickets.last().map(|state| state.ticket.handles[0]);
-        handles.filter(|_| self.rng.bool()).map_or(Ok(()), |handle| self.drop(actor, handle))
+        self.call(actor, |node| node.issue(id, call, ticket, ttl))
     }
 
     fn load(&mut self, actor @ (id, _): Actor) -> Verdict {
@@ -311,7 +323,10 @@ impl Trial {
             TicketKind::Addressed(to) => to.contains(&id),
             _ => true,
         });
-        let Some(index) = index else { return Ok(()) };
+        index.map_or(Ok(()), |index| self.load_ticket(actor, index))
+    }
+
+    pub(super) fn load_ticket(&mut self, actor @ (id, _): Actor, index: usize) -> Verdict {
         let ticket = self.oracle.tickets[index].ticket.clone();
         let call = self.begin(actor, Goal::Load(index), ticket.handles.clone());
         self.call(actor, |node| node.load(id, call, ticket))
@@ -329,7 +344,12 @@ impl Trial {
         self.rng.choice(found)
     }
 
-    fn some_handles(&mut self, id: WorkerId, least: usize, carried_too: bool) -> Vec<Handle> {
+    pub(super) fn some_handles(
+        &mut self,
+        id: WorkerId,
+        least: usize,
+        carried_too: bool,
+    ) -> Vec<Handle> {
         let held = &self.oracle.workers[&id].handles;
         (0..self.rng.usize(least..=3))
             .filter_map(|_| self.rng.choice(held).copied())

@@ -91,19 +91,10 @@ impl Trial {
             (Fault::CutFromRegistry, _) => self.cut_from_registry(machine, until),
             (Fault::Isolation, _) => {
                 let side = self.side_with(machine);
-                self.partition(&side, true, true, until);
-                side.into_iter().for_each(|machine| self.cut_from_registry(machine, until));
+                self.isolate(&side, until);
             }
-            (Fault::Pause, _) => {
-                let paused_until = &mut self.cluster.machines[machine].paused_until;
-                *paused_until = until.max(*paused_until);
-                self.note_trouble(Some(machine), until, true);
-            }
-            (Fault::Crash, _) if self.cluster.host(machine).is_some() => {
-                self.oracle.note_repairs(&self.cluster, &self.cluster.registry.view);
-                self.cluster.crash(machine);
-                self.boot_at(machine, until);
-            }
+            (Fault::Pause, _) => self.pause(machine, until),
+            (Fault::Crash, _) if self.cluster.host(machine).is_some() => self.crash(machine, until),
             (Fault::Full, _) => {
                 self.cluster.machines[machine].full_until = until;
                 self.calm_at = self.calm_at.max(until);
@@ -118,7 +109,8 @@ impl Trial {
             }
             (Fault::Drain, Some(_)) => {
                 let node = self.any_member();
-                self.oracle.note_drained(node, self.cluster.registry.machine_of(node));
+                let its_machine = self.cluster.registry.machine_of(node);
+                self.oracle.note_drained(self.cluster.now, node, its_machine);
                 self.cluster.order(machine, Change::Drain(node));
             }
             (Fault::WorkerCrash, _) => self.any_worker().into_iter().for_each(|w| self.kill(w)),
@@ -134,6 +126,23 @@ impl Trial {
             }
             _ => self.report.faults -= 1,
         }
+    }
+
+    pub(super) fn isolate(&mut self, side: &[usize], until: Time) {
+        self.partition(side, true, true, until);
+        side.iter().for_each(|machine| self.cut_from_registry(*machine, until));
+    }
+
+    pub(super) fn pause(&mut self, machine: usize, until: Time) {
+        let paused_until = &mut self.cluster.machines[machine].paused_until;
+        *paused_until = until.max(*paused_until);
+        self.note_trouble(Some(machine), until, true);
+    }
+
+    pub(super) fn crash(&mut self, machine: usize, until: Time) {
+        self.oracle.note_repairs(&self.cluster, &self.cluster.registry.view);
+        self.cluster.crash(machine);
+        self.boot_at(machine, until);
     }
 
     pub(super) fn boot_at(&mut self, machine: usize, at: Time) {

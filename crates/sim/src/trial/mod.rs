@@ -2,6 +2,7 @@
 
 mod actions;
 mod faults;
+mod plots;
 mod shape;
 
 use std::{fmt, panic, time::Duration};
@@ -31,6 +32,9 @@ pub struct Options {
     /// Add faults that strike just after the view changes, while nodes are still recovering.
     #[arg(long)]
     pub ambush: bool,
+    /// Add sequences of calls and faults that are aimed at containers and open tickets.
+    #[arg(long)]
+    pub plots: bool,
     /// Has no effect in a release build.
     #[arg(skip)]
     pub flaw: Option<Flaw>,
@@ -41,7 +45,7 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { actions: 5_000, ambush: false, flaw: None, trace: false }
+        Self { actions: 5_000, ambush: false, plots: false, flaw: None, trace: false }
     }
 }
 
@@ -52,6 +56,8 @@ pub struct Report {
     /// Handoffs of the only handle to a value, which its sender dropped at once.
     pub sole_handoffs: u64,
     pub faults: u64,
+    /// Those that got as far as their faults.
+    pub plots: u64,
     pub nodes_expelled: u64,
     pub simulated: Duration,
 }
@@ -62,6 +68,7 @@ impl std::ops::AddAssign for Report {
         self.handoffs += other.handoffs;
         self.sole_handoffs += other.sole_handoffs;
         self.faults += other.faults;
+        self.plots += other.plots;
         self.nodes_expelled += other.nodes_expelled;
         self.simulated += other.simulated;
     }
@@ -70,7 +77,8 @@ impl std::ops::AddAssign for Report {
 pub fn run(seed: u64, options: Options) -> Result<Report, Violation> {
     panic::catch_unwind(|| {
         let mut trial = Trial::new(seed, options);
-        let verdict = trial.work().and_then(|()| trial.heal()).and_then(|()| trial.let_go());
+        let verdict =
+            trial.work(options.plots).and_then(|()| trial.heal()).and_then(|()| trial.let_go());
         let simulated = trial.cluster.now;
         verdict.map(|()| Report { simulated, ..trial.report }).map_err(|violation| Violation {
             detail: format!("at {simulated:.3?}, {}", violation.detail),
@@ -92,6 +100,7 @@ struct Trial {
     /// When the last fault ends.
     calm_at: Time,
     next_audit: Time,
+    next_fault: Time,
     next_ambush: Time,
     ambushes_left: u32,
 }
@@ -117,6 +126,7 @@ impl Trial {
             serial: 0,
             calm_at: Time::ZERO,
             next_audit: Time::ZERO,
+            next_fault: Time::ZERO,
             next_ambush: Time::MAX,
             ambushes_left: if options.ambush { AMBUSHES } else { 0 },
         };
@@ -132,9 +142,18 @@ impl Trial {
         trial
     }
 
-    fn work(&mut self) -> Verdict {
-        let mut next_fault = self.shape.fault_gap.mul_f64(self.rng.f64());
-        while self.cluster.now < self.shape.length {
+    fn work(&mut self, has_plots: bool) -> Verdict {
+        self.next_fault = self.shape.fault_gap.mul_f64(self.rng.f64());
+        while has_plots && self.cluster.now < self.shape.length {
+            let interval = crate::seconds_between(&mut self.rng, 1.0, 10.0);
+            self.work_until(self.cluster.now + interval)?;
+            self.play_any_plot()?;
+        }
+        self.work_until(self.shape.length)
+    }
+
+    fn work_until(&mut self, end: Time) -> Verdict {
+        while self.cluster.now < end {
             // Half of all actions follow the last almost at once, to race with what it caused.
             let scale = if self.rng.bool() { 0.04 } else { 3.96 };
             let gap = self.shape.action_gap.mul_f64(scale * self.rng.f64());
@@ -144,10 +163,10 @@ impl Trial {
                 self.act(actor, action)?;
                 self.judge()?;
             }
-            while next_fault <= self.cluster.now {
+            while self.next_fault <= self.cluster.now {
                 self.inject_any()?;
                 let scale = if self.rng.u8(..3) == 0 { 0.05 } else { 2.9 };
-                next_fault += self.shape.fault_gap.mul_f64(scale * self.rng.f64());
+                self.next_fault += self.shape.fault_gap.mul_f64(scale * self.rng.f64());
             }
         }
         Ok(())
@@ -288,8 +307,13 @@ impl Trial {
     /// One that can act now, if the first that is drawn can.
     fn any_worker(&mut self) -> Option<Actor> {
         let (id, worker) = self.rng.choice(&self.oracle.workers)?;
-        let is_awake = worker.paused.end <= self.cluster.now;
-        (is_awake && self.cluster.is_serving(worker.machine)).then_some((*id, worker.machine))
+        Some((*id, worker.machine)).filter(|actor| self.can_act(*actor))
+    }
+
+    fn can_act(&self, (id, machine): Actor) -> bool {
+        let worker = self.oracle.workers.get(&id);
+        worker.is_some_and(|worker| worker.paused.end <= self.cluster.now)
+            && self.cluster.is_serving(machine)
     }
 
     fn worker(&mut self, id: WorkerId) -> &mut Worker {

@@ -164,6 +164,19 @@ impl Oracle {
         }
     }
 
+    /// A host can bring back a freed container together with its contents. Those must then be on
+    /// their keepers or on offer to them, and every such copy is relied on.
+    pub(super) fn on_unpacked(&mut self, cluster: &Cluster, inner: &[Handle]) {
+        for handle in inner {
+            let on_keepers = machines(cluster, keepers(&cluster.registry.view, handle.value));
+            let value = self.value(handle.value);
+            let revived = value.copies & (on_keepers | value.stranded);
+            if value.freed && value.exposed.is_some() && revived != 0 {
+                (value.freed, value.relied_on) = (false, revived);
+            }
+        }
+    }
+
     pub(super) fn note_stranded(&mut self, machine: usize) {
         self.values.values_mut().for_each(|value| value.stranded |= value.copies & 1 << machine);
         for state in &mut self.tickets {

@@ -27,7 +27,7 @@ enum Command {
         #[command(flatten)]
         options: Options,
     },
-    /// Measures a steady load without faults. The defaults are Tidewater's.
+    /// Measures a steady load. The defaults are Tidewater's.
     Load(Load),
 }
 

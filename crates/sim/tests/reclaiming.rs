@@ -133,3 +133,11 @@ fn a_crash_pins_nothing_where_weights_would_pin_most() {
         }
     }
 }
+
+#[test]
+fn a_load_with_crashes_and_pauses_frees_nothing_early_or_late() {
+    let small = "--hosts 40 --workers 400 --values 3000 --handles-per-value 20 --seconds 1 \
+                 --handoffs-per-s 10000 --puts-per-s 100 --faults";
+    let figures = load(small).run().unwrap();
+    assert!(figures.frees_after_faults.iter().all(|frees| frees.len() > 100), "{figures}");
+}

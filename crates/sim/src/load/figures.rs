@@ -25,6 +25,13 @@ pub struct Figures {
     /// The size of all the values that were alive at the crash, and of all copies left at the end.
     pub bytes_at_crash: u64,
     pub bytes_left: u64,
+    /// How many workers crashed, how many hosts were lost, and how many were paused.
+    pub struck: Option<[usize; 3]>,
+    /// From then until the last lost host was expelled.
+    pub expelled_after: Duration,
+    /// The time to each free from then on: after its last drop, or after a silent host's return or
+    /// expulsion, for those that could wait for that.
+    pub frees_after_faults: [Vec<Duration>; 2],
     /// Each with the size of the values that it would never free, if it can say.
     pub rivals: Vec<(&'static str, Cost, Option<u64>)>,
 }
@@ -43,12 +50,31 @@ impl Figures {
 
     /// A quantile of the time from last drop to free, among values above a size.
     pub fn time_to_free(&self, quantile: f64, above_size: u64) -> Duration {
-        let mut times: Vec<_> =
-            self.frees.iter().filter(|f| f.0 > above_size).map(|f| f.1).collect();
-        times.sort_unstable();
-        let rank = (times.len() as f64 * quantile).ceil() as usize;
-        times.get(rank.saturating_sub(1)).copied().unwrap_or(Duration::MAX)
+        quantile_of(self.frees.iter().filter(|f| f.0 > above_size).map(|f| f.1).collect(), quantile)
     }
+
+    fn write_faults(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Some([workers, lost, paused]) = self.struck else { return Ok(()) };
+        write!(f, "then {workers} workers crashed, {paused} hosts paused, and {lost} were lost")?;
+        writeln!(f, " and expelled after {:.1?}", self.expelled_after)?;
+        let starts = ["last drop", "return or expulsion"];
+        for (start, times) in starts.iter().zip(&self.frees_after_faults) {
+            let [p50, p99, max] =
+                [0.5, 0.99, 1.0].map(|q| quantile_of(times.clone(), q).as_millis());
+            writeln!(
+                f,
+                "{start} to free, {} values: p50 {p50}, p99 {p99}, max {max} ms",
+                times.len()
+            )?;
+        }
+        Ok(())
+    }
+}
+
+fn quantile_of(mut times: Vec<Duration>, quantile: f64) -> Duration {
+    times.sort_unstable();
+    let rank = (times.len() as f64 * quantile).ceil() as usize;
+    times.get(rank.saturating_sub(1)).copied().unwrap_or(Duration::MAX)
 }
 
 impl fmt::Display for Figures {
@@ -76,6 +102,7 @@ impl fmt::Display for Figures {
             per_host(self.leases_read),
             per_host(self.real_time.as_millis() as u64),
         )?;
+        self.write_faults(f)?;
         let gb = |bytes: u64| bytes as f64 / 1e9;
         if self.bytes_at_crash > 0 {
             let (left, all) = (gb(self.bytes_left), gb(self.bytes_at_crash));

@@ -21,7 +21,7 @@ use crate::{
     oracle::{RECLAIM_WITHIN, Verdict},
 };
 pub use figures::{Cost, Figures};
-use traffic::Traffic;
+use traffic::{PAUSE, Traffic};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Load {
@@ -51,6 +51,10 @@ pub struct Load {
     /// What to kill a twentieth of, after measuring.
     #[arg(long)]
     pub crash: Option<Crash>,
+    /// After measuring, and with the load going on, kill a twentieth of the workers and one host
+    /// in 200, and pause as many hosts for 20 s.
+    #[arg(long, conflicts_with_all = ["crash", "rivals"])]
+    pub faults: bool,
     /// Also count what other designs would pay for the same handoffs.
     #[arg(long)]
     pub rivals: bool,
@@ -65,8 +69,11 @@ pub enum Crash {
 /// From when the last of the first values is put until measuring starts.
 const WARM_UP: Duration = Duration::from_secs(3);
 
+/// From when a lost host's 30 s are up until its values must have two copies again.
+const TIME_TO_REPAIR: Duration = Duration::from_secs(5);
+
 impl Load {
-    /// Fails if a value is freed early or fetched wrong, or if anything is left at the end.
+    /// Fails if a value is freed early or late or fetched wrong, or if anything is left at the end.
     pub fn run(&self) -> Result<Figures, Violation> {
         let settings = Settings {
             window: Duration::from_millis(self.window_ms),
@@ -95,6 +102,14 @@ impl Load {
             traffic.run_for(Duration::from_secs(2))?;
             traffic.crash(crash);
             traffic.run_for(traffic.cluster.settings.expel_after + RECLAIM_WITHIN)?;
+        }
+        if self.faults {
+            traffic.strike()?;
+            self.keep_up(&mut traffic, &mut rng, PAUSE)?;
+            traffic.wake();
+            let rest = traffic.cluster.settings.expel_after + TIME_TO_REPAIR - PAUSE;
+            self.keep_up(&mut traffic, &mut rng, rest)?;
+            traffic.check_repaired()?;
         }
         // Ten times as fast as they were made.
         for _ in 0..self.values {

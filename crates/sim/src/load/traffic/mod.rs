@@ -1,18 +1,22 @@
 //! The workers of a steady load, and the count of what they hold.
 
+mod faults;
+
 use std::time::Duration;
 
 use fastrand::Rng;
 use moorings_protocol::{CallId, Event, Handle, Outcome, Time, ValueId, WorkerId};
 use rustc_hash::FxHashMap;
 
-use super::{Cost, Crash, Figures, Load, rivals::Rivals};
+use super::{Cost, Figures, Load, rivals::Rivals};
 use crate::{
     Violation,
     cluster::{Cluster, Notice, Tag},
     log_uniform,
     oracle::{Verdict, ensure},
 };
+
+pub(super) use faults::PAUSE;
 
 const PROPER: &str = "a worker uses only what it holds";
 
@@ -21,15 +25,16 @@ pub(super) struct Traffic {
     pub cluster: Cluster,
     pub figures: Figures,
     rng: Rng,
-    workers: Vec<Option<WorkerId>>,
+    workers: Vec<WorkerId>,
     handles_per_value: usize,
     /// Every value that has been put, by its number. The last `alive` of them are in use.
     values: Vec<Value>,
     alive: usize,
     retired: usize,
     numbers: FxHashMap<ValueId, usize>,
-    /// The number of the value that each open fetch is for.
-    fetches: FxHashMap<CallId, usize>,
+    faults: faults::Faults,
+    /// The number of the value that each open fetch is for, and its worker.
+    fetches: FxHashMap<CallId, (usize, u32)>,
     fetches_made: u64,
     popular_workers: Zipf,
     popular_values: Zipf,
@@ -47,14 +52,19 @@ struct Value {
     /// The put, the handles and the fetches that have not ended.
     uses: u32,
     last_dropped: Time,
-    copies: u32,
+    /// By machine. A put that hedges has several ids.
+    copies: Vec<(usize, ValueId)>,
+    freed_at: Time,
+    /// The machines that had it when its put ended.
     keepers: Vec<usize>,
+    contact: faults::Contact,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Holder {
     Has(u32),
-    Awaits(u32),
+    /// The receiver, and the sender's host.
+    Awaits(u32, u16),
     None,
 }
 
@@ -79,7 +89,8 @@ impl Zipf {
 impl Traffic {
     pub fn new(load: &Load, mut cluster: Cluster) -> Self {
         Self {
-            workers: (0..load.workers).map(|w| Some(cluster.add_worker(w % load.hosts))).collect(),
+            faults: faults::Faults::plan(load, &cluster),
+            workers: (0..load.workers).map(|w| cluster.add_worker(w % load.hosts)).collect(),
             cluster,
             figures: Figures { hosts: load.hosts, seconds: load.seconds, ..Figures::default() },
             rng: Rng::with_seed(!load.seed),
@@ -115,7 +126,10 @@ impl Traffic {
         if self.values.len() - self.retired == self.alive {
             self.retire_oldest();
         }
-        let (number, maker) = (self.values.len(), self.popular_workers.draw(&mut self.rng));
+        let (number, mut maker) = (self.values.len(), self.popular_workers.draw(&mut self.rng));
+        while !self.can_act(maker) {
+            maker = self.popular_workers.draw(&mut self.rng);
+        }
         let size = log_uniform(&mut self.rng, 1e6, 2e9) as u64;
         self.values.push(Value {
             size,
@@ -124,8 +138,10 @@ impl Traffic {
             holders: Vec::new(),
             uses: 1,
             last_dropped: Time::MAX,
-            copies: 0,
+            copies: Vec::new(),
+            freed_at: Time::MAX,
             keepers: Vec::new(),
+            contact: faults::Contact::default(),
         });
         let (id, host) = self.worker(maker);
         let call = CallId(number as u64);
@@ -145,7 +161,9 @@ impl Traffic {
         for _ in 0..64 {
             let number = self.rng.usize(self.retired..self.values.len());
             let slot = self.rng.usize(..self.handles_per_value);
-            if let Some(&Holder::Has(sender)) = self.values[number].holders.get(slot) {
+            if let Some(&Holder::Has(sender)) = self.values[number].holders.get(slot)
+                && self.can_act(sender as usize)
+            {
                 self.send(number, (slot, sender as usize), slot);
                 return self.drop_handle(number, sender as usize);
             }
@@ -154,41 +172,18 @@ impl Traffic {
 
     pub fn fetch(&mut self) {
         let number = self.retired + self.popular_values.draw(&mut self.rng) * 7919 % self.alive;
-        let value = &mut self.values[number];
+        let value = &self.values[number];
         let holder = self.rng.choice(&value.holders).copied();
         let (Some(handle), Some(Holder::Has(worker))) = (value.handle, holder) else { return };
-        value.uses += 1;
+        if !self.can_act(worker as usize) {
+            return;
+        }
+        self.values[number].uses += 1;
         self.fetches_made += 1;
         let ((id, host), call) = (self.worker(worker as usize), CallId(!self.fetches_made));
-        self.fetches.insert(call, number);
+        self.fetches.insert(call, (number, worker));
         self.cluster.call(host, |node| node.fetch(id, call, handle)).expect(PROPER);
         self.figures.fetches += self.is_measuring();
-    }
-
-    /// Call it when no put, fetch or message is under way.
-    pub fn crash(&mut self, what: Crash) {
-        let (hosts, workers) = (self.cluster.machines.len(), self.workers.len());
-        let count = if what == Crash::Hosts { hosts } else { workers };
-        let victims = self.rng.choose_multiple(0..count, count / 20);
-        for worker in (0..workers).filter(|worker| victims.contains(&(worker % count))) {
-            let (id, host) = self.worker(worker);
-            self.workers[worker] = None;
-            if what == Crash::Workers {
-                self.cluster.remove_worker(host, id);
-            }
-        }
-        if what == Crash::Hosts {
-            victims.into_iter().for_each(|host| self.cluster.crash(host));
-        }
-        for value in &mut self.values[self.retired..] {
-            self.figures.bytes_at_crash += value.size;
-            for holder in &mut value.holders {
-                if matches!(holder, Holder::Has(worker) if self.workers[*worker as usize].is_none())
-                {
-                    (*holder, value.uses) = (Holder::None, value.uses - 1);
-                }
-            }
-        }
     }
 
     pub fn start_measuring(&mut self) {
@@ -217,6 +212,7 @@ impl Traffic {
     pub fn finish(mut self) -> Result<Figures, Violation> {
         let nodes = (0..self.figures.hosts).filter_map(|host| self.cluster.node(host));
         self.figures.bytes_left = nodes.map(|node| node.census().copy_bytes).sum();
+        self.check_reclaimed_in_time()?;
         let size_of = |number: usize| self.values[number].size;
         self.figures.rivals = self.rivals.map(|rivals| rivals.results(size_of)).unwrap_or_default();
         self.cluster.check_empty().map(|()| self.figures)
@@ -233,7 +229,7 @@ impl Traffic {
     }
 
     fn worker(&self, worker: usize) -> (WorkerId, usize) {
-        (self.workers[worker].expect("the dead do nothing"), worker % self.figures.hosts)
+        (self.workers[worker], worker % self.figures.hosts)
     }
 
     /// Sends the handle in one slot, which this worker has, to make the handle in another.
@@ -243,12 +239,21 @@ impl Traffic {
         let receiver = loop {
             let worker = self.rng.u32(..self.workers.len() as u32);
             let has =
-                |holder: &Holder| [Holder::Has(worker), Holder::Awaits(worker)].contains(holder);
+                |h: &Holder| matches!(*h, Holder::Has(w) | Holder::Awaits(w, _) if w == worker);
             if worker as usize % self.figures.hosts != host && !value.holders.iter().any(has) {
                 break worker;
             }
         };
-        (value.holders[slot], value.uses) = (Holder::Awaits(receiver), value.uses + 1);
+        // Nobody is told who has died, so some handles are sent to the dead and go no further.
+        let is_owed = !self.faults.is_dead(receiver as usize);
+        value.holders[slot] =
+            if is_owed { Holder::Awaits(receiver, host as u16) } else { Holder::None };
+        value.uses += u32::from(is_owed);
+        self.faults.note(
+            &mut value.contact,
+            receiver as usize % self.figures.hosts,
+            self.cluster.now,
+        );
         let (handles, to) = (value.handle.into_iter().collect(), self.worker(receiver as usize).0);
         let body = (slot as u32).to_le_bytes().to_vec();
         self.cluster.call(host, |node| node.send(id, to, handles, body)).expect(PROPER);
@@ -260,6 +265,9 @@ impl Traffic {
 
     fn drop_slot(&mut self, number: usize, slot: usize) {
         let Some(&Holder::Has(worker)) = self.values[number].holders.get(slot) else { return };
+        if !self.can_act(worker as usize) {
+            return self.faults.drops_put_off.push((number, slot));
+        }
         self.values[number].holders[slot] = Holder::None;
         self.rivals.iter_mut().for_each(|rivals| rivals.drop(number, slot, worker as usize));
         self.drop_handle(number, worker as usize);
@@ -268,6 +276,7 @@ impl Traffic {
     fn drop_handle(&mut self, number: usize, worker: usize) {
         let ((id, host), handle) = (self.worker(worker), self.values[number].handle.expect(PROPER));
         self.cluster.call(host, |node| node.drop_handle(id, handle)).expect(PROPER);
+        self.faults.note(&mut self.values[number].contact, host, self.cluster.now);
         self.end_use(number);
     }
 
@@ -281,15 +290,19 @@ impl Traffic {
 
     fn on_notice(&mut self, notice: Notice) -> Verdict {
         match notice {
-            Notice::ForWorker(Event::Deliver { receiver, handles, body, .. }, _) => {
+            Notice::ForWorker(Event::Deliver { sender, receiver, handles, body }, _) => {
                 let slot = body.first_chunk().map_or(0, |slot| u32::from_le_bytes(*slot) as usize);
-                self.on_delivery(receiver, self.numbers[&handles[0].value], slot)?;
+                let number = self.numbers[&handles[0].value];
+                match self.cluster.node(self.cluster.registry.machine_of(sender.node)) {
+                    Some(_) => self.on_delivery(receiver, number, slot)?,
+                    None => self.on_delivery_from_the_lost(receiver, number)?,
+                }
             }
             Notice::ForWorker(Event::Done { call, result: Ok(Outcome::Handle(handle)), .. }, _) => {
                 self.on_saved(call.0 as usize, handle)?;
             }
             Notice::ForWorker(Event::Done { call, result: Ok(_), .. }, bytes) => {
-                let number = self.fetches.remove(&call).expect("only fetches end this way");
+                let (number, _) = self.fetches.remove(&call).expect("only fetches end this way");
                 ensure!(
                     bytes == Some(Tag(number as u64)),
                     RightBytes,
@@ -297,16 +310,23 @@ impl Traffic {
                 );
                 self.end_use(number);
             }
+            Notice::ForWorker(Event::Bounced { receiver, .. }, _)
+                if self.faults.dead_ids.contains(&receiver) => {}
             Notice::ForWorker(event, _) => {
                 ensure!(false, Cause, "{event:?}");
             }
             Notice::Adopted { machine, call, value, .. } => {
-                ensure!(self.values[call.0 as usize].copies == 0, Cause, "{value} is a hedge");
+                let is_first = self.values[call.0 as usize].copies.is_empty();
+                ensure!(is_first || self.faults.have_struck(), Cause, "{value} is a hedge");
                 self.numbers.insert(value, call.0 as usize);
                 self.on_stored(machine, value);
             }
             Notice::Stored { machine, value } => self.on_stored(machine, value),
             Notice::Discarded { machine, value } => self.on_discarded(machine, value)?,
+            Notice::ViewAfter(before) => self.on_view(&before)?,
+            Notice::WorkerExpelled(_) | Notice::Ended(_) | Notice::Stopped(_) => {
+                ensure!(false, Cause, "{notice:?}");
+            }
             _ => {}
         }
         Ok(())
@@ -314,14 +334,14 @@ impl Traffic {
 
     fn on_stored(&mut self, machine: usize, id: ValueId) {
         let value = &mut self.values[self.numbers[&id]];
-        value.copies += 1;
-        if value.handle.is_none() {
-            value.keepers.push(machine);
-        }
+        value.copies.push((machine, id));
+        self.faults.note(&mut value.contact, machine, self.cluster.now);
     }
 
     fn on_saved(&mut self, number: usize, handle: Handle) -> Verdict {
         let value = &mut self.values[number];
+        let copies = value.copies.iter().filter(|(_, id)| *id == handle.value);
+        value.keepers = copies.map(|(machine, _)| *machine).collect();
         ensure!(value.keepers.len() == 2, Saved, "{handle:?} is only on {:?}", value.keepers);
         let maker = value.maker;
         value.handle = Some(handle);
@@ -338,7 +358,7 @@ impl Traffic {
     fn on_delivery(&mut self, receiver: WorkerId, number: usize, slot: usize) -> Verdict {
         let holder = self.values[number].holders.get_mut(slot);
         let arrived = holder.is_some_and(|holder| match *holder {
-            Holder::Awaits(worker) if self.workers[worker as usize] == Some(receiver) => {
+            Holder::Awaits(worker, _) if self.workers[worker as usize] == receiver => {
                 *holder = Holder::Has(worker);
                 true
             }
@@ -353,13 +373,15 @@ impl Traffic {
 
     fn on_discarded(&mut self, machine: usize, id: ValueId) -> Verdict {
         let value = &mut self.values[self.numbers[&id]];
-        let is_early = value.uses > 0 && value.keepers.contains(&machine);
+        let is_saved = value.handle.is_some_and(|handle| handle.value == id);
+        let is_early = is_saved && value.uses > 0 && value.keepers.contains(&machine);
         ensure!(!is_early, NotFreedEarly, "machine {machine} let go of {id}, which is held");
-        value.copies -= 1;
+        value.copies.retain(|copy| *copy != (machine, id));
+        value.freed_at = self.cluster.now;
         if self.measuring.contains(&value.last_dropped) {
             let late = self.cluster.now - value.last_dropped;
             self.figures.late_byte_seconds += value.size as f64 * late.as_secs_f64();
-            self.figures.frees.extend((value.copies == 0).then_some((value.size, late)));
+            self.figures.frees.extend(value.copies.is_empty().then_some((value.size, late)));
         }
         Ok(())
     }

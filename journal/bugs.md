@@ -222,6 +222,21 @@ A call that makes or loads a ticket held its values until every owner had answer
 harmless while only keepers could delay an answer. Once a witness could too, an unrelated silent host delayed a free. The holds now
 end with the worker.
 
+## Four more ways to lose an open ticket (`--plots`)
+
+Seed 8177 was one seed in 10,000, so we stopped waiting for chance, and gave the simulator [plots](simulation.md#plots). On the code
+that mended 8177, 20 of 16,000 seeds with plots failed in these ways. Each has a script in `traps/gaps.rs` or `traps/witnesses.rs`.
+
+| seed | what happened | cure |
+| --- | --- | --- |
+| 42, and 14 more | The mirror image of 8177. A lone owner *made* a ticket and died. Its old backup returned with the bytes and no ticket, so they were freed. | A lone owner refuses, as it does a put. Recording it in the view would need a deadline that no two clocks share. |
+| 177, 881, 2966 | A ticket's end reached the witness but not the backup, or an expelled owner made a ticket that nobody heard of. The contents were freed, the keeper returned with the ticket, and a load gave a container with a dead handle inside. | Such a ticket is believed only with a witness, or if the same two hosts kept the whole nest. The gap stays open until the witnesses have reported. |
+| 3393 `--ambush` | An owner told a returning keeper to forget its tickets, and died before its new backup had the inventory. | It says so only once the backup has confirmed. |
+| 407 `--ambush` | In a cluster of two, a new backup confirmed a container's ticket before it had the container, and outlived the owner. It freed the contents. | With no third host, that backup is the witness. |
+
+The last cure leaves a window. For a ticket that is older than the new backup, the backup is told of the contents just *after* the
+inventories. No seed has yet lost the owner between the two, and [the protocol](../docs/protocol.md#what-is-not-promised) lists it.
+
 ## Too many gaps at once (seed 404)
 
 An owner waited for only its 8 latest gaps. Two hosts of four were expelled together, one survivor inherited more

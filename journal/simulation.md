@@ -41,6 +41,22 @@ bug also has a scripted test.
 
 It does not simulate the daemon, shared memory, or a limit on a host's bandwidth or processor.
 
+## Plots
+
+Chance seldom puts a container in nothing but an open ticket and then cuts off exactly its two keepers. `--plots` adds three
+such sequences to a seed, with drawn times and the usual faults on top. They assert nothing themselves. It is an option of its own
+so that the older seeds keep their draws. On `2037067`, the last code with all three faults, and with the tightened oracle:
+
+| | seeds that fail, of 1,000 |
+| --- | --- |
+| no plots, with `--ambush` | 3 |
+| only: both keepers of a container in an open ticket are expelled, and one returns | 462 |
+| only: a host that once saw a container is silent when it is dropped | 170 |
+| only: a ticket ends on a lone host, which then crashes | 34, of which 26 are late frees |
+| all three | 277 |
+
+They went on to find [four bugs more](bugs.md#four-more-ways-to-lose-an-open-ticket---plots).
+
 ## A hundred million handoffs
 
 A handoff counts as sole if it moves the only handle to a value, and its sender drops at once.

@@ -117,3 +117,14 @@ loss only at the fetch. The oracle is unchanged, and the seed still fails.
 copy and listed the loader, its backup had one too, and no node discarded either: they crashed at 24.43 and 24.51 s. The old rule
 wanted a copy at the end of the load. The new one also accepts none, but only if an owner that had a copy was lost *during that load*,
 and the last copy went with a crash. If any node discards the last copy, or only a host that was not the owner had one, it still fails.
+
+| Change | Why, and which way it goes |
+| --- | --- |
+| A container that only an open ticket holds forfeits nothing, and its ticket must work, after two losses | Stricter. |
+| Once a container has been in an open ticket, the third loss that forfeits its contents may be of *any* host | **Wider** than before, for containers that a worker holds too: any member can be its witness, and the oracle isn't told which. |
+| Contents wait for a silent host only if it held them, kept or fetched their container, or while that container is itself stored and excused | Stricter. Any host that had ever seen a container used to excuse all that was inside. |
+| Any silent host excuses a value whose hosts were disturbed only until the cluster has had 15 healthy seconds, unless a container around it was lost | Stricter. That excuse never ended. |
+| Freed contents may be fetched from a container that came back, if they are on their keepers or on offer to them (seeds 223 and 1345, `--plots`) | **Wider.** In both, a lone owner freed a nest and died, and its old backup returned with all of it. Every such copy is relied on from then on. Seeds 177 and 881, whose contents were really gone, still failed under this rule. |
+| Making an open ticket may give `NoBackup` | New behaviour. It needs a view with fewer than two staying members, no older than the caller's. |
+
+Seed 8177 needed no change to the oracle. Leaving out either new rule (`NoTicketWitness`, `SpendAlone`) is caught.

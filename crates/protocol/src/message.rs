@@ -55,6 +55,8 @@ pub enum Message {
         group: GroupId,
         keepers_since: u64,
         tickets: Vec<(Handle, TicketId, Option<Duration>)>,
+        /// The containers whose contents had other keepers, and so may have been freed since.
+        scattered: BTreeSet<ValueId>,
     },
     TicketsKnown(GroupId),
 
@@ -171,6 +173,8 @@ pub enum TicketOp {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Fate {
     Alive,
+    /// It is there, but its owner has no backup to save a new ticket on.
+    NoBackup,
     /// No keeper has it, but one may return with it and with the ticket.
     Lost,
     Gone,

@@ -90,6 +90,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
             keepers_since: token,
             group,
             tickets: handles.iter().map(|h| (*h, ticket, ttl)).collect(),
+            scattered: handles.iter().map(|h| h.value).collect(),
         },
         Message::TicketsKnown(group),
         Message::Witness { value: value(n), inner: handles.clone() },

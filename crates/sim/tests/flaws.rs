@@ -10,11 +10,13 @@ use moorings_sim::{
 use rayon::prelude::*;
 
 fn is_caught(flaw: Flaw, promise: Promise) {
-    let options = Options { flaw: Some(flaw), ..Options::default() };
+    let plots = matches!(flaw, Flaw::NoTicketWitness | Flaw::SpendAlone);
+    let options = Options { flaw: Some(flaw), plots, ..Options::default() };
     let breaks_it = |seed: &u64| trial::run(*seed, options).is_err_and(|v| v.promise == promise);
     let seed = (0..5000).par_bridge().find_any(breaks_it);
     let seed = seed.unwrap_or_else(|| panic!("no seed shows that {flaw:?} breaks {promise:?}"));
-    trial::run(seed, Options::default()).expect("the seed passes with every rule in place");
+    trial::run(seed, Options { flaw: None, ..options })
+        .expect("the seed passes with every rule in place");
 }
 
 macro_rules! caught {
@@ -44,6 +46,8 @@ caught! {
     spend_before_listed: SpendBeforeListed breaks NotFreedEarly;
     contents_not_held: ContentsNotHeld breaks NotFreedEarly;
     no_witness: NoWitness breaks NotFreedEarly;
+    no_ticket_witness: NoTicketWitness breaks NotFreedEarly;
+    spend_alone: SpendAlone breaks Reclaimed;
     carried_without_bytes: CarriedWithoutBytes breaks NotFreedEarly;
     dead_worker_holds: DeadWorkerHolds breaks Reclaimed;
     forget_when_sent: ForgetWhenSent breaks OnceInOrder;

@@ -4,9 +4,9 @@
 //! even if it is empty, until one of the last keepers returns and says what belongs in the gap. An
 //! earlier keeper is believed too, but it may not know the newest tickets, so the gap stays open.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, mem::take, time::Duration};
 
-use super::Node;
+use super::{Node, owner::Ledger};
 use crate::{Flaw, GroupId, Handle, Message, NodeId, TicketId, TicketOp, Time, ValueId};
 
 /// Hosts that never return must not make the view grow, so an owner waits only for its latest gaps.
@@ -20,6 +20,13 @@ const GAPS_OF_ONE_LOSS_AWAITED: usize = 64;
 pub struct StrandedTickets {
     keepers_since: u64,
     tickets: Vec<(Handle, TicketId, Option<Time>)>,
+    scattered: BTreeSet<ValueId>,
+}
+
+impl Ledger {
+    fn close_filled_gap(&mut self) -> bool {
+        !self.rebuilding && take(&mut self.gap_is_filled) && self.gap.take().is_some()
+    }
 }
 
 impl Node {
@@ -44,9 +51,27 @@ impl Node {
                 tickets.extend(record.tickets.iter().map(|(id, t)| (handle, *id, t.deadline)));
             }
             let keepers_since = self.view.groups[id].keepers_since;
-            groups.insert(*id, StrandedTickets { keepers_since, tickets });
+            let values = tickets.iter().map(|(handle, ..)| handle.value);
+            let scattered = values.filter(|value| self.is_scattered(*value)).collect();
+            groups.insert(*id, StrandedTickets { keepers_since, tickets, scattered });
         }
         groups.into_iter().collect()
+    }
+
+    /// Whether anything inside a kept value, at any depth, could have outlived its keepers.
+    fn is_scattered(&self, container: ValueId) -> bool {
+        let keepers_of = |value| -> BTreeSet<&NodeId> {
+            self.view.group_of(value).iter().flat_map(|group| &group.keepers).collect()
+        };
+        let (mut unopened, mut seen) = (vec![container], BTreeSet::new());
+        while let Some(value) = unopened.pop() {
+            if !self.keeps(value) || keepers_of(value) != keepers_of(container) {
+                return true;
+            }
+            let inner = self.copies[&value].inner.iter().flatten().map(|handle| handle.value);
+            unopened.extend(inner.filter(|value| seen.insert(*value)));
+        }
+        false
     }
 
     /// Tells each owner, ahead of any offer of the copies that the tickets hold, and again whenever
@@ -54,14 +79,15 @@ impl Node {
     pub(super) fn offer_tickets(&mut self, new_keepers: &BTreeSet<GroupId>) {
         self.stranded_tickets.retain(|group, _| self.view.groups.contains_key(group));
         for &group in new_keepers {
-            let Some(&StrandedTickets { keepers_since, ref tickets }) =
+            let Some(&StrandedTickets { keepers_since, ref tickets, ref scattered }) =
                 self.stranded_tickets.get(&group)
             else {
                 continue;
             };
             let valid = tickets.iter().filter(|(.., at)| at.is_none_or(|at| self.now < at));
             let tickets = valid.map(|&(handle, id, at)| (handle, id, at.map(|at| at - self.now)));
-            let offer = Message::OfferTickets { group, keepers_since, tickets: tickets.collect() };
+            let (tickets, scattered) = (tickets.collect(), scattered.clone());
+            let offer = Message::OfferTickets { group, keepers_since, tickets, scattered };
             self.tell(self.view.groups[&group].owner(), offer);
         }
     }
@@ -72,25 +98,42 @@ impl Node {
         group: GroupId,
         keepers_since: u64,
         tickets: Vec<(Handle, TicketId, Option<Duration>)>,
+        scattered: &BTreeSet<ValueId>,
     ) {
         if !self.owns(group) {
             return;
         }
         let done = Message::TicketsKnown(group);
-        let gap = self.ledgers.get_mut(&group).and_then(|ledger| {
-            let is_latest = keepers_since >= ledger.earlier_keepers_since;
-            if is_latest { ledger.gap.take() } else { ledger.gap.clone() }
-        });
-        let Some(cancelled) = gap else {
-            return self.tell(from, done);
+        let Some(cancelled) = self.ledgers[&group].gap.clone() else {
+            // A new backup that outlived this node without its inventory would still need the offer.
+            return match self.awaits_inventory(group) {
+                true => self.send_inventory(group, Some((from, done))),
+                false => self.tell(from, done),
+            };
         };
         for (handle, id, ttl) in tickets {
             let has_ended = cancelled.contains(&id) || self.view.groups[&group].spent.contains(&id);
-            if !has_ended && !self.settings.has(Flaw::NoTicketsBack) {
+            // The witness may have heard that the ticket ended, and let the contents go. If it has
+            // yet to report, it will restore the ticket itself.
+            let is_whole = !scattered.contains(&handle.value) || self.is_watched(handle.value);
+            if is_whole && !has_ended && !self.settings.has(Flaw::NoTicketsBack) {
                 self.apply_ticket_op(handle.value, TicketOp::Save(id, ttl));
             }
         }
+        self.ledgers.entry(group).and_modify(|ledger| {
+            ledger.gap_is_filled |= keepers_since >= ledger.earlier_keepers_since;
+            ledger.close_filled_gap();
+        });
         self.send_inventory(group, Some((from, done)));
+    }
+
+    /// Everyone has reported, so every witness has said what it knows.
+    pub(super) fn close_filled_gaps(&mut self) {
+        let closed =
+            self.ledgers.iter_mut().filter_map(|(id, l)| l.close_filled_gap().then_some(*id));
+        for group in closed.collect::<Vec<_>>() {
+            self.send_inventory(group, None);
+        }
     }
 
     /// A witness is believed about one container, so that its contents wait for a keeper's return.

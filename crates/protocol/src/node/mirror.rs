@@ -56,8 +56,7 @@ impl Node {
         }
         let mut unrecorded = None;
         if let TicketOp::Spend(id) = op {
-            let is_alone = self.view.backups && backups.is_empty();
-            let needs_record = is_alone && !self.settings.has(Flaw::SpendAlone);
+            let needs_record = self.is_alone_in(group) && !self.settings.has(Flaw::SpendAlone);
             unrecorded = (needs_record && self.view.can_record_spent(group, id)).then_some(id);
             self.awaits_view |= unrecorded.is_some();
             self.apply_ticket_op(value, op);
@@ -101,6 +100,14 @@ impl Node {
         for token in self.mirrorings.keys().copied().collect::<Vec<_>>() {
             self.end_mirroring_if_confirmed(token);
         }
+    }
+
+    pub(super) fn awaits_inventory(&self, group: GroupId) -> bool {
+        self.mirrorings.values().any(|m| m.group == group && m.value.is_none())
+    }
+
+    pub(super) fn is_alone_in(&self, group: GroupId) -> bool {
+        self.view.backups && self.backups_of(group).is_empty()
     }
 
     pub(super) fn spends_to_record(&self) -> impl Iterator<Item = Change> {

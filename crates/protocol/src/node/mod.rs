@@ -282,8 +282,8 @@ impl Node {
                 }
             }
             Message::Offer(handles) => self.on_offer(from, handles),
-            Message::OfferTickets { group, keepers_since, tickets } => {
-                self.on_offer_tickets(from, group, keepers_since, tickets);
+            Message::OfferTickets { group, keepers_since, tickets, scattered } => {
+                self.on_offer_tickets(from, group, keepers_since, tickets, &scattered);
             }
             Message::TicketsKnown(group) => _ = self.stranded_tickets.remove(&group),
             Message::Unwanted(values) => self.on_unwanted(from, values),

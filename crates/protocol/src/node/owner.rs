@@ -16,6 +16,8 @@ pub(super) struct Ledger {
     /// This node has kept the group from the start, or has had its inventory, or knows of the gap.
     pub is_informed: bool,
     pub gap: Option<Gap>,
+    /// One of the last keepers has returned, and the gap stays open only for witnesses' reports.
+    pub gap_is_filled: bool,
     /// The `keepers_since` of the keepers that the group had before this node was one.
     pub earlier_keepers_since: u64,
 }
@@ -114,6 +116,7 @@ impl Node {
             self.awaiting_reports = false;
             self.ledgers.values_mut().for_each(|ledger| ledger.rebuilding = false);
             self.strike_expelled();
+            self.close_filled_gaps();
         }
     }
 

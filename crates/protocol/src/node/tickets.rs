@@ -201,6 +201,8 @@ impl Node {
             || self.record(value).is_some_and(|record| record.is_vouched_for());
         let alive = allowed && self.keeps(value) && self.copies[&value].handle == handle;
         let fate = match op {
+            // An old backup could return with the value and without the ticket.
+            TicketOp::Save(..) if alive && self.is_alone_in(group) => Fate::NoBackup,
             _ if alive => Fate::Alive,
             TicketOp::Check(id) if self.may_hold_again(value, id) => Fate::Lost,
             _ => Fate::Gone,
@@ -211,7 +213,7 @@ impl Node {
         }
         // Even a plain no waits for the backups: one may have taken over, and still have the value.
         let op = match op {
-            TicketOp::Save(id, _) if !alive => TicketOp::Check(id),
+            TicketOp::Save(id, _) if fate != Fate::Alive => TicketOp::Check(id),
             _ => op,
         };
         let mut then = Some((from, answer));
@@ -357,6 +359,7 @@ impl Node {
         }
         handles.iter().for_each(|handle| self.release(*handle, holder, Grip::Transit));
         let result = match goal {
+            Goal::Issue(_) if worst == Fate::NoBackup => Err(Reason::NoBackup),
             Goal::Issue(_) if !all_alive => Err(Reason::ValueLost),
             Goal::LoadOpen(_) if !all_alive => Err(Reason::ValueLost),
             Goal::Load | Goal::Spend if !all_alive => Err(Reason::Expired),

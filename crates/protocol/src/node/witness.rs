@@ -68,12 +68,21 @@ impl Node {
             return;
         }
         // Otherwise the next after this node, so that no host is everyone's witness.
-        let others = self.view.members.iter().filter(|(node, _)| !keepers.contains(node));
+        // With no third host, a backup that has yet to get its copy will have to do.
+        let lacks_copy = |node| !keepers.contains(node) || record.unsaved_on.contains(node);
+        let others = self.view.members.iter().filter(|(node, _)| lacks_copy(*node));
         let best = others.min_by_key(|(node, member)| {
             let distance = node.0.wrapping_sub(self.me.0);
-            (**node != preferred, self.is_avoided(**node), member.draining, distance)
+            (
+                keepers.contains(node),
+                **node != preferred,
+                self.is_avoided(**node),
+                member.draining,
+                distance,
+            )
         });
-        let Some((&to, _)) = best else { return };
+        let knows_tickets = |node| record.witnesses.get(node).is_some_and(|w| w.knows_tickets);
+        let Some((&to, _)) = best.filter(|(node, _)| !knows_tickets(*node)) else { return };
         if !record.witnesses.contains_key(&to) {
             let inner = self.copies[&value].inner.clone().unwrap_or_default();
             self.appoint_witness(to, inner.iter().map(|handle| handle.value));
@@ -86,6 +95,10 @@ impl Node {
     pub(super) fn ticket_witnesses(&self, value: ValueId) -> impl Iterator<Item = NodeId> {
         let witnesses = self.record(value).into_iter().flat_map(|record| &record.witnesses);
         witnesses.filter(|(_, witness)| witness.knows_tickets).map(|(node, _)| *node)
+    }
+
+    pub(super) fn is_watched(&self, value: ValueId) -> bool {
+        self.record(value).is_some_and(|record| record.witnesses.values().any(|w| w.is_watching))
     }
 
     /// An owner has gained a copy, so witnesses that had stepped in can step back.

@@ -109,3 +109,29 @@ fn a_ticket_that_ends_on_a_lone_host_stays_ended_when_that_host_is_lost() {
     k.expel(o);
     k.assert_all_freed();
 }
+
+#[test]
+fn a_lone_host_makes_no_open_ticket_since_its_old_backup_would_not_know_it() {
+    let (mut k, [o, b]) = cluster();
+    let v = k.put(o, &[]);
+    k.expel(b);
+    k.settle();
+    let ticket = k.ticket(o, TicketKind::Open, v);
+    assert_eq!(k.call(o, Op::Issue(ticket, None)), Err(Reason::NoBackup));
+    bring_back(&mut k, b);
+    k.issue(o, TicketKind::Open, v);
+}
+
+#[test]
+fn a_returning_keeper_remembers_its_tickets_until_the_new_backup_has_them() {
+    let (mut k, [o, b, a]) = cluster();
+    let (v, ticket) = only_in_ticket(&mut k, o);
+    k.expel(o);
+    k.step(Step::Return(o.node));
+    k.settle_with_slow_link(b, a);
+    k.expel(b);
+    k.install(a);
+    k.come_to_rest();
+    assert_eq!(k.call(a, Op::Load(ticket)), Ok(Outcome::Nothing));
+    k.assert_last_holder(a, v);
+}

@@ -217,3 +217,56 @@ fn a_dead_workers_ticket_does_not_wait_for_a_silent_witness() {
     assert_eq!(k.copies(outer), []);
     k.assert_all_freed();
 }
+
+#[test]
+fn a_ticket_whose_end_only_the_witness_heard_does_not_bring_back_an_empty_container() {
+    let (mut k, [o, b, p, _q, a]) = cluster();
+    let (outer, inner) = nest(&mut k, o, p);
+    let ticket = k.issue(o, TicketKind::Open, outer);
+    k.drop(o, outer);
+    k.settle();
+    k.begin(o, Op::Cancel(ticket.clone()));
+    k.settle_without(b);
+    [o, b].into_iter().for_each(|keeper| k.expel(keeper));
+    k.settle_without(b);
+    assert_eq!(k.copies(inner), []);
+    k.step(Step::Return(b.node));
+    k.come_to_rest();
+    assert_eq!(k.call(a, Op::Load(ticket)), Err(Reason::Expired));
+    k.assert_all_freed();
+}
+
+#[test]
+fn a_keeper_that_returns_before_the_witness_has_reported_does_not_lose_the_ticket() {
+    let (mut k, [o, b, p, _q, a]) = cluster();
+    let (outer, inner) = nest(&mut k, o, p);
+    let ticket = k.issue(o, TicketKind::Open, outer);
+    k.drop(o, outer);
+    k.settle();
+    [o, b].into_iter().for_each(|keeper| k.expel(keeper));
+    k.step(Step::Return(b.node));
+    // The witness is the next member after the keepers.
+    k.settle_without(p);
+    k.come_to_rest();
+    k.call(a, Op::Load(ticket)).unwrap();
+    assert_whole(&mut k, a, &[outer, inner]);
+}
+
+#[test]
+fn with_no_third_host_a_new_backup_is_the_witness_until_it_has_its_copy() {
+    let (mut k, [o, b]) = cluster();
+    let inner = k.put(o, &[]);
+    let outer = k.put(o, &[inner]);
+    k.drop(o, inner);
+    k.expel(b);
+    k.step(Step::Join);
+    let lacks_outer =
+        |step: &Step| !matches!(step, Step::Pull { value, .. } if *value == outer.value);
+    k.settle_only(lacks_outer);
+    k.begin(o, Op::Issue(k.ticket(o, TicketKind::Open, outer), None));
+    k.settle_only(lacks_outer);
+    assert_eq!(k.result(o), Some(Ok(Outcome::Nothing)));
+    k.expel(o);
+    k.settle();
+    assert_eq!(k.copies(inner).len(), 1);
+}

@@ -14,6 +14,8 @@ pub struct Call {
     pub attempts: Vec<ValueId>,
     pub abandoned: bool,
     began: Time,
+    /// The number of its node's view then.
+    began_in_view: u64,
 }
 
 /// Tickets are named by their index in [`Oracle::tickets`].
@@ -35,7 +37,7 @@ pub enum Goal {
 impl Oracle {
     pub fn begin(
         &mut self,
-        now: Time,
+        cluster: &Cluster,
         worker: WorkerId,
         id: CallId,
         goal: Goal,
@@ -52,7 +54,10 @@ impl Oracle {
             Goal::Load(index) | Goal::Cancel(index) => self.tickets[index].spenders += 1,
             _ => {}
         }
-        let call = Call { goal, handles, attempts: Vec::new(), abandoned: false, began: now };
+        let (began, began_in_view) =
+            (cluster.now, cluster.node(machine).map_or(0, |n| n.view().number));
+        let call =
+            Call { goal, handles, attempts: Vec::new(), abandoned: false, began, began_in_view };
         self.workers.get_mut(&worker).map(|worker| worker.calls.insert(id, call));
     }
 
@@ -155,6 +160,11 @@ impl Oracle {
             (Goal::Put { .. }, Reason::NoBackup) => {
                 let mut members = node.view().members.keys();
                 members.all(|member| *member == worker.node || self.drained.contains(member))
+            }
+            (Goal::Issue(index), Reason::NoBackup) => {
+                self.tickets[*index].ticket.kind == TicketKind::Open
+                    && cluster.settings.backups
+                    && self.last_lone_view >= call.began_in_view
             }
             (Goal::Put { .. }, Reason::Draining) => self.drained.contains(&worker.node),
             (_, Reason::Abandoned | Reason::BackupFull) => call.abandoned,

@@ -109,6 +109,9 @@ impl Oracle {
             self.lose(cluster, before, node);
             self.last_expulsion = cluster.now;
         }
+        if view.members.values().filter(|member| !member.draining).count() < 2 {
+            self.last_lone_view = view.number;
+        }
         self.note_retirements(before, view);
         self.note_reliefs(cluster, before)
     }

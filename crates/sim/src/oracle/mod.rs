@@ -94,6 +94,8 @@ pub struct Oracle {
     /// Those of them that the cluster has not yet had 15 healthy seconds to clean up after.
     unsettled: Machines,
     calm_since: Time,
+    /// The latest view that had no second member to be a backup.
+    last_lone_view: u64,
 }
 
 impl Oracle {

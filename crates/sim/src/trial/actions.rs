@@ -186,7 +186,7 @@ impl Trial {
     fn begin(&mut self, (id, _): Actor, goal: Goal, handles: Vec<Handle>) -> CallId {
         let call = CallId(self.next_serial());
         self.log(format_args!("{id} begins {call:?} {goal:?} {handles:?}"));
-        self.oracle.begin(self.cluster.now, id, call, goal, handles);
+        self.oracle.begin(&self.cluster, id, call, goal, handles);
         call
     }
 

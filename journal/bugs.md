@@ -296,3 +296,17 @@ longer than that. The worst direct wait and the worst relayed one were 32,374 an
 that was late before its paths parted. A wait counts from its planned start, and a worker that has fallen behind its plan
 still serves its load between events, so it can slip without bound while it never looks late. That is an inference: the run
 did not record when each exchange really began.
+
+## A load that timed out lost its value
+
+`loads(ticket, timeout=1)` raised `Timeout` while a keeper was silent, and said to try again. But the spend went through later, the
+worker dropped the handles that came too late, and the retry found the value freed. One fault was enough. `moorings check` found it
+as soon as it began to retry loads; the simulator could not, since its workers never drop a late answer.
+
+| cure | cost |
+| --- | --- |
+| Succeed once the loader is listed, and spend in the background | The ticket leaks if the loader's host then dies. |
+| The worker keeps what came too late, for its own retry | Every such timeout pins the values until that worker retries or leaves. |
+| Hear from every keeper before spending, and let a load be abandoned until then | One more round trip, and a host can still fall silent between the two. |
+
+We took the third, with the second for the cases that it leaves.

@@ -125,10 +125,14 @@ impl Worker {
         }
         let held = envelope.ticket.handles.clone();
         if !held.is_empty() {
-            self.session()
-                .start(|| Ok(Call::Load(envelope.ticket)))?
-                .or_undo(Undo::Drop(held.clone()))
-                .finish("a ticket to be loaded", wait)?;
+            let (session, id) = (self.session(), envelope.ticket.id);
+            let undo = match envelope.ticket.kind {
+                TicketKind::Reusable => Undo::Drop(held.clone()),
+                TicketKind::Addressed(_) | TicketKind::Open => Undo::Keep(id, held.clone()),
+            };
+            let load = session.start(|| Ok(Call::Load(envelope.ticket)))?;
+            load.or_undo(undo).finish("a ticket to be loaded", wait)?;
+            session.notices().forget_loads(id, session);
         }
         Ok((envelope.payload, Handle::adopt_all(self, &held, envelope.labels)?.0))
     }
@@ -138,7 +142,9 @@ impl Worker {
         self.admit(&[], wait)?;
         let ticket = self.open_ticket(data)?.ticket;
         if !ticket.handles.is_empty() {
-            self.session().call(Call::Cancel(ticket), "a ticket to be cancelled", wait)?;
+            let session = self.session();
+            session.notices().forget_loads(ticket.id, session);
+            session.call(Call::Cancel(ticket), "a ticket to be cancelled", wait)?;
         }
         Ok(())
     }

@@ -131,7 +131,8 @@ impl Exploration {
             ops.extend(may_cancel.then(|| Op::Cancel(facts.ticket.clone())));
         }
         for (&(caller, call), op) in &oracle.calls {
-            if caller == worker && matches!(op, Op::Put(_) | Op::Resave(_) | Op::Fetch(_)) {
+            let can_end = matches!(op, Op::Put(_) | Op::Resave(_) | Op::Fetch(_) | Op::Load(_));
+            if caller == worker && can_end {
                 ops.push(Op::Abandon(call));
             }
         }

@@ -276,8 +276,10 @@ impl Cluster {
                     oracle.calls.remove(&(worker, call));
                     oracle.abandoned.remove(&(worker, call));
                     oracle.results.as_mut().map(|results| results.insert(worker, result.clone()));
-                    if let (Op::Load(ticket), Err(Reason::Behind | Reason::ValueLost)) =
-                        (&op, result)
+                    if let (
+                        Op::Load(ticket),
+                        Err(Reason::Behind | Reason::ValueLost | Reason::Abandoned),
+                    ) = (&op, result)
                     {
                         remove_one(&mut oracle.ticket(ticket.id).loaders, &worker);
                     }

@@ -167,6 +167,8 @@ pub enum TicketOp {
     Spend(TicketId),
     /// Only asks whether the value is still there.
     Check(TicketId),
+    /// The same, answered only when all that must confirm a `Spend` have shown that they can.
+    Prepare(TicketId),
 }
 
 /// What has become of a ticket's value, from best to worst.

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use moorings_client::{ErrorKind, Handle, Terms, Worker};
+use rustix::process::Signal;
 
 use crate::cluster::*;
 
@@ -86,4 +87,19 @@ fn a_ticket_from_another_cluster_is_refused() {
     let (here, there) = (Cluster::start(2, &[]), Cluster::start(1, &[]));
     let data = ticket(&here.worker(0, "a"), Terms::default());
     assert_eq!(kind(there.worker(0, "a").loads(&data, patient())), ErrorKind::BadHandle);
+}
+
+#[test]
+fn a_load_that_succeeds_after_its_caller_gave_up_can_be_tried_again() {
+    let cluster = Cluster::start(2, &[]);
+    let (maker, loader) = (cluster.worker(0, "maker"), cluster.worker(1, "loader"));
+    let data = ticket(&maker, Terms { to: Some(&["loader".into()]), ..Terms::default() });
+    cluster.signal(1, Signal::STOP);
+    assert_eq!(kind(loader.loads(&data, within_ms(100))), ErrorKind::Timeout);
+    cluster.signal(1, Signal::CONT);
+    // A call makes it read the late answer.
+    drop(put(&loader, b"other"));
+    let_windows_pass();
+    drop(load(&loader, &data));
+    cluster.await_empty();
 }

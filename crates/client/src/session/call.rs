@@ -3,17 +3,19 @@
 use std::{mem, sync::atomic::Ordering::Relaxed};
 
 use moorings_ipc::{Call, Outcome, Request};
-use moorings_protocol::{self as protocol, CallId, Ticket};
+use moorings_protocol::{self as protocol, CallId, Ticket, TicketId};
 
 use super::{Session, Step};
 use crate::{ErrorKind, Result, Wait, wait::GRACE};
 
-/// What to take back, beyond what the answer itself brings, if a call succeeds too late.
+/// What to do, beyond dropping what the answer itself brings, if a call succeeds too late.
 #[derive(Default)]
 pub(crate) enum Undo {
     #[default]
     Nothing,
     Drop(Vec<protocol::Handle>),
+    /// A load has spent its ticket, so the handles must stay for when the caller tries again.
+    Keep(TicketId, Vec<protocol::Handle>),
     Cancel(Ticket),
 }
 
@@ -54,7 +56,7 @@ impl Session {
 
     /// Lets go of all that an unwanted answer brought. Returns the further call, if that takes one.
     pub(super) fn discard(&self, answer: Result<Outcome>, undo: Undo) -> Option<CallId> {
-        let mut handles = match answer.ok()? {
+        let handles = match answer.ok()? {
             Outcome::Nothing | Outcome::Worker(_) => Vec::new(),
             Outcome::Handle(handle) => vec![handle],
             Outcome::Pinned(pin) => {
@@ -66,18 +68,17 @@ impl Session {
                 inner
             }
         };
-        let mut follow_up = None;
+        self.drop_all(&handles);
         match undo {
-            Undo::Nothing => {}
-            Undo::Drop(loaded) => handles.extend(loaded),
+            Undo::Nothing | Undo::Keep(..) => {}
+            Undo::Drop(loaded) => self.drop_all(&loaded),
             Undo::Cancel(ticket) => {
                 let id = self.new_call_id();
                 self.tell(&Request::Call(id, Call::Cancel(ticket)), true);
-                follow_up = Some(id);
+                return Some(id);
             }
         }
-        self.drop_all(&handles);
-        follow_up
+        None
     }
 }
 

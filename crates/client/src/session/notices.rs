@@ -1,9 +1,9 @@
 //! What the node has said: answers to calls, and news of other workers.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, mem::take};
 
 use moorings_ipc::{Notice, Outcome, frame};
-use moorings_protocol::{CallId, WorkerId};
+use moorings_protocol::{CallId, Handle, TicketId, WorkerId};
 use moorings_shm::Inlet;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -18,6 +18,8 @@ pub(crate) struct Notices {
     /// Answers that their callers have yet to pick up.
     pub answers: FxHashMap<CallId, Result<Outcome>>,
     abandoned: FxHashMap<CallId, Undo>,
+    /// What loads brought after their callers had given up. This worker still holds it.
+    unclaimed: Vec<(TicketId, Vec<Handle>)>,
     /// Calls that nobody waits for, before and after their answers.
     pub in_background: FxHashMap<CallId, Completion>,
     pub completed: VecDeque<(Completion, Result<Outcome>)>,
@@ -51,6 +53,7 @@ impl Notices {
             reader: frame::Reader::default(),
             answers: FxHashMap::default(),
             abandoned: FxHashMap::default(),
+            unclaimed: Vec::new(),
             in_background: FxHashMap::default(),
             completed: VecDeque::new(),
             peers: Peers::default(),
@@ -101,11 +104,26 @@ impl Notices {
 
     /// Discards the call's answer, now or when it comes.
     pub fn give_up(&mut self, call: CallId, undo: Undo, session: &Session) {
-        match self.answers.remove(&call) {
-            None => _ = self.abandoned.insert(call, undo),
-            Some(answer) => {
+        match (self.answers.remove(&call), undo) {
+            (None, undo) => _ = self.abandoned.insert(call, undo),
+            (Some(Ok(_)), Undo::Keep(ticket, handles)) => self.unclaimed.push((ticket, handles)),
+            (Some(answer), undo) => {
                 let follow_up = session.discard(answer, undo);
                 self.abandoned.extend(follow_up.map(|call| (call, Undo::Nothing)));
+            }
+        }
+    }
+
+    /// The caller has loaded or cancelled the ticket, so earlier loads need keep nothing for it.
+    pub fn forget_loads(&mut self, ticket: TicketId, session: &Session) {
+        for (_, handles) in self.unclaimed.extract_if(.., |(id, _)| *id == ticket) {
+            session.drop_all(&handles);
+        }
+        for undo in self.abandoned.values_mut() {
+            if let Undo::Keep(id, handles) = undo
+                && *id == ticket
+            {
+                *undo = Undo::Drop(take(handles));
             }
         }
     }

@@ -212,10 +212,11 @@ impl Node {
         Ok(())
     }
 
-    /// Ends a put or a fetch now, and a flush. A ticket's call always runs to its end.
+    /// Ends a put, a fetch or a flush now, and a load that has spent nothing. Others run to their end.
     pub fn abandon(&mut self, worker: WorkerId, call: CallId) {
         if self.has_worker(worker) {
             self.stop_call((worker.index, call));
+            self.abandon_load((worker.index, call));
             self.settle();
         }
     }

@@ -3,7 +3,8 @@
 //! An addressed or reusable ticket is a holder like any other, on its worker's node. An open ticket
 //! has no node, so it is an entry saved at each value's keepers. Any load but an addressee's first
 //! has no handoff to protect it, so it lists the loader and then asks the owner if it was in time.
-//! Only then does it spend an open ticket, so a load that finds a value lost can be tried again.
+//! Only then does it spend an open ticket, so a load that finds a value lost or a keeper silent can
+//! be tried again.
 
 use std::time::Duration;
 
@@ -91,8 +92,12 @@ impl Node {
             }
             self.finish(key, Ok(Outcome::Nothing));
         } else if handles.iter().all(is_here) {
-            let goal = if kind == TicketKind::Open { Goal::LoadOpen(id) } else { Goal::Load };
-            self.ask_owners(key, goal, handles, TicketOp::Check(id));
+            match kind {
+                TicketKind::Open => {
+                    self.ask_owners(key, Goal::LoadOpen(id), handles, TicketOp::Prepare(id));
+                }
+                _ => self.ask_owners(key, Goal::Load, handles, TicketOp::Check(id)),
+            }
         } else {
             self.finish(key, Err(Reason::Expired));
         }
@@ -158,6 +163,18 @@ impl Node {
         !keys.is_empty()
     }
 
+    /// Ends a load that has not begun to spend its ticket.
+    pub(super) fn abandon_load(&mut self, key: CallKey) {
+        if let Some(Call::Asks(Asks { goal: Goal::Load | Goal::LoadOpen(_), handles, .. })) =
+            self.calls.get(&key).cloned()
+        {
+            self.calls.remove(&key);
+            self.asks.retain(|_, ask| ask.call != Some(key));
+            handles.iter().for_each(|h| self.release(*h, Holder::Worker(key.0), Grip::Transit));
+            self.finish(key, Err(Reason::Abandoned));
+        }
+    }
+
     /// Lets go of what the call of a worker that has gone was holding, since an answer may be long
     /// in coming. A ticket that it was making is withdrawn, and one that it was loading is still spent.
     pub(super) fn orphan_asks(&mut self, key: CallKey) {
@@ -204,7 +221,9 @@ impl Node {
             // An old backup could return with the value and without the ticket.
             TicketOp::Save(..) if alive && self.is_alone_in(group) => Fate::NoBackup,
             _ if alive => Fate::Alive,
-            TicketOp::Check(id) if self.may_hold_again(value, id) => Fate::Lost,
+            TicketOp::Check(id) | TicketOp::Prepare(id) if self.may_hold_again(value, id) => {
+                Fate::Lost
+            }
             _ => Fate::Gone,
         };
         let answer = Message::Answer { token, fate };
@@ -253,7 +272,7 @@ impl Node {
                 self.erase_open_ticket(value, id);
                 self.free_if_unheld(value);
             }
-            TicketOp::Check(_) => {}
+            TicketOp::Check(_) | TicketOp::Prepare(_) => {}
         }
     }
 

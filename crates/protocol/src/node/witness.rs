@@ -158,7 +158,7 @@ impl Node {
                     tickets.insert(id, ttl.map(|ttl| self.now.saturating_add(ttl)));
                 }
                 TicketOp::Spend(id) => _ = tickets.remove(&id),
-                TicketOp::Check(_) => {}
+                TicketOp::Check(_) | TicketOp::Prepare(_) => {}
             }
         }
         if let Some(token) = token {

@@ -67,3 +67,18 @@ fn a_forgotten_pickle_with_a_time_limit_lets_go() {
     assert_eq!(k.copies(v).len(), 2);
     k.assert_all_freed();
 }
+
+#[test]
+fn a_load_that_gives_up_on_a_silent_keeper_spends_nothing() {
+    for keeper in 0..2 {
+        let (mut k, [o, b, a]) = cluster();
+        let v = k.put(o, &[]);
+        let ticket = k.issue(o, TicketKind::Open, v);
+        k.drop(o, v);
+        k.begin(a, Op::Load(ticket.clone()));
+        k.settle_without([o, b][keeper]);
+        assert_eq!(k.call(a, Op::Abandon(CallId(0))), Err(Reason::Abandoned));
+        assert_eq!(k.call(a, Op::Load(ticket)), Ok(Outcome::Nothing));
+        k.assert_last_holder(a, v);
+    }
+}

@@ -83,7 +83,10 @@ impl Oracle {
                     self.tickets[index].refused = true;
                     self.tickets[index].spent |= reason == Reason::Behind;
                 }
-                if let (Goal::Load(index), Reason::ValueLost) = (&call.goal, reason) {
+                if let (Goal::Load(index), Reason::ValueLost | Reason::Abandoned) =
+                    (&call.goal, reason)
+                    && self.tickets[*index].ticket.kind == TicketKind::Open
+                {
                     self.tickets[*index].spenders -= 1;
                 }
                 Vec::new()

@@ -1,0 +1,154 @@
+"""Open tickets and nested handles when hosts go and return, from the promises alone."""
+
+import contextlib
+import time
+
+import pytest
+
+import moorings
+from faults import EXPELLED_BY_SECONDS, Saved, await_pools_only, keepers, paused
+from support import MB, RECLAIM_SECONDS, SETTLE_SECONDS, await_empty, eventually
+
+pytestmark = pytest.mark.slow
+
+
+def await_members(worker, hosts):
+    seconds = EXPELLED_BY_SECONDS + RECLAIM_SECONDS
+    eventually(lambda: len(worker.stats()["hosts"]) == hosts, seconds)
+
+
+@pytest.mark.parametrize("returning", [0, 1], ids=["owner", "backup"])
+def test_a_container_that_only_an_open_ticket_holds_is_back_with_either_host(
+    start, connect, returning
+):
+    """One of its contents has the same owner, and the other lies on hosts that stay."""
+    cluster = start(6)
+    writer = connect(cluster.nodes[0])
+    others = [connect(node) for node in cluster.nodes[1:]]
+    for other in others * 20:
+        far, near = Saved.put(other, MB).hand(other, writer), Saved.put(writer, MB)
+        with far.handle, near.handle, writer.put([far.handle, near.handle]) as container:
+            away = keepers(container, cluster)
+            if not set(keepers(far.handle, cluster)) & set(away):
+                ticket = writer.dumps(container)
+                break
+    rest = [node for node in cluster.nodes if node not in away]
+    reader = connect(rest[-1])
+    time.sleep(SETTLE_SECONDS)
+    with paused(*(node.pid for node in away)):
+        await_members(reader, 4)
+        with pytest.raises(moorings.ValueLost):
+            reader.loads(ticket, timeout=10).fetch(timeout=10)
+        time.sleep(RECLAIM_SECONDS)
+        away[1 - returning].kill()
+    await_members(reader, 5)
+    time.sleep(5)
+    with reader.loads(ticket, timeout=10) as container:
+        contents = container.fetch(timeout=10)
+    time.sleep(SETTLE_SECONDS)
+    for handle, saved in zip(contents, (far, near), strict=True):
+        with handle:
+            Saved(handle, saved.seed).check()
+    await_empty(reader)
+    await_pools_only(*rest, away[returning])
+
+
+@pytest.mark.parametrize("saw", ["a handle", "a fetch", "an open ticket"])
+def test_contents_wait_for_no_host_that_is_done_with_their_container(start, connect, saw):
+    """Each host but the keepers falls silent in turn, whichever the system may have relied on."""
+    cluster = start(5, carry_limit=1)
+    a = connect(cluster.nodes[0])
+    tried = 0
+    for bystander in cluster.nodes[1:]:
+        visitor = connect(bystander)
+        with a.put(bytes(MB)) as inner, a.put([inner]) as container:
+            if bystander in keepers(inner, cluster) + keepers(container, cluster):
+                continue
+            inner.drop()
+            if saw == "an open ticket":
+                seen = visitor.loads(a.dumps(container))
+            else:
+                a.send(visitor.id, container)
+                seen = visitor.recv(timeout=10).body
+            if saw == "a fetch":
+                seen.fetch()[0].drop()
+            seen.drop()
+            time.sleep(5)
+            with paused(bystander.pid):
+                container.drop()
+                eventually(lambda: a.stats()["values"] == 0)
+        tried += 1
+        time.sleep(5)
+    assert tried
+
+
+def end_a_ticket_on_the_last_host(start, connect, survivor, ending, nested):
+    """Of two hosts one is expelled, the other ends the ticket and dies, and the first returns."""
+    cluster = start(2)
+    writer = connect(cluster.nodes[0])
+    tickets = []
+    for _ in range(2):
+        saved = Saved.put(writer, 32 * MB)
+        with saved.handle, writer.put([saved.handle]) as container:
+            tickets.append(writer.dumps(container if nested else saved.handle))
+    ended, unspent = tickets
+    last, away = cluster.nodes[survivor], cluster.nodes[1 - survivor]
+    worker = connect(last)
+    time.sleep(SETTLE_SECONDS)
+    with paused(away.pid):
+        await_members(worker, 1)
+        if ending == "cancel":
+            worker.cancel(ended, timeout=10)
+        else:
+            worker.loads(ended, timeout=10).drop()
+        last.kill()
+    last.restart()
+    reader = connect(last)
+    await_members(reader, 2)
+    time.sleep(5)
+    with reader.loads(unspent, timeout=10) as handle:
+        Saved(handle.fetch(timeout=10)[0] if nested else handle, saved.seed).check()
+    await_empty(reader)
+    await_pools_only(*cluster.nodes)
+    return reader, ended
+
+
+@pytest.mark.parametrize("nested", [False, True], ids=["plain", "nested"])
+@pytest.mark.parametrize("ending", ["cancel", "loads"])
+@pytest.mark.parametrize("survivor", [0, 1], ids=["backup away", "owner away"])
+def test_a_ticket_that_ended_on_the_last_host_stays_ended(start, connect, survivor, ending, nested):
+    reader, ended = end_a_ticket_on_the_last_host(start, connect, survivor, ending, nested)
+    with pytest.raises((moorings.HandleExpired, moorings.ValueLost)):  # the next test says which
+        reader.loads(ended, timeout=10)
+
+
+@pytest.mark.xfail(strict=True, raises=moorings.ValueLost, reason="a known miss")
+def test_a_ticket_that_ended_on_the_last_host_is_said_to_have_expired(start, connect):
+    reader, ended = end_a_ticket_on_the_last_host(start, connect, 0, "cancel", False)
+    with pytest.raises(moorings.HandleExpired):
+        reader.loads(ended, timeout=10)
+
+
+SPENDS = pytest.mark.xfail(strict=True, raises=moorings.HandleExpired, reason="a known miss")
+
+
+@pytest.mark.parametrize(
+    "addressed", [pytest.param(False, marks=SPENDS), True], ids=["open", "addressed"]
+)
+@pytest.mark.parametrize("silent", [0, 1], ids=["owner", "backup"])
+def test_a_load_that_timed_out_may_be_tried_again(start, connect, silent, addressed):
+    cluster = start(4)
+    maker = connect(cluster.nodes[0])
+    saved = Saved.put(maker, MB)
+    both = keepers(saved.handle, cluster)
+    reader = connect(next(node for node in cluster.nodes if node not in both))
+    with saved.handle:
+        ticket = maker.dumps(saved.handle, to=reader.id if addressed else None)
+    time.sleep(SETTLE_SECONDS)
+    handle = None
+    with paused(both[silent].pid), contextlib.suppress(moorings.Timeout):
+        handle = reader.loads(ticket, timeout=1)
+    time.sleep(5)
+    with handle or reader.loads(ticket, timeout=10) as handle:
+        Saved(handle, saved.seed).check()
+    await_empty(reader)

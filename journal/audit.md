@@ -143,9 +143,8 @@ say anything about the late frees, whose probe still fails on that commit.
 - **A killed node's memory, if a worker there is paused or has forked.** The arrays stay right, but the
   [known limits](../docs/limits.md#memory) say that the rest is not freed. That falls short of promise 5.
 - **Ids after a restored registry** are now unlikely to recur, and not certain not to.
-- **The judge is lenient in three known places.** A receiver that has gone excuses every later failed flush
-  of that sender. Any silent host excuses a ticket's wait. And `HandleExpired` passes for `ValueLost`
-  when both copies are out, which only a probe tells apart.
+- **The judge is lenient in one known place.** Any silent host excuses a ticket's wait.
+  [Other gaps](checking.md#closing-the-judges-gaps) have been closed.
 - Packet loss, a small MTU, and a full disk under etcd.
 
 ## The same miss may fail the test suite

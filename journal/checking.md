@@ -100,3 +100,42 @@ waits, local fetches too, and connecting with a name waits from the start. Nothi
   nested values by their birth, which two clocks a few milliseconds apart can reverse, and now orders
   them by depth. And a worker that lost its host while it held the GIL left no trace of that spell, so
   the relays in its mailbox seemed to have no holder. The start of a spell is now recorded.
+
+## Reaching the full load
+
+**The problem.** The first 30 minutes reached 41,500 messages a second and thousands of handles, where
+Tidewater has 200,000 and 3 million. Every handoff was a relay's hop, which wakes a worker, two nodes and a proxy
+for one message. And a relay makes one hop at a time and lasts at most 20 s, so delay and silence cap its rate,
+whatever is asked for.
+
+**What was tried.** The first guess was the Python proxies. At a fifth of the full size they took 0.7 of 3.5 cores,
+and giving them one reused buffer gained nothing (0.95 of 4.3 cores, on a busy machine), so they are as they were.
+The cost lay in the shape of the load: at Tidewater a handle lies idle for 15 s between handoffs.
+
+**The crowd.** So the old load stays whole, and a second runs beside it. A value gets about 100 handles, which wander
+for 65 s. Each handoff is one message with one handle, numbered in the same sequence as the sender's other messages.
+A worker forwards what is due four times a second, and once a second records the handles that it has ended. The judge counts
+them: too many is a violation, and if all are there, the value's deadline is exact. If some are missing, it waits
+only for workers that were lost in the value's lifetime. One handle outlasts the rest by 2 to 8 s, and is then fetched.
+
+| broken build, 6 nodes, 130 s | violations by the crowd's values | by the others |
+| --- | --- | --- |
+| `DeadWorkerHolds` | 963 still listed | 59 still listed |
+| `NoHoldInTransit` | no early free; 118 still listed | 462 `ValueLost` |
+
+So the crowd brings scale and finds leaks, and does not replace the relays.
+
+## Closing the judge's gaps
+
+- **A receiver that had gone excused every later failed flush.** Now it explains one, and another only after a new send
+  to it. The error doesn't name the receiver, so the judge matches failures to receivers. The load flushes again at once.
+- **Two absent hosts excused `HandleExpired`.** Now nothing but the ticket's own end does. The load also tries a failed
+  load again, lets tickets lie for up to 120 s in place of 40, and puts nests in a quarter of them. Its first
+  run then showed the container that did not come back when only an open ticket held it.
+- **A host that had once held a container excused its contents' lateness** for good. Now they wait only for the
+  container's own deadline. Judged again, the first 30 minutes have three late values, and not two.
+- **One rule is more lenient.** A worker that is paused in the middle of a load counts as a holder until the call ends or it
+  is expelled. It may have been given its handle without knowing it. Three values were blamed for that in one run.
+
+Trying loads again found a new bug: a load of an open ticket that timed out spent it all the same, so that the value was freed
+although nobody had loaded it.

@@ -34,8 +34,8 @@ These verdicts are a second reader's. The repairs named here are that reader's o
 Eight old records were judged again under the new rule for `PeerGone`. Seven verdicts were unchanged. The eighth
 gained two violations, both for the name of a worker whose death was a violation already.
 
-**One gap is left.** A receiver that has gone excuses every later failed flush of that sender. That hid
-[a real bug](bugs.md#five-bugs-in-the-code-around-the-protocol), which only a Rust test now guards against.
+**One gap was left**, and has [since been closed](checking.md#closing-the-judges-gaps). A receiver that had gone excused every later failed flush of that sender. That hid
+[a real bug](bugs.md#five-bugs-in-the-code-around-the-protocol).
 
 ## Transport (`crates/transport/tests`)
 

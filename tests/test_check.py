@@ -31,6 +31,8 @@ CLEAN = {
     "partitions": ["isolate", "isolate-long", "one-way", "partial"],
     "two-at-once": ["lose-two", "isolate-two", "registry-for-one"],
 }
+CROWD = ["--handles", 1000 * CORES, "--forwards", 100 * CORES]
+CROWD += ["--faults", ",".join(["restart,isolate-long,partial,pause-host-33", *WORKER_FAULTS])]
 BROKEN = {
     "SavedWithoutBackup": ("1", "restart,delay"),
     "ReusePinned": ("2", "crash"),
@@ -56,6 +58,7 @@ def verdict_of(tmp_path_factory):
     binary = debug_build()
     for flaw, (_, faults) in BROKEN.items():
         runs[flaw] = ["--seconds", 90, "--faults", faults, "--flaw", flaw, "--binary", binary]
+    runs["crowd"] = ["--seconds", CLEAN_SECONDS, *CROWD]
     folder = tmp_path_factory.mktemp("check")
     processes = {}
 
@@ -128,7 +131,7 @@ def test_a_broken_build_is_caught(verdict_of, flaw):
     assert promise in broken(verdict_of(flaw))
 
 
-@pytest.mark.parametrize("name", CLEAN)
+@pytest.mark.parametrize("name", [*CLEAN, "crowd"])
 def test_every_promise_holds(verdict_of, name):
     verdict = verdict_of(name)
     assert (broken(verdict), verdict["untested"]) == ({}, [])

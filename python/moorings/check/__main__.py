@@ -41,6 +41,8 @@ def parser() -> argparse.ArgumentParser:
     add("--seconds", type=float, default=180, help="of load; ending takes 40 more (180)")
     add("--puts", type=float, default=40, help="new values a second in the whole cluster (40)")
     add("--handoffs", type=float, default=1000, help="relay hops a second in all (1000)")
+    add("--handles", type=int, default=0, help="to keep alive, on as many puts again (0)")
+    add("--forwards", type=float, default=0, help="handoffs a second of those handles (0)")
     add("--memory", type=size, default="512M", help="each node's (512M)")
     add("--binary", default=machine.moorings_command(), help="the moorings command to use")
     verdict = argparse.ArgumentParser(add_help=False)
@@ -79,7 +81,9 @@ def make_plan(options: argparse.Namespace, names: list[str]) -> Plan:
     if options.hosts < 5 or options.workers < options.hosts:
         sys.exit("The check needs 5 hosts, so that two are a minority, and a worker for each.")
     shape = options.hosts, options.workers, options.puts, options.handoffs
-    new = Plan(options.seed, *shape, begin=0, stop=options.seconds)
+    new = Plan(
+        options.seed, *shape, options.handles, options.forwards, begin=0, stop=options.seconds
+    )
     plan.draw_faults(new, names)
     return new
 

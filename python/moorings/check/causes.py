@@ -59,6 +59,7 @@ class Causes:
             if odd.kind == "slow":
                 self.slow_calls[odd.worker].append((odd.at - odd.details[1], odd.at))
         self.own_faults = {w: self.faults_of(w) for w in history.workers.values()}
+        self.blamed: dict[tuple, Failure] = {}  # (sender, receiver, messages sent): the flush
 
     def is_registry_outage(self, fault: Fault) -> bool:
         """While most hosts can't reach the registry, nobody may be expelled."""
@@ -205,7 +206,11 @@ class Causes:
             return self.explains_put(failure)
         if failure.call == "fetch":
             return error in (*WAITS, "ValueLost") and self.both_copies_out(failure.subject, failure)
-        if failure.call in ("send", "flush", "greet"):
+        if failure.call == "flush" and error == "PeerGone":
+            return self.blame_a_receiver(failure, set())
+        if failure.call == "flush":
+            return any(self.explains_send(failure, receiver) for receiver, _ in failure.subject)
+        if failure.call in ("send", "greet"):
             return any(self.explains_send(failure, receiver) for receiver in failure.subject)
         return failure.call != "recv" and self.explains_ticket(failure)
 
@@ -240,12 +245,27 @@ class Causes:
         alone = len(self.hidden(host, *span) - {host}) == self.history.hosts - 1
         return failure.error in (*WAITS, "NotSaved") and alone
 
+    def blame_a_receiver(self, flush: Failure, tried: set[tuple]) -> bool:
+        """A receiver that has gone explains one `PeerGone`, and another only after a new send.
+
+        The error doesn't say which it was, so an earlier flush may have to blame someone else.
+        """
+        for receiver, count in flush.subject:
+            loss = flush.worker, receiver, count
+            if loss not in tried and self.explains_send(flush, receiver):
+                tried.add(loss)
+                if loss not in self.blamed or self.blame_a_receiver(self.blamed[loss], tried):
+                    self.blamed[loss] = flush
+                    return True
+        return False
+
     def explains_send(self, failure: Failure, receiver: str | int) -> bool:
         span = failure.began, failure.ended
         if isinstance(receiver, int):  # by name
             named = self.in_slot[receiver]
             known = [w for w in named if w.joined + SETTLE_S < failure.began]
-            if all(self.may_be_gone(worker, failure.ended) for worker in known):
+            vacant = all(self.may_be_gone(worker, failure.ended) for worker in known)
+            if vacant and (failure.call == "greet" or failure.error == "PeerGone"):
                 return failure.error in (*WAITS, "PeerGone")
             if failure.call == "greet":
                 return failure.error in WAITS and bool(
@@ -287,8 +307,4 @@ class Causes:
             over = True
         else:
             over = subject["turn"] == "again"
-        return (
-            over
-            or failure.ended >= min(ticket.cancelling, ticket.made + ticket.ttl_s)
-            or self.both_copies_out(subject["key"], failure._replace(error="ValueLost"))
-        )
+        return over or failure.ended >= min(ticket.cancelling, ticket.made + ticket.ttl_s)

@@ -21,6 +21,7 @@ from .record import Log
 
 TIMEOUT_S = 10  # far below the 30 s of an expulsion, which no fetch or put may wait for
 UNANSWERED_LIMIT = 8
+CROWD_FIELDS = 6  # in a message of crowd.py; all others have four
 FAILED: Any = object()
 
 
@@ -46,7 +47,10 @@ class Client:
         self.heard: Counter[str] = Counter()
         self.unanswered: Counter[str] = Counter()
         self.flushed: Counter[str] = Counter()
-        self.greeted: set[int] = set()  # slots addressed by name since the last flush
+        self.greeted: dict[int, int] = {}  # for each slot, the latest message sent by name
+        self.greetings_flushed: set[tuple[int, int]] = set()
+        self.crowd_arrivals: list[Any] = []
+        self.last_error: type[Exception] | None = None
 
     def later(self, seconds: float, action: Callable[..., object], *arguments: object) -> None:
         entry = (self.log.now() + seconds, next(self.order), action, arguments)
@@ -69,6 +73,7 @@ class Client:
 
     def failed(self, name: str, subject: object, began: float, error: Exception) -> None:
         self.log("fail", name, subject, began, type(error).__name__, str(error))
+        self.last_error = type(error)
         if isinstance(error, moorings.Expelled):
             raise error
 
@@ -155,6 +160,10 @@ class Client:
                 break
         return peer
 
+    def answering_peers(self) -> list[str]:
+        answering = [peer for peer in self.peer_ids if self.unanswered[peer] < UNANSWERED_LIMIT]
+        return answering or self.peer_ids or [self.worker.id]
+
     def send(self, peer: str, kind: str, *contents: object, key: str | None = None) -> bool:
         """Numbers the message, so that counts alone show one that is lost, doubled or late."""
         number = self.sent[peer] + 1
@@ -166,44 +175,60 @@ class Client:
         except moorings.Error as error:
             if key:
                 self.log("unsend")
-            if isinstance(error, moorings.PeerGone):
-                self.peers = {slot: known for slot, known in self.peers.items() if known != peer}
-                self.peer_ids = list(self.peers.values())
-            self.failed("send", [peer], began, error)
+            self.send_failed(peer, began, error)
             return False
         self.sent[peer] = number
         self.unanswered[peer] += 1
         return True
 
+    def send_failed(self, peer: str, began: float, error: Exception) -> None:
+        if isinstance(error, moorings.PeerGone):
+            self.peers = {slot: known for slot, known in self.peers.items() if known != peer}
+            self.peer_ids = list(self.peers.values())
+        self.failed("send", [peer], began, error)
+
     def receive(self, timeout: float) -> list[tuple[str, str, tuple]]:
-        began = self.log.stamp()
+        began = self.log.now()
         try:
-            messages = self.worker.recv_many(64, timeout=timeout)
+            messages = self.worker.recv_many(256, timeout=timeout)
         except moorings.Timeout:
             return []
         except moorings.Error as error:
             self.failed("recv", None, began, error)
             return []
-        return [self._open(message) for message in messages]
+        opened = []
+        for message in messages:
+            sender, body = message.sender, message.body
+            if (number := body[0]) is not None:
+                if number != self.heard[sender] + 1:
+                    self.log("disorder", sender, self.heard[sender] + 1, number)
+                self.heard[sender] = number
+                self.unanswered[sender] = 0
+            if len(body) == CROWD_FIELDS:
+                self.crowd_arrivals.append(body)
+            else:
+                opened.append(self._open(sender, *body))
+        return opened
 
-    def _open(self, message: moorings.Message) -> tuple[str, str, tuple]:
-        sender = message.sender
-        number, sent_at, kind, contents = message.body
-        if number is not None:
-            if number != self.heard[sender] + 1:
-                self.log("disorder", sender, self.heard[sender] + 1, number)
-            self.heard[sender] = number
-            self.unanswered[sender] = 0
-            if kind != "relay":
-                self.log("got", sender, number, sent_at)
+    def _open(
+        self, sender: str, number: int | None, sent_at: float, kind: str, contents: tuple
+    ) -> tuple[str, str, tuple]:
+        if number is not None and kind != "relay":
+            self.log("got", sender, number, sent_at)
         if kind == "value":
             contents = (self.hold(*contents[0]), *contents[1:])
         return sender, kind, contents
 
     def flush(self) -> None:
-        waiting = {peer: n for peer, n in self.sent.items() if n > self.flushed[peer]}
-        greeted = set(self.greeted)
-        if self.call("flush", [*waiting, *greeted], self.worker.flush) is not FAILED:
-            self.log("sent", waiting, True)
-            self.flushed = self.sent.copy()
-            self.greeted -= greeted
+        """Each receiver that has gone may fail it once, and then it must wait for the others."""
+        for attempt in itertools.count():
+            waiting = {peer: n for peer, n in self.sent.items() if n > self.flushed[peer]}
+            greeted = self.greeted.copy().items() - self.greetings_flushed
+            receivers = [*waiting.items(), *greeted]
+            if self.call("flush", receivers, self.worker.flush) is not FAILED:
+                self.log("sent", waiting, True)
+                self.flushed = self.sent.copy()
+                self.greetings_flushed |= greeted
+                return
+            if self.last_error is not moorings.PeerGone or attempt >= len(receivers):
+                return

@@ -1,6 +1,7 @@
 """Reads a record into one account of each worker, value and ticket, on one clock."""
 
 import json
+from array import array
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -8,6 +9,9 @@ from math import inf
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import numpy
+
+from . import values
 from .clocks import Correction, align
 from .record import Fault
 
@@ -44,6 +48,8 @@ class Value:
     carried_far: bool = False  # relayed with its bytes, through hosts that weren't recorded
     last_hop: float | None = None
     landed: bool = False
+    crowd: int = 0  # how many handles wandered
+    ended: int = 0  # and how many of those were seen to end
     keepers: list[tuple[float, set[int]]] | None = None  # as they were listed, at each change
 
 
@@ -110,6 +116,14 @@ def clock_corrections(clocks: dict[Path, str]) -> dict[str, Correction]:
     return align(names, [(clock_of[id], *rest) for id, *rest in arrivals if id in clock_of])
 
 
+def find_tags(tags: numpy.ndarray, wanted: numpy.ndarray) -> numpy.ndarray:
+    """Places in the sorted `tags`. Their first 22 bits of 48 find most without a search."""
+    places = numpy.searchsorted(tags[:-1], numpy.arange(1 << 22) << 26)[wanted >> 26]
+    missed = tags[places] != wanted
+    places[missed] = numpy.searchsorted(tags[:-1], wanted[missed])
+    return places
+
+
 class History:
     def __init__(self, folders: list[Path], faults: list[Fault]):
         self.faults = list(faults)
@@ -124,6 +138,9 @@ class History:
         self.capacity: dict[int, int] = {}
         self.counts: Counter[str] = Counter()
         self.hosts, self.begin, self.stop = 0, inf, -inf
+        self.crowd_held: Counter[int] = Counter()  # for each second
+        self.crowd_handoffs: Counter[int] = Counter()
+        self._ended_tags, self._ended_at = array("q"), array("d")
         self._ups: list[tuple[float, int]] = []
         self._workers_of_nodes: set[tuple[str, str]] = set()
         self._known_of: dict[str, tuple[int, float]] = {}
@@ -133,6 +150,7 @@ class History:
         for path, name in clocks.items():
             Reader(self, self.corrections[name]).read(read_events(path))
         self._tie_up()
+        self._count_ends()
         self.by_id = {value.id: value for value in self.values.values() if value.id}
         self._find_keepers()
 
@@ -145,6 +163,20 @@ class History:
         for id, (slot, at) in self._known_of.items():
             if id not in self.workers:  # its record went with its machine
                 self.workers[id] = Worker(id, slot % self.hosts, slot, at - 1, last_seen=at)
+
+    def _count_ends(self) -> None:
+        crowd = sorted((v for v in self.values.values() if v.crowd), key=lambda v: v.key[-12:])
+        if not crowd:
+            return
+        tags = numpy.array([values.tag_of(value.key) for value in crowd])
+        ended = numpy.asarray(self._ended_tags)
+        places = find_tags(tags, ended)
+        known = tags[places] == ended  # a destroyed machine may take a value's start with it
+        latest = numpy.full(len(tags), -inf)
+        numpy.maximum.at(latest, places[known], numpy.asarray(self._ended_at)[known])
+        counts = numpy.bincount(places[known], minlength=len(tags))
+        for value, count, at in zip(crowd, counts.tolist(), latest.tolist(), strict=True):
+            value.ended, value.last_used = count, max(at, value.last_used)
 
     def _find_keepers(self) -> None:
         pairs = self._workers_of_nodes
@@ -176,6 +208,7 @@ class Reader:
     def __init__(self, history: History, correction: Correction):
         self.history, self.correction = history, correction
         self.worker: Any = None
+        self.last_second = 0
         self.lives: list[Worker] = []
         self.keeping: dict[tuple[int, str], tuple[float, Worker]] = {}
 
@@ -315,6 +348,17 @@ class Reader:
 
     def on_landed(self, at: float, key: str) -> None:
         self.use(at, key).landed = True
+
+    def on_crowd(self, at: float, key: str, handles: int) -> None:
+        self.use(at, key).crowd = handles
+
+    def on_ended(self, at: float, tags: list[int], held: int, handoffs: int) -> None:
+        self.history._ended_tags.fromlist(tags)
+        self.history._ended_at.extend(array("d", [at]) * len(tags))
+        self.history.crowd_handoffs[int(at)] += handoffs
+        if int(at) > self.last_second:
+            self.last_second = int(at)
+            self.history.crowd_held[int(at)] += held
 
     def on_ticket(self, at: float, id: str, key: str, kind: str, to: list[str], ttl_s: float):
         ticket = self.history.tickets[id]

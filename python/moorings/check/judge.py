@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from math import inf
+from statistics import median_low
 from typing import Any
 
 from . import values
@@ -79,6 +80,10 @@ class Judge:
             self.judge_oddity(oddity)
         self.judge_expulsions()
         self.judge_deliveries()
+        for value in self.history.values.values():
+            if value.ended > value.crowd:
+                text = f"doubled: {value.ended} handles of {value.key} came of {value.crowd}"
+                self.broken("messages", value.born, text)
         reclaiming = Reclaiming(self.history, self.causes, self.verdict.counts)
         for at, text in [*reclaiming.late_in_listings(), *reclaiming.too_much_memory()]:
             self.broken("5", at, text)
@@ -208,6 +213,12 @@ class Judge:
         }
         verdict.counts.update({name: history.counts[kind] for kind, name in events.items()})
         verdict.counts["messages"] = sum(sum(w.heard.values()) for w in history.workers.values())
+        for name, seconds in [
+            ("handles", history.crowd_held),
+            ("forwards", history.crowd_handoffs),
+        ]:
+            if seconds:
+                verdict.counts[f"{name} in the median second"] = median_low(seconds.values())
         for fault in history.faults:
             pause = f" {fault.end - fault.start:.0f} s" if "pause" in fault.kind else ""
             verdict.faults[fault.kind + pause + " just after a put" * fault.after_put] += 1

@@ -5,6 +5,8 @@ import os
 import pickle
 from typing import Any
 
+import moorings
+
 from . import values
 from .client import FAILED, Client, Held
 from .plan import Plan
@@ -54,13 +56,16 @@ class Load:
                 self.client.read(held)  # from now on a small value is carried
             self.hand_over(held, self.some_peers())
 
-    def start_nested(self) -> None:
+    def make_nest(self) -> Held | None:
         held = self.make()
         for _ in range(self.rng.choice([1, 1, 2])):
             if inner := held:
                 held = self.make("object", (inner,))
                 self.client.drop(inner)
-        if held:
+        return held
+
+    def start_nested(self) -> None:
+        if held := self.make_nest():
             self.hand_over(held, self.some_peers())
 
     def on_value(self, held: Held, wait_s: float) -> None:
@@ -122,13 +127,14 @@ class Load:
         self.use(self.client.hold(key, "array", handle))
 
     def start_ticket(self) -> None:
-        if not (held := self.make()):
+        if not (held := self.make_nest() if self.rng.random() < 0.25 else self.make()):
             return
         kind = self.rng.choice(TICKET_KINDS)
         peers = self.some_peers() if kind in ("addressed", "reusable") else set()
         peers = peers or {self.client.pick_peer()}
         if self.rng.random() < 0.2:
-            self.client.read(held)
+            for inner in self.client.read(held)[1]:
+                self.client.drop(inner)
         ticket = {"id": os.urandom(6).hex(), "key": held.key, "kind": kind}
         to = sorted(peers) if kind == "addressed" else None
         ttl = TICKET_TTL_S if kind == "expiring" else None
@@ -169,12 +175,18 @@ class Load:
             self.log("cancelled", ticket["id"])
 
     def on_ticket(self, ticket: dict[str, str], data: bytes, turn: str) -> None:
-        self.client.later(min(self.linger_s(), 40), self.redeem, ticket, data, turn)
+        self.client.later(self.linger_s(), self.redeem, ticket, data, turn)
 
-    def redeem(self, ticket: dict[str, str], data: bytes, turn: str) -> None:
+    def redeem(self, ticket: dict[str, str], data: bytes, turn: str, retries: int = 8) -> None:
         subject, timed = {**ticket, "turn": turn}, ticket["kind"] != "pickled"
         packed = self.client.call("loads", subject, self._loads, ticket, data, timed=timed)
         if packed is FAILED:
+            # It must come back with either of its hosts, and a load that failed doesn't spend it.
+            again = self.client.last_error not in (moorings.HandleExpired, moorings.BadHandle)
+            if turn == "first" and self.client.last_error is not moorings.ValueLost:
+                turn = "again"  # a known miss: one that timed out may have spent it all the same
+            if again and retries and not self.finishing:
+                self.client.later(4, self.redeem, ticket, data, turn, retries - 1)
             return
         if packed[2].holder != self.client.worker.id:
             packed[2].drop()  # this worker is expelled, so `pickle.loads` connected another

@@ -19,6 +19,8 @@ class Plan:
     workers: int
     puts_per_s: float
     handoffs_per_s: float
+    handles: int  # held by the crowd
+    forwards_per_s: float  # the crowd's handoffs
     begin: float
     stop: float
     faults: list[Fault] = field(default_factory=list)

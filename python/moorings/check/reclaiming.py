@@ -1,6 +1,7 @@
 """Promise 5: by when each value had to be freed, and whether the nodes and the system agree."""
 
 import bisect
+import itertools
 from collections import Counter
 from collections.abc import Iterator
 from math import inf
@@ -8,7 +9,8 @@ from math import inf
 import numpy
 
 from . import values
-from .causes import EXPELLED_BY_S, RECLAIM_S, Causes
+from .causes import EXPELLED_BY_S, RECLAIM_S, SETTLE_S, Causes
+from .crowd import LIFE_S
 from .history import History, Ticket, Value, Worker
 from .load import RELAY_NOTE_S
 from .worker import DRAFT_BYTES
@@ -18,6 +20,7 @@ IDLE_POOL_BYTES = 16 << 20
 IDLE_AFTER_S = 10
 PAGE_BYTES = 4096
 RELAY_STUCK_S = 90  # the longest that a relay can wait for a worker that then turns out to be gone
+BACKLOG_S = 10  # for a worker to catch up with its messages
 
 Finding = tuple[float, str]
 
@@ -59,7 +62,6 @@ class Reclaiming:
         for outer in sorted((v for v in self.deadline if v.inner), key=self.depth, reverse=True):
             for key in outer.inner or []:
                 inner = history.values[key]
-                inner.hosts |= outer.hosts
                 self.released[inner] = max(self.released[inner], self.released[outer])
                 self.deadline[inner] = max(self.deadline_of(inner), self.deadline[outer])
 
@@ -103,6 +105,9 @@ class Reclaiming:
                 held(ticket.key, self.ticket_end(ticket, ticket.maker), None)
                 for id in ticket.to or []:
                     held(ticket.key, -inf, history.workers[id])
+        for worker, value, began, ended in self.paused_loads():
+            if began <= released[value] + RECLAIM_S:
+                held(value.key, min(ended, self.gone[worker.id]), worker)
         departures = sorted(self.gone.values())
         died_busy = [w for w in history.workers.values() if w.busy_since == w.last_seen]
         for value in history.values.values():
@@ -114,7 +119,41 @@ class Reclaiming:
                 for worker in died_busy:  # it may have lain unread in that one's mailbox
                     if worker.busy_since - RELAY_NOTE_S <= value.last_hop <= self.gone[worker.id]:
                         held(value.key, self.gone[worker.id], None)
+        for value, until in self.lost_from_crowds():
+            held(value.key, until, None)
         return released
+
+    def paused_loads(self) -> Iterator[tuple[Worker, Value, float, float]]:
+        """A worker that is paused in the middle of a load may have a handle without knowing it."""
+        for worker, _, _, call, subject, began, ended, *_ in self.history.failures:
+            if worker and call == "loads" and subject["turn"] != "stranger":
+                value = self.history.values.get(subject["key"])
+                if value and self.causes.stalled(worker, began, ended):
+                    yield worker, value, began, ended
+
+    def lost_from_crowds(self) -> Iterator[tuple[Value, float]]:
+        """A handle that was never seen to end went with a worker that stopped in its lifetime."""
+        lost = sorted(
+            (self.last_up_to_date(worker), self.gone[worker.id])
+            for worker in self.history.workers.values()
+            if not worker.final and self.gone[worker.id] < inf
+        )
+        gone_by = list(itertools.accumulate((gone for _, gone in lost), max, initial=-inf))
+        offsets = [clock.at(self.history.begin) for clock in self.history.corrections.values()]
+        life_s = LIFE_S + SETTLE_S + max(offsets) - min(offsets)
+        for value in self.history.values.values():
+            if value.ended < value.crowd:
+                latest = value.born + life_s
+                for trouble in self.causes.troubles:  # it may have been held up on its way
+                    if trouble.active(latest, latest):
+                        latest = trouble.end + SETTLE_S
+                yield value, gone_by[bisect.bisect(lost, (latest + BACKLOG_S, inf))]
+
+    def last_up_to_date(self, worker: Worker) -> float:
+        """After a stall it may have been lost before it had read all that was waiting."""
+        at = worker.last_success
+        stalls = [f for f in self.causes.own_faults[worker] if f.overlaps(at - BACKLOG_S, at)]
+        return min([at, *(fault.start for fault in stalls)])
 
     def ticket_end(self, ticket: Ticket, maker: Worker) -> float:
         if ticket.kind == "reusable":
@@ -127,7 +166,7 @@ class Reclaiming:
         return min(spent, ticket.cancelled, issued + ticket.ttl_s)
 
     def places(self, value: Value) -> set[int] | None:
-        """The hosts that own it, back it up or may hold it. None if that could be any."""
+        """The hosts that own it, back it up or may have fetched it. None if that could be any."""
         if value.relayed or not value.keepers:
             return None
         hosts = value.hosts.union(*(keepers for _, keepers in value.keepers))
@@ -143,7 +182,7 @@ class Reclaiming:
     def deadline_of(self, value: Value) -> float:
         released = self.released[value]
         deadline = released + RECLAIM_S
-        for trouble in self.causes.troubles if self.places(value) is None else []:
+        for trouble in self.causes.troubles if value.crowd or self.places(value) is None else []:
             if trouble.start >= deadline:
                 break
             if trouble.silent_until > released:

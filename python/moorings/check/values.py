@@ -22,9 +22,14 @@ def words_in(key: str) -> int:
     return int(key.split("-")[1])
 
 
+def tag_of(key: str) -> int:
+    """The random part, which is enough to tell the value from the others."""
+    return int(key[-12:], 16)
+
+
 def contents(key: str, start: int = 0, stop: int | None = None) -> numpy.ndarray:
     words = numpy.arange(start, words_in(key) if stop is None else stop, dtype=numpy.uint64)
-    words += numpy.uint64(int(key.split("-")[2], 16))
+    words += numpy.uint64(tag_of(key))
     words *= _STRIDE
     return words
 

@@ -14,6 +14,7 @@ import moorings
 
 from . import values
 from .client import FAILED, TIMEOUT_S, Client, Held
+from .crowd import Crowd
 from .load import Load
 from .machine import node_pid
 from .plan import FINISH_S, Plan
@@ -62,6 +63,7 @@ class Life:
         self.plan, self.slot, self.address, self.client = plan, slot, address, client
         self.log, self.rng = client.log, client.rng
         self.load = Load(client, plan)
+        self.crowd = Crowd(self.load)
         self.over = threading.Event()
         self.anchors: list[Held] = []
         self.draft: moorings.Draft | None = None
@@ -77,6 +79,8 @@ class Life:
             self.at(self.plan.begin - 2 * self.rng.random(), self.drop_anchors)
             self.at(self.plan.begin, self.tick, False)
             self.plan_own_faults()
+            if self.plan.handles:
+                self.at(self.plan.begin, self.crowd.tick)
         self.serve(self.plan.stop)
         self.finish()
         self.serve(self.plan.stop + FINISH_S)
@@ -103,6 +107,8 @@ class Life:
                     handlers[kind](*contents)
                 else:
                     self.on_greeting(sender, kind, *contents)
+            if load.finishing:
+                self.crowd.finish()
 
     def do_next(self) -> None:
         _, _, action, arguments = heapq.heappop(self.client.agenda)
@@ -134,6 +140,8 @@ class Life:
             self.client.later(self.rng.expovariate(1 / mean_gap_s), self.tick)
             if due:
                 self.load.start_something()
+                if self.plan.handles:
+                    self.crowd.start_value()
                 if self.rng.random() < 0.02:
                     self.client.flush()
 
@@ -170,7 +178,7 @@ class Life:
         try:
             greeting = (None, began, "hello", (self.slot,))
             self.client.worker.send(f"check-{slot}", greeting, timeout=timeout_s)
-            self.client.greeted.add(slot)
+            self.client.greeted[slot] = next(self.client.order)
         except moorings.Error as error:
             if self.over.is_set() or isinstance(error, moorings.Expelled):
                 return  # the main thread knows, or is about to
@@ -215,6 +223,7 @@ class Life:
     def forget(self) -> None:
         self.forget_memory()
         self.anchors.clear()
+        self.crowd.forget()
         self.client.held.clear()
         self.client.agenda.clear()
         self.client.worker.close()

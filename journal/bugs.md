@@ -237,10 +237,23 @@ that mended 8177, 20 of 16,000 seeds with plots failed in these ways. Each has a
 The last cure leaves a window. For a ticket that is older than the new backup, the backup is told of the contents just *after* the
 inventories. No seed has yet lost the owner between the two, and [the protocol](../docs/protocol.md#what-is-not-promised) lists it.
 
+## An early free after one loss: a container that came back (seed 34108, `--ambush --plots`)
+
+A host returned with its old copy of a container, and its add for the contents was held up on the link. Another host sent it a
+carried handle to that container. It had the bytes, so it covered the handoff at once. The sender discarded its copy and deleted its
+hold, and the contents were freed under a live handle. Every other copy gets its contents as handoffs, which rule 3 protects. This one
+had simply kept them. A fetch from such a copy had the same hole. Both now wait until the host is listed for the contents.
+This was 1 of 30,000 seeds, and is older than the witnesses' redesign. Two more failed in that campaign:
+
+- **25923.** Two keepers were lost, and then an unrelated third host. Its gaps pushed theirs out of the 8 that an owner awaited, and
+  an unspent ticket's value was discarded. An owner now awaits its latest 64, whichever loss they came from.
+- **35554.** With backups off, a ticket was cancelled at a new owner before its witness had reported. That owner was lost too, and the
+  witness brought the ticket back. Such a cancel is now recorded in the view.
+
 ## Too many gaps at once (seed 404)
 
 An owner waited for only its 8 latest gaps. Two hosts of four were expelled together, one survivor inherited more
-groups than that, and it retired one whose tickets then came back too late. It now waits for all that the latest loss left, up to 64.
+groups than that, and it retired one whose tickets then came back too late. It then waited for all that the latest loss left, and now for its latest 64.
 
 ## The oracle's: a load that ends with a lost handle (seed 7832)
 

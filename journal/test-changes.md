@@ -126,5 +126,6 @@ and the last copy went with a crash. If any node discards the last copy, or only
 | Any silent host excuses a value whose hosts were disturbed only until the cluster has had 15 healthy seconds, unless a container around it was lost | Stricter. That excuse never ended. |
 | Freed contents may be fetched from a container that came back, if they are on their keepers or on offer to them (seeds 223 and 1345, `--plots`) | **Wider.** In both, a lone owner freed a nest and died, and its old backup returned with all of it. Every such copy is relied on from then on. Seeds 177 and 881, whose contents were really gone, still failed under this rule. |
 | Making an open ticket may give `NoBackup` | New behaviour. It needs a view with fewer than two staying members, no older than the caller's. |
+| A retired group excuses `HandleExpired` only after 64 later gaps, not 8 | Stricter. The trap that bounds the view now expects 64 such groups after 40 losses, not 8 after 20: the bound itself was raised, for seed 25923. |
 
 Seed 8177 needed no change to the oracle. Leaving out either new rule (`NoTicketWitness`, `SpendAlone`) is caught.

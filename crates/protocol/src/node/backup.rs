@@ -152,6 +152,7 @@ impl Node {
     pub(super) fn keep_stranded(&mut self, stranded: Stranded) {
         match stranded {
             Stranded::Copy { handle, inner } => {
+                self.returned_containers.extend(handle.nested.then_some(handle.value));
                 self.adopt_copy(handle, inner).stranded = true;
                 self.timers.insert((self.now, Timer::Offer));
             }
@@ -209,6 +210,18 @@ impl Node {
         self.peers.entry(from).and_modify(|peer| peer.offer_open = false);
         for value in values {
             self.abandon_stranded(value);
+        }
+    }
+
+    /// Lets workers use each container that has come back, once its contents are listed.
+    pub(super) fn review_returned_containers(&mut self) {
+        let is_ready = |value: &&ValueId| {
+            let copy = self.copies.get(*value);
+            copy.iter().flat_map(|c| c.inner.iter().flatten()).all(|h| self.is_listed(h.value))
+        };
+        for value in self.returned_containers.iter().filter(is_ready).copied().collect::<Vec<_>>() {
+            self.returned_containers.remove(&value);
+            self.copies_to_review.push(value);
         }
     }
 

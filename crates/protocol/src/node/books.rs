@@ -231,6 +231,9 @@ impl Node {
                 break;
             }
         }
+        if books.acknowledged > 0 {
+            self.review_returned_containers();
+        }
         let mut number = 0u64;
         for step in books.covered {
             number = number.wrapping_add(step);
@@ -239,6 +242,12 @@ impl Node {
                 self.release(handle, sender, Grip::Transit);
             }
         }
+    }
+
+    /// Whether the value's owner, if it has one, has acknowledged a holder on this node.
+    pub(super) fn is_listed(&self, value: ValueId) -> bool {
+        self.holds.get(&value).is_some_and(|hold| hold.standing == Standing::Listed)
+            || self.view.owner_of(value).is_none()
     }
 
     fn account(&mut self, peer: NodeId) -> Option<&mut Account> {
@@ -275,9 +284,7 @@ impl Node {
 
     /// Rule 3. Returns whether the handoff is covered already.
     fn await_listing(&mut self, value: ValueId, handoff: Handoff) -> bool {
-        let covered = self.holds[&value].standing == Standing::Listed
-            || self.view.owner_of(value).is_none()
-            || self.settings.has(Flaw::CoverOnArrival);
+        let covered = self.is_listed(value) || self.settings.has(Flaw::CoverOnArrival);
         if !covered {
             self.awaiting_listing.entry(value).or_default().push(handoff);
         }

@@ -77,6 +77,7 @@ impl Node {
 
     pub fn has_copy(&self, value: ValueId) -> bool {
         self.copies.get(&value).is_some_and(|copy| copy.is_complete())
+            && !self.returned_containers.contains(&value)
     }
 
     /// The driver has the bytes that it was asked to pull.
@@ -228,9 +229,13 @@ impl Node {
         let Some(copy) = self.copies.get_mut(&value) else { return };
         copy.pulling = None;
         copy.offered_by.clear();
-        let (handle, arriving) = (copy.handle, take(&mut copy.arriving));
+        let handle = copy.handle;
+        let (arriving, fetches) = match self.returned_containers.contains(&value) {
+            true => Default::default(),
+            false => (take(&mut copy.arriving), take(&mut copy.fetches)),
+        };
         let confirms = copy.unconfirmed.take().is_some() && copy.kept;
-        for key in take(&mut copy.fetches) {
+        for key in fetches {
             self.end_fetch(key, Ok(self.copies[&value].inner.clone().unwrap_or_default()));
         }
         if !arriving.is_empty() {
@@ -301,6 +306,7 @@ impl Node {
     }
 
     fn discard(&mut self, value: ValueId) {
+        self.returned_containers.remove(&value);
         let Some(copy) = self.copies.remove(&value) else { return };
         self.events.push_back(Event::Discard(value));
         for handoff in copy.arriving {

@@ -10,10 +10,7 @@ use super::{Node, owner::Ledger};
 use crate::{Flaw, GroupId, Handle, Message, NodeId, TicketId, TicketOp, Time, ValueId};
 
 /// Hosts that never return must not make the view grow, so an owner waits only for its latest gaps.
-const GAPS_AWAITED: usize = 8;
-
-/// One loss can leave more than that, and they are all as likely to be filled.
-const GAPS_OF_ONE_LOSS_AWAITED: usize = 64;
+const GAPS_AWAITED: usize = 64;
 
 /// The open tickets of one group, with their deadlines, as a keeper had them when it was expelled.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -35,10 +32,7 @@ impl Node {
         let gaps = self.ledgers.iter().filter(|(id, l)| l.gap.is_some() && self.owns(**id));
         let by_age: BTreeSet<_> =
             gaps.map(|(id, _)| (self.view.groups[id].owner_since, *id)).collect();
-        let latest_loss = by_age.last().map(|(since, _)| *since);
-        let of_latest = by_age.iter().filter(|(since, _)| Some(*since) == latest_loss).count();
-        let count = of_latest.clamp(GAPS_AWAITED, GAPS_OF_ONE_LOSS_AWAITED);
-        by_age.into_iter().rev().take(count).map(|(_, id)| id).collect()
+        by_age.into_iter().rev().take(GAPS_AWAITED).map(|(_, id)| id).collect()
     }
 
     /// Every group whose tickets this node knows in full, even if there are none.
@@ -144,7 +138,8 @@ impl Node {
     ) {
         for &(id, ttl) in tickets {
             let gap = self.ledgers[&value.group()].gap.as_ref();
-            if gap.is_some_and(|cancelled| !cancelled.contains(&id)) {
+            let is_recorded = self.view.groups[&value.group()].spent.contains(&id);
+            if !is_recorded && gap.is_some_and(|cancelled| !cancelled.contains(&id)) {
                 self.apply_ticket_op(value, TicketOp::Save(id, ttl));
             }
         }

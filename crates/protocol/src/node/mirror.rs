@@ -56,7 +56,10 @@ impl Node {
         }
         let mut unrecorded = None;
         if let TicketOp::Spend(id) = op {
-            let needs_record = self.is_alone_in(group) && !self.settings.has(Flaw::SpendAlone);
+            // With backups off, a witness that has yet to report is who could bring it back.
+            let only_one_knows =
+                self.is_alone_in(group) || (backups.is_empty() && self.ledgers[&group].rebuilding);
+            let needs_record = only_one_knows && !self.settings.has(Flaw::SpendAlone);
             unrecorded = (needs_record && self.view.can_record_spent(group, id)).then_some(id);
             self.awaits_view |= unrecorded.is_some();
             self.apply_ticket_op(value, op);

@@ -63,6 +63,9 @@ pub struct Node {
     tickets: BTreeMap<(u32, TicketId), tickets::HeldTicket>,
     /// Those that this host was keeping when it was expelled, until their new owners know them.
     stranded_tickets: BTreeMap<GroupId, gap::StrandedTickets>,
+    /// Containers that it brought back, until it is listed for their contents. No handoff protects
+    /// those holds, so nobody here may rely on such a copy in place of one elsewhere.
+    returned_containers: BTreeSet<ValueId>,
     asks: BTreeMap<u64, tickets::Ask>,
     mirrorings: BTreeMap<u64, mirror::Mirroring>,
     timers: BTreeSet<(Time, Timer)>,
@@ -138,6 +141,7 @@ impl Node {
             held_back: BTreeMap::new(),
             tickets: BTreeMap::new(),
             stranded_tickets: BTreeMap::new(),
+            returned_containers: BTreeSet::new(),
             asks: BTreeMap::new(),
             mirrorings: BTreeMap::new(),
             timers: BTreeSet::new(),

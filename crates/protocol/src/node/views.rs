@@ -48,6 +48,7 @@ impl Node {
         }
 
         self.offer_tickets(&new_keepers);
+        self.review_returned_containers();
         self.ask_again(|group| new_keepers.contains(&group));
         for value in self.copies.keys_where(|_, copy| !copy.is_complete()) {
             if new_keepers.contains(&value.group()) {
@@ -82,7 +83,7 @@ impl Node {
                     let ready = is_mirrored() || self.settings.has(Flaw::DrainEarly);
                     ready.then_some(Change::Relieve(id))
                 } else {
-                    let is_shared = !group.backups().is_empty() && ledger.gap.is_none();
+                    let is_shared = !self.is_alone_in(id) && ledger.gap.is_none();
                     (!group.spent.is_empty() && is_shared && is_mirrored())
                         .then_some(Change::ForgetSpent(id))
                 }

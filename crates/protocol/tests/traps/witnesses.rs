@@ -270,3 +270,53 @@ fn with_no_third_host_a_new_backup_is_the_witness_until_it_has_its_copy() {
     k.settle();
     assert_eq!(k.copies(inner).len(), 1);
 }
+
+#[test]
+fn a_container_that_came_back_takes_a_carried_handle_only_once_its_contents_are_listed() {
+    let (mut k, [o, b, p, _q, a]) = cluster();
+    let (outer, inner) = nest(&mut k, o, p);
+    k.pass(o, a, outer);
+    k.settle();
+    k.fetch(a, outer).unwrap();
+    k.drop(a, inner);
+    k.expel(b);
+    k.settle_without(b);
+    let carried = k.carry(a, outer);
+    k.settle_without(b);
+    k.step(Step::Return(b.node));
+    let back = WorkerId { node: *k.view().members.keys().last().unwrap(), index: 1 };
+    // Its offer must not be answered yet, nor its add for the contents.
+    let slow = [Step::Deliver(back.node, p.node), Step::Timer(back.node)];
+    k.settle_only(|step| !slow.contains(step));
+    k.pass(a, back, carried);
+    k.settle_only(|step| !slow.contains(step));
+    k.come_to_rest();
+    assert_eq!(k.fetch(back, carried), Ok(vec![inner]));
+    k.drop(back, carried);
+    k.assert_last_holder(back, inner);
+}
+
+#[test]
+fn with_backups_off_a_slow_witness_does_not_bring_back_a_cancelled_ticket() {
+    let mut k = Cluster::new(4, Settings { backups: false, ..Settings::default() });
+    let [o, heir, witness, a] = k.workers();
+    let (outer, inner) = nest(&mut k, o, a);
+    k.pass(o, witness, outer);
+    k.settle();
+    let ticket = k.issue(witness, TicketKind::Open, outer);
+    k.drop(witness, outer);
+    k.settle();
+    k.expel(o);
+    assert_eq!(k.view().owner_of(outer.value), Some(heir.node));
+    k.begin(a, Op::Cancel(ticket));
+    k.settle_without(witness);
+    k.step(Step::Propose(heir.node));
+    k.step(Step::Commit);
+    k.settle_without(witness);
+    assert_eq!(k.result(a), Some(Ok(Outcome::Nothing)));
+    k.expel(heir);
+    k.install(witness);
+    k.settle();
+    assert_eq!(k.copies(inner), []);
+    k.assert_all_freed();
+}

@@ -14,7 +14,7 @@ const FATAL: Duration = Duration::from_secs(33);
 const GRACE: Duration = Duration::from_secs(9);
 
 /// An owner must keep an empty group for this many of its latest gaps.
-const GAPS_AWAITED: usize = 8;
+const GAPS_AWAITED: usize = 64;
 
 /// A fault that the trial has caused.
 #[derive(Clone, Debug)]

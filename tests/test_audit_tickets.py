@@ -122,7 +122,6 @@ def test_a_ticket_that_ended_on_the_last_host_stays_ended(start, connect, surviv
         reader.loads(ended, timeout=10)
 
 
-@pytest.mark.xfail(strict=True, raises=moorings.ValueLost, reason="a known miss")
 def test_a_ticket_that_ended_on_the_last_host_is_said_to_have_expired(start, connect):
     reader, ended = end_a_ticket_on_the_last_host(start, connect, 0, "cancel", False)
     with pytest.raises(moorings.HandleExpired):

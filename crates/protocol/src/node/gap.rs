@@ -148,7 +148,8 @@ impl Node {
     /// Whether the ticket would hold the value if a keeper returned with it.
     pub(super) fn may_hold_again(&self, value: ValueId, id: TicketId) -> bool {
         let gap = self.ledgers.get(&value.group()).and_then(|ledger| ledger.gap.as_ref());
-        gap.is_some_and(|cancelled| !cancelled.contains(&id))
-            || self.record(value).is_some_and(|record| record.tickets.contains_key(&id))
+        gap.is_some_and(|cancelled| {
+            !cancelled.contains(&id) && !self.view.groups[&value.group()].spent.contains(&id)
+        }) || self.record(value).is_some_and(|record| record.tickets.contains_key(&id))
     }
 }

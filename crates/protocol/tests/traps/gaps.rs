@@ -102,12 +102,16 @@ fn a_ticket_that_ends_on_a_lone_host_stays_ended_when_that_host_is_lost() {
     let (_, ticket) = only_in_ticket(&mut k, o);
     k.expel(b);
     k.settle();
-    k.begin(o, Op::Cancel(ticket));
+    k.begin(o, Op::Cancel(ticket.clone()));
     k.come_to_rest();
     assert_eq!(k.result(o), Some(Ok(Outcome::Nothing)));
     k.step(Step::Return(b.node));
     k.expel(o);
     k.assert_all_freed();
+    let back = WorkerId { node: NodeId(3), index: 1 };
+    k.begin(back, Op::Load(ticket));
+    k.come_to_rest();
+    assert_eq!(k.result(back), Some(Err(Reason::Expired)));
 }
 
 #[test]

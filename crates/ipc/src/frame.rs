@@ -54,11 +54,17 @@ impl Reader {
 
     /// Where to append what arrives.
     pub fn buffer(&mut self) -> &mut Vec<u8> {
-        self.bytes.drain(..std::mem::take(&mut self.taken));
-        if self.bytes.is_empty() {
-            self.bytes.shrink_to(Self::KEPT_BYTES);
-        }
+        self.tidy();
         &mut self.bytes
+    }
+
+    /// Lets go of the frames that have been taken.
+    pub fn tidy(&mut self) {
+        self.bytes.drain(..std::mem::take(&mut self.taken));
+        if self.bytes.is_empty() && self.bytes.capacity() > Self::KEPT_BYTES {
+            // Shrinking in place would leave a small block in the way of the next large one.
+            self.bytes = Vec::new();
+        }
     }
 
     /// Whether [`take`](Self::take) has a frame or an error to give.
@@ -71,6 +77,18 @@ impl Reader {
             self.taken += len;
             message
         }))
+    }
+
+    /// Like [`take`](Self::take) over and over, so that several frames can be in use at once.
+    pub fn take_each<'a, T: Deserialize<'a>>(
+        &'a mut self,
+    ) -> impl Iterator<Item = Result<T, BadFrame>> {
+        let (bytes, taken) = (&self.bytes, &mut self.taken);
+        std::iter::from_fn(move || {
+            let frame = decode(&bytes[*taken..]).transpose()?;
+            *taken = frame.as_ref().map_or(bytes.len(), |(_, len)| *taken + len);
+            Some(frame.map(|(message, _)| message))
+        })
     }
 }
 

@@ -107,6 +107,17 @@ pub enum Request<'a> {
     Abandon(CallId),
 }
 
+impl Request<'_> {
+    /// The first handle of a send, or the handle of a drop.
+    pub fn handle(&self) -> Option<&Handle> {
+        match self {
+            Self::Send { handles, .. } => handles.first(),
+            Self::Drop(handle) => Some(handle),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Call {
     /// Gives `Worker`, and later [`Notice::Gone`] when that worker goes. Waits for an unknown name.

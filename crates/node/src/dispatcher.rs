@@ -11,11 +11,12 @@ use std::{
 use mio::Events;
 use moorings_ipc::{Notice, Request, frame};
 use moorings_protocol::{
-    Change, Event, Host, HostEvent, Misuse, NodeId, RegistryReply, RegistryRequest, Time, ValueId,
-    View, WorkerId,
+    Change, Event, Host, HostEvent, Misuse, NodeId, RUN, RegistryReply, RegistryRequest, Time,
+    ValueId, View, WorkerId,
 };
 use moorings_shm::{Store, Wake, boottime};
 use moorings_transport::{self as transport, PullId, Transport};
+use smallvec::SmallVec;
 use tracing::{info, warn};
 
 use crate::{
@@ -339,23 +340,27 @@ impl Dispatcher {
 
     fn serve(&mut self, worker: WorkerId) {
         let Some(requests) = self.workers.take_requests(worker) else { return };
-        match requests.and_then(|requests| self.on_requests(worker, requests)) {
+        match requests.and_then(|mut read| self.on_requests(worker, &mut read).map(|()| read)) {
             Ok(requests) => self.workers.hand_back(worker, requests),
             Err(Misuse) => self.expel(worker, "wrote garbage"),
         }
     }
 
-    fn on_requests(
-        &mut self,
-        worker: WorkerId,
-        mut requests: frame::Reader,
-    ) -> Result<frame::Reader, Misuse> {
-        while let Some(request) = requests.take().map_err(|_| Misuse)? {
-            let outcome = self.on_request(worker, request);
-            self.act();
-            outcome?;
+    fn on_requests(&mut self, worker: WorkerId, read: &mut frame::Reader) -> Result<(), Misuse> {
+        let (mut requests, mut run) = (read.take_each::<Request>(), SmallVec::<[_; RUN]>::new());
+        loop {
+            run.extend(requests.by_ref().take(RUN));
+            if run.is_empty() {
+                return Ok(());
+            }
+            let values = run.iter().flatten().filter_map(|request| Some(request.handle()?.value));
+            self.host.node().inspect(|node| node.expect(values));
+            for request in run.drain(..) {
+                let outcome = self.on_request(worker, request.map_err(|_| Misuse)?);
+                self.act();
+                outcome?;
+            }
         }
-        Ok(requests)
     }
 
     fn on_request(&mut self, worker: WorkerId, request: Request) -> Result<(), Misuse> {
@@ -396,8 +401,9 @@ impl Dispatcher {
 
     fn on_link_ready(&mut self, id: u32, event: &mio::event::Event) {
         let Some(mut reading) = self.links.begin_reading(id) else { return };
-        let outcome = reading.read_frames(event.is_read_closed(), |peer, frame| {
-            self.host.receive(peer, frame).map(|()| self.act())
+        let outcome = reading.read_frames(event.is_read_closed(), |peer, run| {
+            self.host.expect(run);
+            run.drain(..).try_for_each(|frame| self.host.receive(peer, frame).map(|()| self.act()))
         });
         self.links.end_reading(reading, outcome, event.is_writable(), &mut self.host, self.now);
     }

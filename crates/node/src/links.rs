@@ -13,11 +13,12 @@ use std::{
 };
 
 use moorings_protocol::{
-    Host, LinkError, NodeId, Time,
+    Host, LinkError, NodeId, RUN, Time,
     wire::{self, Frame},
 };
 use moorings_transport::Transport;
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use tracing::debug;
 
 use crate::{
@@ -289,22 +290,30 @@ impl Links {
 }
 
 impl Reading {
-    /// Gives `receive` each whole frame that has arrived.
+    /// Gives `receive` all the whole frames that have arrived, a run at a time. It must take them out.
     pub fn read_frames(
         &mut self,
         to_the_end: bool,
-        mut receive: impl FnMut(NodeId, Frame) -> Result<(), LinkError>,
+        mut receive: impl FnMut(NodeId, &mut SmallVec<[Frame; RUN]>) -> Result<(), LinkError>,
     ) -> io::Result<()> {
         let Self { connection, scratch, acknowledged, .. } = self;
         // Returns how many bytes the whole frames took.
         let mut take_frames = |bytes: &[u8]| {
-            let mut used = 0;
-            while let Some((frame, len)) = wire::decode(&bytes[used..]).map_err(io::Error::other)? {
-                let received = frame.received;
-                receive(connection.peer, frame).map_err(io::Error::other)?;
-                (used, *acknowledged) = (used + len, received);
+            let (mut used, mut run) = (0, SmallVec::<[Frame; RUN]>::new());
+            loop {
+                while run.len() < RUN
+                    && let Some((frame, len)) =
+                        wire::decode(&bytes[used..]).map_err(io::Error::other)?
+                {
+                    run.push(frame);
+                    used += len;
+                }
+                let Some(received) = run.last().map(|frame| frame.received) else {
+                    return io::Result::Ok(used);
+                };
+                receive(connection.peer, &mut run).map_err(io::Error::other)?;
+                *acknowledged = received;
             }
-            io::Result::Ok(used)
         };
         loop {
             let len = match connection.stream.read(scratch) {
@@ -320,7 +329,9 @@ impl Reading {
             } else {
                 connection.partial.extend_from_slice(&scratch[..len]);
                 let used = take_frames(&connection.partial)?;
-                connection.partial.drain(..used);
+                if used > 0 {
+                    connection.partial = connection.partial[used..].to_vec();
+                }
             }
             // A short read emptied the socket, which saves the read that would say so.
             if len < scratch.len() && !to_the_end {

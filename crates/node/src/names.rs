@@ -48,8 +48,9 @@ pub struct Names {
     known: FxHashMap<String, WorkerId>,
     /// For each name that is being looked for: when to ask next, unless asking now, and the pause.
     lookups: FxHashMap<String, (Option<Time>, Duration)>,
-    /// For each worker here, those of whose going it must be told.
-    watched: FxHashMap<WorkerId, FxHashSet<WorkerId>>,
+    /// For each worker here, those of whose going it must be told. Sorted, which is half the size of
+    /// a hash table: each of them may watch every worker in the cluster.
+    watched: FxHashMap<WorkerId, Vec<WorkerId>>,
     gone: FxHashSet<WorkerId>,
     gone_in_order: VecDeque<WorkerId>,
 }
@@ -130,7 +131,10 @@ impl Names {
     }
 
     pub fn watch(&mut self, watcher: WorkerId, peer: WorkerId) {
-        self.watched.entry(watcher).or_default().insert(peer);
+        let peers = self.watched.entry(watcher).or_default();
+        if let Err(place) = peers.binary_search(&peer) {
+            peers.insert(place, peer);
+        }
     }
 
     /// Gives the workers that must be told.
@@ -145,8 +149,11 @@ impl Names {
             self.gone.remove(&oldest);
         }
         self.known.retain(|_, holder| *holder != worker);
-        let watchers = self.watched.iter_mut();
-        watchers.filter_map(|(watcher, peers)| peers.remove(&worker).then_some(*watcher)).collect()
+        let stop_watching = |(watcher, peers): (&WorkerId, &mut Vec<WorkerId>)| {
+            peers.remove(peers.binary_search(&worker).ok()?);
+            Some(*watcher)
+        };
+        self.watched.iter_mut().filter_map(stop_watching).collect()
     }
 
     /// Gives its workers that are being watched.

@@ -190,7 +190,8 @@ impl Workers {
         Some(session.shared.read_requests(requests.buffer()).map(|_| requests).map_err(|_| Misuse))
     }
 
-    pub fn hand_back(&mut self, worker: WorkerId, requests: frame::Reader) {
+    pub fn hand_back(&mut self, worker: WorkerId, mut requests: frame::Reader) {
+        requests.tidy();
         self.sessions.entry(worker).and_modify(|session| session.requests = Some(requests));
     }
 

@@ -1,4 +1,4 @@
-//! The table for the one thing that grows with the number of handles.
+//! The table for large entries that are counted in thousands: holds and records.
 
 use std::{
     hash::{BuildHasher, Hash, Hasher},
@@ -29,6 +29,10 @@ impl<K: Copy + Ord + Hash, V> DenseTable<K, V> {
         self.entries.len()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
     pub fn get(&self, key: &K) -> Option<&V> {
         self.position(key).map(|at| &self.entries[at].1)
     }
@@ -41,12 +45,19 @@ impl<K: Copy + Ord + Hash, V> DenseTable<K, V> {
     where
         V: Default,
     {
+        self.get_or_insert_with(key, V::default)
+    }
+
+    pub fn get_or_insert_with(&mut self, key: K, new: impl FnOnce() -> V) -> &mut V {
         let at = self.position(&key).unwrap_or_else(|| {
             if self.entries.len() == SPLIT_AT && self.index.len() == 1 {
                 self.index = vec![HashTable::new(); PARTS];
                 (0..SPLIT_AT).for_each(|at| self.add_to_index(at));
             }
-            self.entries.push((key, V::default()));
+            if self.entries.len() == self.entries.capacity() {
+                self.entries.reserve_exact(self.entries.len() / 4 + 1);
+            }
+            self.entries.push((key, new()));
             self.add_to_index(self.entries.len() - 1);
             self.entries.len() - 1
         });
@@ -78,6 +89,14 @@ impl<K: Copy + Ord + Hash, V> DenseTable<K, V> {
     /// In an order that depends on history.
     pub fn values(&self) -> impl Iterator<Item = &V> {
         self.entries.iter().map(|(_, value)| value)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
+        self.entries.iter().map(|(key, value)| (key, value))
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (&K, &mut V)> {
+        self.entries.iter_mut().map(|(key, value)| (&*key, value))
     }
 
     /// The keys whose entries pass the test, sorted.

@@ -14,6 +14,7 @@ use crate::{
     RegistryReply, RegistryRequest, Settings, Stranded, Time, View,
     link::Link,
     membership::{Finding, Membership},
+    node::QUEUE_KEPT,
     wire::Frame,
 };
 
@@ -198,6 +199,15 @@ impl Host {
         Ok(())
     }
 
+    /// Like [`Node::expect`], for frames that are about to be received.
+    pub fn expect(&self, frames: &[Frame]) {
+        let handles = frames.iter().flat_map(|frame| match &frame.message {
+            Some(Message::Parcel(parcel)) => parcel.handles.first(),
+            _ => None,
+        });
+        self.node.as_ref().inspect(|node| node.expect(handles.map(|handle| handle.value)));
+    }
+
     /// The next peer that has new [`Self::unwritten`] bytes.
     pub fn poll_transmit(&mut self) -> Option<NodeId> {
         self.written_to.pop_first()
@@ -277,6 +287,7 @@ impl Host {
                 return self.membership.hurry();
             }
         }
+        link.incoming.shrink_to(1);
     }
 
     /// Otherwise a view written just before the registry failed would divide those that had read it
@@ -311,7 +322,9 @@ impl Host {
     fn take_turn(&mut self) {
         self.turns_left = self.turns_left.saturating_sub(1);
         self.turn = (self.turn + 1) % TURNS;
+        self.events.shrink_to(QUEUE_KEPT);
         let Some(node) = &mut self.node else { return };
+        node.shrink_queues();
         let members = node.view().members.keys();
         let peers: Vec<NodeId> = members.filter(|p| p.0 % TURNS == self.turn).copied().collect();
         peers.iter().for_each(|peer| node.flush(*peer));

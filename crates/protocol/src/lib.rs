@@ -12,6 +12,8 @@
 
 #![forbid(unsafe_code)]
 
+mod ahead;
+mod changed;
 mod dense;
 mod holds;
 mod host;
@@ -20,12 +22,14 @@ mod link;
 mod membership;
 mod message;
 mod node;
+mod numbered;
 mod settings;
 mod silence;
 mod table;
 mod view;
 pub mod wire;
 
+pub use ahead::RUN;
 pub use holds::Holder;
 pub use host::{Host, HostEvent, Traffic};
 pub use ids::*;

@@ -5,13 +5,21 @@
 //! the value. A batch is applied whole, so once the node is listed, holders can come and go here
 //! and further handoffs are covered without asking the owner.
 
-use std::{collections::VecDeque, mem::take};
+use std::{
+    collections::VecDeque,
+    mem::{replace, take},
+};
+
+use smallvec::SmallVec;
 
 use super::{Handoff, Node};
 use crate::{
     Books, Flaw, Handle, Holder, Message, NodeId, ValueId,
+    ahead::{RUN, read_ahead, run_at},
+    changed::Changed,
+    dense::DenseTable,
     holds::{Entries, Grip},
-    table::Table,
+    numbered::Numbered,
 };
 
 /// Beyond this many unacknowledged batches, changes for a silent owner coalesce instead of queueing.
@@ -25,6 +33,8 @@ pub(super) struct Hold {
     standing: Standing,
     /// While `Adding`, the batch whose acknowledgement is awaited.
     batch: u32,
+    /// The value is among its owner's [`Account::changed`].
+    is_changed: bool,
 }
 
 /// Whether the owner lists this node.
@@ -46,7 +56,7 @@ impl Hold {
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Account {
     /// Values that the peer owns, whose holders here may differ from what it has been told.
-    pub changed: Table<ValueId, ()>,
+    pub changed: Changed,
     pub stand_ins: Vec<StandIn>,
     batches_sent: u32,
     batches_acknowledged: u32,
@@ -57,8 +67,8 @@ pub(super) struct Account {
     /// The view of the latest books sent.
     reported: u64,
 
-    handoffs_sent: u64,
-    pub uncovered: Table<u64, (Handle, Holder)>,
+    /// Handoffs to the peer, and their senders.
+    pub uncovered: Numbered<(Handle, Holder)>,
     handoffs_received: u64,
     /// The peer's handoffs that are covered, which it has yet to be told.
     pub covered: Vec<u64>,
@@ -93,6 +103,11 @@ impl Node {
         self.hurried.pop_first()
     }
 
+    /// A hint that the next inputs concern these values. It makes a run of them quicker.
+    pub fn expect(&self, values: impl IntoIterator<Item = ValueId>) {
+        read_holds_ahead(&self.holds, values);
+    }
+
     pub(super) fn acquire(&mut self, handle: Handle, holder: Holder, grip: Grip) {
         if handle.carried {
             self.copy_of(handle).carriers.add(holder, grip);
@@ -104,7 +119,8 @@ impl Node {
             (hold.size, hold.nested) = (handle.size, handle.nested);
         }
         if hold.entries.add(holder, grip) {
-            self.note_change(handle.value, handle.size);
+            let was_changed = replace(&mut hold.is_changed, true);
+            self.note_change(handle.value, handle.size, was_changed);
         }
     }
 
@@ -126,14 +142,13 @@ impl Node {
     pub(super) fn hand_off(&mut self, to: NodeId, handles: &[Handle], sender: Holder) {
         let containers = handles.iter().filter(|handle| handle.nested && !handle.carried);
         self.appoint_witness(to, containers.map(|handle| handle.value));
+        if self.settings.has(Flaw::NoHoldInTransit) {
+            return;
+        }
         for &handle in handles {
-            let holds_on = !self.settings.has(Flaw::NoHoldInTransit);
             let Some(account) = self.account(to) else { return };
-            account.handoffs_sent += 1;
-            if holds_on {
-                account.uncovered.insert(account.handoffs_sent, (handle, sender));
-                self.acquire(handle, sender, Grip::Transit);
-            }
+            account.uncovered.push((handle, sender));
+            self.acquire(handle, sender, Grip::Transit);
         }
     }
 
@@ -180,11 +195,12 @@ impl Node {
         let Some(hold) = self.holds.get_mut(&value) else { return };
         hold.entries.forget_told();
         (hold.standing, hold.batch) = (Standing::Unlisted, 0);
+        hold.is_changed = true;
         let size = hold.size;
         if hold.entries.is_empty() {
             self.holds.remove(&value);
         } else if self.view.owner_of(value).is_some() {
-            self.note_change(value, size);
+            self.note_change(value, size, false);
         } else {
             self.cover_awaiting(value, size);
         }
@@ -234,13 +250,20 @@ impl Node {
         if books.acknowledged > 0 {
             self.review_returned_containers();
         }
-        let mut number = 0u64;
-        for step in books.covered {
-            number = number.wrapping_add(step);
-            let handoff = self.account(from).and_then(|account| account.uncovered.remove(&number));
-            if let Some((handle, sender)) = handoff {
-                self.release(handle, sender, Grip::Transit);
-            }
+        let mut numbers = books.covered;
+        for index in 1..numbers.len() {
+            numbers[index] = numbers[index].wrapping_add(numbers[index - 1]);
+        }
+        numbers.chunks(RUN).for_each(|numbers| self.on_covered(from, numbers));
+    }
+
+    fn on_covered(&mut self, by: NodeId, numbers: &[u64]) {
+        let Some(account) = self.account(by) else { return };
+        let handoffs: SmallVec<[_; RUN]> =
+            numbers.iter().filter_map(|number| account.uncovered.remove(*number)).collect();
+        self.expect(handoffs.iter().map(|(handle, _)| handle.value));
+        for (handle, sender) in handoffs {
+            self.release(handle, sender, Grip::Transit);
         }
     }
 
@@ -266,18 +289,23 @@ impl Node {
         if !reduce(&mut hold.entries) {
             return;
         }
-        let (size, is_held) = (hold.size, hold.entries.is_held());
+        let (size, is_held, standing) = (hold.size, hold.entries.is_held(), hold.standing);
+        let was_changed = replace(&mut hold.is_changed, true);
         if hold.entries.is_empty() {
             // It came and went within a window, and the owner never hears of it.
             self.holds.remove(&value);
-            let owner = self.view.owner_of(value);
-            owner.and_then(|owner| self.account(owner)?.changed.remove(&value));
+            let owner = self.view.owner_of(value).filter(|_| was_changed);
+            if let Some(account) = owner.and_then(|owner| self.account(owner)) {
+                account.changed.remove(value);
+            }
         } else {
-            self.note_change(value, size);
+            self.note_change(value, size, was_changed);
         }
         if !is_held {
             // Rule 3: nobody here holds it, and every onward handoff is covered.
-            self.cover_awaiting(value, size);
+            if standing != Standing::Listed {
+                self.cover_awaiting(value, size);
+            }
             self.copies_to_review.push(value);
         }
     }
@@ -297,10 +325,10 @@ impl Node {
         }
     }
 
-    fn note_change(&mut self, value: ValueId, size: u64) {
+    fn note_change(&mut self, value: ValueId, size: u64, was_changed: bool) {
         let Some(owner) = self.view.owner_of(value) else { return };
-        if let Some(account) = self.account(owner) {
-            account.changed.insert(value, ());
+        if !was_changed && let Some(account) = self.account(owner) {
+            account.changed.insert(value);
         }
         self.note_books(owner, size >= self.settings.large_size);
     }
@@ -318,8 +346,11 @@ impl Node {
         let number = account.batches_sent.wrapping_add(1);
         let mut batch = Batch { listed: Vec::new(), stand_ins: take(&mut account.stand_ins) };
         books.stand_ins = batch.stand_ins.iter().map(|s| (s.handle.value, s.receiver)).collect();
-        for value in take(&mut account.changed).keys_where(|_, _| true) {
+        let changed = account.changed.take_sorted();
+        for (index, &value) in changed.iter().enumerate() {
+            read_holds_ahead(&self.holds, run_at(&changed, index).iter().copied());
             let Some(hold) = self.holds.get_mut(&value) else { continue };
+            hold.is_changed = false;
             hold.entries.take_changes(|holder, is_add| {
                 if is_add { &mut books.adds } else { &mut books.deletes }.push((value, holder));
             });
@@ -341,7 +372,8 @@ impl Node {
         let batch = account.in_flight.pop_front()?;
         account.batches_acknowledged = account.batches_acknowledged.wrapping_add(1);
         let number = account.batches_acknowledged;
-        for value in batch.listed {
+        for (index, &value) in batch.listed.iter().enumerate() {
+            self.expect(run_at(&batch.listed, index).iter().copied());
             // Since that batch, the node may have been deleted and added again, or the group moved.
             if let Some(hold) = self.holds.get_mut(&value)
                 && (hold.standing, hold.batch) == (Standing::Adding, number)
@@ -357,4 +389,9 @@ impl Node {
         }
         Some(())
     }
+}
+
+fn read_holds_ahead(holds: &DenseTable<ValueId, Hold>, values: impl IntoIterator<Item = ValueId>) {
+    let read = |value| holds.get(&value).map(|hold| (hold.batch, hold.entries.is_empty()));
+    read_ahead(values.into_iter().map(read));
 }

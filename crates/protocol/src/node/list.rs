@@ -66,6 +66,12 @@ impl HolderList {
         self.0.is_empty()
     }
 
+    /// Reads something from each cache line of a short list, and from the middle of a long one.
+    pub fn sample(&self) -> [Option<NodeId>; 3] {
+        let len = self.0.len();
+        [0, len / 2, len.wrapping_sub(1)].map(|index| Some(self.0.get(index)?.node))
+    }
+
     fn find(&self, (node, holder): (NodeId, Holder)) -> Result<usize, usize> {
         self.0.binary_search_by_key(&(node, holder.split()), Listed::key)
     }

@@ -32,6 +32,9 @@ use crate::{
     ValueId, View, WorkerId, dense::DenseTable, holds::Grip, table::Table,
 };
 
+/// The room that a queue keeps once a burst has passed.
+pub(crate) const QUEUE_KEPT: usize = 64;
+
 #[derive(Clone, Debug, Hash)]
 pub struct Node {
     me: NodeId,
@@ -263,6 +266,12 @@ impl Node {
 
     pub fn next_timer(&self) -> Option<Time> {
         self.timers.first().map(|(at, _)| *at)
+    }
+
+    pub(crate) fn shrink_queues(&mut self) {
+        self.events.shrink_to(QUEUE_KEPT);
+        self.loopback.shrink_to(QUEUE_KEPT);
+        self.copies_to_review.shrink_to(QUEUE_KEPT);
     }
 
     fn handle(&mut self, from: NodeId, view: u64, message: Message) {

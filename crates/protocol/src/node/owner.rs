@@ -4,13 +4,15 @@ use std::{collections::BTreeMap, time::Duration};
 
 use super::{CallKey, Node, list::HolderList, witness::Witness};
 use crate::{
-    Books, Flaw, Gap, GroupId, Holder, Message, NodeId, TicketId, Time, ValueId, table::Table,
+    Books, Flaw, Gap, GroupId, Holder, Message, NodeId, TicketId, Time, ValueId,
+    ahead::{read_ahead, run_at},
+    dense::DenseTable,
 };
 
 /// What a keeper knows of one group. A backup's records have no holders.
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Ledger {
-    pub records: Table<ValueId, Record>,
+    pub records: DenseTable<ValueId, Record>,
     /// This node has taken over as owner, and its lists are incomplete until everyone has reported.
     pub rebuilding: bool,
     /// This node has kept the group from the start, or has had its inventory, or knows of the gap.
@@ -82,7 +84,7 @@ impl Node {
 
     /// Absent only if this node does not keep the value's group.
     pub(super) fn open_record(&mut self, value: ValueId) -> Option<&mut Record> {
-        Some(self.ledgers.get_mut(&value.group())?.records.entry(value).or_default())
+        Some(self.ledgers.get_mut(&value.group())?.records.get_or_default(value))
     }
 
     /// Rule 1: adds go first, so a list is never empty in the middle of a batch.
@@ -93,11 +95,14 @@ impl Node {
             self.apply_deletes(from, view, books);
         }
         let since = self.now.as_secs() as u32;
-        for (value, holder) in adds.chain(stand_ins) {
+        for (index, (value, holder)) in adds.chain(stand_ins).enumerate() {
+            let run = run_at(&books.adds, index);
+            self.read_lists_ahead(run);
+            read_ahead(run.iter().map(|(value, _)| self.keeps_container(*value)));
             if self.owned_as_of(value, view)
                 && let Some(Ledger { records, .. }) = self.ledgers.get_mut(&value.group())
             {
-                let record = records.entry(value).or_insert_with(Record::of_absent_value);
+                let record = records.get_or_insert_with(value, Record::of_absent_value);
                 record.holders.insert(holder, since);
                 // Ahead of the acknowledgement, and of the answer to a load.
                 self.appoint_witness(holder.0, [value].into_iter());
@@ -164,8 +169,13 @@ impl Node {
         self.view.group_of(value).is_some_and(|g| g.owner() == self.me && g.owner_since <= view)
     }
 
+    fn read_lists_ahead(&self, changes: &[(ValueId, Holder)]) {
+        read_ahead(changes.iter().map(|(value, _)| Some(self.record(*value)?.holders.sample())));
+    }
+
     fn apply_deletes(&mut self, from: NodeId, view: u64, books: &Books) {
-        for &(value, holder) in &books.deletes {
+        for (index, &(value, holder)) in books.deletes.iter().enumerate() {
+            self.read_lists_ahead(run_at(&books.deletes, index));
             if self.owned_as_of(value, view)
                 && let Some(record) = self.record_mut(value)
                 && record.holders.remove((from, holder))

@@ -27,7 +27,7 @@ impl Node {
         self.review_puts();
 
         for peer in self.peers.values_mut() {
-            peer.account.changed.retain(|value, _| !new_owner.contains(&value.group()));
+            peer.account.changed.retain(|value| !new_owner.contains(&value.group()));
         }
         for value in self.holds.keys_where(|value, _| new_owner.contains(&value.group())) {
             self.relist(value);
@@ -107,8 +107,8 @@ impl Node {
             self.end_mail_with(receiver);
             self.hurried.remove(&receiver);
             let Some(peer) = self.peers.remove(&receiver) else { continue };
-            let uncovered = peer.account.uncovered.values();
-            stand_ins.extend(uncovered.map(|&(handle, sender)| StandIn {
+            let uncovered = peer.account.uncovered.iter();
+            stand_ins.extend(uncovered.map(|(_, &(handle, sender))| StandIn {
                 handle,
                 sender,
                 receiver,

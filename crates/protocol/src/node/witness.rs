@@ -178,7 +178,7 @@ impl Node {
         let Some(ledger) = self.ledgers.get_mut(&value.group()).filter(|_| is_owner) else {
             return;
         };
-        let record = ledger.records.entry(value).or_insert_with(Record::of_absent_value);
+        let record = ledger.records.get_or_insert_with(value, Record::of_absent_value);
         record.witnesses.entry(from).or_default().is_watching = true;
         if !tickets.is_empty() {
             self.restore_witnessed_tickets(value, tickets);
@@ -276,7 +276,7 @@ impl Node {
         self.witnessed.remove(&value);
     }
 
-    fn keeps_container(&self, value: ValueId) -> bool {
+    pub(super) fn keeps_container(&self, value: ValueId) -> bool {
         self.keeps(value) && self.copies[&value].handle.nested
     }
 

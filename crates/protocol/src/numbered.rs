@@ -1,0 +1,109 @@
+//! A table whose keys count up from 1, and whose entries mostly leave in the order they came.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    hash::{Hash, Hasher},
+};
+
+/// The queue may have this many gaps, beyond three for each entry.
+const GAPS_ALLOWED: usize = 16;
+
+/// A queue, so that neighbours share cache lines. An entry that stays long after those behind it have
+/// left moves aside, or it would keep all their places.
+#[derive(Clone, Debug)]
+pub(crate) struct Numbered<V> {
+    last_number: u64,
+    /// Ends at `last_number`.
+    queue: VecDeque<Option<V>>,
+    in_queue: usize,
+    stragglers: BTreeMap<u64, V>,
+}
+
+impl<V> Numbered<V> {
+    pub fn len(&self) -> usize {
+        self.in_queue + self.stragglers.len()
+    }
+
+    /// Gives the entry the next number.
+    pub fn push(&mut self, entry: V) {
+        if self.queue.len() == self.queue.capacity() {
+            self.queue.reserve_exact(self.queue.len() / 4 + 4);
+        }
+        self.queue.push_back(Some(entry));
+        self.last_number += 1;
+        self.in_queue += 1;
+    }
+
+    pub fn remove(&mut self, number: u64) -> Option<V> {
+        let Some(place) = self.place(number) else { return self.stragglers.remove(&number) };
+        let entry = self.queue.get_mut(place)?.take()?;
+        self.in_queue -= 1;
+        while let Some(front) = self.queue.front()
+            && (front.is_none() || self.queue.len() > 4 * self.in_queue + GAPS_ALLOWED)
+        {
+            let number = self.first_number();
+            if let Some(straggler) = self.queue.pop_front().flatten() {
+                self.stragglers.insert(number, straggler);
+                self.in_queue -= 1;
+            }
+        }
+        if self.queue.capacity() > 8 * self.queue.len() + 64 {
+            self.queue.shrink_to(2 * self.queue.len());
+        }
+        Some(entry)
+    }
+
+    /// In the order of their numbers.
+    pub fn iter(&self) -> impl Iterator<Item = (u64, &V)> {
+        let queued = (self.first_number()..).zip(&self.queue);
+        let queued = queued.filter_map(|(number, entry)| Some((number, entry.as_ref()?)));
+        self.stragglers.iter().map(|(number, entry)| (*number, entry)).chain(queued)
+    }
+
+    fn first_number(&self) -> u64 {
+        self.last_number + 1 - self.queue.len() as u64
+    }
+
+    fn place(&self, number: u64) -> Option<usize> {
+        number.checked_sub(self.first_number())?.try_into().ok()
+    }
+}
+
+impl<V> Default for Numbered<V> {
+    fn default() -> Self {
+        Self { last_number: 0, queue: VecDeque::new(), in_queue: 0, stragglers: BTreeMap::new() }
+    }
+}
+
+impl<V: Hash> Hash for Numbered<V> {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (self.last_number, self.len()).hash(state);
+        self.iter().for_each(|entry| entry.hash(state));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn agrees_with_a_plain_map_and_stays_short_behind_stragglers() {
+        let (mut table, mut plain) = (Numbered::default(), BTreeMap::new());
+        for number in 1..=100_000u64 {
+            table.push(!number);
+            plain.insert(number, !number);
+            // Most leave soon and out of order, some much later, and some never. Some never came.
+            let soon = (number ^ 5).wrapping_sub(20);
+            let leaving = [soon, number.wrapping_sub(5000), number + 1, 0];
+            for (gone, stays_every) in leaving.into_iter().zip([50, 100, 7, 7]) {
+                if gone % stays_every != 1 {
+                    assert_eq!(table.remove(gone), plain.remove(&gone));
+                }
+            }
+            assert_eq!(table.len(), plain.len());
+            assert!(table.queue.capacity() < 300);
+        }
+        assert!(plain.len() > 1000);
+        assert!(table.iter().eq(plain.iter().map(|(number, entry)| (*number, entry))));
+    }
+}

@@ -142,8 +142,8 @@ impl Traffic {
             let excused_until = self.faults.excused_until(value.contact);
             let due_from = value.last_dropped.max(excused_until.unwrap_or_default());
             let took = value.freed_at.saturating_sub(due_from);
-            let in_time = value.copies.is_empty() && took <= RECLAIM_WITHIN;
-            ensure!(in_time, Reclaimed, "{number} took {took:?}, and is on {:?}", value.copies);
+            ensure!(value.copies.is_empty(), Reclaimed, "{number} is still on {:?}", value.copies);
+            ensure!(took <= RECLAIM_WITHIN, Reclaimed, "{number} was freed after {took:?}");
             if value.freed_at >= struck_at {
                 let has_waited = due_from > value.last_dropped;
                 self.figures.frees_after_faults[usize::from(has_waited)].push(took);

@@ -125,6 +125,17 @@ only for workers that were lost in the value's lifetime. One handle outlasts the
 
 So the crowd brings scale and finds leaks, and does not replace the relays.
 
+Two runs had 1,000 workers and 60 nodes, while other work kept the rest of the machine busy. Crashes take handles with them, so
+one must ask for about a tenth more than is wanted.
+
+| asked for: relay hops, forwards, handles | load | forwards in the best 10 s | handles at most | cores | record | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 20,000, 190,000, 3 million | 110 s | 174,000 a second | 2.7 million | 13.6 | 166 MB | clean |
+| 50,000, 200,000, 3.2 million | 115 s, on `012ccdb` | 180,000 a second | 2.8 million | 15.9 | 178 MB | one freed value was listed again as its expelled owner returned |
+
+The first record, repeated 21 times with new names, is 3.4 GB with 322 million messages. It was judged in 265 s and 7.8 GB,
+and in 175 s once the handles' ends were looked up in a table.
+
 ## Closing the judge's gaps
 
 - **A receiver that had gone excused every later failed flush.** Now it explains one, and another only after a new send

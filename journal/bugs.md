@@ -323,3 +323,9 @@ as soon as it began to retry loads; the simulator could not, since its workers n
 | Hear from every keeper before spending, and let a load be abandoned until then | One more round trip, and a host can still fall silent between the two. |
 
 We took the third, with the second for the cases that it leaves.
+
+## A returning host revived a freed value for a moment
+
+At full load, `moorings check` saw a value that had been gone for 20 s listed again with two keepers. A host had come back with it
+and with the container that it had been in. The old container held it, so its owner took the offer, and freed it again once the container
+was found unwanted. A host now offers a container's contents only after the container's owner has answered for the container.

@@ -6,11 +6,12 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    mem::take,
     time::Duration,
 };
 
 use super::{Node, Purpose, Timer, gap::StrandedTickets};
-use crate::{Flaw, Gap, GroupId, Handle, Message, NodeId, TicketId, TicketOp, ValueId};
+use crate::{Flaw, Gap, GroupId, Handle, Message, NodeId, TicketId, TicketOp, Time, ValueId};
 
 const OFFER_EVERY: Duration = Duration::from_millis(500);
 
@@ -153,8 +154,9 @@ impl Node {
         match stranded {
             Stranded::Copy { handle, inner } => {
                 self.returned_containers.extend(handle.nested.then_some(handle.value));
-                self.adopt_copy(handle, inner).stranded = true;
-                self.timers.insert((self.now, Timer::Offer));
+                let copy = self.adopt_copy(handle, inner);
+                (copy.stranded, copy.is_in_doubt) = (true, handle.nested);
+                self.offer_at(self.now);
             }
             Stranded::Tickets(group, tickets) => _ = self.stranded_tickets.insert(group, tickets),
         }
@@ -162,23 +164,30 @@ impl Node {
 
     /// Offers each stranded copy to its present owner, again and again until it is unwanted.
     pub(super) fn offer_stranded(&mut self) {
+        self.next_offer = None;
         if self.view.number == 0 {
-            self.timers.insert((self.now + Duration::from_nanos(1), Timer::Offer));
+            self.offer_at(self.now + Duration::from_nanos(1));
             return;
         }
         let mut offers: BTreeMap<NodeId, Vec<Handle>> = BTreeMap::new();
+        // A container that has been freed still holds its contents here, and would revive them.
+        let in_doubt = self.copies.keys_where(|_, copy| copy.stranded && copy.is_in_doubt);
+        let contents = in_doubt.iter().flat_map(|value| self.copies[value].inner.iter().flatten());
+        let held_back: BTreeSet<ValueId> = contents.map(|handle| handle.value).collect();
         for value in self.copies.keys_where(|_, copy| copy.stranded) {
             match self.view.owner_of(value) {
+                Some(_) if held_back.contains(&value) => {}
                 Some(owner) => offers.entry(owner).or_default().push(self.copies[&value].handle),
                 None => self.abandon_stranded(value),
             }
         }
-        if !offers.is_empty() {
-            self.timers.insert((self.now + OFFER_EVERY, Timer::Offer));
+        if !offers.is_empty() || !held_back.is_empty() {
+            self.offer_at(self.now + OFFER_EVERY);
         }
         for (owner, handles) in offers {
-            if let Some(peer) = self.peers.get_mut(&owner).filter(|peer| !peer.offer_open) {
-                peer.offer_open = true;
+            if let Some(peer) = self.peers.get_mut(&owner).filter(|p| p.open_offer.is_none()) {
+                peer.open_offer =
+                    Some(handles.iter().filter(|h| h.nested).map(|h| h.value).collect());
                 self.tell(owner, Message::Offer(handles));
             }
         }
@@ -207,7 +216,12 @@ impl Node {
     }
 
     pub(super) fn on_unwanted(&mut self, from: NodeId, values: Vec<ValueId>) {
-        self.peers.entry(from).and_modify(|peer| peer.offer_open = false);
+        let containers = self.peers.get_mut(&from).and_then(|peer| peer.open_offer.take());
+        for container in containers.unwrap_or_default() {
+            if self.copies.get_mut(&container).is_some_and(|copy| take(&mut copy.is_in_doubt)) {
+                self.offer_at(self.now);
+            }
+        }
         for value in values {
             self.abandon_stranded(value);
         }
@@ -223,6 +237,13 @@ impl Node {
             self.returned_containers.remove(&value);
             self.copies_to_review.push(value);
         }
+    }
+
+    fn offer_at(&mut self, at: Time) {
+        if let Some(old) = self.next_offer.replace(at) {
+            self.timers.remove(&(old, Timer::Offer));
+        }
+        self.timers.insert((at, Timer::Offer));
     }
 
     fn abandon_stranded(&mut self, value: ValueId) {

@@ -25,6 +25,8 @@ pub(super) struct Copy {
     /// ...and has yet to tell the others that it has it.
     pub unconfirmed: Option<Purpose>,
     pub stranded: bool,
+    /// It is a stranded container, and its owner has yet to answer an offer of it.
+    pub is_in_doubt: bool,
     pub carriers: Entries,
     fetches: Vec<CallKey>,
 
@@ -141,6 +143,7 @@ impl Node {
                 kept: false,
                 unconfirmed: None,
                 stranded: false,
+                is_in_doubt: false,
                 carriers: Entries::default(),
                 fetches: Vec::new(),
                 arriving: Vec::new(),

@@ -72,6 +72,7 @@ pub struct Node {
     asks: BTreeMap<u64, tickets::Ask>,
     mirrorings: BTreeMap<u64, mirror::Mirroring>,
     timers: BTreeSet<(Time, Timer)>,
+    next_offer: Option<Time>,
 
     next_worker: u32,
     next_serial: u64,
@@ -95,8 +96,8 @@ struct Peer {
     as_backup: put::BackupRecord,
     /// The view of the latest books from this peer.
     reported: u64,
-    /// An offer of stranded copies has not been answered.
-    offer_open: bool,
+    /// An offer of stranded copies has not been answered. These are the containers in it.
+    open_offer: Option<Vec<ValueId>>,
 }
 
 /// A handoff as its receiver knows it: the sending node, and its number on that link.
@@ -148,6 +149,7 @@ impl Node {
             asks: BTreeMap::new(),
             mirrorings: BTreeMap::new(),
             timers: BTreeSet::new(),
+            next_offer: None,
             next_worker: (random >> 44) as u32,
             next_serial: random >> 25,
             next_token: 0,

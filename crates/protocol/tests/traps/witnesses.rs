@@ -320,3 +320,27 @@ fn with_backups_off_a_slow_witness_does_not_bring_back_a_cancelled_ticket() {
     assert_eq!(k.copies(inner), []);
     k.assert_all_freed();
 }
+
+#[test]
+fn a_freed_container_that_comes_back_does_not_revive_its_contents() {
+    let (mut k, [o, _b, p, _q]) = cluster();
+    // These keep the groups from being retired.
+    let others = [(); 3].map(|()| k.put_for(o, p));
+    let inner = k.put(o, &[]);
+    k.put(o, &[inner]);
+    k.expel(o);
+    k.come_to_rest();
+    assert_eq!(k.copies(inner), []);
+    k.step(Step::Return(o.node));
+    let returned = *k.view().members.keys().last().unwrap();
+    while k.node(returned).next_timer().is_some() {
+        k.settle();
+        k.step(Step::Timer(returned));
+        k.settle_only(|step| matches!(step, Step::Deliver(from, _) if *from == returned));
+        let is_pull = |step: &Step| matches!(step, Step::Pull { .. });
+        assert!(!k.owed_steps().iter().any(is_pull), "a keeper wants what was freed");
+        k.settle();
+    }
+    others.into_iter().for_each(|other| k.drop(p, other));
+    k.assert_all_freed();
+}

@@ -1,7 +1,9 @@
 //! Who on this node holds one value, and how that differs from what its owner has been told.
 
+use std::num::NonZeroU32;
+
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
+use tinyvec::TinyVec;
 
 /// An entry in a holder list, which pairs it with a node. Workers are named by their index there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -25,16 +27,19 @@ pub(crate) enum Grip {
     Transit,
 }
 
-/// The holder is in two fields, which makes this 16 bytes and not 20.
+/// Twelve bytes, so that a value's hold with three holders is no larger than a cache line.
 #[derive(Clone, Copy, Debug, Hash)]
 pub(crate) struct Entry {
-    kind: u8,
+    /// From the top: the count in transit, the holder's kind, [`TOLD`], and a bit that is always set.
+    packed: NonZeroU32,
     worker: u32,
     pub handles: u32,
-    pub in_transit: u32,
-    /// An add has gone to the owner, and no delete after it.
-    told: bool,
 }
+
+/// An add has gone to the owner, and no delete after it.
+const TOLD: u32 = 1 << 1;
+const KIND_SHIFT: u32 = 2;
+const TRANSIT_SHIFT: u32 = 4;
 
 impl Holder {
     pub(crate) fn join((kind, worker): (u8, u32)) -> Self {
@@ -58,41 +63,83 @@ impl Holder {
 }
 
 impl Entry {
+    fn new(holder: Holder) -> Self {
+        let (kind, worker) = holder.split();
+        Self { packed: NonZeroU32::MIN | u32::from(kind) << KIND_SHIFT, worker, handles: 0 }
+    }
+
     pub fn holder(&self) -> Holder {
-        Holder::join((self.kind, self.worker))
+        Holder::join(self.key())
+    }
+
+    pub fn in_transit(&self) -> u32 {
+        self.packed.get() >> TRANSIT_SHIFT
     }
 
     pub fn is_held(&self) -> bool {
-        self.handles > 0 || self.in_transit > 0
+        self.handles > 0 || self.in_transit() > 0
     }
 
-    fn count(&mut self, grip: Grip) -> &mut u32 {
+    fn key(&self) -> (u8, u32) {
+        ((self.packed.get() >> KIND_SHIFT) as u8 % 4, self.worker)
+    }
+
+    fn is_told(&self) -> bool {
+        self.packed.get() & TOLD != 0
+    }
+
+    fn set_told(&mut self, told: bool) {
+        self.packed = NonZeroU32::MIN | self.packed.get() & !TOLD | if told { TOLD } else { 0 };
+    }
+
+    fn add(&mut self, grip: Grip) {
         match grip {
-            Grip::Handle => &mut self.handles,
-            Grip::Transit => &mut self.in_transit,
+            Grip::Handle => self.handles += 1,
+            // Each has its handoff or its call, so 2^28 of them would take 8 GB.
+            Grip::Transit => {
+                self.packed =
+                    self.packed.checked_add(1 << TRANSIT_SHIFT).expect("too many handoffs")
+            }
         }
+    }
+
+    fn remove(&mut self, grip: Grip) {
+        match grip {
+            Grip::Handle => self.handles = self.handles.saturating_sub(1),
+            Grip::Transit if self.in_transit() == 0 => {}
+            Grip::Transit => {
+                self.packed = NonZeroU32::MIN | (self.packed.get() - (1 << TRANSIT_SHIFT))
+            }
+        }
+    }
+}
+
+/// Only fills the places that are not in use.
+impl Default for Entry {
+    fn default() -> Self {
+        Self::new(Holder::StandIn)
     }
 }
 
 /// Sorted by holder. An entry stays for as long as it is held or the owner thinks so.
 #[derive(Clone, Debug, Default, Hash)]
-pub(crate) struct Entries(SmallVec<[Entry; 3]>);
+pub(crate) struct Entries(TinyVec<[Entry; 3]>);
 
 impl Entries {
     /// Returns whether the owner has yet to be told of this holder.
     pub fn add(&mut self, holder: Holder, grip: Grip) -> bool {
         let index = self.find(holder).unwrap_or_else(|index| {
-            let (kind, worker) = holder.split();
-            self.0.insert(index, Entry { kind, worker, handles: 0, in_transit: 0, told: false });
+            self.0.insert(index, Entry::new(holder));
             index
         });
-        *self.0[index].count(grip) += 1;
-        !self.0[index].told
+        let entry = &mut self.0[index];
+        entry.add(grip);
+        !entry.is_told()
     }
 
     /// Returns whether that was the last that this holder had.
     pub fn remove(&mut self, holder: Holder, grip: Grip) -> bool {
-        self.reduce(holder, |entry| *entry.count(grip) = entry.count(grip).saturating_sub(1))
+        self.reduce(holder, |entry| entry.remove(grip))
     }
 
     pub fn remove_handles(&mut self, holder: Holder) -> bool {
@@ -100,7 +147,11 @@ impl Entries {
     }
 
     pub fn has_handle(&self, holder: Holder) -> bool {
-        self.find(holder).is_ok_and(|index| self.0[index].handles > 0)
+        self.handles_of(holder) > 0
+    }
+
+    pub fn handles_of(&self, holder: Holder) -> u32 {
+        self.find(holder).map_or(0, |index| self.0[index].handles)
     }
 
     pub fn is_held(&self) -> bool {
@@ -117,13 +168,11 @@ impl Entries {
 
     /// Rule 1: gives each holder that the owner must add (true) or delete, and counts it as told.
     pub fn take_changes(&mut self, mut change: impl FnMut(Holder, bool)) {
-        self.0.retain(|entry| {
-            if entry.told != entry.is_held() {
-                entry.told = entry.is_held();
-                change(entry.holder(), entry.told);
-            }
-            entry.told
-        });
+        for entry in self.0.iter_mut().filter(|entry| entry.is_told() != entry.is_held()) {
+            entry.set_told(entry.is_held());
+            change(entry.holder(), entry.is_held());
+        }
+        self.0.retain(Entry::is_held);
         if self.0.len() * 2 <= self.0.capacity() {
             self.0.shrink_to_fit();
         }
@@ -131,14 +180,12 @@ impl Entries {
 
     /// The value has a new owner, which has been told nothing.
     pub fn forget_told(&mut self) {
-        self.0.retain(|entry| {
-            entry.told = false;
-            entry.is_held()
-        });
+        self.0.retain(Entry::is_held);
+        self.0.iter_mut().for_each(|entry| entry.set_told(false));
     }
 
     fn find(&self, holder: Holder) -> Result<usize, usize> {
-        self.0.binary_search_by_key(&holder.split(), |entry| (entry.kind, entry.worker))
+        self.0.binary_search_by_key(&holder.split(), Entry::key)
     }
 
     fn reduce(&mut self, holder: Holder, reduce: impl FnOnce(&mut Entry)) -> bool {
@@ -146,7 +193,7 @@ impl Entries {
         let entry = &mut self.0[index];
         reduce(entry);
         let released = !entry.is_held();
-        if released && !entry.told {
+        if released && !entry.is_told() {
             self.0.remove(index);
         }
         released

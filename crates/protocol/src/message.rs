@@ -142,7 +142,9 @@ pub enum Content {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Books {
     /// With `deletes` and `stand_ins`, one batch of changes to lists that the receiver owns.
+    #[serde(with = "differences")]
     pub adds: Vec<(ValueId, Holder)>,
+    #[serde(with = "differences")]
     pub deletes: Vec<(ValueId, Holder)>,
     /// Values that were handed to a node which has since been expelled.
     pub stand_ins: Vec<(ValueId, NodeId)>,
@@ -152,6 +154,44 @@ pub struct Books {
     pub covered: Vec<u64>,
     /// The batch concerns a large value, so its acknowledgement should not wait.
     pub hurried: bool,
+}
+
+/// Serials and workers count from a random start, so they are long, but neighbours share nearly all
+/// their bits. Each is sent as its exclusive-or with the one before.
+mod differences {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use crate::{Holder, ValueId};
+
+    type Change = (ValueId, Holder);
+
+    const ZERO: (u64, u32) = (0, 0);
+
+    fn numbers((value, holder): Change) -> (u64, u32) {
+        (value.serial(), holder.split().1)
+    }
+
+    /// Undoes itself.
+    fn flip((value, holder): Change, (serial, worker): (u64, u32)) -> Change {
+        let (kind, index) = holder.split();
+        (ValueId::new(value.group(), value.serial() ^ serial), Holder::join((kind, index ^ worker)))
+    }
+
+    pub fn serialize<S: Serializer>(changes: &[Change], out: S) -> Result<S::Ok, S::Error> {
+        let mut before = ZERO;
+        out.collect_seq(
+            changes.iter().map(|&c| flip(c, std::mem::replace(&mut before, numbers(c)))),
+        )
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Vec<Change>, D::Error> {
+        let (mut changes, mut before) = (Vec::deserialize(from)?, ZERO);
+        for change in &mut changes {
+            *change = flip(*change, before);
+            before = numbers(*change);
+        }
+        Ok(changes)
+    }
 }
 
 impl Books {

@@ -37,6 +37,8 @@ pub(super) struct Hold {
     is_changed: bool,
 }
 
+const _: () = assert!(size_of::<(ValueId, Hold)>() <= 64);
+
 /// Whether the owner lists this node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 enum Standing {
@@ -113,6 +115,8 @@ impl Node {
             self.copy_of(handle).carriers.add(holder, grip);
             return;
         }
+        self.listed_handles +=
+            u64::from(matches!((holder, grip), (Holder::Worker(_), Grip::Handle)));
         let hold = self.holds.get_or_default(handle.value);
         // A ticket that is being loaded is only the worker's word, so it can't overrule a handle.
         if grip == Grip::Handle || hold.entries.is_empty() {
@@ -125,15 +129,15 @@ impl Node {
     }
 
     pub(super) fn release(&mut self, handle: Handle, holder: Holder, grip: Grip) {
-        self.reduce(handle.value, handle.carried, |entries| entries.remove(holder, grip));
+        self.reduce(handle.value, handle.carried, holder, |entries| entries.remove(holder, grip));
     }
 
     pub(super) fn release_all(&mut self, holder: Holder) {
         for value in self.holds.keys_where(|_, hold| hold.entries.has_handle(holder)) {
-            self.reduce(value, false, |entries| entries.remove_handles(holder));
+            self.reduce(value, false, holder, |entries| entries.remove_handles(holder));
         }
         for value in self.copies.keys_where(|_, copy| copy.carriers.has_handle(holder)) {
-            self.reduce(value, true, |entries| entries.remove_handles(holder));
+            self.reduce(value, true, holder, |entries| entries.remove_handles(holder));
         }
     }
 
@@ -277,8 +281,14 @@ impl Node {
         self.peers.get_mut(&peer).map(|peer| &mut peer.account)
     }
 
-    /// `reduce` returns whether a holder has let go altogether.
-    fn reduce(&mut self, value: ValueId, carried: bool, reduce: impl FnOnce(&mut Entries) -> bool) {
+    /// `reduce` returns whether the holder has let go altogether.
+    fn reduce(
+        &mut self,
+        value: ValueId,
+        carried: bool,
+        holder: Holder,
+        reduce: impl FnOnce(&mut Entries) -> bool,
+    ) {
         if carried {
             if self.copies.get_mut(&value).is_some_and(|copy| reduce(&mut copy.carriers)) {
                 self.copies_to_review.push(value);
@@ -286,7 +296,12 @@ impl Node {
             return;
         }
         let Some(hold) = self.holds.get_mut(&value) else { return };
-        if !reduce(&mut hold.entries) {
+        let handles = hold.entries.handles_of(holder);
+        let has_let_go = reduce(&mut hold.entries);
+        if handles > 0 && matches!(holder, Holder::Worker(_)) {
+            self.listed_handles -= u64::from(handles - hold.entries.handles_of(holder));
+        }
+        if !has_let_go {
             return;
         }
         let (size, is_held, standing) = (hold.size, hold.entries.is_held(), hold.standing);

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, time::Duration};
 
 use super::{Node, owner::Record};
-use crate::{Handle, Holder, NodeId, TicketId, ValueId};
+use crate::{Handle, Holder, NodeId, TicketId, ValueId, holds::Entries};
 
 /// How much this node has of everything that grows with the load.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -45,12 +45,11 @@ pub struct LocalHold {
 }
 
 impl Node {
-    /// Takes time in proportion to the tables.
+    /// Takes time in proportion to the values that are kept here, but not to those that are held.
     pub fn census(&self) -> Census {
         let holds = self.holds.values().map(|hold| &hold.entries);
-        let entries = holds.chain(self.copies.values().map(|copy| &copy.carriers));
-        let of_workers =
-            entries.flat_map(|e| e.iter()).filter(|e| matches!(e.holder(), Holder::Worker(_)));
+        debug_assert_eq!(self.listed_handles, handles_of_workers(holds));
+        let carried = handles_of_workers(self.copies.values().map(|copy| &copy.carriers));
         let complete = self.copies.values().filter(|copy| copy.is_complete());
         let (mut values, mut under_replicated, mut lost) = (0, 0, 0);
         for (&value, record) in self.owned_records() {
@@ -63,7 +62,7 @@ impl Node {
         }
         Census {
             workers: self.workers.len(),
-            handles: of_workers.map(|entry| u64::from(entry.handles)).sum(),
+            handles: self.listed_handles + carried,
             values,
             under_replicated,
             lost,
@@ -119,7 +118,7 @@ impl Node {
                 entries.iter().filter(|entry| entry.is_held()).map(move |entry| LocalHold {
                     holder: entry.holder(),
                     handles: entry.handles,
-                    in_transit: entry.in_transit,
+                    in_transit: entry.in_transit(),
                     carried,
                 })
             })
@@ -186,4 +185,9 @@ impl Node {
         ];
         for_peers.chain(records).chain(tables).sum()
     }
+}
+
+fn handles_of_workers<'a>(values: impl Iterator<Item = &'a Entries>) -> u64 {
+    let entries = values.flat_map(Entries::iter);
+    entries.filter(|e| matches!(e.holder(), Holder::Worker(_))).map(|e| u64::from(e.handles)).sum()
 }

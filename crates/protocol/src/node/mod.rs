@@ -48,6 +48,8 @@ pub struct Node {
 
     /// As a holder: the listed values that anyone on this node holds.
     holds: DenseTable<ValueId, books::Hold>,
+    /// How many handles workers have in `holds`. Counting them would hold the node up for 1 ms.
+    listed_handles: u64,
     /// Handoffs to this node that will be covered when it is listed for the value.
     awaiting_listing: Table<ValueId, smallvec::SmallVec<[Handoff; 1]>>,
     /// As a keeper: the groups that this node owns or backs up.
@@ -137,6 +139,7 @@ impl Node {
             workers: BTreeMap::new(),
             calls: BTreeMap::new(),
             holds: DenseTable::default(),
+            listed_handles: 0,
             awaiting_listing: Table::default(),
             ledgers: BTreeMap::new(),
             awaiting_reports: true,

@@ -115,7 +115,9 @@ impl Worker {
             Handle::adopt_all(self, &handles, bytes).map(|(handles, body)| {
                 Step::Ready(Message { sender, body: Body(Bytes::Copied(body.to_vec())), handles })
             })
-        } else if let Some(wrapper) = handles.pop_if(|_| body == [WRAPPED]) {
+        } else if body == [WRAPPED]
+            && let Some(wrapper) = handles.pop()
+        {
             inbox.unwrapping = Some(Unwrapping { sender, handles, wrapper, fetch: None });
             self.continue_unwrapping(inbox)
         } else {

@@ -6,7 +6,7 @@
 use std::mem;
 
 use moorings_ipc::{Call, MAX_INLINE_BODY, Request};
-use moorings_protocol::WorkerId;
+use moorings_protocol::{Handles, WorkerId};
 
 use crate::{
     Error, ErrorKind, Handle, Result, To, Wait, Worker,
@@ -171,20 +171,14 @@ fn offer_encoded<'a>(
     body: &[u8],
     handles: impl Iterator<Item = &'a Handle>,
 ) -> Result<Offer> {
-    let mut held = mem::take(&mut outbox.spare_handles);
-    held.clear();
+    let mut held = Handles::new();
     let mut idle_ms = None;
     for handle in handles {
         held.push(handle.held()?);
         idle_ms = Some(handle.end_idleness().min(idle_ms.unwrap_or(u32::MAX)));
     }
     let slack_ms = u8::try_from(idle_ms.unwrap_or(0) / IDLE_MS_PER_SLACK_MS).unwrap_or(u8::MAX);
-    let request = Request::Send { to, handles: held, body, slack_ms };
-    let taken = outbox.offer(&request)?;
-    if let Request::Send { handles, .. } = request {
-        outbox.spare_handles = handles;
-    }
-    if !taken {
+    if !outbox.offer(&Request::Send { to, handles: held, body, slack_ms })? {
         return Ok(Offer::NoRoom);
     }
     outbox.messages += 1;

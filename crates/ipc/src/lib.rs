@@ -13,7 +13,7 @@ pub mod frame;
 
 use std::{path::PathBuf, time::Duration};
 
-use moorings_protocol::{CallId, ClusterId, Handle, Ticket, WorkerId};
+use moorings_protocol::{CallId, ClusterId, Handle, Handles, Ticket, WorkerId};
 use serde::{Deserialize, Serialize};
 
 /// Changes whenever anything in this crate, or the layout of a session, does.
@@ -85,7 +85,7 @@ pub enum Request<'a> {
     /// The receiver gets one handle of its own for each of `handles`. The sender keeps its own.
     Send {
         to: WorkerId,
-        handles: Vec<Handle>,
+        handles: Handles,
         #[serde(with = "serde_bytes")]
         body: &'a [u8],
         /// By how much a crowded host may delay it.
@@ -157,7 +157,7 @@ pub enum Address {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Delivery<'a> {
     pub sender: WorkerId,
-    pub handles: Vec<Handle>,
+    pub handles: Handles,
     #[serde(with = "serde_bytes")]
     pub body: &'a [u8],
 }

@@ -11,8 +11,8 @@ use std::{
 use mio::Events;
 use moorings_ipc::{Notice, Request, frame};
 use moorings_protocol::{
-    Change, Event, Host, HostEvent, Misuse, NodeId, RUN, RegistryReply, RegistryRequest, Time,
-    ValueId, View, WorkerId,
+    Body, Change, Event, Host, HostEvent, Misuse, NodeId, RUN, RegistryReply, RegistryRequest,
+    Time, ValueId, View, WorkerId,
 };
 use moorings_shm::{Store, Wake, boottime};
 use moorings_transport::{self as transport, PullId, Transport};
@@ -372,7 +372,7 @@ impl Dispatcher {
             (Request::Send { to, handles, body, slack_ms }, Some(node)) => {
                 let (link_delay, wake_ms) = self.slack.share_out(slack_ms);
                 self.workers.tally.handoffs += handles.len() as u64;
-                node.send(worker, to, handles, [&[wake_ms], body].concat())?;
+                node.send(worker, to, handles, Body::concat(wake_ms, body))?;
                 if !link_delay.is_zero() {
                     self.links.schedule(Duration::ZERO, &mut self.host, self.now);
                     self.act();

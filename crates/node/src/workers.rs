@@ -9,7 +9,9 @@ use std::{
 };
 
 use moorings_ipc::{Delivery, Notice, Pin, frame};
-use moorings_protocol::{ClusterId, Flaw, Handle, Misuse, Node, Settings, Silence, Time, WorkerId};
+use moorings_protocol::{
+    ClusterId, Flaw, Handles, Misuse, Node, Settings, Silence, Time, WorkerId,
+};
 use moorings_shm::{Blob, NodeSession, Wake};
 use rustc_hash::FxHashMap;
 use tracing::warn;
@@ -207,7 +209,7 @@ impl Workers {
         &mut self,
         to: WorkerId,
         sender: WorkerId,
-        handles: Vec<Handle>,
+        handles: Handles,
         body: &[u8],
         now: Time,
     ) {

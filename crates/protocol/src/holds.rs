@@ -62,6 +62,11 @@ impl Holder {
     }
 }
 
+/// One number is quicker to compare than a pair.
+fn rank((kind, worker): (u8, u32)) -> u64 {
+    u64::from(kind) << 32 | u64::from(worker)
+}
+
 impl Entry {
     fn new(holder: Holder) -> Self {
         let (kind, worker) = holder.split();
@@ -185,7 +190,7 @@ impl Entries {
     }
 
     fn find(&self, holder: Holder) -> Result<usize, usize> {
-        self.0.binary_search_by_key(&holder.split(), Entry::key)
+        self.0.binary_search_by_key(&rank(holder.split()), |entry| rank(entry.key()))
     }
 
     fn reduce(&mut self, holder: Holder, reduce: impl FnOnce(&mut Entry)) -> bool {

@@ -13,6 +13,7 @@
 #![forbid(unsafe_code)]
 
 mod ahead;
+mod body;
 mod changed;
 mod dense;
 mod holds;
@@ -30,6 +31,7 @@ mod view;
 pub mod wire;
 
 pub use ahead::RUN;
+pub use body::{Body, Handles};
 pub use holds::Holder;
 pub use host::{Host, HostEvent, Traffic};
 pub use ids::*;

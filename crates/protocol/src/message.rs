@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CallId, GroupId, Handle, Holder, NodeId, TicketId, ValueId, View};
+use crate::{Body, CallId, GroupId, Handle, Handles, Holder, NodeId, TicketId, ValueId, View};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Message {
@@ -116,13 +116,13 @@ pub enum Message {
 pub struct Parcel {
     pub sender: u32,
     pub receiver: u32,
-    pub handles: Vec<Handle>,
+    pub handles: Handles,
     pub content: Content,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Content {
-    Body(#[serde(with = "serde_bytes")] Vec<u8>),
+    Body(Body),
     /// Asks only for a receipt, which shows that all the parcels before it have arrived.
     Probe(CallId),
     Ticket {

@@ -59,7 +59,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
     let (token, op, group) = (n, TicketOp::Save(ticket, ttl), GroupId(small));
     let handles: Vec<_> = list.iter().map(|n| handle(*n)).collect();
     let parcel = |content| {
-        Message::Parcel(Parcel { sender: small, receiver: 1, handles: handles.clone(), content })
+        Message::Parcel(Parcel { sender: small, receiver: 1, handles: handles[..].into(), content })
     };
     let books = Books {
         adds: list.iter().map(|n| (value(*n), Holder::Worker(*n as u32))).collect(),
@@ -71,7 +71,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
     };
     let tickets = list.iter().map(|n| (value(*n), ticket, ttl)).collect();
     let messages = [
-        parcel(Content::Body(list.iter().map(|n| *n as u8).collect())),
+        parcel(Content::Body(list.iter().map(|n| *n as u8).collect::<Vec<_>>().into())),
         parcel(Content::Probe(call)),
         parcel(Content::Ticket { call, ticket, ttl }),
         parcel(Content::Cancel { call, ticket }),

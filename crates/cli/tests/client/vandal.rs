@@ -113,7 +113,7 @@ impl Vandal {
             _ if self.handles.is_empty() && !seldom(random) => self.call(random, others),
             0..4 => Request::Send {
                 to: self.worker(random),
-                handles: self.some_handles(random, others),
+                handles: self.some_handles(random, others).into(),
                 body: &body[..random.usize(..40)],
                 slack_ms: number(random) as _,
             },

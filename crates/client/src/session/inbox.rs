@@ -17,7 +17,7 @@ pub(crate) struct Inbox {
 
 pub(crate) struct Unwrapping {
     pub sender: WorkerId,
-    pub handles: Vec<protocol::Handle>,
+    pub handles: protocol::Handles,
     pub wrapper: protocol::Handle,
     pub fetch: Option<CallId>,
 }

@@ -19,7 +19,6 @@ pub(crate) struct Outbox {
     pub unflushed: FxHashMap<WorkerId, u64>,
     /// Reused by each send, so that it allocates nothing.
     pub spare_body: Vec<u8>,
-    pub spare_handles: Vec<moorings_protocol::Handle>,
 }
 
 impl Outbox {
@@ -31,7 +30,6 @@ impl Outbox {
             messages: 0,
             unflushed: FxHashMap::default(),
             spare_body: Vec::new(),
-            spare_handles: Vec::new(),
         }
     }
 

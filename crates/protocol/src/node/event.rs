@@ -1,6 +1,6 @@
 //! What a node asks of its driver, and how calls end.
 
-use crate::{CallId, Handle, Message, NodeId, ValueId, WorkerId};
+use crate::{Body, CallId, Handle, Handles, Message, NodeId, ValueId, WorkerId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Event {
@@ -13,8 +13,8 @@ pub enum Event {
     Deliver {
         receiver: WorkerId,
         sender: WorkerId,
-        handles: Vec<Handle>,
-        body: Vec<u8>,
+        handles: Handles,
+        body: Body,
     },
     Done {
         worker: WorkerId,

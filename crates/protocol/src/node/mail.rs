@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use super::{Call, CallKey, Event, Misuse, Node, Outcome, Reason};
 use crate::{
-    CallId, Content, Flaw, Handle, Holder, Message, NodeId, Parcel, WorkerId, holds::Grip,
+    Body, CallId, Content, Flaw, Handle, Handles, Holder, Message, NodeId, Parcel, WorkerId,
+    holds::Grip,
 };
 
 /// A receiver with this many parcels held back is congested.
@@ -54,9 +55,10 @@ impl Node {
         &mut self,
         sender: WorkerId,
         receiver: WorkerId,
-        handles: Vec<Handle>,
-        body: Vec<u8>,
+        handles: impl Into<Handles>,
+        body: impl Into<Body>,
     ) -> Result<(), Misuse> {
+        let (handles, body) = (handles.into(), body.into());
         self.check_holds(sender, &handles)?;
         match self.peers.get_mut(&receiver.node).map(|peer| &mut peer.flow) {
             Some(flow) => {
@@ -113,7 +115,7 @@ impl Node {
         for receiver in receivers.iter().copied().collect::<BTreeSet<_>>() {
             if self.peers.contains_key(&receiver.node) {
                 waiting_on.push(receiver.node);
-                self.post(key.0, receiver, handles.to_vec(), content.clone());
+                self.post(key.0, receiver, handles.into(), content.clone());
             }
         }
         if waiting_on.is_empty() {
@@ -223,7 +225,7 @@ impl Node {
         }
     }
 
-    fn post(&mut self, sender: u32, to: WorkerId, handles: Vec<Handle>, content: Content) {
+    fn post(&mut self, sender: u32, to: WorkerId, handles: Handles, content: Content) {
         self.hand_off(to.node, &handles, Holder::Worker(sender));
         self.tell(
             to.node,
@@ -245,7 +247,7 @@ impl Node {
             }
             Content::Probe(call) => call,
             Content::Ticket { call, ticket, ttl } => {
-                self.hold_ticket(receiver, ticket, handles, ttl);
+                self.hold_ticket(receiver, ticket, handles.into_vec(), ttl);
                 call
             }
             Content::Cancel { call, ticket } => {

@@ -102,7 +102,7 @@ impl Oracle {
     pub fn observe(&mut self, cluster: &Cluster, notice: Notice) -> Verdict {
         match notice {
             Notice::ForWorker(Event::Deliver { receiver, sender, handles, body }, _) => {
-                self.on_delivery(sender, receiver, handles, &body)?;
+                self.on_delivery(sender, receiver, handles.into_vec(), &body)?;
             }
             Notice::ForWorker(Event::Done { worker, call, result }, bytes) => {
                 self.on_done(cluster, worker, call, result, bytes)?;

@@ -254,7 +254,8 @@ impl Traffic {
             receiver as usize % self.figures.hosts,
             self.cluster.now,
         );
-        let (handles, to) = (value.handle.into_iter().collect(), self.worker(receiver as usize).0);
+        let (handles, to) =
+            (value.handle.into_iter().collect::<Vec<_>>(), self.worker(receiver as usize).0);
         let body = (slot as u32).to_le_bytes().to_vec();
         self.cluster.call(host, |node| node.send(id, to, handles, body)).expect(PROPER);
         self.figures.handoffs += self.is_measuring();

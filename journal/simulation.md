@@ -138,6 +138,9 @@ The same command, after witnesses, gaps and longer ids were added. Each change t
 | 6ad4143 | stopped near its end | 6655 (lost tickets, since mended) and 8177 |
 | 20f14e0 | 126.4 million | 404 (lost tickets, since mended), 7832 and 8177 |
 | dcb944b | 126.4 million | 7832 and 8177 |
+| fe862d5, with the tightened oracle | 129.0 million | none |
 
-**So the last campaign is not clean.** Seed 8177 is a real leak after two losses, and 7832 is a fault of the oracle's.
-[Bugs](bugs.md) has all four.
+With `--ambush --plots` and 5,000 actions, seeds 100,000 to 139,999 passed on `fe862d5`. **Of the next 20,000, on `41b3158`, seed 145540
+fails and is not mended**: a leak after three losses. [Bugs](bugs.md) has them all.
+
+The 600 hosts with faults also passed on `fe862d5`, with `--seed 1 --values 10000 --handoffs-per-s 50000 --puts-per-s 150`. The slowest free took 515 ms.

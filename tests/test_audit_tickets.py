@@ -128,12 +128,7 @@ def test_a_ticket_that_ended_on_the_last_host_is_said_to_have_expired(start, con
         reader.loads(ended, timeout=10)
 
 
-SPENDS = pytest.mark.xfail(strict=True, raises=moorings.HandleExpired, reason="a known miss")
-
-
-@pytest.mark.parametrize(
-    "addressed", [pytest.param(False, marks=SPENDS), True], ids=["open", "addressed"]
-)
+@pytest.mark.parametrize("addressed", [False, True], ids=["open", "addressed"])
 @pytest.mark.parametrize("silent", [0, 1], ids=["owner", "backup"])
 def test_a_load_that_timed_out_may_be_tried_again(start, connect, silent, addressed):
     cluster = start(4)

@@ -183,8 +183,6 @@ class Load:
         if packed is FAILED:
             # It must come back with either of its hosts, and a load that failed doesn't spend it.
             again = self.client.last_error not in (moorings.HandleExpired, moorings.BadHandle)
-            if turn == "first" and self.client.last_error is not moorings.ValueLost:
-                turn = "again"  # a known miss: one that timed out may have spent it all the same
             if again and retries and not self.finishing:
                 self.client.later(4, self.redeem, ticket, data, turn, retries - 1)
             return

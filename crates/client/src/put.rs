@@ -1,18 +1,23 @@
 //! Storing values.
 
 use std::{
+    collections::BTreeSet,
     io,
-    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
     thread,
 };
 
-use moorings_ipc::{Call, Outcome};
+use moorings_ipc::{Call, Outcome, Request};
 use moorings_shm::{Window, page_bytes};
 
 use crate::{
     Buffer, Error, ErrorKind, Handle, Result, Wait, Worker,
     error::{nonsense, refused},
     handle::{Label, labels_of, private_copies},
+    session::Pending,
 };
 
 /// A large value is copied in pieces, between which the caller can give up.
@@ -21,6 +26,9 @@ const PIECE_BYTES: usize = 4 << 20;
 /// Filling fresh pages is slow and spreads well over cores, so each this much earns a thread.
 const BYTES_FOR_A_THREAD: usize = 32 << 20;
 const MAX_COPYING_THREADS: usize = 4;
+
+/// From this size the copy takes long enough to hide the backup's getting ready.
+const LEAST_BYTES_TO_START_EARLY: usize = 256 << 10;
 
 const WHAT: &str = "a value to be saved";
 
@@ -43,17 +51,25 @@ impl<'a> Value<'a> {
     }
 }
 
-/// A value that is in the arena, and not yet saved.
+/// A value that has room in the arena, and is not yet saved.
 struct Staged {
     room: Buffer,
     inner: Vec<Handle>,
-    trailer_bytes: u32,
+    trailer: Vec<u8>,
 }
 
 impl Staged {
     fn put_call(&self, site: &str) -> Result<Call> {
         let inner = self.inner.iter().map(Handle::held).collect::<Result<_>>()?;
         Ok(Call::Put { pin: self.room.pin.id, inner, site: site.into() })
+    }
+
+    fn fill(&self, value: Value, wait: Wait, on_progress: impl Fn(usize) + Sync) -> Result<()> {
+        copy_in(&self.room, &[value.parts, &[&self.trailer]].concat(), wait, on_progress)
+    }
+
+    fn label<'a>(&self, meta: &'a [u8]) -> Label<'a> {
+        new_label(self.trailer.len() as u32, meta)
     }
 }
 
@@ -62,8 +78,19 @@ impl Worker {
     pub fn put(&self, value: Value, wait: Wait) -> Result<Handle> {
         let had_lease = self.session().has_lease();
         let staged = self.stage(value, wait)?;
-        let outcome = self.save(staged.put_call(value.site)?, had_lease, wait)?;
-        Handle::from_outcome(self, outcome, &new_label(staged.trailer_bytes, value.meta))
+        let (session, call) = (self.session(), staged.put_call(value.site)?);
+        let saving = if staged.room.len() < LEAST_BYTES_TO_START_EARLY {
+            staged.fill(value, wait, |_| ())?;
+            session.start(|| Ok(call))?
+        } else {
+            let written = |len| Request::Written { pin: staged.room.pin.id, len: len as u64 };
+            session.tell(&written(0), false);
+            let saving = session.start(|| Ok(call))?;
+            staged.fill(value, wait, |len| session.tell(&written(len), true))?;
+            saving
+        };
+        let outcome = await_saved(saving, had_lease, wait)?;
+        Handle::from_outcome(self, outcome, &staged.label(value.meta))
     }
 
     /// Returns once the value has been copied; `wait` limits only that. If it returns `Ok`, `done`
@@ -75,10 +102,11 @@ impl Worker {
         done: impl FnOnce(Result<Handle>) + Send + 'static,
     ) -> Result<()> {
         let staged = self.stage(value, wait)?;
+        staged.fill(value, wait, |_| ())?;
         let call = staged.put_call(value.site)?;
         let (worker, meta) = (self.clone(), value.meta.to_vec());
         let complete = move |answer: Result<Outcome>| {
-            let label = new_label(staged.trailer_bytes, &meta);
+            let label = staged.label(&meta);
             drop(staged);
             done(answer.and_then(|outcome| Handle::from_outcome(&worker, outcome, &label)));
         };
@@ -95,32 +123,21 @@ impl Worker {
         Ok(Draft { window, room, worker: self.clone(), len, sealed: AtomicBool::new(false) })
     }
 
-    /// A put whose time went on waiting for its node's lease must not blame the backups.
-    fn save(&self, put: Call, had_lease: bool, wait: Wait) -> Result<Outcome> {
-        self.session().call(put, WHAT, wait).map_err(|error| match error.kind {
-            ErrorKind::NotSaved if !had_lease => wait
-                .start()
-                .next_sleep("this host's node to reach the registry")
-                .err()
-                .unwrap_or(error),
-            _ => error,
-        })
-    }
-
     fn stage(&self, value: Value, wait: Wait) -> Result<Staged> {
         self.admit(value.inner, wait)?;
         let mut inner = private_copies(value.inner)?;
         self.resave_carried(&mut inner, wait)?;
         let trailer = labels_of(&inner);
-        let trailer_bytes = u32::try_from(trailer.len())
+        u32::try_from(trailer.len())
             .map_err(|_| refused("too many handles in one value; split it into smaller ones"))?;
-        let room = self.copy_in(&[value.parts, &[&trailer]].concat(), wait)?;
-        Ok(Staged { room, inner, trailer_bytes })
+        let room = self.allocate(total_len(value.parts) + trailer.len() as u64, wait)?;
+        Ok(Staged { room, inner, trailer })
     }
 
     /// Makes a value that has no backup and travels with its handle.
     pub(crate) fn wrap(&self, parts: &[&[u8]], wait: Wait) -> Result<Handle> {
-        let room = self.copy_in(parts, wait)?;
+        let room = self.allocate(total_len(parts), wait)?;
+        copy_in(&room, parts, wait, |_| ())?;
         let outcome = self.session().call(Call::Wrap { pin: room.pin.id }, WHAT, wait)?;
         Handle::from_outcome(self, outcome, &Label::default())
     }
@@ -131,27 +148,49 @@ impl Worker {
             _ => Err(nonsense("the node's answer to a put")),
         }
     }
-
-    fn copy_in(&self, parts: &[&[u8]], wait: Wait) -> Result<Buffer> {
-        let len: usize = parts.iter().map(|part| part.len()).sum();
-        let room = self.allocate(len as u64, wait)?;
-        if len <= PIECE_BYTES {
-            room.arena.write(room.pin.offset, parts).map_err(no_memory)?;
-        } else {
-            copy_in_pieces(&room, parts, wait)?;
-        }
-        Ok(room)
-    }
 }
 
-fn copy_in_pieces(room: &Buffer, parts: &[&[u8]], wait: Wait) -> Result<()> {
+/// A put whose time went on waiting for its node's lease must not blame the backups.
+fn await_saved(saving: Pending, had_lease: bool, wait: Wait) -> Result<Outcome> {
+    saving.finish(WHAT, wait).map_err(|error| match error.kind {
+        ErrorKind::NotSaved if !had_lease => {
+            wait.start().next_sleep("this host's node to reach the registry").err().unwrap_or(error)
+        }
+        _ => error,
+    })
+}
+
+fn total_len(parts: &[&[u8]]) -> u64 {
+    parts.iter().map(|part| part.len() as u64).sum()
+}
+
+/// Tells `on_progress`, in order, how many bytes from the start are in place.
+fn copy_in(
+    room: &Buffer,
+    parts: &[&[u8]],
+    wait: Wait,
+    on_progress: impl Fn(usize) + Sync,
+) -> Result<()> {
+    let len = total_len(parts) as usize;
+    if len <= PIECE_BYTES {
+        let write = room.arena.write_then(room.pin.offset, parts, || on_progress(len));
+        return write.map_err(no_memory);
+    }
     let (pieces, next) = (cut_into_pieces(parts), AtomicUsize::new(0));
+    let unfinished = Mutex::new((0..pieces.len()).collect::<BTreeSet<_>>());
+    let finish = |index| {
+        let mut unfinished = unfinished.lock().expect("copying does not panic");
+        unfinished.remove(&index);
+        on_progress(unfinished.first().map_or(len, |first| first * PIECE_BYTES));
+    };
     let copy = |between_pieces: &mut dyn FnMut() -> Result<()>| loop {
         let index = next.fetch_add(1, Relaxed);
         let Some(piece) = pieces.get(index) else { return Ok(()) };
         let offset = room.pin.offset + (index * PIECE_BYTES) as u64;
         between_pieces()
-            .and_then(|()| room.arena.write(offset, piece).map_err(no_memory))
+            .and_then(|()| {
+                room.arena.write_then(offset, piece, || finish(index)).map_err(no_memory)
+            })
             .inspect_err(|_| next.store(pieces.len(), Relaxed))?;
     };
     let cores = thread::available_parallelism().map_or(1, usize::from);
@@ -229,7 +268,7 @@ impl Draft {
         }
         self.window.detach().map_err(no_memory)?;
         let call = Call::Put { pin: self.room.pin.id, inner: Vec::new(), site: site.into() };
-        let outcome = self.worker.save(call, had_lease, wait)?;
+        let outcome = await_saved(self.worker.session().start(|| Ok(call))?, had_lease, wait)?;
         let padding_bytes = (self.room.len() - self.len) as u32;
         Handle::from_outcome(&self.worker, outcome, &new_label(padding_bytes, meta))
     }

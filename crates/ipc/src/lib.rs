@@ -17,7 +17,7 @@ use moorings_protocol::{CallId, ClusterId, Handle, Handles, Ticket, WorkerId};
 use serde::{Deserialize, Serialize};
 
 /// Changes whenever anything in this crate, or the layout of a session, does.
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 
 /// A longer message body travels as a [`Call::Wrap`]ped value, so that it delays nobody else.
 pub const MAX_INLINE_BODY: usize = 32 << 10;
@@ -96,6 +96,12 @@ pub enum Request<'a> {
     Duplicate(Handle),
     /// Turns one listed handle into a carried one. Sent while the whole fetch is still pinned.
     Carry(Handle),
+    /// Only the first `len` bytes of this allocation are written so far. Saying so lets a put start,
+    /// and its backup follow, while the worker is still copying.
+    Written {
+        pin: u64,
+        len: u64,
+    },
     /// Still honoured after the worker has left or been expelled, as is `Fork`.
     Unpin(u64),
     /// Keeps all that is pinned now until the descriptor just sent on the socket reads as closed.

@@ -141,7 +141,8 @@ impl Clerk<'_> {
 
     pub fn on_adopt(&mut self, key: CallKey, value: ValueId) {
         if let Some(Waiting::Saving { blob, site, .. }) = self.calls.waiting(key) {
-            self.copies.adopt(value, blob.clone(), site.clone(), self.now);
+            let written = self.workers.progress_with(key.0, blob);
+            self.copies.adopt(value, blob.clone(), written, site.clone(), self.now);
         }
     }
 

@@ -7,9 +7,10 @@ use std::{
 };
 
 use moorings_protocol::{Host, NodeId, Purpose, Time, ValueId};
-use moorings_shm::{Blob, Room};
+use moorings_shm::{Blob, Room, store::Prefix};
 use moorings_transport::{Peer, Pull, PullId, Transport};
 use rustc_hash::FxHashMap;
+use tokio::sync::watch;
 
 use crate::{allocator::Allocator, peers, repairs::Repairs};
 
@@ -84,10 +85,20 @@ impl Copies {
         self.pulls.get(&pull).copied()
     }
 
-    /// Takes a value that was put on this host.
-    pub fn adopt(&mut self, value: ValueId, blob: Arc<Blob>, site: Arc<str>, now: Time) {
+    /// Takes a value that was put on this host. If its worker is still writing it, only the backup
+    /// can ask for it meanwhile: nobody else has a handle until the worker's put has returned.
+    pub fn adopt(
+        &mut self,
+        value: ValueId,
+        blob: Arc<Blob>,
+        written: Option<watch::Receiver<Prefix>>,
+        site: Arc<str>,
+        now: Time,
+    ) {
         self.origins.insert(value, (site, now));
-        self.publish(value, blob);
+        let Some(written) = written else { return self.publish(value, blob) };
+        self.transport.publish_growing(value, written);
+        self.blobs.insert(value, blob);
     }
 
     pub fn discard(&mut self, value: ValueId, host: &mut Host) {

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use mio::{Events, Poll, Waker};
+use mio::{Events, Poll};
 use moorings_protocol::{ClusterId, Host, NodeId, Profile};
 use moorings_shm::{Doorbell, Store, boottime};
 use moorings_transport::{self as transport, Transport};
@@ -53,7 +53,7 @@ impl Daemon {
     pub fn start(config: Config) -> io::Result<Self> {
         moorings_shm::ask_for_short_turns();
         let poll = Poll::new()?;
-        let (inbox, inputs) = Inbox::new(Waker::new(poll.registry(), Source::Bell.into())?);
+        let (inbox, inputs) = Inbox::new();
         let (poller, doorbell) = (Poller::of(&poll)?, Doorbell::new()?);
         poller.watch(&doorbell, Source::Bell)?;
 
@@ -102,8 +102,9 @@ impl Daemon {
         let mut alarm = pin!(time::sleep(Duration::ZERO));
         while self.dispatcher.is_running() {
             let rest = self.prepare_to_sleep();
-            if rest.is_zero() || events.iter().count() == MOST_EVENTS {
+            let may_have_events = if rest.is_zero() || events.iter().count() == MOST_EVENTS {
                 task::yield_now().await;
+                true
             } else {
                 // Setting the alarm can take a system call, and waking early does no harm.
                 let wake_at = time::Instant::now() + rest;
@@ -112,12 +113,19 @@ impl Daemon {
                 }
                 tokio::select! {
                     biased;
-                    ready = poller.readable() => ready?.clear_ready(),
-                    () = &mut alarm => {}
+                    ready = poller.readable() => {
+                        ready?.clear_ready();
+                        true
+                    }
+                    () = self.inbox.arrival() => false,
+                    () = &mut alarm => false,
                 }
-            }
+            };
             self.doorbell.disarm();
-            self.poll.poll(&mut events, Some(Duration::ZERO))?;
+            events.clear();
+            if may_have_events {
+                self.poll.poll(&mut events, Some(Duration::ZERO))?;
+            }
             if let Some(is_crowded) = self.dispatcher.take_turn(&events, &self.inputs) {
                 self.doorbell.set_crowded(is_crowded);
             }

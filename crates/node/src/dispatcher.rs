@@ -379,6 +379,7 @@ impl Dispatcher {
                     self.links.schedule(link_delay, &mut self.host, self.now);
                 }
             }
+            (Request::Written { pin, len }, _) => self.workers.note_written(worker, pin, len)?,
             (Request::Drop(handle), Some(node)) => node.drop_handle(worker, handle)?,
             (Request::Duplicate(handle), Some(node)) => node.duplicate(worker, handle)?,
             (Request::Carry(handle), Some(node)) => node.carry(worker, handle)?,

@@ -5,8 +5,8 @@ use std::{
     sync::{Arc, mpsc},
 };
 
-use mio::Waker;
 use moorings_protocol::{Change, NodeId, RegistryReply, View, WorkerId};
+use tokio::sync::Notify;
 
 use crate::{survey::Question, workers::Attached};
 
@@ -41,19 +41,25 @@ pub type Answers = Vec<(NodeId, Option<Vec<u8>>)>;
 #[derive(Clone)]
 pub struct Inbox {
     sender: mpsc::Sender<Input>,
-    waker: Arc<Waker>,
+    /// Costs no system call when the sender is a pull on the loop's own thread.
+    arrival: Arc<Notify>,
 }
 
 impl Inbox {
-    pub fn new(waker: Waker) -> (Self, mpsc::Receiver<Input>) {
+    pub fn new() -> (Self, mpsc::Receiver<Input>) {
         let (sender, inputs) = mpsc::channel();
-        (Self { sender, waker: Arc::new(waker) }, inputs)
+        (Self { sender, arrival: Arc::default() }, inputs)
     }
 
     pub fn send(&self, input: Input) {
-        // Either fails only once the loop has ended.
+        // It fails only once the loop has ended.
         _ = self.sender.send(input);
-        _ = self.waker.wake();
+        self.arrival.notify_one();
+    }
+
+    /// Ends once something has been sent since it last did.
+    pub async fn arrival(&self) {
+        self.arrival.notified().await;
     }
 
     /// Sends an input, and waits for its reply.

@@ -30,7 +30,7 @@ impl Poller {
 /// What a descriptor in the poller is.
 #[derive(Clone, Copy)]
 pub enum Source {
-    /// The doorbell or the inbox, which are looked at on every turn anyway.
+    /// The doorbell. The rings are looked at on every turn anyway.
     Bell,
     Worker(WorkerId),
     Link(u32),

@@ -12,8 +12,9 @@ use std::{
 };
 
 use moorings_ipc::{Delivery, Notice, Pin, frame};
-use moorings_shm::{Blob, NodeSession, Wake, socket};
+use moorings_shm::{Blob, NodeSession, Wake, socket, store::Prefix};
 use rustc_hash::FxHashMap;
+use tokio::sync::watch;
 
 /// Senders are throttled once this much waits for a worker, until half of it has gone.
 const MAILBOX_BYTES: u64 = 16 << 20;
@@ -26,6 +27,8 @@ pub struct Session {
     pub pid: u32,
     pub shared: NodeSession,
     pub pins: FxHashMap<u64, Arc<Blob>>,
+    /// How far the worker has got with the allocations that it is still writing, by offset.
+    writing: FxHashMap<u64, watch::Sender<Prefix>>,
     /// Absent once the worker has written garbage, and while its requests are being served.
     pub requests: Option<frame::Reader>,
     is_member: bool,
@@ -74,6 +77,7 @@ impl Session {
             pid: socket::peer(&socket)?.pid,
             shared,
             pins: FxHashMap::default(),
+            writing: FxHashMap::default(),
             requests: Some(frame::Reader::default()),
             is_member: true,
             next_pin: 0,
@@ -127,6 +131,29 @@ impl Session {
         let pin = Pin { id: self.next_pin, offset: blob.offset() + start, len };
         self.pins.insert(pin.id, blob);
         pin
+    }
+
+    pub fn unpin(&mut self, pin: u64) {
+        if let Some(blob) = self.pins.remove(&pin) {
+            self.writing.remove(&blob.offset());
+        }
+    }
+
+    pub fn note_written(&mut self, pin: u64, len: u64) -> Option<()> {
+        let blob = self.pins.get(&pin)?;
+        let progress = self.writing.entry(blob.offset());
+        progress
+            .or_insert_with(|| watch::Sender::new(blob.prefix(0)))
+            .send_replace(blob.prefix(len));
+        if len >= blob.len() {
+            self.writing.remove(&blob.offset());
+        }
+        Some(())
+    }
+
+    /// Absent if the blob is whole.
+    pub fn progress_with(&self, blob: &Blob) -> Option<watch::Receiver<Prefix>> {
+        self.writing.get(&blob.offset()).filter(|_| !blob.is_empty()).map(watch::Sender::subscribe)
     }
 
     pub fn has_work(&self, wake: Wake) -> bool {

@@ -12,8 +12,9 @@ use moorings_ipc::{Delivery, Notice, Pin, frame};
 use moorings_protocol::{
     ClusterId, Flaw, Handles, Misuse, Node, Settings, Silence, Time, WorkerId,
 };
-use moorings_shm::{Blob, NodeSession, Wake};
+use moorings_shm::{Blob, NodeSession, Wake, store::Prefix};
 use rustc_hash::FxHashMap;
+use tokio::sync::watch;
 use tracing::warn;
 
 use crate::{
@@ -257,8 +258,16 @@ impl Workers {
         Some(pin)
     }
 
+    pub fn note_written(&mut self, worker: WorkerId, pin: u64, len: u64) -> Result<(), Misuse> {
+        self.member(worker).and_then(|session| session.note_written(pin, len)).ok_or(Misuse)
+    }
+
+    pub fn progress_with(&self, worker: WorkerId, blob: &Blob) -> Option<watch::Receiver<Prefix>> {
+        self.sessions.get(&worker)?.progress_with(blob)
+    }
+
     pub fn unpin(&mut self, worker: WorkerId, pin: u64) {
-        self.sessions.entry(worker).and_modify(|session| _ = session.pins.remove(&pin));
+        self.sessions.entry(worker).and_modify(|session| session.unpin(pin));
     }
 
     pub fn pinned_blob(&self, worker: WorkerId, pin: u64) -> Option<Arc<Blob>> {

@@ -111,11 +111,18 @@ struct Shared {
     on_event: Box<dyn Fn(Event) + Send + Sync>,
     membership: Mutex<Option<Arc<Membership>>>,
     view: AtomicU64,
-    published: Mutex<HashMap<ValueId, Blob>>,
+    published: Mutex<HashMap<ValueId, Published>>,
     /// What has arrived of the values that are being passed on.
     arriving: Mutex<HashMap<(ValueId, PullId), watch::Receiver<Prefix>>>,
     lines: Lines,
     complaints: Complaints,
+}
+
+/// A value's bytes, as peers can pull them.
+#[derive(Clone)]
+enum Published {
+    Whole(Blob),
+    Growing(watch::Receiver<Prefix>),
 }
 
 impl Shared {
@@ -211,7 +218,12 @@ impl Transport {
 
     /// Lets peers pull `value`.
     pub fn publish(&self, value: ValueId, blob: Blob) {
-        let _replaced = lock(&self.shared.published).insert(value, blob);
+        let _replaced = lock(&self.shared.published).insert(value, Published::Whole(blob));
+    }
+
+    /// The same while it is still being written. Pulls follow the writer, and fail if it gives up.
+    pub fn publish_growing(&self, value: ValueId, written: watch::Receiver<Prefix>) {
+        let _replaced = lock(&self.shared.published).insert(value, Published::Growing(written));
     }
 
     /// Stops new pulls of `value`. One that has begun keeps the blob until it ends or stalls.

@@ -12,7 +12,7 @@ use tokio::{io::AsyncWriteExt, net::TcpStream, sync::watch, time::timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Shared,
+    Published, Shared,
     line::{self, Turn},
     lock,
     socket::{STALL_LIMIT, within},
@@ -55,7 +55,18 @@ async fn answer(
     }
     // Read first: the puller may conclude that the value was missing in this view or later.
     let view = shared.view.load(Ordering::SeqCst);
-    let blob = lock(&shared.published).get(&value).cloned();
+    let published = lock(&shared.published).get(&value).cloned();
+    let blob = match published {
+        None => None,
+        Some(Published::Whole(blob)) => Some(blob),
+        Some(Published::Growing(written)) => {
+            let whole = written.borrow().whole();
+            if whole.is_none() {
+                return pass_on(stream, value, written, part.start, part.end).await;
+            }
+            whole
+        }
+    };
     let Some(bytes) = blob.as_ref().and_then(|blob| blob.as_slice().get(part)) else {
         // What a node withdraws after it has given up its identity was not lost under that identity.
         if closed.is_cancelled() {
@@ -94,7 +105,7 @@ async fn send(
     Ok(())
 }
 
-/// Sends each chunk once it has passed its checksum here. Fails if the pull here is cancelled.
+/// Sends each chunk once it is here: written, or pulled and checked. Fails if that is cancelled.
 async fn pass_on(
     stream: &mut TcpStream,
     value: ValueId,

@@ -34,7 +34,7 @@ pub struct Blob(Arc<Lease>);
 /// A stretch that is written from the front, and whose finished part can be read meanwhile.
 pub struct Filling(Prefix);
 
-/// The part of a [`Filling`] that was finished at some moment.
+/// The part of a stretch that was finished at some moment.
 #[derive(Clone)]
 pub struct Prefix {
     lease: Arc<Lease>,
@@ -91,7 +91,7 @@ impl BlobMut {
         Filling(Prefix { lease: self.0, len: 0 })
     }
 
-    /// Ends the writing. A worker that was given this stretch must have finished with it too.
+    /// Ends the writing. If a worker was given this stretch, read only what it has finished.
     pub fn freeze(self) -> Blob {
         Blob(self.0)
     }
@@ -102,6 +102,11 @@ impl Blob {
         // SAFETY: the lease keeps the stretch mapped and overlaps no other, and its only `BlobMut`
         // is gone.
         unsafe { &*self.0.pointer() }
+    }
+
+    /// For a stretch of which a worker has written only the first `len` bytes so far.
+    pub fn prefix(&self, len: u64) -> Prefix {
+        Prefix { lease: self.0.clone(), len: len.min(self.0.len) as usize }
     }
 
     /// Whether the memory would stay in use if this reference were dropped.
@@ -132,6 +137,10 @@ impl Filling {
 }
 
 impl Prefix {
+    pub fn whole(&self) -> Option<Blob> {
+        (self.len as u64 == self.lease.len).then(|| Blob(self.lease.clone()))
+    }
+
     pub fn as_slice(&self) -> &[u8] {
         let Lease { store, offset, .. } = &*self.lease;
         // SAFETY: the lease keeps the stretch mapped, and its writer has left this part for good.

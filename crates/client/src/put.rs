@@ -11,7 +11,7 @@ use std::{
 };
 
 use moorings_ipc::{Call, Outcome, Request};
-use moorings_shm::{Window, page_bytes};
+use moorings_shm::{Window, page_bytes, sums};
 
 use crate::{
     Buffer, Error, ErrorKind, Handle, Result, Wait, Worker,
@@ -64,7 +64,12 @@ impl Staged {
         Ok(Call::Put { pin: self.room.pin.id, inner, site: site.into() })
     }
 
-    fn fill(&self, value: Value, wait: Wait, on_progress: impl Fn(usize) + Sync) -> Result<()> {
+    fn fill(
+        &self,
+        value: Value,
+        wait: Wait,
+        on_progress: impl Fn(usize, Option<&[u8]>) + Sync,
+    ) -> Result<()> {
         copy_in(&self.room, &[value.parts, &[&self.trailer]].concat(), wait, on_progress)
     }
 
@@ -80,13 +85,16 @@ impl Worker {
         let staged = self.stage(value, wait)?;
         let (session, call) = (self.session(), staged.put_call(value.site)?);
         let saving = if staged.room.len() < LEAST_BYTES_TO_START_EARLY {
-            staged.fill(value, wait, |_| ())?;
+            staged.fill(value, wait, |_, _| ())?;
             session.start(|| Ok(call))?
         } else {
-            let written = |len| Request::Written { pin: staged.room.pin.id, len: len as u64 };
-            session.tell(&written(0), false);
+            let pin = staged.room.pin.id;
+            let written = |len, sums| Request::Written { pin, len: len as u64, sums };
+            session.tell(&written(0, Vec::new()), false);
             let saving = session.start(|| Ok(call))?;
-            staged.fill(value, wait, |len| session.tell(&written(len), true))?;
+            staged.fill(value, wait, |len, whole| {
+                session.tell(&written(len, whole.map(sums::of_chunks).unwrap_or_default()), true);
+            })?;
             saving
         };
         let outcome = await_saved(saving, had_lease, wait)?;
@@ -102,7 +110,7 @@ impl Worker {
         done: impl FnOnce(Result<Handle>) + Send + 'static,
     ) -> Result<()> {
         let staged = self.stage(value, wait)?;
-        staged.fill(value, wait, |_| ())?;
+        staged.fill(value, wait, |_, _| ())?;
         let call = staged.put_call(value.site)?;
         let (worker, meta) = (self.clone(), value.meta.to_vec());
         let complete = move |answer: Result<Outcome>| {
@@ -137,7 +145,7 @@ impl Worker {
     /// Makes a value that has no backup and travels with its handle.
     pub(crate) fn wrap(&self, parts: &[&[u8]], wait: Wait) -> Result<Handle> {
         let room = self.allocate(total_len(parts), wait)?;
-        copy_in(&room, parts, wait, |_| ())?;
+        copy_in(&room, parts, wait, |_, _| ())?;
         let outcome = self.session().call(Call::Wrap { pin: room.pin.id }, WHAT, wait)?;
         Handle::from_outcome(self, outcome, &Label::default())
     }
@@ -164,16 +172,17 @@ fn total_len(parts: &[&[u8]]) -> u64 {
     parts.iter().map(|part| part.len() as u64).sum()
 }
 
-/// Tells `on_progress`, in order, how many bytes from the start are in place.
+/// Tells `on_progress`, in order, how many bytes from the start are in place. A value of one piece
+/// is shown to it too, while it is still in the cache.
 fn copy_in(
     room: &Buffer,
     parts: &[&[u8]],
     wait: Wait,
-    on_progress: impl Fn(usize) + Sync,
+    on_progress: impl Fn(usize, Option<&[u8]>) + Sync,
 ) -> Result<()> {
     let len = total_len(parts) as usize;
     if len <= PIECE_BYTES {
-        let write = room.arena.write_then(room.pin.offset, parts, || on_progress(len));
+        let write = room.arena.write(room.pin.offset, parts, |whole| on_progress(len, Some(whole)));
         return write.map_err(no_memory);
     }
     let (pieces, next) = (cut_into_pieces(parts), AtomicUsize::new(0));
@@ -181,16 +190,14 @@ fn copy_in(
     let finish = |index| {
         let mut unfinished = unfinished.lock().expect("copying does not panic");
         unfinished.remove(&index);
-        on_progress(unfinished.first().map_or(len, |first| first * PIECE_BYTES));
+        on_progress(unfinished.first().map_or(len, |first| first * PIECE_BYTES), None);
     };
     let copy = |between_pieces: &mut dyn FnMut() -> Result<()>| loop {
         let index = next.fetch_add(1, Relaxed);
         let Some(piece) = pieces.get(index) else { return Ok(()) };
         let offset = room.pin.offset + (index * PIECE_BYTES) as u64;
         between_pieces()
-            .and_then(|()| {
-                room.arena.write_then(offset, piece, || finish(index)).map_err(no_memory)
-            })
+            .and_then(|()| room.arena.write(offset, piece, |_| finish(index)).map_err(no_memory))
             .inspect_err(|_| next.store(pieces.len(), Relaxed))?;
     };
     let cores = thread::available_parallelism().map_or(1, usize::from);

@@ -101,6 +101,8 @@ pub enum Request<'a> {
     Written {
         pin: u64,
         len: u64,
+        /// With the last, the checksum of each chunk. Otherwise none.
+        sums: Vec<u64>,
     },
     /// Still honoured after the worker has left or been expelled, as is `Fork`.
     Unpin(u64),

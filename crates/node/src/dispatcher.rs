@@ -141,6 +141,8 @@ impl Dispatcher {
             self.on_input(input);
             self.act();
         }
+        // Whoever waits for what has just come need not wait for the rest of the turn.
+        self.write_to_workers();
         self.serve_workers();
         self.evict_spares();
         if self.next_chores.min(self.workers.next_look()) <= self.now {
@@ -379,7 +381,9 @@ impl Dispatcher {
                     self.links.schedule(link_delay, &mut self.host, self.now);
                 }
             }
-            (Request::Written { pin, len }, _) => self.workers.note_written(worker, pin, len)?,
+            (Request::Written { pin, len, sums }, _) => {
+                self.workers.note_written(worker, pin, len, sums)?
+            }
             (Request::Drop(handle), Some(node)) => node.drop_handle(worker, handle)?,
             (Request::Duplicate(handle), Some(node)) => node.duplicate(worker, handle)?,
             (Request::Carry(handle), Some(node)) => node.carry(worker, handle)?,

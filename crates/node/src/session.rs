@@ -139,8 +139,14 @@ impl Session {
         }
     }
 
-    pub fn note_written(&mut self, pin: u64, len: u64) -> Option<()> {
+    pub fn note_written(&mut self, pin: u64, len: u64, sums: Vec<u64>) -> Option<()> {
         let blob = self.pins.get(&pin)?;
+        // What anyone else has may be a value already, which this worker must not spoil.
+        let is_private = Arc::strong_count(blob) == 1 && !blob.is_shared() && !blob.is_empty();
+        if !is_private && !self.writing.contains_key(&blob.offset()) {
+            return None;
+        }
+        blob.set_sums(sums);
         let progress = self.writing.entry(blob.offset());
         progress
             .or_insert_with(|| watch::Sender::new(blob.prefix(0)))

@@ -258,8 +258,14 @@ impl Workers {
         Some(pin)
     }
 
-    pub fn note_written(&mut self, worker: WorkerId, pin: u64, len: u64) -> Result<(), Misuse> {
-        self.member(worker).and_then(|session| session.note_written(pin, len)).ok_or(Misuse)
+    pub fn note_written(
+        &mut self,
+        worker: WorkerId,
+        pin: u64,
+        len: u64,
+        sums: Vec<u64>,
+    ) -> Result<(), Misuse> {
+        self.member(worker).and_then(|session| session.note_written(pin, len, sums)).ok_or(Misuse)
     }
 
     pub fn progress_with(&self, worker: WorkerId, blob: &Blob) -> Option<watch::Receiver<Prefix>> {

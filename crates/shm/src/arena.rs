@@ -66,15 +66,11 @@ impl Arena {
 
     /// Copies `parts`, end to end, to `offset`, through a mapping that lasts only as long as the
     /// copy. `pwrite` would be as safe, but the kernel lets only one process at a time use it.
-    pub fn write(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
-        self.write_then(offset, parts, || ())
-    }
-
-    /// Calls `then` as soon as the bytes are in place, since unmapping takes a while.
-    pub fn write_then(&self, offset: u64, parts: &[&[u8]], then: impl FnOnce()) -> io::Result<()> {
+    /// `then` gets the bytes as soon as they are in place, since unmapping takes a while.
+    pub fn write(&self, offset: u64, parts: &[&[u8]], then: impl FnOnce(&[u8])) -> io::Result<()> {
         let len: usize = parts.iter().map(|part| part.len()).sum();
         if len == 0 {
-            then();
+            then(&[]);
             return Ok(());
         }
         let mut at = offset as usize % page_bytes();
@@ -85,7 +81,8 @@ impl Arena {
             unsafe { ptr::copy_nonoverlapping(part.as_ptr(), pages.start().add(at), part.len()) };
             at += part.len();
         }
-        then();
+        // SAFETY: these are the bytes that were just written, and `pages` outlives the call.
+        then(unsafe { slice::from_raw_parts(pages.start().add(at - len), len) });
         Ok(())
     }
 

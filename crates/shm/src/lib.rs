@@ -14,6 +14,7 @@ mod ring;
 mod session;
 pub mod socket;
 pub mod store;
+pub mod sums;
 
 use std::time::Duration;
 

@@ -41,16 +41,16 @@ fn forked(child: impl FnOnce(), parent: impl FnOnce()) {
 #[test]
 fn a_write_touches_only_its_own_bytes() {
     let (arena, page) = (arena(), page_bytes() as u64);
-    arena.write(page - 2, &[b"ti", b"", b"de"]).unwrap();
+    arena.write(page - 2, &[b"ti", b"", b"de"], |_| ()).unwrap();
     assert_eq!(arena.bytes(page - 3, 6).unwrap(), b"\0tide\0");
-    assert!(arena.write((1 << 20) - 1, &[b"far"]).is_err());
+    assert!(arena.write((1 << 20) - 1, &[b"far"], |_| ()).is_err());
     assert!(arena.bytes(u64::MAX, 2).is_none());
 }
 
 #[test]
 fn a_window_starts_as_zeros_and_stops_writing_through_once_detached() {
     let arena = arena();
-    arena.write(0, &[b"old"]).unwrap();
+    arena.write(0, &[b"old"], |_| ()).unwrap();
     let mut window = arena.window(0, page_bytes()).unwrap();
     window.bytes_mut()[0] = 1;
     window.detach().unwrap();

@@ -2,13 +2,20 @@
 
 use std::{
     io::{self, IoSlice},
+    ops::RangeInclusive,
     sync::{Arc, atomic::Ordering},
     time::{Duration, Instant},
 };
 
 use moorings_protocol::{NodeId, ValueId};
-use moorings_shm::store::Prefix;
-use tokio::{io::AsyncWriteExt, net::TcpStream, sync::watch, time::timeout};
+use moorings_shm::{Blob, store::Prefix, sums};
+use rustix::net::SendFlags;
+use tokio::{
+    io::{AsyncWriteExt, Interest},
+    net::TcpStream,
+    sync::watch,
+    time::timeout,
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -20,6 +27,13 @@ use crate::{
 };
 
 const STILL_WAITING_EVERY: Duration = Duration::from_millis(50);
+
+/// Values of these sizes keep their checksums, and are served without being read. Smaller ones are
+/// quicker to copy, and larger ones wait for fresh pages anyway.
+pub const LENT_BYTES: RangeInclusive<u64> = 256 << 10..=4 << 20;
+
+/// A worker that takes longer to write one of those has been held up.
+const LONGEST_COPY: Duration = Duration::from_millis(10);
 
 const PIECE_BYTES: usize = 256 << 10;
 
@@ -59,7 +73,10 @@ async fn answer(
     let blob = match published {
         None => None,
         Some(Published::Whole(blob)) => Some(blob),
-        Some(Published::Growing(written)) => {
+        Some(Published::Growing(mut written)) => {
+            if LENT_BYTES.contains(&len) {
+                _ = timeout(LONGEST_COPY, written.wait_for(|done| done.whole().is_some())).await;
+            }
             let whole = written.borrow().whole();
             if whole.is_none() {
                 return pass_on(stream, value, written, part.start, part.end).await;
@@ -80,12 +97,44 @@ async fn answer(
     };
     match &turn {
         Some(Turn::Behind((node, pull))) => reply(stream, Reply::Follow(*node, *pull)).await,
-        Some(Turn::Now { .. }) | None => send(stream, value, offset as usize, bytes).await,
+        Some(Turn::Now { .. }) | None => {
+            match blob.as_ref().zip(blob.as_ref().and_then(Blob::sums)) {
+                Some((blob, sums)) if len == blob.len() => lend(stream, value, blob, sums).await,
+                _ => send(stream, value, offset as usize, bytes).await,
+            }
+        }
     }
 }
 
 async fn reply(stream: &mut TcpStream, reply: Reply) -> io::Result<()> {
     within(STALL_LIMIT, wire::send(stream, &reply)).await
+}
+
+/// Gives the socket the blob's own pages, and reads none of them. If the value is freed and they
+/// are reused before they have gone, the puller finds that they fail their checksum.
+async fn lend(stream: &mut TcpStream, value: ValueId, blob: &Blob, sums: &[u64]) -> io::Result<()> {
+    write_with_more_to_come(stream, &wire::frame(&Reply::Sending)).await?;
+    for (start, &sum) in (0..).step_by(CHUNK_BYTES).zip(sums) {
+        let mut next = blob.offset() + start;
+        let end = blob.offset() + blob.len().min(start + CHUNK_BYTES as u64);
+        while next < end {
+            let left = (end - next) as usize;
+            let send = || Ok(rustix::fs::sendfile(&*stream, blob.file(), Some(&mut next), left)?);
+            if within(STALL_LIMIT, stream.async_io(Interest::WRITABLE, send)).await? == 0 {
+                return Err(io::ErrorKind::WriteZero.into());
+            }
+        }
+        within(STALL_LIMIT, stream.write_all(&wire::seal(sum, value, start))).await?;
+    }
+    Ok(())
+}
+
+async fn write_with_more_to_come(stream: &TcpStream, mut bytes: &[u8]) -> io::Result<()> {
+    while !bytes.is_empty() {
+        let send = || Ok(rustix::net::send(stream, bytes, SendFlags::MORE | SendFlags::NOSIGNAL)?);
+        bytes = &bytes[within(STALL_LIMIT, stream.async_io(Interest::WRITABLE, send)).await?..];
+    }
+    Ok(())
 }
 
 /// The bytes are copied into the socket, so nothing refers to the blob's pages once this returns.
@@ -140,7 +189,7 @@ async fn send_chunk(
     offset: usize,
     chunk: &[u8],
 ) -> io::Result<()> {
-    let mut digest = wire::chunk_digest(value, offset as u64);
+    let mut digest = sums::digest();
     let (mut header, mut rest) = (header, chunk);
     // The receiver starts on one piece while this side sums it, from the cache that copying filled.
     while rest.len() > PIECE_BYTES {
@@ -150,7 +199,7 @@ async fn send_chunk(
         digest.update(piece);
     }
     digest.update(rest);
-    let crc = digest.finalize().to_le_bytes();
+    let crc = wire::seal(digest.finalize(), value, offset as u64);
     write_all(stream, &mut [header, rest, &crc].map(IoSlice::new)).await
 }
 

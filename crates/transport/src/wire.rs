@@ -5,8 +5,9 @@
 
 use std::io;
 
-use crc_fast::{CrcAlgorithm, Digest};
+use crc_fast::CrcAlgorithm;
 use moorings_protocol::{NodeId, ValueId};
+pub use moorings_shm::sums::CHUNK_BYTES;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -18,8 +19,6 @@ use crate::PullId;
 const FRAME_BYTES: usize = 64;
 pub const CRC_BYTES: usize = 8;
 const CRC: CrcAlgorithm = CrcAlgorithm::Crc64Nvme;
-/// A value's bytes travel in chunks of this size, each followed by its CRC.
-pub const CHUNK_BYTES: usize = 1 << 20;
 
 /// From the puller, on a bulk connection.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -63,12 +62,10 @@ pub fn crc(bytes: &[u8]) -> u64 {
     crc_fast::checksum(CRC, bytes)
 }
 
-/// Starts a chunk's CRC. It covers the chunk's place too, so the right bytes in the wrong place fail.
-pub fn chunk_digest(value: ValueId, offset: u64) -> Digest {
-    let mut digest = Digest::new(CRC);
+/// What follows a chunk. It covers the chunk's place too, so the right bytes in the wrong place fail.
+pub fn seal(sum: u64, value: ValueId, offset: u64) -> [u8; CRC_BYTES] {
     let place = [value.group().0.into(), value.serial(), offset];
-    digest.update(place.map(u64::to_le_bytes).as_flattened());
-    digest
+    (sum ^ crc(place.map(u64::to_le_bytes).as_flattened())).to_le_bytes()
 }
 
 pub fn garbled(what: &'static str) -> io::Error {

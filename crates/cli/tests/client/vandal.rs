@@ -131,6 +131,11 @@ impl Vandal {
             7 => Request::Unpin(self.pins.pop().unwrap_or_else(|| number(random))),
             8 | 9 => Request::Abandon(CallId(self.calls.saturating_sub(random.u64(..3)))),
             10 if seldom(random) => Request::Fork,
+            11 if seldom(random) => Request::Written {
+                pin: random.choice(&self.pins).copied().unwrap_or_default(),
+                len: number(random),
+                sums: vec![number(random); random.usize(..3)],
+            },
             _ => self.call(random, others),
         };
         let mut bytes = Vec::new();

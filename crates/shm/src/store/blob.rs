@@ -1,13 +1,20 @@
 //! Stretches of a store that give themselves back when they are dropped.
 
-use std::{fmt, ops::Range, sync::Arc};
+use std::{
+    fmt,
+    ops::Range,
+    os::fd::BorrowedFd,
+    sync::{Arc, OnceLock},
+};
 
 use super::Store;
+use crate::sums::CHUNK_BYTES;
 
 struct Lease {
     store: Store,
     offset: u64,
     len: u64,
+    sums: OnceLock<Box<[u64]>>,
 }
 
 impl Lease {
@@ -74,7 +81,7 @@ stretch!(BlobMut Blob);
 
 impl BlobMut {
     pub(super) fn new(store: Store, offset: u64, len: u64) -> Self {
-        Self(Arc::new(Lease { store, offset, len }))
+        Self(Arc::new(Lease { store, offset, len, sums: OnceLock::new() }))
     }
 
     pub fn as_mut_slice(&mut self) -> &mut [u8] {
@@ -104,6 +111,23 @@ impl Blob {
         unsafe { &*self.0.pointer() }
     }
 
+    /// The file that [`Self::offset`] is in.
+    pub fn file(&self) -> BorrowedFd<'_> {
+        self.0.store.shared().file.fd()
+    }
+
+    /// The checksum of each chunk, if its writer left them.
+    pub fn sums(&self) -> Option<&[u64]> {
+        self.0.sums.get().map(|sums| &**sums)
+    }
+
+    /// Does nothing unless there is one for each chunk.
+    pub fn set_sums(&self, sums: Vec<u64>) {
+        if sums.len() as u64 == self.0.len.div_ceil(CHUNK_BYTES as u64) {
+            _ = self.0.sums.set(sums.into());
+        }
+    }
+
     /// For a stretch of which a worker has written only the first `len` bytes so far.
     pub fn prefix(&self, len: u64) -> Prefix {
         Prefix { lease: self.0.clone(), len: len.min(self.0.len) as usize }
@@ -121,7 +145,7 @@ impl Filling {
     }
 
     pub fn unfinished(&mut self) -> &mut [u8] {
-        let (Lease { store, offset, len }, finished) = (&*self.0.lease, self.0.len as u64);
+        let (Lease { store, offset, len, .. }, finished) = (&*self.0.lease, self.0.len as u64);
         // SAFETY: as for a `BlobMut`, which this replaces. No `Prefix` reaches beyond `finished`.
         unsafe { &mut *store.shared().file.pointer(offset + finished, len - finished) }
     }
@@ -151,7 +175,7 @@ impl Prefix {
 impl Prefaulter {
     /// Makes this part of the blob resident and mapped, without changing it.
     pub fn prefault(&self, part: Range<u64>) {
-        let Lease { store, offset, len } = &*self.0;
+        let Lease { store, offset, len, .. } = &*self.0;
         let end = part.end.min(*len);
         if part.start < end {
             store.shared().file.prefault(offset + part.start..offset + end);

@@ -180,7 +180,14 @@ impl Ledger {
             Some(last.start.max((last.end - 1) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES)..last.end)
         };
         let pages = top(&self.stale, self.surplus()).or_else(|| top(&self.warm, self.excess()))?;
-        Some(self.set_aside(pages))
+        // The kernel can't free part of a huge page that a socket still refers to, so an earlier
+        // punch may have left some behind. It can always free the whole.
+        let start = pages.start - pages.start % HUGE_PAGE_BYTES;
+        let whole = start..start + HUGE_PAGE_BYTES;
+        let is_all_free = self.free.overlap(&whole) == HUGE_PAGE_BYTES;
+        // It counts as resident meanwhile, which a tiny store can't afford.
+        let is_widened = is_all_free && self.capacity >= 16 * HUGE_PAGE_BYTES;
+        Some(self.set_aside(if is_widened { whole } else { pages }))
     }
 
     /// The same for any stretch of the pool, however long.

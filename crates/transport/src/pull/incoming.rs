@@ -4,7 +4,7 @@ use std::io::{self, IoSliceMut};
 
 use crc_fast::Digest;
 use moorings_protocol::{NodeId, ValueId};
-use moorings_shm::store::Filling;
+use moorings_shm::{store::Filling, sums};
 use tokio::{
     io::{AsyncReadExt, Interest},
     time::Instant,
@@ -19,6 +19,8 @@ pub struct Incoming {
     pub source: NodeId,
     pub heard_at: Instant,
     pub connection: Connection,
+    /// Of the chunks that this reply has brought.
+    pub sums: Vec<u64>,
     value: ValueId,
     /// Where in the value the current chunk starts.
     offset: u64,
@@ -43,12 +45,13 @@ impl Incoming {
             source,
             heard_at: Instant::now(),
             connection,
+            sums: Vec::new(),
             value,
             offset,
             is_passed_on,
             awaits_announcement: is_passed_on,
             arrived: 0,
-            digest: wire::chunk_digest(value, offset),
+            digest: sums::digest(),
             crc: [0; CRC_BYTES],
         }
     }
@@ -77,13 +80,15 @@ impl Incoming {
         if self.arrived < chunk_len + CRC_BYTES {
             return Ok(false);
         }
-        if self.digest.finalize().to_le_bytes() != self.crc {
+        let sum = self.digest.finalize();
+        if wire::seal(sum, self.value, self.offset) != self.crc {
             return Err(wire::garbled("a chunk failed its checksum"));
         }
         blob.advance(chunk_len);
+        self.sums.push(sum);
         self.offset += chunk_len as u64;
         (self.arrived, self.awaits_announcement) = (0, self.is_passed_on);
-        self.digest = wire::chunk_digest(self.value, self.offset);
+        self.digest = sums::digest();
         Ok(blob.unfinished().is_empty())
     }
 

@@ -22,6 +22,7 @@ use self::{incoming::Incoming, prefault::Prefaulting};
 use crate::{
     Event, Peer, Shared, line, lock,
     peers::{Connection, Lane, MOST_PATIENCE, Membership, Pool},
+    serve,
     socket::STALL_LIMIT,
     wire::{Reply, Request, Route},
 };
@@ -169,13 +170,17 @@ impl Race {
             }
         }
         self.pass_on(into.finished());
-        if let Some(incoming) = self.incoming {
-            incoming.connection.recycle();
+        let blob = into.freeze();
+        if let Some(Incoming { connection, sums, .. }) = self.incoming {
+            connection.recycle();
+            if serve::LENT_BYTES.contains(&self.len) {
+                blob.set_sums(sums);
+            }
         }
         if let Some(prefaulting) = prefaulting {
             prefaulting.stop().await;
         }
-        (self.order.shared.on_event)(Event::Pulled { pull: self.order.id, blob: into.freeze() });
+        (self.order.shared.on_event)(Event::Pulled { pull: self.order.id, blob });
     }
 
     fn pass_on(&self, checked: &Prefix) {

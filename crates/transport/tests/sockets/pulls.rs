@@ -6,7 +6,9 @@ use std::{
 };
 
 use moorings_protocol::NodeId;
+use moorings_shm::{Room, sums};
 use moorings_transport::{Event, Peer};
+use tokio::sync::watch;
 
 use crate::{
     harness::*,
@@ -265,4 +267,39 @@ fn a_node_never_answers_under_an_identity_that_it_has_lost() {
     assert!(puller.events.recv_timeout(Duration::from_millis(300)).is_err());
     pull.set_sources(vec![Peer { node: NodeId(9), ..source.peer() }]);
     puller.expect_bytes(pull, &bytes);
+}
+
+#[test]
+fn a_pull_follows_a_writer_and_never_gets_what_is_not_yet_written() {
+    for len in [MIB, 9 * MIB + 7] {
+        let ((id, bytes), puller, source) = (value(1, len), Host::new(1), Host::new(2));
+        let mut filling = source.store.allocate(len as u64, Room::Saved).unwrap().fill();
+        let (progress, written) = watch::channel(filling.finished().clone());
+        source.transport.publish_growing(id, written);
+        let pull = puller.pull(id, 0, len, &[source.peer()]);
+        for piece in bytes.chunks(len / 3) {
+            thread::sleep(Duration::from_millis(60));
+            filling.unfinished()[..piece.len()].copy_from_slice(piece);
+            filling.advance(piece.len());
+            progress.send_replace(filling.finished().clone());
+        }
+        puller.expect_bytes(pull, &bytes);
+        drop(progress);
+        puller.fetch(id, &bytes, &[source.peer()]);
+    }
+}
+
+#[test]
+fn bytes_that_no_longer_match_their_kept_checksums_are_not_believed() {
+    let ([puller, spoiled, sound], (id, bytes)) = ([1, 2, 3].map(Host::new), value(1, 2 * MIB + 5));
+    for host in [&spoiled, &sound] {
+        let mut blob = host.store.allocate(bytes.len() as u64, Room::Saved).unwrap();
+        blob.as_mut_slice().copy_from_slice(&bytes);
+        blob.as_mut_slice()[MIB + 1] ^= u8::from(host.id == spoiled.id);
+        let blob = blob.freeze();
+        blob.set_sums(sums::of_chunks(&bytes));
+        host.transport.publish(id, blob);
+    }
+    puller.fetch(id, &bytes, &[spoiled.peer(), sound.peer()]);
+    puller.fetch(id, &bytes, &[sound.peer()]);
 }

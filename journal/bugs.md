@@ -250,13 +250,12 @@ This was 1 of 30,000 seeds, and is older than the witnesses' redesign. Two more 
 - **35554.** With backups off, a ticket was cancelled at a new owner before its witness had reported. That owner was lost too, and the
   witness brought the ticket back. Such a cancel is now recorded in the view.
 
-## Not fixed: a witness can bring back a cancelled ticket after three losses (seed 145540, `--ambush --plots`)
+## A witness could bring back a cancelled ticket after three losses (seed 145540, `--ambush --plots`)
 
 A container's owner applied a cancel and crashed before the witness heard. The backup took over and confirmed the cancel, not knowing
 of the witness, which had yet to report. That host and its new backup were then expelled too. The witness told the next owner of the
-ticket, which holds the contents until someone cancels it again. No data is lost, but the fifth promise is broken, and the oracle does not excuse it.
-The likely cure is to record a container's ended ticket in the view whenever its owner still awaits reports, as is done with backups off.
-That makes such calls wait for the registry during every failover, and has not been tried.
+ticket, which held the contents until someone cancelled it again. The cure is to record a container's ended ticket in the view whenever its owner still awaits reports.
+Such calls now wait for the registry during a failover.
 
 ## Too many gaps at once (seed 404)
 

@@ -40,6 +40,7 @@ impl Node {
     pub(super) fn change_tickets(
         &mut self,
         value: ValueId,
+        is_container: bool,
         op: TicketOp,
         then: Option<(NodeId, Message)>,
     ) {
@@ -56,10 +57,10 @@ impl Node {
         }
         let mut unrecorded = None;
         if let TicketOp::Spend(id) = op {
-            // With backups off, a witness that has yet to report is who could bring it back.
-            let only_one_knows =
-                self.is_alone_in(group) || (backups.is_empty() && self.ledgers[&group].rebuilding);
-            let needs_record = only_one_knows && !self.settings.has(Flaw::SpendAlone);
+            // An old backup could bring it back, and so could a witness that has yet to report.
+            let is_out_of_reach =
+                self.is_alone_in(group) || (is_container && self.ledgers[&group].rebuilding);
+            let needs_record = is_out_of_reach && !self.settings.has(Flaw::SpendAlone);
             unrecorded = (needs_record && self.view.can_record_spent(group, id)).then_some(id);
             self.awaits_view |= unrecorded.is_some();
             self.apply_ticket_op(value, op);

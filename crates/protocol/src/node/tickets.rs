@@ -241,7 +241,7 @@ impl Node {
         {
             self.tell(to, answer);
         }
-        self.change_tickets(value, op, then);
+        self.change_tickets(value, handle.nested, op, then);
     }
 
     pub(super) fn on_answer(&mut self, token: u64, fate: Fate) {
@@ -278,8 +278,9 @@ impl Node {
 
     /// A backup does this by its own clock too, in case the owner is lost before it can say so.
     pub(super) fn expire_open_ticket(&mut self, value: ValueId, id: TicketId) {
+        let is_container = self.keeps_container(value) || self.is_watched(value);
         match self.owns(value.group()) {
-            true => self.change_tickets(value, TicketOp::Spend(id), None),
+            true => self.change_tickets(value, is_container, TicketOp::Spend(id), None),
             false => self.apply_ticket_op(value, TicketOp::Spend(id)),
         }
     }

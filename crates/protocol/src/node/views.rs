@@ -83,7 +83,8 @@ impl Node {
                     let ready = is_mirrored() || self.settings.has(Flaw::DrainEarly);
                     ready.then_some(Change::Relieve(id))
                 } else {
-                    let is_shared = !self.is_alone_in(id) && ledger.gap.is_none();
+                    let is_shared =
+                        !self.is_alone_in(id) && ledger.gap.is_none() && !ledger.rebuilding;
                     (!group.spent.is_empty() && is_shared && is_mirrored())
                         .then_some(Change::ForgetSpent(id))
                 }

@@ -231,9 +231,14 @@ impl Node {
         let Some(record) = self.record_mut(value) else { return };
         record.witnesses.entry(to).or_default().knows_tickets = true;
         let ended = known.iter().filter(|(id, _)| !record.tickets.contains_key(id));
+        let ended: Vec<TicketId> = ended.map(|(id, _)| *id).collect();
         let open = record.tickets.iter().map(|(id, ticket)| TicketOp::Save(*id, ticket.ttl(now)));
-        for op in ended.map(|(id, _)| TicketOp::Spend(*id)).chain(open).collect::<Vec<_>>() {
+        for op in open.collect::<Vec<_>>() {
             self.tell(to, Message::WitnessTicket { token: None, value, op });
+        }
+        // These must be confirmed before the view forgets them.
+        for id in ended {
+            self.change_tickets(value, true, TicketOp::Spend(id), None);
         }
     }
 

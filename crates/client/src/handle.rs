@@ -206,22 +206,6 @@ impl Handle {
     }
 
     /// After a whole fetch that is still pinned, a small value starts to travel with its handle.
-    /// A listed handle to a carried value, if its owner has not yet freed it.
-    pub(crate) fn listed_again(&self, wait: Wait) -> Result<Option<Self>> {
-        let (session, listed) =
-            (self.session(), protocol::Handle { carried: false, ..self.held()? });
-        let serial = session.next_serial.fetch_add(1, Relaxed);
-        let id = protocol::TicketId { maker: self.worker.worker_id(), serial };
-        let ticket =
-            protocol::Ticket { id, kind: protocol::TicketKind::Reusable, handles: vec![listed] };
-        let load = session.start(|| Ok(Call::Load(ticket)))?;
-        match load.or_undo(crate::session::Undo::Drop(vec![listed])).finish("its owner", wait) {
-            Ok(_) => Ok(Some(Self::adopt(&self.worker, listed, &self.label()))),
-            Err(error) if error.kind == ErrorKind::HandleExpired => Ok(None),
-            Err(error) => Err(error),
-        }
-    }
-
     pub(crate) fn carry_if_small(&self) {
         let limit = self.session().welcome.carry_limit;
         if limit == 0 || self.stored_bytes > limit || self.is_carried() {

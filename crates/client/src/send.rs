@@ -48,11 +48,6 @@ impl Worker {
         }
         self.admit(handles, wait)?;
         let to = self.resolve(to, wait)?;
-        let relist = |h: &&Handle| if carries_lazily(h) { h.listed_again(wait) } else { Ok(None) };
-        let listed = handles.iter().map(relist).collect::<Result<Vec<_>>>()?;
-        let handles =
-            handles.iter().zip(&listed).map(|(own, listed)| listed.as_ref().unwrap_or(own));
-        let handles = &handles.collect::<Vec<_>>();
         let mut wrapper = None;
         let offer = session.wait_for("the receiver to catch up", wait, || {
             loop {
@@ -87,9 +82,6 @@ impl Worker {
         let session = self.session();
         handles.iter().try_for_each(|handle| handle.check(self))?;
         session.check()?;
-        if handles.iter().any(|handle| carries_lazily(handle)) {
-            return Ok(false);
-        }
         let ready = {
             let peers = &session.notices().peers;
             peers.find(to.into()).filter(|to| !peers.throttled.contains(to))
@@ -156,13 +148,6 @@ impl Worker {
         );
         Err(Error::new(ErrorKind::PeerGone, message))
     }
-}
-
-/// With `MOORINGS_CARRY_LAZILY` set, the bytes go along only once the owner has freed the value.
-fn carries_lazily(handle: &Handle) -> bool {
-    static IS_ON: std::sync::OnceLock<bool> = std::sync::OnceLock::new();
-    handle.is_carried()
-        && *IS_ON.get_or_init(|| std::env::var_os("MOORINGS_CARRY_LAZILY").is_some())
 }
 
 /// Says whether the body is short enough.

@@ -25,7 +25,6 @@ pub(crate) struct Pending<'a> {
     id: CallId,
     undo: Undo,
     state: State,
-    spins: bool,
 }
 
 #[derive(PartialEq)]
@@ -47,18 +46,8 @@ impl Session {
 
     pub fn start(&self, call: impl FnOnce() -> Result<Call>) -> Result<Pending<'_>> {
         let id = self.new_call_id();
-        let mut spins = false;
-        self.send_call(id, || {
-            call().inspect(|call| {
-                spins = match call {
-                    Call::Allocate { len } => *len >= 256 << 10,
-                    Call::Fetch { handle, .. } => handle.size >= 256 << 10,
-                    Call::Put { .. } => true,
-                    _ => false,
-                }
-            })
-        })?;
-        Ok(Pending { spins, session: self, id, undo: Undo::Nothing, state: State::Open })
+        self.send_call(id, call)?;
+        Ok(Pending { session: self, id, undo: Undo::Nothing, state: State::Open })
     }
 
     pub fn call(&self, call: Call, what: &str, wait: Wait) -> Result<Outcome> {
@@ -113,13 +102,6 @@ impl Pending<'_> {
 
     fn await_answer(&mut self, what: &str, wait: Wait) -> Result<Result<Outcome>> {
         let session = self.session;
-        let until = std::time::Instant::now() + std::time::Duration::from_millis(2);
-        while self.spins
-            && std::time::Instant::now() < until
-            && !session.notices().answers.contains_key(&self.id)
-        {
-            std::thread::yield_now();
-        }
         let answer = session.wait_for(what, wait, || {
             session.check()?;
             let answer = session.notices().answers.remove(&self.id);

@@ -114,6 +114,17 @@ mod tests {
     }
 
     #[test]
+    fn taking_each_leaves_an_unfinished_frame_and_ends_at_garbage() {
+        let (mut reader, mut stream) = (Reader::default(), Vec::new());
+        ["ebb", "flood", "slack"].iter().for_each(|word| encode(word, &mut stream));
+        let last_byte = stream.pop();
+        reader.buffer().extend(stream);
+        assert_eq!(reader.take_each().collect::<Vec<_>>(), [Ok("ebb"), Ok("flood")]);
+        reader.buffer().extend(last_byte.into_iter().chain([1, 0, 0, 0, 7]));
+        assert_eq!(reader.take_each().collect::<Vec<_>>(), [Ok("slack"), Err(BadFrame::Malformed)]);
+    }
+
+    #[test]
     fn garbage_is_refused() {
         assert_eq!(decode::<u8>(&[0xff; 4]), Err(BadFrame::TooLong(u32::MAX as usize)));
         assert_eq!(decode::<u8>(&[2, 0, 0, 0, 7, 7]), Err(BadFrame::Malformed));

@@ -39,6 +39,8 @@ use crate::{
 /// How often anything that waits is looked at again.
 const CHORE_INTERVAL: Duration = Duration::from_millis(20);
 
+const TRIM_INTERVAL: Duration = Duration::from_secs(10);
+
 /// How long a node that is stopping tries to leave the cluster properly.
 const LEAVE_WITHIN: Duration = Duration::from_secs(1);
 
@@ -59,6 +61,7 @@ pub struct Dispatcher {
     view: Option<Arc<View>>,
     now: Time,
     next_chores: Time,
+    next_trim: Time,
     /// The workers with work, kept only for its allocation.
     ready: Vec<WorkerId>,
     is_outnumbered: bool,
@@ -85,6 +88,7 @@ impl Dispatcher {
             view: None,
             now: boottime(),
             next_chores: Time::ZERO,
+            next_trim: Time::ZERO,
             ready: Vec::new(),
             is_outnumbered: false,
             stop_at: None,
@@ -196,6 +200,10 @@ impl Dispatcher {
             self.act();
         }
         self.links.mend(&self.host, self.now);
+        if self.next_trim <= self.now {
+            self.next_trim = self.now + TRIM_INTERVAL;
+            moorings_shm::heap::trim();
+        }
     }
 
     /// Makes the room that allocations have missed. It is apart from them because they happen in

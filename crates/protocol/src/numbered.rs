@@ -47,7 +47,7 @@ impl<V> Numbered<V> {
                 self.in_queue -= 1;
             }
         }
-        if self.queue.capacity() > 8 * self.queue.len() + 64 {
+        if self.queue.capacity() > 4 * self.queue.len() + 32 {
             self.queue.shrink_to(2 * self.queue.len());
         }
         Some(entry)

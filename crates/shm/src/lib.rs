@@ -9,6 +9,7 @@ mod claim;
 mod connection;
 mod doorbell;
 pub mod fork;
+pub mod heap;
 mod mapping;
 mod ring;
 mod session;

@@ -129,3 +129,10 @@ and the last copy went with a crash. If any node discards the last copy, or only
 | A retired group excuses `HandleExpired` only after 64 later gaps, not 8 | Stricter. The trap that bounds the view now expects 64 such groups after 40 losses, not 8 after 20: the bound itself was raised, for seed 25923. |
 
 Seed 8177 needed no change to the oracle. Leaving out either new rule (`NoTicketWitness`, `SpendAlone`) is caught.
+
+## Counting on a host that has yet to join again
+
+`part_of_a_value_can_be_fetched_while_its_owner_is_recovering_it` failed once, and then in 1 run of 24. Either expelled
+host can bring the value back, and the test then asked the first for its status, which rightly refuses until it is a
+member. `await_count` now asks again after that one refusal, within the same 15 s. Any other error still fails at once,
+and the last look is unchanged. It then passed 96 runs of 96. This awaits a second reader.

@@ -94,14 +94,23 @@ impl Cluster {
     }
 
     pub fn count(&self, what: &str) -> u64 {
-        let status = operate(Some(&self.address(0)), Operation::Status, patient()).unwrap();
-        serde_json::from_str::<serde_json::Value>(&status).unwrap()[what].as_u64().unwrap()
+        self.try_count(what).unwrap()
+    }
+
+    fn try_count(&self, what: &str) -> moorings_client::Result<u64> {
+        let status = operate(Some(&self.address(0)), Operation::Status, patient())?;
+        Ok(serde_json::from_str::<serde_json::Value>(&status).unwrap()[what].as_u64().unwrap())
     }
 
     #[track_caller]
     pub fn await_count(&self, what: &str, expected: u64) {
         let start = Instant::now();
-        while self.count(what) != expected && start.elapsed() < RECLAIM {
+        // The host may have been expelled, and it can't be asked until it has joined again.
+        let is_there = || match self.try_count(what) {
+            Err(error) if error.message.contains("not in a cluster now") => false,
+            count => count.unwrap() == expected,
+        };
+        while !is_there() && start.elapsed() < RECLAIM {
             thread::sleep(Duration::from_millis(50));
         }
         assert_eq!(self.count(what), expected, "{what}");

@@ -136,3 +136,15 @@ Seed 8177 needed no change to the oracle. Leaving out either new rule (`NoTicket
 host can bring the value back, and the test then asked the first for its status, which rightly refuses until it is a
 member. `await_count` now asks again after that one refusal, within the same 15 s. Any other error still fails at once,
 and the last look is unchanged. It then passed 96 runs of 96. This awaits a second reader.
+
+## Two faults of the simulator itself
+
+**Seeds 16197 and 297630 (`--ambush --plots`): a copy handed to an owner that has just been expelled.** Backups are off. A returning host offers
+a value, the owner pulls it and calls the offer unwanted, and the host discards it. The view that expels that owner was written 3 and 15 ms before its pull
+ended, and neither node had seen it. Written a moment after the discard, it would have been the ordinary loss of a sole keeper, and no protocol can tell the two apart.
+The oracle already moved its reliance to the keepers of the discarding node's own view when that node was expelled. It now does so when one of those keepers is.
+They must really have the bytes, in the number due, and it fails if one of them then discards its copy.
+
+**Seed 273354 (`--ambush --plots`): the simulated driver broke the rule for links.** A repeated segment left a frame of 2 MB half read, and the link stuck for good.
+A driver must connect again when an acknowledgement is overdue, and the real one does. The simulated one took any frame from the peer as enough, and the peer's
+repeats came every 2 s. It now counts only a higher acknowledgement, as the real one does. The oracle is unchanged.

@@ -244,9 +244,13 @@ impl Oracle {
             keepers(&cluster.registry.view, id).contains(&node.id()) && !self.is_lost(node.id())
         });
         let frees = is_keeper && self.value(id).stranded & 1 << machine == 0;
-        // An expelled node that is behind may have handed it to the keepers of its own view.
-        let stale = cluster.node(machine).filter(|node| was_relied_on && self.is_lost(node.id()));
-        let heirs = stale.map_or(&[][..], |node| keepers(node.view(), id));
+        // A node that is behind may have handed it to keepers of its own view, unaware that it has
+        // been expelled or that they have. Their copies are then relied on instead.
+        let heirs = cluster.node(machine).filter(|_| was_relied_on).map_or(&[][..], |node| {
+            let heirs = keepers(node.view(), id);
+            let is_stale = self.is_lost(node.id()) || heirs.iter().any(|heir| self.is_lost(*heir));
+            if is_stale { heirs } else { &[] }
+        });
         let was_offered = self.value(id).stranded & 1 << machine != 0;
         self.remove_copy(machine, id);
         let value = self.value(id);

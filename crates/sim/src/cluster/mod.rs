@@ -215,6 +215,8 @@ impl Cluster {
             let Some(node) = host.node() else { continue };
             let (id, census) = (node.id(), node.census());
             ensure!(store.is_empty() && pulls.is_empty(), Reclaimed, "{id} still has {store:?}");
+            let listed = node.owned_values().find_map(|value| node.listing(value));
+            ensure!(listed.is_none(), Reclaimed, "{id} still has {listed:?}");
             ensure!(census.entries == 0, Reclaimed, "{id} still has {census:?}");
             for peer in node.view().members.keys() {
                 ensure!(host.backlog(*peer) == 0, Reclaimed, "{id} still has frames for {peer}");

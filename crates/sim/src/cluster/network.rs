@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use super::{Cluster, Input};
 use crate::seconds_between;
 
-/// A driver gives up on a connection whose peer owes an acknowledgement and is silent this long.
+/// A driver gives up on a connection when an acknowledgement has been overdue for this long.
 const QUIET_LIMIT: Duration = Duration::from_secs(2);
 
 pub struct Network {
@@ -61,7 +61,8 @@ pub(super) type Shared = Rc<RefCell<Connection>>;
 #[derive(Default)]
 pub(super) struct Peer {
     connection: Option<Shared>,
-    /// When it was last heard from, owed nothing, or was given a new connection.
+    acknowledged: u64,
+    /// When it last acknowledged more, owed nothing, or was given a new connection.
     patient_since: Time,
 }
 
@@ -114,7 +115,10 @@ impl Cluster {
                     }
                     read += length;
                     let process = self.process(machine);
-                    process.peers.entry(from).or_default().patient_since = now;
+                    let peer = process.peers.entry(from).or_default();
+                    if frame.received > peer.acknowledged {
+                        (peer.acknowledged, peer.patient_since) = (frame.received, now);
+                    }
                     works = process.host.receive(from, frame).is_ok();
                     self.take_events(machine);
                 }
@@ -154,8 +158,9 @@ impl Cluster {
     }
 
     fn reconnect(&mut self, machine: usize, to: NodeId) {
-        let peer = Peer { connection: None, patient_since: self.now };
-        self.process(machine).peers.insert(to, peer);
+        let now = self.now;
+        let peer = self.process(machine).peers.entry(to).or_default();
+        (peer.connection, peer.patient_since) = (None, now);
         self.process(machine).host.reconnected(to);
     }
 

@@ -101,6 +101,19 @@ def test_a_put_never_quietly_keeps_one_copy(start, connect):
     assert alone.put(b"safe now", timeout=20).fetch() == b"safe now"
 
 
+def test_a_lone_host_refuses_an_open_ticket(start, connect):
+    cluster = start(2)
+    alone = connect(cluster.nodes[0])
+    handle = alone.put(b"still here")
+    cluster.nodes[1].kill()
+    command("expel", cluster.nodes[1].id, node=cluster.nodes[0])
+    with pytest.raises(moorings.NotSaved, match="backup"):
+        alone.dumps(handle)
+    assert handle.fetch() == b"still here"
+    cluster.add_node()
+    assert alone.loads(alone.dumps(handle)).fetch() == b"still here"
+
+
 @pytest.mark.both_registries
 def test_a_cluster_without_backups_keeps_one_copy(start, connect):
     worker = connect(start(1, backups=False).nodes[0])

@@ -336,3 +336,12 @@ We took the third, with the second for the cases that it leaves.
 At full load, `moorings check` saw a value that had been gone for 20 s listed again with two keepers. A host had come back with it
 and with the container that it had been in. The old container held it, so its owner took the offer, and freed it again once the container
 was found unwanted. A host now offers a container's contents only after the container's owner has answered for the container.
+
+## A ticket that had been called expired came back
+
+Seeds 27840, 217088 and 227781 (`--ambush --plots`). A container's ticket was spent and the container freed, while its witness was cut off.
+That call rightly waited. A later one was meant to wait for the same witness, but looked for it only if the container had no record, and a late
+load's own add makes one. So the load said `HandleExpired`, both keepers were then lost, and the witness brought back a ticket that nobody would
+ever cancel. Reading the code showed a second way: a change of backup dropped the wait. Every answer about a container now waits for the witnesses of
+its unconfirmed changes, and those outlast a change of backup.
+(`a_late_load_does_not_call_a_ticket_expired_while_its_witness_could_bring_it_back`, `a_cancel_still_waits_for_the_witness_when_the_backup_is_replaced`)

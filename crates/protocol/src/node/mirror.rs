@@ -51,7 +51,10 @@ impl Node {
             self.apply_ticket_op(value, op);
             self.appoint_ticket_witness(value, then.as_ref().map_or(self.me, |(asker, _)| *asker));
         }
-        let witnesses = self.witnesses_to_confirm(value, op);
+        let witnesses = match op {
+            TicketOp::Check(_) => BTreeSet::new(),
+            _ => self.witnesses_to_confirm(value, is_container),
+        };
         for witness in &witnesses {
             self.tell(*witness, Message::WitnessTicket { token: Some(token), value, op });
         }
@@ -95,6 +98,18 @@ impl Node {
         self.end_mirroring_if_confirmed(token);
     }
 
+    /// The questions will be put again, and their answers must still wait for the same witnesses.
+    pub(super) fn void_mirrorings(&mut self, new_keepers: &BTreeSet<GroupId>) {
+        let (view, me) = (&self.view, self.me);
+        self.mirrorings.retain(|_, m| {
+            if !new_keepers.contains(&m.group) {
+                return true;
+            }
+            (m.backups, m.unrecorded, m.then) = (Vec::new(), None, None);
+            !m.witnesses.is_empty() && view.groups.get(&m.group).is_some_and(|g| g.owner() == me)
+        });
+    }
+
     /// Stops waiting for witnesses that the new view has expelled, and for what it has recorded.
     pub(super) fn review_mirrorings(&mut self) {
         for mirroring in self.mirrorings.values_mut() {
@@ -118,15 +133,14 @@ impl Node {
         self.mirrorings.values().filter_map(|m| Some(Change::Spend(m.group, m.unrecorded?)))
     }
 
-    fn witnesses_to_confirm(&self, value: ValueId, op: TicketOp) -> BTreeSet<NodeId> {
-        match op {
-            TicketOp::Check(_) => BTreeSet::new(),
-            _ if self.record(value).is_some() => self.ticket_witnesses(value).collect(),
-            // An earlier change has freed it, and its witnesses may not have heard.
-            _ => (self.mirrorings.values().filter(|earlier| earlier.value == Some(value)))
-                .flat_map(|earlier| earlier.witnesses.iter().copied())
-                .collect(),
+    fn witnesses_to_confirm(&self, value: ValueId, is_container: bool) -> BTreeSet<NodeId> {
+        let mut witnesses: BTreeSet<NodeId> = self.ticket_witnesses(value).collect();
+        if is_container {
+            // An earlier change may have freed it, record and all, before its witnesses heard.
+            let earlier = self.mirrorings.values().filter(|earlier| earlier.value == Some(value));
+            witnesses.extend(earlier.flat_map(|earlier| &earlier.witnesses));
         }
+        witnesses
     }
 
     fn end_mirroring_if_confirmed(&mut self, token: u64) {

@@ -20,7 +20,7 @@ impl Node {
 
         let mut stand_ins = self.replace_peers(raised_barrier);
         self.awaiting_reports |= raised_barrier;
-        self.mirrorings.retain(|_, mirroring| !new_keepers.contains(&mirroring.group));
+        self.void_mirrorings(&new_keepers);
         for &group in &new_keepers {
             self.take_up_role(group, new_owner.contains(&group), &old);
         }

@@ -1,5 +1,7 @@
 //! Both keepers of a container are cut off and expelled, and one returns.
 
+use moorings_protocol::Ticket;
+
 use super::*;
 
 /// Expels the value's keepers, lets the rest do all that they will, and names the backup.
@@ -318,6 +320,42 @@ fn with_backups_off_a_slow_witness_does_not_bring_back_a_cancelled_ticket() {
     k.install(witness);
     k.settle();
     assert_eq!(k.copies(inner), []);
+    k.assert_all_freed();
+}
+
+/// The owner has freed a container for a cancel, which waits because the witness has not heard.
+fn cancel_behind_witness(k: &mut Cluster, o: WorkerId, witness: WorkerId) -> Ticket {
+    let (outer, _) = nest(k, o, witness);
+    let ticket = k.issue(o, TicketKind::Open, outer);
+    k.drop(o, outer);
+    k.settle();
+    k.begin(o, Op::Cancel(ticket.clone()));
+    k.settle_with_slow_link(o, witness);
+    assert_eq!((k.result(o), k.copies(outer)), (None, vec![]));
+    ticket
+}
+
+#[test]
+fn a_late_load_does_not_call_a_ticket_expired_while_its_witness_could_bring_it_back() {
+    let (mut k, [o, _b, witness, _q, a]) = cluster();
+    let ticket = cancel_behind_witness(&mut k, o, witness);
+    k.begin(a, Op::Load(ticket));
+    k.settle_with_slow_link(o, witness);
+    assert_eq!(k.result(a), None);
+    k.settle();
+    assert_eq!(k.result(a), Some(Err(Reason::Expired)));
+    k.assert_all_freed();
+}
+
+#[test]
+fn a_cancel_still_waits_for_the_witness_when_the_backup_is_replaced() {
+    let (mut k, [o, b, witness, _q, _r]) = cluster();
+    cancel_behind_witness(&mut k, o, witness);
+    k.expel(b);
+    k.settle_with_slow_link(o, witness);
+    assert_eq!(k.result(o), None);
+    k.settle();
+    assert_eq!(k.result(o), Some(Ok(Outcome::Nothing)));
     k.assert_all_freed();
 }
 

@@ -356,7 +356,10 @@ impl Cluster {
         match (op, reason) {
             _ if !self.is_member(worker.node) => true,
             (_, Reason::Behind) => view.number < self.view().number,
-            (Op::Put(_) | Op::Resave(_) | Op::Issue(..), Reason::NoBackup) => staying() < 2,
+            (Op::Put(_) | Op::Resave(_), Reason::NoBackup) => staying() < 2,
+            (Op::Issue(ticket, _), Reason::NoBackup) => {
+                ticket.kind == TicketKind::Open && view.backups && staying() < 2
+            }
             (Op::Put(_) | Op::Resave(_), Reason::Draining) => view.members[&worker.node].draining,
             (_, Reason::Abandoned | Reason::BackupFull) => {
                 self.oracle.abandoned.contains(&(worker, call))

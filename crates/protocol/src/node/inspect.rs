@@ -94,6 +94,11 @@ impl Node {
         self.owned_records().filter(|(_, record)| !record.tickets.is_empty()).map(|(v, _)| *v)
     }
 
+    /// The nodes that this keeper takes for a container's witnesses, whether they have heard or not.
+    pub fn witnesses_of(&self, value: ValueId) -> impl Iterator<Item = NodeId> {
+        self.record(value).into_iter().flat_map(|record| record.witnesses.keys().copied())
+    }
+
     /// Absent unless this node owns the value.
     pub fn listing(&self, value: ValueId) -> Option<Listing> {
         let record = self.record(value).filter(|_| self.owns(value.group()))?;

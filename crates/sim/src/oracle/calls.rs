@@ -47,9 +47,7 @@ impl Oracle {
         self.note_touched(&handles, machine);
         match goal {
             Goal::Fetch => self.note_copying(handles[0].value, 1 << machine),
-            Goal::Issue(index) => {
-                self.note_bundled(&handles, self.tickets[index].ticket.kind == TicketKind::Open);
-            }
+            Goal::Issue(_) => self.note_bundled(&handles),
             Goal::Load(index) if self.tickets[index].ticket.kind != TicketKind::Open => {}
             Goal::Load(index) | Goal::Cancel(index) => self.tickets[index].spenders += 1,
             _ => {}

@@ -36,8 +36,8 @@ pub(super) struct Value {
     pub containers: Vec<ValueId>,
     /// The values that share a ticket with it, itself included.
     pub bundled_with: Vec<ValueId>,
-    /// It has been in an open ticket, or inside a value that has, so any host may be its witness.
-    was_in_open_ticket: bool,
+    /// Its witnesses, past and present. For an open ticket, one may be a host that it never reached.
+    witnesses: Machines,
     /// A value around it was lost, at whatever depth.
     is_inside_lost: bool,
     /// When it last had a reason to stay.
@@ -70,12 +70,18 @@ impl Oracle {
         self.value(id).inner.clone().iter().for_each(|inner| self.touch(inner.value, machines));
     }
 
-    pub(super) fn note_bundled(&mut self, handles: &[Handle], is_open: bool) {
+    pub(super) fn note_bundled(&mut self, handles: &[Handle]) {
         for handle in handles {
             self.value(handle.value).bundled_with.extend(handles.iter().map(|other| other.value));
         }
-        if is_open {
-            self.mark_within(handles.to_vec(), |value| &mut value.was_in_open_ticket);
+    }
+
+    fn note_witnesses(&mut self, cluster: &Cluster, id: ValueId) {
+        let value = self.value(id);
+        if !value.inner.is_empty() {
+            let nodes = (0..cluster.machines.len()).filter_map(|machine| cluster.node(machine));
+            let named: Vec<NodeId> = nodes.flat_map(|node| node.witnesses_of(id)).collect();
+            value.witnesses |= machines(cluster, &named);
         }
     }
 
@@ -117,7 +123,7 @@ impl Oracle {
             touched: 0,
             containers: Vec::new(),
             bundled_with: Vec::new(),
-            was_in_open_ticket: false,
+            witnesses: 0,
             is_inside_lost: false,
             excused_at: cluster.now,
         };
@@ -302,6 +308,7 @@ impl Oracle {
                 && keepers.iter().all(|keeper| !self.lost.contains(keeper));
             let on_keepers = machines(cluster, keepers);
             self.note_copying(*id, on_keepers);
+            self.note_witnesses(cluster, *id);
             let value = self.value(*id);
             if !settled || value.freed || (value.exposed.is_none() && value.relied_on == on_keepers)
             {
@@ -406,8 +413,7 @@ impl Oracle {
         if !value.was_lost || value.lost_thrice {
             return;
         }
-        let is_witnessed_anywhere = value.was_in_open_ticket && !value.inner.is_empty();
-        let reach = if is_witnessed_anywhere { Machines::MAX } else { self.reach_of(value) };
+        let reach = self.reach_of(value) | value.witnesses;
         let upsets = self.lost.union(&self.drained).filter(|node| {
             reach & machines(cluster, &[**node]) != 0 && !value.gone_before.contains(node)
         });

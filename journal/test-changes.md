@@ -111,7 +111,7 @@ forgets the old free only if a copy exists when the load ends, here at 63.5 s. A
 answer, and would not excuse every lost value. The load does ignore the next owner's `Gone` when it spends, so the user learns of the
 loss only at the fetch. The oracle is unchanged, and the seed still fails.
 
-## The oracle again: changes that await a second reader
+## The oracle again, as its author tells it
 
 **Seed 7832: a late load whose value is lost before it ends.** The trace was read a third time. At 23.55 s the owner had a
 copy and listed the loader, its backup had one too, and no node discarded either: they crashed at 24.43 and 24.51 s. The old rule
@@ -148,3 +148,23 @@ They must really have the bytes, in the number due, and it fails if one of them 
 **Seed 273354 (`--ambush --plots`): the simulated driver broke the rule for links.** A repeated segment left a frame of 2 MB half read, and the link stuck for good.
 A driver must connect again when an acknowledgement is overdue, and the real one does. The simulated one took any frame from the peer as enough, and the peer's
 repeats came every 2 s. It now counts only a higher acknowledgement, as the real one does. The oracle is unchanged.
+
+## A second reader, on those changes and the check's
+
+| Change | Verdict |
+| --- | --- |
+| Seed 7832 | Rightly more lenient. A value need only survive "the loss of either" keeper, and both crashed. The handle was good at a moment during the load, and its `ValueLost` still needs two losses. |
+| The third loss may be of any host | **Weaker, now repaired.** The limit is a container that "loses both keepers and its witness too". The oracle now asks the keepers whom they have appointed. |
+| Freed contents that come back | Right. A free under a holder is still caught when it happens, and the revived copies must keep every promise. |
+| `NoBackup` for a ticket | Right in the simulator: the lost hosts are the cause, as for a put. **Weaker in the model, now repaired:** it excused every kind of ticket, and with backups off too. |
+| Silent hosts; abandoned loads; tickets of containers | Stricter. Contents share a stored container's deadline and get no 15 s of their own. |
+| The model records a lone owner's spends before it looks for stuck calls | As strict. The operator's command does wait for that, and the search goes on from there. |
+| The trap of 64 gaps | The bound rose with the system's. One count could not show that growth had stopped, so it must now stay 64 from the 40th loss to the 50th. The other traps only moved. |
+| The check: a worker paused in a load holds the value | Right when the load times out or the worker is expelled: it is a live holder that hasn't heard. **Weaker, now repaired,** for a load that was refused: a running node lets go at once. A full-size record keeps its verdict. |
+| The check: a crowd's value may wait for any silent host, and its memory is allowed for that long | Right: its handles wander, so any host "may hold" it. But a small leak hides more easily in the larger sum, and shows only in the listings and when idle. |
+| The check: flushes, `HandleExpired`, a container's hosts | Stricter. So is the removal of the tolerance for a timed-out load that had spent its ticket. |
+
+The first repair of the witness rule counted only witnesses that had *heard*, and was wrong: 8 of 50,000 seeds failed, and pass
+once an appointed witness counts. In those that were read, it was already dead or paused. They do show that `dumps` returns as soon as a silent witness
+is expelled, without waiting for the next, so the two keepers' loss just then takes the contents. With the repair, the 133 kept seeds play out as before, all 25 flaws are caught,
+and seeds 0 to 9,999 pass with `--plots`. Of 40,000 with `--ambush --plots`, 16197, 27840 and 32851 failed, as they did without the repair.

@@ -101,3 +101,21 @@ def test_a_crowds_value_waits_only_for_a_handle_that_was_lost(
         2: [[killed_at, "read", KEY, killed_at, None]] if killed_at else [],
     }
     assert violations(events, [killed(2, killed_at)] if killed_at else []) == expected
+
+
+@pytest.mark.parametrize(
+    ("error", "listed_at", "late"),
+    [("Timeout", 45, False), ("Timeout", 47, True), ("HandleExpired", 45, True)],
+)
+def test_a_paused_loader_holds_a_value_only_if_it_may_have_been_given_it(
+    violations, error, listed_at, late
+):
+    made = [*put(1), [1, "ticket", "t", KEY, "expiring", None, 2], [1, "issued", "t", True]]
+    subject = {"id": "t", "key": KEY, "kind": "expiring", "turn": "first"}
+    events = {
+        0: [*made, [1, "drop", KEY]],
+        1: [[listed_at, "listed", listed_at, {"": ["v1"]}, {}]],
+        2: [[31, "fail", "loads", subject, 2, error, ""]],
+    }
+    pause = Fault("pause-worker", 2, 31, [2], slot=2)
+    assert violations(events, [pause]) == ["still listed"] * late

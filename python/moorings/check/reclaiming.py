@@ -9,7 +9,7 @@ from math import inf
 import numpy
 
 from . import values
-from .causes import EXPELLED_BY_S, RECLAIM_S, SETTLE_S, Causes
+from .causes import EXPELLED_BY_S, RECLAIM_S, SETTLE_S, WAITS, Causes
 from .crowd import LIFE_S
 from .history import History, Ticket, Value, Worker
 from .load import RELAY_NOTE_S
@@ -125,10 +125,12 @@ class Reclaiming:
 
     def paused_loads(self) -> Iterator[tuple[Worker, Value, float, float]]:
         """A worker that is paused in the middle of a load may have a handle without knowing it."""
-        for worker, _, _, call, subject, began, ended, *_ in self.history.failures:
+        for worker, host, _, call, subject, began, ended, error, _ in self.history.failures:
             if worker and call == "loads" and subject["turn"] != "stranger":
                 value = self.history.values.get(subject["key"])
-                if value and self.causes.stalled(worker, began, ended):
+                # A node that refuses a load lets go at once, unless it is paused itself.
+                listed = error in (*WAITS, "Expelled") or self.causes.isolated(host, began, ended)
+                if value and listed and self.causes.stalled(worker, began, ended):
                     yield worker, value, began, ended
 
     def lost_from_crowds(self) -> Iterator[tuple[Value, float]]:

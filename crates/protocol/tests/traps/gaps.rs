@@ -85,15 +85,17 @@ fn after_one_loss_a_returning_keeper_is_not_believed() {
 #[test]
 fn hosts_that_never_return_do_not_make_the_view_grow() {
     let (mut k, [_]) = cluster();
-    for _ in 0..40 {
+    for losses in 1..=50 {
         (0..2).for_each(|_| k.step(Step::Join));
         k.come_to_rest();
         let newest: Vec<NodeId> = k.view().members.keys().skip(1).copied().collect();
         newest.into_iter().for_each(|node| k.step(Step::Expel(node)));
         k.come_to_rest();
+        if losses >= 40 {
+            let foreign = k.view().groups.values().filter(|group| group.creator != NodeId(1));
+            assert_eq!(foreign.count(), 64);
+        }
     }
-    let foreign = k.view().groups.values().filter(|group| group.creator != NodeId(1));
-    assert_eq!(foreign.count(), 64);
 }
 
 #[test]

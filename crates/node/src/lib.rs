@@ -26,6 +26,7 @@ mod registry;
 mod repairs;
 pub mod report;
 mod session;
+mod shelf;
 mod slack;
 mod survey;
 mod workers;

@@ -10,7 +10,7 @@ use std::{
     thread,
 };
 
-use moorings_ipc::{Call, Outcome, Pin, Request, SHELF_SIZES};
+use moorings_ipc::{Call, Outcome, Request};
 use moorings_shm::{Window, page_bytes, sums};
 
 use crate::{
@@ -151,14 +151,7 @@ impl Worker {
     }
 
     fn allocate(&self, len: u64, wait: Wait) -> Result<Buffer> {
-        let session = self.session();
-        if SHELF_SIZES.contains(&len)
-            && let Some((number, offset)) = session.shelf.take(self.worker_id().index)
-        {
-            session.request(|outbox| outbox.push(&Request::Taken { number, len }, false))?;
-            return Buffer::new(session, Pin::from_shelf(number, offset, len));
-        }
-        match session.call(Call::Allocate { len }, "room in the store", wait)? {
+        match self.session().call(Call::Allocate { len }, "room in the store", wait)? {
             Outcome::Pinned(pin) => Buffer::new(self.session(), pin)?.truncate(len),
             _ => Err(nonsense("the node's answer to a put")),
         }

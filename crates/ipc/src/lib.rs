@@ -1,7 +1,7 @@
 //! What a worker and its node say to each other.
 //!
 //! A worker connects to the node's Unix socket, sends a [`Hello`] and gets a [`Welcome`], with
-//! five descriptors: its session, the node's arena and shelf, and the two of its doorbell. From then on
+//! four descriptors: its session, the node's arena, and the two of the node's doorbell. From then on
 //! both sides use the session's three rings: [`Request`]s one way, [`Delivery`]s and [`Notice`]s
 //! the other.
 //! Everything is postcard behind a little-endian `u32` length.
@@ -11,7 +11,7 @@
 
 pub mod frame;
 
-use std::{ops::RangeInclusive, path::PathBuf, time::Duration};
+use std::{path::PathBuf, time::Duration};
 
 use moorings_protocol::{CallId, ClusterId, Handle, Handles, Ticket, WorkerId};
 use serde::{Deserialize, Serialize};
@@ -21,9 +21,6 @@ pub const VERSION: u32 = 3;
 
 /// A longer message body travels as a [`Call::Wrap`]ped value, so that it delays nobody else.
 pub const MAX_INLINE_BODY: usize = 32 << 10;
-
-/// A put of one of these sizes first looks for room on the node's shelf.
-pub const SHELF_SIZES: RangeInclusive<u64> = 256 << 10..=2 << 20;
 
 /// A message with no more slack than this is never delayed.
 pub const LEAST_SLACK_MS: u8 = 4;
@@ -82,12 +79,6 @@ pub struct Pin {
     pub len: u64,
 }
 
-impl Pin {
-    pub fn from_shelf(number: u32, offset: u64, len: u64) -> Self {
-        Self { id: 1 << 63 | u64::from(number), offset, len }
-    }
-}
-
 /// From worker to node. A request that names a handle which the worker does not hold is garbage.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request<'a> {
@@ -105,11 +96,6 @@ pub enum Request<'a> {
     Duplicate(Handle),
     /// Turns one listed handle into a carried one. Sent while the whole fetch is still pinned.
     Carry(Handle),
-    /// The worker has taken this room from the shelf, and keeps `len` bytes of it pinned.
-    Taken {
-        number: u32,
-        len: u64,
-    },
     /// Only the first `len` bytes of this allocation are written so far. Saying so lets a put start,
     /// and its backup follow, while the worker is still copying.
     Written {

@@ -5,14 +5,11 @@ use std::{mem::take, time::Duration};
 use moorings_protocol::{CallId, Time, WorkerId};
 use moorings_shm::{BlobMut, Room, Store, store::Usage};
 
-use crate::shelf::Shelf;
-
 /// How long a large put may keep smaller ones from the room that comes free. It may never fit.
 const LONGEST_HOLD: Duration = Duration::from_secs(5);
 
 pub struct Allocator {
     store: Store,
-    pub shelf: Shelf,
     capacity: u64,
     /// The most that an allocation has been short of since the last eviction.
     shortfall: u64,
@@ -35,8 +32,8 @@ struct Refused {
 }
 
 impl Allocator {
-    pub fn new(store: Store, shelf: Shelf) -> Self {
-        Self { capacity: store.usage().capacity, store, shelf, shortfall: 0, largest_refused: None }
+    pub fn new(store: Store) -> Self {
+        Self { capacity: store.usage().capacity, store, shortfall: 0, largest_refused: None }
     }
 
     pub fn capacity(&self) -> u64 {
@@ -44,20 +41,12 @@ impl Allocator {
     }
 
     pub fn usage(&self) -> Usage {
-        let (usage, spare) = (self.store.usage(), self.shelf.bytes());
-        Usage { used: usage.used - spare, warm: usage.warm + spare, ..usage }
-    }
-
-    pub fn review_shelf(&mut self, now: Time, may_write: impl Fn(u32) -> bool) {
-        self.shelf.review(&self.store, now, may_write);
+        self.store.usage()
     }
 
     pub fn allocate(&mut self, len: u64, room: Room) -> Option<BlobMut> {
         self.note_shortfall(self.usage().used.saturating_add(len).saturating_sub(self.capacity));
-        let blob = self.store.allocate(len, room).or_else(|| {
-            self.shelf.clear();
-            self.store.allocate(len, room)
-        });
+        let blob = self.store.allocate(len, room);
         if blob.is_none() {
             // Lengths are rounded up, so a refusal can come without a shortfall.
             self.note_shortfall(len);
@@ -72,7 +61,6 @@ impl Allocator {
         now: Time,
         is_open: impl Fn((WorkerId, CallId)) -> bool,
     ) -> Option<BlobMut> {
-        self.shelf.note_put(claim.len, now);
         let largest = (self.largest_refused)
             .filter(|r| now < r.claim.since + LONGEST_HOLD && is_open(r.claim.call));
         let larger = largest.filter(|r| r.claim.len > claim.len);
@@ -101,8 +89,7 @@ impl Allocator {
         take(&mut self.shortfall)
     }
 
-    pub fn give_free_memory_back(&mut self) {
-        self.shelf.clear();
+    pub fn give_free_memory_back(&self) {
         self.store.empty_pool();
     }
 }

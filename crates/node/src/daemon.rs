@@ -17,14 +17,12 @@ use tokio::{io::unix::AsyncFd, task, time};
 
 use crate::{
     Config,
-    allocator::Allocator,
     dispatcher::Dispatcher,
     door::Door,
     inbox::{Inbox, Input},
     names::Names,
     poller::{Poller, Source},
     registry,
-    shelf::Shelf,
 };
 
 const MOST_EVENTS: usize = 256;
@@ -74,11 +72,9 @@ impl Daemon {
         let host = Host::new(config.settings.clone(), profile, ClusterId(random()?));
         let names = Names::start(config.registry.clone(), inbox.clone())?;
         let registry = registry::start(&config, inbox.clone())?;
-        let (shelf, shelf_file) = Shelf::create()?;
-        let door = Door::open(&config, &store, shelf_file, &doorbell, inbox.clone())?;
-        let allocator = Allocator::new(store, shelf);
+        let door = Door::open(&config, &store, &doorbell, inbox.clone())?;
         let dispatcher =
-            Dispatcher::new(&config, host, allocator, transport.clone(), registry, names, poller);
+            Dispatcher::new(&config, host, store, transport.clone(), registry, names, poller);
         Ok(Self { dispatcher, transport, poll, inbox, inputs, doorbell, door })
     }
 

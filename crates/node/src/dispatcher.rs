@@ -14,7 +14,7 @@ use moorings_protocol::{
     Body, Change, Event, Host, HostEvent, Misuse, NodeId, RUN, RegistryReply, RegistryRequest,
     Time, ValueId, View, WorkerId,
 };
-use moorings_shm::{Wake, boottime};
+use moorings_shm::{Store, Wake, boottime};
 use moorings_transport::{self as transport, PullId, Transport};
 use smallvec::SmallVec;
 use tracing::{info, warn};
@@ -73,7 +73,7 @@ impl Dispatcher {
     pub fn new(
         config: &Config,
         host: Host,
-        allocator: Allocator,
+        store: Store,
         transport: Arc<Transport>,
         registry: mpsc::Sender<RegistryRequest>,
         names: Names,
@@ -83,7 +83,7 @@ impl Dispatcher {
             links: Links::new(transport.clone(), poller.clone()),
             workers: Workers::new(&config.settings, config.memory_bytes, poller),
             calls: Calls::new(config.settings.expel_after),
-            copies: Copies::new(allocator, transport.clone()),
+            copies: Copies::new(Allocator::new(store), transport.clone()),
             slack: Slack::new(config.slack_limit),
             view: None,
             now: boottime(),
@@ -191,7 +191,6 @@ impl Dispatcher {
             self.copies.seek(value, unsaved_bytes, &mut self.host);
             self.act();
         }
-        self.copies.allocator.review_shelf(self.now, |index| self.workers.has_session(index));
         self.copies.retry_repairs(self.now, &mut self.host);
         for (deadline, call) in self.calls.deadlines() {
             self.clerk().advance(call);
@@ -389,12 +388,6 @@ impl Dispatcher {
                     self.act();
                     self.links.schedule(link_delay, &mut self.host, self.now);
                 }
-            }
-            (Request::Taken { number, len }, _) => {
-                let shelf = &mut self.copies.allocator.shelf;
-                let room = shelf.hand_over(worker, number, len).ok_or(Misuse)?;
-                shelf.note_put(len, self.now);
-                self.workers.pin_taken(worker, number, room.freeze());
             }
             (Request::Written { pin, len, sums }, _) => {
                 self.workers.note_written(worker, pin, len, sums)?

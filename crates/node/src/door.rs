@@ -50,15 +50,14 @@ struct Porter {
     registry: Registry,
     settings: Settings,
     carry_limit: u64,
-    /// The arena, the shelf and the doorbell, which every worker gets after its session.
-    descriptors: [OwnedFd; 4],
+    /// The arena and the doorbell, which every worker gets after its session.
+    descriptors: [OwnedFd; 3],
 }
 
 impl Door {
     pub fn open(
         config: &Config,
         store: &Store,
-        shelf: OwnedFd,
         doorbell: &Doorbell,
         inbox: Inbox,
     ) -> io::Result<Self> {
@@ -77,7 +76,6 @@ impl Door {
             carry_limit: config.carry_limit,
             descriptors: [
                 store.as_fd().try_clone_to_owned()?,
-                shelf,
                 bell.try_clone_to_owned()?,
                 sleep.try_clone_to_owned()?,
             ],

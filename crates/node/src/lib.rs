@@ -26,7 +26,6 @@ mod registry;
 mod repairs;
 pub mod report;
 mod session;
-mod shelf;
 mod slack;
 mod survey;
 mod workers;

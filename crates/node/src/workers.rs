@@ -249,16 +249,7 @@ impl Workers {
         Some(self.member(worker)?.pin(blob, start, len))
     }
 
-    pub fn pin_taken(&mut self, worker: WorkerId, number: u32, room: Blob) {
-        let id = Pin::from_shelf(number, room.offset(), room.len()).id;
-        self.sessions.entry(worker).and_modify(|session| _ = session.pins.insert(id, room.into()));
-    }
-
-    pub fn has_session(&self, index: u32) -> bool {
-        self.sessions.keys().any(|worker| worker.index == index)
-    }
-
-    /// Like [`Self::pin`], for reading.
+    /// The same, for reading.
     pub fn lend(&mut self, worker: WorkerId, blob: Arc<Blob>, start: u64, len: u64) -> Option<Pin> {
         let pin = self.pin(worker, blob, start, len)?;
         if self.settings.has(Flaw::ReusePinned) {

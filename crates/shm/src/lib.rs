@@ -13,7 +13,6 @@ pub mod heap;
 mod mapping;
 mod ring;
 mod session;
-mod shelf;
 pub mod socket;
 pub mod store;
 pub mod sums;
@@ -26,7 +25,6 @@ pub use doorbell::{Bellpull, Doorbell, Wake};
 pub use ring::{Corrupt, RING_BYTES, Signal};
 use rustix::time::{ClockId, clock_gettime};
 pub use session::{Inlet, NodeSession, Outlet, WorkerEnds, WorkerSession};
-pub use shelf::{SHELF_BYTES, Shelf};
 pub use store::{Blob, BlobMut, Room, Store, Usage};
 
 /// About what a node takes to move a megabyte.

@@ -89,24 +89,3 @@ fn a_stopped_node_leaves_only_the_arrays_that_workers_keep() {
 fn resident_bytes(file: &std::fs::File) -> usize {
     std::os::unix::fs::MetadataExt::blocks(&file.metadata().unwrap()) as usize * 512
 }
-
-#[test]
-fn a_put_finds_room_while_its_node_is_paused_and_that_room_comes_back() {
-    let cluster = Cluster::start(2, &[]);
-    let worker = cluster.worker(0, "a");
-    let first = put(&worker, &pattern(1, MB));
-    // The node stocks its shelf once it has warm pages.
-    thread::sleep(Duration::from_millis(2500));
-    cluster.signal(0, Signal::STOP);
-    let mut draft = worker.create(MB, within_ms(100)).unwrap();
-    assert!(worker.create(MB, within_ms(100)).is_err(), "there is only one such room");
-    cluster.signal(0, Signal::CONT);
-    draft.bytes_mut().copy_from_slice(&pattern(2, MB));
-    let second = draft.seal(b"", "", patient()).unwrap();
-    let others: Vec<_> = (3..40).map(|seed| (seed, put(&worker, &pattern(seed, MB)))).collect();
-    for (seed, handle) in [(1, first), (2, second)].into_iter().chain(others) {
-        assert_holds(&handle, &pattern(seed, MB));
-    }
-    drop(draft);
-    cluster.await_empty();
-}

@@ -64,7 +64,7 @@ impl Vandal {
         let len = socket::receive(&stream, &mut answer, &mut descriptors).unwrap();
         let (welcome, _): (Result<Welcome, Failure>, _) =
             frame::decode(&answer[..len]).unwrap().expect("the node has died");
-        let [session, _arena, _shelf, bell, sleep] = descriptors.try_into().unwrap();
+        let [session, _arena, bell, sleep] = descriptors.try_into().unwrap();
         let id = welcome.unwrap().worker;
         Self {
             id,

@@ -27,7 +27,7 @@ use std::{
 
 use moorings_ipc::{Call, Request, Welcome};
 use moorings_protocol::{self as protocol, CallId};
-use moorings_shm::{Arena, Bellpull, Connection, Shelf, Signal, WorkerSession, boottime, fork};
+use moorings_shm::{Arena, Bellpull, Connection, Signal, WorkerSession, boottime, fork};
 
 pub(crate) use self::{
     background::Completer,
@@ -56,7 +56,6 @@ pub(crate) enum End {
 pub(crate) struct Session {
     pub welcome: Welcome,
     pub shared: Arc<WorkerSession>,
-    pub shelf: Shelf,
     connection: Arc<Connection>,
     pub next_serial: AtomicU64,
     /// A thread is waiting for the node to confirm that the worker has left.
@@ -85,15 +84,14 @@ impl Session {
     pub fn open(
         welcome: Welcome,
         connection: Arc<Connection>,
-        [session, arena, shelf, bell_event, bell_state]: [OwnedFd; 5],
+        [session, arena, bell_event, bell_state]: [OwnedFd; 4],
     ) -> io::Result<Arc<Self>> {
         let ends = WorkerSession::open(session.as_fd(), Bellpull::open([bell_event, bell_state])?)?;
-        let (arena, shelf) = (Arena::open(arena)?, Shelf::open(shelf.as_fd())?);
+        let arena = Arena::open(arena)?;
         let session = fork::watched(|| {
             Ok(Self {
                 welcome,
                 shared: ends.session,
-                shelf,
                 connection,
                 next_serial: AtomicU64::new(1),
                 leaving: AtomicBool::new(false),

@@ -94,19 +94,6 @@ impl BlobMut {
         Prefaulter(self.0.clone())
     }
 
-    /// Gives back all but the first `len` bytes, which must be over a page.
-    pub fn truncate(mut self, len: u64) -> Self {
-        let lease = Arc::get_mut(&mut self.0).expect("nothing has been made from it");
-        let page_bytes = crate::page_bytes() as u64;
-        assert!(page_bytes < len && len <= lease.len);
-        let [kept, all] = [len, lease.len].map(|len| len.next_multiple_of(page_bytes));
-        if kept < all {
-            lease.store.shared().release(lease.offset + kept, all - kept);
-        }
-        lease.len = len;
-        self
-    }
-
     pub fn fill(self) -> Filling {
         Filling(Prefix { lease: self.0, len: 0 })
     }

@@ -200,13 +200,6 @@ impl Ledger {
         self.free.insert(pages);
     }
 
-    pub fn has_spare_huge_page(&mut self) -> bool {
-        let has_plenty = self.capacity >= LEAST_CAPACITY_TO_WARM && self.used < self.capacity / 2;
-        let is_warm = self.warm.shortest_of_at_least(HUGE_PAGE_BYTES).is_some();
-        self.wants_warming |= has_plenty && !is_warm;
-        has_plenty && is_warm
-    }
-
     pub fn wants_warming(&self) -> bool {
         self.wants_warming
     }

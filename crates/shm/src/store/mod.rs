@@ -21,8 +21,6 @@ pub use blob::{Blob, BlobMut, Filling, Prefaulter, Prefix};
 use file::MappedFile;
 use ledger::Ledger;
 
-use crate::SHELF_BYTES;
-
 /// Warm pages go back to the system after lying unused for one to two of these.
 const SWEEP_PERIOD: Duration = Duration::from_secs(3);
 /// Addresses cost nothing, so there are enough that fragmentation does not use them up.
@@ -115,19 +113,6 @@ impl Store {
             self.shared().wake_reclaimer.notify_one();
         }
         Some(BlobMut::new(self.clone(), offset?, len))
-    }
-
-    /// [`SHELF_BYTES`] of warm pages, if the store has plenty of room. Otherwise it may warm some.
-    pub fn allocate_spare(&self) -> Option<BlobMut> {
-        let is_ready = {
-            let mut state = self.shared().lock();
-            let is_ready = state.ledger.has_spare_huge_page();
-            if state.ledger.wants_warming() {
-                self.shared().wake_reclaimer.notify_one();
-            }
-            is_ready
-        };
-        is_ready.then(|| self.allocate(SHELF_BYTES, Room::Saved)).flatten()
     }
 
     pub fn usage(&self) -> Usage {

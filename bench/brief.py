@@ -45,6 +45,14 @@ def brief(result: dict) -> dict:
     if "load_fetch_ms" in result:  # Up to 10 KB, 100 KB and 1 MB.
         line["fetch_p50_p99"] = [[r["p50"], r["p99"]] for r in result["load_fetch_ms"].values()]
         line["store_mb"] = result["memory_over_time"][-1]["shared_bytes"] / 2**20
+    if "load_fetch_ms" in result and not result["options"]["fault"]:
+        samples, at_rest = result["memory_over_time"], result["node_private_bytes_at_rest"]
+        line["handles"] = result["handles_listed"]
+        line["handle_bytes_by_sample"] = [
+            (sample["private_bytes"] - at_rest) / sample["handles"] for sample in samples
+        ]
+        line["p99_by_tenth"] = result["p99_by_tenth_of_run_ms"]
+        line["puts"], line["remote_fetches"] = result["puts_per_s"], result["remote_fetches_per_s"]
     return line
 
 

@@ -135,7 +135,7 @@ Seed 8177 needed no change to the oracle. Leaving out either new rule (`NoTicket
 `part_of_a_value_can_be_fetched_while_its_owner_is_recovering_it` failed once, and then in 1 run of 24. Either expelled
 host can bring the value back, and the test then asked the first for its status, which rightly refuses until it is a
 member. `await_count` now asks again after that one refusal, within the same 15 s. Any other error still fails at once,
-and the last look is unchanged. It then passed 96 runs of 96. This awaits a second reader.
+and the last look is unchanged. It then passed 96 runs of 96.
 
 ## Two faults of the simulator itself
 
@@ -162,6 +162,9 @@ repeats came every 2 s. It now counts only a higher acknowledgement, as the real
 | The trap of 64 gaps | The bound rose with the system's. One count could not show that growth had stopped, so it must now stay 64 from the 40th loss to the 50th. The other traps only moved. |
 | The check: a worker paused in a load holds the value | Right when the load times out or the worker is expelled: it is a live holder that hasn't heard. **Weaker, now repaired,** for a load that was refused: a running node lets go at once. A full-size record keeps its verdict. |
 | The check: a crowd's value may wait for any silent host, and its memory is allowed for that long | Right: its handles wander, so any host "may hold" it. But a small leak hides more easily in the larger sum, and shows only in the listings and when idle. |
+| `await_count` asks again when the host is not a member | Right where the test expelled that host. **Weaker for every other caller, now repaired:** it would have sat out an expulsion with no cause. |
+| Seeds 16197 and 297630 | As strict. It covers only an offered copy, the heir must really have the bytes, and the duty to keep them passes to it. |
+| Seed 273354, the simulated driver | Right: the rule is now that of the node's own links. It can shift a seed's timing, so a kept seed need not tell its old story. All 25 flaws are still caught. |
 | The check: flushes, `HandleExpired`, a container's hosts | Stricter. So is the removal of the tolerance for a timed-out load that had spent its ticket. |
 
 The first repair of the witness rule counted only witnesses that had *heard*, and was wrong: 8 of 50,000 seeds failed, and pass

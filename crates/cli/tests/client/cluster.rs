@@ -6,6 +6,7 @@ use std::{
     io::{BufRead, BufReader},
     path::PathBuf,
     process::{Child, Command, Stdio},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
     time::{Duration, Instant},
 };
@@ -22,11 +23,16 @@ pub const RECLAIM: Duration = Duration::from_secs(15);
 pub struct Cluster {
     nodes: Vec<Child>,
     directory: TempDir,
+    first_was_expelled: AtomicBool,
 }
 
 impl Cluster {
     pub fn start(hosts: usize, flags: &[(&str, &str)]) -> Self {
-        let mut cluster = Self { nodes: Vec::new(), directory: TempDir::new().unwrap() };
+        let mut cluster = Self {
+            nodes: Vec::new(),
+            directory: TempDir::new().unwrap(),
+            first_was_expelled: false.into(),
+        };
         (0..hosts).for_each(|_| cluster.add_host(flags));
         cluster
     }
@@ -78,6 +84,7 @@ impl Cluster {
 
     /// Returns once the host `by` has the new view. Nodes' ids count up in the order of joining.
     pub fn expel(&self, host: usize, by: usize) {
+        self.first_was_expelled.fetch_or(host == 0, Relaxed);
         let expel = Operation::Expel { node: format!("n{}", host + 1) };
         operate(Some(&self.address(by)), expel, patient()).unwrap();
     }
@@ -105,9 +112,10 @@ impl Cluster {
     #[track_caller]
     pub fn await_count(&self, what: &str, expected: u64) {
         let start = Instant::now();
-        // The host may have been expelled, and it can't be asked until it has joined again.
+        // If the test expelled the first host, that can't be asked until it has joined again.
+        let may_be_out = self.first_was_expelled.load(Relaxed);
         let is_there = || match self.try_count(what) {
-            Err(error) if error.message.contains("not in a cluster now") => false,
+            Err(error) if may_be_out && error.message.contains("not in a cluster now") => false,
             count => count.unwrap() == expected,
         };
         while !is_there() && start.elapsed() < RECLAIM {

@@ -12,13 +12,14 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [Keepers and copies](keepers.md): one list of keepers and one way to pull, in place of four mechanisms.
 - [Membership](membership.md): polling leases, and where 30 s really falls.
 - [Losing both keepers](losing-both-keepers.md): how contents and open tickets come back with a value.
-- [Memory for each handle](bookkeeping-memory.md): hash tables that are mostly empty, and what a heap profile added.
+- [Memory for each handle](bookkeeping-memory.md): hash tables that are mostly empty, what a heap profile added, and keeping it flat.
 - [CPU for each handoff](handoff-cpu.md): already under 4 µs, and a B-tree that lost.
 - [The registry](registry.md): compare-and-swap in a directory with no locks, and in etcd.
 
 ## Moving and keeping bytes
 
 - [How a worker talks to its node](worker-transport.md): rings against a socket, and three ways to copy a put in.
+- [A handoff's cache misses](cache-misses.md): a small regression, reading ahead, and a search for slow turns.
 - [The store](store.md): reusing warm pages, and still giving memory back.
 - [Bulk transfer](bulk-transfer.md): page faults, why `sendfile` lost, and going round a silent source.
 - [A value that everyone fetches](broadcast.md): passing it on from host to host, chunk by chunk.

@@ -31,9 +31,9 @@ made that 132. So we stopped guessing and ran one of the 60 nodes under `heaptra
 
 We also suspected the allocator. `malloc_trim` in a loaded node gave back 120 KB of 7.5 MB, so we left it alone.
 
-## Where it stands
+## The first round
 
-At about the limit, and not shown to be under it. None of these runs held the full rate.
+It ended at about the limit, and was not shown to be under it. None of these runs held the full rate.
 
 | build | run | handles at the end | private MB of 60 nodes, first and last | bytes a handle |
 | --- | --- | --- | --- | --- |
@@ -49,6 +49,46 @@ At about the limit, and not shown to be under it. None of these runs held the fu
 The last step should save about 5 bytes a handle, but its one run does not show it; other changes to the node
 came in with it. In the 90 s run, the growth fell from 10 MB in the first ten seconds to 1 MB in the last.
 Next would be the sessions' sets of workers, which could be one set for the node, and the bulk connections' tasks.
+
+## The second round
+
+Runs of 300 s then gave 131 to 151 bytes, and rising. A profile's *peak* had misled us, because it comes when the workers drop everything
+at the end. So we cut `heaptrack`'s record at two moments of the run, and compared what was live. Nothing leaked. Hash tables
+had doubled because of their tombstones, and queues had kept the size of their worst burst.
+
+| KB in one node | before | after | how |
+| --- | --- | --- | --- |
+| holds, with what is reserved | 2,562 | 1,976 | 12 bytes a holder, so 64 a hold, and growth by quarters |
+| the workers that each session watches | 306 | 137 | sorted lists |
+| links' queues of received messages, and the queue of events | 286 | under 30 | they shrink after a burst |
+| holders beyond three | 221 | 145 | the smaller holder |
+| uncovered handoffs | 146 | 103 | [a queue](cache-misses.md) |
+
+Records moved into the dense table too. These runs all held the full rate, on a shared machine:
+
+| build | run | bytes a handle, first and last |
+| --- | --- | --- |
+| `e9b9af0` | 100 s | 103, 116 |
+| `80cbc80` | 90 s | 95, 102 |
+| `9ca349a`, which trims the heap | 300 s | 94, 104 |
+
+## Keeping it flat
+
+Each time that the machine stalls, every queue swells, and glibc keeps the pages. We gave half the nodes of a run each cure.
+
+| | private KB of a node, with the cure | without |
+| --- | --- | --- |
+| `malloc_trim` every 10 s: mean growth across one stall | 384 | 347 |
+| **the same, with less spare at the end of each thread's heap**: median after 40 s and 280 s | 6,218, 6,332 | 6,318, 6,704 |
+
+So the trim alone did nothing, as in the first round: it leaves the end of a thread's heap alone. We did not try the lower limits without
+it, nor another allocator. A trim takes about 0.2 ms.
+
+**It is not shown to be flat over an hour.** The 300 s run was still gaining 0.55 bytes every 30 s, in a straight line that would pass
+128 in under half an hour. To see whether that line bends, we aged 12 nodes with the same 50,000 handles each, 6.5 times the puts for each,
+and values that live 10 s and not 65. A node's growth was 4,186 KB at the start, 4,822 after 50 s, 4,917 after 90 s and 4,936 after 150 s.
+So it levels off after about nine lifetimes of a value, which is ten minutes at full load, and no leak goes with puts or handoffs. That would end
+near 107 bytes. What grows with the number of peers is tested less: a node gains a pooled connection about every 27 s, at 3 KB, up to 8 for each peer.
 
 ## The table of holds
 

@@ -3,7 +3,7 @@
 Two million handoffs a second on 8 nodes leaves a node's one thread 4 µs for each, sending and receiving
 together. We expected to have to remove allocations, tree look-ups and a second encoding to get there.
 
-We did not. With `moorings bench relay --native`, 8 nodes passed 1.98 million a second at 0.85 cores each, or 3.4 µs
+We did not, at first: [later we had to](cache-misses.md). With `moorings bench relay --native`, 8 nodes passed 1.98 million a second at 0.85 cores each, or 3.4 µs
 a handoff, while other work took most of the machine. That is one run of 6 s. Since the machine was shared,
 the rest of this page compares CPU time.
 

@@ -345,3 +345,10 @@ load's own add makes one. So the load said `HandleExpired`, both keepers were th
 ever cancel. Reading the code showed a second way: a change of backup dropped the wait. Every answer about a container now waits for the witnesses of
 its unconfirmed changes, and those outlast a change of backup.
 (`a_late_load_does_not_call_a_ticket_expired_while_its_witness_could_bring_it_back`, `a_cancel_still_waits_for_the_witness_when_the_backup_is_replaced`)
+
+## Not mended: seed 208099, a frame that is never acknowledged
+
+With `--ambush --plots`, one node repeats its last frame every 2 s for good. The peer has handled it, and no value or call is left, but the peer's bare
+acknowledgements never arrive. We read that from the trace, and the rest is inference: damage has left the peer's connection with a half-read frame, as in seed 273354,
+and the peer awaits nothing, so it never connects again. The simulator's connections go one way. The real ones go both ways, and a node answers on the connection that its
+peer has just dialed, so there the repeat would cure it. The seed still fails. It was the only one of 100,000 on that commit.

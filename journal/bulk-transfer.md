@@ -43,7 +43,7 @@ congestion control: this kernel's default is BBR, which paces a burst.
 So a socket that would get BBR gets Cubic, or Reno where only root may have Cubic. Any other default
 is left alone, and so are the buffers.
 
-## `sendfile` lost
+## `sendfile` lost, and then won
 
 The first version lent the store's pages to the socket (0dbf1a1, removed in 9f492e6). The socket refers
 to them after the call returns, so the source had to keep the value until the puller sent a receipt.
@@ -57,6 +57,14 @@ to them after the call returns, so the source had to keep the value until the pu
 We expected a clear win. But the source must read every byte for the CRC anyway, and that pays for the
 cache misses that make a copy expensive. With a tie, the simpler one wins: one `writev` for each chunk, no
 receipt, and no way for reused pages to reach the wire. A fast network card might change the result.
+
+That was the wrong test: one warm connection on a quiet machine. At full load the source's bytes are in another core's cache, and a
+transfer took 0.72 ms with `write` and 0.58 to 0.60 with `sendfile` (means of a quiet run each; fixing the buffers at 2 MB, or Reno, changed
+nothing). We then removed the reason for the tie. A worker sums a value of 256 KiB to 4 MiB just after copying it, a puller keeps the sums that
+it has checked, and the source reads nothing (61e2261). The sums now guard the value from the worker onwards.
+
+There is still no receipt. If a lent page is reused before it is sent, the puller finds a wrong sum and asks again. A socket can keep
+part of a huge page from being freed, so the store gives back a whole one whenever all of it is free.
 
 ## Page faults are the cost of a large pull
 

@@ -8,10 +8,8 @@ bytes, it waits for the copy, and the value has no backup.
 
 - **Always.** A 2 GB value would move at every handoff, whether or not the receiver reads it.
 - **Below a size**, which is `--carry-limit`. 0 is never, and 1 MiB is always for the values of `counts`.
-- **Only once the owner has freed it. This was not built.** By promise 3 an owner frees nothing that a live
-  worker holds, so that moment never comes. It would take a new step: the owner asks every holder's host to
-  confirm that it has the bytes, frees when all have, and deals with handles in flight and silent hosts
-  meanwhile. That would suit a store that is short of memory, and it needs its own model check.
+- **Only once the owner has freed it.** The owner still forgets a holder that has fetched. To pass the handle on, that holder first asks
+  to be listed again, and sends the bytes only if the value is gone. This is 66fa26c, removed in 0f7572a.
 
 ## The numbers
 
@@ -27,13 +25,21 @@ limit of 0.05 s. One build serves all three, so there is no losing commit.
 \* The machine's host took 3 to 10% of its CPU during this run or the one paired with it.
 The last run at 1 MiB did not hold its rate, and we can't say how much of that was the host.
 
+`counts` seldom passes on what it has read, so `bench/carrying.py` does: sole handles go along chains between 8 hosts, and all or a
+twentieth of their holders read them. These are thousands of handoffs a second, in three alternating runs of 1.5 s on a machine that others
+kept busy, so only large differences count. The maker drops its handle at once; when it keeps one, the figures are much the same.
+
+| | 8 KiB, all read | 8 KiB, a twentieth | 1 MiB, all read | 1 MiB, a twentieth |
+| --- | --- | --- | --- | --- |
+| never | 42, 47, 44 | 83, 79, 108 | 8.5, 8.6, 13.2 | 22, 29, 34 |
+| always | 34, 46, 57 | 66, 88, 108 | 8.7, 12.7, 7.7 | 21, 19, 15 |
+| once the owner has freed it | 17, 17, 11 | 86, 95, 45 | 5.9, 6.2, 3.6 | 29, 30, 20 |
+
 ## The choice
 
-The default stays at 16 KiB, but **these runs do not show that it helps**. Never carrying was the quickest,
-though 16 KiB had a p99 of 8 ms in [later, quieter runs](../docs/performance.md). Carrying everything was the
-slowest, and saved no memory. In `counts` a value has 100 holders and few of them fetch it, so the owner is
-never released early and most carried bytes go unread.
+Asking the owner lost: where every holder reads, the round trip in each `send` makes it 1.4 to 4 times slower, and `send` can then wait for a
+silent owner. It was not run on `counts`. Always carrying lost too, since it moves large values that nobody reads.
 
-Carrying should pay where each holder reads a small value and passes it on. No workload here does that, so
-that gain is reasoned and not measured. A job that passes on handles that it has read, to workers that will
-not read them, should try `--carry-limit 0`.
+The default stays at 16 KiB, but **no run shows that it is faster than never carrying**. We had expected a clear gain where all read. It stays
+because it costs nothing that we can measure at that size, and lets an owner free a small value, or be lost, without its readers noticing.
+A job that passes on handles that it has read, to workers that will not read them, should try `--carry-limit 0`.

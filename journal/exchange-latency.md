@@ -18,7 +18,7 @@ machines, so compare them through the floor. [Performance](../docs/performance.m
 
 The first run on each fresh machine is the slowest, probably because its memory has never been touched.
 
-## The wait is wake-ups
+## First guess: the wait is wake-ups
 
 Sending a message takes 0.45 ms under load (a third of what three relays add), and has three wake-ups. A relay
 of the floor has one, and takes 0.15 ms. An exchange has sixteen: the timer, two to get room, six to save,
@@ -62,11 +62,69 @@ because each bounds a wait that we know to exist, the first on hosts whose cores
 **The floor moved.** In the last pair, the idle floor's median was 1.75 ms in one checkout and 1.25 ms in the other,
 with the same code. We think that it depended on where malloc had put its buffer. The buffer is now on a page.
 
+## Timing each step
+
+The first guess was only half right. We put timestamps into a build of 21082e8 and followed 593 direct exchanges at full load.
+
+| step | mean, ms |
+| --- | --- |
+| the producer wakes, and packs the array | 0.44 |
+| it gets room from its node | 0.31 |
+| it copies | 0.32 |
+| the backup is told, and asks | 0.51 |
+| 1 MB goes to the backup | 0.78 |
+| the answer reaches the producer | 0.43 |
+| the handle reaches the consumer | 0.49 |
+| its node is told, and asks | 0.32 |
+| 1 MB goes to the consumer | 0.82 |
+| it wakes, and checks every byte | 0.50 |
+
+The slowest twentieth were slower in every step, by 1.1 to 3 times, and had no one cause. So the way to a shorter
+tail is a shorter path. The two transfers were the largest steps, and not, as we had thought, as cheap as the floor's.
+
+**Spinning lost.** If wake-ups were the cost, not sleeping should have removed it. One run each, in turn, with the seconds
+that the machine's cores waited for their host:
+
+| who spins, for values from 256 KiB | p50 | p99 | floor's p99 | waited |
+| --- | --- | --- | --- | --- |
+| nobody | 8.2, 4.8 | 28, 8.5 | 8.9, 3.7 | 63, 1.7 |
+| workers and nodes, without yielding | 5.2 | 12.1 | 4.5 | 4.7 |
+| the same, yielding | 4.6 | 8.6 | 4.1 | 1.4 |
+| workers only | 4.5 | 7.9 | 3.6 | 1.2 |
+| nodes only | 5.7 | 13.6 | 4.4 | 15 |
+
+A hop saved about 0.05 ms of its 0.15 to 0.2. The rest is running code whose memory has left the cache. A worker that yields to a
+busy simulation may also lose a whole turn. The workers' part is 8dcd1a5, removed in fef81d7; the nodes' was a throwaway patch.
+
+**The backup follows the copy** (74996c8). A worker starts its put before it copies, and says how far it has got. The backup gets ready
+meanwhile, and for a large value it receives the start while the worker copies the end.
+
+**Each chunk is summed once** (61e2261), by whoever has just written it, and the source then
+[lends its pages to the socket](bulk-transfer.md#sendfile-lost-and-then-won) without reading them.
+
+| both together, alternating | p50 | p99 | floor's p99 | waited | 2 GB put, as a share of a raw stream |
+| --- | --- | --- | --- | --- | --- |
+| before, 41b3158 | 5.6, 4.6, 4.5 | 16.5, 9.2, 7.0 | 6.0, 4.1, 3.5 | 29, 12, 28 | 0.66, 0.67, 0.63 |
+| after | 4.1, 3.7, 6.3 | 17.0, 6.1, 23.4 | 5.5, 3.5, 6.6 | 24, 5.6, 73 | 0.82, 0.97, 0.83 |
+
+That host was noisy, and these runs alone show a gain only for the 2 GB put. The median fell from 4.5 to 4.8 in every quiet run before to
+3.7 to 4.1 in every quiet run since. The price is that a backup sets room aside a little sooner, and holds it while a paused worker is in mid-copy.
+
+**A shelf lost.** The node kept 2 MiB ready, which a worker took with one compare-and-swap, to save the round trip for room
+(e7188a3, removed in 40c3693). Runs of 20 s, alternating:
+
+| | p50 | p99 | floor's p99 | waited |
+| --- | --- | --- | --- | --- |
+| without | 4.07, 3.76, 3.97, 7.6 | 9.5, 6.7, 7.4, 42 | 5.9, 3.5, 3.8, 9.9 | 1.5, 5.8, 8.1, 101 |
+| with | 3.85, 4.24, 3.58, 5.3 | 7.4, 8.9, 7.6, 14.5 | 4.0, 4.5, 4.0, 5.4 | 11, 23, 4.9, 89 |
+
+It may be worth 0.2 ms at the median, but the p99 stayed at 1.8 to 2.0 times the floor's. That does not pay for 250 lines and the
+only memory that every worker can write.
+
 ## Not built
 
-- **Pushing the backup's bytes**, or **starting the put while the worker still copies**, saves the same two wake-ups
-  either way: about 0.3 ms of 4.5, for a second way to transfer or a put in two stages.
+- **Fetching ahead**, when a handle arrives from a line of code whose values are usually fetched. It would save about 0.4 ms here, and in a real
+  model it would hide the whole transfer behind the computation, so it is the first thing to try next. But half of this benchmark's exchanges go
+  to a relay, which would then move 1 MB for nothing, and we would have been tuning the guess to that.
 - **Smoothing fan-out.** Each new value of the load goes to 100 workers at once, and we think that those bursts make
   much of the tail. Giving them slack would flatter this figure, and slow the broadcast that a real step waits for.
-- **Spinning** for an answer would save about ten. By our estimate it costs one to three cores at full load, and on
-  a host with two it would take the core that the answer needs.

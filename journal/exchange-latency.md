@@ -79,7 +79,7 @@ The first guess was only half right. We put timestamps into a build of 21082e8 a
 | 1 MB goes to the consumer | 0.82 |
 | it wakes, and checks every byte | 0.50 |
 
-The slowest twentieth were slower in every step, by 1.1 to 3 times, and had no one cause. So the way to a shorter
+The slowest twentieth were slower in every step, by 1.1 to 1.8 times, and had no one cause. So the way to a shorter
 tail is a shorter path. The two transfers were the largest steps, and not, as we had thought, as cheap as the floor's.
 
 **Spinning lost.** If wake-ups were the cost, not sleeping should have removed it. One run each, in turn, with the seconds

@@ -1,6 +1,6 @@
 //! Connections that carry the hosts' real bytes, and treat them worse than TCP would.
 
-use std::{cell::RefCell, rc::Rc, time::Duration};
+use std::{cell::RefCell, mem::replace, rc::Rc, time::Duration};
 
 use moorings_protocol::{NodeId, Time, wire};
 use rustc_hash::FxHashMap;
@@ -51,9 +51,22 @@ impl Default for Network {
 pub(super) struct Connection {
     from: NodeId,
     to: NodeId,
+    /// Absent if this is the way back on a connection that `to` dialed.
+    dialed_at: Option<Time>,
+    /// Some of its bytes have arrived, so `to` knows of it.
+    is_accepted: bool,
     last_arrival: Time,
     unread: Vec<u8>,
     closed: bool,
+}
+
+impl Connection {
+    fn open(from: NodeId, to: NodeId, dialed_at: Option<Time>) -> Shared {
+        let (is_accepted, last_arrival) = (dialed_at.is_none(), Time::ZERO);
+        let new =
+            Self { from, to, dialed_at, is_accepted, last_arrival, unread: vec![], closed: false };
+        Rc::new(new.into())
+    }
 }
 
 pub(super) type Shared = Rc<RefCell<Connection>>;
@@ -82,9 +95,10 @@ impl Cluster {
 
     pub(super) fn write(&mut self, machine: usize, to: NodeId) {
         let Some(from) = self.process(machine).node else { return };
+        let now = self.now;
         let peer = self.process(machine).peers.entry(to).or_default();
-        let new = Connection { from, to, last_arrival: Time::ZERO, unread: vec![], closed: false };
-        let connection = peer.connection.get_or_insert_with(|| Rc::new(new.into())).clone();
+        let dial = || Connection::open(from, to, Some(now));
+        let connection = peer.connection.get_or_insert_with(dial).clone();
         while let mut length @ 1.. = self.process(machine).host.unwritten(to).len() {
             if self.happens(self.network.mishaps.split) {
                 length = self.rng.usize(1..=length);
@@ -105,6 +119,9 @@ impl Cluster {
         connection.unread.extend(bytes);
         let mut read = 0;
         let mut works = self.process(machine).node == Some(connection.to);
+        if works && !replace(&mut connection.is_accepted, true) {
+            self.answer_on_new_connection(machine, connection.to, from);
+        }
         while works {
             match wire::decode(&connection.unread[read..]) {
                 Ok(None) => break,
@@ -157,6 +174,24 @@ impl Cluster {
         quiet.into_iter().for_each(|peer| self.reconnect(machine, peer));
     }
 
+    /// A node writes on the connection that its peer has just dialed, unless both dialed at once and
+    /// its own id is the lower. Here only a node that awaits nothing does so, since nothing else
+    /// would make it leave a stuck connection. The others are left to run out of patience.
+    fn answer_on_new_connection(&mut self, machine: usize, me: NodeId, dialer: NodeId) {
+        let now = self.now;
+        let process = self.process(machine);
+        let Some(Peer { connection: Some(present), .. }) = process.peers.get_mut(&dialer) else {
+            return;
+        };
+        let has_just_dialed =
+            present.borrow().dialed_at.is_some_and(|at| now < at + QUIET_LIMIT / 2);
+        let keeps_present = has_just_dialed && me < dialer;
+        if !keeps_present && !process.host.awaits_acknowledgement(dialer) {
+            *present = Connection::open(me, dialer, None);
+            process.host.reconnected(dialer);
+        }
+    }
+
     fn reconnect(&mut self, machine: usize, to: NodeId) {
         let now = self.now;
         let peer = self.process(machine).peers.entry(to).or_default();
@@ -193,5 +228,35 @@ impl Cluster {
             after += seconds_between(&mut self.rng, 0.001, 3.0);
         }
         self.plan(target, after, Input::Segment(connection.clone(), bytes));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use moorings_protocol::{GroupId, Message, Settings, ValueId};
+
+    use super::*;
+
+    #[test]
+    fn acknowledgements_that_vanish_into_a_half_read_frame_come_on_the_next_connection() {
+        for (sender, receiver) in [(0, 1), (1, 0)] {
+            let mut cluster = Cluster::started(0, 2, Settings::default());
+            let (from, to) = (cluster.add_worker(sender), cluster.add_worker(receiver));
+            let message = Some(Message::Unwanted(vec![ValueId::new(GroupId(1), 1); 10_000]));
+            let mut unread = Vec::new();
+            wire::encode(&wire::Frame { received: 0, sent: 0, view: 0, message }, &mut unread);
+            unread.truncate(100);
+            let way_back = &cluster.process(receiver).peers[&from.node].connection;
+            way_back.as_ref().unwrap().borrow_mut().unread = unread;
+
+            cluster.call(sender, |node| node.send(from, to, Vec::new(), Vec::new())).unwrap();
+            let mut is_waiting_after = |time: Duration| {
+                let until = cluster.now + time;
+                while cluster.step(until) {}
+                cluster.process(sender).host.awaits_acknowledgement(to.node)
+            };
+            assert!(is_waiting_after(QUIET_LIMIT / 2));
+            assert!(!is_waiting_after(QUIET_LIMIT * 2));
+        }
     }
 }

@@ -346,9 +346,28 @@ ever cancel. Reading the code showed a second way: a change of backup dropped th
 its unconfirmed changes, and those outlast a change of backup.
 (`a_late_load_does_not_call_a_ticket_expired_while_its_witness_could_bring_it_back`, `a_cancel_still_waits_for_the_witness_when_the_backup_is_replaced`)
 
-## Not mended: seed 208099, a frame that is never acknowledged
+## The simulator's: seed 208099, a frame that was never acknowledged
 
-With `--ambush --plots`, one node repeats its last frame every 2 s for good. The peer has handled it, and no value or call is left, but the peer's bare
-acknowledgements never arrive. We read that from the trace, and the rest is inference: damage has left the peer's connection with a half-read frame, as in seed 273354,
-and the peer awaits nothing, so it never connects again. The simulator's connections go one way. The real ones go both ways, and a node answers on the connection that its
-peer has just dialed, so there the repeat would cure it. The seed still fails. It was the only one of 100,000 on that commit.
+With `--ambush --plots`, one node repeated its last frame every 2 s. The peer had handled it, but its bare acknowledgements never arrived. We guessed at a
+half-read frame, and the connection's buffer confirmed it: at 66.7 s it had 170 bytes of a frame of 702, and each acknowledgement then added 16. The peer awaited nothing,
+so it never connected again. A real node answers on the connection that its peer has just dialed. The simulated one now does so
+([the change](test-changes.md#a-simulated-node-answers-on-a-new-connection)).
+
+## Not mended: seed 85231, contents lost when a cluster of two is lost during a drain
+
+**This loses data after two losses, where promise 1 says that the value comes back.** It was the one failure in 100,000 seeds with `--ambush --plots`.
+
+1. In a cluster of two, only an open ticket holds a container. There is no third host to be its witness. The value inside has the other host as its owner.
+2. One host is drained, the container's owner falls silent, and a third host joins. The drain makes the newcomer a keeper of both groups.
+   It is given the contents. Only the silent owner would have made it a witness.
+3. Both old hosts are expelled. Nothing holds the contents, so they are freed. Their group has no gap, since the newcomer had its inventory, so once it is empty it is retired.
+4. Either old host returns, with the container, the contents and the ticket. The ticket loads and the container can be fetched.
+   The contents have no owner to be offered to, so the host discards them, and their handle gives `ValueLost` for good.
+
+We first guessed that no user could see the free, because the returning host has its own copy, and that the oracle asked too much. That is true only while some other value
+keeps the group from being retired (`contents_that_a_drain_moved_and_freed_come_back_if_their_group_is_still_there`). Otherwise it is false, whichever host returns:
+the two `known_bug_` traps in [`witnesses.rs`](../crates/protocol/tests/traps/witnesses.rs) expect the failure, and will fail when it is mended.
+Running the seed on would have misled us. Its group is retired 0.4 s after the free, but its silent host then restarts empty, and no other check fails. So the oracle is unchanged, and the seed still fails.
+
+A cure was tried, and has not been adopted: when a group gets a new keeper, its backup also tells the newcomer the contents and the open tickets of each container that has any,
+ahead of its own inventories. With that, both traps end with the contents readable, and the seed passes.

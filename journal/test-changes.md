@@ -171,3 +171,16 @@ The first repair of the witness rule counted only witnesses that had *heard*, an
 once an appointed witness counts. In those that were read, it was already dead or paused. They do show that `dumps` returns as soon as a silent witness
 is expelled, without waiting for the next, so the two keepers' loss just then takes the contents. With the repair, the 133 kept seeds play out as before, all 25 flaws are caught,
 and seeds 0 to 9,999 pass with `--plots`. Of 40,000 with `--ambush --plots`, 16197, 27840 and 32851 failed, as they did without the repair.
+
+## A simulated node answers on a new connection
+
+**Seed 208099 (`--ambush --plots`).** The simulator's connections go one way, so a node that only acknowledged could write into a [half-read frame](bugs.md#the-simulators-seed-208099-a-frame-that-was-never-acknowledged)
+while its peer dialed again and again. A real node moves to the connection that its peer has just dialed, unless it has the lower id and dialed within the last second.
+The simulated one now does the same, with the same exception, but later and less often than the real one: only when bytes arrive on that connection, and only if it awaits no acknowledgement itself.
+One that does await one is left to its own 2 s of patience. The oracle is unchanged.
+
+We also tried moving in every case, as the real node does. Both seeds that we compared then differed from their old traces within 0.3 s, and 85231, a real bug, passed by luck.
+With the narrower rule 85231's trace is the same line for line. That of 208099 changes at 46 s, before it got stuck, so its passing proves little. Two things do:
+with the rule switched on only from 67 s the old story is told and the repeats stop, and a test in [`network.rs`](../crates/sim/src/cluster/network.rs) plants a half-read frame, and fails without the rule.
+
+**Seed 85231** changed no test. [The oracle was right](bugs.md#not-mended-seed-85231-contents-lost-when-a-cluster-of-two-is-lost-during-a-drain).

@@ -382,3 +382,52 @@ fn a_freed_container_that_comes_back_does_not_revive_its_contents() {
     others.into_iter().for_each(|other| k.drop(p, other));
     k.assert_all_freed();
 }
+
+/// In a cluster of two, a drain gives a newcomer the contents of a ticket's container, whose owner is
+/// silent. Both hosts are then expelled, the contents are freed, and one of the two returns.
+fn lose_both_during_a_drain(owner_returns: bool, keeps_group: bool) {
+    let (mut k, [o, b]) = cluster();
+    let (outer, inner) = nest(&mut k, o, b);
+    let ticket = k.issue(o, TicketKind::Open, outer);
+    k.drop(o, outer);
+    let neighbour = keeps_group.then(|| {
+        let neighbour = k.put(b, &[]);
+        k.issue(b, TicketKind::Open, neighbour)
+    });
+    k.step(Step::Drain(o.node));
+    k.settle();
+    k.step(Step::Join);
+    let [_, _, a] = k.workers();
+    k.settle_without(o);
+    k.expel(b);
+    k.step(Step::Join);
+    k.settle_without(o);
+    k.expel(o);
+    k.settle_without(o);
+    k.come_to_rest();
+
+    k.step(Step::Return(if owner_returns { o.node } else { b.node }));
+    k.come_to_rest();
+    k.call(a, Op::Load(ticket)).unwrap();
+    neighbour.into_iter().for_each(|other| _ = k.call(a, Op::Cancel(other)).unwrap());
+    assert_whole(&mut k, a, &[outer, inner]);
+}
+
+#[test]
+fn contents_that_a_drain_moved_and_freed_come_back_if_their_group_is_still_there() {
+    [true, false].into_iter().for_each(|owner| lose_both_during_a_drain(owner, true));
+}
+
+// These two show a bug that is not mended: see seed 85231 in journal/bugs.md.
+
+#[test]
+#[should_panic(expected = "has no group")]
+fn known_bug_contents_that_a_drain_moved_are_lost_though_the_containers_owner_returns() {
+    lose_both_during_a_drain(true, false);
+}
+
+#[test]
+#[should_panic(expected = "has no group")]
+fn known_bug_contents_that_a_drain_moved_are_lost_though_the_containers_backup_returns() {
+    lose_both_during_a_drain(false, false);
+}

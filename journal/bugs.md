@@ -353,9 +353,9 @@ half-read frame, and the connection's buffer confirmed it: at 66.7 s it had 170 
 so it never connected again. A real node answers on the connection that its peer has just dialed. The simulated one now does so
 ([the change](test-changes.md#a-simulated-node-answers-on-a-new-connection)).
 
-## Not mended: seed 85231, contents lost when a cluster of two is lost during a drain
+## Seed 85231: contents lost when a cluster of two is lost during a drain
 
-**This loses data after two losses, where promise 1 says that the value comes back.** It was the one failure in 100,000 seeds with `--ambush --plots`.
+This lost data after two losses, where promise 1 says that the value comes back. It was the one failure in 100,000 seeds with `--ambush --plots`.
 
 1. In a cluster of two, only an open ticket holds a container. There is no third host to be its witness. The value inside has the other host as its owner.
 2. One host is drained, the container's owner falls silent, and a third host joins. The drain makes the newcomer a keeper of both groups.
@@ -365,9 +365,8 @@ so it never connected again. A real node answers on the connection that its peer
    The contents have no owner to be offered to, so the host discards them, and their handle gives `ValueLost` for good.
 
 We first guessed that no user could see the free, because the returning host has its own copy, and that the oracle asked too much. That is true only while some other value
-keeps the group from being retired (`contents_that_a_drain_moved_and_freed_come_back_if_their_group_is_still_there`). Otherwise it is false, whichever host returns:
-the two `known_bug_` traps in [`witnesses.rs`](../crates/protocol/tests/traps/witnesses.rs) expect the failure, and will fail when it is mended.
-Running the seed on would have misled us. Its group is retired 0.4 s after the free, but its silent host then restarts empty, and no other check fails. So the oracle is unchanged, and the seed still fails.
+keeps the group from being retired. Otherwise it is false, whichever host returns.
+Running the seed on would have misled us. Its group is retired 0.4 s after the free, but its silent host then restarts empty, and no other check fails. So the oracle is unchanged.
 
-A cure was tried, and has not been adopted: when a group gets a new keeper, its backup also tells the newcomer the contents and the open tickets of each container that has any,
-ahead of its own inventories. With that, both traps end with the contents readable, and the seed passes.
+Now, when a group gets a new keeper, its backup also tells the newcomer the contents and the open tickets of each container that has any, ahead of its own inventories.
+Seeds 0 to 99,999 then pass with `--ambush --plots`. (`contents_that_a_drain_moved_outlast_both_hosts_of_a_cluster_of_two`)

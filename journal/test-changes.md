@@ -183,4 +183,4 @@ We also tried moving in every case, as the real node does. Both seeds that we co
 With the narrower rule 85231's trace is the same line for line. That of 208099 changes at 46 s, before it got stuck, so its passing proves little. Two things do:
 with the rule switched on only from 67 s the old story is told and the repeats stop, and a test in [`network.rs`](../crates/sim/src/cluster/network.rs) plants a half-read frame, and fails without the rule.
 
-**Seed 85231** changed no test. [The oracle was right](bugs.md#not-mended-seed-85231-contents-lost-when-a-cluster-of-two-is-lost-during-a-drain).
+**Seed 85231** changed no test. [The oracle was right](bugs.md#seed-85231-contents-lost-when-a-cluster-of-two-is-lost-during-a-drain).

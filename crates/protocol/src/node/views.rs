@@ -21,6 +21,7 @@ impl Node {
         let mut stand_ins = self.replace_peers(raised_barrier);
         self.awaiting_reports |= raised_barrier;
         self.void_mirrorings(&new_keepers);
+        new_keepers.iter().for_each(|group| self.brief_new_keepers(*group, &old));
         for &group in &new_keepers {
             self.take_up_role(group, new_owner.contains(&group), &old);
         }

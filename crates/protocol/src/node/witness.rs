@@ -16,7 +16,8 @@ use std::{
 
 use super::{Node, owner::Record};
 use crate::{
-    Flaw, GroupId, Handle, Holder, Message, NodeId, TicketId, TicketOp, Time, ValueId, holds::Grip,
+    Flaw, GroupId, Handle, Holder, Message, NodeId, TicketId, TicketOp, Time, ValueId, View,
+    holds::Grip,
 };
 
 /// What a keeper knows of one witness. The contents are on the link to it, at least.
@@ -91,6 +92,34 @@ impl Node {
         self.correct_tickets(to, value, &[]);
     }
 
+    /// A drain gives a group a third keeper. The owner may be silent, and may never have had a host
+    /// to be its witness, so a backup tells the newcomer too, ahead of its own groups' inventories.
+    pub(super) fn brief_new_keepers(&mut self, group: GroupId, old: &View) {
+        let (Some(before), Some(after)) = (old.groups.get(&group), self.view.groups.get(&group))
+        else {
+            return;
+        };
+        let Some(ledger) = self.ledgers.get(&group).filter(|_| after.backups().contains(&self.me))
+        else {
+            return;
+        };
+        let newcomers: Vec<NodeId> =
+            after.keepers.iter().copied().filter(|node| !before.keepers.contains(node)).collect();
+        let ticketed = ledger
+            .records
+            .keys_where(|value, record| !record.tickets.is_empty() && self.keeps_container(value));
+        for value in ticketed {
+            for &to in &newcomers {
+                self.appoint_witness(to, [value].into_iter());
+                let tickets = self.record(value).into_iter().flat_map(|record| &record.tickets);
+                let open = tickets.map(|(id, ticket)| TicketOp::Save(*id, ticket.ttl(self.now)));
+                for op in open.collect::<Vec<_>>() {
+                    self.tell(to, Message::WitnessTicket { token: None, value, op });
+                }
+            }
+        }
+    }
+
     /// The witnesses that must confirm a change to the container's open tickets.
     pub(super) fn ticket_witnesses(&self, value: ValueId) -> impl Iterator<Item = NodeId> {
         let witnesses = self.record(value).into_iter().flat_map(|record| &record.witnesses);
@@ -149,7 +178,11 @@ impl Node {
         value: ValueId,
         op: TicketOp,
     ) {
-        if self.view.owner_of(value) != Some(from) {
+        let keepers = self.view.group_of(value).map_or(&[][..], |group| &group.keepers);
+        let is_from_owner = keepers.first() == Some(&from);
+        let is_briefing =
+            !is_from_owner && keepers.contains(&from) && matches!(op, TicketOp::Save(..));
+        if !is_from_owner && !is_briefing {
             return;
         }
         if let Some(Witnessed { tickets, .. }) = self.witnessed.get_mut(&value) {
@@ -160,6 +193,10 @@ impl Node {
                 TicketOp::Spend(id) => _ = tickets.remove(&id),
                 TicketOp::Check(_) | TicketOp::Prepare(_) => {}
             }
+        }
+        // The owner corrects what the backup had out of date.
+        if is_briefing && self.witnessed.contains_key(&value) {
+            self.watch(value);
         }
         if let Some(token) = token {
             self.tell(from, Message::Mirrored { token });

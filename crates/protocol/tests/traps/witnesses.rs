@@ -384,7 +384,7 @@ fn a_freed_container_that_comes_back_does_not_revive_its_contents() {
 }
 
 /// In a cluster of two, a drain gives a newcomer the contents of a ticket's container, whose owner is
-/// silent. Both hosts are then expelled, the contents are freed, and one of the two returns.
+/// silent. Both hosts are then expelled, and one of the two returns.
 fn lose_both_during_a_drain(owner_returns: bool, keeps_group: bool) {
     let (mut k, [o, b]) = cluster();
     let (outer, inner) = nest(&mut k, o, b);
@@ -414,20 +414,8 @@ fn lose_both_during_a_drain(owner_returns: bool, keeps_group: bool) {
 }
 
 #[test]
-fn contents_that_a_drain_moved_and_freed_come_back_if_their_group_is_still_there() {
-    [true, false].into_iter().for_each(|owner| lose_both_during_a_drain(owner, true));
-}
-
-// These two show a bug that is not mended: see seed 85231 in journal/bugs.md.
-
-#[test]
-#[should_panic(expected = "has no group")]
-fn known_bug_contents_that_a_drain_moved_are_lost_though_the_containers_owner_returns() {
-    lose_both_during_a_drain(true, false);
-}
-
-#[test]
-#[should_panic(expected = "has no group")]
-fn known_bug_contents_that_a_drain_moved_are_lost_though_the_containers_backup_returns() {
-    lose_both_during_a_drain(false, false);
+fn contents_that_a_drain_moved_outlast_both_hosts_of_a_cluster_of_two() {
+    for keeps_group in [true, false] {
+        [true, false].into_iter().for_each(|owner| lose_both_during_a_drain(owner, keeps_group));
+    }
 }

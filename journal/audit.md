@@ -1,154 +1,149 @@
 # The audit
 
-The auditor wrote none of Moorings and read none of its code: only the requirements, the user's
-documents, `moorings check` and the nodes' logs. The method was to list each promise, find what checks
+Two auditors, one after the other, wrote none of Moorings and read none of its code for this: only the requirements,
+the user's documents, `moorings check`, and what it recorded. The method was to list each promise, find what checks
 it, and probe the rest with real processes and the real limits of 30 s and 15 s.
 
-**The 30-minute check of `6ad4143` was not clean.** Promises 1 to 4 held. Two of 853,135 values were
-freed late, for [a reason that is known and not fixed](#the-30-minutes).
+**On `1ced004`, 30 minutes near the full load were clean, and so were 8 separate machines.** The simulator then
+found one more loss of data, which `30f5ce4` mends for the case that it found. [Some things remain unchecked](#what-remains-unchecked).
 
 ## Each promise, and what checks it
 
 "The check" is [`moorings check`](checking.md), with its episodes by name. "Probe" is one of the
-tests in `tests/test_audit*.py`, which the audit added. Other names are files in `tests/`.
+63 tests in `tests/test_audit*.py`, none of which is expected to fail. Other names are files in `tests/`.
 
 | promise | checked by |
 | --- | --- |
 | **1. A saved value survives its owner or its backup** | The check: `restart` and `lose-in-turn`, just after a put. Probe: a keeper restarted as a 256 MB fetch begins. |
 | Fetches and puts go round a lost host at once | The check's 10 s timeouts. Probe: a put goes round a silent backup, and then its owner dies. |
-| Values get a new backup | Probes: four hosts down to one; 16 restarts in a row, each as soon as `stats` says that it is safe. |
-| A full store evicts nothing | `test_limits`. Probe: a full store under load loses a host, repairs once there is room, and loses another. |
+| Values get a new backup; a full store evicts nothing | Probes: four hosts down to one; 16 restarts in a row; a full store that loses two hosts in turn. `test_limits`. |
 | After `drain`, a host has no copy that matters | The check: `drain`. Probes: killed under load together with a second host; 16 drains in a row. |
-| Both copies lost is an error, and no hang | The check: `lose-two`. Probe: `fetch`, `fetch_rows`, `fetch_many` and `loads`, with no timeout. |
-| A value is back once either expelled host is | The check: `isolate-two`. Probes: owner or backup returns; a worker or only a pickle holds it. |
+| Both copies lost is an error, and no hang | The check: `lose-two`. Probe: every way to fetch or load, with no timeout. |
+| A value is back once either expelled host is, with its contents and open tickets | The check: `isolate-two`. Probes: owner or backup returns; a worker or only a pickle holds it, or its container. |
 | **2. The bytes that were written, or an error** | The check compares every word, also under `corrupt`. `test_values`. |
 | Arrays outlive a drop, an expulsion and their node | The check. Probes: the node ends while a neighbour is closed, forked, paused or expelled. |
-| An expelled worker's writes reach no value | The check. Probes: an open draft, and six workers frozen in a loop of puts, after the store has been filled afresh. |
+| An expelled worker's writes reach no value | The check. Probes: an open draft, and workers frozen in a loop of puts. |
 | Ids are never reused | The check. Probe: across a restored registry. |
 | **3. Nothing is freed while it is held or in flight** | The check: relays, nests and tickets under `delay`, `partial` and `one-way`. `test_processes`: unread for 45 s. |
-| Messages come once and in order; `flush` means arrived | The check numbers them all. Probe: bodies of up to 8 MB, flushed, and read after their sender's host is expelled. |
-| Each kind of ticket, `cancel` and `ttl` | The check and `test_tickets`. Probe: all kinds, after the maker's host has died. |
-| **4. Expelled after 30 s, for good** | The check: `pause-29`, `pause-33`, `busy`, `pause-host-*`, `isolate-long`. Probe: the first instant after 33 s, for carried, cached, own and remote handles, and by seven routes afterwards. |
+| Messages come once and in order; `flush` means arrived | The check numbers them all. Probe: flushed, and read after their sender's host is expelled. |
+| Each kind of ticket, `cancel` and `ttl` | The check and `test_tickets`. Probes: after the maker's host has died; ended on the last host. |
+| A load that timed out can be tried again | The check retries its loads. Probe: with either keeper silent. |
+| **4. Expelled after 30 s, for good** | The check: `pause-29`, `pause-33`, `busy`, `pause-host-*`, `isolate-long`. Probe: the first instant after 33 s, for carried, cached, own and remote handles. |
 | A dead node's workers get `Expelled` | The check. Probe: calls that were already waiting. |
-| A name has one live worker | `test_messages`. Probe: a rank that is killed and restarted on other hosts. |
-| Losing etcd costs nothing and expels nobody | The check: `registry-outage`, `registry-for-one`. Probes: the leader of three killed, or frozen, under load; all three dead for a minute; every node frozen for 40 s. |
-| An emptied or restored registry is refused | Probes: files and etcd; emptied, with older members, and with only older leases. |
-| **5. Memory is back in 15 s, as the system counts it** | The check: listings and `/proc`, under load and idle. Probes: a killed or stopped node whose workers live on. |
+| A name has one live worker | `test_messages`. Probe: a rank that is restarted on other hosts. |
+| Losing etcd loses nothing and expels nobody | The check: `registry-outage`, `registry-for-one`. Probes: the leader killed or frozen; all three dead for a minute; every node frozen. |
+| An emptied or restored registry is refused | Probes: files and etcd, in three states each. |
+| **5. Memory is back in 15 s, as the system counts it** | The check: listings and `/proc`, under load and idle. Probes: a dead node whose workers and their children live on. |
+| A silent host delays only what it keeps or may hold | The check. Probes: a host that once saw a value's container. |
 | Every error has a cause | The check. `test_limits` has each error's class. |
 | The other calls, and `LocalCluster` | `test_exchange`, `test_values`, `test_messages`, `test_carried`, `test_launcher`. Probe: `put_async`'s future. |
 | The commands, and the documents' examples | `test_commands`, `test_watching`, `test_run`, `test_demo`, `test_docs`, `test_guides`. |
 | Secrets, other users, etcd with TLS, garbage | `test_security` and [the attacks](garbage.md). The audit did not repeat these. |
-
-All 42 probes pass on `6ad4143`, on two cores, five at a time, in 277 s. They pass on `dcb944b` too. One more, added after the long
-run, shows its finding and is marked as expected to fail.
+| The figures | [The benchmark](../docs/performance.md), which the audit did not repeat. |
 
 ## Findings
 
-[Bugs](bugs.md) has the causes of those that were fixed, and also the ones that the simulator, the model checks and reading found.
+[Bugs](bugs.md) has the causes, and the rest of those that the simulator, the model checks and reading found.
 
 | found by | what a user would have seen | fix |
 | --- | --- | --- |
-| the check | A freed value was listed again while a spent ticket was loaded. | `613616d` |
-| the check | `PeerGone` for a live worker whose name could not be looked up in time. | `5da8105` |
+| a probe | **Wrong bytes.** After a registry was restored and the nodes restarted, an old ticket fetched a new value. | `9c17467` |
+| the check | **Lost data.** A load that timed out had spent its ticket, so the retry found the value freed. | `e98761b` |
 | the check | **Lost data.** A container came back with its host, but the value inside had been freed. | `40f54db` |
-| the check | When only one host could reach the registry, its puts failed and memory was late. | `f87102d` |
-| the check | With two of five hosts cut off, every put on a third failed for 31 s. | `f9dd910` |
-| [separate machines](separate-machines.md#faults) | 69 values seemed to be freed late. They were rightly held, and the judge was wrong twice. | `1330123`, [reviewed](test-changes.md) |
-| [separate machines](separate-machines.md#losing-a-machine-at-peak) | After one host was lost, `flush` failed for ever and waited for nobody. | `b1bd045` |
-| a probe | **Lost data.** A value held only by a pickle did not come back with its host. With both hosts dead, an unspent ticket gave `HandleExpired`, not `ValueLost`. Its fix was already on its way. | `21eb103` |
-| a probe | A dead node's 201 MB stayed, because one worker kept one array of 8 MB. | `b1bd045` if stopped, `425113e` if killed |
-| a probe | **Wrong bytes.** After a registry was restored and the nodes restarted, ids recurred, and an old ticket fetched a new value. | `9c17467` |
-| the check, at 1,000 workers | Nine puts blamed their backups with `NotSaved`, after waiting 9.6 s or more for the registry. | `6ad4143` |
-| [separate machines](separate-machines.md#faults), on `6ad4143` | A reusable ticket seemed to expire 7 ms before its cancel. The judge had not allowed for clocks that drift. The same record is now clean; the run was not repeated. | `b7bdb08`, [reviewed](test-changes.md) |
-| the 30 minutes | Two nested values were freed late, while a host that had no copy or handle was silent. | **none** |
-
-The wrong bytes were in the step after the promise. Nodes did notice a restored registry, and stopped,
-in all six probes. Nobody had asked what happens when the operator then starts them again.
-
-Three sentences in the documents claimed too much, and now say what happens. `moorings expel` does not
-void handles at once: a local fetch on a live host still worked just after it, and failed 2 s later.
-`under_replicated` stays 0 until a dead keeper is expelled. And only running nodes notice a restored registry.
+| probes | **Lost data.** A value held only by a pickle did not come back with its host. Later, nor did such a container. | `21eb103`, `21082e8` |
+| the simulator | **Lost data** after one loss: a returned container's contents were freed under a live handle (seed 34108). | `9ba4f4c` |
+| the simulator | **Lost data** after two: four ways to lose an open ticket or its contents, and one more during a drain (seed 85231). | `84e4b83`, `30f5ce4` |
+| the simulator | An ended ticket came back and held its value (seeds 8177, 145540 and 27840). | `21082e8`, `c1c179d`, `b34ffdb` |
+| a probe | A ticket that had ended on a lone host gave `ValueLost`, not `HandleExpired`. | `fe862d5` |
+| the first 30 minutes | Nested values were freed up to 8 s late, while a host that had no copy or handle was silent. | `21082e8` |
+| probes | A dead node's 201 MB stayed, because one worker kept one array of 8 MB, or had forked. | `b1bd045`, `425113e`, `40b5c4b` |
+| the check | A freed value was listed again, while a spent ticket was loaded or as its old owner returned. | `613616d`, `0033779` |
+| the check | Errors with no cause, or the wrong one: `PeerGone` for a live worker; failed puts when one host alone had the registry, or two were cut off; `NotSaved` for the registry's fault. | `5da8105`, `f87102d`, `f9dd910`, `6ad4143` |
+| [separate machines](separate-machines.md) | After one host was lost, `flush` failed for ever. | `b1bd045` |
+| [separate machines](separate-machines.md) | Nothing: 69 late frees and one early expiry were the judge's mistakes. | `1330123`, `b7bdb08`, [reviewed](test-changes.md) |
 
 ## The runs
 
-Three trials on `724d7a4` had 1,000 workers, 60 nodes and 120 to 130 s of load, with seeds 2, 3 and 4.
-The first found the nine puts above. The other two, with other faults, were clean.
-
 ### The 30 minutes
 
-It was run once, on `6ad4143`, on one machine with 32 cores:
+On one machine with 32 cores, with 1,000 workers on 60 nodes:
 
 ```sh
-moorings check --seed 1 --hosts 60 --workers 1000 --seconds 1800 --puts 460 --handoffs 50000
+moorings check --seed 1 --hosts 60 --workers 1000 --seconds 1800 --puts 460 --handoffs 50000 \
+    --handles 3300000 --forwards 200000
 ```
 
-It achieved 41,500 messages a second, a fifth of the full load. The machine was 34% idle on average,
-and 4% in its busiest 10 s, so a somewhat higher rate might have been held. Other tests shared it for the
-first minutes. The verdict:
+| commit | messages | live handles | puts | fetches | verdict |
+| --- | --- | --- | --- | --- | --- |
+| `6ad4143`, without the last two options | 74.7 million | thousands | 853,135 | 1,459,185 | **promise 5 broken twice**, and three times by today's judge |
+| `1ced004` | 380.3 million | 2.97 million | 1,675,107 | 2,414,791 | clean |
+
+The late values had waited for a silent [witness](losing-both-keepers.md#the-second-design-a-witness-that-holds-nothing), which now holds
+nothing. The second run had the same seed, and a [stricter judge](checking.md#closing-the-judges-gaps). Its median second had 183,219 of the 200,000 forwards
+that were offered. With the relays and other messages it averaged 211,000 a second. The verdict:
 
 ```text
-Checked: 280,656 arrays kept after a drop, 1,654 bits flipped on the wire, 538 expulsions, 1,459,185 fetches, 902 idle memory samples, 358 listings judged, 109,094 memory samples under load, 74,680,478 messages, 853,135 puts, 237,435 relays, 191,214 tickets loaded, 72,262 uses of an expelled worker's handles, 1,608 workers, 42 workers that outlived a pause or a busy spell
+Checked: 473,931 arrays kept after a drop, 2,178 bits flipped on the wire, 538 expulsions, 2,414,791 fetches, 183,219 forwards in the median second, 2,971,350 handles in the median second, 836 idle memory samples, 357 listings judged, 109,220 memory samples under load, 380,344,118 messages, 1,675,107 puts, 234,108 relays, 191,439 tickets loaded, 84,793 uses of an expelled worker's handles, 1,608 workers, 42 workers that outlived a pause or a busy spell
 Faults: 1 absent, 5 busy-worker, 3 corrupt, 18 cut, 5 cut-registry, 180 delay, 3 drain, 9 kill-node, 9 kill-node just after a put, 50 kill-worker, 2 pause-host 29 s, 2 pause-host 33 s, 10 pause-worker 29 s, 10 pause-worker 33 s, 3 stop-node
-Errors that a fault or the load explains: 1 cancel Expelled, 262 cancel Timeout, 14 connect Timeout, 8,084 connect Unavailable, 1 dumps Expelled, 126 dumps Timeout, 104 fetch Expelled, 2,571 fetch Timeout, 17 fetch ValueLost, 1 flush Expelled, 4,449 flush PeerGone, 576 flush Timeout, 727 greet PeerGone, 150 greet Timeout, 7,441 loads BadHandle, 14 loads Expelled, 39,527 loads HandleExpired, 687 loads Timeout, 73 put Expelled, 398 put NotSaved, 2,827 put Timeout, 336 recv Expelled, 8 send Expelled, 2,817 send PeerGone, 332 send Timeout
+Errors that a fault or the load explains: 3 cancel Expelled, 72 cancel Timeout, 14 connect Timeout, 8,067 connect Unavailable, 2 dumps PeerGone, 133 dumps Timeout, 124 fetch Expelled, 859 fetch Timeout, 20 fetch ValueLost, 4,462 flush PeerGone, 756 flush Timeout, 1,069 greet PeerGone, 148 greet Timeout, 7,550 loads BadHandle, 6 loads Expelled, 40,179 loads HandleExpired, 409 loads Timeout, 80 put Expelled, 612 put NotSaved, 348 put Timeout, 316 recv Expelled, 9 send Expelled, 3,528 send PeerGone, 7,756 send Timeout
 
 1. A saved value survives the loss of its owner or its backup: held
 2. A fetch returns the bytes that were written, or an error: held
 3. Nothing is freed while a worker holds it or a message carries it: held
 4. A worker that is silent for 30 s is expelled, and its handles never revive: held
-5. Memory comes back within 15 s: BROKEN 2 times
-    1799063687.05  still listed: db4d128079c4afac-v162.331469914261 (25-14124-b1f6c3b21ebf), 15.7 s after its last holder let go, and 0.7 s past its deadline
-    1799064679.71  still listed: db4d128079c4afac-v449.442781983883 (10-11384-bc23efb443e4), 23.0 s after its last holder let go, and 8.0 s past its deadline
+5. Memory comes back within 15 s: held
 Messages arrive once and in order, and tickets serve only their addressees: held
 Every error, expulsion and long wait has a fault that explains it: held
 ```
 
-Both late values were the innermost of three, `outer[middle[inner]]`. For the first:
+### Are the explanations real?
 
-1. `outer` had its backup on host 51. `middle` and `inner` had theirs on host 15.
-2. `outer` was dropped and freed. Host 51 then had no copy of any of them, and no worker there had had a handle.
-3. 51 s later, host 51 was cut off.
-4. `middle` was dropped, and freed on time. `inner` was dropped too, but was listed until host 51 was expelled.
+A judge that excuses too much also says "held". So the auditor matched that record's errors to its faults with a separate script.
 
-Six nodes and one pause reproduce this in 25 s, and there `moorings why` gives the holder as "a value on"
-the paused node. As `outer`'s backup, that node was the first other to get a handle to `middle`. So it became
-the [witness](losing-both-keepers.md) that holds `middle`'s contents, and it must itself let them go. The
-second case fits too: a host that backed up some of the owner's puts had been killed, though no listing caught
-`outer` there. So the fix for the lost contents, above, caused this. Nothing is lost and nothing leaks: both
-values were gone by the first listing after the expulsion.
+| errors | what the record shows |
+| --- | --- |
+| 20 `ValueLost` | They are of 12 values, all listed on hosts 15 and 30, which were cut off together. The first came 30.7 s into the cut, and the last 0.2 s after host 30 returned. Nine were then read right, within 4.3 s of that return. Nobody asked for the other three after it. |
+| 859 fetches that timed out | In 856 the caller, or its host, was paused, cut off or without the registry. The other 3 were during that same double cut, for values put on host 15. |
+| 612 `NotSaved`, and 348 puts that timed out | 366 were on a host being drained, and 246 on one that was cut off. Every timeout was of a caller in trouble, as above. No put on a healthy host failed. |
+| 538 `Expelled`, 8,081 failed connects | Every one met a fault of that worker or its own host, or for 9 connects, the registry. |
+| 3,528 `PeerGone` from `send` | Every receiver had left, been killed or lost its node, or had been paused or cut off for 29.5 s. |
+| 614 ticket calls that timed out | 513 were on a healthy host while another was in trouble. The record can't show that the ticket depended on that one. |
 
-One could argue that the witness "may hold" the value, which the promise lets wait. But no user could tell that
-this host had anything to do with it, so the judge was left as it is. The simulator had met a silent witness
-too, and its oracle was taught to allow the wait. A fix would have the container's owner,
-when it frees the container, release the witness's holds on its behalf.
+The errors of `flush` and `greet`, and the `BadHandle` and `HandleExpired` that the load provokes, were left to the judge.
 
-### After the last fixes
+### Separate machines, and the simulator
 
-`20f14e0` and `dcb944b` changed the protocol while that run was under way, for the simulator's findings about
-open tickets after both keepers are lost. There was no time for 30 minutes more.
-The same command with `--seed 3 --seconds 240` was **clean on `dcb944b`**: 120,048 puts, 199,654 fetches and
-9.4 million messages, with 50 crashed workers, four killed nodes, three cuts and a drain. It is too short to
-say anything about the late frees, whose probe still fails on that commit.
+On `1ced004`:
+
+- **8 machines and a three-member etcd: clean**, under [partitions, power cuts, frozen and destroyed machines and clock jumps](separate-machines.md#faults), with
+  93,933 puts, 18.9 million messages and 52 expulsions. Each machine was offered its share of the full load, and the median second
+  had 20,532 of 26,667 forwards. All 114 `ValueLost` were for values put on one of two hosts that were cut off together,
+  between 31 s into that cut and 2 s after it.
+- **10,000 seeds of 120,000 actions with `--ambush`: none failed**, in 129.1 million sole handoffs and 126,439 faults.
+- **100,000 seeds with `--ambush --plots`: one failed**, [seed 85231](bugs.md#seed-85231-contents-lost-when-a-cluster-of-two-is-lost-during-a-drain).
+
+On `30f5ce4` both campaigns were repeated, and no seed failed.
+
+### After the last fix
+
+`30f5ce4` changed the protocol after those runs, so the 30 minutes are being repeated on it.
 
 ## What remains unchecked
 
-- **A clean 30 minutes, and separate machines after `6ad4143`.** The simulator also has
-  [seeds that still fail](test-changes.md).
-- **Faults at the full 200,000 handoffs a second and 3 million handles.** The check's Python workers and
-  proxies can't reach that on 32 cores, and it keeps thousands of handles alive. Only the benchmark's one
-  lost host has been tried at that rate for each machine.
+- **Faults at full load on 60 separate machines**, beyond the benchmark's one lost host. The check has run on 8, and not with packet loss, a small MTU, or a full disk under etcd.
 - **Values over 256 MB under faults.** The check's are of 1 KB to 1 MB, and a few of 32 MB.
-- **Three or more host faults that overlap.** Only the simulator has those, and the documents list what
-  a third loss may cost.
+- **Three or more host faults that overlap, and the fix for seed 85231.** Only the simulator and scripted tests reach those. The last
+  campaigns each found a new way to fail among nests, open tickets and two or more losses, so there may well be more.
 - **C and Fortran** under pauses and partitions.
-- **A killed node's memory, if a worker there is paused or has forked.** The arrays stay right, but the
-  [known limits](../docs/limits.md#memory) say that the rest is not freed. That falls short of promise 5.
-- **Ids after a restored registry** are now unlikely to recur, and not certain not to.
-- **The judge is lenient in one known place.** Any silent host excuses a ticket's wait.
-  [Other gaps](checking.md#closing-the-judges-gaps) have been closed.
-- Packet loss, a small MTU, and a full disk under etcd.
+- **The judge is lenient in known places.** Any silent host excuses a ticket's wait, and the late free of a value that was relayed, in the crowd, never listed, or on a host that had had a fault.
+  [The promises](../docs/promises.md#what-the-check-cant-see) say what else it can't see.
 
-## The same miss may fail the test suite
+These are known to fall short of a promise, and are documented and not mended:
 
-On ec0b311, `test_every_promise_holds[two-at-once]` failed once: one value was still listed 22.4 s after its last holder let go.
-The record was not kept, so the cause is unknown, though it looks like the silent witness above. The test is unchanged, and
-can fail again until that is mended.
+- A killed node's memory [stays](../docs/limits.md#memory) while a worker there is paused, or only forked children are left.
+- The [rare cases](../docs/protocol.md#what-is-not-promised) after both keepers are lost. Most need a third loss, but not all.
+  Reading the last fix, after this audit, showed [two more, and a cost](bugs.md#not-mended-what-a-second-reader-found-in-that-cure).
+- Ids after a restored registry are unlikely to recur, and not certain not to.
+
+Two events were never explained for certain. `test_every_promise_holds[two-at-once]` once saw a late free on `ec0b311`, before the witness was mended, and its
+record was not kept. And one benchmark exchange [took 32 s](bugs.md#not-found-a-wait-of-32-s).

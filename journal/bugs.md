@@ -141,7 +141,7 @@ isolate-two,crash,leave,pause-29,pause-33,busy,join,delay`. Scripted in `witness
 3. One keeper returns. O is readable again, and the handle inside it gives `ValueLost`.
 
 The simulator and the model checks had both seen this, and we had taught them to excuse it. Now a third
-node holds the contents: see [Losing both keepers](losing-both-keepers.md).
+node knows the contents, and holds them if the keepers go: see [Losing both keepers](losing-both-keepers.md).
 
 ## A value that only an open ticket held did not come back
 
@@ -175,7 +175,7 @@ Found by reading the node and the client. Each has a test in `crates/cli/tests/c
   A thread that leaves a message behind now wakes the others.
   (`a_thread_that_polls_does_not_hide_a_message_from_one_that_sleeps`)
 - **One kept array held all of a stopped node's memory**: 32 MB for an array of 4 MB, since the array keeps the
-  whole file open. A node now gives back all that is not pinned before it exits. One that is killed can't.
+  whole file open. A node now gives back all that is not pinned before it exits. One that is killed can't, so its workers now do (below).
   (`a_stopped_node_leaves_only_the_arrays_that_workers_keep`)
 
 ## Two that the audit found
@@ -268,8 +268,6 @@ A late load is told that a value is there. Both its keepers then crash while the
 later the load returns a handle whose fetch would raise `ValueLost`. The oracle called that an early free, because an earlier
 owner had once freed the value, rightly, and it survived only on a host that never heard. A [second reader](test-changes.md) agrees that the oracle is wrong here,
 and that it should ask for a copy at the time of the owner's answer. It now does, and the seed is in CI.
-
-and that it should ask for a copy at the time of the owner's answer. Until it does, the seed fails.
 
 ## Five more in the node
 
@@ -370,3 +368,15 @@ Running the seed on would have misled us. Its group is retired 0.4 s after the f
 
 Now, when a group gets a new keeper, its backup also tells the newcomer the contents and the open tickets of each container that has any, ahead of its own inventories.
 Seeds 0 to 99,999 then pass with `--ambush --plots`. (`contents_that_a_drain_moved_outlast_both_hosts_of_a_cluster_of_two`)
+
+## Not mended: what a second reader found in that cure
+
+The reader found no new way to free early or to leak. A backup's ticket can be out of date only if its end was never confirmed, or an operator is still cancelling it.
+But the cure has a cost, and leaves two ways to the same loss. Those two come from reading, and have not been reproduced.
+
+- **A drain's cost is quadratic in one container's open tickets.** The newcomer reports to the owner after each ticket that it is told of, and the owner answers
+  each report with all of them. On three real nodes, 500, 1,000 and 2,000 tickets took the owner from 9 MB to 21, 58 and 208 MB, and cost it 0.07, 0.25 and 1.04 s of CPU.
+  With 2,000 for a plain value it stayed at 9 MB. One report, after the last ticket, would do.
+- **A container inside the container is left out if the backup owns it.** An owner takes a keeper to have a copy unless it is awaiting one, and it begins to await only with
+  the inventory, which comes later. If both hosts go before the newcomer has pulled that middle value, nothing holds what is inside it. That is lost for good if its group is then empty and has no gap.
+- **With two newcomers, the order on one link protects nothing.** One may get the contents' inventory while the other never hears of the container.

@@ -133,6 +133,8 @@ one must ask for about a tenth more than is wanted.
 | 20,000, 190,000, 3 million | 110 s | 174,000 a second | 2.7 million | 13.6 | 166 MB | clean |
 | 50,000, 200,000, 3.2 million | 115 s, on `012ccdb` | 180,000 a second | 2.8 million | 15.9 | 178 MB | one freed value was listed again as its expelled owner returned |
 
+That value's [cause](bugs.md#a-returning-host-revived-a-freed-value-for-a-moment) was mended, and [30 minutes at this load](audit.md#the-30-minutes) were then clean.
+
 The first record, repeated 21 times with new names, is 3.4 GB with 322 million messages. It was judged in 265 s and 7.8 GB,
 and in 175 s once the handles' ends were looked up in a table.
 
@@ -149,4 +151,4 @@ and in 175 s once the handles' ends were looked up in a table.
   is expelled. It may have been given its handle without knowing it. Three values were blamed for that in one run.
 
 Trying loads again found a new bug: a load of an open ticket that timed out spent it all the same, so that the value was freed
-although nobody had loaded it.
+although nobody had loaded it. That too is [mended](bugs.md#a-load-that-timed-out-lost-its-value).

@@ -53,7 +53,7 @@ With a third loss, the first keeper to return may be an old one with stale ticke
 ## The second design: a witness that holds nothing
 
 The first witness held the contents for as long as the container lived (last in 082fffa). That had two faults. A silent
-witness delayed freeing them, which failed [the 30-minute check](audit.md#the-30-minutes) for 2 of 853,135 values. And for that
+witness delayed freeing them, which failed [the first 30-minute check](audit.md#the-30-minutes) for 2 of 853,135 values. And for that
 reason we dared not give a witness to a container that only an open ticket held, so such a container did not come back.
 
 | option | why not |

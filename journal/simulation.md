@@ -141,6 +141,6 @@ The same command, after witnesses, gaps and longer ids were added. Each change t
 | fe862d5, with the tightened oracle | 129.0 million | none |
 
 With `--ambush --plots` and 5,000 actions, seeds 100,000 to 139,999 passed on `fe862d5`. **Of the next 20,000, on `41b3158`, seed 145540
-fails and is not mended**: a leak after three losses. [Bugs](bugs.md) has them all.
+failed**: a leak after three losses, since mended. [Bugs](bugs.md) has them all, and [the audit](audit.md#separate-machines-and-the-simulator) the last campaigns.
 
 The 600 hosts with faults also passed on `fe862d5`, with `--seed 1 --values 10000 --handoffs-per-s 50000 --puts-per-s 150`. The slowest free took 515 ms.

@@ -3,9 +3,23 @@
 On one machine the nodes share a clock, a kernel and a loopback that never loses anything. These
 runs take that away. Every figure here is in [`bench/results/machines`](../bench/results/machines).
 
+## The latest results
+
+The fault check ran on `30f5ce4`. The rest ran on `1ced004`, which lacks only a cure that acts when a group gets a new keeper.
+Each machine has two cores and carries a sixtieth of the full load.
+
+| | result | target |
+| --- | --- | --- |
+| [faults](#faults) on 8 machines, at that load | every promise held | all |
+| [a machine lost at peak](#losing-a-machine-at-peak), of 24, once | the worst surviving wait was 419 ms | 1 s |
+| [256 MB to 23 machines](#large-values-on-24-machines) | 1.43, 1.28, 1.15 × one transfer | 3 × |
+| 2 GB put, as a share of a raw stream's speed | **0.53**, 1.18, 1.21 | 0.8 |
+| 2 GB fetch, the same | 1.15, 1.21, 1.33 | 0.8 |
+| same-host fetch, 2 GB against 1 MB | 0.94, **8.4**, 1.09 × (110 µs at worst) | 2 × |
+
 ## The set-up
 
-Virtual machines with two AMD EPYC cores and 8 GB, Linux 6.18 and Python 3.11, each with one node at
+Virtual machines with two AMD EPYC cores and 8 GB, Linux 6.18 or 7.3 and Python 3.11, each with one node at
 its default settings and a cluster secret. A three-member etcd ran on three more machines.
 
 The links are tunnels that use the machines' own cores. The best round trip of the slowest pair was
@@ -13,6 +27,10 @@ The links are tunnels that use the machines' own cores. The best round trip of t
 exchange takes about 20 ms here with no Moorings at all. **Read each wait beside the floor of the
 same run**, which is plain sockets between the same machines. A slow link flatters that ratio: what
 Moorings adds is 2 to 4 ms at the median, which would count for much more on a fast network.
+
+**The machines of the latest runs were worse**, so their figures can't be set beside the older ones. The round trip was 2.4 to 5.4 ms,
+and Moorings added 3 to 10 ms at the median. Where we looked, the median machine had 1 to 3% of its time stolen and the worst 28 to 35%.
+The hour, the fault check and the shorter runs went on side by side, each with machines and an etcd of its own, but perhaps on shared hosts.
 
 ## One hour at full load
 
@@ -52,8 +70,22 @@ with its longer ids.
 
 `counts` for 30 s, with a sixtieth of the full load for each machine: 17 workers, 3,333 handoffs a
 second and 50,000 handles. Puts and timed exchanges are scaled too, so a run on 8 machines times only
-160 of each kind, and its p99 is nearly its maximum. The baseline alternated with the newer build.
+160 of each kind, and its p99 is nearly its maximum.
 Waits are in ms, for the direct 1 MB exchange. Every run held its rate, had no error and passed the gate.
+
+| machines | commit | p50 | floor's p50 | p99 | floor's p99, loaded | idle | cores a node | messages a handoff | bytes a handle |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 8 | `1ced004` | 21.7, 24.4, 23.8 | 19.1, 21.2, 20.8 | 47, 47, 46 | 39, 41, 48 | 49, 44, 44 | 0.134 | 0.016 | 80 to 81 |
+| 24 | `1ced004`, following no frees | 23.8, 22.3, 21.7 | 17.7, 17.5, 16.9 | 66, 64, 72 | 55, 47, 52 | 51, 41, 46 | 0.138 | 0.035 | 90 to 91 |
+| 24 | `1ced004` | 25.0, 27.9, 30.7 | 19.5, 20.1, 26.8 | 106, 114, 166 | 67, 71, 159 | 55, 52, 107 | 0.145 | 0.035 | 91 to 92 |
+| 24 | `1ced004`, alternating with the next | 26.4, 29.5, 29.7 | 19.9, 21.8, 24.2 | 248, 324, 208 | 159, 284, 146 | 100, 110, 85 | 0.150 | 0.035 | 91 to 92 |
+| 24 | `5da8105`, on the same machines | 27.8, 27.8, 27.6 | 19.0, 20.1, 21.0 | 203, 131, 197 | 174, 143, 194 | 115, 107, 104 | 0.143 | 0.035 | 155 to 157 |
+
+On 24 machines the nodes' CPU was 70% above that of the earlier runs below, which looked like a regression. So the older build ran on the same machines,
+and it cost nearly as much: the machines explain all but 5%. But **the newer build had the worse p99 in all three pairs**, at 1.1 to 1.6
+times its loaded floor against 0.9 to 1.2. With 480 exchanges a run and a floor that swings twofold, we can't say whether that is the code.
+
+Earlier, on quieter machines, where the baseline alternated with the newer build:
 
 | machines | commit | p50 | floor's p50 | p99 | floor's p99, loaded | idle | cores a node | messages a handoff | bytes a handle |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -66,8 +98,8 @@ Waits are in ms, for the direct 1 MB exchange. Every run held its rate, had no e
   medians does not grow.
 - Bookkeeping messages grow with the peers, as each gets one batch a window. On this trend the limit
   of 0.1 a handoff would be passed at about 80 machines with this load for each.
-- **Memory for each handle misses its 128 bytes** at 24 and 60 machines. See above for the later build.
-- The newer build is no quicker than the baseline here. It uses a third less CPU in the nodes, and
+- Memory for each handle missed its 128 bytes at 24 and 60 machines, until [the tables were made denser](bookkeeping-memory.md).
+- `5da8105` was no quicker than the baseline here. It used a third less CPU in the nodes, and
   the machines as a whole were busy for 2.5 cores instead of 4.3, since fewer packets cross the tunnels.
 - Both Moorings and the floor met stalls of several hundred ms now and then. The worst were 860 ms
   for the baseline and 821 ms for the floor.
@@ -81,20 +113,21 @@ Three rounds each. Times are in seconds.
 | `1f32ede`, where all pull from the keepers | 4.64, 4.69, 4.93 | 2.93, 2.67, 2.90 | 1.58, 1.75, 1.70 |
 | `5da8105`, where they [pass it on](broadcast.md) | 3.22, 3.68, 3.17 | 2.91, 3.66, 2.90 | 1.10, 1.00, 1.09 |
 | `6ad4143`, the same | 4.13, 3.50, 3.05 | 2.95, 2.72, 3.01 | 1.40, 1.28, 1.01 |
+| `1ced004` | 5.54, 6.21, 4.02 | 3.86, 4.85, 3.50 | 1.43, 1.28, 1.15 |
 
 The baseline met the target too, because the tunnels limit each pair more than each sender.
 
-| 2 GB, as a share of a raw stream's speed (at least 0.8) | `5da8105` | `6ad4143` |
-| --- | --- | --- |
-| put | 0.71, 0.40, 0.78 | 0.61, 0.67, 0.74 |
-| fetch | 0.49, 0.47, 0.50 | 1.04, 0.83, 1.25 |
+| 2 GB, as a share of a raw stream's speed (at least 0.8) | `5da8105` | `6ad4143` | `1ced004` |
+| --- | --- | --- | --- |
+| put | 0.71, 0.40, 0.78 | 0.61, 0.67, 0.74 | 0.53, 1.18, 1.21 |
+| fetch | 0.49, 0.47, 0.50 | 1.04, 0.83, 1.25 | 1.15, 1.21, 1.33 |
 
-The fetch did not get faster: it took 17 to 26 s in both. The benchmark had compared the slower of two
+The fetch did not get faster between the first two: it took 17 to 26 s in both. The benchmark had compared the slower of two
 hosts' fetches with a stream to the first, whose link was twice as fast. It now uses the stream to the
-same host. **The put misses its target as measured.** It is still compared with the stream to one
-fast host, which need not be its backup, and we did not find out how much of the gap that explains.
-A fetch on the same host took 60 to 84 µs for 2 GB and 15 to 79 µs for 1 MB, which was over the
-factor of 2 in three rounds of six.
+same host. **The put missed its target in seven rounds of nine.** It is still compared with the stream to one
+host, which need not be its backup, so neither the misses nor the two passes say much.
+A fetch on the same host took 14 to 110 µs for 2 GB and 13 to 79 µs for 1 MB, which was over the
+factor of 2 in four rounds of nine.
 
 ## Losing a machine at peak
 
@@ -107,6 +140,7 @@ surviving hosts may wait over 1 s.
 | 23 | `1330123` | 170 | 34 | 30 | **missed**: 67 values left |
 | 24 | `f53d7b3`, three runs | 88, 167, 160 | 38, 49, 35 | 31, 44, 36 | passed |
 | 60 | `6ad4143`, one run | 168 | 52 | 64 | passed |
+| 24 | `1ced004`, one run on the worse machines | 419 | 209 | 81 | passed |
 
 The only errors were `PeerGone`, for the dead workers. Handoffs fell with the lost host's puts
 and handles, by an eighth on 24 machines and by 8% on 60. Until the expulsion the stores grew to about
@@ -119,8 +153,9 @@ makes the next flush wait for those who are left, and the benchmark now flushes 
 
 ## Faults
 
-`moorings check load` ran for 790 s on 8 machines, with 64 workers, 80 puts and 4,000 relay hops a
-second offered, and seed 1. Besides the workers' own crashes, pauses and a busy spell, it met these in turn:
+`moorings check load` ran for 790 s on 8 machines with seed 1. Runs 4 to 6 offered each machine its share of the full load:
+`--workers 136 --puts 61.33 --handoffs 6667 --handles 440000 --forwards 26667`. Runs 1 to 3 had 64 workers, 80 puts and 4,000 relay hops a
+second, and no crowd. Besides the workers' own crashes, pauses and a busy spell, it met these in turn:
 
 | fault | how long |
 | --- | --- |
@@ -140,8 +175,15 @@ The doomed machine was frozen about 2 s before it was destroyed, to copy its rec
 | 1 | `5da8105` | 60,115 | 101,740 | 2.5 million | **promise 5 broken 69 times**; the rest held |
 | 2 | `1330123` | 59,675 | 100,647 | 2.5 million | clean |
 | 3 | `6ad4143` | 58,727 | 99,312 | 2.5 million | **promise 3 broken once**; the same record is clean by the judge of `b7bdb08` |
+| 4 | `c1c179d` | 93,100 | 126,320 | 18.8 million | clean |
+| 5 | `1ced004` | 93,933 | 126,908 | 18.9 million | clean |
+| 6 | `30f5ce4` | 93,424 | 127,130 | 18.8 million | clean |
 
-All runs had the same seed and faults. The 69 were two mistakes of the judge, which one machine had
+In runs 4 to 6 the median second had 20,500 forwards and about 310,000 handles, which is 77% and 70% of what was offered, presumably as an expelled
+worker's handles are gone, and the crowd takes 65 s to grow again. Each run had 52 expulsions, and 94 to 115 fetches raised `ValueLost`. All of those
+fell in the 15 s when the two machines that were cut off together had been expelled and were not yet back, as promise 1 allows.
+
+All runs had the same seed and the same faults of machines. The 69 were two mistakes of the judge, which one machine had
 not shown. The first guess, that etcd's outage had delayed the frees, was wrong.
 
 - **One value** lay two deep in a nest whose outermost value was really held. The judge ordered nests
@@ -159,7 +201,7 @@ it between 82.6 and 83.9 ms, so the load began at least 0.6 ms *after* the cance
 `b7bdb08` fits a line to the offsets instead, and adds no allowance. The run was not repeated. The
 first two records were judged again too, and their verdicts did not change.
 
-Not tried here: packet loss, added delay, a small MTU, etcd with TLS, and faults at the full load
+Not tried here: a drain, packet loss, added delay, a small MTU, etcd with TLS, and faults on more than 8 machines
 other than one lost machine.
 
 ## Surprises
@@ -169,3 +211,6 @@ other than one lost machine.
 - The load hardly moves the floor: the tail belongs to the slowest pairs of machines.
 - The bugs that real machines found were mostly in the measuring: three in the judge, and two in the
   benchmark. They had assumed one clock, equal links, or that a process lives to write its record.
+- With no `moorings` command beside the interpreter, the benchmark's threads that follow values to their free all die, and it
+  still prints "gate passed", from the stores at the end alone. Only the log and a missing row show it. That spoiled three runs on 24 machines, a rehearsal
+  on 60 and a first start of the hour, which was stopped after three minutes. A first start of `sizes` was stopped with it.

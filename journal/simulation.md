@@ -139,8 +139,14 @@ The same command, after witnesses, gaps and longer ids were added. Each change t
 | 20f14e0 | 126.4 million | 404 (lost tickets, since mended), 7832 and 8177 |
 | dcb944b | 126.4 million | 7832 and 8177 |
 | fe862d5, with the tightened oracle | 129.0 million | none |
+| 1ced004 | 129.1 million, with 126,439 faults | none |
+| 30f5ce4 | 128.9 million, with 126,480 faults | none |
 
-With `--ambush --plots` and 5,000 actions, seeds 100,000 to 139,999 passed on `fe862d5`. **Of the next 20,000, on `41b3158`, seed 145540
+Seeds 0 to 99,999 with `--ambush --plots` and 5,000 actions have 1.07 million faults. On `1ced004`, **seed 85231 failed**, and it was
+[a real loss](bugs.md#seed-85231-contents-lost-when-a-cluster-of-two-is-lost-during-a-drain). On `30f5ce4`, which mends it, none failed.
+The output for both commits is in [`bench/results/machines`](../bench/results/machines).
+
+Earlier, with the same options, seeds 100,000 to 139,999 passed on `fe862d5`. **Of the next 20,000, on `41b3158`, seed 145540
 failed**: a leak after three losses, since mended. [Bugs](bugs.md) has them all, and [the audit](audit.md#separate-machines-and-the-simulator) the last campaigns.
 
 The 600 hosts with faults also passed on `fe862d5`, with `--seed 1 --values 10000 --handoffs-per-s 50000 --puts-per-s 150`. The slowest free took 515 ms.

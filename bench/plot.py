@@ -13,15 +13,17 @@ MARKS = {
 }
 P99 = 3  # Its place in a wait.
 
-lines = "".join((RESULTS / name).read_text() for name in ("b.jsonl", "d-headline.jsonl"))
+lines = (RESULTS / "e-headline.jsonl").read_text()
 runs = sorted(map(json.loads, lines.splitlines()), key=lambda r: r["commit"] != "1f32ede")
-figure = Figure(figsize=(8, 3.6), layout="constrained")
+figure = Figure(figsize=(8, 2.8), layout="constrained")
 axes = figure.subplots()
 for key, (label, marker, colour) in MARKS.items():
     axes.plot([r[key][0][P99] for r in runs], range(len(runs)), marker, color=colour, label=label)
-labels = [f"{r['commit']}, {r['exchange'][0][0] // 40} s, {r['stolen']:.1%} stolen" for r in runs]
+labels = [f"{r['commit']}, {r['exchange'][0][0] // 40} s, {r['stolen']:.2%} stolen" for r in runs]
 axes.set_yticks(range(len(runs)), [text.replace("1f32ede", "baseline") for text in labels])
 axes.set(xscale="log", xlabel="p99 wait of a 1 MB exchange at full load, ms")
+axes.set_xticks([2, 5, 10, 20, 50])
+axes.minorticks_off()
 axes.xaxis.set_major_formatter("{x:g}")
 axes.invert_yaxis()
 axes.grid(axis="y", color="#eeeeee")

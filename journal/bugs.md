@@ -304,7 +304,7 @@ only one: then no running process has the file.
 
 ## Not found: a wait of 32 s
 
-One exchange of 12,000 took 32 s in [a run](../docs/performance.md) that lost 17% of its CPU and did not hold its rate. We
+One exchange of 12,000 took 32 s in [a run of `6ad4143`](../bench/results/one-machine/d-headline.jsonl) that lost 17% of its CPU and did not hold its rate. We
 read the loop, the rings, the links and the pulls for a lost wake-up, and found none. The loop looks at every ring at least
 once a second. A link is dialed again after 2 s without an acknowledgement, a handshake ends after 3 s, and a silent pull
 after 5 s. The waits near 30 s all end in an error or an expulsion.

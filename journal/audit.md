@@ -142,7 +142,7 @@ These are known to fall short of a promise, and are documented and not mended:
 
 - A killed node's memory [stays](../docs/limits.md#memory) while a worker there is paused, or only forked children are left.
 - The [rare cases](../docs/protocol.md#what-is-not-promised) after both keepers are lost. Most need a third loss, but not all.
-  Reading the last fix, after this audit, showed [two more, and a cost](bugs.md#not-mended-what-a-second-reader-found-in-that-cure).
+  Reading the last fix, after this audit, showed [one more](bugs.md#what-a-second-reader-found-in-that-cure).
 - Ids after a restored registry are unlikely to recur, and not certain not to.
 
 Two events were never explained for certain. `test_every_promise_holds[two-at-once]` once saw a late free on `ec0b311`, before the witness was mended, and its

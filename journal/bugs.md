@@ -369,14 +369,14 @@ Running the seed on would have misled us. Its group is retired 0.4 s after the f
 Now, when a group gets a new keeper, its backup also tells the newcomer the contents and the open tickets of each container that has any, ahead of its own inventories.
 Seeds 0 to 99,999 then pass with `--ambush --plots`. (`contents_that_a_drain_moved_outlast_both_hosts_of_a_cluster_of_two`)
 
-## Not mended: what a second reader found in that cure
+## What a second reader found in that cure
 
 The reader found no new way to free early or to leak. A backup's ticket can be out of date only if its end was never confirmed, or an operator is still cancelling it.
-But the cure has a cost, and leaves two ways to the same loss. Those two come from reading, and have not been reproduced.
+But the cure had a cost, and left two ways to the same loss. The first two below are mended, and **the third is not**.
 
 - **A drain's cost is quadratic in one container's open tickets.** The newcomer reports to the owner after each ticket that it is told of, and the owner answers
   each report with all of them. On three real nodes, 500, 1,000 and 2,000 tickets took the owner from 9 MB to 21, 58 and 208 MB, and cost it 0.07, 0.25 and 1.04 s of CPU.
-  With 2,000 for a plain value it stayed at 9 MB. One report, after the last ticket, would do.
+  With 2,000 for a plain value it stayed at 9 MB. All the tickets now go in one `Briefing`, and the owner stays at 9 MB.
 - **A container inside the container is left out if the backup owns it.** An owner takes a keeper to have a copy unless it is awaiting one, and it begins to await only with
-  the inventory, which comes later. If both hosts go before the newcomer has pulled that middle value, nothing holds what is inside it. That is lost for good if its group is then empty and has no gap.
-- **With two newcomers, the order on one link protects nothing.** One may get the contents' inventory while the other never hears of the container.
+  the inventory, which comes later. If both hosts go before the newcomer has pulled that middle value, nothing holds what is inside it. That is lost for good if its group is then empty and has no gap. A trap showed it, and the owner now begins to await the newcomer before it briefs.
+- **With two newcomers, the order on one link protects nothing.** One may get the contents' inventory while the other never hears of the container. This is from reading, and has not been reproduced.

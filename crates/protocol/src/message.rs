@@ -110,6 +110,11 @@ pub enum Message {
         op: TicketOp,
     },
     Dismiss(ValueId),
+    /// From a container's backup to a new keeper, after `Witness`: these are its open tickets.
+    Briefing {
+        value: ValueId,
+        tickets: Vec<(TicketId, Option<Duration>)>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -96,6 +96,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::Witness { value: value(n), inner: handles.clone() },
         Message::Watch { value: value(n), tickets: vec![(ticket, ttl)], is_holding: true },
         Message::Rest(value(n)),
+        Message::Briefing { value: value(n), tickets: vec![(ticket, ttl)] },
         Message::WitnessTicket { token: Some(token), value: value(n), op: TicketOp::Spend(ticket) },
         Message::Dismiss(value(n)),
         Message::Unwanted(list.iter().map(|n| value(*n)).collect()),

@@ -312,6 +312,7 @@ impl Node {
             Message::Watch { value, tickets, is_holding } => {
                 self.on_watch(from, view, value, &tickets, is_holding);
             }
+            Message::Briefing { value, tickets } => self.on_briefing(from, value, tickets),
             Message::Rest(value) => self.on_rest(from, value),
             Message::WitnessTicket { token, value, op } => {
                 self.on_witness_ticket(from, token, value, op);

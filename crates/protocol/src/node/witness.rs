@@ -108,14 +108,29 @@ impl Node {
         let ticketed = ledger
             .records
             .keys_where(|value, record| !record.tickets.is_empty() && self.keeps_container(value));
+        if !ticketed.is_empty() {
+            self.note_newcomers_lack_copies(old);
+        }
         for value in ticketed {
             for &to in &newcomers {
                 self.appoint_witness(to, [value].into_iter());
                 let tickets = self.record(value).into_iter().flat_map(|record| &record.tickets);
-                let open = tickets.map(|(id, ticket)| TicketOp::Save(*id, ticket.ttl(self.now)));
-                for op in open.collect::<Vec<_>>() {
-                    self.tell(to, Message::WitnessTicket { token: None, value, op });
-                }
+                let tickets = tickets.map(|(id, ticket)| (*id, ticket.ttl(self.now))).collect();
+                self.tell(to, Message::Briefing { value, tickets });
+            }
+        }
+    }
+
+    /// The inventories will say so too, but a briefing goes first and must cover a whole nest.
+    fn note_newcomers_lack_copies(&mut self, old: &View) {
+        for (id, ledger) in &mut self.ledgers {
+            let (Some(before), Some(after)) = (old.groups.get(id), self.view.groups.get(id)) else {
+                continue;
+            };
+            let newcomers = after.keepers.iter().filter(|node| !before.keepers.contains(node));
+            for &node in newcomers.filter(|_| after.owner() == self.me) {
+                let lacking = ledger.records.iter_mut().map(|(_, record)| &mut record.unsaved_on);
+                lacking.filter(|nodes| !nodes.contains(&node)).for_each(|nodes| nodes.push(node));
             }
         }
     }
@@ -171,6 +186,20 @@ impl Node {
         self.watch(value);
     }
 
+    pub(super) fn on_briefing(
+        &mut self,
+        from: NodeId,
+        value: ValueId,
+        tickets: Vec<(TicketId, Option<Duration>)>,
+    ) {
+        let is_keeper = self.view.group_of(value).is_some_and(|g| g.keepers.contains(&from));
+        let Some(witnessed) = self.witnessed.get_mut(&value).filter(|_| is_keeper) else { return };
+        let deadline = |ttl: Option<Duration>| ttl.map(|ttl| self.now.saturating_add(ttl));
+        witnessed.tickets.extend(tickets.into_iter().map(|(id, ttl)| (id, deadline(ttl))));
+        // The owner corrects what the backup had out of date.
+        self.watch(value);
+    }
+
     pub(super) fn on_witness_ticket(
         &mut self,
         from: NodeId,
@@ -178,11 +207,7 @@ impl Node {
         value: ValueId,
         op: TicketOp,
     ) {
-        let keepers = self.view.group_of(value).map_or(&[][..], |group| &group.keepers);
-        let is_from_owner = keepers.first() == Some(&from);
-        let is_briefing =
-            !is_from_owner && keepers.contains(&from) && matches!(op, TicketOp::Save(..));
-        if !is_from_owner && !is_briefing {
+        if self.view.owner_of(value) != Some(from) {
             return;
         }
         if let Some(Witnessed { tickets, .. }) = self.witnessed.get_mut(&value) {
@@ -193,10 +218,6 @@ impl Node {
                 TicketOp::Spend(id) => _ = tickets.remove(&id),
                 TicketOp::Check(_) | TicketOp::Prepare(_) => {}
             }
-        }
-        // The owner corrects what the backup had out of date.
-        if is_briefing && self.witnessed.contains_key(&value) {
-            self.watch(value);
         }
         if let Some(token) = token {
             self.tell(from, Message::Mirrored { token });

@@ -419,3 +419,35 @@ fn contents_that_a_drain_moved_outlast_both_hosts_of_a_cluster_of_two() {
         [true, false].into_iter().for_each(|owner| lose_both_during_a_drain(owner, keeps_group));
     }
 }
+
+#[test]
+fn so_do_those_of_a_container_inside_it_that_the_newcomer_has_yet_to_pull() {
+    let (mut k, [o, b]) = cluster();
+    let inner = k.put(b, &[]);
+    let middle = k.put(b, &[inner]);
+    k.drop(b, inner);
+    k.pass(b, o, middle);
+    k.settle();
+    let outer = k.put(o, &[middle]);
+    let ticket = k.issue(o, TicketKind::Open, outer);
+    [middle, outer].into_iter().for_each(|handle| k.drop(o, handle));
+    k.step(Step::Drain(o.node));
+    k.settle();
+    k.step(Step::Join);
+    let [_, _, a] = k.workers();
+    k.settle_only(|step| match *step {
+        Step::Deliver(from, to) => from != o.node && to != o.node,
+        Step::Pull { value, source, .. } => value != middle.value && source != o.node,
+        Step::Flush(node, _) | Step::Install(node, _) => node != o.node,
+        _ => true,
+    });
+    [b, o].into_iter().for_each(|worker| k.expel(worker));
+    k.install(a);
+    k.come_to_rest();
+    assert!(!k.copies(inner).is_empty());
+    k.step(Step::Return(o.node));
+    k.come_to_rest();
+    k.begin(a, Op::Load(ticket));
+    k.come_to_rest();
+    assert_whole(&mut k, a, &[outer, middle, inner]);
+}

@@ -10,6 +10,10 @@ Each machine has two cores and carries a sixtieth of the full load.
 
 | | result | target |
 | --- | --- | --- |
+| [an hour on 60 machines](#one-hour-at-full-load), once | 199,704 handoffs a second, no error, memory gate passed | 200,000, to within 1% |
+| its 1 MB exchange, p99 | **216 ms, 3.2 × the idle floor**; the loaded floor stalled, and gives no ratio | 3 × idle, 2 × loaded |
+| its node memory | 123 bytes a handle at the end; **5% more than at minute 10**, and levelling off | 128, and flat |
+| its node CPU; last drop to free at p99 | 0.166 of a core; 1.25 s | 0.2; 2 s |
 | [faults](#faults) on 8 machines, at that load | every promise held | all |
 | [a machine lost at peak](#losing-a-machine-at-peak), of 24, once | the worst surviving wait was 419 ms | 1 s |
 | [256 MB to 23 machines](#large-values-on-24-machines) | 1.43, 1.28, 1.15 × one transfer | 3 × |
@@ -29,42 +33,47 @@ same run**, which is plain sockets between the same machines. A slow link flatte
 Moorings adds is 2 to 4 ms at the median, which would count for much more on a fast network.
 
 **The machines of the latest runs were worse**, so their figures can't be set beside the older ones. The round trip was 2.4 to 5.4 ms,
-and Moorings added 3 to 10 ms at the median. Where we looked, the median machine had 1 to 3% of its time stolen and the worst 28 to 35%.
+and Moorings added 3 to 10 ms at the median. Where we looked, the median machine had 1 to 3% of its time stolen and the worst 21 to 35%.
 The hour, the fault check and the shorter runs went on side by side, each with machines and an etcd of its own, but perhaps on shared hosts.
 
 ## One hour at full load
 
-`moorings bench counts --duration 3600 --sample-every 60` on `5da8105`, once: 1,000 workers on 60
-machines, with 3 million handles. It held 199,764 handoffs a second of 200,000, had no error and no
-unfinished exchange, and passed the memory gate.
+`moorings bench counts --duration 3600 --sample-every 60`: 1,000 workers on 60 machines, with 3 million handles. It ran once on
+`1ced004`, and once before on `5da8105`, on quieter machines. Both held the rate, had no error and no unfinished exchange, and passed the memory gate.
 
-| 1 MB, in ms | count | p50 | p99 | p99.9 | maximum |
-| --- | --- | --- | --- | --- | --- |
-| direct | 144,000 | 21.4 | 49.2 | 84 | 497 |
-| its floor, under load | 144,000 | 18.9 | 51.2 | 148 | 1,545 |
-| its floor, idle | 1,200 | 19.0 | 53.1 | 129 | 304 |
-| over three relays | 144,000 | 24.3 | 53.5 | 95 | 2,381 |
-| its floor, under load | 144,000 | 21.1 | 54.5 | 149 | 1,474 |
-
-That p99 is level with the floor's, not better than the links: the floor uses eight fixed sets of
-machines, and the exchanges use all. A node took 0.117 of a core, and the busiest 0.18. A handoff cost
-0.078 messages and 15 bytes. From the last drop to the free took 0.81 s at p99 and 2.2 s at worst.
-
-| all 60 nodes, in MB, at minute | 1 | 5 | 10 | 20 | 30 | 40 | 50 | 60 |
+| 1 MB, in ms | p50 | p99 | p99.9 | maximum | `5da8105`: p50 | p99 | p99.9 | maximum |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| private memory | 777 | 821 | 851 | 857 | 865 | 868 | 870 | 873 |
-| stores | 11,854 | 11,897 | 11,971 | 12,051 | 11,998 | 11,977 | 12,132 | 11,972 |
+| direct (144,000) | 25.7 | 216 | 1,273 | 16,093 | 21.4 | 49.2 | 84 | 497 |
+| its floor, under load | 19.4 | 22,547 | 60,398 | 62,873 | 18.9 | 51.2 | 148 | 1,545 |
+| its floor, idle (1,200) | 19.2 | 67.2 | 141 | 190 | 19.0 | 53.1 | 129 | 304 |
+| over three relays (144,000) | 32.2 | 342 | 1,343 | 9,255 | 24.3 | 53.5 | 95 | 2,381 |
+| its floor, under load | 24.4 | 22,567 | 60,395 | 62,865 | 21.1 | 54.5 | 149 | 1,474 |
 
-The stores are flat. Private memory is nearly so: it rose by 2.6% from minute 10 and by 0.9% in the
-second half, while 360 million handoffs passed. A node's open files rose meanwhile from about 300 to
-352, probably as its pools of connections, which are bounded for each peer, met new peaks.
-**At 261 bytes a handle, this build missed the target of 128.**
+**The later hour says little about the tail.** By tenths of the run, its p99 was 86, 85, 83, 78, 179, 280, 909, 834, 323 and 159 ms.
+Plain sockets fell up to a minute behind in the same run, and one machine had 21% of its time stolen, against 2.7% for the median. So we suspect the
+machines, but the run does not show when or where the floor stalled. Nobody was expelled, and no node logged a warning.
+That Moorings beat the floor's p99 in both hours means little: the floor uses eight fixed sets of machines, and the exchanges use all.
+A rehearsal of 10 s on the same machines, on `c1c179d`, had a p99 of 97 ms beside floors of 45 and 42.
 
-The holder tables were [made denser](bookkeeping-memory.md) during that hour. `6ad4143` ran the same
-load for 90 s only. It had **138 bytes a handle, still over the target and still rising slowly**, where
-the older build had about 230 at that point. Its direct p50 and p99 were 23.5 and 51.6 ms, beside a
-floor of 19.5 and 66.4. It cost more elsewhere: 0.144 of a core for each node, and 26 bytes a handoff,
-with its longer ids.
+| | cores a node | the busiest | messages and bytes a handoff | last drop to free: p99 | worst |
+| --- | --- | --- | --- | --- | --- |
+| `1ced004` | 0.166 | 0.28 | 0.078 and 14 | 1.25 s | 6.5 s |
+| `5da8105` | 0.117 | 0.18 | 0.078 and 15 | 0.81 s | 2.2 s |
+
+| all 60 nodes, at minute | 1 | 5 | 10 | 20 | 30 | 40 | 50 | 60 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `1ced004`: bytes a handle | 105 | 112 | 115 | 118 | 120 | 122 | 123 | 123 |
+| private memory, MB | 410 | 428 | 438 | 446 | 452 | 457 | 461 | 462 |
+| stores, MB | 11,775 | 12,016 | 11,986 | 11,940 | 12,039 | 11,944 | 12,130 | 12,304 |
+| `5da8105`: private memory, MB | 777 | 821 | 851 | 857 | 865 | 868 | 870 | 873 |
+
+The stores are flat. **Private memory is not quite**: it rose by 5% from minute 10, by 2% in the second half and by 0.2% in the last ten minutes.
+It stayed under 128 bytes a handle, but a short run understates it by a sixth, and we have not run for longer than an hour.
+In the earlier hour a node's open files rose from about 300 to 352, probably as its pools of connections, which are bounded for each peer, met new peaks.
+
+`5da8105` ended at 261 bytes a handle, which is why the holder tables were [made denser](bookkeeping-memory.md). The first step, `6ad4143`, ran the same
+load for 90 s and had 138 bytes. Its direct p50 and p99 were 23.5 and 51.6 ms, beside a floor of 19.5 and 66.4. It cost more elsewhere:
+0.144 of a core for each node, and 26 bytes a handoff, with its longer ids.
 
 ## How cost grows with the machines
 

@@ -43,7 +43,7 @@ The hour, the fault check and the shorter runs went on side by side, each with m
 
 | 1 MB, in ms | p50 | p99 | p99.9 | maximum | `5da8105`: p50 | p99 | p99.9 | maximum |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| direct (144,000) | 25.7 | 216 | 1,273 | 16,093 | 21.4 | 49.2 | 84 | 497 |
+| direct (144,000) | 25.6 | 216 | 1,273 | 16,093 | 21.4 | 49.2 | 84 | 497 |
 | its floor, under load | 19.4 | 22,547 | 60,398 | 62,873 | 18.9 | 51.2 | 148 | 1,545 |
 | its floor, idle (1,200) | 19.2 | 67.2 | 141 | 190 | 19.0 | 53.1 | 129 | 304 |
 | over three relays (144,000) | 32.2 | 342 | 1,343 | 9,255 | 24.3 | 53.5 | 95 | 2,381 |

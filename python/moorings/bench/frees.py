@@ -38,7 +38,12 @@ class Frees:
         origin, threads, waits = parent.recv(), [], []
 
         def follow_one(value: str, size: int, last_drop_s: float) -> None:
-            waits.append((size, _wait_for_free(address, value, origin + last_drop_s)))
+            # A value that could not be followed must fail the gate, and not be left out of it.
+            wait_s = math.inf
+            try:
+                wait_s = _wait_for_free(address, value, origin + last_drop_s)
+            finally:
+                waits.append((size, wait_s))
 
         with open(self._reader) as requests:
             while request := json.loads(requests.readline()):

@@ -126,7 +126,12 @@ On `30f5ce4` both campaigns were repeated, and no seed failed.
 
 ### After the last fix
 
-`30f5ce4` changed the protocol after those runs, so the 30 minutes are being repeated on it.
+`30f5ce4` changed the protocol after those runs, so they were repeated on it, with the same seeds. **All were clean:** the 30 minutes
+(379 million messages, 1.67 million puts, and 182,426 forwards and 2.96 million handles in the median second), the 8 machines, and both campaigns.
+Those 30 minutes had 304 `ValueLost` of a fetch where the first had 20. The judge found a cause for each, but nobody read them by hand.
+
+`560416b` then changed what a new keeper is told during a drain. It has had only 30,000 simulator seeds with ambushes and plots, and 180 s of the
+check on 12 nodes with three drains and a double cut (`--seed 5 --workers 96 --faults drain,isolate-two,crash`). Both were clean.
 
 ## What remains unchecked
 

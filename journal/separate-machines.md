@@ -220,6 +220,6 @@ other than one lost machine.
 - The load hardly moves the floor: the tail belongs to the slowest pairs of machines.
 - The bugs that real machines found were mostly in the measuring: three in the judge, and two in the
   benchmark. They had assumed one clock, equal links, or that a process lives to write its record.
-- With no `moorings` command beside the interpreter, the benchmark's threads that follow values to their free all die, and it
-  still prints "gate passed", from the stores at the end alone. Only the log and a missing row show it. That spoiled three runs on 24 machines, a rehearsal
+- With no `moorings` command beside the interpreter, the benchmark's threads that follow values to their free all died, and it
+  still printed "gate passed", from the stores at the end alone. Such a value now fails the gate. That spoiled three runs on 24 machines, a rehearsal
   on 60 and a first start of the hour, which was stopped after three minutes. A first start of `sizes` was stopped with it.

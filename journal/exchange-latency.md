@@ -110,6 +110,9 @@ meanwhile, and for a large value it receives the start while the worker copies t
 That host was noisy, and these runs alone show a gain only for the 2 GB put. The median fell from 4.5 to 4.8 in every quiet run before to
 3.7 to 4.1 in every quiet run since. The price is that a backup sets room aside a little sooner, and holds it while a paused worker is in mid-copy.
 
+Those two commits also hold two small changes that were never timed alone, so we can't say that they help. A finished pull wakes the node's
+loop without a system call, and a turn writes to its workers before it reads their requests.
+
 **A shelf lost.** The node kept 2 MiB ready, which a worker took with one compare-and-swap, to save the round trip for room
 (e7188a3, removed in 40c3693). Runs of 20 s, alternating:
 

@@ -1,4 +1,4 @@
-"""`moorings status`, `ls` and `why`, and installing the command."""
+"""`moorings status`, `ls` and `why`, mistakes on the command line, and installing the command."""
 
 import json
 import os
@@ -9,7 +9,7 @@ import sys
 
 import pytest
 
-from support import MB, ROOT, await_stats, command, eventually, noise
+from support import MB, MOORINGS, ROOT, await_stats, command, eventually, noise
 
 
 def test_status_shows_the_cluster(cluster, a):
@@ -50,6 +50,36 @@ def test_a_missing_node_or_a_bad_value_is_explained(cluster, tmp_path):
     ]:
         done = command(*words, check=False)
         assert done.returncode != 0 and advice in done.stderr
+
+
+@pytest.mark.parametrize(
+    "words, advice",
+    [
+        (["up", "--memory", "16000"], "give a unit"),
+        (["up", "--expel-after", "30s"], "no unit"),
+        (["up", "--log-directory", "/dev/null/logs"], "/dev/null/logs"),
+        (["demo", "--days", "1", "--picture", "/dev/null/map.svg"], "/dev/null/map.svg"),
+    ],
+)
+def test_a_mistaken_option_is_explained(words, advice):
+    done = command(*words, check=False)
+    assert done.returncode != 0 and advice in done.stderr and "Traceback" not in done.stderr
+
+
+def test_modules_in_the_current_directory_are_not_imported(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    for name in ("moorings.py", "random.py"):
+        (tmp_path / name).write_text("raise SystemExit('this is a script of the user')")
+    assert "bit for bit" in command("demo", "--days", "1").stdout
+    assert command("run", "--", "echo", "ran").stdout == "ran\n"
+
+
+def test_a_reader_that_has_gone_is_no_error(cluster):
+    reading, writing = os.pipe()
+    os.close(reading)
+    with open(writing) as output:
+        words = [MOORINGS, "status", "--node", cluster.nodes[0].address]
+        subprocess.run(words, stdout=output, check=True, timeout=60)
 
 
 @pytest.mark.heavy

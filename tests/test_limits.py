@@ -217,6 +217,8 @@ def test_bad_arguments_are_explained(a):
     ]:
         with pytest.raises(moorings.Refused):
             call()
+    with pytest.raises(TypeError, match="moorings.connect"):
+        pickle.dumps(a)
 
 
 @pytest.mark.parametrize("silent", [slice(1, None), slice(None)], ids=["other nodes", "all nodes"])

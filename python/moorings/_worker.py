@@ -6,7 +6,7 @@ import math
 import os
 import sys
 import threading
-from typing import TYPE_CHECKING, Any, Literal, Self
+from typing import TYPE_CHECKING, Any, Literal, NoReturn, Self
 
 from . import _native, _values
 from ._native import Handle
@@ -55,6 +55,12 @@ class Worker(_native.Worker):
     def __repr__(self) -> str:
         name = f" ({self.name})" if self.name else ""
         return f"<Worker {self.id}{name}{'' if self.alive else ', ended'}>"
+
+    def __reduce__(self) -> NoReturn:
+        raise TypeError(
+            "a worker can't leave its process; pass on its id or a handle, "
+            "and call moorings.connect or moorings.current_worker in the other process"
+        )
 
     def put(self, value: object, *, timeout: float | None = None) -> Handle:
         """Stores bytes, an array or any picklable object, and returns once two hosts have it.

@@ -61,7 +61,7 @@ def main() -> None:
                 signal.pause()
     except KeyboardInterrupt:
         pass
-    except Error as error:
+    except (Error, OSError) as error:
         sys.exit(f"moorings up: {error}")
 
 

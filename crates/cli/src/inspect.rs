@@ -35,12 +35,16 @@ impl Target {
     ) -> Result<()> {
         let timeout = (!matches!(operation, Operation::Drain)).then_some(ANSWER_WITHIN);
         let answer = operate(self.node.as_deref(), operation, Wait::new(timeout))?;
-        let mut out = TabWriter::new(io::stdout());
+        let mut out = TabWriter::new(Vec::new());
         match self.json {
             true => writeln!(out, "{answer}")?,
             false => show(&mut out, serde_json::from_str(&answer)?)?,
         }
-        Ok(out.flush()?)
+        match io::stdout().write_all(&out.into_inner()?) {
+            // A reader such as `head` has seen enough.
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+            written => Ok(written?),
+        }
     }
 }
 

@@ -106,6 +106,7 @@ fn run_in_python(module: &str) -> Result<()> {
     let beside = env::current_exe()?.with_file_name("python3");
     let python = if beside.exists() { beside } else { "python3".into() };
     let mut command = process::Command::new(&python);
-    command.args(["-m", &format!("moorings.{module}")]).args(env::args_os().skip(2));
+    // Without -P, a user's own moorings.py or random.py in this directory would be imported.
+    command.args(["-P", "-m", &format!("moorings.{module}")]).args(env::args_os().skip(2));
     Err(command.exec()).with_context(|| format!("could not run {}", python.display()))
 }

@@ -40,7 +40,7 @@ pub struct Options {
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
     /// Room for values, such as 16GiB [default: half of this host's memory]
-    #[arg(long, value_name = "SIZE")]
+    #[arg(long, value_name = "SIZE", value_parser = memory)]
     memory: Option<ByteSize>,
     /// A file with the same secret on every host.
     #[arg(long, value_name = "FILE")]
@@ -86,9 +86,17 @@ pub struct Options {
 }
 
 fn seconds(text: &str) -> Result<Duration> {
-    let seconds = Duration::try_from_secs_f64(text.parse()?)?;
+    let seconds = text.parse().ok().and_then(|number| Duration::try_from_secs_f64(number).ok());
+    let seconds = seconds.context("give a number of seconds with no unit, such as 2.5")?;
     ensure!(seconds <= Duration::from_secs(86_400), "give at most a day");
     Ok(seconds)
+}
+
+fn memory(text: &str) -> Result<ByteSize> {
+    let size: ByteSize = text.parse().ok().context("give a size, such as 16GiB")?;
+    // To Slurm, a bare number is megabytes.
+    ensure!(size >= ByteSize::mib(1), "that is only {size}; give a unit, as in 16GiB");
+    Ok(size)
 }
 
 pub fn run(options: Options) -> Result<()> {

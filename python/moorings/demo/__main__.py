@@ -110,7 +110,7 @@ def let_go(leader, history):
 if __name__ == "__main__":
     try:
         main()
-    except moorings.Error as error:
+    except (moorings.Error, OSError) as error:
         sys.exit(f"moorings demo: {error}")
     except KeyboardInterrupt:
         sys.exit(130)

@@ -106,16 +106,11 @@ class Job:
             say("this host has no node: start the workers on the job's hosts, with srun or mpirun")
 
     def _start_deputies(self, host: str, port: int) -> None:
-        deputy = [
-            sys.executable,
-            "-m",
-            "moorings.run.deputy",
-            host,
-            str(port),
-            str(self._directory),
-        ]
+        # -P keeps the user's own modules, in the current directory, from shadowing ours.
+        deputy = [sys.executable, "-P", "-m", "moorings.run.deputy"]
+        arguments = [host, str(port), str(self._directory), *filter(None, [self._interface])]
         self._deputies = subprocess.Popen(
-            [*self._launcher.words, *deputy, *filter(None, [self._interface])],
+            [*self._launcher.words, *deputy, *arguments],
             env=os.environ | {SECRET_VARIABLE: self._secret},
             # The input, the output and Ctrl-C are all the command's.
             stdin=subprocess.DEVNULL,

@@ -11,8 +11,7 @@ import psutil
 import pytest
 
 import moorings
-from moorings._cluster import cgroup_limits
-from support import MOORINGS, eventually, is_gone, script
+from support import MB, MOORINGS, eventually, is_gone, script
 
 
 def await_nothing_left(pids, directory):
@@ -97,10 +96,6 @@ def test_a_killed_launcher_leaves_nothing_despite_its_forks_and_a_stopped_node()
                 os.kill(int(lingering), signal.SIGKILL)
 
 
-def test_the_default_memory_heeds_a_batch_jobs_limit(tmp_path):
-    (tmp_path / "slurm/job/step").mkdir(parents=True)
-    for level, limit in {"": 900, "slurm": "max", "slurm/job": 500}.items():
-        (tmp_path / level / "memory.max").write_text(f"{limit}\n")
-    (membership := tmp_path / "cgroup").write_text("1:cpu:/other\n0::/slurm/job/step\n")
-    assert list(cgroup_limits(membership, tmp_path)) == [500, 900]
-    assert list(cgroup_limits(tmp_path / "absent", tmp_path)) == [900]
+def test_by_default_the_hosts_share_what_one_would_have(start, connect):
+    one, four = (connect(start(hosts).nodes[0]).stats()["memory_bytes"] for hosts in (1, 4))
+    assert one - 4 * MB < four <= one <= psutil.virtual_memory().total / 2

@@ -7,7 +7,7 @@ import subprocess
 import pytest
 
 import moorings
-from support import MB, command, etcd_command, free_port, noise
+from support import MB, MOORINGS, command, etcd_command, free_port, noise
 from toolchain import need
 
 NOBODY = 65534
@@ -140,7 +140,7 @@ def test_nodes_use_an_etcd_that_demands_client_certificates(strict_etcd, start, 
 
     stranger = certify(tmp_path / "elsewhere") | {"etcd_ca": settings["etcd_ca"]}
     for flags in [[], [f"--{name.replace('_', '-')}={path}" for name, path in stranger.items()]]:
-        words = [moorings._cluster.executable(), "node", "--listen=127.0.0.1:0", *flags]
+        words = [MOORINGS, "node", "--listen=127.0.0.1:0", *flags]
         words += ["--registry", url, "--socket", cluster.directory / "stranger.sock"]
         with subprocess.Popen(words, stderr=subprocess.PIPE, text=True) as node:
             complaint = node.stderr.readline()

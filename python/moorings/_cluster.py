@@ -12,24 +12,20 @@ import signal
 import socket
 import subprocess
 import sys
-import sysconfig
 import tempfile
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any, Self
 
 from . import _native
+from ._node_command import START_SECONDS, executable, flags
 from .errors import Error, Refused, Unavailable
 
-START_SECONDS = 120
 # 127.0.0.1 is left to everything else, so that a firewall rule can single out one node.
 FIRST_HOST = ipaddress.IPv4Address("127.0.0.2")
 # The kernel allows a socket's path 107 bytes.
 LONGEST_DIRECTORY = 70
-
-# Its first use is not thread-safe, and clusters may be started from several threads.
-sysconfig.get_config_vars()
 
 
 class LocalNode:
@@ -153,8 +149,7 @@ class LocalCluster:
         if hosts < 1:
             raise Refused(f"a cluster needs at least one host, not {hosts}")
         self.nodes = []
-        memory = default_memory(hosts) if memory is None else memory
-        self._settings: dict[str, Any] = {"memory": memory, **settings}
+        self._settings: dict[str, Any] = {"memory": memory, "nodes_here": hosts, **settings}
         self._launcher = os.getpid()
         parent = None if len(tempfile.gettempdir()) <= LONGEST_DIRECTORY else "/tmp"
         self.directory = Path(tempfile.mkdtemp(prefix="moorings-", dir=parent))
@@ -247,47 +242,3 @@ def known_to(node: LocalNode) -> Iterable[str]:
         return json.loads(_native.status(node.address, 5))["hosts"]
     except Error:
         return ()
-
-
-def flags(settings: dict[str, Any]) -> list[str]:
-    words = []
-    for name, value in settings.items():
-        flag = "--" + name.replace("_", "-")
-        if name == "backups":
-            words += [] if value else ["--no-backups"]
-        elif value is True:
-            words.append(flag)
-        elif value is not None and value is not False:
-            whole = isinstance(value, float) and value.is_integer()
-            words.append(f"{flag}={int(value) if whole else value}")
-    return words
-
-
-def default_memory(hosts: int) -> int:
-    machine = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    usable = min([machine, *cgroup_limits(Path("/proc/self/cgroup"), Path("/sys/fs/cgroup"))])
-    return max(usable // 2 // hosts, 64 << 20) >> 20 << 20
-
-
-def cgroup_limits(membership: Path, root: Path) -> Iterator[int]:
-    """As `moorings node` reads them. A container's is at the root, and a batch job's further in."""
-    group = ""
-    with contextlib.suppress(OSError):
-        group = membership.read_text().partition("0::/")[2].partition("\n")[0]
-    for level in (Path(group), *Path(group).parents):
-        with contextlib.suppress(OSError, ValueError):  # This level has no limit.
-            yield int((root / level / "memory.max").read_text())
-
-
-def executable() -> str:
-    """The `moorings` command that was installed with this package."""
-    places = [
-        os.path.dirname(sys.executable),
-        sysconfig.get_path("scripts"),
-        sysconfig.get_path("scripts", "posix_user"),
-        str(Path(__file__).parents[1] / "bin"),
-    ]
-    found = shutil.which("moorings", path=os.pathsep.join(places)) or shutil.which("moorings")
-    if not found:
-        raise Refused("the `moorings` command is missing; run `pip install .` or `make build`")
-    return found

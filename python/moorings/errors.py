@@ -46,6 +46,8 @@ class Timeout(Error, TimeoutError):
 
 
 class _Unreachable:
+    """Holds a second class called `Timeout`, where pickle can find it."""
+
     class Timeout(Timeout, Unavailable):
         """The `timeout` ran out because a host could not be reached. Catch it as either."""
 

@@ -6,6 +6,7 @@ import signal
 import sys
 
 from . import Error, LocalCluster
+from ._node_command import add_options
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -18,11 +19,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--memory", metavar="SIZE", help="for each node (default: they share half the machine's)")
     add("--registry", metavar="URL", help="default: a temporary directory")
     add("--secret-file", metavar="FILE", default=argparse.SUPPRESS, help="default: a new secret")
-    add("--expel-after", metavar="SECONDS", help="how long a worker or a node may be silent")
-    add("--carry-limit", metavar="SIZE", help="the largest value that travels with its handle")
-    add("--no-backups", action="store_true", help="keep only one copy of each value")
-    add("--http", nargs="?", const=True, metavar="HOST:PORT", help="serve a page and /metrics")
-    add("--log-directory", metavar="DIR", help="keep the nodes' logs here")
+    add_options(add)
     return parser.parse_args()
 
 

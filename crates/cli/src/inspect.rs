@@ -8,19 +8,32 @@ use std::{
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use moorings_client::{Wait, operate};
-use moorings_ipc::Operation;
-use moorings_node::report::{self, Counts, HolderKind, Holding, Inventory, Status, Why};
+use moorings_client::{Operation, Wait, operate};
+use moorings_node::report::{self, Counts, Holding, HostStatus, Inventory, Status, Value, Why};
 use serde::de::DeserializeOwned;
 use tabwriter::TabWriter;
+
+use crate::words::{age, host_order, kind_of_holder, loader_of, name_or_id, size};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args)]
-pub struct Target {
+pub struct NodeToAsk {
     /// A node's socket [default: the usual socket]
     #[arg(long, value_name = "PATH", env = "MOORINGS_NODE")]
     node: Option<PathBuf>,
+}
+
+impl NodeToAsk {
+    pub fn socket(&self) -> PathBuf {
+        self.node.clone().unwrap_or_else(moorings_client::default_address)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Target {
+    #[command(flatten)]
+    node: NodeToAsk,
     /// Print JSON.
     #[arg(long)]
     json: bool,
@@ -34,7 +47,7 @@ impl Target {
         show: impl FnOnce(&mut dyn Write, T) -> Result<()>,
     ) -> Result<()> {
         let timeout = (!matches!(operation, Operation::Drain)).then_some(ANSWER_WITHIN);
-        let answer = operate(self.node.as_deref(), operation, Wait::new(timeout))?;
+        let answer = operate(Some(&self.node.socket()), operation, Wait::new(timeout))?;
         let mut out = TabWriter::new(Vec::new());
         match self.json {
             true => writeln!(out, "{answer}")?,
@@ -50,34 +63,25 @@ impl Target {
 
 pub fn status(target: &Target) -> Result<()> {
     target.print(Operation::Status, |out, status: Status| {
-        let row = |c: &Counts| {
-            let [stored, pinned, memory] =
-                [c.stored_bytes, c.pinned_bytes, c.memory_bytes].map(ByteSize);
-            format!("{}\t{}\t{}\t{stored}\t{pinned}\t{memory}", c.workers, c.values, c.handles)
-        };
+        let mut hosts: Vec<_> = status.hosts.iter().collect();
+        hosts.sort_by_key(|(id, _)| host_order(id));
         writeln!(out, "cluster {}, view {}\n", status.cluster, status.view)?;
         writeln!(out, "HOST\tADDRESS\tSTATE\tWORKERS\tVALUES\tHANDLES\tSTORED\tPINNED\tMEMORY")?;
-        let mut hosts: Vec<_> = status.hosts.iter().collect();
-        hosts.sort_by_key(|(id, _)| (id.len(), *id));
         for (id, host) in &hosts {
-            let state = match (host.reachable, host.draining) {
-                (false, _) => "silent",
-                (true, true) => "draining",
-                (true, false) => "up",
-            };
-            writeln!(out, "{id}\t{}\t{state}\t{}", host.address, row(&host.counts))?;
+            writeln!(out, "{id}\t{}\t{}\t{}", host.address, state(host), columns(&host.counts))?;
         }
+        writeln!(out, "all\t\t\t{}\n", columns(&status.counts))?;
+
         let Counts { under_replicated, lost, expelled, .. } = status.counts;
-        writeln!(out, "all\t\t\t{}\n", row(&status.counts))?;
         writeln!(
             out,
             "{under_replicated} values short of a backup, {lost} lost, {expelled} workers expelled"
         )?;
         for worker in hosts.iter().flat_map(|(_, host)| &host.silent_workers) {
-            let called = worker.name.as_ref().unwrap_or(&worker.id);
-            writeln!(out, "{called} has been silent for {}", age(worker.silent_s))?;
+            writeln!(out, "{} has been silent for {}", name_or_id(worker), age(worker.silent_s))?;
         }
-        let silent: Vec<_> = hosts.iter().filter(|host| !host.1.reachable).map(|h| h.0).collect();
+        let silent: Vec<_> =
+            hosts.iter().filter(|(_, host)| !host.reachable).map(|(id, _)| id).collect();
         if let Some(advice) = report::advice_when_outnumbered(&silent, hosts.len()) {
             writeln!(out, "{advice}")?;
         }
@@ -85,29 +89,38 @@ pub fn status(target: &Target) -> Result<()> {
     })
 }
 
+fn state(host: &HostStatus) -> &'static str {
+    match (host.reachable, host.draining) {
+        (false, _) => "silent",
+        (true, true) => "draining",
+        (true, false) => "up",
+    }
+}
+
+fn columns(counts: &Counts) -> String {
+    let Counts { workers, values, handles, .. } = counts;
+    let [stored, pinned, memory] =
+        [counts.stored_bytes, counts.pinned_bytes, counts.memory_bytes].map(ByteSize);
+    format!("{workers}\t{values}\t{handles}\t{stored}\t{pinned}\t{memory}")
+}
+
 pub fn list(target: &Target, limit: usize) -> Result<()> {
     target.print(Operation::List { limit }, |out, inventory: Inventory| {
         writeln!(out, "VALUE\tSIZE\tOWNER\tBACKUP\tHOLDERS\tAGE\tPUT AT")?;
         for value in inventory.values {
+            let Value { id, owner, holder_count, .. } = &value;
             let backups =
                 if value.under_replicated { "none yet".into() } else { value.backups.join(",") };
             let (size, age) = (size(value.nbytes), value.age_s.map(age).unwrap_or_default());
-            let (owner, holders, site) =
-                (value.owner, value.holder_count, value.site.unwrap_or_default());
-            writeln!(out, "{}\t{size}\t{owner}\t{backups}\t{holders}\t{age}\t{site}", value.id)?;
+            let site = value.site.as_deref().unwrap_or_default();
+            writeln!(out, "{id}\t{size}\t{owner}\t{backups}\t{holder_count}\t{age}\t{site}")?;
         }
         if !inventory.tickets.is_empty() {
             writeln!(out, "\nTICKET\tSIZE\tFOR\tAGE")?;
         }
         for ticket in inventory.tickets {
-            let worker = ticket.worker.unwrap_or_else(|| "anyone".into());
-            writeln!(
-                out,
-                "{}\t{}\t{worker}\t{}",
-                ticket.id,
-                ByteSize(ticket.nbytes),
-                age(ticket.age_s)
-            )?;
+            let (size, age) = (ByteSize(ticket.nbytes), age(ticket.age_s));
+            writeln!(out, "{}\t{size}\t{}\t{age}", ticket.id, loader_of(&ticket))?;
         }
         Ok(())
     })
@@ -118,17 +131,13 @@ pub fn why(target: &Target, value: String) -> Result<()> {
         let Some(value) = why.value else {
             return Ok(writeln!(out, "{} is not stored: its owner has freed it", why.id)?);
         };
-        write!(out, "{}: {}, owned by {}", value.id, size(value.nbytes), value.owner)?;
-        value.site.map(|site| write!(out, ", put at {site}")).transpose()?;
-        writeln!(out, "\n\nHELD BY\tID\tNAME\tHOST\tFOR")?;
+        let site = value.site.map(|site| format!(", put at {site}")).unwrap_or_default();
+        writeln!(out, "{}: {}, owned by {}{site}\n", value.id, size(value.nbytes), value.owner)?;
+        writeln!(out, "HELD BY\tID\tNAME\tHOST\tFOR")?;
         for Holding { kind, id, name, host, address, age_s } in value.holders {
             let (name, address) = (name.unwrap_or_default(), address.unwrap_or_default());
-            writeln!(
-                out,
-                "{}\t{id}\t{name}\t{host} {address}\t{}",
-                kind_of_holder(kind),
-                age(age_s)
-            )?;
+            let (kind, age) = (kind_of_holder(kind), age(age_s));
+            writeln!(out, "{kind}\t{id}\t{name}\t{host} {address}\t{age}")?;
         }
         Ok(())
     })
@@ -156,27 +165,4 @@ pub fn expel(target: &Target, host: String) -> Result<()> {
     target.print(Operation::Expel { node: host.clone() }, |out, _: serde_json::Value| {
         Ok(writeln!(out, "expelled {host}")?)
     })
-}
-
-pub fn kind_of_holder(kind: HolderKind) -> &'static str {
-    match kind {
-        HolderKind::Worker => "worker",
-        HolderKind::Handoff => "handoff from",
-        HolderKind::Ticket => "ticket",
-        HolderKind::OpenTicket => "open ticket",
-        HolderKind::Value => "value",
-        HolderKind::ExpelledHost => "expelled host",
-    }
-}
-
-pub fn size(bytes: Option<u64>) -> String {
-    bytes.map_or_else(|| "lost".into(), |bytes| ByteSize(bytes).to_string())
-}
-
-pub fn age(seconds: f64) -> String {
-    match seconds {
-        ..120.0 => format!("{seconds:.0} s"),
-        ..7200.0 => format!("{:.0} min", seconds / 60.0),
-        _ => format!("{:.0} h", seconds / 3600.0),
-    }
 }

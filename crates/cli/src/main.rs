@@ -1,14 +1,16 @@
 //! The `moorings` command.
 
 mod inspect;
+mod memory;
 mod node;
 mod watch;
+mod words;
 
 use std::{env, ffi::OsString, os::unix::process::CommandExt, process, process::ExitCode};
 
 use anyhow::{Context, Result};
 use clap::{Args, Parser};
-use inspect::Target;
+use inspect::{NodeToAsk, Target};
 
 /// Share large values between worker processes by handle, and free each when all have let go.
 #[derive(Parser)]
@@ -25,7 +27,7 @@ enum Command {
     /// Show each host's memory, values and workers.
     Status(Target),
     /// Watch memory, the largest values and their holders, live.
-    Top(watch::top::Options),
+    Top(NodeToAsk),
     /// List the largest values and the oldest tickets.
     Ls {
         #[arg(long, default_value_t = 50)]
@@ -78,7 +80,7 @@ fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Node(options) => node::run(*options),
         Command::Status(target) => inspect::status(&target),
-        Command::Top(options) => watch::top::run(options),
+        Command::Top(node) => watch::top::run(node.socket()),
         Command::Ls { limit, target } => inspect::list(&target, limit),
         Command::Why { value, target } => inspect::why(&target, value),
         Command::Cancel { ticket, target } => inspect::cancel(&target, ticket),

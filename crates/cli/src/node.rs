@@ -4,6 +4,8 @@ use std::{
     fs,
     io::{self, IsTerminal, Write},
     net::ToSocketAddrs,
+    num::NonZeroU64,
+    panic,
     path::PathBuf,
     process, thread,
     time::Duration,
@@ -21,9 +23,9 @@ use signal_hook::{
 };
 use tracing_subscriber::EnvFilter;
 
-use crate::watch::http;
+use crate::{memory, watch::http};
 
-const SHORTEST_SECRET: usize = 16;
+const SHORTEST_SECRET_BYTES: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -40,8 +42,11 @@ pub struct Options {
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
     /// Room for values, such as 16GiB [default: half of this host's memory]
-    #[arg(long, value_name = "SIZE", value_parser = memory)]
+    #[arg(long, value_name = "SIZE", value_parser = store_size)]
     memory: Option<ByteSize>,
+    /// How many nodes on this machine share that default.
+    #[arg(long, default_value = "1", hide = true)]
+    nodes_here: NonZeroU64,
     /// A file with the same secret on every host.
     #[arg(long, value_name = "FILE")]
     secret_file: Option<PathBuf>,
@@ -92,7 +97,7 @@ fn seconds(text: &str) -> Result<Duration> {
     Ok(seconds)
 }
 
-fn memory(text: &str) -> Result<ByteSize> {
+fn store_size(text: &str) -> Result<ByteSize> {
     let size: ByteSize = text.parse().ok().context("give a size, such as 16GiB")?;
     // To Slurm, a bare number is megabytes.
     ensure!(size >= ByteSize::mib(1), "that is only {size}; give a unit, as in 16GiB");
@@ -100,20 +105,10 @@ fn memory(text: &str) -> Result<ByteSize> {
 }
 
 pub fn run(options: Options) -> Result<()> {
-    let filter = EnvFilter::try_from_env("MOORINGS_LOG").unwrap_or_else(|_| "info".into());
-    let log = tracing_subscriber::fmt().with_env_filter(filter).with_target(false);
-    log.with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal())
-        .log_internal_errors(false)
-        .init();
-    // A node with a dead thread would be worse than a dead node, which the cluster can survive.
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
-        process::abort();
-    }));
-    let most = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
+    log_to_stderr();
+    abort_on_panic();
+    let most_files = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most_files, maximum: most_files })?;
 
     let (socket, exit_with_stdin) = (options.socket.clone(), options.exit_with_stdin);
     let page = options.http.as_deref().map(|at| http::serve(at, socket.clone())).transpose()?;
@@ -127,6 +122,26 @@ pub fn run(options: Options) -> Result<()> {
         });
         _ = writeln!(io::stdout(), "{ready}");
     })?)
+}
+
+fn log_to_stderr() {
+    let filter = EnvFilter::try_from_env("MOORINGS_LOG").unwrap_or_else(|_| "info".into());
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_target(false)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        .log_internal_errors(false)
+        .init();
+}
+
+/// A node with a dead thread would be worse than a dead node, which the cluster can survive.
+fn abort_on_panic() {
+    let report = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        process::abort();
+    }));
 }
 
 fn stop_when_asked(stopper: Stopper, exit_with_stdin: bool) -> Result<()> {
@@ -161,7 +176,9 @@ impl Options {
             secret: self.secret_file.map(read_secret).transpose()?,
             registry: Registry::open(&self.registry, tls)?,
             socket: self.socket,
-            memory_bytes: self.memory.map_or_else(half_of_memory, |size| size.0),
+            memory_bytes: self
+                .memory
+                .map_or_else(|| memory::default_bytes(self.nodes_here), |size| size.0),
             carry_limit: self.carry_limit.0,
             slack_limit: self.slack_limit,
             rack: self.rack,
@@ -181,23 +198,8 @@ fn read_secret(path: PathBuf) -> Result<Vec<u8>> {
     let bytes = fs::read(&path).with_context(|| format!("--secret-file {}", path.display()))?;
     let secret = bytes.trim_ascii().to_vec();
     ensure!(
-        secret.len() >= SHORTEST_SECRET,
+        secret.len() >= SHORTEST_SECRET_BYTES,
         "the secret is too short; make one with `head -c 32 /dev/urandom | base64 > FILE`"
     );
     Ok(secret)
-}
-
-fn half_of_memory() -> u64 {
-    let system = rustix::system::sysinfo();
-    let physical = system.totalram * u64::from(system.mem_unit);
-    // A batch job or a container usually has less than the host.
-    let limit = fs::read_to_string("/proc/self/cgroup").ok().and_then(|groups| {
-        let group = PathBuf::from("/sys/fs/cgroup")
-            .join(groups.lines().find_map(|l| l.strip_prefix("0::/"))?);
-        let limit_of = |dir: &std::path::Path| {
-            fs::read_to_string(dir.join("memory.max")).ok()?.trim().parse().ok()
-        };
-        group.ancestors().filter_map(limit_of).min()
-    });
-    physical.min(limit.unwrap_or(u64::MAX)) / 2
 }

@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from typing import Any, NoReturn
 
 from .. import Error, LocalCluster
+from .._node_command import add_options
 from . import launchers
 from .channel import say
 from .job import Job
@@ -39,11 +40,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--launcher", metavar="COMMAND", help="the srun or mpirun to use, with options of yours")
     add = parser.add_argument_group("the nodes").add_argument
     add("--memory", metavar="SIZE", help="for each node (default: half of what the host has)")
-    add("--no-backups", action="store_true", help="keep only one copy of each value")
-    add("--expel-after", metavar="SECONDS", help="how long a worker or a node may be silent")
-    add("--carry-limit", metavar="SIZE", help="the largest value that travels with its handle")
-    add("--http", nargs="?", const=True, metavar="HOST:PORT", help="serve a page and /metrics")
-    add("--log-directory", metavar="DIR", help="keep the nodes' logs here")
+    add_options(add)
     parser.add_argument("command", nargs=argparse.REMAINDER, help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.command[:1] == ["--"]:

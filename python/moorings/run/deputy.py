@@ -16,7 +16,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import IO
 
-from .._cluster import executable
+from .._node_command import executable
 from ..errors import Error, Refused
 from .channel import Channel, address_of, say
 from .launchers import SECRET_VARIABLE

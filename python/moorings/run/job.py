@@ -21,7 +21,7 @@ from multiprocessing import AuthenticationError
 from pathlib import Path
 from typing import Any, Self
 
-from .._cluster import START_SECONDS, flags
+from .._node_command import START_SECONDS, flags
 from ..errors import Refused, Unavailable
 from .channel import Channel, address_of, say
 from .launchers import SECRET_VARIABLE, Launcher

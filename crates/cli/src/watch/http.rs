@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use moorings_ipc::Operation;
+use moorings_client::Operation;
 
 use super::{Snapshot, ask, metrics};
 

@@ -10,8 +10,7 @@ pub mod top;
 use std::{path::Path, thread, time::Duration};
 
 use anyhow::Result;
-use moorings_client::{Wait, operate};
-use moorings_ipc::Operation;
+use moorings_client::{Operation, Wait, operate};
 use moorings_node::report::{Inventory, Status, Ticket, Value, Why};
 use serde::{Serialize, de::DeserializeOwned};
 

@@ -1,6 +1,7 @@
 //! `moorings top`
 
 use std::{
+    cmp::Reverse,
     collections::HashMap,
     io::{self, IsTerminal},
     path::PathBuf,
@@ -25,18 +26,12 @@ use ratatui::{
 };
 
 use super::Snapshot;
-use crate::inspect::{age, kind_of_holder, size};
+use crate::words::{age, host_order, kind_of_holder, loader_of, name_or_id, size};
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 const HISTORY_SAMPLES: usize = 20;
+const HISTORY_HEADING: &str = "LAST 40 s";
 const MOST_WARNINGS: usize = 5;
-
-#[derive(clap::Args)]
-pub struct Options {
-    /// A node's socket [default: the usual socket]
-    #[arg(long, value_name = "PATH", env = "MOORINGS_NODE")]
-    node: Option<PathBuf>,
-}
 
 enum Input {
     Snapshot(Result<Snapshot>),
@@ -53,9 +48,8 @@ struct Screen {
     chosen: usize,
 }
 
-pub fn run(options: Options) -> Result<()> {
+pub fn run(node: PathBuf) -> Result<()> {
     ensure!(io::stdout().is_terminal(), "top needs a terminal; try `moorings status` or `ls`");
-    let node = options.node.unwrap_or_else(moorings_client::default_address);
     let snapshot = Snapshot::take(&node)?;
     let mut screen = Screen { snapshot, failure: None, history: HashMap::new(), chosen: 0 };
     screen.extend_history();
@@ -93,7 +87,9 @@ impl Screen {
                         KeyCode::Char('c') if key.modifiers == KeyModifiers::CONTROL => {
                             return Ok(());
                         }
-                        KeyCode::Up | KeyCode::Char('k') => self.chosen -= self.chosen.min(1),
+                        KeyCode::Up | KeyCode::Char('k') => {
+                            self.chosen = self.chosen.saturating_sub(1)
+                        }
                         KeyCode::Down | KeyCode::Char('j') => self.chosen += 1,
                         _ => {}
                     }
@@ -118,7 +114,7 @@ impl Screen {
         let Snapshot { status, values, tickets } = &self.snapshot;
         let heading = self.heading();
         let height = |rows: usize| rows.min(usize::from(frame.area().height) / 3) as u16 + 2;
-        let [top, hosts, largest, holders, waiting, keys] =
+        let [top, hosts, largest, holders, oldest, keys] =
             frame.area().layout(&Layout::vertical([
                 Length(heading.height() as u16),
                 Max(height(status.hosts.len())),
@@ -133,7 +129,7 @@ impl Screen {
         if let Some(value) = values.get(self.chosen) {
             frame.render_widget(holders_of(value), holders);
         }
-        frame.render_widget(self.tickets(), waiting);
+        frame.render_widget(self.tickets(), oldest);
         frame.render_widget("↑↓ choose a value   q quit".dim(), keys);
     }
 
@@ -152,7 +148,9 @@ impl Screen {
     fn hosts(&self) -> Table<'static> {
         let mut hosts: Vec<_> = self.snapshot.status.hosts.iter().collect();
         // Not all may fit, so the ones that matter come first.
-        hosts.sort_by_key(|(id, h)| (h.reachable, u64::MAX - percent_used(h), id.len(), *id));
+        hosts.sort_by_key(|(id, host)| {
+            (host.reachable, Reverse(percent_used(host)), host_order(id))
+        });
         let rows = hosts.into_iter().map(|(id, host)| {
             let (counts, mut cells) = (&host.counts, vec![id.clone(), host.address.clone()]);
             if !host.reachable {
@@ -170,7 +168,7 @@ impl Screen {
             ("USED", Length(15)),
             ("WORKERS", Length(7)),
             ("VALUES", Length(7)),
-            ("LAST 40 s", Length(HISTORY_SAMPLES as u16)),
+            (HISTORY_HEADING, Length(HISTORY_SAMPLES as u16)),
         ];
         table("Hosts, fullest first".into(), columns, rows)
     }
@@ -204,8 +202,8 @@ impl Screen {
 
     fn tickets(&self) -> Table<'static> {
         let rows = self.snapshot.tickets.iter().map(|ticket| {
-            let worker = ticket.worker.clone().unwrap_or_else(|| "anyone".into());
-            Row::new([ticket.id.clone(), size(Some(ticket.nbytes)), age(ticket.age_s), worker])
+            let loader = loader_of(ticket).into();
+            Row::new([ticket.id.clone(), size(Some(ticket.nbytes)), age(ticket.age_s), loader])
         });
         let columns =
             [("TICKET", Length(18)), ("SIZE", Length(10)), ("AGE", Length(7)), ("FOR", Fill(1))];
@@ -236,9 +234,9 @@ fn warnings(status: &Status) -> Vec<String> {
     let listed = |names: Vec<String>, what: &str| {
         (!names.is_empty()).then(|| format!("{what}: {}", names.join(", ")))
     };
-    let silent = hosts().flat_map(|host| &host.silent_workers).map(|worker| {
-        format!("{} ({})", worker.name.as_ref().unwrap_or(&worker.id), age(worker.silent_s))
-    });
+    let silent = hosts()
+        .flat_map(|host| &host.silent_workers)
+        .map(|worker| format!("{} ({})", name_or_id(worker), age(worker.silent_s)));
     let expelled = hosts().flat_map(|host| host.expelled_workers.clone());
     let draining = status.hosts.iter().filter(|(_, host)| host.draining).map(|(id, _)| id.clone());
     let warnings = [

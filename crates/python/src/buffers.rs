@@ -100,10 +100,3 @@ impl Draft {
         blocking(py, timeout, |wait| self.draft.seal(meta, site, wait)).map(Handle)
     }
 }
-
-/// Has `function` run once the interpreter has finished, if the process exits normally.
-pub fn after_interpreter_exit(function: extern "C" fn()) {
-    // SAFETY: this only records the pointer, and Python never unloads an extension. If the table
-    // is full, the node sees the process die instead, which lets go of as much.
-    unsafe { ffi::Py_AtExit(Some(function)) };
-}

@@ -6,12 +6,17 @@
 mod body;
 mod buffers;
 mod errors;
+mod exit;
 mod handle;
 mod message;
+mod own;
 mod plain;
 mod worker;
 
-use std::path::PathBuf;
+use std::{
+    path::PathBuf,
+    sync::{Mutex, MutexGuard, PoisonError},
+};
 
 use moorings_client::{Description, Operation, Order};
 use pyo3::prelude::*;
@@ -34,7 +39,7 @@ mod _native {
 
     #[pymodule_init]
     fn init(module: &Bound<PyModule>) -> PyResult<()> {
-        worker::close_all_at_exit();
+        exit::close_all_after_the_interpreter();
         module.add("VERSION", env!("CARGO_PKG_VERSION"))
     }
 }
@@ -75,4 +80,9 @@ fn read_description(meta: &[u8]) -> PyResult<(Option<ArrayDescription<'_>>, &[u8
         }
         Description::Bytes | Description::Pickle => Ok((None, rest)),
     }
+}
+
+/// These locks are taken under the GIL and no Python runs inside them, so a fork finds them free.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

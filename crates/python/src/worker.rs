@@ -1,12 +1,8 @@
 //! The base class of `moorings.Worker`.
 
-use std::{
-    ffi::OsStr,
-    path::PathBuf,
-    sync::{Mutex, MutexGuard, PoisonError},
-};
+use std::{ffi::OsStr, path::PathBuf, sync::Mutex};
 
-use moorings_client::{self as client, Terms, To, Value, Wait};
+use moorings_client::{self as client, Terms, To, Value};
 use pyo3::{
     exceptions::PyTypeError,
     prelude::*,
@@ -15,30 +11,14 @@ use pyo3::{
 
 use crate::{
     body,
-    buffers::{Borrowed, Draft, after_interpreter_exit},
+    buffers::{Borrowed, Draft},
     errors::{Refused, blocking, duration, raise},
+    exit,
     handle::Handle,
+    lock,
     message::Message,
+    own::with_own,
 };
-
-static OPEN_WORKERS: Mutex<Vec<client::Worker>> = Mutex::new(Vec::new());
-
-/// These locks are taken under the GIL and no Python runs inside them, so a fork finds them free.
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
-/// Python's own `atexit` is too early: other hooks, such as the one that flushes a
-/// `multiprocessing.Queue`, may still need to pickle handles.
-pub fn close_all_at_exit() {
-    extern "C" fn close_all() {
-        let wait = Wait::at_most(client::Worker::CLOSE_PATIENCE);
-        for worker in lock(&OPEN_WORKERS).iter() {
-            let _ = worker.close(wait);
-        }
-    }
-    after_interpreter_exit(close_all);
-}
 
 #[pyclass(frozen, subclass, module = "moorings._native")]
 pub struct Worker {
@@ -58,9 +38,7 @@ impl Worker {
     ) -> PyResult<Self> {
         let worker =
             blocking(py, timeout, |wait| client::Worker::connect(address.as_deref(), name, wait))?;
-        let mut open = lock(&OPEN_WORKERS);
-        open.retain(|worker| worker.check().is_ok());
-        open.push(worker.clone());
+        exit::remember(&worker);
         Ok(Self { worker, failures: Mutex::default() })
     }
 
@@ -194,12 +172,8 @@ impl Worker {
     ) -> PyResult<Bound<'py, PyBytes>> {
         let to: Option<Vec<To>> =
             to.as_ref().map(|to| to.iter().map(addressee).collect()).transpose()?;
-        dumps(
-            &self.worker,
-            object,
-            Terms { to: to.as_deref(), reusable, ttl: duration(ttl)? },
-            timeout,
-        )
+        let terms = Terms { to: to.as_deref(), reusable, ttl: duration(ttl)? };
+        dumps(&self.worker, object, terms, timeout)
     }
 
     /// The object that `dumps` packed, with handles that are this worker's own.
@@ -230,7 +204,7 @@ impl Worker {
 
     /// Drops every handle and leaves the cluster. Fetched arrays stay correct.
     fn close(&self, py: Python) -> PyResult<()> {
-        lock(&OPEN_WORKERS).retain(|worker| *worker != self.worker);
+        exit::forget(&self.worker);
         let patience = client::Worker::CLOSE_PATIENCE.as_secs_f64();
         blocking(py, Some(patience), |wait| self.worker.close(wait).or(Ok(())))
     }
@@ -299,43 +273,4 @@ fn addressee<'a>(to: &'a Bound<PyAny>) -> PyResult<To<'a>> {
         Ok(worker) => Ok(To::Text(worker.get().id())),
         Err(_) => Err(PyTypeError::new_err(format!("{to:?} is not a worker's id or name"))),
     }
-}
-
-/// Calls `then` with `worker`'s own handles to these values. A process may have several workers,
-/// and `pickle.loads` picks one by itself, so another's handle is handed over for the occasion.
-fn with_own<T>(
-    py: Python,
-    worker: &client::Worker,
-    handles: &[Bound<Handle>],
-    timeout: Option<f64>,
-    then: impl FnOnce(&[&client::Handle]) -> PyResult<T>,
-) -> PyResult<T> {
-    let handles: Vec<_> = handles.iter().map(|handle| &handle.get().0).collect();
-    if handles.iter().all(|handle| handle.worker() == worker) {
-        return then(&handles);
-    }
-    let own: Vec<_> = blocking(py, timeout, |wait| {
-        handles.iter().map(|handle| hand_over(handle, worker, wait)).collect()
-    })?;
-    then(&own.iter().collect::<Vec<_>>())
-}
-
-fn hand_over(
-    handle: &client::Handle,
-    to: &client::Worker,
-    wait: Wait,
-) -> client::Result<client::Handle> {
-    let holder = handle.worker();
-    if holder == to {
-        return handle.duplicate();
-    }
-    if holder.cluster() != to.cluster() {
-        handle.check(holder)?;
-        let message = format!("{} is in another cluster; fetch it, and put it here", handle.id());
-        return Err(client::Error::new(client::ErrorKind::BadHandle, message));
-    }
-    to.check()?;
-    let terms = Terms { to: Some(&[to.worker_id().into()]), ..Terms::default() };
-    let ticket = holder.dumps(&[], &[handle], terms, wait)?;
-    Ok(to.loads(&ticket, wait)?.1.remove(0))
 }

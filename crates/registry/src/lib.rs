@@ -8,6 +8,7 @@ mod etcd;
 mod file;
 mod served;
 
+use std::fmt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -39,7 +40,7 @@ pub enum Error {
 #[derive(Clone, Debug)]
 pub struct Registry(Arc<dyn Backend>);
 
-trait Backend: std::fmt::Debug + Send + Sync {
+trait Backend: fmt::Debug + Send + Sync {
     fn get(&self, key: Key) -> Result<Option<Vec<u8>>, Error>;
     fn list(&self, folder: &str) -> Result<Vec<(String, Vec<u8>)>, Error>;
     fn swap(&self, key: Key, expected: Option<&[u8]>, new: Option<&[u8]>) -> Result<bool, Error>;
@@ -114,6 +115,15 @@ impl Key<'_> {
             )));
         }
         Ok(Key { folder, name })
+    }
+}
+
+impl fmt::Display for Key<'_> {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match self.folder {
+            Some(folder) => write!(out, "{folder}/{}", self.name),
+            None => out.write_str(self.name),
+        }
     }
 }
 

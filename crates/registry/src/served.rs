@@ -34,7 +34,7 @@ impl Served {
 
 impl Backend for Served {
     fn get(&self, key: Key) -> Result<Option<Vec<u8>>, Error> {
-        Ok(self.call::<Option<String>>(json!(["get", path(key)]))?.map(bytes))
+        Ok(self.call::<Option<String>>(json!(["get", key.to_string()]))?.map(bytes))
     }
 
     fn list(&self, folder: &str) -> Result<Vec<(String, Vec<u8>)>, Error> {
@@ -43,12 +43,8 @@ impl Backend for Served {
     }
 
     fn swap(&self, key: Key, expected: Option<&[u8]>, new: Option<&[u8]>) -> Result<bool, Error> {
-        self.call(json!(["swap", path(key), expected.map(text), new.map(text)]))
+        self.call(json!(["swap", key.to_string(), expected.map(text), new.map(text)]))
     }
-}
-
-fn path(key: Key) -> String {
-    key.folder.map_or_else(|| key.name.into(), |folder| format!("{folder}/{}", key.name))
 }
 
 fn text(bytes: &[u8]) -> String {

@@ -18,6 +18,12 @@ pub(super) struct Range {
     pub range_end: Vec<u8>,
 }
 
+impl Range {
+    pub(super) fn one(key: Vec<u8>) -> Range {
+        Range { key, range_end: Vec::new() }
+    }
+}
+
 impl Call for Range {
     const PATH: &str = "/etcdserverpb.KV/Range";
     type Response = RangeResponse;

@@ -1,0 +1,143 @@
+//! Finding a member of etcd that works. Reads are harmless to repeat, so they race across members.
+//! A swap reads first, and then goes once to the member that answered.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroU64;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout, timeout_at};
+use tokio_rustls::rustls::ClientConfig;
+
+use super::Location;
+use super::grpc::{Connection, Failure};
+use super::messages::{Compact, Range, RangeResponse, Txn};
+use crate::Error;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a read waits before it also asks the next member.
+const PATIENCE: Duration = Duration::from_millis(250);
+/// What a write gets even after a slow read, since giving up on it leaves its outcome unknown.
+const MIN_WRITE_TIMEOUT: Duration = Duration::from_millis(400);
+
+#[derive(Debug)]
+pub(super) struct Members {
+    pub location: Location,
+    tls: Option<Arc<ClientConfig>>,
+    /// The member that last won a read, and the connection that it won on.
+    preferred: Mutex<(usize, Option<Connection>)>,
+}
+
+pub(super) struct Answer {
+    member: usize,
+    connection: Connection,
+    pub response: RangeResponse,
+}
+
+impl Members {
+    pub fn new(location: Location, tls: Option<Arc<ClientConfig>>) -> Members {
+        Members { location, tls, preferred: Mutex::default() }
+    }
+
+    fn preferred(&self) -> MutexGuard<'_, (usize, Option<Connection>)> {
+        self.preferred.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Asks the preferred member, and then the others in turn on new connections, without giving
+    /// up on the slow ones. The turn comes round again, in case only a connection was at fault.
+    pub async fn read(self: &Arc<Self>, range: Range) -> Result<Answer, Error> {
+        let deadline = Instant::now() + CALL_TIMEOUT;
+        let members = &self.location.members;
+        let (first, mut kept) = self.preferred().clone();
+        let mut attempts = JoinSet::new();
+        let mut failures = BTreeMap::new();
+        for turn in (0..).take_while(|_| Instant::now() < deadline) {
+            let member = (first + turn) % members.len();
+            failures.entry(member).or_insert_with(|| "no answer".into());
+            let attempt = self.clone().read_from(member, kept.take(), range.clone());
+            attempts.spawn(async move { attempt.await.map_err(|failure| (member, failure)) });
+
+            let next_turn = deadline.min(Instant::now() + PATIENCE);
+            loop {
+                match timeout_at(next_turn, attempts.join_next()).await {
+                    Ok(Some(joined)) => match joined.expect("a read panicked") {
+                        Ok(answer) => {
+                            *self.preferred() = (answer.member, Some(answer.connection.clone()));
+                            return Ok(answer);
+                        }
+                        Err((member, failure)) => drop(failures.insert(member, failure)),
+                    },
+                    // All have failed. Go on at once, but only the first time round.
+                    Ok(None) if turn < members.len() => break,
+                    Ok(None) => break tokio::time::sleep_until(next_turn).await,
+                    Err(_) => break,
+                }
+            }
+        }
+        let reasons: Vec<_> =
+            failures.iter().map(|(&member, why)| self.explain(member, why)).collect();
+        Err(Error::Unavailable(reasons.join("; ")))
+    }
+
+    fn explain(&self, member: usize, failure: &Failure) -> String {
+        // An etcd that wants TLS just hangs up on a plain client.
+        let may_need_tls = self.tls.is_none() && failure.is::<h2::Error>();
+        let hint = if may_need_tls { " (if it uses TLS, give the TLS files)" } else { "" };
+        format!("etcd at {}: {failure}{hint}", self.location.members[member])
+    }
+
+    async fn read_from(
+        self: Arc<Self>,
+        member: usize,
+        kept: Option<Connection>,
+        range: Range,
+    ) -> Result<Answer, Failure> {
+        let connection = match kept {
+            Some(connection) => connection,
+            None => {
+                Connection::open(self.location.members[member].clone(), self.tls.clone()).await?
+            }
+        };
+        let response = connection.call(&range).await?;
+        Ok(Answer { member, connection, response })
+    }
+
+    pub async fn swap(
+        self: Arc<Self>,
+        key: Vec<u8>,
+        expected: Option<Vec<u8>>,
+        new: Option<Vec<u8>>,
+    ) -> Result<bool, Error> {
+        let deadline = Instant::now() + CALL_TIMEOUT;
+        let mut answer = self.read(Range::one(key.clone())).await?;
+        let current = answer.response.kvs.pop().map(|kv| kv.value);
+        if current != expected || expected == new {
+            return Ok(current == expected);
+        }
+        // Never sent twice: a second try could find the first one's value, and report a loss.
+        let txn = Txn::swap(key, expected.as_deref(), new.as_deref());
+        let deadline = deadline.max(Instant::now() + MIN_WRITE_TIMEOUT);
+        let response = timeout_at(deadline, answer.connection.call(&txn))
+            .await
+            .unwrap_or_else(|_| Err("no answer".into()))
+            .map_err(|why| {
+                let address = &self.location.members[answer.member];
+                Error::Unavailable(format!("etcd at {address}, during a swap: {why}"))
+            })?;
+        if response.succeeded {
+            self.compact_if_due(response.header.revision, answer.connection);
+        }
+        Ok(response.succeeded)
+    }
+
+    /// Each revision has one writer, so this takes no coordination. The next compaction makes up
+    /// for one that fails or is missed.
+    fn compact_if_due(&self, revision: u64, connection: Connection) {
+        let Some(history) = self.location.history_revisions.map(NonZeroU64::get) else { return };
+        if revision > history && revision.is_multiple_of(history) {
+            let compact = Compact { revision: revision - history };
+            tokio::spawn(async move { timeout(CALL_TIMEOUT, connection.call(&compact)).await });
+        }
+    }
+}

@@ -1,4 +1,4 @@
-"""For the audit: traffic that checks itself, and an etcd whose members can be lost."""
+"""Pauses, traffic that checks itself, and an etcd whose members can be lost."""
 
 import collections
 import contextlib
@@ -12,9 +12,19 @@ import urllib.request
 import numpy as np
 
 import moorings
-from support import MB, WARM_POOL_BYTES, command, etcd_command, eventually, noise, shared_bytes
+from support import (
+    MB,
+    RECLAIM_SECONDS,
+    WARM_POOL_BYTES,
+    command,
+    etcd_command,
+    eventually,
+    noise,
+    shared_bytes,
+)
 
 EXPELLED_BY_SECONDS = 33
+REPAIRED_BY_SECONDS = EXPELLED_BY_SECONDS + RECLAIM_SECONDS
 
 
 class Saved:

@@ -11,7 +11,16 @@ import time
 import pytest
 
 import moorings
-from faults import EXPELLED_BY_SECONDS, Saved, Traffic, await_pools_only, fill, keepers, paused
+from faults import (
+    EXPELLED_BY_SECONDS,
+    REPAIRED_BY_SECONDS,
+    Saved,
+    Traffic,
+    await_pools_only,
+    fill,
+    keepers,
+    paused,
+)
 from support import (
     MB,
     RECLAIM_SECONDS,
@@ -25,8 +34,6 @@ from support import (
 )
 
 pytestmark = pytest.mark.slow
-
-REPAIRED_BY_SECONDS = EXPELLED_BY_SECONDS + RECLAIM_SECONDS
 
 
 def await_repair(worker, hosts, seconds=REPAIRED_BY_SECONDS):

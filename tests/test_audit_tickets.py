@@ -6,15 +6,14 @@ import time
 import pytest
 
 import moorings
-from faults import EXPELLED_BY_SECONDS, Saved, await_pools_only, keepers, paused
+from faults import REPAIRED_BY_SECONDS, Saved, await_pools_only, keepers, paused
 from support import MB, RECLAIM_SECONDS, SETTLE_SECONDS, await_empty, eventually
 
 pytestmark = pytest.mark.slow
 
 
 def await_members(worker, hosts):
-    seconds = EXPELLED_BY_SECONDS + RECLAIM_SECONDS
-    eventually(lambda: len(worker.stats()["hosts"]) == hosts, seconds)
+    eventually(lambda: len(worker.stats()["hosts"]) == hosts, REPAIRED_BY_SECONDS)
 
 
 @pytest.mark.parametrize("returning", [0, 1], ids=["owner", "backup"])

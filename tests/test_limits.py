@@ -1,9 +1,7 @@
 """Bad input, a full store, and calls that must not hang."""
 
-import contextlib
 import os
 import pickle
-import signal
 import socket
 import struct
 import threading
@@ -12,6 +10,7 @@ import numpy as np
 import pytest
 
 import moorings
+from faults import paused
 from support import MB, await_empty, await_stats, command, noise, takes
 
 
@@ -21,17 +20,6 @@ def fill(worker, size):
         for seed in range(1000):
             handles.append(worker.put(noise(size, seed), timeout=1))
     return handles
-
-
-@contextlib.contextmanager
-def paused(*nodes):
-    for node in nodes:
-        os.kill(node.pid, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        for node in nodes:
-            os.kill(node.pid, signal.SIGCONT)
 
 
 def test_every_error_is_a_moorings_error_that_can_be_pickled():
@@ -231,7 +219,7 @@ def test_no_call_hangs_past_its_timeout(start, connect, silent):
     b.send(a.id, remote)
     handle = a.recv(timeout=10).body
     a.send(b_id, "resolves the receiver")
-    with paused(*[late, *cluster.nodes[:2]][silent]):
+    with paused(*(node.pid for node in [late, *cluster.nodes[:2]][silent])):
         a.send(b_id, "stuck")
         for call in [
             a.recv,

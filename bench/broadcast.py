@@ -62,7 +62,8 @@ def broadcast(workers: list, options: argparse.Namespace, strike) -> list[float]
 
     threads = ThreadPoolExecutor(len(handles))
     fetches = {host: threads.submit(fetch, handle) for host, handle in enumerate(handles, 1)}
-    fetches.pop(strike(), None)
+    if strike:
+        del fetches[strike()]
     waits, arrays = zip(*(fetch.result() for fetch in fetches.values()), strict=True)
     assert all(np.array_equal(array, value) for array in arrays)
     return sorted(waits)
@@ -93,8 +94,9 @@ def main() -> None:
             return host
 
         try:
-            for left in reversed(range(options.rounds)):
-                waits = broadcast(workers, options, strike if options.fault and not left else int)
+            for number in range(1, options.rounds + 1):
+                is_struck = options.fault and number == options.rounds
+                waits = broadcast(workers, options, strike if is_struck else None)
                 print(
                     f"median {waits[len(waits) // 2]:.3f} s, slowest {waits[-1]:.3f} s: "
                     f"{waits[-1] / transfer_s:.2f} x one transfer at the link's speed"

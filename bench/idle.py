@@ -8,6 +8,9 @@ from pathlib import Path
 
 import moorings
 
+HOSTS, WORKERS = 60, 1000
+SETTLE_S, MEASURE_S = 3, 10
+
 
 def cpu_s(pids: list[int]) -> float:
     threads = (path for pid in pids for path in Path(f"/proc/{pid}/task").glob("*/schedstat"))
@@ -23,18 +26,18 @@ def wait(address: str, connected) -> None:
 if __name__ == "__main__":
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    with moorings.LocalCluster(60) as cluster:
+    with moorings.LocalCluster(HOSTS) as cluster:
         connected = multiprocessing.Semaphore(0)
-        jobs = [(cluster.nodes[i % 60].address, connected) for i in range(1000)]
+        jobs = [(cluster.nodes[i % HOSTS].address, connected) for i in range(WORKERS)]
         workers = [multiprocessing.Process(target=wait, args=job, daemon=True) for job in jobs]
         for worker in workers:
             worker.start()
         assert all(connected.acquire(timeout=20) for _ in workers)
-        time.sleep(3)
+        time.sleep(SETTLE_S)
         groups = {"nodes": [n.pid for n in cluster.nodes], "workers": [w.pid for w in workers]}
         before = {name: cpu_s(pids) for name, pids in groups.items()}
-        time.sleep(10)
-        cores = {f"all_{n}_cores": (cpu_s(pids) - before[n]) / 10 for n, pids in groups.items()}
-        print(json.dumps(cores))
+        time.sleep(MEASURE_S)
+        used = {name: cpu_s(pids) - before[name] for name, pids in groups.items()}
+        print(json.dumps({f"all_{name}_cores": used[name] / MEASURE_S for name in groups}))
         for worker in workers:
             worker.kill()

@@ -40,17 +40,17 @@ def run(options: argparse.Namespace, system: str, workers: int, handles: int, **
     if done.returncode:
         sys.exit(f"{system} failed on {work}:\n{done.stderr[-4000:]}")
     result = json.loads(done.stdout.splitlines()[-1])
-    waits = result["exchange_ms"]
-    print(
-        f"{system:9}{workers:3} workers x {handles:<4}{result['handoffs_per_s']:10,.0f} handoffs/s"
-        + (f"   p50 {waits['p50']} p99 {waits['p99']} max {waits['max']} ms" * bool(waits["count"]))
-        + (
-            f"   {result['handles_unchecked']} handles unchecked"
-            * bool(result["handles_unchecked"])
-        ),
-        flush=True,
-    )
+    print(f"{system:9}{workers:3} workers x {handles:<4}{describe(result)}", flush=True)
     return {"system": system, "work": work, "load_before": load, **result}
+
+
+def describe(result: dict) -> str:
+    parts = [f"{result['handoffs_per_s']:10,.0f} handoffs/s"]
+    if (waits := result["exchange_ms"])["count"]:
+        parts.append(f"p50 {waits['p50']} p99 {waits['p99']} max {waits['max']} ms")
+    if unchecked := result["handles_unchecked"]:
+        parts.append(f"{unchecked} handles unchecked")
+    return "   ".join(parts)
 
 
 def fastest(runs: list[dict], system: str) -> dict:

@@ -37,14 +37,8 @@ def run_members(nodes, fortran_member, assimilator_ids):
         members = [python] * PYTHON_MEMBERS + [[fortran_member]] * FORTRAN_MEMBERS
         words = []
         for rank, member in enumerate(members):
-            words += [
-                ":",
-                "-n",
-                "1",
-                "env",
-                f"MOORINGS_NODE={nodes[rank % HOSTS].address}",
-                *member,
-            ]
+            setting = f"MOORINGS_NODE={nodes[rank % HOSTS].address}"
+            words += [":", "-n", "1", "env", setting, *member]
         subprocess.run(["mpirun", "--oversubscribe", *words[1:]], check=True)
         return np.load(result.name)
 
@@ -65,15 +59,15 @@ def main():
     options = parser.parse_args()
     with moorings.LocalCluster(HOSTS) as cluster, contextlib.ExitStack() as stack:
         first, *others = cluster.nodes
-        ids = [stack.enter_context(assimilator(first, *["--killed-in=2"] * options.kill))]
+        flags = ["--killed-in=2"] if options.kill else []
+        ids = [stack.enter_context(assimilator(first, *flags))]
         ids += [stack.enter_context(assimilator(node)) for node in others]
         states = run_members(cluster.nodes, options.member, ids)
         expected = ocean.run_serially(PYTHON_MEMBERS + FORTRAN_MEMBERS)
         # Fortran's sine and its order of additions may differ from NumPy's in the last bit.
         np.testing.assert_allclose(states, expected, rtol=0, atol=1e-11)
-        print(
-            f"the ensemble matches the serial run to {np.abs(states - expected).max():.0e} degrees"
-        )
+        difference = np.abs(states - expected).max()
+        print(f"the ensemble matches the serial run to {difference:.0e} degrees")
         await_empty(first)
         print("every value has been freed")
 

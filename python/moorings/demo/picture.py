@@ -20,9 +20,9 @@ CONTOUR_M = 10
 
 
 def draw(state, days, strip_edges_km):
-    tiles = base64.b64encode(png(*paint(state))).decode()
+    image = base64.b64encode(png(*paint(state))).decode()
     parts = [
-        f'<image width="{WIDTH}" height="{HEIGHT}" href="data:image/png;base64,{tiles}"/>',
+        f'<image width="{WIDTH}" height="{HEIGHT}" href="data:image/png;base64,{image}"/>',
         f'<rect width="{WIDTH}" height="{HEIGHT}" fill="none" stroke="#333"/>',
         text(0, -38, f"Island wakes at 20°N, day {days:g}", 'font-size="22"', "start"),
         text(0, -14, f"Relative vorticity; layer thickness every {CONTOUR_M} m", anchor="start"),
@@ -80,9 +80,8 @@ def paint(state):
     x, y = ((np.arange(pixels) + 0.5) / PIXELS_A_CELL for pixels in (WIDTH, HEIGHT))
     vorticity = between(between(model.rossby_number(state), x).T, y).T
     thickness = between(between(state[:, 0], x - 0.5).T, y - 0.5).T
-    land = model.is_land(
-        *np.meshgrid(x * model.CELL_M / 1000, y * model.CELL_M / 1000, indexing="ij")
-    )
+    x_km, y_km = x * model.CELL_M / 1000, y * model.CELL_M / 1000
+    land = model.is_land(*np.meshgrid(x_km, y_km, indexing="ij"))
 
     pixels = np.rint(np.clip(vorticity / STRONGEST + 1, 0, 2) / 2 * (SHADES - 1))
     pixels[edges(thickness // CONTOUR_M)] += SHADES

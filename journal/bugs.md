@@ -380,3 +380,12 @@ But the cure had a cost, and left two ways to the same loss. The first two below
 - **A container inside the container is left out if the backup owns it.** An owner takes a keeper to have a copy unless it is awaiting one, and it begins to await only with
   the inventory, which comes later. If both hosts go before the newcomer has pulled that middle value, nothing holds what is inside it. That is lost for good if its group is then empty and has no gap. A trap showed it, and the owner now begins to await the newcomer before it briefs.
 - **With two newcomers, the order on one link protects nothing.** One may get the contents' inventory while the other never hears of the container. This is from reading, and has not been reproduced.
+
+## A new put overtook those that were waiting
+
+Waiting puts were tried oldest first, but only between batches of requests, and a new put was tried at once. A worker that gave
+up a megabyte and asked for another in the same batch took it back every time, while an older put of the same size timed out.
+Those that wait are now tried just before each new put. So room goes to the oldest put that fits it, and one that does not fit holds up nobody,
+beyond the 5 s for which the largest may [hold the line](#five-bugs-in-the-code-around-the-protocol). Comparing sizes would be cheaper than trying,
+but only the store knows what fits, and a put that seemed to fit and didn't would stop the rest.
+(`room_that_comes_free_goes_to_a_waiting_put_before_a_new_one` failed before; `puts_that_fit_pass_a_waiting_one_that_does_not` guards the other side.)

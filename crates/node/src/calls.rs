@@ -1,6 +1,6 @@
 //! The calls that workers have open: what each waits for, and until when.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use moorings_ipc::Call;
 use moorings_protocol::{CallId, Handle, NodeId, Time, WorkerId};
@@ -71,11 +71,14 @@ pub struct Calls {
     by_worker: FxHashMap<WorkerId, FxHashMap<CallId, OpenCall>>,
     count: usize,
     pulls: FxHashMap<PullId, CallKey>,
+    /// The calls that wait for room, by when they began.
+    for_room: BTreeSet<(Time, CallKey)>,
 }
 
 impl Calls {
     pub fn new(expel_after: Duration) -> Self {
-        Self { expel_after, by_worker: FxHashMap::default(), count: 0, pulls: FxHashMap::default() }
+        let (by_worker, pulls, for_room) = Default::default();
+        Self { expel_after, by_worker, count: 0, pulls, for_room }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -94,11 +97,15 @@ impl Calls {
     /// queued behind all the `incoming_bytes` that are on their way to this host.
     pub fn wait(
         &mut self,
-        (worker, id): CallKey,
+        key @ (worker, id): CallKey,
         waiting: Waiting,
         now: Time,
         incoming_bytes: u64,
     ) {
+        self.close(key);
+        if let Waiting::Room { since, .. } = waiting {
+            self.for_room.insert((since, key));
+        }
         let calls = self.by_worker.entry(worker).or_default();
         let moving = |bytes| {
             self.expel_after + TIME_TO_RECOVER + Duration::from_secs(bytes / SLOWEST_BYTES_PER_S)
@@ -113,19 +120,20 @@ impl Calls {
             Waiting::View { call: Call::Put { .. } | Call::Resave(_), .. } => BACKUP_WAIT,
             Waiting::View { .. } | Waiting::Peers(_) => moving(0),
         };
-        let replaced = calls.insert(id, OpenCall { waiting, deadline: now + patience });
+        calls.insert(id, OpenCall { waiting, deadline: now + patience });
         self.count += 1;
-        replaced.inspect(|call| self.forget(call));
     }
 
-    pub fn close(&mut self, (worker, id): CallKey) -> Option<Waiting> {
+    pub fn close(&mut self, key @ (worker, id): CallKey) -> Option<Waiting> {
         let call = self.by_worker.get_mut(&worker)?.remove(&id)?;
-        self.forget(&call);
+        self.forget(key, &call);
         Some(call.waiting)
     }
 
     pub fn close_all_of(&mut self, worker: WorkerId) {
-        self.by_worker.remove(&worker).unwrap_or_default().values().for_each(|c| self.forget(c));
+        for (id, call) in self.by_worker.remove(&worker).unwrap_or_default() {
+            self.forget((worker, id), &call);
+        }
     }
 
     pub fn close_all(&mut self) {
@@ -160,6 +168,11 @@ impl Calls {
         deadlines
     }
 
+    /// The calls that wait for room, the oldest first.
+    pub fn line_for_room(&self) -> Vec<CallKey> {
+        self.for_room.iter().map(|&(_, key)| key).collect()
+    }
+
     /// Notes the registry's latest word on a name, and gives the calls that wait for it.
     pub fn note_name(&mut self, name: &str, is_now_unused: bool) -> Vec<CallKey> {
         let mut callers = Vec::new();
@@ -176,10 +189,12 @@ impl Calls {
         callers
     }
 
-    fn forget(&mut self, call: &OpenCall) {
+    fn forget(&mut self, key: CallKey, call: &OpenCall) {
         self.count -= 1;
-        if let Waiting::Part { pull: Some((pull, _)), .. } = &call.waiting {
-            self.pulls.remove(&pull.id());
+        match &call.waiting {
+            Waiting::Part { pull: Some((pull, _)), .. } => _ = self.pulls.remove(&pull.id()),
+            Waiting::Room { since, .. } => _ = self.for_room.remove(&(*since, key)),
+            _ => {}
         }
     }
 }

@@ -39,7 +39,11 @@ impl Clerk<'_> {
                 self.resolve(key, address);
                 return Ok(());
             }
-            Call::Allocate { len } => Waiting::Room { len, since: self.now },
+            Call::Allocate { len } => {
+                // Room may have come free this very moment, and those that wait have first choice.
+                self.calls.line_for_room().into_iter().for_each(|older| self.advance(older));
+                Waiting::Room { len, since: self.now }
+            }
             Call::Put { pin, ref inner, ref site } => {
                 let blob = self.workers.pinned_blob(worker, pin).ok_or(Misuse)?;
                 node.put(worker, id, blob.len(), inner.clone())?;

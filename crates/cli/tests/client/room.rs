@@ -72,6 +72,39 @@ fn small_puts_do_not_starve_a_large_one() {
     cluster.await_empty();
 }
 
+/// The holder asks for its megabyte again just as it gives it up, in the same batch of requests.
+#[test]
+fn room_that_comes_free_goes_to_a_waiting_put_before_a_new_one() {
+    let cluster = Cluster::start(1, &[("--memory", "8388608")]);
+    let (holder, waiter) = (cluster.worker(0, "holder"), cluster.worker(0, "waiter"));
+    let _rest = holder.create(7 * MB, patient()).unwrap();
+    for new_len in [MB, MB / 2].repeat(3) {
+        let last = holder.create(MB, patient()).unwrap();
+        thread::scope(|scope| {
+            let waiting = scope.spawn(|| waiter.create(MB, within_ms(10_000)));
+            let_windows_pass();
+            drop(last);
+            let new = holder.create(new_len, within_ms(200));
+            assert!(waiting.join().unwrap().is_ok() && new.is_err(), "{new_len} bytes overtook");
+        });
+    }
+}
+
+#[test]
+fn puts_that_fit_pass_a_waiting_one_that_does_not() {
+    let cluster = Cluster::start(1, &[("--memory", "8388608")]);
+    let (small, large) = (cluster.worker(0, "small"), cluster.worker(0, "large"));
+    let kept = small.create(4 * MB, patient()).unwrap();
+    thread::scope(|scope| {
+        let waiting = scope.spawn(|| large.create(6 * MB, patient()).map(drop));
+        let_windows_pass();
+        (0..20).for_each(|_| drop(small.create(MB, within_ms(2000)).unwrap()));
+        assert!(!waiting.is_finished());
+        drop(kept);
+        waiting.join().unwrap().unwrap();
+    });
+}
+
 #[test]
 fn a_stopped_node_leaves_only_the_arrays_that_workers_keep() {
     let mut cluster = Cluster::start(2, &[]);

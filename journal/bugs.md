@@ -389,3 +389,19 @@ Those that wait are now tried just before each new put. So room goes to the olde
 beyond the 5 s for which the largest may [hold the line](#five-bugs-in-the-code-around-the-protocol). Comparing sizes would be cheaper than trying,
 but only the store knows what fits, and a put that seemed to fit and didn't would stop the rest.
 (`room_that_comes_free_goes_to_a_waiting_put_before_a_new_one` failed before; `puts_that_fit_pass_a_waiting_one_that_does_not` guards the other side.)
+
+## A load that went through too late could not be seen or cancelled
+
+The [cure above](#a-load-that-timed-out-lost-its-value) left the late handles with the worker. `moorings why` then named a worker whose program had no such handle,
+and neither the maker's `cancel`, nor an operator's, nor the ticket's `ttl` freed the value. A user who was told `Timeout` expects a ticket that is still unspent.
+
+| cure | cost |
+| --- | --- |
+| Drop the handles after a while | A later retry finds the value freed. |
+| Make the ticket again as it was | An open one that someone else has meanwhile loaded or cancelled comes back, and outlives every worker. |
+| **Make it again under the same id, addressed to the loader** | Only that worker or an operator can end what was an open ticket, as after a load that was in time. |
+
+The third needs nothing new of the protocol, since a load first looks for a ticket of that id that waits for its worker. The worker lets go of the handles only once
+the ticket holds them. A ticket's bytes now include its `ttl`, which starts afresh, so that it can't run out early. A `cancel` that comes between the late load and
+the worker's noticing it, about a heartbeat, is still missed.
+(`a_ticket_that_was_loaded_too_late_is_still_listed_and_ends_as_any_other`, `an_open_ticket_that_an_interrupted_load_spent_can_be_loaded_again_or_cancelled`)

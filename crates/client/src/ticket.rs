@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// The last byte is the version of the format.
-const MAGIC: &[u8] = b"moor\x01";
+const MAGIC: &[u8] = b"moor\x02";
 
 /// Who may load a ticket, and for how long. By default anyone may, once, with no deadline.
 #[derive(Clone, Copy, Debug, Default)]
@@ -34,6 +34,7 @@ struct Envelope<'a> {
     ticket: Ticket,
     /// Who may load a reusable ticket, if not everyone.
     reusable_by: Option<Vec<WorkerId>>,
+    ttl: Option<Duration>,
     #[serde(with = "serde_bytes")]
     labels: &'a [u8],
     #[serde(with = "serde_bytes")]
@@ -111,8 +112,8 @@ impl Worker {
                 .or_undo(Undo::Cancel(ticket.clone()))
                 .finish("a ticket to be saved", wait)?;
         }
-        let labels = &labels_of(&handles);
-        Ok(Envelope { cluster: self.cluster(), ticket, reusable_by, labels, payload }.seal())
+        let (cluster, ttl, labels) = (self.cluster(), terms.ttl, &labels_of(&handles));
+        Ok(Envelope { cluster, ticket, reusable_by, ttl, labels, payload }.seal())
     }
 
     /// The payload, and a new handle for each that the ticket was made with.
@@ -128,7 +129,9 @@ impl Worker {
             let (session, id) = (self.session(), envelope.ticket.id);
             let undo = match envelope.ticket.kind {
                 TicketKind::Reusable => Undo::Drop(held.clone()),
-                TicketKind::Addressed(_) | TicketKind::Open => Undo::Keep(id, held.clone()),
+                TicketKind::Addressed(_) | TicketKind::Open => {
+                    Undo::Keep { id, handles: held.clone(), ttl: envelope.ttl }
+                }
             };
             let load = session.start(|| Ok(Call::Load(envelope.ticket)))?;
             load.or_undo(undo).finish("a ticket to be loaded", wait)?;
@@ -184,7 +187,8 @@ mod tests {
         let ticket = Ticket { id, kind: TicketKind::Open, handles: Vec::new() };
         let cluster = ClusterId(0xab);
         let data =
-            Envelope { cluster, ticket, reusable_by: None, labels: b"", payload: b"x" }.seal();
+            Envelope { cluster, ticket, reusable_by: None, ttl: None, labels: b"", payload: b"x" }
+                .seal();
         assert_eq!(ticket_id(&data).unwrap(), "00000000000000ab-t3.7.1");
         for bit in 0..data.len() * 8 {
             let mut flipped = data.clone();

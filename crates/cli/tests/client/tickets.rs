@@ -1,9 +1,12 @@
 use std::time::Duration;
 
-use moorings_client::{ErrorKind, Handle, Terms, Worker};
+use moorings_client::{ErrorKind, Handle, Operation, Terms, Worker, operate, ticket_id};
 use rustix::process::Signal;
 
 use crate::cluster::*;
+
+/// A way to end a ticket.
+type Ending<'a> = &'a dyn Fn(&[u8]);
 
 /// A ticket that is all that keeps its value alive.
 fn ticket(maker: &Worker, terms: Terms) -> Vec<u8> {
@@ -102,4 +105,74 @@ fn a_load_that_succeeds_after_its_caller_gave_up_can_be_tried_again() {
     let_windows_pass();
     drop(load(&loader, &data));
     cluster.await_empty();
+}
+
+#[track_caller]
+fn assert_listed(cluster: &Cluster, ticket: &[u8]) {
+    let listing = operate(Some(&cluster.address(0)), Operation::List { limit: 10 }, patient());
+    let listing: serde_json::Value = serde_json::from_str(&listing.unwrap()).unwrap();
+    let listed = listing["tickets"][0]["id"].as_str();
+    assert!(listed.is_some_and(|id| ticket_id(ticket).unwrap().ends_with(id)), "{listing}");
+}
+
+/// The loader's node is paused, so the load goes through only after its caller has given up.
+fn load_too_late(cluster: &Cluster, loader: &Worker, ticket: &[u8]) {
+    cluster.signal(1, Signal::STOP);
+    assert_eq!(kind(loader.loads(ticket, within_ms(100))), ErrorKind::Timeout);
+    cluster.signal(1, Signal::CONT);
+    drop(put(loader, b"other"));
+    let_windows_pass();
+}
+
+#[test]
+fn a_ticket_that_was_loaded_too_late_is_still_listed_and_ends_as_any_other() {
+    let cluster = Cluster::start(2, &[]);
+    let (maker, loader) = (cluster.worker(0, "maker"), cluster.worker(1, "loader"));
+    let ask = |operation| operate(Some(&cluster.address(0)), operation, patient()).unwrap();
+    let to = ["loader".into()];
+    let terms = Terms { to: Some(&to), ..Terms::default() };
+    let ends: [Ending; 3] = [
+        &|data| maker.cancel(data, patient()).unwrap(),
+        &|data| loader.cancel(data, patient()).unwrap(),
+        &|data| drop(ask(Operation::Cancel { ticket: ticket_id(data).unwrap() })),
+    ];
+    for end in ends {
+        let data = ticket(&maker, terms);
+        load_too_late(&cluster, &loader, &data);
+        assert_listed(&cluster, &data);
+        end(&data);
+        cluster.await_empty();
+        assert_eq!(kind(loader.loads(&data, patient())), ErrorKind::HandleExpired);
+    }
+    let data = ticket(&maker, Terms { ttl: Some(Duration::from_secs(4)), ..terms });
+    load_too_late(&cluster, &loader, &data);
+    cluster.await_empty();
+}
+
+/// An open ticket's load is called off if its node hears in time that the caller has given up. So
+/// this caller is interrupted, and only once the ticket has been spent.
+#[test]
+fn an_open_ticket_that_an_interrupted_load_spent_can_be_loaded_again_or_cancelled() {
+    let cluster = Cluster::start(2, &[]);
+    let (maker, loader) = (cluster.worker(0, "maker"), cluster.worker(1, "loader"));
+    let ask = |operation| operate(Some(&cluster.address(0)), operation, patient()).unwrap();
+    let ends: [Ending; 3] = [
+        &|data| drop(load(&loader, data)),
+        &|data| loader.cancel(data, patient()).unwrap(),
+        &|data| drop(ask(Operation::Cancel { ticket: ticket_id(data).unwrap() })),
+    ];
+    for end in ends {
+        let data = ticket(&maker, Terms::default());
+        cluster.signal(1, Signal::STOP);
+        let once_spent = || {
+            cluster.signal(1, Signal::CONT);
+            let_windows_pass();
+            true
+        };
+        assert!(loader.loads(&data, patient().unless(&once_spent)).is_err());
+        let_windows_pass();
+        assert_listed(&cluster, &data);
+        end(&data);
+        cluster.await_empty();
+    }
 }

@@ -1,6 +1,6 @@
 //! Requests that have an answer.
 
-use std::{mem, sync::atomic::Ordering::Relaxed};
+use std::{mem, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use moorings_ipc::{Call, Outcome, Request};
 use moorings_protocol::{self as protocol, CallId, Ticket, TicketId};
@@ -14,8 +14,12 @@ pub(crate) enum Undo {
     #[default]
     Nothing,
     Drop(Vec<protocol::Handle>),
-    /// A load has spent its ticket, so the handles must stay for when the caller tries again.
-    Keep(TicketId, Vec<protocol::Handle>),
+    /// A load has spent its ticket, so it is made again for when the caller tries again.
+    Keep {
+        id: TicketId,
+        handles: Vec<protocol::Handle>,
+        ttl: Option<Duration>,
+    },
     Cancel(Ticket),
 }
 
@@ -54,9 +58,9 @@ impl Session {
         self.start(|| Ok(call))?.finish(what, wait)
     }
 
-    /// Lets go of all that an unwanted answer brought. Returns the further call, if that takes one.
-    pub(super) fn discard(&self, answer: Result<Outcome>, undo: Undo) -> Option<CallId> {
-        let handles = match answer.ok()? {
+    /// Lets go of all that an unwanted answer brought.
+    pub(super) fn discard(&self, outcome: Outcome) {
+        let handles = match outcome {
             Outcome::Nothing | Outcome::Worker(_) => Vec::new(),
             Outcome::Handle(handle) => vec![handle],
             Outcome::Pinned(pin) => {
@@ -69,16 +73,6 @@ impl Session {
             }
         };
         self.drop_all(&handles);
-        match undo {
-            Undo::Nothing | Undo::Keep(..) => {}
-            Undo::Drop(loaded) => self.drop_all(&loaded),
-            Undo::Cancel(ticket) => {
-                let id = self.new_call_id();
-                self.tell(&Request::Call(id, Call::Cancel(ticket)), true);
-                return Some(id);
-            }
-        }
-        None
     }
 }
 

@@ -2,8 +2,8 @@
 
 use std::{collections::VecDeque, mem::take};
 
-use moorings_ipc::{Notice, Outcome, frame};
-use moorings_protocol::{CallId, Handle, TicketId, WorkerId};
+use moorings_ipc::{Call, Notice, Outcome, Request, frame};
+use moorings_protocol::{CallId, Handle, Ticket, TicketId, TicketKind, WorkerId};
 use moorings_shm::Inlet;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -18,8 +18,8 @@ pub(crate) struct Notices {
     /// Answers that their callers have yet to pick up.
     pub answers: FxHashMap<CallId, Result<Outcome>>,
     abandoned: FxHashMap<CallId, Undo>,
-    /// What loads brought after their callers had given up. This worker still holds it.
-    unclaimed: Vec<(TicketId, Vec<Handle>)>,
+    /// Tickets that were loaded after their callers had given up, and made again for this worker.
+    unclaimed: FxHashSet<TicketId>,
     /// Calls that nobody waits for, before and after their answers.
     pub in_background: FxHashMap<CallId, Completion>,
     pub completed: VecDeque<(Completion, Result<Outcome>)>,
@@ -53,7 +53,7 @@ impl Notices {
             reader: frame::Reader::default(),
             answers: FxHashMap::default(),
             abandoned: FxHashMap::default(),
-            unclaimed: Vec::new(),
+            unclaimed: FxHashSet::default(),
             in_background: FxHashMap::default(),
             completed: VecDeque::new(),
             peers: Peers::default(),
@@ -104,27 +104,52 @@ impl Notices {
 
     /// Discards the call's answer, now or when it comes.
     pub fn give_up(&mut self, call: CallId, undo: Undo, session: &Session) {
-        match (self.answers.remove(&call), undo) {
-            (None, undo) => _ = self.abandoned.insert(call, undo),
-            (Some(Ok(_)), Undo::Keep(ticket, handles)) => self.unclaimed.push((ticket, handles)),
-            (Some(answer), undo) => {
-                let follow_up = session.discard(answer, undo);
-                self.abandoned.extend(follow_up.map(|call| (call, Undo::Nothing)));
+        match self.answers.remove(&call) {
+            None => _ = self.abandoned.insert(call, undo),
+            Some(Err(_)) => {}
+            Some(Ok(outcome)) => {
+                session.discard(outcome);
+                self.undo(undo, session);
             }
         }
     }
 
+    fn undo(&mut self, undo: Undo, session: &Session) {
+        match undo {
+            Undo::Nothing => {}
+            Undo::Drop(handles) => session.drop_all(&handles),
+            Undo::Cancel(ticket) => self.follow_up(Call::Cancel(ticket), Undo::Nothing, session),
+            Undo::Keep { id, handles, ttl } => {
+                // Unlike bare handles, a ticket can be seen, cancelled from outside, and run out.
+                let ticket = own_ticket(id, handles.clone(), session);
+                self.follow_up(Call::Issue { ticket, ttl }, Undo::Drop(handles), session);
+                self.unclaimed.insert(id);
+            }
+        }
+    }
+
+    /// Makes a call that nobody waits for.
+    fn follow_up(&mut self, call: Call, once_done: Undo, session: &Session) {
+        let id = session.new_call_id();
+        session.tell(&Request::Call(id, call), true);
+        self.abandoned.insert(id, once_done);
+    }
+
     /// The caller has loaded or cancelled the ticket, so earlier loads need keep nothing for it.
     pub fn forget_loads(&mut self, ticket: TicketId, session: &Session) {
-        for (_, handles) in self.unclaimed.extract_if(.., |(id, _)| *id == ticket) {
-            session.drop_all(&handles);
+        if self.unclaimed.remove(&ticket) {
+            self.undo(Undo::Cancel(own_ticket(ticket, Vec::new(), session)), session);
         }
         for undo in self.abandoned.values_mut() {
-            if let Undo::Keep(id, handles) = undo
+            if let Undo::Keep { id, handles, .. } = undo
                 && *id == ticket
             {
                 *undo = Undo::Drop(take(handles));
             }
         }
     }
+}
+
+fn own_ticket(id: TicketId, handles: Vec<Handle>, session: &Session) -> Ticket {
+    Ticket { id, kind: TicketKind::Addressed(vec![session.welcome.worker]), handles }
 }

@@ -190,3 +190,20 @@ Its second runs from the first write, not from the end of a handshake. And it di
 As with seed 273354, a kept seed need not tell its old story any more. This verdict is from reading: the reader ran no seeds.
 
 **Seed 85231** changed no test. [The oracle was right](bugs.md#seed-85231-contents-lost-when-a-cluster-of-two-is-lost-during-a-drain).
+
+## A source that falls silent (`crates/transport/tests/sockets/pulls.rs`)
+
+`a_source_that_falls_silent_at_any_point_is_passed_over` had a race of its own. On a starved machine the second source could deliver everything before the first had said a byte.
+The pull was right, and the test failed on `proxy.passed() > 0`. Short of that, it could pass without the first source ever reaching its place.
+The second is now held until the first has got there. The limit is the same second, from the start of the pull, and the bytes are still checked.
+
+The proxy holds back a whole read, so the place "in the first chunk" could stop the reply's header too. A fifth place now lies half way through that chunk.
+
+| the failover, broken so that no other source is asked while one | the new test |
+| --- | --- |
+| has been asked at all | fails at the first place |
+| has begun its reply | fails at half a chunk; without that place, only at the last |
+| has delivered a chunk | fails: the pull never ends |
+
+With 12 copies at once on one core, the old test and the new both passed 120 times of 120. With 40, the old one lost its race in 2 runs of 240. The new one has no such race,
+but overran its second once, and that limit was left as it is. **This is the author's account, and awaits a second reader.**

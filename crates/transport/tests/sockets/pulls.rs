@@ -105,15 +105,21 @@ fn a_source_that_refuses_is_passed_over() {
 
 #[test]
 fn a_source_that_falls_silent_at_any_point_is_passed_over() {
-    // In the handshake, before the reply, in the first chunk, and in a later one.
-    for place in [1, 130, 1000, 3 * MIB] {
+    // In the handshake, before the reply, at the start of the first chunk, in it, and in a later one.
+    for place in [1, 130, 1000, MIB / 2, 3 * MIB] {
         let ([puller, first, second], id, bytes) = three_hosts(8 * MIB);
         let hold = Lane { hold_at: place.into(), ..Lane::default() };
-        let proxy = Proxy::on_replies(first.peer(), hold);
-        let sources = [proxy.peer.clone(), second.peer()];
-        assert!(puller.fetch(id, &bytes, &sources) < PROMPT);
-        assert!(proxy.passed() > 0);
-        proxy.release();
+        let first = Proxy::on_replies(first.peer(), hold);
+        // On a busy machine the second could otherwise win before the first had reached its place.
+        let second = Proxy::on_replies(second.peer(), Lane::default());
+        second.hold();
+        let start = Instant::now();
+        let pull = puller.pull(id, 0, bytes.len(), &[first.peer.clone(), second.peer.clone()]);
+        eventually(|| first.passed() > place);
+        second.release();
+        puller.expect_bytes(pull, &bytes);
+        assert!(start.elapsed() < PROMPT, "silent at {place}");
+        first.release();
     }
 }
 

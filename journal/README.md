@@ -42,7 +42,7 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [Model checking](model-checking.md): every order of steps in small clusters, and what the bounds leave out.
 - [The simulator](simulation.md): a whole cluster from a seed, and its oracle.
 - [Checking from outside](checking.md): judging the promises from what real workers saw.
-- [The audit](audit.md): every promise, what checks it, what that found, and what is still unchecked.
+- [The audit](audit.md): every promise, what checks it, what that found, a trial as a new user, and what is still unchecked.
 - [Garbage](garbage.md): attacking real nodes while honest workers carry on.
 - [Changes to tests](test-changes.md): whether each is as strict as before.
 - [Bugs](bugs.md): each one, with the run that showed it.

@@ -133,6 +133,30 @@ Those 30 minutes had 304 `ValueLost` of a fetch where the first had 20. The judg
 `560416b` then changed what a new keeper is told during a drain. It has had only 30,000 simulator seeds with ambushes and plots, and 180 s of the
 check on 12 nodes with three drains and a double cut (`--seed 5 --workers 96 --faults drain,isolate-two,crash`). Both were clean.
 
+## As a new user
+
+On `a10a458`, an ordinary user with an empty home, no caches and Debian's Python followed the README on 8 cores. `make demo` took 68 s and
+`pip install .` 80 s, and the first example and [Five minutes](../docs/start.md) ran as written. `make test` passed in 18 minutes and 7.2 GB,
+leaving out two tests that need root. The machine already had Rust, and the system packages of `.ci/run`.
+
+Then came about 80 mistakes, in Python and on the command line. No node, a wrong address, a name in use, a dropped handle, a fork, a full store
+and a missing secret each said what to do. These did not, and `58106d6` mends them:
+
+| the mistake | what happened | now |
+| --- | --- | --- |
+| a `random.py` of one's own in the current directory | `moorings demo` ran it. So would the other commands that are written in Python. | They ignore that directory's modules. |
+| `--memory 16`, with no unit | A node started with 16 bytes. | Under 1 MiB is refused. |
+| a `--log-directory` or `--picture` that can't be written | a traceback | one line |
+| `moorings status` into a pipe that has closed | `Broken pipe`, and a failure | It ends quietly. |
+| `--expel-after 30s` | `invalid float literal` | It asks for a number with no unit. |
+| pickling a worker | `cannot pickle 'Worker' object` | It says to connect in the other process. |
+
+All but `make test` was repeated in a new clone of `958c84f`. These were left:
+
+- A `--listen` port that can't be had gives only the system's error, without the address.
+- `connect("HOST:PORT")` says that there is no such file, and mentions the socket only at the end.
+- `numpy.asarray(handle)`, with `fetch` forgotten, gives an array of one object. Refusing would also forbid arrays of handles.
+
 ## What remains unchecked
 
 - **Faults at full load on 60 separate machines**, beyond the benchmark's one lost host. The check has run on 8, and not with packet loss, a small MTU, or a full disk under etcd.

@@ -14,6 +14,7 @@ mod script;
 mod search;
 mod shared;
 mod station;
+mod walk;
 
 pub use choices::{Budget, Exploration, Issue};
 pub use cluster::{Cluster, Step};
@@ -23,6 +24,7 @@ pub use machine::Op;
 pub use search::{Model, Report, Violation, search, threads};
 pub use shared::fingerprint;
 pub use station::{Station, Store};
+pub use walk::wander;
 
 use moorings_protocol::{Flaw, Profile, Settings};
 

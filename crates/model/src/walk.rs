@@ -1,0 +1,143 @@
+//! Random walks, for budgets that are too large to search in full.
+//!
+//! The simulator's network is plausible, so it seldom lets one link lag behind an expulsion. A walk
+//! has no clock. It gives each link and each node a speed, often a million times another's.
+
+use std::{
+    mem::discriminant,
+    ops::Range,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Instant,
+};
+
+use fastrand::Rng;
+use rayon::prelude::*;
+
+use crate::{Exploration, Model, Report, Step, Violation, fingerprint};
+
+/// Takes one walk for each seed. A counter-example is shortened before it is reported.
+pub fn wander(start: &Exploration, seeds: Range<u64>) -> Report {
+    let (began, states, rests) = (Instant::now(), AtomicU64::new(0), AtomicU64::new(0));
+    let failure = seeds.par_bridge().find_map_any(|seed| {
+        let mut walk = Walk::from(start);
+        let result = walk.at_random(&mut Rng::with_seed(seed));
+        states.fetch_add(walk.steps.len() as u64, Relaxed);
+        rests.fetch_add(walk.rests, Relaxed);
+        result.err().map(|violation| (violation, walk.steps))
+    });
+    let counter_example = failure.map(|(violation, steps)| {
+        let (violation, steps) = shorten(start, violation, steps);
+        let mut model = start.clone();
+        let describe = |step| {
+            let words = model.describe(step);
+            _ = model.take(step);
+            words
+        };
+        (violation, steps.iter().map(describe).collect())
+    });
+    let (states, states_at_rest) = (states.into_inner(), rests.into_inner());
+    Report { states, states_at_rest, took: began.elapsed(), counter_example }
+}
+
+/// Leaves out each step in turn, for as long as a shorter walk still breaks a promise.
+fn shorten(start: &Exploration, violation: Violation, steps: Vec<Step>) -> (Violation, Vec<Step>) {
+    let shorter = (0..steps.len()).into_par_iter().find_map_last(|skipped| {
+        let mut walk = Walk::from(start);
+        let violation = walk.follow(steps[..skipped].iter().chain(&steps[skipped + 1..])).err()?;
+        (walk.steps.len() < steps.len()).then_some((violation, walk.steps))
+    });
+    match shorter {
+        Some((violation, steps)) => shorten(start, violation, steps),
+        None => (violation, steps),
+    }
+}
+
+struct Walk {
+    model: Exploration,
+    steps: Vec<Step>,
+    rests: u64,
+}
+
+impl Walk {
+    fn from(start: &Exploration) -> Self {
+        Self { model: start.clone(), steps: Vec::new(), rests: 0 }
+    }
+
+    /// Goes on until the budget is spent and everything is dropped.
+    fn at_random(&mut self, rng: &mut Rng) -> Result<(), Violation> {
+        let (mut speeds, mut eagerness) = (0, 0.0);
+        loop {
+            if self.steps.is_empty() || rng.u8(..30) == 0 {
+                (speeds, eagerness) = (rng.u64(..), 0.5 * 0.03_f64.powf(rng.f64()));
+            }
+            if rng.f64() < eagerness && self.take_optional(rng)? {
+                continue;
+            }
+            // A race: each step's time is random, and shorter in a faster lane.
+            let time = |step: &Step| {
+                let slowness = Rng::with_seed(fingerprint(&(speeds, lane(step)))).f64();
+                (rng.f64() * 1e6_f64.powf(slowness)).to_bits()
+            };
+            let mut owed = self.model.owed_steps();
+            owed.sort_by_cached_key(time);
+            if !self.take_first_that_matters(owed)? && !self.rest()? && !self.take_optional(rng)? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Takes those of the steps that are possible, and then lets the cluster come to rest.
+    fn follow<'a>(&mut self, steps: impl Iterator<Item = &'a Step>) -> Result<(), Violation> {
+        for step in steps {
+            if self.model.owed_steps().contains(step) || self.model.optional_steps().contains(step)
+            {
+                self.take_first_that_matters([step.clone()])?;
+            }
+        }
+        while self.take_first_that_matters(self.model.owed_steps())? || self.rest()? {}
+        Ok(())
+    }
+
+    /// Picks a kind of step first, so that those with many variants don't crowd out the rest.
+    fn take_optional(&mut self, rng: &mut Rng) -> Result<bool, Violation> {
+        let (mut steps, order) = (self.model.optional_steps(), rng.u64(..));
+        rng.shuffle(&mut steps);
+        steps.sort_by_cached_key(|step| match step {
+            Step::Work(_, op) => fingerprint(&(order, discriminant(step), discriminant(op))),
+            _ => fingerprint(&(order, discriminant(step))),
+        });
+        self.take_first_that_matters(steps)
+    }
+
+    /// Returns whether there was then a step to take, such as a timer.
+    fn rest(&mut self) -> Result<bool, Violation> {
+        self.rests += 1;
+        self.take_first_that_matters(self.model.check_at_rest()?)
+    }
+
+    fn take_first_that_matters(
+        &mut self,
+        steps: impl IntoIterator<Item = Step>,
+    ) -> Result<bool, Violation> {
+        let before = fingerprint(&self.model);
+        for step in steps {
+            let result = self.model.take(&step);
+            if result.is_err() || fingerprint(&self.model) != before {
+                self.steps.push(step);
+                return result.and_then(|()| self.model.check()).map(|()| true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// Steps in one lane share a speed.
+fn lane(step: &Step) -> u64 {
+    let nodes = match *step {
+        Step::Deliver(from, to) | Step::Flush(from, to) => Some((from, to)),
+        Step::Pull { node, source, .. } => Some((source, node)),
+        Step::Install(node, _) | Step::Propose(node) => Some((node, node)),
+        _ => None,
+    };
+    fingerprint(&(discriminant(step), nodes))
+}

@@ -207,3 +207,12 @@ The proxy holds back a whole read, so the place "in the first chunk" could stop 
 
 With 12 copies at once on one core, the old test and the new both passed 120 times of 120. With 40, the old one lost its race in 2 runs of 240. The new one has no such race,
 but overran its second once, and that limit was left as it is. **This is the author's account, and awaits a second reader.**
+
+## Two things that the model's oracle demanded, and nothing promises
+
+[Random walks](random-walks.md) reach histories that no search had, and two of their first failures were the oracle's.
+
+- It held that a ticket is spent once a worker on a member has begun to load it. But a load that finds a value lost spends nothing, and a worker that has exited never
+  hears so. Such a ticket may now remain, only if one of its values was lost.
+- It demanded two copies of a value that a late load had found after a drained owner freed it. [The protocol](../docs/protocol.md#what-is-not-promised) has
+  always said that there may be one, until the inventory is acted on. That value now counts as having lost a keeper, only if nothing else held it and its owner has changed.

@@ -63,6 +63,8 @@ pub(crate) struct TicketFacts {
     /// Those that have begun to load it, and to cancel it.
     loaders: Vec<WorkerId>,
     cancellers: Vec<WorkerId>,
+    /// Those that exited in the middle of a load, and so never learned how it ended.
+    vanished: Vec<WorkerId>,
 }
 
 impl Oracle {
@@ -77,7 +79,14 @@ impl Oracle {
                 remove_one(&mut self.handles, &(worker, *handle));
                 self.give(worker, &[Handle { carried: true, ..*handle }]);
             }
-            Op::Exit => self.forget_workers(|other| other == worker),
+            Op::Exit => {
+                for ((caller, _), op) in self.calls.clone() {
+                    if let (true, Op::Load(ticket)) = (caller == worker, op) {
+                        insert_sorted(&mut self.ticket(ticket.id).vanished, worker);
+                    }
+                }
+                self.forget_workers(|other| other == worker);
+            }
             Op::Abandon(call) => _ = self.abandoned.insert((worker, *call)),
             _ => _ = self.calls.insert((worker, call), op.clone()),
         }
@@ -92,6 +101,7 @@ impl Oracle {
                     may_be_back: false,
                     loaders: Vec::new(),
                     cancellers: Vec::new(),
+                    vanished: Vec::new(),
                 };
                 self.tickets.insert(ticket.id, facts);
             }
@@ -131,6 +141,10 @@ impl Oracle {
                 facts.health = Health::Returned;
             }
         }
+    }
+
+    fn is_lost(&self, handle: &Handle) -> bool {
+        self.values[&handle.value].health > Health::Weakened
     }
 
     fn ticket(&mut self, id: TicketId) -> &mut TicketFacts {
@@ -326,11 +340,27 @@ impl Cluster {
                 self.oracle.edit(|oracle| oracle.give(worker, inner));
             }
             (Op::Issue(ticket, _), _) => self.oracle.edit(|o| o.ticket(ticket.id).issued = true),
-            (Op::Load(ticket), _) => self.oracle.edit(|o| o.give(worker, &ticket.handles)),
+            (Op::Load(ticket), _) => {
+                self.weaken_the_revived(&ticket.handles);
+                self.oracle.edit(|oracle| oracle.give(worker, &ticket.handles));
+            }
             (Op::Cancel(_) | Op::FlushMail(_), _) => {}
             _ => return Err(format!("{op:?} ends with {outcome:?}")),
         }
         Ok(())
+    }
+
+    /// A late load may find a value that a drained owner had freed, on the one keeper that never heard.
+    fn weaken_the_revived(&mut self, handles: &[Handle]) {
+        let promised = self.promised();
+        let listed = handles.iter().filter(|handle| !handle.carried);
+        for (_, handle) in self.oracle.with_contents(listed.map(|h| (NodeId(0), *h)).collect()) {
+            let group = self.view().group_of(handle.value);
+            let has_moved = group.is_some_and(|group| group.owner() != group.creator);
+            if has_moved && promised.iter().all(|(_, held)| *held != handle) {
+                self.oracle.edit(|oracle| oracle.worsen(handle.value, Health::Weakened));
+            }
+        }
     }
 
     /// A node that is behind can save a value on keepers that have already been expelled.
@@ -351,7 +381,7 @@ impl Cluster {
 
     fn has_cause(&self, worker: WorkerId, call: CallId, op: &Op, reason: Reason) -> bool {
         let view = self.node(worker.node).view();
-        let is_lost = |handle: &Handle| self.oracle.values[&handle.value].health > Health::Weakened;
+        let is_lost = |handle: &Handle| self.oracle.is_lost(handle);
         let staying = || view.members.values().filter(|member| !member.draining).count();
         match (op, reason) {
             _ if !self.is_member(worker.node) => true,
@@ -441,7 +471,12 @@ impl Cluster {
                 }
                 TicketKind::Reusable => self.is_live(id.maker),
                 TicketKind::Open => {
-                    (facts.issued || !self.is_member(id.maker.node)) && !got_through(&facts.loaders)
+                    // A load that finds a value lost spends nothing.
+                    let mut loaders = facts.loaders.clone();
+                    if facts.ticket.handles.iter().any(|handle| self.oracle.is_lost(handle)) {
+                        facts.vanished.iter().for_each(|worker| remove_one(&mut loaders, worker));
+                    }
+                    (facts.issued || !self.is_member(id.maker.node)) && !got_through(&loaders)
                 }
             }
     }

@@ -40,6 +40,7 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 ## Knowing that it works
 
 - [Model checking](model-checking.md): every order of steps in small clusters, and what the bounds leave out.
+- [Random walks](random-walks.md): longer histories through the same model, which found what the simulator could not.
 - [The simulator](simulation.md): a whole cluster from a seed, and its oracle.
 - [Checking from outside](checking.md): judging the promises from what real workers saw.
 - [The audit](audit.md): every promise, what checks it, what that found, a trial as a new user, and what is still unchecked.

@@ -235,7 +235,7 @@ that mended 8177, 20 of 16,000 seeds with plots failed in these ways. Each has a
 | 407 `--ambush` | In a cluster of two, a new backup confirmed a container's ticket before it had the container, and outlived the owner. It freed the contents. | With no third host, that backup is the witness. |
 
 The last cure leaves a window. For a ticket that is older than the new backup, the backup is told of the contents just *after* the
-inventories. No seed has yet lost the owner between the two, and [the protocol](../docs/protocol.md#what-is-not-promised) lists it.
+inventories. No seed ever lost the owner between the two, but [the model check did](#a-pair-that-grows).
 
 ## An early free after one loss: a container that came back (seed 34108, `--ambush --plots`)
 
@@ -372,7 +372,7 @@ Seeds 0 to 99,999 then pass with `--ambush --plots`. (`contents_that_a_drain_mov
 ## What a second reader found in that cure
 
 The reader found no new way to free early or to leak. A backup's ticket can be out of date only if its end was never confirmed, or an operator is still cancelling it.
-But the cure had a cost, and left two ways to the same loss. The first two below are mended, and **the third is not**.
+But the cure had a cost, and left two ways to the same loss.
 
 - **A drain's cost is quadratic in one container's open tickets.** The newcomer reports to the owner after each ticket that it is told of, and the owner answers
   each report with all of them. On three real nodes, 500, 1,000 and 2,000 tickets took the owner from 9 MB to 21, 58 and 208 MB, and cost it 0.07, 0.25 and 1.04 s of CPU.
@@ -405,3 +405,36 @@ The third needs nothing new of the protocol, since a load first looks for a tick
 the ticket holds them. A ticket's bytes now include its `ttl`, which starts afresh, so that it can't run out early. A `cancel` that comes between the late load and
 the worker's noticing it, about a heartbeat, is still missed.
 (`a_ticket_that_was_loaded_too_late_is_still_listed_and_ends_as_any_other`, `an_open_ticket_that_an_interrupted_load_spent_can_be_loaded_again_or_cancelled`)
+
+- **With two newcomers, the order on one link protects nothing.** One may get the contents' inventory while the other never hears of the container. [Mended below](#a-pair-that-grows).
+
+## A pair that grows
+
+Two ways to lose a container's contents were known only from reading: 100,000 aimed seeds had hit neither. We reproduced both before mending them.
+
+- **The owner is lost between an inventory and the briefing.** No model check had begun from a nest in a cluster of two. One that does finds this in
+  4,763 states. Owners now brief their new keepers too, ahead of any inventory.
+- **Two hosts join.** One gets the contents, and the other was to hear of the container. A search of this had not ended after 100 s, so we wrote
+  [random walks](random-walks.md), which found it in 2 s. Groups that had the same keepers now get the same new one.
+
+We weighed three other cures. Briefing *every* host that gets one of our inventories makes witnesses that no cancel waits for, and so revives tickets.
+Never retiring such a group lets the contents come back, but only if the returning host has not been drained of them. Making a drain wait for
+a silent owner needs the backup to know whether there is a witness. Keeping the nest together needs no new message, and let us delete a patch.
+
+## What the first random walks found
+
+All but the first need a host to return, and a load of a ticket that had already ended. None gives wrong bytes.
+
+| what happened | cure |
+| --- | --- |
+| During a drain and after a loss, only the second backup had been repaired, and `status` called the value safe. The owner was then lost. The first backup took over with nothing, and its inventory cleared out the last copy. | A value is short of a backup until the one that would take over has it. |
+| A late load revived a freed value from a returning host's copy, after its owner had asked for the empty group to be retired. The handle then gave `ValueLost`. | A late load is refused any value that its keepers had been without, and not only a container. |
+| That refusal was forgotten when a drain changed the owner, so a second try got a container without its contents. | Backups are told. A new owner puts off the refusal until everyone has reported, since a ticket may yet vouch for the value. |
+| A late load of a *carried* container was answered from a copy that had come back, whose contents were freed. | Somebody on the host must still be carrying it. |
+| A ticket was believed because the same two hosts kept the whole nest. But one of them was new to the container, had long owned the contents, and had freed them. | A backup that has not confirmed its inventory does not count. |
+
+## An ended ticket that said `ValueLost` for ever
+
+The audit's own fuzzer found this through the public interface. Two keepers were expelled in successive views, and both came back. Neither had seen the view in
+between, so neither counted as one of the last keepers, and the gap never closed. No ticket can be made by a lone keeper, or without the word of the new
+one. The view now records, for each keeper, the last full set of keepers before it came.

@@ -6,7 +6,8 @@
 use std::{io::Write, sync::Mutex};
 
 use moorings_model::{
-    Budget, Cluster, Exploration, Issue, LeaseFaults, Leases, Links, Report, search, settings,
+    Budget, Cluster, Exploration, Issue, LeaseFaults, Leases, Links, Report, Step, search,
+    settings, wander,
 };
 use moorings_protocol::{Flaw, NodeId, Settings, TicketKind};
 
@@ -25,6 +26,8 @@ enum Start {
     InOpenTicketOfTwo,
     /// Only an open ticket holds it, and it alone holds a value that node 3 owns.
     NestInOpenTicket,
+    /// The same among two nodes, so nobody is a witness. Others have joined, and nobody has heard yet.
+    GrowingPair { joins: usize, drains: bool },
     /// Node 3 owns and holds an outer value, which alone holds the first.
     Nest,
     /// The same, and node 3's handle is carried.
@@ -37,6 +40,7 @@ enum Start {
 
 const AT_OWNER: Start = Start::Held { nodes: 3, by: 1 };
 const AT_THIRD: Start = Start::Held { nodes: 3, by: 3 };
+const PAIR: Start = Start::GrowingPair { joins: 0, drains: false };
 const AMONG_FOUR: Start = Start::Held { nodes: 4, by: 3 };
 
 impl Start {
@@ -48,11 +52,16 @@ impl Start {
             Self::Nest | Self::CarriedNest => Cluster::lean(3, &[[1, 2], [3, 2]], settings),
             Self::InOpenTicketOfTwo => Cluster::lean(2, &[[1, 2]], settings),
             Self::NestInOpenTicket => Cluster::lean(3, &[[1, 2], [3, 2]], settings),
+            Self::GrowingPair { .. } => Cluster::lean(2, &[[1, 2], [2, 1]], settings),
             Self::CarriedOnItsWay => Cluster::lean(4, &[[1, 2]], settings),
             Self::Unpruned { backups } => Cluster::new(2, Settings { backups, ..settings }),
         };
-        let workers @ [first, _, third, fourth] = k.workers();
-        let inner = matches!(self, Self::NestInOpenTicket).then(|| k.put_for(third, first));
+        let workers @ [first, second, third, fourth] = k.workers();
+        let inner = match self {
+            Self::NestInOpenTicket => Some(k.put_for(third, first)),
+            Self::GrowingPair { .. } => Some(k.put_for(second, first)),
+            _ => None,
+        };
         let value = k.put(first, inner.as_slice());
         inner.into_iter().for_each(|inner| k.drop(first, inner));
         match self {
@@ -65,6 +74,14 @@ impl Start {
             Self::InOpenTicket | Self::InOpenTicketOfTwo | Self::NestInOpenTicket => {
                 k.issue(first, TicketKind::Open, value);
                 k.drop(first, value);
+            }
+            Self::GrowingPair { joins, drains } => {
+                k.issue(first, TicketKind::Open, value);
+                k.drop(first, value);
+                k.settle();
+                (0..joins).for_each(|_| k.step(Step::Join));
+                drains.then(|| k.step(Step::Drain(first.node)));
+                return k;
             }
             Self::Nest | Self::CarriedNest => {
                 k.pass(first, third, value);
@@ -97,6 +114,17 @@ macro_rules! nodes {
         Check(stringify!($start, $($field: $value),*), |flaw| {
             let budget = Budget { $($field: $value,)* ..Budget::default() };
             search(Exploration::new($start.cluster(settings(flaw)), budget))
+        })
+    };
+}
+
+/// So many random walks, where a search would never end.
+macro_rules! walks {
+    ($count:expr, $start:expr, $($field:ident: $value:expr),*) => {
+        Check(stringify!($count walks, $start, $($field: $value),*), |flaw| {
+            let mut budget = Budget::default();
+            $(budget.$field = $value;)*
+            wander(&Exploration::new($start.cluster(settings(flaw)), budget), 0..$count)
         })
     };
 }
@@ -368,4 +396,45 @@ part!(membership_and_silence {
         leases!(founding(2), ticks: 12, pauses: 1, pauses_before: 1, late_swaps: 1),
     ],
     largest: [leases!(joined(3), ticks: 14, pauses: 1, pauses_before: 2)],
+});
+
+part!(a_pair_that_grows {
+    small: [
+        nodes!(Start::GrowingPair { joins: 1, drains: false }, expulsions: 2) => {
+            a_new_keeper_must_be_briefed: NoBriefing;
+        },
+    ],
+    large: [walks!(100_000, Start::GrowingPair { joins: 2, drains: true }, expulsions: 2)],
+    largest: [walks!(1_000_000, Start::GrowingPair { joins: 2, drains: true }, expulsions: 2, returns: 2)],
+});
+
+/// Everything at once, with two hosts lost.
+macro_rules! everything {
+    ($count:expr, $start:expr, $issue:ident) => {
+        walks!($count, $start, issue: Issue::$issue, issues: 2, loads: 3, cancels: 1, sends: 4,
+            fetches: 3, carries: 2, puts: 2, abandons: 1, exits: 1, evictions: 1, full_stores: 1,
+            early_timers: 2, joins: 2, drains: 1, tidying: true, expulsions: 2, returns: 2)
+    };
+}
+
+part!(everything_at_random {
+    small: [
+        everything!(3_000, Start::Nest, Open) => {
+            a_walk_finds_an_early_free: CoverOnArrival;
+        },
+    ],
+    large: [
+        everything!(20_000, Start::Nest, Addressed),
+        everything!(20_000, Start::Nest, Reusable),
+        everything!(20_000, Start::Nest, OpenWithTtl),
+        everything!(20_000, Start::NestInOpenTicket, Open),
+        everything!(20_000, PAIR, Open),
+    ],
+    largest: [
+        everything!(500_000, Start::Nest, Addressed),
+        everything!(500_000, Start::Nest, Reusable),
+        everything!(500_000, Start::Nest, OpenWithTtl),
+        everything!(500_000, Start::NestInOpenTicket, Open),
+        everything!(500_000, PAIR, Open),
+    ],
 });

@@ -34,7 +34,10 @@ pub enum Message {
     Books(Books),
 
     /// Owner to backup: pull this value, and keep it.
-    Keep(Handle),
+    Keep {
+        handle: Handle,
+        was_absent: bool,
+    },
     Kept(ValueId),
     /// The backup will keep the value, but has no room for it yet.
     NoRoom(ValueId),
@@ -43,7 +46,8 @@ pub enum Message {
     Inventory {
         token: u64,
         group: GroupId,
-        values: Vec<Handle>,
+        /// Each as in `Keep`.
+        values: Vec<(Handle, bool)>,
         tickets: Vec<(ValueId, TicketId, Option<Duration>)>,
         gap: Option<Gap>,
     },

@@ -92,6 +92,8 @@ pub enum Flaw {
     NoWitness,
     /// Only its keepers know of a container's open tickets.
     NoTicketWitness,
+    /// A new keeper gets the inventories without first hearing of the containers in open tickets.
+    NoBriefing,
     /// An owner with no backup ends an open ticket without recording that in the view.
     SpendAlone,
     /// A carried handle is delivered and covered before its bytes have arrived.

@@ -59,8 +59,10 @@ pub struct Group {
     pub owner_since: u64,
     /// The view in which any keeper last changed.
     pub keepers_since: u64,
-    /// The same for the keepers before these.
-    pub earlier_keepers_since: u64,
+    /// The same for the latest keepers that were enough to make an open ticket.
+    full_since: u64,
+    /// For each keeper that was not there from the start, `full_since` just before it came.
+    pub predecessors_since: BTreeMap<NodeId, u64>,
     /// Open tickets that ended while the owner had no backup to tell. An old keeper still has them.
     pub spent: BTreeSet<TicketId>,
 }
@@ -168,13 +170,18 @@ impl View {
         for change in changes {
             next.apply(change);
         }
-        next.place_groups();
+        next.place_groups(self);
         (self.next_node..next.next_node).for_each(|joined| next.reach_across_racks(NodeId(joined)));
         for (id, group) in &mut next.groups {
             let Some(before) = self.groups.get(id) else { continue };
             if group.keepers != before.keepers {
-                (group.earlier_keepers_since, group.keepers_since) =
-                    (before.keepers_since, next.number);
+                group.keepers_since = next.number;
+                if group.keepers.len() >= self.copies() {
+                    group.full_since = next.number;
+                }
+                group.predecessors_since.retain(|keeper, _| group.keepers.contains(keeper));
+                let newcomers = group.keepers.iter().filter(|k| !before.keepers.contains(k));
+                group.predecessors_since.extend(newcomers.map(|k| (*k, before.full_since)));
             }
             if group.owner() != before.owner() {
                 group.owner_since = next.number;
@@ -246,7 +253,8 @@ impl View {
                 keepers,
                 owner_since: since,
                 keepers_since: since,
-                earlier_keepers_since: 0,
+                full_since: since,
+                predecessors_since: BTreeMap::new(),
                 spent: BTreeSet::new(),
             },
         );
@@ -258,7 +266,7 @@ impl View {
         GroupId(self.next_group - 1)
     }
 
-    fn place_groups(&mut self) {
+    fn place_groups(&mut self, before: &View) {
         let mut load: BTreeMap<NodeId, usize> = self.members.keys().map(|n| (*n, 0)).collect();
         let mut created: BTreeMap<NodeId, Vec<GroupId>> = BTreeMap::new();
         for (id, group) in &self.groups {
@@ -276,9 +284,17 @@ impl View {
             }
         }
 
+        // Groups that had the same keepers get the same new ones. A nest that only two hosts know of
+        // then reaches each newcomer whole.
+        let mut chosen: BTreeMap<[BTreeSet<NodeId>; 2], NodeId> = BTreeMap::new();
         for siblings in created.values() {
             for id in siblings {
-                while let Some(keeper) = self.next_keeper(*id, siblings, &load) {
+                while let Some(mut keeper) = self.next_keeper(*id, siblings, &load) {
+                    if let Some(old) = before.groups.get(id) {
+                        let company = [old, &self.groups[id]];
+                        let company = company.map(|group| group.keepers.iter().copied().collect());
+                        keeper = *chosen.entry(company).or_insert(keeper);
+                    }
                     *load.entry(keeper).or_default() += 1;
                     self.groups.entry(*id).and_modify(|group| group.keepers.push(keeper));
                 }

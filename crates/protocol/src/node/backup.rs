@@ -72,10 +72,10 @@ impl Node {
         let value = handle.value;
         if self.owns(value.group()) {
             let backups = self.backups_of(value.group());
-            if let Some(r) = self.record_mut(value) {
-                r.unsaved_on.clone_from(&backups);
-            }
-            self.tell_backups(value.group(), &Message::Keep(handle));
+            let Some(record) = self.record_mut(value) else { return };
+            record.unsaved_on = backups;
+            let keep = Message::Keep { handle, was_absent: record.was_absent };
+            self.tell_backups(value.group(), &keep);
             self.rest_witnesses(value);
             self.end_put_if_saved(value);
         } else if let Some(owner) = self.view.owner_of(value) {
@@ -83,9 +83,9 @@ impl Node {
         }
     }
 
-    pub(super) fn on_keep(&mut self, view: u64, handle: Handle) {
+    pub(super) fn on_keep(&mut self, view: u64, handle: Handle, was_absent: bool) {
         if self.is_current(handle.value.group(), view) {
-            self.keep(handle, Purpose::Backup);
+            self.keep(handle, was_absent, Purpose::Backup);
         }
     }
 
@@ -105,8 +105,9 @@ impl Node {
         }
     }
 
-    pub(super) fn keep(&mut self, handle: Handle, purpose: Purpose) {
-        if self.open_record(handle.value).is_some() {
+    pub(super) fn keep(&mut self, handle: Handle, was_absent: bool, purpose: Purpose) {
+        if let Some(record) = self.open_record(handle.value) {
+            record.was_absent |= was_absent;
             let copy = self.copy_of(handle);
             (copy.kept, copy.unconfirmed) = (true, Some(purpose));
             self.copies_to_review.push(handle.value);
@@ -121,7 +122,7 @@ impl Node {
             let handle = self.keeps(value).then(|| self.copies[&value].handle);
             let Some(record) = self.record_mut(value) else { continue };
             record.unsaved_on = if handle.is_some() { backups.clone() } else { Vec::new() };
-            values.extend(handle);
+            values.extend(handle.map(|handle| (handle, record.was_absent)));
             tickets.extend(record.tickets.iter().map(|(id, ticket)| (value, *id, ticket.ttl(now))));
         }
         let gap = self.ledgers[&group].gap.clone();
@@ -132,19 +133,21 @@ impl Node {
     pub(super) fn on_inventory(
         &mut self,
         group: GroupId,
-        values: &[Handle],
+        values: &[(Handle, bool)],
         tickets: &[(ValueId, TicketId, Option<Duration>)],
         gap: Option<Gap>,
     ) {
         self.ledgers.entry(group).and_modify(|l| (l.is_informed, l.gap) = (true, gap));
-        let named: BTreeSet<ValueId> = values.iter().map(|handle| handle.value).collect();
+        let named: BTreeSet<ValueId> = values.iter().map(|(handle, _)| handle.value).collect();
         for value in self.ledgers[&group].records.keys_where(|_, _| true) {
             // A copy that is named again is kept again before anything reviews it.
             if named.contains(&value) || !self.settings.has(Flaw::NoReconcile) {
                 self.forget_record(value);
             }
         }
-        values.iter().for_each(|handle| self.keep(*handle, Purpose::Repair));
+        for &(handle, was_absent) in values {
+            self.keep(handle, was_absent, Purpose::Repair);
+        }
         for &(value, ticket, ttl) in tickets {
             self.apply_ticket_op(value, TicketOp::Save(ticket, ttl));
         }
@@ -207,7 +210,7 @@ impl Node {
                     unwanted.extend(record.unsaved_on.is_empty().then_some(value));
                 }
                 Some(_) => {
-                    self.keep(handle, Purpose::Repair);
+                    self.keep(handle, false, Purpose::Repair);
                     self.copy_of(handle).offered_by.insert(from);
                 }
             }

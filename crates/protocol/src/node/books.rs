@@ -144,8 +144,9 @@ impl Node {
     /// Rule 2: holds each handle in the sender's name until `to` covers its handoff.
     /// The message with these handles must be the next on the link that has any.
     pub(super) fn hand_off(&mut self, to: NodeId, handles: &[Handle], sender: Holder) {
-        let containers = handles.iter().filter(|handle| handle.nested && !handle.carried);
-        self.appoint_witness(to, containers.map(|handle| handle.value));
+        for container in handles.iter().filter(|handle| handle.nested && !handle.carried) {
+            self.appoint_witness(to, container.value);
+        }
         if self.settings.has(Flaw::NoHoldInTransit) {
             return;
         }

@@ -153,6 +153,16 @@ impl Node {
         })
     }
 
+    /// Whether a late load may have this carried handle. A copy of a container that nobody carries
+    /// may have come back from an expulsion, and outlived its contents.
+    pub(super) fn can_carry_again(&self, handle: Handle) -> bool {
+        self.has_copy(handle.value) && {
+            let copy = &self.copies[&handle.value];
+            copy.handle == Handle { carried: false, ..handle }
+                && (!handle.nested || copy.carriers.is_held())
+        }
+    }
+
     /// Records a copy that the driver already has.
     pub(super) fn adopt_copy(&mut self, handle: Handle, inner: Vec<Handle>) -> &mut Copy {
         if !self.settings.has(Flaw::ContentsNotHeld) {

@@ -54,8 +54,11 @@ impl Node {
 
     /// Whether anything inside a kept value, at any depth, could have outlived its keepers.
     fn is_scattered(&self, container: ValueId) -> bool {
-        let keepers_of = |value| -> BTreeSet<&NodeId> {
-            self.view.group_of(value).iter().flat_map(|group| &group.keepers).collect()
+        // A new backup that never had the container's inventory may have long kept the contents.
+        let is_joining = self.awaits_inventory(container.group());
+        let keepers_of = |value: ValueId| {
+            let group = &self.view.groups[&value.group()];
+            (BTreeSet::from_iter(&group.keepers), is_joining.then_some(group.keepers_since))
         };
         let (mut unopened, mut seen) = (vec![container], BTreeSet::new());
         while let Some(value) = unopened.pop() {
@@ -114,8 +117,10 @@ impl Node {
                 self.apply_ticket_op(handle.value, TicketOp::Save(id, ttl));
             }
         }
+        // No ticket can have been made since this node became a keeper, as it confirmed none.
+        let last = self.view.groups[&group].predecessors_since.get(&self.me).copied();
         self.ledgers.entry(group).and_modify(|ledger| {
-            ledger.gap_is_filled |= keepers_since >= ledger.earlier_keepers_since;
+            ledger.gap_is_filled |= Some(keepers_since) >= last;
             ledger.close_filled_gap();
         });
         self.send_inventory(group, Some((from, done)));

@@ -158,8 +158,11 @@ impl Node {
     }
 
     fn lacks_backup(&self, value: ValueId, record: &Record) -> bool {
-        let backups = self.view.group_of(value).map_or(0, |group| group.backups().len());
-        self.view.backups && record.put.is_none() && record.unsaved_on.len() >= backups
+        // The first backup would take over, and its inventory would clear out a copy on the second.
+        let heir = self.view.groups[&value.group()].backups().first();
+        self.view.backups
+            && record.put.is_none()
+            && heir.is_none_or(|heir| record.unsaved_on.contains(heir))
     }
 
     fn entries(&self) -> usize {

@@ -290,7 +290,7 @@ impl Node {
             }
             Message::Gone { worker } => self.on_gone(there(worker)),
             Message::Books(books) => self.on_books(from, view, books),
-            Message::Keep(handle) => self.on_keep(view, handle),
+            Message::Keep { handle, was_absent } => self.on_keep(view, handle, was_absent),
             Message::Kept(value) => self.on_kept(from, view, value),
             Message::NoRoom(value) => self.on_no_room(from, value),
             Message::Free(value) => self.on_free(view, value),

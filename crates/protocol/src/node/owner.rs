@@ -1,6 +1,6 @@
 //! The owner's side of listing: holder lists, the barrier (rule 6), and freeing.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, mem::take, time::Duration};
 
 use super::{CallKey, Node, list::HolderList, witness::Witness};
 use crate::{
@@ -15,13 +15,13 @@ pub(super) struct Ledger {
     pub records: DenseTable<ValueId, Record>,
     /// This node has taken over as owner, and its lists are incomplete until everyone has reported.
     pub rebuilding: bool,
+    /// Questions that can't be answered until then, each with its sender and its view.
+    pub postponed: Vec<(NodeId, u64, Message)>,
     /// This node has kept the group from the start, or has had its inventory, or knows of the gap.
     pub is_informed: bool,
     pub gap: Option<Gap>,
     /// One of the last keepers has returned, and the gap stays open only for witnesses' reports.
     pub gap_is_filled: bool,
-    /// The `keepers_since` of the keepers that the group had before this node was one.
-    pub earlier_keepers_since: u64,
 }
 
 /// An owner may have a record and no copy: the value is lost, unless a cut-off host returns with it.
@@ -36,8 +36,8 @@ pub(super) struct Record {
     /// For a container, the other nodes that know what is inside it.
     pub witnesses: BTreeMap<NodeId, Witness>,
     /// An add made this record, so the value was lost or had been freed. A host that returns can
-    /// bring it back, but the values inside it may be gone for good.
-    was_absent: bool,
+    /// bring it back, but the values inside it may be gone for good. Backups are told.
+    pub was_absent: bool,
 }
 
 #[derive(Clone, Copy, Debug, Hash)]
@@ -105,7 +105,7 @@ impl Node {
                 let record = records.get_or_insert_with(value, Record::of_absent_value);
                 record.holders.insert(holder, since);
                 // Ahead of the acknowledgement, and of the answer to a load.
-                self.appoint_witness(holder.0, [value].into_iter());
+                self.appoint_witness(holder.0, value);
             }
         }
         self.apply_deletes(from, view, books);
@@ -122,6 +122,12 @@ impl Node {
             self.ledgers.values_mut().for_each(|ledger| ledger.rebuilding = false);
             self.strike_expelled();
             self.close_filled_gaps();
+            let postponed = self.ledgers.values_mut().flat_map(|l| take(&mut l.postponed));
+            for (asker, view, question) in postponed.collect::<Vec<_>>() {
+                if self.peers.contains_key(&asker) {
+                    self.handle(asker, view, question);
+                }
+            }
         }
     }
 

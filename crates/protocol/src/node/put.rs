@@ -187,7 +187,7 @@ impl Node {
         let value = self.new_value(key, group);
         let handle = Handle { value, size, nested: !inner.is_empty(), carried: false };
         self.adopt_copy(handle, inner);
-        self.keep(handle, Purpose::Backup);
+        self.keep(handle, false, Purpose::Backup);
         if let Some(record) = self.record_mut(value) {
             record.put = Some(key);
         }

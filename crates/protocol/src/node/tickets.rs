@@ -78,12 +78,7 @@ impl Node {
     pub fn load(&mut self, worker: WorkerId, call: CallId, ticket: Ticket) -> Result<(), Misuse> {
         let Some(key) = self.check_ticket(worker, call, &ticket, &[])? else { return Ok(()) };
         let Ticket { id, kind, handles } = ticket;
-        let is_here = |handle: &Handle| {
-            !handle.carried
-                || self.copies.get(&handle.value).is_some_and(|copy| {
-                    copy.is_complete() && copy.handle == Handle { carried: false, ..*handle }
-                })
-        };
+        let is_here = |handle: &Handle| !handle.carried || self.can_carry_again(*handle);
         if self.tickets.get(&(worker.index, id)).is_some_and(|held| held.handles == handles) {
             let holder = Holder::Worker(worker.index);
             handles.iter().for_each(|handle| self.acquire(*handle, holder, Grip::Handle));
@@ -212,11 +207,18 @@ impl Node {
         if !self.is_current(group, view) {
             return;
         }
-        // A late load must not find a container that has come back without its contents.
-        let allowed = !handle.nested
-            || matches!(op, TicketOp::Save(..))
+        // A late load must not revive a freed value from a copy that has come back. Its contents may
+        // be gone, and its group may be about to be retired.
+        let allowed = matches!(op, TicketOp::Save(..))
             || self.record(value).is_some_and(|record| record.is_vouched_for());
-        let alive = allowed && self.keeps(value) && self.copies[&value].handle == handle;
+        let is_here = self.keeps(value) && self.copies[&value].handle == handle;
+        if is_here
+            && !allowed
+            && let Some(ledger) = self.ledgers.get_mut(&group).filter(|ledger| ledger.rebuilding)
+        {
+            return ledger.postponed.push((from, view, Message::Ask { token, handle, op }));
+        }
+        let alive = allowed && is_here;
         let fate = match op {
             // An old backup could return with the value and without the ticket.
             TicketOp::Save(..) if alive && self.is_alone_in(group) => Fate::NoBackup,

@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use super::{Node, books::StandIn, owner::Ledger};
+use super::{Node, books::StandIn};
 use crate::{Change, Flaw, Gap, Group, GroupId, NodeId, View};
 
 impl Node {
@@ -130,9 +130,7 @@ impl Node {
             self.ledgers.remove(&id);
             return;
         };
-        let earlier_keepers_since = group.earlier_keepers_since;
-        let new = || Ledger { earlier_keepers_since, ..Ledger::default() };
-        let ledger = self.ledgers.entry(id).or_insert_with(new);
+        let ledger = self.ledgers.entry(id).or_default();
         let is_new = group.owner() == group.creator && !old.groups.contains_key(&id);
         if is_new && group.keepers_since == group.owner_since {
             ledger.is_informed = true;

@@ -39,15 +39,26 @@ pub(super) struct Witnessed {
 }
 
 impl Node {
-    /// Makes `to` a witness of each of these values that needs one, and of the containers inside.
-    pub(super) fn appoint_witness(&mut self, to: NodeId, values: impl Iterator<Item = ValueId>) {
-        let needy = values.filter(|value| self.needs_witness(*value, to));
-        let mut stack: Vec<_> = needy.map(|value| (value, None::<Vec<Handle>>)).collect();
+    /// Makes `to` a witness of the value if it needs one, and of the containers inside.
+    pub(super) fn appoint_witness(&mut self, to: NodeId, value: ValueId) {
+        if self.needs_witness(value, to) {
+            self.tell_nest(to, value, Self::needs_witness);
+        }
+    }
+
+    /// Tells `to` the contents of each container in the nest for which that `is_needed`.
+    fn tell_nest(
+        &mut self,
+        to: NodeId,
+        outermost: ValueId,
+        is_needed: fn(&Self, ValueId, NodeId) -> bool,
+    ) {
+        let mut stack = vec![(outermost, None::<Vec<Handle>>)];
         while let Some((value, opened)) = stack.pop() {
             if let Some(inner) = opened {
                 // The innermost go first, so a witness never knows of a container that has none.
                 self.tell(to, Message::Witness { value, inner });
-            } else if self.needs_witness(value, to) {
+            } else if is_needed(self, value, to) {
                 if let Some(record) = self.record_mut(value) {
                     record.witnesses.insert(to, Witness::default());
                 }
@@ -84,53 +95,34 @@ impl Node {
         });
         let knows_tickets = |node| record.witnesses.get(node).is_some_and(|w| w.knows_tickets);
         let Some((&to, _)) = best.filter(|(node, _)| !knows_tickets(*node)) else { return };
-        if !record.witnesses.contains_key(&to) {
-            let inner = self.copies[&value].inner.clone().unwrap_or_default();
-            self.appoint_witness(to, inner.iter().map(|handle| handle.value));
-            self.tell(to, Message::Witness { value, inner });
-        }
+        self.tell_nest(to, value, Self::lacks_contents);
         self.correct_tickets(to, value, &[]);
     }
 
-    /// A drain gives a group a third keeper. The owner may be silent, and may never have had a host
-    /// to be its witness, so a backup tells the newcomer too, ahead of its own groups' inventories.
+    /// Tells each new keeper of the containers that have open tickets, ahead of any inventory.
+    ///
+    /// Two hosts alone have no witness, and both keep all of a nest. Whoever joins them as its keeper
+    /// would otherwise be able to free the contents without ever having heard of the container.
     pub(super) fn brief_new_keepers(&mut self, group: GroupId, old: &View) {
-        let (Some(before), Some(after)) = (old.groups.get(&group), self.view.groups.get(&group))
+        let (Some(before), Some(after), Some(ledger)) =
+            (old.groups.get(&group), self.view.groups.get(&group), self.ledgers.get(&group))
         else {
             return;
         };
-        let Some(ledger) = self.ledgers.get(&group).filter(|_| after.backups().contains(&self.me))
-        else {
+        if !after.keepers.contains(&self.me) || self.settings.has(Flaw::NoBriefing) {
             return;
-        };
+        }
         let newcomers: Vec<NodeId> =
             after.keepers.iter().copied().filter(|node| !before.keepers.contains(node)).collect();
         let ticketed = ledger
             .records
             .keys_where(|value, record| !record.tickets.is_empty() && self.keeps_container(value));
-        if !ticketed.is_empty() {
-            self.note_newcomers_lack_copies(old);
-        }
         for value in ticketed {
             for &to in &newcomers {
-                self.appoint_witness(to, [value].into_iter());
+                self.tell_nest(to, value, Self::lacks_contents);
                 let tickets = self.record(value).into_iter().flat_map(|record| &record.tickets);
                 let tickets = tickets.map(|(id, ticket)| (*id, ticket.ttl(self.now))).collect();
                 self.tell(to, Message::Briefing { value, tickets });
-            }
-        }
-    }
-
-    /// The inventories will say so too, but a briefing goes first and must cover a whole nest.
-    fn note_newcomers_lack_copies(&mut self, old: &View) {
-        for (id, ledger) in &mut self.ledgers {
-            let (Some(before), Some(after)) = (old.groups.get(id), self.view.groups.get(id)) else {
-                continue;
-            };
-            let newcomers = after.keepers.iter().filter(|node| !before.keepers.contains(node));
-            for &node in newcomers.filter(|_| after.owner() == self.me) {
-                let lacking = ledger.records.iter_mut().map(|(_, record)| &mut record.unsaved_on);
-                lacking.filter(|nodes| !nodes.contains(&node)).for_each(|nodes| nodes.push(node));
             }
         }
     }
@@ -273,7 +265,7 @@ impl Node {
         };
         let holders: Vec<NodeId> = record.holders.keys().map(|(node, _)| node).collect();
         for node in holders {
-            self.appoint_witness(node, [value].into_iter());
+            self.appoint_witness(node, value);
         }
         self.appoint_ticket_witness(value, self.me);
     }
@@ -341,6 +333,11 @@ impl Node {
 
     pub(super) fn keeps_container(&self, value: ValueId) -> bool {
         self.keeps(value) && self.copies[&value].handle.nested
+    }
+
+    fn lacks_contents(&self, value: ValueId, node: NodeId) -> bool {
+        let record = self.record(value).filter(|_| self.keeps_container(value));
+        record.is_some_and(|record| !record.witnesses.contains_key(&node))
     }
 
     fn needs_witness(&self, value: ValueId, candidate: NodeId) -> bool {

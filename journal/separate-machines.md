@@ -210,6 +210,8 @@ it between 82.6 and 83.9 ms, so the load began at least 0.6 ms *after* the cance
 `b7bdb08` fits a line to the offsets instead, and adds no allowance. The run was not repeated. The
 first two records were judged again too, and their verdicts did not change.
 
+A [stricter judge](test-changes.md#the-checks-judge-made-stricter-by-a-third-auditor) later found one wait in run 3 that outlasted its cut by 10 s, and nothing in runs 5 and 6.
+
 Not tried here: a drain, packet loss, added delay, a small MTU, etcd with TLS, and faults on more than 8 machines
 other than one lost machine.
 

@@ -216,3 +216,30 @@ but overran its second once, and that limit was left as it is. **This is the aut
   hears so. Such a ticket may now remain, only if one of its values was lost.
 - It demanded two copies of a value that a late load had found after a drained owner freed it. [The protocol](../docs/protocol.md#what-is-not-promised) has
   always said that there may be one, until the inventory is acted on. That value now counts as having lost a keeper, only if nothing else held it and its owner has changed.
+
+## The check's judge, made stricter by a third auditor
+
+These were written from the promises and the documents alone. No load, timing or seed changed, and each rule has a case in `tests/test_check_judge.py`.
+
+| before | now |
+| --- | --- |
+| Any silent host excused a ticket's wait. | Only one of the value's hosts, or an addressee's. An open ticket of a container may still wait for any, as no listing names its third host. A probe shows that there is just one. |
+| A silence that touched a wait anywhere excused all of it. | For a ticket, a host that it needs must be silent in the wait's first 5 s and in its last. |
+| Of a call with no timeout, only the first 10 s needed a cause. | So do the last 10 s. |
+| `ValueLost` was excused from the first moment of two cuts that would later be long enough. | Only after 25 s of each, when the hosts can have been expelled. |
+| Once a keeper might have been replaced, or if none was listed, any two hosts excused a failed fetch. | Only two that can have had a copy. |
+| A `kill-node` in a hand-written list, with no `end`, lasted for ever. | It ends when a worker next connects there. So do `stop-node`, `absent` and `drain`. |
+
+**The last of these had hidden something.** The lists for separate machines gave no end to their three lost hosts. So after its return each of them could
+time out for no reason, and its memory was never judged. Judged again, runs 5 and 6 are still clean, and run 6 now has 106 idle memory samples where it had 65.
+
+**Who can have had a copy.** Many values live between two listings. Their backup is taken to be any host that backed up another value of the same owner within a minute,
+and so on for each keeper that may have been replaced. Two earlier versions of this rule were wrong, and neither was landed:
+
+- Following only one replacement blamed a load whose value's owner had been expelled. The listings show that its other values had moved to a host that was silent just then.
+- A host that was killed soon after it first joined had never been listed, so the backups of its next life were taken for those of its first. Now a host that has not been listed for 10 s may have had any backup.
+
+**What it changed.** Both records of 30 minutes are still clean. Of the second's 606 ticket calls that timed out, 124 could still be excused by any host, and the median one by 9 of the 60.
+On 62 older and shorter records, with 3,795 such waits and losses that they explained, the rules for fetches and tickets found one violation more. In run 3 on separate machines, on `6ad4143`, an unpickling returned
+10.3 s after a one-way cut of its backup had healed. That was 25.3 s after the cut began, which is when TCP would next have retransmitted. Runs 5 and 6 have nothing like it, and on `a10a458`,
+with packets dropped in a network namespace for 5 to 18 s, tickets worked within 0.3 s of each of 16 heals. Eight new runs of 180 s on 6 nodes were clean.

@@ -125,6 +125,41 @@ def test_records_of_separate_machines_are_judged_by_a_list_of_faults(tmp_path):
     assert "cause" in broken(judge(tmp_path)), "without the list, nothing explains the errors"
 
 
+@pytest.mark.usefixtures("verdict_of")
+def test_separate_machines_may_join_and_be_drained(tmp_path):
+    with moorings.LocalCluster(4, memory=512 << 20) as cluster, ExitStack() as cleanup:
+
+        def check(command, host, *options):
+            options += ("--host", host, "--node", tmp_path / f"{host}.sock")
+            options += ("--record", tmp_path / str(host))
+            process = subprocess.Popen([*CHECK, command, *map(str, options)])
+            cleanup.enter_context(process)
+            cleanup.callback(process.kill)
+            return process
+
+        for host, node in enumerate(cluster.nodes):
+            (tmp_path / f"{host}.sock").symlink_to(node.address)
+        shape = [*LOAD, "--hosts", 5, "--workers", 15, "--seconds", 60]
+        loads = [check("load", host, *shape) for host in range(5)]
+        time.sleep(15)
+        (tmp_path / "4.sock").symlink_to(cluster.add_node().address)
+        time.sleep(15)
+        assert check("drain", 1).wait() == 0
+        time.sleep(3)
+        stopped_at = time.time()
+        cluster.nodes[1].restart()
+        assert [load.wait() for load in loads] == [0] * 5
+
+    faults = tmp_path / "faults.toml"
+    faults.write_text(
+        '[[fault]]\nkind="absent"\nhosts=[4]\nstart=0\n'
+        f'[[fault]]\nkind="stop-node"\nhosts=[1]\nstart={stopped_at}\n'
+    )
+    verdict = judge(tmp_path, "--faults", faults)
+    assert (broken(verdict), verdict["untested"]) == ({}, [])
+    assert verdict["faults"] == {"absent": 1, "drain": 1, "stop-node": 1}
+
+
 @pytest.mark.parametrize("flaw", BROKEN)
 def test_a_broken_build_is_caught(verdict_of, flaw):
     promise, _ = BROKEN[flaw]

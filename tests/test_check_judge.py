@@ -119,3 +119,75 @@ def test_a_paused_loader_holds_a_value_only_if_it_may_have_been_given_it(
     }
     pause = Fault("pause-worker", 2, 31, [2], slot=2)
     assert violations(events, [pause]) == ["still listed"] * late
+
+
+INNER = "0-128-00000000002b"
+
+
+def listed(at, by_keepers):
+    return [at, "listed", at, by_keepers, {f"n{host}": f"w{host}" for host in range(5)}]
+
+
+def ticket_waits(kind="open", nested=False, keepers="n0 n1", began=40):
+    """Put on host 0, whose backups are 1 and 2, for host 3. The load is on host 4."""
+    to = ["w3"] if kind == "addressed" else None
+    made = [[30, "make", INNER, []], [30, "make", KEY, [INNER] * nested], put(30)[1]]
+    made += [[30, "ticket", "t", KEY, kind, to, None], [30, "issued", "t", True]]
+    subject = {"id": "t", "key": KEY, "kind": kind, "turn": "first"}
+    others = {"n0 n1": ["a"], "n0 n2": ["b"], "n1 n2": ["c"], "n2 n0": ["d"]}
+    listings = [listed(5, others), listed(31, {keepers: ["v1"]})]
+    failure = [began + 10, "fail", "loads", subject, began, "Timeout", ""]
+    return {0: made, 1: listings, 4: [failure]}
+
+
+@pytest.mark.parametrize(
+    ("ticket", "excusing"),
+    [
+        ({}, {0, 1}),
+        ({"keepers": ""}, {0, 1, 2}),
+        ({"kind": "addressed", "nested": True}, {0, 1, 3}),
+        ({"kind": "reusable", "nested": True}, {0, 1}),
+        ({"nested": True}, {0, 1, 2, 3}),
+    ],
+)
+def test_a_ticket_may_wait_only_for_a_host_that_it_needs(violations, ticket, excusing):
+    for host in range(4):
+        found = violations(ticket_waits(**ticket), [Fault("cut", 39, 51, [host])])
+        assert found == ["loads Timeout"] * (host not in excusing)
+
+
+@pytest.mark.parametrize(
+    ("start", "end", "late"), [(44, 46, False), (30, 44, True), (46, 60, True)]
+)
+def test_a_silence_must_cover_the_wait_that_it_explains(violations, start, end, late):
+    assert violations(ticket_waits(), [Fault("cut", start, end, [1])]) == ["loads Timeout"] * late
+
+
+@pytest.mark.parametrize(("took_s", "late"), [(16, False), (18, True)])
+def test_a_wait_with_no_timeout_ends_with_its_cause(violations, took_s, late):
+    events = ticket_waits("pickled")
+    events[4] = [[40 + took_s, "slow", "loads", took_s, None, events[4][0][3]]]
+    assert violations(events, [Fault("cut", 39, 52, [1])]) == ["loads Timeout"] * late
+
+
+@pytest.mark.parametrize(
+    ("keepers", "second", "at", "explained"),
+    [("n0 n1", 1, 66, True), ("n0 n1", 1, 60, False), ("", 2, 66, True), ("", 3, 66, False)],
+)
+def test_a_value_is_lost_only_once_both_its_hosts_can_have_been_expelled(
+    violations, keepers, second, at, explained
+):
+    events = ticket_waits(keepers=keepers)
+    events[4] = [[at, "fail", "fetch", KEY, at, "ValueLost", ""]]
+    cuts = [Fault("cut", 40, 80, [0, second], registry=True)]
+    assert violations(events, cuts) == ["fetch ValueLost"] * (not explained)
+
+
+@pytest.mark.parametrize("kind", ["kill-node", "absent", "drain"])
+@pytest.mark.parametrize(("at", "explained"), [(24, True), (40, False)])
+def test_a_listed_fault_with_no_end_is_over_once_a_worker_connects(violations, kind, at, explained):
+    events = {1: [[20, "join", "new"], [at, "fail", "put", None, at, "NotSaved", ""]], 0: put(1)}
+    faults = [Fault(kind, 10, hosts=[1], slack_s=2)]
+    if kind == "drain":
+        faults.append(Fault("stop-node", 15, hosts=[1], slack_s=2))
+    assert violations(events, faults) == ["put NotSaved"] * (not explained)

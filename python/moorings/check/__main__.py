@@ -15,10 +15,10 @@ from pathlib import Path
 from . import machine, plan
 from .cluster import Cluster
 from .history import History
-from .host import Host
+from .host import Host, drain_host
 from .judge import Judge
 from .plan import Plan
-from .record import Clock, Fault
+from .record import Clock, Fault, Log
 
 HAND_WRITTEN_SLACK_S = 2.0
 HAND_WRITTEN_KINDS = {
@@ -44,7 +44,13 @@ def parser() -> argparse.ArgumentParser:
     add("--handles", type=int, default=0, help="to keep alive, on as many puts again (0)")
     add("--forwards", type=float, default=0, help="handoffs a second of those handles (0)")
     add("--memory", type=size, default="512M", help="each node's (512M)")
-    add("--binary", default=machine.moorings_command(), help="the moorings command to use")
+    binary = argparse.ArgumentParser(add_help=False)
+    binary.add_argument("--binary", default=machine.moorings_command(), help="the moorings command")
+    one = argparse.ArgumentParser(add_help=False)
+    add = one.add_argument
+    add("--host", type=int, required=True, help="this machine's number, from 0")
+    add("--node", default=os.environ.get("MOORINGS_NODE"), help="its socket ($MOORINGS_NODE)")
+    add("--record", type=Path, required=True, help="the folder to write to")
     verdict = argparse.ArgumentParser(add_help=False)
     verdict.add_argument("--json", action="store_true", help="print the verdict as JSON")
 
@@ -58,19 +64,17 @@ def parser() -> argparse.ArgumentParser:
         new.set_defaults(command=function)
         return new.add_argument
 
-    add = command(run_here, load, verdict)
+    add = command(run_here, load, binary, verdict)
     add("--seed", type=int, default=random.randrange(1 << 20), help="picks the faults (random)")
     add("--faults", help=f"none, or some of {','.join(plan.NAMES)} (all that are possible)")
     add("--record", type=Path, help="a new folder to keep the record and the logs in")
     etcd = shutil.which("etcd", path=f".tools:{os.environ.get('PATH', '')}")
     add("--etcd", default=etcd, help="the etcd program, or '' for the file registry")
     add("--flaw", help="a deliberate fault for a debug build of the node, to test the check")
-    add = command(load_one_host, load)
-    add("--host", type=int, required=True, help="this machine's number, from 0")
-    add("--node", default=os.environ.get("MOORINGS_NODE"), help="its socket ($MOORINGS_NODE)")
+    add = command(load_one_host, load, binary, one)
     add("--seed", type=int, default=0, help="the same on every machine (0)")
-    add("--record", type=Path, required=True, help="the folder to write to")
     add("--faults", default="none", help=f"some of {','.join(plan.WORKER_FAULTS)} (none)")
+    command(drain_one_host, binary, one)
     add = command(judge_records, verdict)
     add("records", type=Path, nargs="+", help="folders, searched to any depth")
     add("--faults", type=Path, help="a TOML file of the faults that were injected from outside")
@@ -114,12 +118,16 @@ def run_here(options: argparse.Namespace) -> int:
     return status
 
 
-def load_one_host(options: argparse.Namespace) -> int:
-    """run one machine's workers against its node, and write their record"""
+def open_record(options: argparse.Namespace) -> Clock:
     if not options.node:
         sys.exit("Give the node's socket with --node.")
     options.record.mkdir(parents=True, exist_ok=True)
-    clock = Clock.of(options.record)
+    return Clock.of(options.record)
+
+
+def load_one_host(options: argparse.Namespace) -> int:
+    """run one machine's workers against its node, and write their record"""
+    clock = open_record(options)
     new = make_plan(options, fault_names(options.faults, list(plan.WORKER_FAULTS)))
     new.postpone(clock.started + 5)
     new.faults = [fault for fault in new.faults if fault.start > clock.now()]
@@ -127,6 +135,12 @@ def load_one_host(options: argparse.Namespace) -> int:
         new, options.host, options.node, options.memory, options.binary, options.record, clock
     ).run()
     return 0
+
+
+def drain_one_host(options: argparse.Namespace) -> int:
+    """drain one machine's node beside its load, and record whether that worked"""
+    log = Log(options.record, open_record(options), options.host)
+    return 0 if drain_host(options.host, options.node, options.binary, log) else 1
 
 
 def judge_records(options: argparse.Namespace) -> int:
@@ -157,7 +171,7 @@ def note(text: str) -> None:
 
 
 def main(arguments: list[str]) -> int:
-    if not arguments or arguments[0] not in ("run", "load", "judge", "-h", "--help"):
+    if not arguments or arguments[0] not in ("run", "load", "drain", "judge", "-h", "--help"):
         arguments = ["run", *arguments]
     options = parser().parse_args(arguments)
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)

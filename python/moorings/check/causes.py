@@ -15,6 +15,8 @@ EXPELLED_BY_S = 33.0
 RECLAIM_S = 15.0
 NEW_BACKUP_S = 15.0  # after an expulsion
 SETTLE_S = 5.0  # after a fault ends, calls may begin to fail for this long
+NEARBY_S = 60.0  # a host that backs up another shows in some listing within this time
+FAMILIAR_S = 10.0  # but the first listings of a new host may lack some of its backups
 WAITS = ("Timeout", "Unavailable")
 
 
@@ -36,6 +38,9 @@ class Trouble:
 
     def active(self, began: float, ended: float) -> bool:
         return self.start <= ended and began <= self.end + SETTLE_S
+
+    def may_have_expelled(self, at: float) -> bool:
+        return self.may_expel and at >= self.start + SAFE_CUT_S * (not self.fatal)
 
     def hides_from(self, reader: int) -> bool:
         if self.fault.kind == "cut":
@@ -111,7 +116,7 @@ class Causes:
             outlived = worker.last_success > fault.end + SETTLE_S
             if fault.kind == "pause-worker" and long_enough and not outlived:
                 return True
-        return any(at >= t.start + SAFE_CUT_S * (not t.fatal) for t in self.dooms(worker))
+        return any(t.may_have_expelled(at) for t in self.dooms(worker))
 
     def may_be_gone(self, worker: Worker, at: float) -> bool:
         killed = (f.kind == "kill-worker" and f.start <= at for f in self.own_faults[worker])
@@ -160,28 +165,54 @@ class Causes:
             if t.hides_from(reader) and t.start <= ended and began <= t.silent_until + SETTLE_S
         }
 
+    def may_have_moved(self, host: int, born: float, until: float) -> bool:
+        """Whether another host may have taken over this one's copy of a value."""
+        troubles = self.on_host[host]
+        expelled = any(t.may_have_expelled(until) and t.active(born, until) for t in troubles)
+        return expelled or self.under("drain", host, born, until)
+
+    def backups_of(self, owners: set[int], born: float, until: float) -> set[int]:
+        """The hosts that were listed as backups of any of their values at about that time."""
+        found: set[int] = set()
+        for owner in owners:
+            listed = self.history.backups[owner]
+            near = {host for at, host in listed if born - NEARBY_S <= at <= until + NEARBY_S}
+            familiar = any(born - NEARBY_S <= at <= born - FAMILIAR_S for at, _ in listed)
+            found.update(near if familiar else range(self.history.hosts))
+        return found
+
+    def possible_keepers(self, key: str, until: float) -> set[int]:
+        """Those that were listed, and any that can have had a copy without being listed."""
+        value = self.history.values.get(key)
+        born, listed = (value.born, value.keepers or []) if value else (-inf, [])
+        owner = {values.owner_of(key)}
+        hosts = owner.union(*(hosts for _, hosts in listed))
+        if not listed or listed[0][0] > until:
+            hosts |= self.backups_of(owner, born, until)
+        newest = hosts
+        while any(self.may_have_moved(host, born, until) for host in newest):
+            newest = self.backups_of(hosts, born, until) - hosts
+            hosts = hosts | newest
+        return hosts
+
     def both_copies_out(self, key: str, failure: Failure) -> bool:
         """Two hosts failed too close together for a new backup, and no known keeper was spared."""
         value = self.history.values.get(key)
         born = value.born if value else -inf
         lost = failure.error == "ValueLost"
-        since = [t for t in self.troubles if t.start <= failure.ended and born <= t.end + SETTLE_S]
+        possible = self.possible_keepers(key, failure.ended)
         out = [
             t
-            for t in since
-            if (t.fatal or t.active(failure.began, failure.ended))
-            and (t.may_expel if lost else t.hides_from(failure.host))
+            for t in self.troubles
+            if t.host in possible
+            and t.active(born if t.fatal else max(born, failure.began), failure.ended)
+            and (t.may_have_expelled(failure.ended) if lost else t.hides_from(failure.host))
             and not (t.fault.kind == "stop-node" and self.under("drain", t.host, t.start, t.start))
         ]
         owner = values.owner_of(key)
         listed = [hosts for at, hosts in value and value.keepers or [] if at < failure.began]
-
-        def may_have_moved(host: int) -> bool:
-            expelled = any(t.host == host and t.may_expel for t in since)
-            return expelled or self.under("drain", host, born, failure.ended)
-
-        keepers = listed[-1] if listed else {owner}
-        if not all(may_have_moved(host) or any(t.host == host for t in out) for host in keepers):
+        spared = (listed[-1] if listed else {owner}) - {t.host for t in out}
+        if not all(self.may_have_moved(host, born, failure.ended) for host in spared):
             return False
         return any(
             first.host != second.host
@@ -286,11 +317,31 @@ class Causes:
         destroyed = any(t.fatal and t.fault.slack_s for t in self.dooms(ticket.maker))
         return destroyed and ticket.kind == "cancelled"
 
+    def ticket_needs(self, failure: Failure) -> set[int]:
+        """The hosts that a ticket may wait for: its value's two, and its addressees'."""
+        key, kind = failure.subject["key"], failure.subject["kind"]
+        value = self.history.values.get(key)
+        ticket = self.history.tickets[failure.subject["id"]]
+        nested = not value or value.inner
+        if not ticket.maker or nested and kind not in ("addressed", "reusable"):
+            return set(range(self.history.hosts))  # it needs one more, which no listing names
+        addressees = {self.history.workers[id].host for id in ticket.to or []}
+        return self.possible_keepers(key, failure.ended) | addressees
+
+    def ticket_held_up(self, failure: Failure) -> bool:
+        """A host that it needs was silent early in the wait, and one still was as it ended."""
+        needed = self.ticket_needs(failure)
+        # A ticket is saved, so it needs the value's keepers to reach each other too.
+        hosts = (failure.host, values.owner_of(failure.subject["key"]))
+        early = failure.began, min(failure.began + SETTLE_S, failure.ended)
+        return all(
+            any(needed & self.hidden(host, *span) for host in hosts)
+            for span in (early, (failure.ended, failure.ended))
+        )
+
     def explains_ticket(self, failure: Failure) -> bool:
         subject, error = failure.subject, failure.error
-        # A ticket is saved, so it needs the value's keepers to reach each other too.
-        hosts = (failure.host, values.owner_of(subject["key"]))
-        if error in WAITS and any(self.hidden(h, failure.began, failure.ended) for h in hosts):
+        if error in WAITS and self.ticket_held_up(failure):
             return True
         if error == "BadHandle":
             return subject.get("turn") == "stranger"

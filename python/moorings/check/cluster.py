@@ -15,7 +15,7 @@ from math import inf
 from pathlib import Path
 
 from . import machine
-from .host import Host
+from .host import Host, drain_host
 from .plan import Plan
 from .proxy import LISTEN_PORT, PROXY_PORT, REGISTRY_PORT, Proxy
 from .record import Clock, Fault, Log
@@ -187,11 +187,8 @@ class Cluster:
 
     def drain(self, fault: Fault) -> None:
         host = fault.hosts[0]
-        self.log.fault(Fault("drain", self.clock.now(), hosts=[host]))
-        process = self.spawn("drain", [self.command, "drain", "--node", self.address(host)])
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            process.wait(START_WITHIN_S)
-        self.log("drained", host, process.returncode == 0)
+        with open(self.folder / "drain.log", "ab") as output:
+            drain_host(host, self.address(host), self.command, self.log, output)
 
 
 def await_port(ip: str, port: int) -> None:

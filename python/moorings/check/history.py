@@ -135,6 +135,7 @@ class History:
         self.kept: list[tuple[int, str, float, float | None, Worker]] = []
         self.memory: dict[int, list[tuple[float, int]]] = defaultdict(list)
         self.listings: list[tuple[float, int, dict[str, list[str]]]] = []
+        self.backups: dict[int, list[tuple[float, int]]] = defaultdict(list)  # of any of its values
         self.capacity: dict[int, int] = {}
         self.counts: Counter[str] = Counter()
         self.hosts, self.begin, self.stop = 0, inf, -inf
@@ -155,14 +156,29 @@ class History:
         self._find_keepers()
 
     def _tie_up(self) -> None:
-        for fault in self.faults:
-            if fault.end == inf and fault.kind in ("kill-node", "stop-node", "absent", "drain"):
-                ups = (at for at, host in self._ups if host in fault.hosts and at > fault.start)
-                fault.end = min(ups, default=inf)
         self.faults.sort(key=lambda fault: fault.start)
+        for fault in reversed(self.faults):  # a drain ends with the stop that follows it
+            if fault.end == inf and fault.kind in ("kill-node", "stop-node", "absent", "drain"):
+                fault.end = min(self._returns_after(fault), default=inf)
         for id, (slot, at) in self._known_of.items():
             if id not in self.workers:  # its record went with its machine
                 self.workers[id] = Worker(id, slot % self.hosts, slot, at - 1, last_seen=at)
+
+    def _returns_after(self, fault: Fault) -> Iterator[float]:
+        """A node that somebody else started is known to be back once a worker has connected."""
+        yield from (at for at, host in self._ups if host in fault.hosts and at > fault.start)
+        if fault.kind == "drain":
+            for stop in self.faults:
+                fatal = stop.kind in ("kill-node", "stop-node") and fault.hosts[0] in stop.hosts
+                if fatal and stop.start + stop.slack_s > fault.start:
+                    yield stop.end
+        elif fault.slack_s:
+            since = fault.start + fault.slack_s
+            joins = [w for w in self.workers.values() if w.joined > since]
+            yield max(
+                (min((w.joined for w in joins if w.host == h), default=inf) for h in fault.hosts),
+                default=inf,
+            )
 
     def _count_ends(self) -> None:
         crowd = sorted((v for v in self.values.values() if v.crowd), key=lambda v: v.key[-12:])
@@ -186,7 +202,9 @@ class History:
             for nodes, ids in by_keepers.items():
                 if not nodes or any(node not in host_of for node in nodes.split()):
                     continue
-                hosts = {host_of[node] for node in nodes.split()}
+                owner, *backups = (host_of[node] for node in nodes.split())
+                hosts = {owner, *backups}
+                self.backups[owner] += ((at, backup) for backup in backups)
                 for value in filter(None, map(self.by_id.get, ids)):
                     value.keepers = value.keepers or [(at, hosts)]
                     if value.keepers[-1][1] != hosts:

@@ -8,7 +8,7 @@ import subprocess
 import time
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 
 from . import machine, worker
 from .plan import Plan
@@ -17,6 +17,7 @@ from .record import Clock, Fault, Log
 SAMPLE_EVERY_S = 1.0
 RESPAWN_AFTER_S = 2.0
 HUNG_AFTER_S = 20
+DRAIN_WITHIN_S = 60
 
 
 @dataclass
@@ -131,6 +132,18 @@ class Host:
         except subprocess.SubprocessError:
             return None
         return json.loads(output)
+
+
+def drain_host(host: int, address: str, command: str, log: Log, output: IO | None = None) -> bool:
+    log.fault(Fault("drain", log.now(), hosts=[host]))
+    words = [command, "drain", "--node", address]
+    try:
+        subprocess.run(words, stdout=output, stderr=output, timeout=DRAIN_WITHIN_S, check=True)
+    except subprocess.SubprocessError:
+        log("drained", host, False)
+        return False
+    log("drained", host, True)
+    return True
 
 
 def summarise(listed: list[dict]) -> tuple[dict[str, list[str]], dict[str, str]]:

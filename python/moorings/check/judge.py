@@ -152,9 +152,11 @@ class Judge:
             # Having no timeout is no excuse for the wait: it needs the cause that a timeout would.
             where = worker, worker.host, worker.slot
             text = f"it had no timeout, and took {took_s:.1f} s"
-            wait = Failure(*where, call, subject, began, began + TIMEOUT_S, "Timeout", text)
-            if not self.causes.explains(wait):
-                self.judge_failure(wait)
+            for start in (began, ended - TIMEOUT_S):
+                wait = Failure(*where, call, subject, start, start + TIMEOUT_S, "Timeout", text)
+                if not self.causes.explains(wait):
+                    self.judge_failure(wait)
+                    break
         late = took_s > (timeout_s or GIVE_UP_S) + OVERRUN_S
         if call in ("dumps", "loads") and not timeout_s:
             # Only fetches and puts promise to give up. These may wait out a partition.

@@ -10,7 +10,7 @@ found one more loss of data, which `30f5ce4` mends for the case that it found. [
 ## Each promise, and what checks it
 
 "The check" is [`moorings check`](checking.md), with its episodes by name. "Probe" is one of the
-63 tests in `tests/test_audit*.py`, none of which is expected to fail. Other names are files in `tests/`.
+78 tests in `tests/test_audit*.py`, none of which is expected to fail. Other names are files in `tests/`.
 
 | promise | checked by |
 | --- | --- |
@@ -18,6 +18,8 @@ found one more loss of data, which `30f5ce4` mends for the case that it found. [
 | Fetches and puts go round a lost host at once | The check's 10 s timeouts. Probe: a put goes round a silent backup, and then its owner dies. |
 | Values get a new backup; a full store evicts nothing | Probes: four hosts down to one; 16 restarts in a row; a full store that loses two hosts in turn. `test_limits`. |
 | After `drain`, a host has no copy that matters | The check: `drain`. Probes: killed under load together with a second host; 16 drains in a row. |
+| Backups go to another rack | Probe: a whole rack is lost. |
+| A small cluster may grow and be drained | Probes: two hosts and one or two joiners, with nests in open tickets; a drain that lacks a host, or room. |
 | Both copies lost is an error, and no hang | The check: `lose-two`. Probe: every way to fetch or load, with no timeout. |
 | A value is back once either expelled host is, with its contents and open tickets | The check: `isolate-two`. Probes: owner or backup returns; a worker or only a pickle holds it, or its container. |
 | **2. The bytes that were written, or an error** | The check compares every word, also under `corrupt`. `test_values`. |
@@ -26,7 +28,8 @@ found one more loss of data, which `30f5ce4` mends for the case that it found. [
 | Ids are never reused | The check. Probe: across a restored registry. |
 | **3. Nothing is freed while it is held or in flight** | The check: relays, nests and tickets under `delay`, `partial` and `one-way`. `test_processes`: unread for 45 s. |
 | Messages come once and in order; `flush` means arrived | The check numbers them all. Probe: flushed, and read after their sender's host is expelled. |
-| Each kind of ticket, `cancel` and `ttl` | The check and `test_tickets`. Probes: after the maker's host has died; ended on the last host. |
+| Each kind of ticket, `cancel` and `ttl` | The check and `test_tickets`. Probes: after the maker's host has died; ended on the last host; after both keepers are replaced. |
+| A ticket waits only for the hosts that it depends on | The check. Probe: every other host silent in turn. |
 | A load that timed out can be tried again | The check retries its loads. Probe: with either keeper silent. |
 | **4. Expelled after 30 s, for good** | The check: `pause-29`, `pause-33`, `busy`, `pause-host-*`, `isolate-long`. Probe: the first instant after 33 s, for carried, cached, own and remote handles. |
 | A dead node's workers get `Expelled` | The check. Probe: calls that were already waiting. |
@@ -128,10 +131,25 @@ On `30f5ce4` both campaigns were repeated, and no seed failed.
 
 `30f5ce4` changed the protocol after those runs, so they were repeated on it, with the same seeds. **All were clean:** the 30 minutes
 (379 million messages, 1.67 million puts, and 182,426 forwards and 2.96 million handles in the median second), the 8 machines, and both campaigns.
-Those 30 minutes had 304 `ValueLost` of a fetch where the first had 20. The judge found a cause for each, but nobody read them by hand.
+Those 30 minutes had 304 `ValueLost` of a fetch where the first had 20. A third auditor matched them, and 3 of a load, to the raw record with a separate script.
+They are of 156 values. Of those, 154 were listed on exactly hosts 55 and 58, and 2 were put there just before those hosts were cut off together.
+The errors ran from 30.7 s into that cut until 0.9 s after the first host's return. 106 of the values were then read right. The load did not ask for the other 50 again.
+Both records are also clean by [a stricter judge](test-changes.md#the-checks-judge-made-stricter-by-a-third-auditor).
 
 `560416b` then changed what a new keeper is told during a drain. It has had only 30,000 simulator seeds with ambushes and plots, and 180 s of the
 check on 12 nodes with three drains and a double cut (`--seed 5 --workers 96 --faults drain,isolate-two,crash`). Both were clean.
+
+### Small clusters, at random
+
+A third auditor drove real nodes on `a10a458` through random stories: two or three hosts with nests in open tickets, then one or two joiners, a drain, and one or two hosts
+paused until they were expelled, of which at most one was killed. Afterwards every unspent ticket had to load, every byte be right, and the store become empty.
+With pauses alone, about 700 stories lost nothing. The loss below showed only once packets between two hosts were dropped as well, in a network namespace, and then in 2 stories of 160.
+
+- **Lost data.** B puts a value, and A puts a container of it and pickles that. A falls silent, two hosts join, and B can't reach one of them. B is drained, and falls silent too.
+  Both are expelled, and B returns. The ticket, which nobody has loaded, raises `HandleExpired`, and both values are gone.
+- **The wrong error.** A ticket is cancelled. Both founders fall silent, and the only joiner is drained before they are expelled. Once they return, that ticket raises `ValueLost`, not `HandleExpired`.
+
+`597dfdb` mends both.
 
 ## As a new user
 
@@ -164,7 +182,7 @@ All but `make test` was repeated in a new clone of `958c84f`. These were left:
 - **Three or more host faults that overlap, and the fix for seed 85231.** Only the simulator and scripted tests reach those. The last
   campaigns each found a new way to fail among nests, open tickets and two or more losses, so there may well be more.
 - **C and Fortran** under pauses and partitions.
-- **The judge is lenient in known places.** Any silent host excuses a ticket's wait, and the late free of a value that was relayed, in the crowd, never listed, or on a host that had had a fault.
+- **The judge is lenient in known places.** Any silent host excuses the wait of a container's open ticket, and the late free of a value that was relayed, in the crowd, never listed, or on a host that had had a fault.
   [The promises](../docs/promises.md#what-the-check-cant-see) say what else it can't see.
 
 These are known to fall short of a promise, and are documented and not mended:

@@ -145,3 +145,36 @@ def test_a_load_that_timed_out_may_be_tried_again(start, connect, silent, addres
     with handle or reader.loads(ticket, timeout=10) as handle:
         Saved(handle, saved.seed).check()
     await_empty(reader)
+
+
+@pytest.mark.parametrize(
+    ("kind", "nested", "hosts_more"),
+    [
+        ("open", False, 0),
+        ("open", True, 1),
+        ("addressed", True, 0),
+        ("reusable", True, 0),
+    ],
+)
+def test_a_ticket_waits_for_no_host_but_those_that_are_documented(
+    start, connect, kind, nested, hosts_more
+):
+    """Each host falls silent in turn, but for the value's two and the loader's."""
+    cluster = start(7, carry_limit=1)
+    maker = connect(cluster.nodes[0])
+    handle = maker.put([maker.put(bytes(MB))] if nested else bytes(MB))
+    both = keepers(handle, cluster)
+    loaders_host, *bystanders = (node for node in cluster.nodes if node not in both)
+    loader = connect(loaders_host)
+    terms = {"to": loader if kind == "addressed" else None, "reusable": kind == "reusable"}
+    waited_for = []
+    for bystander in bystanders:
+        with paused(bystander.pid):
+            try:
+                loaded, cancelled = (maker.dumps(handle, **terms, timeout=8) for _ in range(2))
+                loader.loads(loaded, timeout=8).drop()
+                maker.cancel(cancelled, timeout=8)
+            except moorings.Timeout:
+                waited_for.append(bystander.id)
+        time.sleep(SETTLE_SECONDS)
+    assert len(waited_for) <= hosts_more

@@ -210,4 +210,6 @@ the bounds here allow.
 `crates/protocol/tests/wire.rs` gives `wire::decode` 100,000 cases a run: whole frames, cut ones, flipped
 bits, random bytes, and random or mutated bodies with good checksums. A counting allocator holds it to 64
 bytes of memory for each byte of input. The target in `fuzz/` ran 5,379,682 inputs in 121 s, with any
-allocation over 1 MB counted as a failure, and found nothing.
+allocation over 1 MB counted as a failure, and found nothing. On the wire format of `560416b`, four processes
+(`-jobs=4 -workers=4`) ran 15,643,280 inputs in 171 s. All four ended at the same 3,431 edges, and found nothing. A first try with `-fork=4`
+counts for nothing: it reported no coverage, stalled after its first job, and still exited with success.

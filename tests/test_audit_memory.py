@@ -112,6 +112,34 @@ def test_a_dead_nodes_memory_comes_back_while_its_workers_live_on(start, end):
         assert survivor.communicate("\n", timeout=10)[0] == "{7}\n"
 
 
+@pytest.mark.parametrize("end", [signal.SIGCONT, signal.SIGKILL], ids=["resumes", "dies"])
+def test_a_killed_nodes_memory_comes_back_once_its_paused_worker_resumes_or_dies(start, end):
+    node = start(3, memory=1024 * MB).nodes[0]
+    descriptors = Path(f"/proc/{node.pid}/fd").iterdir()
+    arena = next(path for path in descriptors if "moorings-arena" in os.readlink(path))
+    with (
+        open(arena, "rb") as pages,
+        script(SURVIVOR, node.address) as survivor,
+        script(SURVIVOR, node.address) as sleeper,
+    ):
+
+        def allocated():
+            return os.fstat(pages.fileno()).st_blocks * 512
+
+        survivor.stdout.readline()
+        sleeper.stdout.readline()
+        assert allocated() >= 48 * 8 * MB
+        with paused(sleeper.pid):
+            node.kill()
+            time.sleep(3)  # The survivor frees what it can each second.
+            sleeper.send_signal(end)
+        keepers = [survivor, sleeper] if end == signal.SIGCONT else [survivor]
+        left = len(keepers) * 8 * MB + WARM_POOL_BYTES
+        eventually(lambda: allocated() <= left, explain=allocated)
+        for keeper in keepers:
+            assert keeper.communicate("\n", timeout=10)[0] == "{7}\n"
+
+
 def test_a_worker_that_keeps_no_array_lets_go_of_a_killed_nodes_memory(start):
     node = start(3, memory=1024 * MB).nodes[0]
     with script(SURVIVOR.replace("handles[7].fetch()", "None"), node.address) as survivor:

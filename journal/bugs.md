@@ -302,6 +302,11 @@ each pin would let the other workers free the rest, but costs every fetch two sy
 shares. A table of pins in shared memory would do too, and was not built. Neither helps when the paused worker is the
 only one: then no running process has the file.
 
+We looked at this again, and left it. A restarted node has no way to the old file but through a worker's `/proc`, which needs the right to debug that worker, and it
+would not know the pins either. The old node could shrink a worker's lock once that falls silent, but must then widen it before the worker's next fetch, and
+that is no help when the pause and the kill come within a few seconds. A mistake in any of these turns an array into zeros without a word, where the present cost is memory that comes
+back when the worker resumes or dies. (`test_a_killed_nodes_memory_comes_back_once_its_paused_worker_resumes_or_dies`)
+
 ## Not found: a wait of 32 s
 
 One exchange of 12,000 took 32 s in [a run of `6ad4143`](../bench/results/one-machine/d-headline.jsonl) that lost 17% of its CPU and did not hold its rate. We
@@ -438,3 +443,30 @@ All but the first need a host to return, and a load of a ticket that had already
 The audit's own fuzzer found this through the public interface. Two keepers were expelled in successive views, and both came back. Neither had seen the view in
 between, so neither counted as one of the last keepers, and the gap never closed. No ticket can be made by a lone keeper, or without the word of the new
 one. The view now records, for each keeper, the last full set of keepers before it came.
+
+## Pools of connections only ever grew
+
+In [the hour on 60 machines](separate-machines.md#one-hour-at-full-load), a node gained 400 KB between minutes 10 and 60. Each pool of bulk connections kept as many as its worst burst
+had needed. `crates/transport/examples/pools.rs` shows that alone: 24 transports in one process pull from each other at random, 400 times a second, and one pull in 200 is a burst.
+A connection's two ends cost 4.4 KB, so 400 KB is about 90 connections. That fits the one every 27 s that [we had counted](bookkeeping-memory.md), but the hour itself was not profiled.
+
+| private KB of all 24, and their sockets | at the start | after 60 s | 300 s | 600 s | 900 s |
+| --- | --- | --- | --- | --- | --- |
+| as it was | 5,956; 1,128 | 7,804; 1,742 | 12,420; 3,844 | 15,572; 5,430 | 17,412; 6,362 |
+| those idle for 30 s are closed, but for one short one to each peer | 6,040 | 7,808 | 9,660; 1,442 | 10,384; 1,488 | 10,824; 1,408 |
+| and an idle one keeps no room for an answer | 4,572 | 5,832 | 7,144 | 7,756 | 8,180 |
+| **and aligned blocks are padded** | 4,200 | 5,304 | 6,248 | 6,536 | |
+
+We had expected the second row to be flat. Its sockets were, and its memory was not. So we aged the third row's build a hundred times faster, with a hundred times the bursts and a limit of 0.3 s.
+
+| private KB, as if after | 10 minutes | 1 hour | 3.5 hours | 7.5 hours |
+| --- | --- | --- | --- | --- |
+| the third row | 7,916 | 9,812 | 11,728 | 13,460 |
+| the same, with glibc's per-thread caches off | 5,928 | 6,424 | 6,500 | |
+| the fourth row | 6,592 | 7,216 | 7,736 | 8,152 |
+
+So nothing leaked. Tokio aligns each task and socket to 128 bytes. We infer that glibc cuts such blocks out of larger ones, and that the pieces collect in its per-thread caches and keep their pages alive.
+Those caches can be turned off only from the environment, and they serve every handoff. The node now pads such blocks itself (`crates/shm/src/heap.rs`).
+**That is nearly flat, not flat**: 26 KB a transport between minutes 10 and 60, and 39 KB more in the next six and a half hours. Neither the hour nor the exchange's wait has been measured again.
+A pull that is alone needs no handshake, as before. One that overlaps another from the same peer needs one if none has overlapped for 30 s, and so does a long one after as long a rest.
+(`connections_that_only_a_burst_needed_are_closed_and_one_stays_warm`)

@@ -91,7 +91,7 @@ between rounds, one short pull waited 156 ms; with one lasting store, as in a no
 With two threads in one runtime, a 1 KB pull took 108 to 158 µs at the median; with one, 52 to 54 µs.
 One thread alone would put short pulls behind long ones. So there are two *lanes*: pulls of up to 4 MiB
 have one thread and up to 8 connections to a peer, and longer ones have two threads and up to 4. A fifth long
-pull from one peer waits for a turn. Idle connections have no timers.
+pull from one peer waits for a turn. Idle connections [are closed after 30 s](bugs.md#pools-of-connections-only-ever-grew), except one short one to each peer.
 
 ## A silent source
 

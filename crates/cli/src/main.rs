@@ -11,6 +11,10 @@ use std::{env, ffi::OsString, os::unix::process::CommandExt, process, process::E
 use anyhow::{Context, Result};
 use clap::{Args, Parser};
 use inspect::{NodeToAsk, Target};
+use moorings_shm::heap;
+
+#[global_allocator]
+static HEAP: heap::Padding = heap::Padding;
 
 /// Share large values between worker processes by handle, and free each when all have let go.
 #[derive(Parser)]

@@ -5,7 +5,7 @@
 //! kinds of connection, which all start with the same handshake:
 //!
 //! - a **link** is handed to the node as a plain socket;
-//! - a **bulk** connection carries one pull at a time, and is pooled between pulls;
+//! - a **bulk** connection carries one pull at a time, and is pooled for a while between pulls;
 //! - a **question** connection carries one question and its answer.
 
 mod accept;
@@ -170,6 +170,7 @@ impl Transport {
             complaints: Complaints::default(),
         });
         long.handle.spawn(accept::run(shared.clone(), listener));
+        long.handle.spawn(peers::sweep_pools(shared.clone()));
         Ok(Self { shared, _threads: [short, long], next_pull: AtomicU64::default() })
     }
 

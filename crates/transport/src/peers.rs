@@ -30,6 +30,9 @@ const LEAST_PATIENCE: Duration = Duration::from_millis(20);
 pub const MOST_PATIENCE: Duration = Duration::from_millis(250);
 /// How long a peer that let a pull down is tried last, unless it delivers meanwhile.
 const SUSPICION: Duration = Duration::from_secs(5);
+/// Without this, every pool would grow to the size of its worst burst, and stay so.
+const IDLE_LIMIT: Duration = Duration::from_secs(30);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Long pulls have threads and connections of their own, and so never keep a short one waiting.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +89,16 @@ impl Membership {
     }
 }
 
+pub async fn sweep_pools(shared: Arc<Shared>) {
+    loop {
+        tokio::time::sleep(SWEEP_INTERVAL).await;
+        if let Some(membership) = shared.membership() {
+            let pools: Vec<_> = lock(&membership.pools).values().cloned().collect();
+            pools.iter().for_each(|pool| pool.close_surplus());
+        }
+    }
+}
+
 pub struct Pool {
     /// Ends the connections on which this peer is being served.
     pub closed: CancellationToken,
@@ -97,8 +110,9 @@ pub struct Pool {
 #[derive(Default)]
 struct PoolState {
     address: Option<String>,
-    /// For each lane. The most recently used is last and is taken first: its window has grown.
-    idle: [Vec<TcpStream>; 2],
+    /// For each lane, with when it was last used. The latest is last and is taken first: its window
+    /// has grown.
+    idle: [Vec<(TcpStream, Instant)>; 2],
     /// A moving average of the time from a request to its reply.
     reply_time: Duration,
     let_down_at: Option<Instant>,
@@ -117,7 +131,7 @@ impl Connection {
     pub fn recycle(self) {
         let mut state = lock(&self.pool.state);
         state.let_down_at = None;
-        state.idle[self.lane as usize].push(self.stream);
+        state.idle[self.lane as usize].push((self.stream, Instant::now()));
     }
 }
 
@@ -133,7 +147,7 @@ impl Pool {
         {
             let idle = &mut lock(&self.state).idle[lane as usize];
             if idle.is_empty() {
-                idle.push(stream);
+                idle.push((stream, Instant::now()));
             }
         }
     }
@@ -153,7 +167,7 @@ impl Pool {
             let pooled = lock(&self.state).idle[lane as usize].pop();
             let may_be_stale = pooled.is_some();
             let mut stream = match pooled {
-                Some(stream) => stream,
+                Some((stream, _)) => stream,
                 None => handshake::dial(shared, membership, peer, Purpose::Bulk(lane)).await?,
             };
             let asked_at = Instant::now();
@@ -170,6 +184,19 @@ impl Pool {
                 Err(_) if may_be_stale => lock(&self.state).idle[lane as usize].clear(),
                 Err(error) => return Err(error),
             }
+        }
+    }
+
+    /// One short connection always stays, since only a long pull can afford a handshake.
+    fn close_surplus(&self) {
+        for (lane, kept) in [(Lane::Short, 1), (Lane::Long, 0)] {
+            let _closed_once_unlocked: Vec<_> = {
+                let idle = &mut lock(&self.state).idle[lane as usize];
+                let stale = idle.partition_point(|(_, used_at)| used_at.elapsed() >= IDLE_LIMIT);
+                let surplus = idle.drain(..stale.min(idle.len().saturating_sub(kept))).collect();
+                idle.shrink_to(kept);
+                surplus
+            };
         }
     }
 

@@ -49,7 +49,8 @@ pub async fn run(
         if closed.is_cancelled() {
             return Ok(());
         }
-        answer(&shared, &mut stream, puller, request, closed).await?;
+        // Boxed, so that an idle connection does not keep room for it.
+        Box::pin(answer(&shared, &mut stream, puller, request, closed)).await?;
     }
 }
 

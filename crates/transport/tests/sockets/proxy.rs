@@ -17,6 +17,8 @@ use moorings_transport::Peer;
 #[derive(Default)]
 pub struct Lane {
     pub bytes: AtomicUsize,
+    /// How many connections have ended.
+    pub ended: AtomicUsize,
     pub flip_at: Option<usize>,
     pub cut_at: Option<usize>,
     /// Nothing passes this place until it is reset to 0.
@@ -74,6 +76,7 @@ impl Lane {
         thread::spawn(move || {
             let _ = self.forward(&from, &to);
             let _ = to.shutdown(Shutdown::Both);
+            self.ended.fetch_add(1, SeqCst);
         });
     }
 

@@ -63,6 +63,34 @@ fn a_thousand_pulls_at_once_share_a_few_connections() {
 }
 
 #[test]
+fn connections_that_only_a_burst_needed_are_closed_and_one_stays_warm() {
+    let ([puller, source, _], id, bytes) = three_hosts(100);
+    let proxies = [(); 2].map(|()| Proxy::on_replies(source.peer(), Lane::default()));
+    let idler = Host::new(4);
+    for (host, proxy) in [&puller, &idler].into_iter().zip(&proxies) {
+        proxy.hold();
+        let burst = [(); 8].map(|()| host.pull(id, 0, 100, std::slice::from_ref(&proxy.peer)));
+        eventually(|| proxy.connections.load(SeqCst) >= 8);
+        proxy.release();
+        burst.iter().for_each(|_| assert!(matches!(host.event(), Event::Pulled { .. })));
+    }
+    let dialed = || proxies.each_ref().map(|proxy| proxy.connections.load(SeqCst));
+    let after_burst = dialed();
+    // One goes on pulling, which must not keep all its connections fresh.
+    for _ in 0..60 {
+        puller.fetch(id, &bytes, std::slice::from_ref(&proxies[0].peer));
+        thread::sleep(Duration::from_millis(500));
+    }
+    for proxy in &proxies {
+        eventually(|| proxy.connections.load(SeqCst) - proxy.replies.ended.load(SeqCst) == 1);
+    }
+    for (host, proxy) in [&puller, &idler].into_iter().zip(&proxies) {
+        host.fetch(id, &bytes, std::slice::from_ref(&proxy.peer));
+    }
+    assert_eq!(dialed(), after_burst);
+}
+
+#[test]
 fn a_flipped_bit_anywhere_is_caught() {
     for len in [100, 2 * MIB + 100] {
         let ([_, source, _], id, bytes) = three_hosts(len);

@@ -149,8 +149,8 @@ With pauses alone, about 700 stories lost nothing. The loss below showed only on
   Both are expelled, and B returns. The ticket, which nobody has loaded, raises `HandleExpired`, and both values are gone.
 - **The wrong error.** A ticket is cancelled. Both founders fall silent, and the only joiner is drained before they are expelled. Once they return, that ticket raises `ValueLost`, not `HandleExpired`.
 
-`597dfdb` mends both. On it, 880 stories with dropped packets lost and leaked nothing, and one gave **the wrong error again, which is not mended**. In a cluster of three, a ticket is cancelled, and its two keepers are
-expelled too close together for a new backup. Two hosts join, the last founder is drained, and a keeper returns. The ticket then raises `ValueLost`. One that was not spent loads rightly.
+`597dfdb` mends both. On it, 880 stories with dropped packets lost and leaked nothing, and one gave **the wrong error again**. In a cluster of three, a ticket is cancelled, and its two keepers are
+expelled too close together for a new backup. Two hosts join, the last founder is drained, and a keeper returns. The ticket then raises `ValueLost`. One that was not spent loads rightly. [That is mended too](bugs.md#an-ended-ticket-that-said-valuelost-for-ever).
 
 ## As a new user
 

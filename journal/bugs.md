@@ -442,7 +442,8 @@ All but the first need a host to return, and a load of a ticket that had already
 
 The audit's own fuzzer found this through the public interface. Two keepers were expelled in successive views, and both came back. Neither had seen the view in
 between, so neither counted as one of the last keepers, and the gap never closed. No ticket can be made by a lone keeper, or without the word of the new
-one. The view now records, for each keeper, the last full set of keepers before it came.
+one. The view now records, for each keeper, the last full set of keepers before it came. The fuzzer then found the same error after a drain, whose
+new owner reckoned from its own coming. That view number now travels with the gap.
 
 ## Pools of connections only ever grew
 

@@ -231,5 +231,10 @@ pub enum Fate {
     Gone,
 }
 
-/// Both of a group's keepers were expelled with its open tickets, and these have since been cancelled.
-pub type Gap = BTreeSet<TicketId>;
+/// Both of a group's keepers were expelled with its open tickets.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Gap {
+    /// A keeper from this view or later knows them all.
+    pub keepers_since: u64,
+    pub cancelled: BTreeSet<TicketId>,
+}

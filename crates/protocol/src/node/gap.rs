@@ -101,26 +101,24 @@ impl Node {
             return;
         }
         let done = Message::TicketsKnown(group);
-        let Some(cancelled) = self.ledgers[&group].gap.clone() else {
+        if self.ledgers[&group].gap.is_none() {
             // A new backup that outlived this node without its inventory would still need the offer.
             return match self.awaits_inventory(group) {
                 true => self.send_inventory(group, Some((from, done))),
                 false => self.tell(from, done),
             };
-        };
+        }
         for (handle, id, ttl) in tickets {
-            let has_ended = cancelled.contains(&id) || self.view.groups[&group].spent.contains(&id);
             // The witness may have heard that the ticket ended, and let the contents go. If it has
             // yet to report, it will restore the ticket itself.
             let is_whole = !scattered.contains(&handle.value) || self.is_watched(handle.value);
-            if is_whole && !has_ended && !self.settings.has(Flaw::NoTicketsBack) {
+            if is_whole && self.may_be_in_gap(group, id) && !self.settings.has(Flaw::NoTicketsBack)
+            {
                 self.apply_ticket_op(handle.value, TicketOp::Save(id, ttl));
             }
         }
-        // No ticket can have been made since this node became a keeper, as it confirmed none.
-        let last = self.view.groups[&group].predecessors_since.get(&self.me).copied();
         self.ledgers.entry(group).and_modify(|ledger| {
-            ledger.gap_is_filled |= Some(keepers_since) >= last;
+            ledger.gap_is_filled |= ledger.gap.iter().any(|gap| keepers_since >= gap.keepers_since);
             ledger.close_filled_gap();
         });
         self.send_inventory(group, Some((from, done)));
@@ -142,9 +140,7 @@ impl Node {
         tickets: &[(TicketId, Option<Duration>)],
     ) {
         for &(id, ttl) in tickets {
-            let gap = self.ledgers[&value.group()].gap.as_ref();
-            let is_recorded = self.view.groups[&value.group()].spent.contains(&id);
-            if !is_recorded && gap.is_some_and(|cancelled| !cancelled.contains(&id)) {
+            if self.may_be_in_gap(value.group(), id) {
                 self.apply_ticket_op(value, TicketOp::Save(id, ttl));
             }
         }
@@ -152,9 +148,15 @@ impl Node {
 
     /// Whether the ticket would hold the value if a keeper returned with it.
     pub(super) fn may_hold_again(&self, value: ValueId, id: TicketId) -> bool {
-        let gap = self.ledgers.get(&value.group()).and_then(|ledger| ledger.gap.as_ref());
-        gap.is_some_and(|cancelled| {
-            !cancelled.contains(&id) && !self.view.groups[&value.group()].spent.contains(&id)
-        }) || self.record(value).is_some_and(|record| record.tickets.contains_key(&id))
+        self.may_be_in_gap(value.group(), id)
+            || self.record(value).is_some_and(|record| record.tickets.contains_key(&id))
+    }
+
+    /// Whether the group has a gap, and the ticket is not known to have ended.
+    fn may_be_in_gap(&self, group: GroupId, id: TicketId) -> bool {
+        let gap = self.ledgers.get(&group).and_then(|ledger| ledger.gap.as_ref());
+        gap.is_some_and(|gap| {
+            !gap.cancelled.contains(&id) && !self.view.groups[&group].spent.contains(&id)
+        })
     }
 }

@@ -270,7 +270,7 @@ impl Node {
             }
             TicketOp::Spend(id) => {
                 let gap = self.ledgers.get_mut(&value.group()).and_then(|l| l.gap.as_mut());
-                gap.map(|cancelled| cancelled.insert(id));
+                gap.map(|gap| gap.cancelled.insert(id));
                 self.erase_open_ticket(value, id);
                 self.free_if_unheld(value);
             }

@@ -138,7 +138,9 @@ impl Node {
             // An owner that is new has raised the barrier, so the reports that end this will come.
             ledger.rebuilding |= has_new_owner && !is_new;
             if !replace(&mut ledger.is_informed, true) && !is_new {
-                ledger.gap = Some(Gap::new());
+                // No ticket can have been made since this node became a keeper, as it confirmed none.
+                let keepers_since = group.predecessors_since.get(&self.me).copied().unwrap_or(0);
+                ledger.gap = Some(Gap { keepers_since, cancelled: BTreeSet::new() });
             }
             self.send_inventory(id, None);
         }

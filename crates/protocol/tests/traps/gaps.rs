@@ -40,6 +40,22 @@ fn a_load_that_finds_the_value_lost_works_once_either_keeper_returns() {
 }
 
 #[test]
+fn a_gap_that_a_drain_has_handed_on_closes_for_the_same_keeper() {
+    let (mut k, [o, b, heir]) = cluster();
+    let (v, ticket) = only_in_ticket(&mut k, o);
+    k.call(o, Op::Cancel(ticket.clone())).unwrap();
+    k.expel(o);
+    k.install(heir);
+    k.expel(b);
+    k.settle_without(b);
+    [Step::Join, Step::Join, Step::Drain(heir.node)].into_iter().for_each(|step| k.step(step));
+    k.come_to_rest();
+    assert!(k.view().owner_of(v.value).is_some_and(|owner| owner != heir.node));
+    bring_back(&mut k, o);
+    assert_eq!(k.call(heir, Op::Load(ticket)), Err(Reason::Expired));
+}
+
+#[test]
 fn such_a_load_does_not_spend_the_tickets_other_values() {
     let (mut k, [o, b, a, _c, d]) = cluster();
     let (lost, spared) = (k.put_for(o, a), k.put_for(d, a));

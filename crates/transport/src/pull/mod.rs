@@ -8,7 +8,7 @@ mod prefault;
 
 use std::{fmt, io, sync::Arc, time::Duration};
 
-use futures_util::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use moorings_protocol::{NodeId, ValueId};
 use moorings_shm::store::{BlobMut, Filling, Prefaulter, Prefix};
 use serde::{Deserialize, Serialize};
@@ -147,6 +147,13 @@ impl Race {
     ) {
         let (mut prefaulter, mut prefaulting) = (Some(prefaulter), None);
         self.ask_next();
+        if self.order.lane == Lane::Short {
+            // This sends the request, and the pages then come in while it is on its way.
+            if let Some(Some((source, outcome))) = self.replies.next().now_or_never() {
+                self.on_reply(source, outcome);
+            }
+            prefaulting = prefaulter.take().map(|pages| Prefaulting::start(pages, self.len));
+        }
         loop {
             tokio::select! {
                 // Timers come last: after a pause of our own, what has arrived counts first.

@@ -51,6 +51,9 @@ impl<'a> Value<'a> {
     }
 }
 
+/// Is told, in order, how many bytes from the start are in place. The last may come with the sums.
+type OnProgress<'a> = &'a (dyn Fn(usize, Vec<u64>) + Sync);
+
 /// A value that has room in the arena, and is not yet saved.
 struct Staged {
     room: Buffer,
@@ -64,12 +67,7 @@ impl Staged {
         Ok(Call::Put { pin: self.room.pin.id, inner, site: site.into() })
     }
 
-    fn fill(
-        &self,
-        value: Value,
-        wait: Wait,
-        on_progress: impl Fn(usize, Option<&[u8]>) + Sync,
-    ) -> Result<()> {
+    fn fill(&self, value: Value, wait: Wait, on_progress: Option<OnProgress>) -> Result<()> {
         copy_in(&self.room, &[value.parts, &[&self.trailer]].concat(), wait, on_progress)
     }
 
@@ -85,16 +83,14 @@ impl Worker {
         let staged = self.stage(value, wait)?;
         let (session, call) = (self.session(), staged.put_call(value.site)?);
         let saving = if staged.room.len() < LEAST_BYTES_TO_START_EARLY {
-            staged.fill(value, wait, |_, _| ())?;
+            staged.fill(value, wait, None)?;
             session.start(|| Ok(call))?
         } else {
             let pin = staged.room.pin.id;
             let written = |len, sums| Request::Written { pin, len: len as u64, sums };
             session.tell(&written(0, Vec::new()), false);
             let saving = session.start(|| Ok(call))?;
-            staged.fill(value, wait, |len, whole| {
-                session.tell(&written(len, whole.map(sums::of_chunks).unwrap_or_default()), true);
-            })?;
+            staged.fill(value, wait, Some(&|len, sums| session.tell(&written(len, sums), true)))?;
             saving
         };
         let outcome = await_saved(saving, had_lease, wait)?;
@@ -110,7 +106,7 @@ impl Worker {
         done: impl FnOnce(Result<Handle>) + Send + 'static,
     ) -> Result<()> {
         let staged = self.stage(value, wait)?;
-        staged.fill(value, wait, |_, _| ())?;
+        staged.fill(value, wait, None)?;
         let call = staged.put_call(value.site)?;
         let (worker, meta) = (self.clone(), value.meta.to_vec());
         let complete = move |answer: Result<Outcome>| {
@@ -145,7 +141,7 @@ impl Worker {
     /// Makes a value that has no backup and travels with its handle.
     pub(crate) fn wrap(&self, parts: &[&[u8]], wait: Wait) -> Result<Handle> {
         let room = self.allocate(total_len(parts), wait)?;
-        copy_in(&room, parts, wait, |_, _| ())?;
+        copy_in(&room, parts, wait, None)?;
         let outcome = self.session().call(Call::Wrap { pin: room.pin.id }, WHAT, wait)?;
         Handle::from_outcome(self, outcome, &Label::default())
     }
@@ -172,32 +168,53 @@ fn total_len(parts: &[&[u8]]) -> u64 {
     parts.iter().map(|part| part.len() as u64).sum()
 }
 
-/// Tells `on_progress`, in order, how many bytes from the start are in place. A value of one piece
-/// is shown to it too, while it is still in the cache.
 fn copy_in(
     room: &Buffer,
     parts: &[&[u8]],
     wait: Wait,
-    on_progress: impl Fn(usize, Option<&[u8]>) + Sync,
+    on_progress: Option<OnProgress>,
 ) -> Result<()> {
     let len = total_len(parts) as usize;
-    if len <= PIECE_BYTES {
-        let write = room.arena.write(room.pin.offset, parts, |whole| on_progress(len, Some(whole)));
-        return write.map_err(no_memory);
+    if len > PIECE_BYTES {
+        return copy_in_pieces(room, parts, wait, on_progress.unwrap_or(&|_, _| ()));
     }
+    let mut running = sums::Running::default();
+    let on_written = |so_far: &[u8]| {
+        let Some(on_progress) = on_progress else { return };
+        if so_far.len() < len {
+            on_progress(so_far.len(), Vec::new());
+        }
+        running.catch_up(so_far);
+        if so_far.len() == len {
+            on_progress(len, running.sums());
+        }
+    };
+    room.arena.write(room.pin.offset, parts, on_written).map_err(no_memory)
+}
+
+fn copy_in_pieces(
+    room: &Buffer,
+    parts: &[&[u8]],
+    wait: Wait,
+    on_progress: OnProgress,
+) -> Result<()> {
+    let len = total_len(parts) as usize;
     let (pieces, next) = (cut_into_pieces(parts), AtomicUsize::new(0));
     let unfinished = Mutex::new((0..pieces.len()).collect::<BTreeSet<_>>());
     let finish = |index| {
         let mut unfinished = unfinished.lock().expect("copying does not panic");
         unfinished.remove(&index);
-        on_progress(unfinished.first().map_or(len, |first| first * PIECE_BYTES), None);
+        on_progress(unfinished.first().map_or(len, |first| first * PIECE_BYTES), Vec::new());
     };
     let copy = |between_pieces: &mut dyn FnMut() -> Result<()>| loop {
         let index = next.fetch_add(1, Relaxed);
         let Some(piece) = pieces.get(index) else { return Ok(()) };
         let offset = room.pin.offset + (index * PIECE_BYTES) as u64;
+        let piece_len = total_len(piece) as usize;
+        // Before the pages are unmapped, which takes a while.
+        let on_written = |so_far: &[u8]| _ = (so_far.len() == piece_len).then(|| finish(index));
         between_pieces()
-            .and_then(|()| room.arena.write(offset, piece, |_| finish(index)).map_err(no_memory))
+            .and_then(|()| room.arena.write(offset, piece, on_written).map_err(no_memory))
             .inspect_err(|_| next.store(pieces.len(), Relaxed))?;
     };
     let cores = thread::available_parallelism().map_or(1, usize::from);

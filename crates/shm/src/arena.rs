@@ -16,8 +16,11 @@ use rustix::mm::ProtFlags;
 use crate::{
     claim::Claim,
     fork,
-    mapping::{Mapping, READ_WRITE},
+    mapping::{HUGE_PAGE_BYTES, Mapping, READ_WRITE},
 };
+
+/// A write can be followed in steps of this size, each still in the cache when it is shown.
+const STEP_BYTES: usize = 256 << 10;
 
 /// The whole arena, mapped once and read-only, so that a stray write can't reach any value.
 pub struct Arena {
@@ -66,23 +69,43 @@ impl Arena {
 
     /// Copies `parts`, end to end, to `offset`, through a mapping that lasts only as long as the
     /// copy. `pwrite` would be as safe, but the kernel lets only one process at a time use it.
-    /// `then` gets the bytes as soon as they are in place, since unmapping takes a while.
-    pub fn write(&self, offset: u64, parts: &[&[u8]], then: impl FnOnce(&[u8])) -> io::Result<()> {
+    /// `on_written` is shown all that is in place after each step, and at the end.
+    pub fn write(
+        &self,
+        offset: u64,
+        parts: &[&[u8]],
+        mut on_written: impl FnMut(&[u8]),
+    ) -> io::Result<()> {
         let len: usize = parts.iter().map(|part| part.len()).sum();
         if len == 0 {
-            then(&[]);
+            on_written(&[]);
             return Ok(());
         }
-        let mut at = offset as usize % page_bytes();
-        let pages = Mapping::shared(self.file.as_fd(), offset - at as u64, at + len, READ_WRITE)?;
-        pages.populate(at..at + len)?;
-        for part in parts {
-            // SAFETY: the mapping has room for all the parts, and is too new to overlap any.
-            unsafe { ptr::copy_nonoverlapping(part.as_ptr(), pages.start().add(at), part.len()) };
-            at += part.len();
+        // One fault maps a whole huge page, where part of one takes an entry for every small page.
+        let grain = if len < STEP_BYTES { page_bytes() } else { HUGE_PAGE_BYTES };
+        let (lead, wanted_end) = (offset as usize % grain, (offset as usize).saturating_add(len));
+        let end = wanted_end.next_multiple_of(grain).min(self.mapping.len()).max(wanted_end);
+        let start = offset as usize - lead;
+        let pages = Mapping::shared(self.file.as_fd(), start as u64, end - start, READ_WRITE)?;
+        pages.populate(lead..lead + len)?;
+        let mut written = 0;
+        for mut part in parts.iter().copied() {
+            while !part.is_empty() {
+                let step;
+                (step, part) = part.split_at(part.len().min(STEP_BYTES - written % STEP_BYTES));
+                // SAFETY: the mapping has room for all the parts, and is too new to overlap any.
+                // The slice is of the bytes that have been written, and ends with this step.
+                let in_place = unsafe {
+                    let first = pages.start().add(lead);
+                    ptr::copy_nonoverlapping(step.as_ptr(), first.add(written), step.len());
+                    written += step.len();
+                    slice::from_raw_parts(first, written)
+                };
+                if written % STEP_BYTES == 0 || written == len {
+                    on_written(in_place);
+                }
+            }
         }
-        // SAFETY: these are the bytes that were just written, and `pages` outlives the call.
-        then(unsafe { slice::from_raw_parts(pages.start().add(at - len), len) });
         Ok(())
     }
 

@@ -8,7 +8,7 @@ use std::{
 };
 
 use moorings_protocol::{NodeId, ValueId};
-use moorings_shm::{Blob, store::Prefix, sums};
+use moorings_shm::{store::Prefix, sums};
 use rustix::net::SendFlags;
 use tokio::{
     io::{AsyncWriteExt, Interest},
@@ -32,8 +32,8 @@ const STILL_WAITING_EVERY: Duration = Duration::from_millis(50);
 /// quicker to copy, and larger ones wait for fresh pages anyway.
 pub const LENT_BYTES: RangeInclusive<u64> = 256 << 10..=4 << 20;
 
-/// A worker that takes longer to write one of those has been held up.
-const LONGEST_COPY: Duration = Duration::from_millis(10);
+/// A worker that takes longer to write the start of one has been held up.
+const LONGEST_STEP: Duration = Duration::from_millis(10);
 
 const PIECE_BYTES: usize = 256 << 10;
 
@@ -75,12 +75,15 @@ async fn answer(
         None => None,
         Some(Published::Whole(blob)) => Some(blob),
         Some(Published::Growing(mut written)) => {
-            if LENT_BYTES.contains(&len) {
-                _ = timeout(LONGEST_COPY, written.wait_for(|done| done.whole().is_some())).await;
-            }
-            let whole = written.borrow().whole();
+            let (whole, whole_len) = (written.borrow().whole(), written.borrow().whole_len());
             if whole.is_none() {
-                return pass_on(stream, value, written, part.start, part.end).await;
+                let is_lent = LENT_BYTES.contains(&len)
+                    && (offset, len) == (0, whole_len)
+                    && timeout(LONGEST_STEP, await_bytes(&mut written, 1)).await.is_ok();
+                return match is_lent {
+                    true => lend(stream, value, written).await,
+                    false => pass_on(stream, value, written, part.start, part.end).await,
+                };
             }
             whole
         }
@@ -99,9 +102,9 @@ async fn answer(
     match &turn {
         Some(Turn::Behind((node, pull))) => reply(stream, Reply::Follow(*node, *pull)).await,
         Some(Turn::Now { .. }) | None => {
-            match blob.as_ref().zip(blob.as_ref().and_then(Blob::sums)) {
-                Some((blob, sums)) if len == blob.len() => lend(stream, value, blob, sums).await,
-                _ => send(stream, value, offset as usize, bytes).await,
+            match blob.as_ref().filter(|blob| blob.sums().is_some() && len == blob.len()) {
+                Some(blob) => lend(stream, value, watch::channel(blob.prefix(len)).1).await,
+                None => send(stream, value, offset as usize, bytes).await,
             }
         }
     }
@@ -111,23 +114,40 @@ async fn reply(stream: &mut TcpStream, reply: Reply) -> io::Result<()> {
     within(STALL_LIMIT, wire::send(stream, &reply)).await
 }
 
-/// Gives the socket the blob's own pages, and reads none of them. If the value is freed and they
-/// are reused before they have gone, the puller finds that they fail their checksum.
-async fn lend(stream: &mut TcpStream, value: ValueId, blob: &Blob, sums: &[u64]) -> io::Result<()> {
+/// Gives the socket the value's own pages as they are written, and reads none of them. If the value
+/// is freed and they are reused before they have gone, the puller finds that they fail their checksum.
+async fn lend(
+    stream: &mut TcpStream,
+    value: ValueId,
+    mut written: watch::Receiver<Prefix>,
+) -> io::Result<()> {
     write_with_more_to_come(stream, &wire::frame(&Reply::Sending)).await?;
-    for (start, &sum) in (0..).step_by(CHUNK_BYTES).zip(sums) {
-        let mut next = blob.offset() + start;
-        let end = blob.offset() + blob.len().min(start + CHUNK_BYTES as u64);
-        while next < end {
-            let left = (end - next) as usize;
-            let send = || Ok(rustix::fs::sendfile(&*stream, blob.file(), Some(&mut next), left)?);
-            if within(STALL_LIMIT, stream.async_io(Interest::WRITABLE, send)).await? == 0 {
-                return Err(io::ErrorKind::WriteZero.into());
+    let len = written.borrow().whole_len() as usize;
+    for start in (0..len).step_by(CHUNK_BYTES) {
+        let (mut sent, end) = (start, len.min(start + CHUNK_BYTES));
+        while sent < end {
+            let so_far = await_bytes(&mut written, sent + 1).await?;
+            let ((file, offset), ready) = (so_far.place(), so_far.as_slice().len().min(end));
+            let from = offset + sent as u64;
+            let send =
+                || Ok(rustix::fs::sendfile(&*stream, file, Some(&mut { from }), ready - sent)?);
+            match within(STALL_LIMIT, stream.async_io(Interest::WRITABLE, send)).await? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                count => sent += count,
             }
         }
-        within(STALL_LIMIT, stream.write_all(&wire::seal(sum, value, start))).await?;
+        // The writer gives the sums at the end.
+        let all = await_bytes(&mut written, len).await?;
+        let sum = all.whole().and_then(|blob| Some(blob.sums()?[start / CHUNK_BYTES]));
+        let sum = sum.unwrap_or_else(|| sums::of_chunk(&all.as_slice()[start..end]));
+        within(STALL_LIMIT, stream.write_all(&wire::seal(sum, value, start as u64))).await?;
     }
     Ok(())
+}
+
+async fn await_bytes(written: &mut watch::Receiver<Prefix>, len: usize) -> io::Result<Prefix> {
+    let enough = written.wait_for(|so_far| so_far.as_slice().len() >= len);
+    within(STALL_LIMIT, async { Ok(enough.await.map_err(io::Error::other)?.clone()) }).await
 }
 
 async fn write_with_more_to_come(stream: &TcpStream, mut bytes: &[u8]) -> io::Result<()> {

@@ -111,11 +111,6 @@ impl Blob {
         unsafe { &*self.0.pointer() }
     }
 
-    /// The file that [`Self::offset`] is in.
-    pub fn file(&self) -> BorrowedFd<'_> {
-        self.0.store.shared().file.fd()
-    }
-
     /// The checksum of each chunk, if its writer left them.
     pub fn sums(&self) -> Option<&[u64]> {
         self.0.sums.get().map(|sums| &**sums)
@@ -161,6 +156,16 @@ impl Filling {
 }
 
 impl Prefix {
+    /// The file that it is in, and where.
+    pub fn place(&self) -> (BorrowedFd<'_>, u64) {
+        (self.lease.store.shared().file.fd(), self.lease.offset)
+    }
+
+    /// How long it will be.
+    pub fn whole_len(&self) -> u64 {
+        self.lease.len
+    }
+
     pub fn whole(&self) -> Option<Blob> {
         (self.len as u64 == self.lease.len).then(|| Blob(self.lease.clone()))
     }

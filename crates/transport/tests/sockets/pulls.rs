@@ -331,7 +331,7 @@ fn bytes_that_no_longer_match_their_kept_checksums_are_not_believed() {
         blob.as_mut_slice().copy_from_slice(&bytes);
         blob.as_mut_slice()[MIB + 1] ^= u8::from(host.id == spoiled.id);
         let blob = blob.freeze();
-        blob.set_sums(sums::of_chunks(&bytes));
+        blob.set_sums(bytes.chunks(sums::CHUNK_BYTES).map(sums::of_chunk).collect());
         host.transport.publish(id, blob);
     }
     puller.fetch(id, &bytes, &[spoiled.peer(), sound.peer()]);

@@ -11,6 +11,7 @@ use std::{
 };
 
 use moorings_ipc::{Call, Outcome, Request};
+use moorings_protocol as protocol;
 use moorings_shm::{Window, page_bytes, sums};
 
 use crate::{
@@ -28,7 +29,7 @@ const BYTES_FOR_A_THREAD: usize = 32 << 20;
 const MAX_COPYING_THREADS: usize = 4;
 
 /// From this size the copy takes long enough to hide the backup's getting ready.
-const LEAST_BYTES_TO_START_EARLY: usize = 256 << 10;
+const LEAST_BYTES_TO_START_EARLY: u64 = 256 << 10;
 
 const WHAT: &str = "a value to be saved";
 
@@ -54,25 +55,24 @@ impl<'a> Value<'a> {
 /// Is told, in order, how many bytes from the start are in place. The last may come with the sums.
 type OnProgress<'a> = &'a (dyn Fn(usize, Vec<u64>) + Sync);
 
-/// A value that has room in the arena, and is not yet saved.
-struct Staged {
-    room: Buffer,
+/// A value that is ready to be copied in.
+struct Staged<'a> {
+    value: Value<'a>,
     inner: Vec<Handle>,
     trailer: Vec<u8>,
 }
 
-impl Staged {
-    fn put_call(&self, site: &str) -> Result<Call> {
-        let inner = self.inner.iter().map(Handle::held).collect::<Result<_>>()?;
-        Ok(Call::Put { pin: self.room.pin.id, inner, site: site.into() })
+impl Staged<'_> {
+    fn len(&self) -> u64 {
+        total_len(self.value.parts) + self.trailer.len() as u64
     }
 
-    fn fill(&self, value: Value, wait: Wait, on_progress: Option<OnProgress>) -> Result<()> {
-        copy_in(&self.room, &[value.parts, &[&self.trailer]].concat(), wait, on_progress)
+    fn held(&self) -> Result<Vec<protocol::Handle>> {
+        self.inner.iter().map(Handle::held).collect()
     }
 
-    fn label<'a>(&self, meta: &'a [u8]) -> Label<'a> {
-        new_label(self.trailer.len() as u32, meta)
+    fn fill(&self, room: &Buffer, wait: Wait, on_progress: Option<OnProgress>) -> Result<()> {
+        copy_in(room, &[self.value.parts, &[&self.trailer]].concat(), wait, on_progress)
     }
 }
 
@@ -81,20 +81,14 @@ impl Worker {
     pub fn put(&self, value: Value, wait: Wait) -> Result<Handle> {
         let had_lease = self.session().has_lease();
         let staged = self.stage(value, wait)?;
-        let (session, call) = (self.session(), staged.put_call(value.site)?);
-        let saving = if staged.room.len() < LEAST_BYTES_TO_START_EARLY {
-            staged.fill(value, wait, None)?;
-            session.start(|| Ok(call))?
+        let (_room, saving) = if staged.len() < LEAST_BYTES_TO_START_EARLY {
+            let (room, call) = self.copy_first(&staged, wait)?;
+            (room, self.session().start(|| Ok(call))?)
         } else {
-            let pin = staged.room.pin.id;
-            let written = |len, sums| Request::Written { pin, len: len as u64, sums };
-            session.tell(&written(0, Vec::new()), false);
-            let saving = session.start(|| Ok(call))?;
-            staged.fill(value, wait, Some(&|len, sums| session.tell(&written(len, sums), true)))?;
-            saving
+            self.copy_while_saving(&staged, wait)?
         };
         let outcome = await_saved(saving, had_lease, wait)?;
-        Handle::from_outcome(self, outcome, &staged.label(value.meta))
+        Handle::from_outcome(self, outcome, &new_label(staged.trailer.len() as u32, value.meta))
     }
 
     /// Returns once the value has been copied; `wait` limits only that. If it returns `Ok`, `done`
@@ -106,12 +100,12 @@ impl Worker {
         done: impl FnOnce(Result<Handle>) + Send + 'static,
     ) -> Result<()> {
         let staged = self.stage(value, wait)?;
-        staged.fill(value, wait, None)?;
-        let call = staged.put_call(value.site)?;
+        let (room, call) = self.copy_first(&staged, wait)?;
+        let (inner, trailer_bytes) = (staged.inner, staged.trailer.len() as u32);
         let (worker, meta) = (self.clone(), value.meta.to_vec());
         let complete = move |answer: Result<Outcome>| {
-            let label = staged.label(&meta);
-            drop(staged);
+            let label = new_label(trailer_bytes, &meta);
+            drop((room, inner));
             done(answer.and_then(|outcome| Handle::from_outcome(&worker, outcome, &label)));
         };
         self.call_in_background(call, Box::new(complete))
@@ -127,15 +121,35 @@ impl Worker {
         Ok(Draft { window, room, worker: self.clone(), len, sealed: AtomicBool::new(false) })
     }
 
-    fn stage(&self, value: Value, wait: Wait) -> Result<Staged> {
+    fn stage<'a>(&self, value: Value<'a>, wait: Wait) -> Result<Staged<'a>> {
         self.admit(value.inner, wait)?;
         let mut inner = private_copies(value.inner)?;
         self.resave_carried(&mut inner, wait)?;
         let trailer = labels_of(&inner);
         u32::try_from(trailer.len())
             .map_err(|_| refused("too many handles in one value; split it into smaller ones"))?;
-        let room = self.allocate(total_len(value.parts) + trailer.len() as u64, wait)?;
-        Ok(Staged { room, inner, trailer })
+        Ok(Staged { value, inner, trailer })
+    }
+
+    /// Also gives the call that saves the copy.
+    fn copy_first(&self, staged: &Staged, wait: Wait) -> Result<(Buffer, Call)> {
+        let room = self.allocate(staged.len(), wait)?;
+        staged.fill(&room, wait, None)?;
+        let (pin, inner, site) = (room.pin.id, staged.held()?, staged.value.site.into());
+        Ok((room, Call::Put { pin, inner, site }))
+    }
+
+    fn copy_while_saving(&self, staged: &Staged, wait: Wait) -> Result<(Buffer, Pending<'_>)> {
+        let (session, len) = (self.session(), staged.len());
+        let (inner, site) = (staged.held()?, staged.value.site.into());
+        let [allocating, saving] =
+            session.start_two(|put| Ok(Call::AllocateAndPut { len, put, inner, site }))?;
+        let room = self.await_room(allocating, len, wait)?;
+        let tell = |len, sums| {
+            session.tell(&Request::Written { pin: room.pin.id, len: len as u64, sums }, true);
+        };
+        staged.fill(&room, wait, Some(&tell))?;
+        Ok((room, saving))
     }
 
     /// Makes a value that has no backup and travels with its handle.
@@ -147,7 +161,11 @@ impl Worker {
     }
 
     fn allocate(&self, len: u64, wait: Wait) -> Result<Buffer> {
-        match self.session().call(Call::Allocate { len }, "room in the store", wait)? {
+        self.await_room(self.session().start(|| Ok(Call::Allocate { len }))?, len, wait)
+    }
+
+    fn await_room(&self, allocating: Pending, len: u64, wait: Wait) -> Result<Buffer> {
+        match allocating.finish("room in the store", wait)? {
             Outcome::Pinned(pin) => Buffer::new(self.session(), pin)?.truncate(len),
             _ => Err(nonsense("the node's answer to a put")),
         }

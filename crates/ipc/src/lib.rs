@@ -17,7 +17,7 @@ use moorings_protocol::{CallId, ClusterId, Handle, Handles, Ticket, WorkerId};
 use serde::{Deserialize, Serialize};
 
 /// Changes whenever anything in this crate, or the layout of a session, does.
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
 
 /// A longer message body travels as a [`Call::Wrap`]ped value, so that it delays nobody else.
 pub const MAX_INLINE_BODY: usize = 32 << 10;
@@ -135,6 +135,9 @@ pub enum Call {
     /// Saves an allocation as a value that contains `inner`, none of them carried. Gives `Handle`.
     /// The pin remains the worker's to unpin. `site` is the line of code that made the put.
     Put { pin: u64, inner: Vec<Handle>, site: String },
+    /// An `Allocate`, and at once a `Put` of it as the call `put`, so that the backup gets ready while
+    /// the worker wakes and writes. Both are answered. Nothing counts as [`Request::Written`] yet.
+    AllocateAndPut { len: u64, put: CallId, inner: Vec<Handle>, site: String },
     /// Makes an allocation into a value that is carried from birth, with no backup. Gives `Handle`.
     Wrap { pin: u64 },
     /// Saves a carried value on two hosts again. Gives a new listed `Handle`, under a new value id.

@@ -39,6 +39,7 @@ pub enum Waiting {
     Room {
         len: u64,
         since: Time,
+        then: Option<NextPut>,
     },
     Saving {
         blob: Arc<Blob>,
@@ -59,6 +60,13 @@ pub enum Waiting {
     },
     /// The protocol has it. A ticket's call is kept in case it must be made again in a later view.
     Peers(Option<Call>),
+}
+
+/// The put that begins once an allocation has its room.
+pub struct NextPut {
+    pub id: CallId,
+    pub inner: Vec<Handle>,
+    pub site: String,
 }
 
 struct OpenCall {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use moorings_ipc::{Address, Call, Failure, Notice, Outcome};
+use moorings_ipc::{Address, Call, Failure, Notice, Outcome, Pin};
 use moorings_protocol::{
     self as protocol, Handle, Host, Misuse, NodeId, Reason, Time, ValueId, View, WorkerId,
 };
@@ -11,7 +11,7 @@ use moorings_shm::Blob;
 
 use crate::{
     allocator::Claim,
-    calls::{CallKey, Calls, Part, Waiting},
+    calls::{CallKey, Calls, NextPut, Part, Waiting},
     copies::Copies,
     failures,
     names::Names,
@@ -39,10 +39,9 @@ impl Clerk<'_> {
                 self.resolve(key, address);
                 return Ok(());
             }
-            Call::Allocate { len } => {
-                // Room may have come free this very moment, and those that wait have first choice.
-                self.calls.line_for_room().into_iter().for_each(|older| self.advance(older));
-                Waiting::Room { len, since: self.now }
+            Call::Allocate { len } => self.join_line_for_room(len, None),
+            Call::AllocateAndPut { len, put, inner, site } => {
+                self.join_line_for_room(len, Some(NextPut { id: put, inner, site }))
             }
             Call::Put { pin, ref inner, ref site } => {
                 let blob = self.workers.pinned_blob(worker, pin).ok_or(Misuse)?;
@@ -101,7 +100,7 @@ impl Clerk<'_> {
     pub fn advance(&mut self, key: CallKey) {
         let view = self.view_number();
         match self.calls.waiting(key) {
-            Some(&mut Waiting::Room { len, since }) => {
+            Some(&mut Waiting::Room { len, since, .. }) => {
                 self.find_room(Claim { call: key, len, since })
             }
             Some(&mut Waiting::Part { handle, part, .. }) => {
@@ -206,13 +205,34 @@ impl Clerk<'_> {
     }
 
     fn answer(&mut self, key @ (worker, id): CallKey, answer: Result<Outcome, Failure>) {
-        if let Some(Waiting::Part { handle, .. }) = self.calls.close(key)
-            && let Some(node) = self.host.node_mut()
-        {
+        match (self.calls.close(key), self.host.node_mut(), &answer) {
             // The call made this handle for itself, so the worker holds it.
-            _ = node.drop_handle(worker, handle);
+            (Some(Waiting::Part { handle, .. }), Some(node), _) => {
+                _ = node.drop_handle(worker, handle)
+            }
+            (Some(Waiting::Room { then: Some(put), .. }), _, Ok(Outcome::Pinned(pin))) => {
+                self.begin_put(worker, put, *pin);
+            }
+            (Some(Waiting::Room { then: Some(put), .. }), _, Err(failure)) => {
+                self.workers.notify(worker, &Notice::Done(put.id, Err(failure.clone())));
+            }
+            _ => {}
         }
         self.workers.notify(worker, &Notice::Done(id, answer));
+    }
+
+    fn begin_put(&mut self, worker: WorkerId, NextPut { id, inner, site }: NextPut, pin: Pin) {
+        let begun = (self.workers.note_written(worker, pin.id, 0, Vec::new()))
+            .and_then(|()| self.on_call((worker, id), Call::Put { pin: pin.id, inner, site }));
+        if begun.is_err() {
+            self.workers.notify(worker, &Notice::Done(id, Err(failures::dropped_meanwhile())));
+        }
+    }
+
+    fn join_line_for_room(&mut self, len: u64, then: Option<NextPut>) -> Waiting {
+        // Room may have come free this very moment, and those that wait have first choice.
+        self.calls.line_for_room().into_iter().for_each(|older| self.advance(older));
+        Waiting::Room { len, since: self.now, then }
     }
 
     fn on_failed(&mut self, key: CallKey, reason: Reason) {

@@ -54,6 +54,16 @@ impl Session {
         Ok(Pending { session: self, id, undo: Undo::Nothing, state: State::Open })
     }
 
+    /// Makes a call after which the node begins a second, whose id `first` is given.
+    pub fn start_two(
+        &self,
+        first: impl FnOnce(CallId) -> Result<Call>,
+    ) -> Result<[Pending<'_>; 2]> {
+        let id = self.new_call_id();
+        let first = self.start(|| first(id))?;
+        Ok([first, Pending { session: self, id, undo: Undo::Nothing, state: State::Open }])
+    }
+
     pub fn call(&self, call: Call, what: &str, wait: Wait) -> Result<Outcome> {
         self.start(|| Ok(call))?.finish(what, wait)
     }

@@ -14,10 +14,14 @@ use crate::{
     calls::{CallKey, Calls, NextPut, Part, Waiting},
     copies::Copies,
     failures,
+    foresight::{Foresight, Mark},
     names::Names,
     peers,
     workers::Workers,
 };
+
+/// For one message.
+const MOST_FETCHED_AHEAD: usize = 8;
 
 /// All that a call can need, borrowed for one step. The lender then acts on the protocol's events.
 pub struct Clerk<'a> {
@@ -26,6 +30,7 @@ pub struct Clerk<'a> {
     pub workers: &'a mut Workers,
     pub copies: &'a mut Copies,
     pub names: &'a mut Names,
+    pub foresight: &'a mut Foresight,
     pub view: Option<&'a View>,
     pub now: Time,
 }
@@ -61,6 +66,7 @@ impl Clerk<'_> {
             }
             Call::Fetch { handle, range: None } => {
                 node.fetch(worker, id, handle)?;
+                self.foresight.on_fetch(&handle);
                 Waiting::Fetching { size: handle.size, part: None }
             }
             Call::Fetch { handle, range: Some((start, end)) } => {
@@ -96,6 +102,23 @@ impl Clerk<'_> {
         Ok(())
     }
 
+    /// Starts to bring the values that a worker is being handed, if it is likely to fetch them.
+    pub fn fetch_ahead(&mut self, worker: WorkerId, handles: &[Handle], mark: Mark) {
+        for &handle in handles.iter().take(MOST_FETCHED_AHEAD) {
+            let is_due = self.foresight.concerns(&handle)
+                && self.copies.blob(handle.value).is_none()
+                && self.foresight.on_arrival(handle.value, mark, self.now)
+                && self.copies.can_spare(handle.size);
+            let key @ (_, id) = (worker, self.calls.new_own_id());
+            if is_due
+                && !self.calls.is_open(key)
+                && self.host.node_mut().is_some_and(|node| node.fetch(worker, id, handle).is_ok())
+            {
+                self.wait(key, Waiting::FetchingAhead);
+            }
+        }
+    }
+
     /// Takes a call as far as it can go, if it waits on this node rather than on the protocol.
     pub fn advance(&mut self, key: CallKey) {
         let view = self.view_number();
@@ -119,7 +142,12 @@ impl Clerk<'_> {
     pub fn abandon(&mut self, key @ (worker, id): CallKey) {
         let failure = match self.calls.waiting(key) {
             None => return,
-            Some(Waiting::Saving { .. } | Waiting::Fetching { .. } | Waiting::Peers(_)) => {
+            Some(
+                Waiting::Saving { .. }
+                | Waiting::Fetching { .. }
+                | Waiting::FetchingAhead
+                | Waiting::Peers(_),
+            ) => {
                 if let Some(node) = self.host.node_mut() {
                     node.abandon(worker, id);
                 }
@@ -151,6 +179,9 @@ impl Clerk<'_> {
 
     pub fn on_done(&mut self, key: CallKey, result: Result<protocol::Outcome, Reason>) {
         match result {
+            _ if matches!(self.calls.waiting(key), Some(Waiting::FetchingAhead)) => {
+                _ = self.calls.close(key)
+            }
             Ok(protocol::Outcome::Nothing) => self.answer(key, Ok(Outcome::Nothing)),
             Ok(protocol::Outcome::Handle(handle)) => self.answer(key, Ok(Outcome::Handle(handle))),
             Ok(protocol::Outcome::Fetched { value, inner }) => self.on_fetched(key, value, inner),

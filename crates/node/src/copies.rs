@@ -14,6 +14,8 @@ use tokio::sync::watch;
 
 use crate::{allocator::Allocator, peers, repairs::Repairs};
 
+const MOST_INCOMING_TO_SPARE: u64 = 16 << 20;
+
 pub struct Copies {
     pub allocator: Allocator,
     transport: Arc<Transport>,
@@ -75,6 +77,12 @@ impl Copies {
 
     pub fn wanted_bytes(&self) -> u64 {
         self.wanted_bytes
+    }
+
+    /// Whether a value that may never be read would leave plenty of room, and delay no other.
+    pub fn can_spare(&self, bytes: u64) -> bool {
+        self.wanted_bytes < MOST_INCOMING_TO_SPARE
+            && self.allocator.usage().used + bytes <= self.allocator.capacity() / 2
     }
 
     pub fn is_waiting(&self) -> bool {

@@ -9,10 +9,10 @@ use std::{
 };
 
 use mio::Events;
-use moorings_ipc::{Notice, Request, frame};
+use moorings_ipc::{Delivery, Notice, Request, frame};
 use moorings_protocol::{
-    Body, Change, Event, Host, HostEvent, Misuse, NodeId, RUN, RegistryReply, RegistryRequest,
-    Time, ValueId, View, WorkerId,
+    Change, Event, Host, HostEvent, Misuse, NodeId, RUN, RegistryReply, RegistryRequest, Time,
+    ValueId, View, WorkerId,
 };
 use moorings_shm::{Store, Wake, boottime};
 use moorings_transport::{self as transport, PullId, Transport};
@@ -25,6 +25,8 @@ use crate::{
     calls::Calls,
     clerk::Clerk,
     copies::Copies,
+    envelope::Envelope,
+    foresight::{self, Foresight},
     inbox::{Answers, Input},
     links::Links,
     names::Names,
@@ -57,6 +59,7 @@ pub struct Dispatcher {
     copies: Copies,
     names: Names,
     slack: Slack,
+    foresight: Foresight,
     /// The view that everything outside the protocol has been brought up to.
     view: Option<Arc<View>>,
     now: Time,
@@ -85,6 +88,7 @@ impl Dispatcher {
             calls: Calls::new(config.settings.expel_after),
             copies: Copies::new(Allocator::new(store), transport.clone()),
             slack: Slack::new(config.slack_limit),
+            foresight: Foresight::new(config.fetch_ahead_limit),
             view: None,
             now: boottime(),
             next_chores: Time::ZERO,
@@ -170,8 +174,8 @@ impl Dispatcher {
     }
 
     fn clerk(&mut self) -> Clerk<'_> {
-        let Self { host, calls, workers, copies, names, view, now, .. } = self;
-        Clerk { host, calls, workers, copies, names, view: view.as_deref(), now: *now }
+        let Self { host, calls, workers, copies, names, foresight, view, now, .. } = self;
+        Clerk { host, calls, workers, copies, names, foresight, view: view.as_deref(), now: *now }
     }
 
     fn tick(&mut self) {
@@ -202,6 +206,7 @@ impl Dispatcher {
         self.links.mend(&self.host, self.now);
         if self.next_trim <= self.now {
             self.next_trim = self.now + TRIM_INTERVAL;
+            self.foresight.end_old_samples(self.now);
             moorings_shm::heap::trim();
         }
     }
@@ -249,7 +254,16 @@ impl Dispatcher {
         match event {
             Event::Send { .. } => unreachable!("the host puts messages on its links"),
             Event::Deliver { receiver, sender, handles, body } => {
-                self.workers.deliver(receiver, sender, handles, &body, self.now);
+                let Some((Envelope { wake_ms, mark }, body)) = Envelope::open(&body) else {
+                    return;
+                };
+                mark.inspect(|mark| self.clerk().fetch_ahead(receiver, &handles, *mark));
+                self.workers.deliver(
+                    receiver,
+                    &Delivery { sender, handles, body },
+                    wake_ms,
+                    self.now,
+                );
             }
             Event::Done { worker, call, result } => self.clerk().on_done((worker, call), result),
             Event::Adopt { worker, call, value } => self.clerk().on_adopt((worker, call), value),
@@ -382,7 +396,10 @@ impl Dispatcher {
             (Request::Send { to, handles, body, slack_ms }, Some(node)) => {
                 let (link_delay, wake_ms) = self.slack.share_out(slack_ms);
                 self.workers.tally.handoffs += handles.len() as u64;
-                node.send(worker, to, handles, Body::concat(wake_ms, body))?;
+                let first = handles.iter().find(|handle| self.foresight.concerns(handle));
+                let origin = first.and_then(|handle| self.copies.origin(handle.value));
+                let mark = origin.map(|(site, _)| foresight::mark_of(site));
+                node.send(worker, to, handles, Envelope { wake_ms, mark }.seal(body))?;
                 if !link_delay.is_zero() {
                     self.links.schedule(Duration::ZERO, &mut self.host, self.now);
                     self.act();
@@ -392,7 +409,10 @@ impl Dispatcher {
             (Request::Written { pin, len, sums }, _) => {
                 self.workers.note_written(worker, pin, len, sums)?
             }
-            (Request::Drop(handle), Some(node)) => node.drop_handle(worker, handle)?,
+            (Request::Drop(handle), Some(node)) => {
+                self.foresight.on_drop(&handle);
+                node.drop_handle(worker, handle)?;
+            }
             (Request::Duplicate(handle), Some(node)) => node.duplicate(worker, handle)?,
             (Request::Carry(handle), Some(node)) => node.carry(worker, handle)?,
             (Request::Call(id, call), _) => self.clerk().on_call((worker, id), call)?,

@@ -15,7 +15,9 @@ mod copies;
 mod daemon;
 mod dispatcher;
 mod door;
+mod envelope;
 mod failures;
+mod foresight;
 mod inbox;
 mod links;
 mod names;
@@ -47,6 +49,8 @@ pub struct Config {
     pub memory_bytes: u64,
     /// After a whole fetch, a value up to this size travels with its handle.
     pub carry_limit: u64,
+    /// A value up to this size is fetched when its handle arrives, if its like usually are.
+    pub fetch_ahead_limit: u64,
     /// The most that a crowded host delays a message whose handles have lain idle.
     pub slack_limit: Duration,
     pub rack: Option<String>,

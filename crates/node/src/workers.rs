@@ -9,9 +9,7 @@ use std::{
 };
 
 use moorings_ipc::{Delivery, Notice, Pin, frame};
-use moorings_protocol::{
-    ClusterId, Flaw, Handles, Misuse, Node, Settings, Silence, Time, WorkerId,
-};
+use moorings_protocol::{ClusterId, Flaw, Misuse, Node, Settings, Silence, Time, WorkerId};
 use moorings_shm::{Blob, NodeSession, Wake, store::Prefix};
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
@@ -205,20 +203,12 @@ impl Workers {
         }
     }
 
-    /// Between nodes, a body starts with how many milliseconds its receiver may be left asleep.
-    pub fn deliver(
-        &mut self,
-        to: WorkerId,
-        sender: WorkerId,
-        handles: Handles,
-        body: &[u8],
-        now: Time,
-    ) {
+    /// The receiver may be left asleep for `wake_ms`.
+    pub fn deliver(&mut self, to: WorkerId, delivery: &Delivery, wake_ms: u8, now: Time) {
         let Some(session) = self.member(to) else { return };
-        let Some((&slack_ms, body)) = body.split_first() else { return };
-        session.deliver(&Delivery { sender, handles, body }, slack_ms == 0);
-        if slack_ms > 0 {
-            self.wakes.defer(to, now + Duration::from_millis(slack_ms.into()));
+        session.deliver(delivery, wake_ms == 0);
+        if wake_ms > 0 {
+            self.wakes.defer(to, now + Duration::from_millis(wake_ms.into()));
         }
         self.written_to.push(to);
     }

@@ -13,9 +13,9 @@ pub type Handles = SmallVec<[Handle; 1]>;
 pub struct Body(SmallVec<[u8; 40]>);
 
 impl Body {
-    pub fn concat(head: u8, rest: &[u8]) -> Self {
-        let mut bytes = SmallVec::with_capacity(1 + rest.len());
-        bytes.push(head);
+    pub fn concat(head: &[u8], rest: &[u8]) -> Self {
+        let mut bytes = SmallVec::with_capacity(head.len() + rest.len());
+        bytes.extend(head.iter().copied());
         bytes.extend_from_slice(rest);
         Self(bytes)
     }

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use moorings_shm::{Arena, Connection, page_bytes};
+use moorings_shm::{Arena, Connection, page_bytes, sums};
 use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
 
 fn arena() -> Arc<Arena> {
@@ -36,6 +36,25 @@ fn forked(child: impl FnOnce(), parent: impl FnOnce()) {
     ours.write_all(&[0]).unwrap();
     // SAFETY: a null status is allowed.
     unsafe { libc::waitpid(pid, std::ptr::null_mut(), 0) };
+}
+
+#[test]
+fn a_long_write_is_shown_in_steps_whose_sums_are_the_whole_values() {
+    let file = memfd_create("arena", MemfdFlags::CLOEXEC).unwrap();
+    let bytes: Vec<u8> = (0..2_500_000_u32).map(|at| (at % 251) as u8 + 1).collect();
+    // It crosses a huge page's edge, and ends in one that the file cuts short.
+    let (offset, len) = (2_000_003, bytes.len() as u64);
+    ftruncate(&file, (offset + len + 1).next_multiple_of(page_bytes() as u64)).unwrap();
+    let (arena, mut running, mut steps) = (Arena::open(file).unwrap(), sums::Running::default(), 0);
+    let on_written = |so_far: &[u8]| {
+        assert!(bytes.starts_with(so_far));
+        running.catch_up(so_far);
+        steps += 1;
+    };
+    arena.write(offset, &[&bytes[..7], &bytes[7..300_000], &bytes[300_000..]], on_written).unwrap();
+    assert!(arena.bytes(offset - 1, len + 2).unwrap() == [&[0], &bytes[..], &[0]].concat());
+    let sums: Vec<u64> = bytes.chunks(sums::CHUNK_BYTES).map(sums::of_chunk).collect();
+    assert_eq!((running.sums(), steps), (sums, 10));
 }
 
 #[test]

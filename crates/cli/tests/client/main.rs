@@ -1,5 +1,6 @@
 //! The client library against real node processes.
 
+mod ahead;
 mod cluster;
 mod faults;
 mod garbage;

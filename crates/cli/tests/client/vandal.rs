@@ -177,6 +177,12 @@ impl Vandal {
             (14, _) if seldom(random) => Call::Leave,
             // Never so much as to fill the store, which any worker may do by right.
             _ if seldom(random) => Call::Allocate { len: number(random) | 1 << 40 },
+            (15, _) if random.bool() => Call::AllocateAndPut {
+                len: number(random) % 20_000,
+                put: CallId(u64::MAX - random.u64(..1000)),
+                inner: self.some_handles(random, others),
+                site: String::new(),
+            },
             _ => Call::Allocate { len: number(random) % 20_000 },
         };
         self.calls += u64::from(!(seldom(random) && seldom(random)));

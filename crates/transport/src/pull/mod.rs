@@ -90,7 +90,7 @@ impl Order {
             lock(&self.shared.arriving).insert((self.value, self.id), arriving);
             followers
         });
-        let race = Race {
+        let mut race = Race {
             next_route: if self.in_line { Route::InLine(self.id) } else { Route::Direct },
             ahead: None,
             followers,
@@ -106,6 +106,12 @@ impl Order {
             patience_factor: 1,
             backoff: FIRST_BACKOFF,
         };
+        let _context = runtime.enter();
+        race.ask_next();
+        // This sends the request now, rather than after all else that the caller has to do.
+        if let Some(Some((source, outcome))) = race.replies.next().now_or_never() {
+            race.on_reply(source, outcome);
+        }
         runtime.spawn(race.run(into, prefaulter, updates));
         pull
     }
@@ -146,12 +152,8 @@ impl Race {
         mut updates: watch::Receiver<Vec<Peer>>,
     ) {
         let (mut prefaulter, mut prefaulting) = (Some(prefaulter), None);
-        self.ask_next();
         if self.order.lane == Lane::Short {
-            // This sends the request, and the pages then come in while it is on its way.
-            if let Some(Some((source, outcome))) = self.replies.next().now_or_never() {
-                self.on_reply(source, outcome);
-            }
+            // The pages come in while the request is on its way.
             prefaulting = prefaulter.take().map(|pages| Prefaulting::start(pages, self.len));
         }
         loop {

@@ -26,7 +26,7 @@ pub struct Fetched {
 impl Handle {
     pub fn fetch(&self, wait: Wait) -> Result<Fetched> {
         self.worker().admit(&[self], wait)?;
-        self.receive_whole(self.start_fetch(None)?.finish(WHAT, wait)?)
+        self.receive_whole(self.start_fetch(None)?.spin(self.nbytes()).finish(WHAT, wait)?)
     }
 
     /// Moves only these bytes.

@@ -144,12 +144,12 @@ impl Worker {
         let (inner, site) = (staged.held()?, staged.value.site.into());
         let [allocating, saving] =
             session.start_two(|put| Ok(Call::AllocateAndPut { len, put, inner, site }))?;
-        let room = self.await_room(allocating, len, wait)?;
+        let room = self.await_room(allocating.spin(len), len, wait)?;
         let tell = |len, sums| {
             session.tell(&Request::Written { pin: room.pin.id, len: len as u64, sums }, true);
         };
         staged.fill(&room, wait, Some(&tell))?;
-        Ok((room, saving))
+        Ok((room, saving.spin(len)))
     }
 
     /// Makes a value that has no backup and travels with its handle.

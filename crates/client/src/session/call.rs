@@ -5,7 +5,10 @@ use std::{mem, sync::atomic::Ordering::Relaxed, time::Duration};
 use moorings_ipc::{Call, Outcome, Request};
 use moorings_protocol::{self as protocol, CallId, Ticket, TicketId};
 
-use super::{Session, Step};
+use super::{
+    Session, Step,
+    spin::{SPUN_BYTES, spin_until},
+};
 use crate::{ErrorKind, Result, Wait, wait::GRACE};
 
 /// What to do, beyond dropping what the answer itself brings, if a call succeeds too late.
@@ -89,6 +92,14 @@ impl Session {
 impl Pending<'_> {
     pub fn or_undo(mut self, undo: Undo) -> Self {
         self.undo = undo;
+        self
+    }
+
+    /// Stays awake for a moment, if a call about so many bytes is likely to be answered in that.
+    pub fn spin(self, bytes: u64) -> Self {
+        if SPUN_BYTES.contains(&bytes) {
+            spin_until(|| self.session.notices().answers.contains_key(&self.id));
+        }
         self
     }
 

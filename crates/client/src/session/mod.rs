@@ -11,6 +11,7 @@ mod inbox;
 mod notices;
 mod outbox;
 mod pins;
+mod spin;
 
 use std::{
     io,

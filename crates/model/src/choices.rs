@@ -79,6 +79,18 @@ impl Exploration {
         Self { cluster, left: budget }
     }
 
+    /// Whether the step lets go of a value that no other worker has a handle to.
+    pub(crate) fn lets_go_last(&self, step: &Step) -> bool {
+        let held = &self.cluster.oracle.handles;
+        match *step {
+            Step::Work(_, Op::Drop(handle)) => {
+                held.iter().filter(|h| h.1.value == handle.value).count() == 1
+            }
+            Step::Work(worker, Op::Exit) => held.iter().all(|held| held.0 == worker),
+            _ => false,
+        }
+    }
+
     /// The workers that this one can name: those on the nodes of its own node's view.
     fn addressees(&self, worker: WorkerId) -> impl Iterator<Item = WorkerId> {
         let view = self.cluster.node(worker.node).view();

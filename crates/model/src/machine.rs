@@ -89,6 +89,11 @@ pub(crate) fn effect(machine: &Shared<Machine>, input: &Input) -> Rc<Effect> {
     })
 }
 
+/// A walk seldom comes back to a state, and is quicker if it uses the same memory again.
+pub(crate) fn forget_effects() {
+    EFFECTS.with_borrow_mut(|effects| effects.clear());
+}
+
 impl Machine {
     fn run(mut self, input: &Input) -> Effect {
         let refused = !self.accepts(input);

@@ -4,6 +4,7 @@
 //! has no clock. It gives each link and each node a speed, often a million times another's.
 
 use std::{
+    hash::Hash,
     mem::discriminant,
     ops::Range,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
@@ -11,9 +12,15 @@ use std::{
 };
 
 use fastrand::Rng;
+use moorings_protocol::Ticket;
 use rayon::prelude::*;
 
-use crate::{Exploration, Model, Report, Step, Violation, fingerprint};
+use crate::{
+    Exploration, Model, Op, Report, Step, Violation, fingerprint, machine::forget_effects,
+};
+
+/// Far more steps than any budget can cause.
+const LONGEST: usize = 10_000;
 
 /// Takes one walk for each seed. A counter-example is shortened before it is reported.
 pub fn wander(start: &Exploration, seeds: Range<u64>) -> Report {
@@ -65,25 +72,27 @@ impl Walk {
 
     /// Goes on until the budget is spent and everything is dropped.
     fn at_random(&mut self, rng: &mut Rng) -> Result<(), Violation> {
-        let (mut speeds, mut eagerness) = (0, 0.0);
-        loop {
-            if self.steps.is_empty() || rng.u8(..30) == 0 {
+        let (tastes, mut speeds, mut eagerness) = (rng.u64(..), 0, 0.0);
+        while self.steps.len() < LONGEST {
+            if self.steps.is_empty() || rng.u8(..50) == 0 {
+                forget_effects();
                 (speeds, eagerness) = (rng.u64(..), 0.5 * 0.03_f64.powf(rng.f64()));
             }
-            if rng.f64() < eagerness && self.take_optional(rng)? {
+            if rng.f64() < eagerness && self.take_optional(rng, tastes)? {
                 continue;
             }
             // A race: each step's time is random, and shorter in a faster lane.
-            let time = |step: &Step| {
-                let slowness = Rng::with_seed(fingerprint(&(speeds, lane(step)))).f64();
-                (rng.f64() * 1e6_f64.powf(slowness)).to_bits()
-            };
+            let time = |step: &Step| (rng.f64() * 1e6_f64.powf(draw(speeds, lane(step)))).to_bits();
             let mut owed = self.model.owed_steps();
             owed.sort_by_cached_key(time);
-            if !self.take_first_that_matters(owed)? && !self.rest()? && !self.take_optional(rng)? {
+            if !self.take_first_that_matters(owed)?
+                && !self.rest()?
+                && !self.take_optional(rng, tastes)?
+            {
                 return Ok(());
             }
         }
+        Err("it goes round for ever".into())
     }
 
     /// Takes those of the steps that are possible, and then lets the cluster come to rest.
@@ -98,15 +107,29 @@ impl Walk {
         Ok(())
     }
 
-    /// Picks a kind of step first, so that those with many variants don't crowd out the rest.
-    fn take_optional(&mut self, rng: &mut Rng) -> Result<bool, Violation> {
-        let (mut steps, order) = (self.model.optional_steps(), rng.u64(..));
+    /// A race between the kinds of step, so that those with many variants don't crowd out the rest.
+    /// Each walk has its own tastes, and does some things only when it has run out of others.
+    fn take_optional(&mut self, rng: &mut Rng, tastes: u64) -> Result<bool, Violation> {
+        let (mut steps, luck) = (self.model.optional_steps(), rng.u64(..));
+        let clings = draw(tastes, ()) < 0.8;
         rng.shuffle(&mut steps);
-        steps.sort_by_cached_key(|step| match step {
-            Step::Work(_, op) => fingerprint(&(order, discriminant(step), discriminant(op))),
-            _ => fingerprint(&(order, discriminant(step))),
+        steps.sort_by_cached_key(|step| {
+            let time = draw(luck, kind(step)) * 1e3_f64.powf(draw(tastes, kind(step)));
+            (clings && self.model.lets_go_last(step), time.to_bits())
         });
-        self.take_first_that_matters(steps)
+        if !self.take_first_that_matters(steps)? {
+            return Ok(false);
+        }
+        // Nothing can be freed early unless whoever hands it on lets go.
+        if let Some(Step::Work(worker, op)) = self.steps.last()
+            && let Op::Send(_, handles) | Op::Put(handles) | Op::Issue(Ticket { handles, .. }, _) =
+                op
+            && rng.f64() < 0.7
+        {
+            let drop = handles.first().map(|handle| Step::Work(*worker, Op::Drop(*handle)));
+            self.take_first_that_matters(drop)?;
+        }
+        Ok(true)
     }
 
     /// Returns whether there was then a step to take, such as a timer.
@@ -140,4 +163,14 @@ fn lane(step: &Step) -> u64 {
         _ => None,
     };
     fingerprint(&(discriminant(step), nodes))
+}
+
+fn kind(step: &Step) -> impl Hash {
+    let op = if let Step::Work(_, op) = step { Some(discriminant(op)) } else { None };
+    (discriminant(step), op)
+}
+
+/// A number from 0 to 1, which is the same whenever the seed and the key are.
+fn draw(seed: u64, key: impl Hash) -> f64 {
+    Rng::with_seed(fingerprint(&(seed, key))).f64()
 }

@@ -34,8 +34,8 @@ enum Start {
     CarriedNest,
     /// Node 4 holds a listed handle, and a carried one has reached it ahead of its bytes.
     CarriedOnItsWay,
-    /// Two nodes with every group that a real cluster would have. Node 1 holds.
-    Unpruned { backups: bool },
+    /// So many nodes with every group that a real cluster would have. Node 1 holds.
+    Unpruned { nodes: usize, backups: bool },
 }
 
 const AT_OWNER: Start = Start::Held { nodes: 3, by: 1 };
@@ -54,7 +54,9 @@ impl Start {
             Self::NestInOpenTicket => Cluster::lean(3, &[[1, 2], [3, 2]], settings),
             Self::GrowingPair { .. } => Cluster::lean(2, &[[1, 2], [2, 1]], settings),
             Self::CarriedOnItsWay => Cluster::lean(4, &[[1, 2]], settings),
-            Self::Unpruned { backups } => Cluster::new(2, Settings { backups, ..settings }),
+            Self::Unpruned { nodes, backups } => {
+                Cluster::new(nodes, Settings { backups, ..settings })
+            }
         };
         let workers @ [first, second, third, fourth] = k.workers();
         let inner = match self {
@@ -352,7 +354,7 @@ part!(joins_and_drains {
             a_drain_must_wait_for_its_copies: DrainEarly;
         },
         nodes!(Start::Held { nodes: 2, by: 1 }, joins: 1, sends: 1, expulsions: 1),
-        nodes!(Start::Unpruned { backups: false }, drains: 1, tidying: true, sends: 1, fetches: 1),
+        nodes!(Start::Unpruned { nodes: 2, backups: false }, drains: 1, tidying: true, sends: 1, fetches: 1),
     ],
     large: [
         nodes!(AT_THIRD, drains: 1, tidying: true, sends: 1),
@@ -360,7 +362,7 @@ part!(joins_and_drains {
         nodes!(Start::Empty, puts: 1, drains: 1, tidying: true),
         nodes!(Start::Held { nodes: 2, by: 1 }, joins: 1, drains: 1, tidying: true, expulsions: 1),
         nodes!(AT_OWNER, joins: 1, sends: 1, expulsions: 1),
-        nodes!(Start::Unpruned { backups: true }, joins: 1, sends: 1, expulsions: 1),
+        nodes!(Start::Unpruned { nodes: 2, backups: true }, joins: 1, sends: 1, expulsions: 1),
     ],
     largest: [nodes!(AT_THIRD, drains: 1, tidying: true, sends: 1, expulsions: 1)],
 });
@@ -408,33 +410,40 @@ part!(a_pair_that_grows {
     largest: [walks!(1_000_000, Start::GrowingPair { joins: 2, drains: true }, expulsions: 2, returns: 2)],
 });
 
-/// Everything at once, with two hosts lost.
+/// Everything at once, with two hosts lost unless the bounds go on to say otherwise.
 macro_rules! everything {
-    ($count:expr, $start:expr, $issue:ident) => {
+    ($count:expr, $start:expr, $issue:ident $(, $field:ident: $value:expr)*) => {
         walks!($count, $start, issue: Issue::$issue, issues: 2, loads: 3, cancels: 1, sends: 4,
             fetches: 3, carries: 2, puts: 2, abandons: 1, exits: 1, evictions: 1, full_stores: 1,
-            early_timers: 2, joins: 2, drains: 1, tidying: true, expulsions: 2, returns: 2)
+            early_timers: 2, joins: 2, drains: 1, tidying: true, expulsions: 2, returns: 2
+            $(, $field: $value)*)
     };
 }
 
 part!(everything_at_random {
     small: [
         everything!(3_000, Start::Nest, Open) => {
-            a_walk_finds_an_early_free: CoverOnArrival;
+            a_walk_finds_an_early_cover: CoverOnArrival;
+            a_walk_finds_an_early_strike: NoBarrier;
+        },
+        walks!(10_000, AT_OWNER, sends: 4, expulsions: 1) => {
+            a_walk_finds_a_missing_stand_in: NoStandIn;
         },
     ],
     large: [
-        everything!(20_000, Start::Nest, Addressed),
-        everything!(20_000, Start::Nest, Reusable),
-        everything!(20_000, Start::Nest, OpenWithTtl),
-        everything!(20_000, Start::NestInOpenTicket, Open),
-        everything!(20_000, PAIR, Open),
+        everything!(15_000, Start::CarriedNest, Addressed),
+        everything!(15_000, Start::Nest, Reusable),
+        everything!(15_000, Start::Nest, OpenWithTtl),
+        everything!(15_000, Start::NestInOpenTicket, Open),
+        everything!(15_000, PAIR, Open, drains: 2),
+        everything!(5_000, Start::Unpruned { nodes: 4, backups: true }, Open),
+        everything!(15_000, Start::Unpruned { nodes: 3, backups: false }, Open, expulsions: 1),
     ],
     largest: [
-        everything!(500_000, Start::Nest, Addressed),
+        everything!(500_000, Start::CarriedNest, Addressed),
         everything!(500_000, Start::Nest, Reusable),
         everything!(500_000, Start::Nest, OpenWithTtl),
         everything!(500_000, Start::NestInOpenTicket, Open),
-        everything!(500_000, PAIR, Open),
+        everything!(500_000, PAIR, Open, drains: 2),
     ],
 });

@@ -445,6 +445,32 @@ between, so neither counted as one of the last keepers, and the gap never closed
 one. The view now records, for each keeper, the last full set of keepers before it came. The fuzzer then found the same error after a drain, whose
 new owner reckoned from its own coming. That view number now travels with the gap.
 
+## What a second reader found in those cures
+
+Each has a trap in [`revivals.rs`](../crates/protocol/tests/traps/revivals.rs), `pairs.rs` or `gaps.rs`, or a test in `views.rs`, which was seen to fail without its cure.
+So has each bug in the three sections above. None of these gives wrong bytes, and all but the last need two losses.
+
+| what happened | found by | cure |
+| --- | --- | --- |
+| A cancel freed a container and its contents before a new backup had heard. The owner was lost, and the old backup returned with the ticket and the container. The ticket loaded, and the handle inside gave `ValueLost` for good. | One walk in 60,000 | A container whose ticket has ended stays until the backups have confirmed that. |
+| A ticket was still believed because the same two hosts kept the nest, if both groups had changed keepers in the same view. | Trying to write a trap for the first cure | The newest keeper of each must be the same host too. |
+| After a value had been lost and come back, a new reusable ticket for it raised `HandleExpired` on other hosts, until its maker's next window. The refusal of late loads had just spread this from containers to all values. | Reading | Making one waits for the owner, only if the group has changed owners. |
+| A reusable ticket raised `HandleExpired` while its value was lost, and so told its user to give up. Both oracles excused that. | Reading, and then 3 walks in 10,000 | `ValueLost`, as for an open ticket. |
+| A keeper had returned, and the gap waited only for a silent host's report. Its owner was drained, and the next knew nothing of the return, so an ended ticket said `ValueLost` for ever. | Reading | The gap itself says whether it has been filled. |
+| Groups that share keepers now share their next one, and the choice could fall to the node that had left. The other was then left with two different backups for its puts, not three. | Reading | The node that can still put chooses. |
+
+For the first, we began by keeping the container until its witness had confirmed too. An old trap refused that: a silent witness must delay no free. Nor is it needed.
+Once the backups have heard, only a third loss leaves anybody to return with the container. We also kept it while a new owner corrects a witness, and took that out when no trap could
+tell the difference: that witness holds the contents until it has been corrected.
+
+The cure for the fourth was wrong twice. Taking any ticket's entry as proof of loss gave `ValueLost` with no fault at all, when an addressee's add arrived after the free: a small search found that.
+And postponing the answer only during a gap forgot that a lost value can pass to an owner who has none (seed 6651, `--ambush --plots`).
+
+**Not mended,** and known only from reading or a script:
+
+- An operator's cancel does not wait for a new backup to confirm it. If the owner is lost just then, the old backup can bring the ticket back, and it must be cancelled again.
+- A ticket's entry can reach the owner after the free, just ahead of its own delete. If a host returns with the value in between, that entry vouches for it to a late load.
+
 ## Pools of connections only ever grew
 
 In [the hour on 60 machines](separate-machines.md#one-hour-at-full-load), a node gained 400 KB between minutes 10 and 60. Each pool of bulk connections kept as many as its worst burst

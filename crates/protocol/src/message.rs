@@ -234,7 +234,8 @@ pub enum Fate {
 /// Both of a group's keepers were expelled with its open tickets.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Gap {
-    /// A keeper from this view or later knows them all.
-    pub keepers_since: u64,
+    /// Those that have ended since.
     pub cancelled: BTreeSet<TicketId>,
+    /// The view from which a keeper would know them all. None once such a keeper has returned.
+    pub awaited_since: Option<u64>,
 }

@@ -276,7 +276,7 @@ impl View {
 
         let staying = self.staying(&load.keys().copied().collect::<Vec<_>>());
         let choices = if self.backups { staying.len().saturating_sub(1) } else { 1 };
-        for creator in staying {
+        for &creator in &staying {
             let own = created.entry(creator).or_default();
             while own.len() < choices.clamp(1, GROUPS_PER_NODE) {
                 own.push(self.add_group(vec![creator]));
@@ -287,7 +287,10 @@ impl View {
         // Groups that had the same keepers get the same new ones. A nest that only two hosts know of
         // then reaches each newcomer whole.
         let mut chosen: BTreeMap<[BTreeSet<NodeId>; 2], NodeId> = BTreeMap::new();
-        for siblings in created.values() {
+        // The choice goes to a node that can still put, since it needs its backups to differ.
+        let mut created = Vec::from_iter(created);
+        created.sort_by_key(|(creator, _)| staying.binary_search(creator).is_err());
+        for (_, siblings) in &created {
             for id in siblings {
                 while let Some(mut keeper) = self.next_keeper(*id, siblings, &load) {
                     if let Some(old) = before.groups.get(id) {

@@ -42,6 +42,22 @@ fn each_node_can_choose_between_three_different_backups() {
 }
 
 #[test]
+fn it_still_can_when_any_node_leaves() {
+    let departures = [5, 6, 8, 13].map(|nodes| cluster(nodes, 0)).map(|view| {
+        let changes = view.members.keys().flat_map(|n| [Change::Expel(*n), Change::Drain(*n)]);
+        changes.map(|change| view.after([change])).collect::<Vec<_>>()
+    });
+    for view in departures.concat() {
+        let is_staying = |node: &&NodeId| !view.members[node].draining;
+        for node in view.members.keys().filter(is_staying) {
+            let own = view.groups.values().filter(|group| group.creator == *node);
+            let backups: BTreeSet<_> = own.flat_map(Group::backups).filter(is_staying).collect();
+            assert!(backups.len() == 3 && !backups.contains(node), "{node} has {backups:?}");
+        }
+    }
+}
+
+#[test]
 fn backups_are_spread_evenly_when_nodes_join_one_by_one() {
     for racks in [0, 4] {
         let counts = backup_counts(&cluster(60, racks));
@@ -117,6 +133,21 @@ fn a_drained_node_stays_a_keeper_until_it_is_relieved() {
 }
 
 #[test]
+fn no_group_has_a_keeper_twice_when_both_its_keepers_go_at_once() {
+    for before in [4, 5, 8].map(|nodes| cluster(nodes, 0)) {
+        for group in before.groups.values() {
+            let (owner, backup) = (group.keepers[0], group.keepers[1]);
+            for second in [Change::Expel(backup), Change::Drain(backup)] {
+                for group in before.after([Change::Expel(owner), second]).groups.values() {
+                    let distinct = BTreeSet::from_iter(&group.keepers).len();
+                    assert!(distinct >= 2 && distinct == group.keepers.len(), "{group:?}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
 fn a_node_is_not_relieved_if_that_would_leave_one_copy() {
     let draining = cluster(2, 0).after([Change::Drain(NodeId(1))]);
     let after = draining.after(draining.groups.keys().map(|id| Change::Relieve(*id)));
@@ -136,6 +167,8 @@ fn change(view: &View, kind: u8, which: usize) -> Change {
 }
 
 proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2_000))]
+
     #[test]
     fn any_history_keeps_the_rules_of_placement(
         backups: bool,
@@ -168,6 +201,13 @@ proptest! {
                 prop_assert_eq!(group.keepers_since == new.number, group.keepers != before.keepers);
                 prop_assert_eq!(group.owner_since == new.number, group.owner() != before.owner());
                 prop_assert!(group.owner() == before.owner() || new.barrier == new.number);
+            }
+            // Groups that had the same keepers, and kept the same of them, have the same again.
+            let mut fates = BTreeMap::new();
+            for (id, before) in old.groups.iter().filter(|(id, _)| new.groups.contains_key(id)) {
+                let [had, has] = [before, &new.groups[id]].map(|g| BTreeSet::from_iter(&g.keepers));
+                let kept = &had & &has;
+                prop_assert_eq!(&*fates.entry((had, kept)).or_insert(has.clone()), &has);
             }
             prop_assert!(new.members.is_empty() || old.groups.keys().all(|id| new.groups.contains_key(id)));
             old = new;

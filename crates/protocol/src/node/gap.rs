@@ -4,7 +4,7 @@
 //! even if it is empty, until one of the last keepers returns and says what belongs in the gap. An
 //! earlier keeper is believed too, but it may not know the newest tickets, so the gap stays open.
 
-use std::{collections::BTreeSet, mem::take, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use super::{Node, owner::Ledger};
 use crate::{Flaw, GroupId, Handle, Message, NodeId, TicketId, TicketOp, Time, ValueId};
@@ -21,8 +21,9 @@ pub struct StrandedTickets {
 }
 
 impl Ledger {
+    /// It stays open for the witnesses' reports too.
     fn close_filled_gap(&mut self) -> bool {
-        !self.rebuilding && take(&mut self.gap_is_filled) && self.gap.take().is_some()
+        !self.rebuilding && self.gap.take_if(|gap| gap.awaited_since.is_none()).is_some()
     }
 }
 
@@ -58,7 +59,8 @@ impl Node {
         let is_joining = self.awaits_inventory(container.group());
         let keepers_of = |value: ValueId| {
             let group = &self.view.groups[&value.group()];
-            (BTreeSet::from_iter(&group.keepers), is_joining.then_some(group.keepers_since))
+            let newest = is_joining.then_some((group.keepers.last(), group.keepers_since));
+            (BTreeSet::from_iter(&group.keepers), newest)
         };
         let (mut unopened, mut seen) = (vec![container], BTreeSet::new());
         while let Some(value) = unopened.pop() {
@@ -118,7 +120,8 @@ impl Node {
             }
         }
         self.ledgers.entry(group).and_modify(|ledger| {
-            ledger.gap_is_filled |= ledger.gap.iter().any(|gap| keepers_since >= gap.keepers_since);
+            let awaited = ledger.gap.as_mut().map(|gap| &mut gap.awaited_since);
+            awaited.and_then(|since| since.take_if(|since| *since <= keepers_since));
             ledger.close_filled_gap();
         });
         self.send_inventory(group, Some((from, done)));
@@ -126,8 +129,9 @@ impl Node {
 
     /// Everyone has reported, so every witness has said what it knows.
     pub(super) fn close_filled_gaps(&mut self) {
-        let closed =
-            self.ledgers.iter_mut().filter_map(|(id, l)| l.close_filled_gap().then_some(*id));
+        let owned =
+            self.ledgers.iter_mut().filter(|(id, _)| self.view.groups[id].owner() == self.me);
+        let closed = owned.filter_map(|(id, ledger)| ledger.close_filled_gap().then_some(*id));
         for group in closed.collect::<Vec<_>>() {
             self.send_inventory(group, None);
         }
@@ -152,11 +156,10 @@ impl Node {
             || self.record(value).is_some_and(|record| record.tickets.contains_key(&id))
     }
 
-    /// Whether the group has a gap, and the ticket is not known to have ended.
+    /// The group has a gap, and this ticket is not known to have ended.
     fn may_be_in_gap(&self, group: GroupId, id: TicketId) -> bool {
         let gap = self.ledgers.get(&group).and_then(|ledger| ledger.gap.as_ref());
-        gap.is_some_and(|gap| {
-            !gap.cancelled.contains(&id) && !self.view.groups[&group].spent.contains(&id)
-        })
+        gap.is_some_and(|gap| !gap.cancelled.contains(&id))
+            && !self.view.groups[&group].spent.contains(&id)
     }
 }

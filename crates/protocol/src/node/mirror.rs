@@ -20,6 +20,12 @@ pub(super) struct Mirroring {
     then: Option<(NodeId, Message)>,
 }
 
+impl Mirroring {
+    fn is_backed_up(&self) -> bool {
+        self.backups.is_empty() && self.unrecorded.is_none()
+    }
+}
+
 impl Node {
     pub(super) fn mirror_inventory(
         &mut self,
@@ -144,13 +150,31 @@ impl Node {
     }
 
     fn end_mirroring_if_confirmed(&mut self, token: u64) {
-        let Mirroring { backups, witnesses, unrecorded, .. } = &self.mirrorings[&token];
-        if backups.is_empty()
-            && witnesses.is_empty()
-            && unrecorded.is_none()
+        let mirroring @ &Mirroring { group, value, .. } = &self.mirrorings[&token];
+        if !mirroring.is_backed_up() {
+            return;
+        }
+        let is_confirmed = mirroring.witnesses.is_empty();
+        self.free_ended(group, value);
+        if is_confirmed
             && let Some((to, message)) = self.mirrorings.remove(&token).and_then(|m| m.then)
         {
             self.tell(to, message);
+        }
+    }
+
+    /// An inventory takes the place of the changes that it voids, so it concerns every value.
+    fn free_ended(&mut self, group: GroupId, value: Option<ValueId>) {
+        let ending = match (value, self.ledgers.get(&group)) {
+            (None, Some(ledger)) => ledger.records.keys_where(|_, record| record.is_ending),
+            _ => Vec::from_iter(value.filter(|v| self.record(*v).is_some_and(|r| r.is_ending))),
+        };
+        for value in ending {
+            let of_it = |m: &&Mirroring| m.group == group && m.value.is_none_or(|v| v == value);
+            if self.mirrorings.values().filter(of_it).all(Mirroring::is_backed_up) {
+                self.record_mut(value).into_iter().for_each(|record| record.is_ending = false);
+                self.free_if_unheld(value);
+            }
         }
     }
 }

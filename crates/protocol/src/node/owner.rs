@@ -20,8 +20,6 @@ pub(super) struct Ledger {
     /// This node has kept the group from the start, or has had its inventory, or knows of the gap.
     pub is_informed: bool,
     pub gap: Option<Gap>,
-    /// One of the last keepers has returned, and the gap stays open only for witnesses' reports.
-    pub gap_is_filled: bool,
 }
 
 /// An owner may have a record and no copy: the value is lost, unless a cut-off host returns with it.
@@ -38,6 +36,9 @@ pub(super) struct Record {
     /// An add made this record, so the value was lost or had been freed. A host that returns can
     /// bring it back, but the values inside it may be gone for good. Backups are told.
     pub was_absent: bool,
+    /// A container's ticket has ended, and the backups have yet to hear. Until they have, an old
+    /// keeper could bring the ticket back, and the contents must be there for it.
+    pub is_ending: bool,
 }
 
 #[derive(Clone, Copy, Debug, Hash)]
@@ -58,7 +59,7 @@ impl Record {
     }
 
     fn is_unheld(&self) -> bool {
-        self.holders.is_empty() && self.tickets.is_empty() && self.put.is_none()
+        self.holders.is_empty() && self.tickets.is_empty() && self.put.is_none() && !self.is_ending
     }
 
     /// False if it may have been freed. Only somebody with a proper handle can have made a ticket.

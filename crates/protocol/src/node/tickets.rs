@@ -46,7 +46,8 @@ enum Goal {
     /// Becomes `Spend` when every owner has answered, unless a value is lost.
     LoadOpen(TicketId),
     Spend,
-    Cancel,
+    /// The owners need only have heard.
+    Inform,
 }
 
 impl Node {
@@ -65,7 +66,17 @@ impl Node {
         let content = Content::Ticket { call, ticket: id, ttl };
         match kind {
             TicketKind::Addressed(to) => self.post_for_receipts(key, &to, &handles, content),
-            TicketKind::Reusable => self.post_for_receipts(key, &[worker], &handles, content),
+            TicketKind::Reusable => {
+                let holder = Holder::Ticket(worker.index);
+                handles.iter().for_each(|handle| self.acquire(*handle, holder, Grip::Handle));
+                self.hold_ticket(worker.index, id, handles.clone(), ttl);
+                // An owner that took over may need the ticket's entry as proof that a load is in time.
+                let has_moved = |handle: &Handle| {
+                    self.view.group_of(handle.value).is_some_and(|g| g.owner() != g.creator)
+                };
+                let moved = handles.into_iter().filter(has_moved).collect();
+                self.ask_owners(key, Goal::Inform, moved, TicketOp::Check(id));
+            }
             TicketKind::Open => {
                 self.ask_owners(key, Goal::Issue(id), handles, TicketOp::Save(id, ttl));
             }
@@ -108,7 +119,7 @@ impl Node {
         match kind {
             TicketKind::Addressed(to) => self.post_for_receipts(key, &to, &[], content),
             TicketKind::Reusable => self.post_for_receipts(key, &[id.maker], &[], content),
-            TicketKind::Open => self.ask_owners(key, Goal::Cancel, handles, TicketOp::Spend(id)),
+            TicketKind::Open => self.ask_owners(key, Goal::Inform, handles, TicketOp::Spend(id)),
         }
         self.settle();
         Ok(())
@@ -212,20 +223,23 @@ impl Node {
         let allowed = matches!(op, TicketOp::Save(..))
             || self.record(value).is_some_and(|record| record.is_vouched_for());
         let is_here = self.keeps(value) && self.copies[&value].handle == handle;
-        if is_here
-            && !allowed
+        let alive = allowed && is_here;
+        let may_be_lost = self.view.groups[&group].predecessors_since.contains_key(&self.me);
+        // A report may yet list a ticket that holds it.
+        if !alive
             && let Some(ledger) = self.ledgers.get_mut(&group).filter(|ledger| ledger.rebuilding)
+            && (is_here || may_be_lost && matches!(op, TicketOp::Check(_)))
         {
             return ledger.postponed.push((from, view, Message::Ask { token, handle, op }));
         }
-        let alive = allowed && is_here;
         let fate = match op {
             // An old backup could return with the value and without the ticket.
             TicketOp::Save(..) if alive && self.is_alone_in(group) => Fate::NoBackup,
             _ if alive => Fate::Alive,
-            TicketOp::Check(id) | TicketOp::Prepare(id) if self.may_hold_again(value, id) => {
+            TicketOp::Check(id) if may_be_lost && self.is_reusable_for_lost(value, id) => {
                 Fate::Lost
             }
+            TicketOp::Prepare(id) if self.may_hold_again(value, id) => Fate::Lost,
             _ => Fate::Gone,
         };
         let answer = Message::Answer { token, fate };
@@ -237,6 +251,9 @@ impl Node {
             TicketOp::Save(id, _) if fate != Fate::Alive => TicketOp::Check(id),
             _ => op,
         };
+        if let (TicketOp::Spend(id), Some(record)) = (op, self.record_mut(value)) {
+            record.is_ending |= handle.nested && record.tickets.contains_key(&id);
+        }
         let mut then = Some((from, answer));
         if self.settings.has(Flaw::TicketWithoutBackup)
             && let Some((to, answer)) = then.take()
@@ -244,6 +261,13 @@ impl Node {
             self.tell(to, answer);
         }
         self.change_tickets(value, handle.nested, op, then);
+    }
+
+    /// Only the maker's entry is proof. An addressee's may be a late add, of a value that was freed.
+    fn is_reusable_for_lost(&self, value: ValueId, TicketId { maker, .. }: TicketId) -> bool {
+        let entry = (maker.node, Holder::Ticket(maker.index));
+        let is_listed = self.record(value).is_some_and(|r| r.holders.keys().any(|e| e == entry));
+        is_listed && !self.keeps(value)
     }
 
     pub(super) fn on_answer(&mut self, token: u64, fate: Fate) {
@@ -320,7 +344,7 @@ impl Node {
     fn ask_owners(&mut self, key: CallKey, goal: Goal, handles: Vec<Handle>, op: TicketOp) {
         let listed: Vec<Handle> =
             handles.iter().copied().filter(|handle| !handle.carried).collect();
-        let handles = if goal == Goal::Cancel { Vec::new() } else { handles };
+        let handles = if goal == Goal::Inform { Vec::new() } else { handles };
         handles.iter().for_each(|h| self.acquire(*h, Holder::Worker(key.0), Grip::Transit));
         let asks = Asks { goal, handles, unanswered: listed.len(), worst: Fate::Alive };
         self.calls.insert(key, Call::Asks(asks));
@@ -383,7 +407,7 @@ impl Node {
         let result = match goal {
             Goal::Issue(_) if worst == Fate::NoBackup => Err(Reason::NoBackup),
             Goal::Issue(_) if !all_alive => Err(Reason::ValueLost),
-            Goal::LoadOpen(_) if !all_alive => Err(Reason::ValueLost),
+            Goal::Load | Goal::LoadOpen(_) if worst == Fate::Lost => Err(Reason::ValueLost),
             Goal::Load | Goal::Spend if !all_alive => Err(Reason::Expired),
             _ => Ok(Outcome::Nothing),
         };

@@ -139,8 +139,8 @@ impl Node {
             ledger.rebuilding |= has_new_owner && !is_new;
             if !replace(&mut ledger.is_informed, true) && !is_new {
                 // No ticket can have been made since this node became a keeper, as it confirmed none.
-                let keepers_since = group.predecessors_since.get(&self.me).copied().unwrap_or(0);
-                ledger.gap = Some(Gap { keepers_since, cancelled: BTreeSet::new() });
+                let since = group.predecessors_since.get(&self.me).copied().unwrap_or(0);
+                ledger.gap = Some(Gap { cancelled: BTreeSet::new(), awaited_since: Some(since) });
             }
             self.send_inventory(id, None);
         }

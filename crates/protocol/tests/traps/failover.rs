@@ -138,3 +138,17 @@ fn a_keeper_brings_the_value_back_after_both_were_cut_off() {
     assert_eq!(k.copies(v).len(), 2);
     k.assert_last_holder(a, v);
 }
+
+#[test]
+fn a_value_is_short_of_a_backup_until_the_one_that_would_take_over_has_it() {
+    let (mut k, [o, b, _c, _d]) = cluster();
+    let v = k.put(o, &[]);
+    k.step(Step::Drain(o.node));
+    k.expel(b);
+    let heir = k.view().group_of(v.value).unwrap().backups()[0];
+    k.settle_only(|step| !matches!(step, Step::Pull { node, .. } if *node == heir));
+    assert_eq!(k.copies(v).len(), 2);
+    assert!(k.node(o.node).listing(v.value).unwrap().under_replicated);
+    k.settle();
+    assert!(!k.node(o.node).listing(v.value).unwrap().under_replicated);
+}

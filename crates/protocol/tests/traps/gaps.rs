@@ -1,25 +1,10 @@
 //! Both keepers of a value that only an open ticket holds are cut off and expelled.
 
-use moorings_protocol::Ticket;
-
 use super::*;
 
 fn only_in_ticket(k: &mut Cluster, worker: WorkerId) -> (Handle, Ticket) {
     let v = k.put(worker, &[]);
-    let ticket = k.issue(worker, TicketKind::Open, v);
-    k.drop(worker, v);
-    k.settle();
-    (v, ticket)
-}
-
-fn cut_off(k: &mut Cluster, workers: [WorkerId; 2]) {
-    workers.into_iter().for_each(|worker| k.expel(worker));
-    k.come_to_rest();
-}
-
-fn bring_back(k: &mut Cluster, worker: WorkerId) {
-    k.step(Step::Return(worker.node));
-    k.come_to_rest();
+    (v, leave_in_ticket(k, worker, v))
 }
 
 #[test]
@@ -156,4 +141,23 @@ fn a_returning_keeper_remembers_its_tickets_until_the_new_backup_has_them() {
     k.come_to_rest();
     assert_eq!(k.call(a, Op::Load(ticket)), Ok(Outcome::Nothing));
     k.assert_last_holder(a, v);
+}
+
+#[test]
+fn a_gap_that_was_waiting_only_for_a_report_closes_under_its_next_owner() {
+    let (mut k, [o, b, _p, silent, _q, _r]) = cluster();
+    let (v, ticket) = only_in_ticket(&mut k, o);
+    k.call(o, Op::Cancel(ticket.clone())).unwrap();
+    [o, b].into_iter().for_each(|keeper| k.expel(keeper));
+    k.step(Step::Return(o.node));
+    let (latest, heir) = (k.view().number, k.view().owner_of(v.value).unwrap());
+    k.step(Step::Install(heir, latest));
+    k.settle_without(silent);
+    k.step(Step::Drain(heir));
+    k.settle_without(silent);
+    [Step::Propose(heir), Step::Commit].into_iter().for_each(|step| k.step(step));
+    assert_ne!(k.view().owner_of(v.value), Some(heir));
+    k.settle_without(silent);
+    catch_up(&mut k);
+    assert_eq!(k.call(silent, Op::Load(ticket)), Err(Reason::Expired));
 }

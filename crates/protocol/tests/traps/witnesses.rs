@@ -1,7 +1,5 @@
 //! Both keepers of a container are cut off and expelled, and one returns.
 
-use moorings_protocol::Ticket;
-
 use super::*;
 
 /// Expels the value's keepers, lets the rest do all that they will, and names the backup.
@@ -10,24 +8,6 @@ fn cut_off_keepers(k: &mut Cluster, handle: Handle) -> NodeId {
     keepers.iter().for_each(|keeper| k.step(Step::Expel(*keeper)));
     k.come_to_rest();
     keepers[1]
-}
-
-/// A value that `o` has put and `b` backs up, and the one inside it, which `p` has put.
-fn nest(k: &mut Cluster, o: WorkerId, p: WorkerId) -> (Handle, Handle) {
-    let inner = k.put_for(p, o);
-    let outer = k.put(o, &[inner]);
-    k.drop(o, inner);
-    k.settle();
-    (outer, inner)
-}
-
-fn assert_whole(k: &mut Cluster, worker: WorkerId, nest: &[Handle]) {
-    k.come_to_rest();
-    for pair in nest.windows(2) {
-        assert_eq!(k.fetch(worker, pair[0]), Ok(vec![pair[1]]));
-        k.drop(worker, pair[0]);
-    }
-    k.assert_last_holder(worker, nest[nest.len() - 1]);
 }
 
 #[test]

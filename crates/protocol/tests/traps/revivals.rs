@@ -1,0 +1,167 @@
+//! A host returns with a copy. If that value had been freed, no load may revive it. If it had only
+//! been lost, no valid ticket may be refused it.
+
+use super::*;
+
+/// The worker's node is expelled while only its reusable ticket holds the value, which is then freed.
+/// Returns the ticket, and a worker on the host that has come back and has yet to offer its copy.
+fn return_with_freed(k: &mut Cluster, o: WorkerId, handle: Handle) -> (Ticket, WorkerId) {
+    let ticket = k.issue(o, TicketKind::Reusable, handle);
+    k.drop(o, handle);
+    k.expel(o);
+    k.settle();
+    assert_eq!(k.copies(handle), []);
+    k.step(Step::Return(o.node));
+    k.settle();
+    (ticket, newest(k))
+}
+
+/// The loader is listed, and the owner takes the returning host's offer, all before the load's question.
+fn revive(k: &mut Cluster, loader: WorkerId, ticket: &Ticket, back: WorkerId) {
+    let owner = k.view().owner_of(ticket.handles[0].value).unwrap();
+    k.begin(loader, Op::Load(ticket.clone()));
+    k.step(Step::Deliver(loader.node, owner));
+    while !k.has_bytes(owner, ticket.handles[0].value) {
+        k.step(Step::Timer(back.node));
+        k.settle_only(|step| *step != Step::Deliver(loader.node, owner));
+    }
+}
+
+#[test]
+fn a_late_load_does_not_revive_a_value_whose_group_is_about_to_be_retired() {
+    let (mut k, [o, b, _c, a]) = cluster();
+    let v = k.put(o, &[]);
+    let (ticket, back) = return_with_freed(&mut k, o, v);
+    k.step(Step::Propose(b.node));
+    revive(&mut k, a, &ticket, back);
+    k.settle();
+    k.step(Step::Commit);
+    assert_eq!(k.result(a), Some(Err(Reason::Expired)));
+    k.assert_all_freed();
+}
+
+#[test]
+fn nor_a_container_once_its_backup_has_taken_over() {
+    let (mut k, [o, b, p, _q, _r, a]) = cluster();
+    let (outer, _) = nest(&mut k, o, p);
+    let (ticket, back) = return_with_freed(&mut k, o, outer);
+    revive(&mut k, a, &ticket, back);
+    k.step(Step::Drain(b.node));
+    while k.view().owner_of(outer.value) == Some(b.node) {
+        k.settle_only(|step| !matches!(step, Step::Deliver(from, _) if *from == a.node));
+        let owners = [Step::Propose(b.node), Step::Commit];
+        owners.into_iter().for_each(|step| k.step(step));
+    }
+    catch_up(&mut k);
+    assert_eq!(k.result(a), Some(Err(Reason::Expired)));
+    k.assert_all_freed();
+}
+
+#[test]
+fn nor_a_carried_container_from_the_returning_hosts_own_copy() {
+    let (mut k, [o, _b, p, _q]) = cluster();
+    let (outer, inner) = nest(&mut k, o, p);
+    let carried = Handle { carried: true, ..outer };
+    k.fetch(o, outer).unwrap();
+    k.drop(o, inner);
+    let ticket = k.issue(o, TicketKind::Reusable, outer);
+    k.carry(o, outer);
+    let addressed = k.issue(o, TicketKind::Addressed(vec![o]), carried);
+    k.expel(o);
+    k.settle();
+    assert_eq!(k.copies(inner), []);
+    k.step(Step::Return(o.node));
+    k.settle();
+    for late in [addressed, ticket] {
+        assert_eq!(k.call(newest(&k), Op::Load(late)), Err(Reason::Expired));
+    }
+    k.assert_all_freed();
+}
+
+#[test]
+fn a_witness_does_not_bring_back_a_half_cancelled_ticket_without_the_contents() {
+    let (mut k, [o, b, witness, _q, p, _r]) = cluster();
+    let (outer, inner) = nest(&mut k, o, p);
+    let ticket = leave_in_ticket(&mut k, o, outer);
+    k.expel(b);
+    k.install(o);
+    k.begin(o, Op::Cancel(ticket.clone()));
+    k.settle_only(
+        |step| !matches!(*step, Step::Deliver(from, to) if from == o.node && to != p.node),
+    );
+    k.expel(o);
+    catch_up(&mut k);
+    bring_back(&mut k, b);
+    assert_eq!(k.call(witness, Op::Load(ticket)), Ok(Outcome::Nothing));
+    assert_whole(&mut k, witness, &[outer, inner]);
+}
+
+#[test]
+fn a_ticket_is_not_believed_because_the_contents_owner_had_just_been_named_its_backup() {
+    for backup_of_contents in [2, 1] {
+        let mut k = Cluster::lean(3, &[[1, 2], [3, backup_of_contents]], Settings::default());
+        let [o, b, p] = k.workers();
+        let (outer, inner) = nest(&mut k, o, p);
+        let ticket = leave_in_ticket(&mut k, o, outer);
+        // The witness hears of the cancel, and the backup does not.
+        k.begin(o, Op::Cancel(ticket.clone()));
+        k.deliver(o, p);
+        k.expel(o);
+        k.install(b);
+        k.settle_with_slow_link(b, p);
+        k.expel(b);
+        catch_up(&mut k);
+        assert_eq!(k.copies(inner), []);
+        bring_back(&mut k, b);
+        assert_eq!(k.call(p, Op::Load(ticket)), Err(Reason::Expired), "{backup_of_contents}");
+        k.assert_all_freed();
+    }
+}
+
+/// `holder` holds a value that was lost with both its keepers, and has come back.
+fn lost_and_found(k: &mut Cluster, keepers: [WorkerId; 2], holder: WorkerId) -> Handle {
+    let v = k.put_for(keepers[0], holder);
+    keepers.into_iter().for_each(|keeper| k.expel(keeper));
+    catch_up(k);
+    bring_back(k, keepers[0]);
+    assert!(!k.view().group_of(v.value).unwrap().keepers.contains(&holder.node));
+    v
+}
+
+#[test]
+fn a_new_reusable_ticket_for_a_value_that_came_back_loads_at_once() {
+    let (mut k, [o, b, _p, a, _q, _r]) = cluster();
+    let (v, c) = (lost_and_found(&mut k, [o, b], a), newest(&k));
+    let ticket = k.ticket(a, TicketKind::Reusable, v);
+    let no_window_ends = |step: &Step| !matches!(step, Step::Flush(..));
+    k.begin(a, Op::Issue(ticket.clone(), None));
+    k.settle_only(no_window_ends);
+    k.begin(c, Op::Load(ticket));
+    k.settle_only(no_window_ends);
+    assert_eq!([k.result(a), k.result(c)], [(); 2].map(|()| Some(Ok(Outcome::Nothing))));
+}
+
+#[test]
+fn a_new_owner_puts_off_its_answer_until_the_tickets_maker_has_reported() {
+    let (mut k, [o, b, _p, a, _q, _r]) = cluster();
+    let (v, c) = (lost_and_found(&mut k, [o, b], a), newest(&k));
+    let ticket = k.issue(a, TicketKind::Reusable, v);
+    k.step(Step::Expel(k.view().owner_of(v.value).unwrap()));
+    k.settle_without(a);
+    k.begin(c, Op::Load(ticket));
+    k.settle_without(a);
+    assert_eq!(k.result(c), None);
+    k.settle();
+    assert_eq!(k.result(c), Some(Ok(Outcome::Nothing)));
+}
+
+#[test]
+fn a_reusable_ticket_whose_value_is_lost_has_not_expired() {
+    let (mut k, [o, b, _p, _q, c, a]) = cluster();
+    let v = k.put_for(o, a);
+    let ticket = k.issue(a, TicketKind::Reusable, v);
+    cut_off(&mut k, [o, b]);
+    assert_eq!(k.call(c, Op::Load(ticket.clone())), Err(Reason::ValueLost));
+    bring_back(&mut k, b);
+    assert_eq!(k.call(c, Op::Load(ticket)), Ok(Outcome::Nothing));
+}

@@ -217,6 +217,13 @@ but overran its second once, and that limit was left as it is. **This is the aut
 - It demanded two copies of a value that a late load had found after a drained owner freed it. [The protocol](../docs/protocol.md#what-is-not-promised) has
   always said that there may be one, until the inventory is acted on. That value now counts as having lost a keeper, only if nothing else held it and its owner has changed.
 
+**A second reader, against [the promises](../docs/promises.md).** The first is as strict as they allow. Nothing is promised of a load whose worker has gone, and the
+ticket must still be spent if none of its values was ever lost. The second was **weaker than it need be, and is repaired**: it also excused a value whose new owner had already acted on its inventory,
+where the limit ends. It is still a little kind, since it can't tell a value that was freed from one that was merely in a message or in a ticket that two were loading.
+
+That reader also made both oracles **stricter**, which awaits a reader in its turn. They excused `HandleExpired` for any reusable ticket whose value had ever been lost, though the promises say that lost hosts
+don't explain it. The model now excuses it only after a third upset, and the simulator only if the contents are forfeit or the gap was given up. A walk that passes 10,000 steps now fails.
+
 ## The check's judge, made stricter by a third auditor
 
 These were written from the promises and the documents alone. No load, timing or seed changed, and each rule has a case in `tests/test_check_judge.py`.

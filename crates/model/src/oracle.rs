@@ -357,7 +357,8 @@ impl Cluster {
         for (_, handle) in self.oracle.with_contents(listed.map(|h| (NodeId(0), *h)).collect()) {
             let group = self.view().group_of(handle.value);
             let has_moved = group.is_some_and(|group| group.owner() != group.creator);
-            if has_moved && promised.iter().all(|(_, held)| *held != handle) {
+            let is_late = promised.iter().all(|(_, held)| *held != handle);
+            if has_moved && is_late && !self.is_said_to_be_repaired(handle.value) {
                 self.oracle.edit(|oracle| oracle.worsen(handle.value, Health::Weakened));
             }
         }
@@ -406,7 +407,7 @@ impl Cluster {
                         other == handle && (!handle.carried || *node == worker.node)
                     };
                     let is_unspent = !self.relying_on(&self.oracle.tickets[&ticket.id]).is_empty();
-                    let outlasts = ticket.kind == TicketKind::Open
+                    let outlasts = !matches!(ticket.kind, TicketKind::Addressed(_))
                         && is_unspent
                         && !self.has_lost_more_than_keepers();
                     (is_lost(handle) && !outlasts) || !promised.iter().any(keeps_it)

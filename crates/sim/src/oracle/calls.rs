@@ -188,7 +188,8 @@ impl Oracle {
                     self.given_up.contains(&handle.value.group())
                         && !self.stored.contains(&handle.value)
                 });
-                (is_lost && (!is_open || is_given_up))
+                let is_forfeit = call.handles.iter().any(|h| self.values[&h.value].forfeit);
+                (is_lost && (is_given_up || (is_forfeit && !is_open)))
                     || is_repeat
                     || !self.must_hold(state, cluster.now, is_open.into())
             }

@@ -28,9 +28,13 @@ fn open(address: SocketAddr) -> io::Result<TcpSocket> {
 }
 
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = open(address)?;
-    socket.bind(address)?;
-    socket.listen(4096)
+    let listening = open(address).and_then(|socket| {
+        socket.bind(address)?;
+        socket.listen(4096)
+    });
+    listening.map_err(|error| {
+        io::Error::new(error.kind(), format!("can't listen on {address}: {error}"))
+    })
 }
 
 /// Connects to `host:port` from the IP address of `local`, if that is a specific one.

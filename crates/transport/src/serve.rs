@@ -75,7 +75,9 @@ async fn answer(
         None => None,
         Some(Published::Whole(blob)) => Some(blob),
         Some(Published::Growing(mut written)) => {
-            let (whole, whole_len) = (written.borrow().whole(), written.borrow().whole_len());
+            // One borrow: a second would wait for a writer that waits for the first.
+            let so_far = written.borrow().clone();
+            let (whole, whole_len) = (so_far.whole(), so_far.whole_len());
             if whole.is_none() {
                 let is_lent = LENT_BYTES.contains(&len)
                     && (offset, len) == (0, whole_len)
@@ -145,9 +147,11 @@ async fn lend(
     Ok(())
 }
 
+/// Gives up as soon as [`pass_on`] would, since other pulls may be waiting for the connection.
 async fn await_bytes(written: &mut watch::Receiver<Prefix>, len: usize) -> io::Result<Prefix> {
+    let longest_wait = line::longest_wait_for_chunk(len as u64);
     let enough = written.wait_for(|so_far| so_far.as_slice().len() >= len);
-    within(STALL_LIMIT, async { Ok(enough.await.map_err(io::Error::other)?.clone()) }).await
+    within(longest_wait, async { Ok(enough.await.map_err(io::Error::other)?.clone()) }).await
 }
 
 async fn write_with_more_to_come(stream: &TcpStream, mut bytes: &[u8]) -> io::Result<()> {

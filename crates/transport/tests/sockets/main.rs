@@ -4,3 +4,4 @@ mod connections;
 mod harness;
 mod proxy;
 mod pulls;
+mod writers;

@@ -1,0 +1,62 @@
+//! Serving a value whose writer is very quick, or has stopped.
+
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
+
+use moorings_shm::{Room, store::Prefix};
+use tokio::sync::watch;
+
+use crate::harness::*;
+
+/// Publishes a value of which all but the last `unwritten` bytes are in place.
+fn begin(source: &Host, seed: u64, len: usize, unwritten: usize) -> watch::Sender<Prefix> {
+    let (id, bytes) = value(seed, len);
+    let mut filling = source.store.allocate(len as u64, Room::Saved).unwrap().fill();
+    filling.unfinished().copy_from_slice(&bytes);
+    filling.advance(len - unwritten);
+    let (progress, written) = watch::channel(filling.finished().clone());
+    source.transport.publish_growing(id, written);
+    progress
+}
+
+/// The writer is the node's loop. If it ever waits for good, the host is lost.
+#[test]
+fn a_writer_that_reports_just_as_requests_arrive_is_never_stuck() {
+    let (puller, source) = (Host::new(1), Host::new(2));
+    let (progress, (id, bytes)) = (begin(&source, 1, 1000, 0), value(1, 1000));
+    let began = Instant::now();
+    let is_running = move || began.elapsed() < Duration::from_secs(3);
+    // Several, so that one is often just going to sleep on the lock.
+    let writers = [(); 4].map(|()| {
+        let progress = progress.clone();
+        thread::spawn(move || {
+            while is_running() {
+                progress.send_modify(|_| ());
+            }
+        })
+    });
+    // If the source's thread is stuck, dropping it would hang the test rather than fail it.
+    let source = std::mem::ManuallyDrop::new(source);
+    while is_running() {
+        puller.fetch(id, &bytes, &[source.peer()]);
+    }
+    writers.into_iter().for_each(|writer| writer.join().unwrap());
+}
+
+#[test]
+fn writers_that_stop_half_way_do_not_keep_every_connection_for_long() {
+    let (puller, source) = (Host::new(1), Host::new(2));
+    let _stopped: Vec<_> = (1..=8)
+        .map(|seed| {
+            let progress = begin(&source, seed, MIB, MIB / 2);
+            (progress, puller.pull(value(seed, 1).0, 0, MIB, &[source.peer()]))
+        })
+        .collect();
+    thread::sleep(Duration::from_millis(300));
+    let (id, bytes) = value(9, 1000);
+    source.publish(id, &bytes);
+    let took = puller.fetch(id, &bytes, &[source.peer()]);
+    assert!(took < Duration::from_secs(3), "{took:?}");
+}

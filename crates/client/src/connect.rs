@@ -101,10 +101,19 @@ fn is_passing(error: &io::Error) -> bool {
 }
 
 fn unreachable_node(address: &Path, error: &io::Error) -> Error {
-    let message = format!(
-        "could not connect to a node at {} ({error}); start one with `moorings up` or \
-        `moorings node`, or set MOORINGS_NODE to the socket of one that is running",
-        address.display()
-    );
+    let address = address.to_string_lossy();
+    let advice = if error.kind() == io::ErrorKind::NotFound && is_host_and_port(&address) {
+        "that looks like its --listen address, which is for other nodes; a worker needs the path \
+        that was given as --socket to the node on its own host"
+    } else {
+        "start one with `moorings up` or `moorings node`, or set MOORINGS_NODE to the socket of \
+        one that is running"
+    };
+    let message = format!("could not connect to a node at {address} ({error}); {advice}");
     Error::new(ErrorKind::Unavailable, message)
+}
+
+fn is_host_and_port(address: &str) -> bool {
+    !address.starts_with(['/', '.'])
+        && address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok())
 }

@@ -200,3 +200,13 @@ fn a_put_finds_a_backup_that_has_only_just_joined() {
     cluster.add_host(&[]);
     assert_holds(&saved.recv().unwrap().unwrap(), b"tide");
 }
+
+#[test]
+fn a_host_and_port_given_for_a_socket_is_explained() {
+    let advice = |address: &str| {
+        let worker = moorings_client::Worker::connect(Some(address.as_ref()), None, patient());
+        worker.map(drop).unwrap_err().message
+    };
+    assert!(advice("host-3:7400").contains("--socket"));
+    assert!(advice("/nowhere/node:7400").contains("moorings up"));
+}

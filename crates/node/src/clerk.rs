@@ -37,6 +37,11 @@ pub struct Clerk<'a> {
 
 impl Clerk<'_> {
     pub fn on_call(&mut self, key @ (worker, id): CallKey, call: Call) -> Result<(), Misuse> {
+        if matches!(call, Call::Allocate { .. } | Call::AllocateAndPut { .. }) {
+            // Room may have come free this very moment, and those that wait have first choice.
+            // That can begin a put, so only afterwards is it known whether this call's id is free.
+            self.calls.line_for_room().into_iter().for_each(|older| self.advance(older));
+        }
         let node = self.host.node_mut().filter(|_| !self.calls.is_open(key)).ok_or(Misuse)?;
         let view = node.view().number;
         let waiting = match call {
@@ -44,9 +49,9 @@ impl Clerk<'_> {
                 self.resolve(key, address);
                 return Ok(());
             }
-            Call::Allocate { len } => self.join_line_for_room(len, None),
+            Call::Allocate { len } => Waiting::Room { len, since: self.now, then: None },
             Call::AllocateAndPut { len, put, inner, site } => {
-                self.join_line_for_room(len, Some(NextPut { id: put, inner, site }))
+                Waiting::Room { len, since: self.now, then: Some(NextPut { id: put, inner, site }) }
             }
             Call::Put { pin, ref inner, ref site } => {
                 let blob = self.workers.pinned_blob(worker, pin).ok_or(Misuse)?;
@@ -104,17 +109,20 @@ impl Clerk<'_> {
 
     /// Starts to bring the values that a worker is being handed, if it is likely to fetch them.
     pub fn fetch_ahead(&mut self, worker: WorkerId, handles: &[Handle], mark: Mark) {
+        // These get their room only once the protocol's events are acted on.
+        let mut begun_bytes = 0;
         for &handle in handles.iter().take(MOST_FETCHED_AHEAD) {
             let is_due = self.foresight.concerns(&handle)
                 && self.copies.blob(handle.value).is_none()
                 && self.foresight.on_arrival(handle.value, mark, self.now)
-                && self.copies.can_spare(handle.size);
+                && self.copies.can_spare(begun_bytes + handle.size);
             let key @ (_, id) = (worker, self.calls.new_own_id());
             if is_due
                 && !self.calls.is_open(key)
                 && self.host.node_mut().is_some_and(|node| node.fetch(worker, id, handle).is_ok())
             {
                 self.wait(key, Waiting::FetchingAhead);
+                begun_bytes += handle.size;
             }
         }
     }
@@ -258,12 +266,6 @@ impl Clerk<'_> {
         if begun.is_err() {
             self.workers.notify(worker, &Notice::Done(id, Err(failures::dropped_meanwhile())));
         }
-    }
-
-    fn join_line_for_room(&mut self, len: u64, then: Option<NextPut>) -> Waiting {
-        // Room may have come free this very moment, and those that wait have first choice.
-        self.calls.line_for_room().into_iter().for_each(|older| self.advance(older));
-        Waiting::Room { len, since: self.now, then }
     }
 
     fn on_failed(&mut self, key: CallKey, reason: Reason) {

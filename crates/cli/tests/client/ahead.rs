@@ -65,3 +65,23 @@ fn nothing_above_the_limit_comes_ahead() {
     trade.teach("read.py:1", true);
     trade.assert_copies_of_next("read.py:1", 2);
 }
+
+#[test]
+fn the_handles_of_one_message_together_fill_at_most_half_a_store() {
+    let mut cluster = Cluster::start(2, &[]);
+    let maker = cluster.worker(0, "maker");
+    let put_many = |count, len| -> Vec<_> {
+        (0..count).map(|seed| put(&maker, &pattern(seed, len))).collect()
+    };
+    // These are put before the small host joins, so that it keeps none of them.
+    let (lessons, large) = (put_many(8, LEN), put_many(8, 3 * MB));
+    cluster.add_host(&[("--memory", "16777216")]);
+    let taker = cluster.worker(2, "taker");
+    for lesson in lessons {
+        hand(lesson, &taker).fetch(patient()).unwrap();
+    }
+    maker.send(taker.id(), b"", &large.iter().collect::<Vec<_>>(), patient()).unwrap();
+    let _unfetched = taker.recv(patient()).unwrap();
+    let_windows_pass();
+    cluster.await_count("stored_bytes", (2 * 8 + 2) * 3 * MB as u64);
+}

@@ -37,7 +37,7 @@ impl Cluster {
         cluster
     }
 
-    /// It carries nothing and has 256 MB, unless `flags` say otherwise.
+    /// It carries nothing and has 256 MB, unless `flags` say otherwise. A switch's value is empty.
     pub fn add_host(&mut self, flags: &[(&str, &str)]) {
         let registry = format!("file://{}/registry", self.directory.path().display());
         let usual = [("--memory", "268435456"), ("--carry-limit", "0")];
@@ -46,7 +46,12 @@ impl Cluster {
             .args(["node", "--listen", "127.0.0.1:0", "--exit-with-stdin"])
             .args(["--registry", &registry, "--socket"])
             .arg(self.address(self.nodes.len()))
-            .args(usual.chain(flags).flat_map(|&(name, value)| [name, value]))
+            .args(
+                usual
+                    .chain(flags)
+                    .flat_map(|&(name, value)| [name, value])
+                    .filter(|word| !word.is_empty()),
+            )
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .spawn()

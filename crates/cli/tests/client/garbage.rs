@@ -284,3 +284,25 @@ fn in_requests_that_are_well_formed_but_senseless() {
         }
     });
 }
+
+/// The new call lets the older one have its room, and that begins a put under the new call's id.
+#[test]
+fn in_a_call_that_has_the_id_of_a_put_that_waits_for_room() {
+    let cluster = Cluster::start(1, &[("--memory", "8388608"), ("--no-backups", "")]);
+    let mut vandal = Vandal::attach(&cluster.address(0));
+    let call = |id, call| Request::Call(CallId(id), call);
+    let (len, site) = (5 * MB as u64, String::new());
+    vandal.ask(&[
+        call(1, Call::Allocate { len }),
+        call(2, Call::AllocateAndPut { len, put: CallId(3), inner: Vec::new(), site }),
+    ]);
+    let_windows_pass();
+    vandal.ask(&[Request::Unpin(1), call(3, Call::Allocate { len: 1 })]);
+    let_windows_pass();
+    for handle in vandal.handles() {
+        vandal.ask(&[call(4, Call::Fetch { handle, range: None })]);
+    }
+    let_windows_pass();
+    assert_holds(&put(&cluster.worker(0, "honest"), b"tide"), b"tide");
+    assert_shut_out(vandal);
+}

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use moorings_client::Value;
+use moorings_client::{ErrorKind, Value};
 use rustix::process::Signal;
 
 use crate::cluster::*;
@@ -121,4 +121,35 @@ fn a_stopped_node_leaves_only_the_arrays_that_workers_keep() {
 
 fn resident_bytes(file: &std::fs::File) -> usize {
     std::os::unix::fs::MetadataExt::blocks(&file.metadata().unwrap()) as usize * 512
+}
+
+/// From this size a put is begun by the node, in the step that finds its room.
+#[test]
+fn puts_that_give_up_just_as_room_comes_free_leave_nothing() {
+    let cluster = Cluster::start(3, &[("--memory", "16777216")]);
+    let workers: Vec<_> = (0..9).map(|i| cluster.worker(i % 3, &format!("putter-{i}"))).collect();
+    thread::scope(|scope| {
+        for (seed, worker) in (0..).zip(&workers) {
+            scope.spawn(move || {
+                let mut random = fastrand::Rng::with_seed(seed);
+                let bytes = pattern(seed, 7 * MB);
+                for _ in 0..100 {
+                    let bytes = &bytes[random.usize(..MB)..][..random.usize(MB / 4..6 * MB)];
+                    let wait = within_ms(random.u64(..30));
+                    match worker.put(Value::new(&[bytes]), wait) {
+                        Ok(handle) => assert_holds(&handle, bytes),
+                        Err(error) => assert!(
+                            matches!(
+                                error.kind,
+                                ErrorKind::StoreFull | ErrorKind::NotSaved | ErrorKind::Timeout
+                            ),
+                            "{error:?}"
+                        ),
+                    }
+                }
+            });
+        }
+    });
+    cluster.await_empty();
+    cluster.await_count("used_bytes", 0);
 }

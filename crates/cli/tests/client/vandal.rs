@@ -28,6 +28,8 @@ pub struct Vandal {
     friends: Vec<WorkerId>,
     handles: Vec<Handle>,
     pins: Vec<u64>,
+    /// The calls that began a put, and whose allocations it will say that it has written.
+    writing: Vec<CallId>,
     calls: u64,
     /// The calls by which it has asked to leave.
     leaves: Vec<CallId>,
@@ -75,6 +77,7 @@ impl Vandal {
             friends: vec![id],
             handles: Vec::new(),
             pins: Vec::new(),
+            writing: Vec::new(),
             calls: 0,
             leaves: Vec::new(),
             was_let_go: false,
@@ -103,6 +106,18 @@ impl Vandal {
 
     pub fn write(&mut self, bytes: &[u8]) {
         _ = self.ends.requests.write(bytes, true);
+    }
+
+    /// The node reads these in one batch.
+    pub fn ask(&mut self, requests: &[Request]) {
+        let mut bytes = Vec::new();
+        requests.iter().for_each(|request| frame::encode(request, &mut bytes));
+        self.write(&bytes);
+    }
+
+    pub fn handles(&mut self) -> Vec<Handle> {
+        self.listen();
+        self.handles.clone()
     }
 
     /// `others` are handles that it does not hold.
@@ -138,9 +153,7 @@ impl Vandal {
             },
             _ => self.call(random, others),
         };
-        let mut bytes = Vec::new();
-        frame::encode(&request, &mut bytes);
-        self.write(&bytes);
+        self.ask(&[request]);
         if random.bool() {
             thread::sleep(Duration::from_micros(random.u64(..500)));
         }
@@ -179,7 +192,10 @@ impl Vandal {
             _ if seldom(random) => Call::Allocate { len: number(random) | 1 << 40 },
             (15, _) if random.bool() => Call::AllocateAndPut {
                 len: number(random) % 20_000,
-                put: CallId(u64::MAX - random.u64(..1000)),
+                put: match seldom(random) {
+                    true => CallId(self.calls + random.u64(..4)),
+                    false => CallId(u64::MAX - random.u64(..1000)),
+                },
                 inner: self.some_handles(random, others),
                 site: String::new(),
             },
@@ -187,6 +203,9 @@ impl Vandal {
         };
         self.calls += u64::from(!(seldom(random) && seldom(random)));
         self.leaves.extend(matches!(call, Call::Leave).then_some(CallId(self.calls)));
+        if matches!(call, Call::AllocateAndPut { .. }) && !seldom(random) {
+            self.writing.push(CallId(self.calls));
+        }
         Request::Call(CallId(self.calls), call)
     }
 
@@ -197,7 +216,13 @@ impl Vandal {
                 Notice::Done(call, Ok(Outcome::Nothing)) => {
                     self.was_let_go |= self.leaves.contains(&call);
                 }
-                Notice::Done(_, Ok(Outcome::Pinned(pin))) => self.pins.push(pin.id),
+                Notice::Done(call, Ok(Outcome::Pinned(pin))) => {
+                    self.pins.push(pin.id);
+                    if self.writing.contains(&call) && pin.len > 0 {
+                        let (pin, len) = (pin.id, pin.len);
+                        self.ask(&[Request::Written { pin, len, sums: Vec::new() }]);
+                    }
+                }
                 Notice::Done(_, Ok(Outcome::Handle(handle))) => self.handles.push(handle),
                 Notice::Done(_, Ok(Outcome::Fetched { pin, inner })) => {
                     self.pins.push(pin.id);

@@ -24,6 +24,7 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [Bulk transfer](bulk-transfer.md): page faults, why `sendfile` lost and then won, and going round a silent source.
 - [A value that everyone fetches](broadcast.md): passing it on from host to host, chunk by chunk.
 - [The 1 MB exchange](exchange-latency.md): where the wait at full load goes, and what shortened it.
+- [Fetching ahead](fetching-ahead.md): guessing from the line of code that made a put.
 - [Carrying](carrying.md): when a fetched value should travel with its handle.
 - [Slack](slack.md): letting handles that are in no hurry share packets and wake-ups.
 

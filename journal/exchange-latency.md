@@ -124,10 +124,43 @@ loop without a system call, and a turn writes to its workers before it reads the
 It may be worth 0.2 ms at the median, but the p99 stayed at 1.8 to 2.0 times the floor's. That does not pay for 250 lines and the
 only memory that every worker can write.
 
+## A second look at each step
+
+With the median at about twice the floor's, we timed the steps again, more finely. Half of the wait was touching the bytes, in five steps that
+each waited for the last: the copy, then page faults and a transfer for the backup, and the same for the consumer. None could be made much quicker, but they could overlap.
+
+| change | commit | what it hides |
+| --- | --- | --- |
+| A short pull takes its page faults while its request travels | 54e72e5 | 0.1 ms, twice |
+| The worker maps the whole huge page, and copies in steps of 256 KiB that the backup follows | c09b55f | most of the copy |
+| The put begins in the step that finds its room | a444a43 | one wake-up |
+| [Fetching ahead](fetching-ahead.md) | 1e3342d | the consumer's waking |
+| A pull's request leaves before the node's turn goes on | c6ee1ee | the rest of that turn |
+| The worker stays awake for the answer | f93b04c | three wake-ups |
+
+One build had timestamps and a switch for each, and was not kept. It had the third change throughout, and not the fifth. Runs of 14 s, in turn, in ms:
+
+| | p50 | p99 | loaded floor's p99 | seconds stolen | p50 beside Ray's load |
+| --- | --- | --- | --- | --- | --- |
+| all off | 4.46, 4.69, 4.45 | 10.8, 12.7, 12.8 | 7.0, 4.2, 4.4 | 3, 53, 18 | 2.56, 2.63, 2.60 |
+| all on but the steps and staying awake | 3.70, 5.27, 3.61 | 6.3, 19.1, 6.5 | 3.4, 6.2, 3.4 | 1, 75, 1 | 2.26, 2.43, 2.16 |
+| all on but staying awake | 4.01, 4.87, 3.84 | 9.5, 15.9, 6.5 | 4.8, 5.6, 3.8 | 28, 33, 7 | 1.99, 2.44, 2.33 |
+| all on | 3.22, 5.44, 3.26 | 6.1, 19.0, 5.7 | 3.4, 6.4, 3.3 | 0, 74, 0 | 2.05, 2.44, 1.97 |
+
+Stolen time moves these more than any switch does, so the timestamps say more than the totals. With steps, the backup's first bytes left 0.1 ms after it asked, and without, 0.3 ms.
+The first quarter was copied in 0.12 ms through a huge page, and in 0.19 without. Staying awake took about 0.1 ms from each of its three waits.
+[Performance](../docs/performance.md) has the whole against its parent, with no timestamps.
+
+**Spinning lost once, and is now kept.** We had judged each gain of 0.2 ms alone, against noise that was larger. A spin that does not end within 2 ms now
+stops that process's spinning for a hundred times as long, which answers the fear of a crowded core or a slow network.
+
+**The tail still has no one cause.** In a quiet run, the slowest 2.5% of 1,522 exchanges lost 1.2 ms on the way to the backup, which is three hops, and 0.2 to 0.6 ms in
+each other step that wakes a process. No host had more than 4 of the 39. With about 8% of the CPU stolen, each such step lost 2 to 3 ms. What stands in the way is that an exchange still
+wakes a node about ten times, on a machine that is two thirds busy, while the idle floor has the machine to itself.
+
 ## Not built
 
-- **Fetching ahead**, when a handle arrives from a line of code whose values are usually fetched. It would save about 0.4 ms here, and in a real
-  model it would hide the whole transfer behind the computation, so it is the first thing to try next. But half of this benchmark's exchanges go
-  to a relay, which would then move 1 MB for nothing, and we would have been tuning the guess to that.
+- **Pushing the bytes with the handle.** By the timestamps it would save 0.25 ms of 3.2. The sender would have to learn what its receivers learn, and the transport would need
+  a second way to move a value, with bytes that nobody asked for.
 - **Smoothing fan-out.** Each new value of the load goes to 100 workers at once, and we think that those bursts make
   much of the tail. Giving them slack would flatter this figure, and slow the broadcast that a real step waits for.

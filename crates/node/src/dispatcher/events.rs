@@ -1,0 +1,115 @@
+//! What the protocol asks for.
+
+use std::{io, sync::Arc};
+
+use moorings_ipc::{Delivery, Notice};
+use moorings_protocol::{Event, HostEvent, NodeId, View, WorkerId};
+use tracing::{info, warn};
+
+use super::Dispatcher;
+use crate::{envelope::Envelope, peers};
+
+impl Dispatcher {
+    /// Acts on all that the protocol has asked for. It follows every input to the protocol.
+    pub(super) fn act(&mut self) {
+        while let Some(event) = self.host.poll_event() {
+            match event {
+                HostEvent::Node(event) => self.on_node_event(event),
+                HostEvent::View(view) => self.on_view(view),
+                HostEvent::LeaseUntil(until) => self.workers.set_lease(until),
+                HostEvent::Expelled => {
+                    if self.stop_at.is_some() {
+                        self.stop_at = Some(self.now);
+                    } else {
+                        warn!("this node was expelled, and its workers with it; joining again");
+                    }
+                    self.end_membership();
+                }
+                HostEvent::Mismatch(mismatch) => self.fail(mismatch),
+            }
+        }
+    }
+
+    fn on_node_event(&mut self, event: Event) {
+        match event {
+            Event::Send { .. } => unreachable!("the host puts messages on its links"),
+            Event::Deliver { receiver, sender, handles, body } => {
+                let Some((Envelope { wake_ms, mark }, body)) = Envelope::open(&body) else {
+                    return;
+                };
+                mark.inspect(|mark| self.clerk().fetch_ahead(receiver, &handles, *mark));
+                self.workers.deliver(
+                    receiver,
+                    &Delivery { sender, handles, body },
+                    wake_ms,
+                    self.now,
+                );
+            }
+            Event::Done { worker, call, result } => self.clerk().on_done((worker, call), result),
+            Event::Adopt { worker, call, value } => self.clerk().on_adopt((worker, call), value),
+            Event::Pull { value, size, sources, purpose } => {
+                self.copies.want(value, size, sources, purpose, &mut self.host);
+            }
+            Event::Discard(value) => self.copies.discard(value, &mut self.host),
+            Event::Throttle { sender, receiver } => {
+                self.workers.notify(sender, &Notice::Throttle(receiver))
+            }
+            Event::Resume { sender, receiver } => {
+                self.workers.notify(sender, &Notice::Resume(receiver))
+            }
+            Event::Bounced { sender, receiver } => {
+                self.workers.notify(sender, &Notice::Bounced(receiver));
+                self.on_gone(receiver);
+            }
+            Event::Gone(worker) => self.on_gone(worker),
+        }
+    }
+
+    fn on_gone(&mut self, worker: WorkerId) {
+        for watcher in self.names.on_gone(worker) {
+            self.workers.notify(watcher, &Notice::Gone(worker));
+        }
+    }
+
+    fn on_view(&mut self, view: Arc<View>) {
+        let Some(me) = self.host.node().map(|node| node.id()) else { return };
+        let old = self.view.replace(view.clone());
+        if old.is_none() {
+            info!("joined cluster {} as {me}", view.cluster);
+            self.transport.set_identity(Some((view.cluster, me)));
+        }
+        self.transport.set_view(view.number);
+        let was_member = |node: &NodeId| old.as_ref().is_some_and(|o| o.members.contains_key(node));
+        let joined: Vec<_> = view.members.keys().copied().filter(|n| !was_member(n)).collect();
+        for peer in peers::among(&joined, &self.host).into_iter().filter(|peer| peer.node != me) {
+            self.transport.warm(peer);
+        }
+        let old_members = old.iter().flat_map(|old| old.members.keys().copied());
+        for node in old_members.filter(|node| view.has_expelled(*node)) {
+            info!("{node} has left or been expelled");
+            self.transport.forget(node);
+            self.links.forget(node);
+            // One node is enough to tidy the registry.
+            for worker in self.names.on_node_gone(node, view.members.keys().next() == Some(&me)) {
+                self.on_gone(worker);
+            }
+        }
+        self.next_chores = self.now;
+    }
+
+    pub(super) fn end_membership(&mut self) {
+        self.view = None;
+        self.transport.set_identity(None);
+        self.links.forget_all();
+        self.copies.stop_pulling();
+        self.names.forget_all();
+        self.workers.expel_all();
+        self.calls.close_all();
+    }
+
+    /// Stops at once, without a word to the registry.
+    pub(super) fn fail(&mut self, why: impl ToString) {
+        self.end_membership();
+        (self.stop_at, self.failure) = (Some(self.now), Some(io::Error::other(why.to_string())));
+    }
+}

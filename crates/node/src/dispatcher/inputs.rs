@@ -1,0 +1,128 @@
+//! What comes from peers and from the node's other threads.
+
+use std::{mem::replace, sync::mpsc, time::Duration};
+
+use moorings_protocol::{Change, NodeId, RegistryReply, ValueId};
+use moorings_transport::{self as transport, PullId};
+use tracing::warn;
+
+use super::Dispatcher;
+use crate::{
+    inbox::{Answers, Input},
+    peers, report,
+    survey::{self, Question},
+};
+
+/// How long a node that is stopping tries to leave the cluster properly.
+const LEAVE_WITHIN: Duration = Duration::from_secs(1);
+
+/// How long an operator's question waits for the other nodes.
+const ANSWER_WITHIN: Duration = Duration::from_secs(2);
+
+impl Dispatcher {
+    pub(super) fn on_link_ready(&mut self, id: u32, event: &mio::event::Event) {
+        let Some(mut reading) = self.links.begin_reading(id) else { return };
+        let outcome = reading.read_frames(event.is_read_closed(), |peer, run| {
+            self.host.expect(run);
+            run.drain(..).try_for_each(|frame| self.host.receive(peer, frame).map(|()| self.act()))
+        });
+        self.links.end_reading(reading, outcome, event.is_writable(), &mut self.host, self.now);
+    }
+
+    pub(super) fn on_input(&mut self, input: Input) {
+        match input {
+            Input::Transport(event) => self.on_transport_event(event),
+            Input::Registry(reply) => self.on_registry_reply(reply),
+            Input::Name(name, holder) => self.clerk().on_name(name, holder),
+            Input::RoomFreed => self.next_chores = self.now,
+            Input::Attach { socket, name, reply } => {
+                let node = self.host.node_mut();
+                _ = reply.send(node.map_or(Ok(None), |n| self.workers.attach(socket, name, n)));
+            }
+            Input::Membership(reply) => {
+                self.host.node().inspect(|node| _ = reply.send((node.id(), node.view().clone())));
+            }
+            Input::Ask { nodes, question, reply } => self.ask(&nodes, &question, reply),
+            Input::Order(change) => self.host.order(change),
+            Input::Stop => self.begin_to_stop(),
+            Input::Fail(why) => self.fail(why),
+        }
+    }
+
+    fn on_transport_event(&mut self, event: transport::Event) {
+        match event {
+            transport::Event::Link { me, peer, dialed, stream } => {
+                self.links.on_connected(me, peer, dialed, stream, &mut self.host, self.now);
+            }
+            transport::Event::DialFailed { peer } => {
+                self.links.on_dial_failed(peer, &mut self.host)
+            }
+            transport::Event::Pulled { pull, blob } => {
+                if let Some(value) = self.copies.value_of(pull) {
+                    self.copies.on_pulled(value, blob, &mut self.host);
+                } else if let Some(call) = self.calls.caller_of(pull) {
+                    self.clerk().on_part_pulled(call, blob);
+                }
+            }
+            transport::Event::Lacking { pull, value, source, view } => {
+                self.on_lacking(pull, value, source, view)
+            }
+            transport::Event::Question { question, answer } => {
+                // An empty answer reads as none.
+                let question = serde_json::from_slice(&question).ok();
+                answer.send(question.and_then(|q| self.answer(&q)).unwrap_or_default());
+            }
+        }
+    }
+
+    fn on_lacking(&mut self, pull: PullId, value: ValueId, source: NodeId, view: u64) {
+        let Some(node) = self.host.node_mut() else { return };
+        let is_behind = view > node.view().number;
+        if self.copies.value_of(pull).is_some() {
+            node.source_lacks(value, source, view);
+        } else if let Some(call) = self.calls.caller_of(pull)
+            && node.proves_lost(value, source, view)
+        {
+            self.clerk().on_part_lacking(call);
+        }
+        if is_behind {
+            self.host.catch_up();
+        }
+    }
+
+    fn on_registry_reply(&mut self, reply: RegistryReply) {
+        self.host.handle_registry(reply);
+        let Some(node) = self.host.node() else { return };
+        let silent: Vec<_> = self.host.silent_peers().map(|(node, _)| node.to_string()).collect();
+        let advice = report::advice_when_outnumbered(&silent, node.view().members.len());
+        if !replace(&mut self.is_outnumbered, advice.is_some()) {
+            advice.inspect(|advice| warn!("{advice}"));
+        }
+    }
+
+    fn ask(&mut self, nodes: &[NodeId], question: &Question, reply: mpsc::Sender<Answers>) {
+        let me = self.host.node().map(|node| node.id()).filter(|me| nodes.contains(me));
+        let own = me.map(|me| (me, self.answer(question)));
+        let mut peers = peers::among(nodes, &self.host);
+        peers.retain(|peer| Some(peer.node) != me);
+        let ids: Vec<NodeId> = peers.iter().map(|peer| peer.node).collect();
+        let question = serde_json::to_vec(question).expect("questions are plain data");
+        self.transport.ask(peers, question, ANSWER_WITHIN, move |answers| {
+            _ = reply.send(ids.into_iter().zip(answers).chain(own).collect());
+        });
+    }
+
+    fn answer(&mut self, question: &Question) -> Option<Vec<u8>> {
+        // The answer should reflect whatever the asker did before it asked.
+        self.serve_workers();
+        survey::answer(question, &mut self.host, &self.workers, &self.copies, self.now)
+    }
+
+    fn begin_to_stop(&mut self) {
+        let me = self.host.node().map(|node| node.id());
+        self.stop_at.get_or_insert(if me.is_some() { self.now + LEAVE_WITHIN } else { self.now });
+        if let Some(me) = me {
+            self.host.order(Change::Expel(me));
+        }
+    }
+}

@@ -1,0 +1,217 @@
+//! Gives each input to the protocol or the part that it concerns, and the protocol's events to the
+//! parts. No part calls back into this, and only this takes events from the protocol.
+
+mod events;
+mod inputs;
+mod requests;
+
+use std::{
+    io,
+    sync::{Arc, mpsc},
+    time::Duration,
+};
+
+use mio::Events;
+use moorings_protocol::{Host, NodeId, RegistryRequest, Time, View, WorkerId};
+use moorings_shm::{Store, Wake, boottime};
+use moorings_transport::Transport;
+
+use crate::{
+    Config,
+    allocator::Allocator,
+    calls::Calls,
+    clerk::Clerk,
+    copies::Copies,
+    foresight::Foresight,
+    inbox::Input,
+    links::Links,
+    names::Names,
+    poller::{Poller, Source},
+    slack::{self, Slack},
+    workers::Workers,
+};
+
+/// How often anything that waits is looked at again.
+const CHORE_INTERVAL: Duration = Duration::from_millis(20);
+
+const TRIM_INTERVAL: Duration = Duration::from_secs(10);
+
+pub struct Dispatcher {
+    host: Host,
+    transport: Arc<Transport>,
+    registry: mpsc::Sender<RegistryRequest>,
+    links: Links,
+    workers: Workers,
+    calls: Calls,
+    copies: Copies,
+    names: Names,
+    slack: Slack,
+    foresight: Foresight,
+    /// The view that everything outside the protocol has been brought up to.
+    view: Option<Arc<View>>,
+    now: Time,
+    next_chores: Time,
+    next_trim: Time,
+    /// The workers with work, kept only for its allocation.
+    ready: Vec<WorkerId>,
+    is_outnumbered: bool,
+    stop_at: Option<Time>,
+    failure: Option<io::Error>,
+}
+
+impl Dispatcher {
+    pub fn new(
+        config: &Config,
+        host: Host,
+        store: Store,
+        transport: Arc<Transport>,
+        registry: mpsc::Sender<RegistryRequest>,
+        names: Names,
+        poller: Poller,
+    ) -> Self {
+        Self {
+            links: Links::new(transport.clone(), poller.clone()),
+            workers: Workers::new(&config.settings, config.memory_bytes, poller),
+            calls: Calls::new(config.settings.expel_after),
+            copies: Copies::new(Allocator::new(store), transport.clone()),
+            slack: Slack::new(config.slack_limit),
+            foresight: Foresight::new(config.fetch_ahead_limit),
+            view: None,
+            now: boottime(),
+            next_chores: Time::ZERO,
+            next_trim: Time::ZERO,
+            ready: Vec::new(),
+            is_outnumbered: false,
+            stop_at: None,
+            failure: None,
+            host,
+            transport,
+            registry,
+            names,
+        }
+    }
+
+    /// This node's id, once it can answer workers.
+    pub fn joined_as(&self) -> Option<NodeId> {
+        self.host.node().filter(|_| self.workers.has_lease()).map(|node| node.id())
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.stop_at.is_none_or(|at| self.now < at)
+    }
+
+    /// Which of the workers' requests should end a sleep.
+    pub fn wakes_for(&self) -> Wake {
+        if self.host.is_busy() { Wake::Urgent } else { Wake::Anything }
+    }
+
+    /// When the next turn is due, unless something comes in first.
+    pub fn next_turn(&self, wake: Wake) -> Time {
+        if self.links.has_backlog() || self.workers.have_work(wake) {
+            return Time::ZERO;
+        }
+        let is_waiting = self.links.is_waiting()
+            || self.copies.is_waiting()
+            || !self.calls.is_empty()
+            || self.workers.have_a_full_mailbox();
+        let chores = if is_waiting { self.next_chores } else { self.workers.next_look() };
+        let look = self.slack.crowded.then(|| self.now + slack::TICK);
+        let deferred = [look, self.links.next_write(), self.workers.next_wake()];
+        let timers = [self.host.next_tick(), self.stop_at].into_iter().chain(deferred);
+        timers.flatten().fold(chores, Time::min)
+    }
+
+    /// Returns whether the node is crowded, if that has changed.
+    pub fn take_turn(&mut self, events: &Events, inputs: &mpsc::Receiver<Input>) -> Option<bool> {
+        self.tick();
+        for event in events {
+            match event.token().into() {
+                Source::Bell => {}
+                Source::Worker(worker) => self.on_worker_socket(worker),
+                Source::Link(id) => self.on_link_ready(id, event),
+                Source::Fork(id) => self.workers.on_fork_ended(id),
+            }
+        }
+        for input in inputs.try_iter() {
+            self.on_input(input);
+            self.act();
+        }
+        // Whoever waits for what has just come need not wait for the rest of the turn.
+        self.write_to_workers();
+        self.serve_workers();
+        self.evict_spares();
+        if self.next_chores.min(self.workers.next_look()) <= self.now {
+            self.do_chores();
+        }
+        self.tick();
+        if let Some(request) = self.host.poll_registry() {
+            _ = self.registry.send(request);
+        }
+        self.write_to_workers();
+        self.links.write(&mut self.host, self.now);
+        self.workers.wake_those_due(self.now);
+        self.slack.review(self.now).then_some(self.slack.crowded)
+    }
+
+    /// After the last turn.
+    pub fn finish(&mut self) -> io::Result<()> {
+        self.end_membership();
+        self.copies.give_memory_back();
+        self.failure.take().map_or(Ok(()), Err)
+    }
+
+    fn clerk(&mut self) -> Clerk<'_> {
+        let Self { host, calls, workers, copies, names, foresight, view, now, .. } = self;
+        Clerk { host, calls, workers, copies, names, foresight, view: view.as_deref(), now: *now }
+    }
+
+    fn tick(&mut self) {
+        self.now = boottime();
+        self.host.tick(self.now);
+        self.act();
+    }
+
+    fn do_chores(&mut self) {
+        self.next_chores = self.now + CHORE_INTERVAL;
+        for worker in self.workers.look(self.now) {
+            self.expel(worker, "has been silent for too long");
+        }
+        // Backups come before new puts, which would only want backups of their own.
+        let unsaved_bytes = if self.copies.is_waiting() { self.calls.unsaved_bytes() } else { 0 };
+        for value in self.copies.take_without_room() {
+            self.copies.seek(value, unsaved_bytes, &mut self.host);
+            self.act();
+        }
+        self.copies.retry_repairs(self.now, &mut self.host);
+        for (deadline, call) in self.calls.deadlines() {
+            self.clerk().advance(call);
+            if deadline <= self.now {
+                self.clerk().abandon(call);
+            }
+            self.act();
+        }
+        self.links.mend(&self.host, self.now);
+        if self.next_trim <= self.now {
+            self.next_trim = self.now + TRIM_INTERVAL;
+            self.foresight.end_old_samples(self.now);
+            moorings_shm::heap::trim();
+        }
+    }
+
+    /// Makes the room that allocations have missed. It is apart from them because they happen in
+    /// the middle of the protocol's events, when its state is ahead of ours.
+    fn evict_spares(&mut self) {
+        let mut shortfall = self.copies.allocator.take_shortfall();
+        let Some(node) = self.host.node().filter(|_| shortfall > 0) else { return };
+        for value in node.spares() {
+            if shortfall > 0
+                && let Some(bytes) = self.copies.unused_bytes(value)
+                && let Some(node) = self.host.node_mut()
+            {
+                shortfall = shortfall.saturating_sub(bytes);
+                node.evict(value);
+                self.act();
+            }
+        }
+    }
+}

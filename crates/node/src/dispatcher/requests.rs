@@ -1,0 +1,107 @@
+//! What workers ask for, and their going.
+
+use std::{mem::take, time::Duration};
+
+use moorings_ipc::{Request, frame};
+use moorings_protocol::{Misuse, RUN, WorkerId};
+use smallvec::SmallVec;
+
+use super::Dispatcher;
+use crate::{envelope::Envelope, foresight};
+
+impl Dispatcher {
+    pub(super) fn on_worker_socket(&mut self, worker: WorkerId) {
+        if self.workers.has_hung_up(worker) {
+            self.see_off(worker);
+            self.workers.detach(worker);
+        }
+    }
+
+    pub(super) fn expel(&mut self, worker: WorkerId, why: &str) {
+        // This comes first, so that nothing which the worker believes it sent is left unread.
+        self.workers.cut_off(worker, why);
+        self.see_off(worker);
+    }
+
+    /// What it sent before it went still counts.
+    fn see_off(&mut self, worker: WorkerId) {
+        self.serve(worker);
+        self.clerk().remove_worker(worker);
+        self.act();
+    }
+
+    pub(super) fn serve_workers(&mut self) {
+        let mut ready = take(&mut self.ready);
+        ready.extend(self.workers.with_work());
+        ready.drain(..).for_each(|worker| self.serve(worker));
+        self.ready = ready;
+    }
+
+    fn serve(&mut self, worker: WorkerId) {
+        let Some(requests) = self.workers.take_requests(worker) else { return };
+        match requests.and_then(|mut read| self.on_requests(worker, &mut read).map(|()| read)) {
+            Ok(requests) => self.workers.hand_back(worker, requests),
+            Err(Misuse) => self.expel(worker, "wrote garbage"),
+        }
+    }
+
+    fn on_requests(&mut self, worker: WorkerId, read: &mut frame::Reader) -> Result<(), Misuse> {
+        let (mut requests, mut run) = (read.take_each::<Request>(), SmallVec::<[_; RUN]>::new());
+        loop {
+            run.extend(requests.by_ref().take(RUN));
+            if run.is_empty() {
+                return Ok(());
+            }
+            let values = run.iter().flatten().filter_map(|request| Some(request.handle()?.value));
+            self.host.node().inspect(|node| node.expect(values));
+            for request in run.drain(..) {
+                let outcome = self.on_request(worker, request.map_err(|_| Misuse)?);
+                self.act();
+                outcome?;
+            }
+        }
+    }
+
+    fn on_request(&mut self, worker: WorkerId, request: Request) -> Result<(), Misuse> {
+        match (request, self.host.node_mut()) {
+            (Request::Unpin(pin), _) => self.workers.unpin(worker, pin),
+            (Request::Fork, _) => self.workers.pin_for_child(worker)?,
+            (_, None) => {}
+            _ if !self.workers.is_member(worker) => {}
+            (Request::Send { to, handles, body, slack_ms }, Some(node)) => {
+                let (link_delay, wake_ms) = self.slack.share_out(slack_ms);
+                self.workers.tally.handoffs += handles.len() as u64;
+                let first = handles.iter().find(|handle| self.foresight.concerns(handle));
+                let origin = first.and_then(|handle| self.copies.origin(handle.value));
+                let mark = origin.map(|(site, _)| foresight::mark_of(site));
+                node.send(worker, to, handles, Envelope { wake_ms, mark }.seal(body))?;
+                if !link_delay.is_zero() {
+                    self.links.schedule(Duration::ZERO, &mut self.host, self.now);
+                    self.act();
+                    self.links.schedule(link_delay, &mut self.host, self.now);
+                }
+            }
+            (Request::Written { pin, len, sums }, _) => {
+                self.workers.note_written(worker, pin, len, sums)?
+            }
+            (Request::Drop(handle), Some(node)) => {
+                self.foresight.on_drop(&handle);
+                node.drop_handle(worker, handle)?;
+            }
+            (Request::Duplicate(handle), Some(node)) => node.duplicate(worker, handle)?,
+            (Request::Carry(handle), Some(node)) => node.carry(worker, handle)?,
+            (Request::Call(id, call), _) => self.clerk().on_call((worker, id), call)?,
+            (Request::Abandon(id), _) => self.clerk().abandon((worker, id)),
+        }
+        Ok(())
+    }
+
+    pub(super) fn write_to_workers(&mut self) {
+        while let Some((worker, is_full)) = self.workers.write() {
+            if let Some(node) = self.host.node_mut() {
+                node.set_mailbox_full(worker, is_full);
+            }
+            self.act();
+        }
+    }
+}

@@ -7,7 +7,7 @@ use moorings_protocol::{Event, HostEvent, NodeId, View, WorkerId};
 use tracing::{info, warn};
 
 use super::Dispatcher;
-use crate::{envelope::Envelope, peers};
+use crate::{peers, preface::Preface};
 
 impl Dispatcher {
     /// Acts on all that the protocol has asked for. It follows every input to the protocol.
@@ -34,7 +34,7 @@ impl Dispatcher {
         match event {
             Event::Send { .. } => unreachable!("the host puts messages on its links"),
             Event::Deliver { receiver, sender, handles, body } => {
-                let Some((Envelope { wake_ms, mark }, body)) = Envelope::open(&body) else {
+                let Some((Preface { wake_ms, mark }, body)) = Preface::split(&body) else {
                     return;
                 };
                 mark.inspect(|mark| self.clerk().fetch_ahead(receiver, &handles, *mark));

@@ -7,7 +7,7 @@ use moorings_protocol::{Misuse, RUN, WorkerId};
 use smallvec::SmallVec;
 
 use super::Dispatcher;
-use crate::{envelope::Envelope, foresight};
+use crate::{foresight, preface::Preface};
 
 impl Dispatcher {
     pub(super) fn on_worker_socket(&mut self, worker: WorkerId) {
@@ -74,7 +74,7 @@ impl Dispatcher {
                 let first = handles.iter().find(|handle| self.foresight.concerns(handle));
                 let origin = first.and_then(|handle| self.copies.origin(handle.value));
                 let mark = origin.map(|(site, _)| foresight::mark_of(site));
-                node.send(worker, to, handles, Envelope { wake_ms, mark }.seal(body))?;
+                node.send(worker, to, handles, Preface { wake_ms, mark }.before(body))?;
                 if !link_delay.is_zero() {
                     self.links.schedule(Duration::ZERO, &mut self.host, self.now);
                     self.act();

@@ -8,22 +8,22 @@ use crate::foresight::Mark;
 const MARKED: u8 = 0x80;
 
 #[derive(Clone, Copy)]
-pub struct Envelope {
+pub struct Preface {
     /// How long the receiver may be left asleep. Under 128.
     pub wake_ms: u8,
     pub mark: Option<Mark>,
 }
 
-impl Envelope {
-    pub fn seal(self, body: &[u8]) -> Body {
+impl Preface {
+    pub fn before(self, body: &[u8]) -> Body {
         let Some([a, b, c, d]) = self.mark.map(Mark::to_le_bytes) else {
             return Body::concat(&[self.wake_ms], body);
         };
         Body::concat(&[self.wake_ms | MARKED, a, b, c, d], body)
     }
 
-    pub fn open(sealed: &[u8]) -> Option<(Self, &[u8])> {
-        let (&first, rest) = sealed.split_first()?;
+    pub fn split(whole: &[u8]) -> Option<(Self, &[u8])> {
+        let (&first, rest) = whole.split_first()?;
         let wake_ms = first & !MARKED;
         if first & MARKED == 0 {
             return Some((Self { wake_ms, mark: None }, rest));

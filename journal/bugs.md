@@ -497,3 +497,21 @@ Those caches can be turned off only from the environment, and they serve every h
 **That is nearly flat, not flat**: 26 KB a transport between minutes 10 and 60, and 39 KB more in the next six and a half hours. Neither the hour nor the exchange's wait has been measured again.
 A pull that is alone needs no handshake, as before. One that overlaps another from the same peer needs one if none has overlapped for 30 s, and so does a long one after as long a rest.
 (`connections_that_only_a_burst_needed_are_closed_and_one_stays_warm`)
+
+## What a second reader found in the faster put and in fetching ahead
+
+All four were found by reading, and each has a test that failed before its cure.
+
+| what happened | why | cure |
+| --- | --- | --- |
+| **A node could hang for good** during a put of over 4 MiB. | Serving it borrowed the writer's progress twice in one statement. If the node's loop began to wait for the lock between the two, each waited for the other. Shorter values are served on the loop's own thread. | One borrow. |
+| A garbage worker could make its node panic. | A new allocation first gives room to older ones. That could begin a put under the new call's own id, which was then overwritten, so the protocol had a copy that the node lacked. We reproduced it without backups. | The id is checked afterwards. |
+| Eight writers that stopped in mid-copy held up every other short pull between two hosts for 4.7 s. | Each kept a connection for 5 s, where it had been 1 s. | 1 s again. |
+| One message made a store of 16 MiB fetch 18 MiB ahead, where half the store is the limit. | Each handle was weighed before any of them had its room. | They are weighed together. |
+
+The hang is rare: a test with one writer in a tight loop did not meet it in 2 s, and with four writers it did in both runs. The likely reason is that a writer spins for a while before it shuts readers out.
+(`a_writer_that_reports_just_as_requests_arrive_is_never_stuck`, `in_a_call_that_has_the_id_of_a_put_that_waits_for_room`,
+`writers_that_stop_half_way_do_not_keep_every_connection_for_long`, `the_handles_of_one_message_together_fill_at_most_half_a_store`)
+
+Two probes found nothing. Puts that time out on a full store leave no byte behind (`puts_that_give_up_just_as_room_comes_free_leave_nothing`). And 14 workers that put without a break were paused 210 times,
+and then killed or expelled: all 1,078 values read were right, and every value was freed. The hosts of the seven that stayed paused kept 25 MB until those were killed, since a paused writer may yet write to its room.

@@ -206,7 +206,10 @@ The proxy holds back a whole read, so the place "in the first chunk" could stop 
 | has delivered a chunk | fails: the pull never ends |
 
 With 12 copies at once on one core, the old test and the new both passed 120 times of 120. With 40, the old one lost its race in 2 runs of 240. The new one has no such race,
-but overran its second once, and that limit was left as it is. **This is the author's account, and awaits a second reader.**
+but overran its second once, and that limit was left as it is.
+
+**A second reader's verdict: stricter.** The four places, the size, the limit and the check of the bytes are as before, and the clock now also covers the wait for the first source.
+`passed() > place` implies the old `passed() > 0`. With the failover broken so that nobody else is asked once a reply has begun, the test failed.
 
 ## Two things that the model's oracle demanded, and nothing promises
 
@@ -250,3 +253,15 @@ and so on for each keeper that may have been replaced. Two earlier versions of t
 On 62 older and shorter records, with 3,795 such waits and losses that they explained, the rules for fetches and tickets found one violation more. In run 3 on separate machines, on `6ad4143`, an unpickling returned
 10.3 s after a one-way cut of its backup had healed. That was 25.3 s after the cut began, which is when TCP would next have retransmitted. Runs 5 and 6 have nothing like it, and on `a10a458`,
 with packets dropped in a network namespace for 5 to 18 s, tickets worked within 0.3 s of each of 16 heals. Eight new runs of 180 s on 6 nodes were clean.
+
+**A second reader's verdict: nowhere weaker.** This is from comparing the old rules with the new, and no record was judged again. Each new excuse is the old one with a further condition:
+a ticket's two spans lie inside the old one, `may_have_expelled` implies `may_expel`, and the test of a fetch's dates is the same one rearranged. A fault's end is the least of more
+candidates than before, so it can only come sooner. A slow call's first 10 s are judged as they were. A drain has the same 60 s, and its failure is still a violation.
+
+## The vandal's new call (`crates/cli/tests/client/vandal.rs`)
+
+`AllocateAndPut` took the place of about a quarter of the vandal's plain allocations. No limit, seed or check changed. **A second reader found it a little weaker, from reading.** Such an allocation counts as unwritten, and the
+vandal hardly ever said that it had written one. So later puts of that pin could not be saved either, and it had fewer real handles to misuse. It now finishes 15 of 16 of them.
+
+The second call's id also never met one of the vandal's own, which it now does one time in 16. But the vandal never fills the store, so it can't find [the panic that such an id caused](bugs.md#what-a-second-reader-found-in-the-faster-put-and-in-fetching-ahead).
+That has a test of its own. These two changes await a reader in their turn.

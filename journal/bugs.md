@@ -447,8 +447,8 @@ new owner reckoned from its own coming. That view number now travels with the ga
 
 ## What a second reader found in those cures
 
-Each has a trap in [`revivals.rs`](../crates/protocol/tests/traps/revivals.rs), `pairs.rs` or `gaps.rs`, or a test in `views.rs`, which was seen to fail without its cure.
-So has each bug in the three sections above. None of these gives wrong bytes, and all but the last need two losses.
+Each has a trap in [`revivals.rs`](../crates/protocol/tests/traps/revivals.rs), `pairs.rs`, `gaps.rs` or `failover.rs`, or a test in `views.rs`, which was seen to fail without its cure.
+So has each bug in the three sections above. None of these gives wrong bytes, and all but the last two need two losses.
 
 | what happened | found by | cure |
 | --- | --- | --- |
@@ -457,11 +457,13 @@ So has each bug in the three sections above. None of these gives wrong bytes, an
 | After a value had been lost and come back, a new reusable ticket for it raised `HandleExpired` on other hosts, until its maker's next window. The refusal of late loads had just spread this from containers to all values. | Reading | Making one waits for the owner, only if the group has changed owners. |
 | A reusable ticket raised `HandleExpired` while its value was lost, and so told its user to give up. Both oracles excused that. | Reading, and then 3 walks in 10,000 | `ValueLost`, as for an open ticket. |
 | A keeper had returned, and the gap waited only for a silent host's report. Its owner was drained, and the next knew nothing of the return, so an ended ticket said `ValueLost` for ever. | Reading | The gap itself says whether it has been filled. |
+| A load that was in time got a value with one copy. A drained owner, which had not heard of its relief, then freed it for a cancel, and a backup that had not heard either obeyed. | One walk in 40,000, with all the groups of three nodes | A load waits for the backups while they have yet to confirm an inventory. |
 | Groups that share keepers now share their next one, and the choice could fall to the node that had left. The other was then left with two different backups for its puts, not three. | Reading | The node that can still put chooses. |
 
 For the first, we began by keeping the container until its witness had confirmed too. An old trap refused that: a silent witness must delay no free. Nor is it needed.
 Once the backups have heard, only a third loss leaves anybody to return with the container. We also kept it while a new owner corrects a witness, and took that out when no trap could
 tell the difference: that witness holds the contents until it has been corrected.
+Another 150,000 walks found a way round that cure: if the backup was expelled before it confirmed, the lone owner's inventory counted as confirmed at once. The ticket's end must now be recorded in the view first.
 
 The cure for the fourth was wrong twice. Taking any ticket's entry as proof of loss gave `ValueLost` with no fault at all, when an addressee's add arrived after the free: a small search found that.
 And postponing the answer only during a gap forgot that a lost value can pass to an owner who has none (seed 6651, `--ambush --plots`).

@@ -227,6 +227,9 @@ where the limit ends. It is still a little kind, since it can't tell a value tha
 That reader also made both oracles **stricter**, which awaits a reader in its turn. They excused `HandleExpired` for any reusable ticket whose value had ever been lost, though the promises say that lost hosts
 don't explain it. The model now excuses it only after a third upset, and the simulator only if the contents are forfeit or the gap was given up. A walk that passes 10,000 steps now fails.
 
+One trap was changed, and **awaits a reader too**. `the_old_owner_cannot_say_that_a_valid_ticket_has_expired` began with a load that ended before any backup knew of the failover, and such a load now waits.
+It has five nodes in place of three, so that the new backup can know while the asker does not. The rest is as it was, and it still fails if an owner's "no" does not wait for its backups.
+
 ## The check's judge, made stricter by a third auditor
 
 These were written from the promises and the documents alone. No load, timing or seed changed, and each rule has a case in `tests/test_check_judge.py`.

@@ -14,15 +14,16 @@ pub(super) struct Mirroring {
     value: Option<ValueId>,
     backups: Vec<NodeId>,
     witnesses: BTreeSet<NodeId>,
-    /// A ticket that has ended, which the view has yet to show.
-    unrecorded: Option<TicketId>,
+    /// The ticket that this ends, and whether the view has yet to show that.
+    ended: Option<TicketId>,
+    is_unrecorded: bool,
     /// What to say, and to whom, once it is.
     then: Option<(NodeId, Message)>,
 }
 
 impl Mirroring {
     fn is_backed_up(&self) -> bool {
-        self.backups.is_empty() && self.unrecorded.is_none()
+        self.backups.is_empty() && !self.is_unrecorded
     }
 }
 
@@ -36,8 +37,15 @@ impl Node {
         let (token, backups) = (self.new_token(), self.backups_of(group));
         self.tell_backups(group, &inventory(token));
         let witnesses = BTreeSet::new();
-        let mirroring =
-            Mirroring { group, value: None, backups, witnesses, unrecorded: None, then };
+        let mirroring = Mirroring {
+            group,
+            value: None,
+            backups,
+            witnesses,
+            ended: None,
+            is_unrecorded: false,
+            then,
+        };
         self.mirrorings.insert(token, mirroring);
         self.end_mirroring_if_confirmed(token);
     }
@@ -64,19 +72,22 @@ impl Node {
         for witness in &witnesses {
             self.tell(*witness, Message::WitnessTicket { token: Some(token), value, op });
         }
-        let mut unrecorded = None;
+        let (mut ended, mut is_unrecorded) = (None, false);
         if let TicketOp::Spend(id) = op {
             // An old backup could bring it back, and so could a witness that has yet to report.
             let is_out_of_reach =
                 self.is_alone_in(group) || (is_container && self.ledgers[&group].rebuilding);
             let needs_record = is_out_of_reach && !self.settings.has(Flaw::SpendAlone);
-            unrecorded = (needs_record && self.view.can_record_spent(group, id)).then_some(id);
-            self.awaits_view |= unrecorded.is_some();
+            (ended, is_unrecorded) =
+                (Some(id), needs_record && self.view.can_record_spent(group, id));
+            self.awaits_view |= is_unrecorded;
             self.apply_ticket_op(value, op);
         }
         let value = Some(value);
-        self.mirrorings
-            .insert(token, Mirroring { group, value, backups, witnesses, unrecorded, then });
+        self.mirrorings.insert(
+            token,
+            Mirroring { group, value, backups, witnesses, ended, is_unrecorded, then },
+        );
         self.end_mirroring_if_confirmed(token);
     }
 
@@ -111,8 +122,14 @@ impl Node {
             if !new_keepers.contains(&m.group) {
                 return true;
             }
-            (m.backups, m.unrecorded, m.then) = (Vec::new(), None, None);
-            !m.witnesses.is_empty() && view.groups.get(&m.group).is_some_and(|g| g.owner() == me)
+            let Some(group) = view.groups.get(&m.group).filter(|g| g.owner() == me) else {
+                return false;
+            };
+            // With no backup left, no inventory will tell anyone of a ticket's end.
+            m.is_unrecorded = m.ended.is_some() && view.backups && group.backups().is_empty();
+            self.awaits_view |= m.is_unrecorded;
+            (m.backups, m.then) = (Vec::new(), None);
+            !m.witnesses.is_empty() || m.is_unrecorded
         });
     }
 
@@ -120,7 +137,8 @@ impl Node {
     pub(super) fn review_mirrorings(&mut self) {
         for mirroring in self.mirrorings.values_mut() {
             mirroring.witnesses.retain(|witness| self.view.members.contains_key(witness));
-            mirroring.unrecorded.take_if(|id| !self.view.can_record_spent(mirroring.group, *id));
+            let can_record = |id| self.view.can_record_spent(mirroring.group, id);
+            mirroring.is_unrecorded &= mirroring.ended.is_some_and(can_record);
         }
         for token in self.mirrorings.keys().copied().collect::<Vec<_>>() {
             self.end_mirroring_if_confirmed(token);
@@ -136,7 +154,8 @@ impl Node {
     }
 
     pub(super) fn spends_to_record(&self) -> impl Iterator<Item = Change> {
-        self.mirrorings.values().filter_map(|m| Some(Change::Spend(m.group, m.unrecorded?)))
+        let unrecorded = self.mirrorings.values().filter(|m| m.is_unrecorded);
+        unrecorded.filter_map(|m| Some(Change::Spend(m.group, m.ended?)))
     }
 
     fn witnesses_to_confirm(&self, value: ValueId, is_container: bool) -> BTreeSet<NodeId> {

@@ -243,7 +243,8 @@ impl Node {
             _ => Fate::Gone,
         };
         let answer = Message::Answer { token, fate };
-        if alive && matches!(op, TicketOp::Check(_)) {
+        // Until a backup has this owner's inventory, it may yet obey the last owner's `Free`.
+        if alive && matches!(op, TicketOp::Check(_)) && !self.awaits_inventory(group) {
             return self.tell(from, answer);
         }
         // Even a plain no waits for the backups: one may have taken over, and still have the value.

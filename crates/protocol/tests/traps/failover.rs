@@ -43,13 +43,18 @@ fn the_old_owner_cannot_free_from_its_stale_list() {
 
 #[test]
 fn the_old_owner_cannot_say_that_a_valid_ticket_has_expired() {
-    let (mut k, [o, b, a]) = cluster();
+    let (mut k, [o, b, a, c, _d]) = cluster();
     let v = k.put_for(o, a);
     let first = k.issue(a, TicketKind::Reusable, v);
-    // Only B knows that it has taken over. It loads the handle, and makes a ticket of its own.
+    // Only B and its new backup know that it has taken over. It loads the handle, and makes a ticket.
     k.expel(o);
     k.install(b);
     k.begin(b, Op::Load(first.clone()));
+    let backup = WorkerId { node: k.view().group_of(v.value).unwrap().backups()[0], ..c };
+    assert_ne!(backup, a);
+    k.install(backup);
+    k.deliver(b, backup);
+    k.deliver(backup, b);
     let second = k.ticket(b, TicketKind::Reusable, v);
     k.begin(b, Op::Issue(second.clone(), None));
     // A lets go, so the old owner frees its copy, and then A asks it about B's ticket.
@@ -151,4 +156,21 @@ fn a_value_is_short_of_a_backup_until_the_one_that_would_take_over_has_it() {
     assert!(k.node(o.node).listing(v.value).unwrap().under_replicated);
     k.settle();
     assert!(!k.node(o.node).listing(v.value).unwrap().under_replicated);
+}
+
+#[test]
+fn a_load_waits_until_the_backup_has_stopped_obeying_a_drained_owner() {
+    let (mut k, [o, b, c]) = cluster();
+    let v = k.put(o, &[]);
+    let ticket = k.issue(o, TicketKind::Reusable, v);
+    k.drop(o, v);
+    k.step(Step::Drain(o.node));
+    k.settle();
+    [Step::Propose(o.node), Step::Commit].into_iter().for_each(|step| k.step(step));
+    k.install(b);
+    k.begin(b, Op::Load(ticket.clone()));
+    k.begin(o, Op::Cancel(ticket));
+    k.deliver(o, c);
+    assert_eq!((k.result(b), k.copies(v)), (None, vec![b.node]));
+    k.assert_last_holder(b, v);
 }

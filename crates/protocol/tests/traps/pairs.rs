@@ -81,3 +81,21 @@ fn a_cancel_that_a_new_backup_has_not_confirmed_frees_no_contents() {
     assert_eq!(k.call(a, Op::Load(ticket)), Ok(Outcome::Nothing));
     assert_whole(&mut k, a, &nest);
 }
+
+#[test]
+fn nor_does_one_whose_backup_was_expelled_before_it_could() {
+    let (mut k, [o, b], ticket, nest) = pair_with_nest();
+    k.begin(o, Op::Cancel(ticket.clone()));
+    k.expel(b);
+    k.install(o);
+    let a = join(&mut k);
+    k.settle_only(|step| !matches!(step, Step::Deliver(from, _) if *from == o.node));
+    while let Some(step) = k.tidying_steps().pop() {
+        k.step(step);
+    }
+    k.expel(o);
+    k.step(Step::Return(b.node));
+    catch_up(&mut k);
+    assert_eq!(k.call(a, Op::Load(ticket)), Ok(Outcome::Nothing));
+    assert_whole(&mut k, a, &nest);
+}

@@ -268,3 +268,15 @@ vandal hardly ever said that it had written one. So later puts of that pin could
 
 The second call's id also never met one of the vandal's own, which it now does one time in 16. But the vandal never fills the store, so it can't find [the panic that such an id caused](bugs.md#what-a-second-reader-found-in-the-faster-put-and-in-fetching-ahead).
 That has a test of its own. These two changes await a reader in their turn.
+
+## Contents that waited for a backup which their put had gone round
+
+`test_every_promise_holds[pauses]` failed once on `86d0fcc`: a value was freed 11.7 s past its deadline. It had been put inside a container while its host's links were being delayed. That put
+took 0.6 s, so it tried other backups, and one of the owner's backups was paused 28 ms before it returned. The container was freed on time. The value inside went when that host resumed.
+
+A backup must hold the contents before it says that it has the container, and only a host itself can give up what it holds. So a host that falls silent between the two keeps them, and the put must
+still go round it. Asking the backups for the bytes first, and giving the contents to just one, would narrow that window and could not close it. The promise lets a value wait for a silent host that *may hold* it,
+but the judge knew only of the backup that won. (`a_backup_that_a_put_went_round_holds_the_contents_until_it_hears`)
+
+**So the judge is now more lenient in one case.** Contents may wait for one of the putting host's backups, if their container's put took 0.1 s or more, and that host's trouble overlapped the put or began within a second of it.
+A host that was already paused does not count. The test's limits, timing, load and seed are unchanged, and the kept record was judged again, not run again.

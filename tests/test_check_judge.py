@@ -191,3 +191,26 @@ def test_a_listed_fault_with_no_end_is_over_once_a_worker_connects(violations, k
     if kind == "drain":
         faults.append(Fault("stop-node", 15, hosts=[1], slack_s=2))
     assert violations(events, faults) == ["put NotSaved"] * (not explained)
+
+
+@pytest.mark.parametrize(
+    ("took_s", "host", "start", "listed_at", "late"),
+    [
+        (0.6, 2, 30.5, 70, False),
+        (0.6, 2, 30.5, 76, True),
+        (0.05, 2, 30.02, 70, True),
+        (0.6, 3, 30.5, 70, True),
+        (0.6, 2, 29.5, 70, True),
+        (0.6, 2, 32, 70, True),
+    ],
+)
+def test_contents_may_wait_only_for_a_backup_that_their_containers_put_went_round(
+    violations, took_s, host, start, listed_at, late
+):
+    done = 30 + took_s
+    made = [[29, "make", INNER, []], [29, "saved", INNER, "v2", 29], [30, "make", KEY, [INNER]]]
+    made += [[done, "saved", KEY, "v1", 30], [done, "drop", INNER], [done, "drop", KEY]]
+    listings = [listed(5, {"n0 n1": ["a"], "n0 n2": ["b"]}), listed(31, {"n0 n1": ["v1", "v2"]})]
+    events = {0: made, 1: [*listings, listed(listed_at, {"n0 n1": ["v2"]})]}
+    pause = Fault("pause-host", start, start + 29, [host])
+    assert violations(events, [pause]) == ["still listed"] * late

@@ -43,6 +43,7 @@ class Value:
     last_used: float
     hosts: set[int]  # where it was held
     id: str | None = None
+    saved: float = inf
     inner: list[str] | None = None
     relayed: bool = False
     carried_far: bool = False  # relayed with its bytes, through hosts that weren't recorded
@@ -317,7 +318,8 @@ class Reader:
         self.worker.holds[key] += 1
 
     def on_saved(self, at: float, key: str, id: str, began: float) -> None:
-        self.use(at, key).id = id
+        value = self.use(at, key)
+        value.id, value.saved = id, at
         self.worker.last_success = began + self.correction_s
 
     def on_hold(self, at: float, key: str) -> None:

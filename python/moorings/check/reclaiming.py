@@ -9,7 +9,7 @@ from math import inf
 import numpy
 
 from . import values
-from .causes import EXPELLED_BY_S, RECLAIM_S, SETTLE_S, WAITS, Causes
+from .causes import EXPELLED_BY_S, RECLAIM_S, SETTLE_S, WAITS, Causes, Trouble
 from .crowd import LIFE_S
 from .history import History, Ticket, Value, Worker
 from .load import RELAY_NOTE_S
@@ -21,6 +21,8 @@ IDLE_AFTER_S = 10
 PAGE_BYTES = 4096
 RELAY_STUCK_S = 90  # the longest that a relay can wait for a worker that then turns out to be gone
 BACKLOG_S = 10  # for a worker to catch up with its messages
+GO_ROUND_AFTER_S = 0.1  # a put that has waited this long tries another backup too
+LET_GO_S = 1  # for a backup that was not needed to hear so, and to answer
 
 Finding = tuple[float, str]
 
@@ -64,6 +66,21 @@ class Reclaiming:
                 inner = history.values[key]
                 self.released[inner] = max(self.released[inner], self.released[outer])
                 self.deadline[inner] = max(self.deadline_of(inner), self.deadline[outer])
+                for trouble in self.backups_gone_round(outer):
+                    if trouble.start < self.deadline[inner]:
+                        limit = trouble.silent_until + RECLAIM_S
+                        self.deadline[inner] = max(self.deadline[inner], limit)
+
+    def backups_gone_round(self, container: Value) -> Iterator[Trouble]:
+        """A slow put tries other backups, and one may fall silent while it holds the contents."""
+        began, ended = container.born, min(container.saved, container.last_used)
+        if ended - began >= GO_ROUND_AFTER_S:
+            for host in self.causes.backups_of({values.owner_of(container.key)}, began, ended):
+                for trouble in self.causes.on_host[host]:
+                    # One that was wholly silent before the put began can't have got them.
+                    could_hear = began <= trouble.start or trouble.fault.kind != "pause-host"
+                    if could_hear and trouble.start <= ended + LET_GO_S and began <= trouble.end:
+                        yield trouble
 
     def depth(self, value: Value) -> int:
         inner = (self.history.values[key] for key in value.inner or [])

@@ -37,6 +37,21 @@ fn a_put_goes_round_a_silent_backup() {
 }
 
 #[test]
+fn a_backup_that_a_put_went_round_holds_the_contents_until_it_hears() {
+    let (mut k, [o, b, a]) = cluster();
+    let inner = k.put_for(a, o);
+    k.begin(o, Op::Put(vec![inner]));
+    let first = if k.owed_steps().contains(&Step::Deliver(o.node, b.node)) { b } else { a };
+    k.settle_only(|step| !matches!(step, Step::Pull { .. }));
+    k.step(Step::Timer(o.node));
+    k.settle_without(first);
+    k.handles(o).into_iter().for_each(|handle| k.drop(o, handle));
+    k.settle_without(first);
+    assert!(k.listed(inner).contains(&(first.node, Holder::Contained)));
+    k.assert_all_freed();
+}
+
+#[test]
 fn a_put_into_full_stores_says_why_it_waited() {
     let (mut k, [o, _b, _a]) = cluster();
     k.begin(o, Op::Put(Vec::new()));

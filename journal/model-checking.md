@@ -53,7 +53,8 @@ once every member has cut them off. We expected to have to normalise the protoco
 
 There are 65, with 109 million states in all. With fewer than 16 cores only the small ones run, which are
 about 5 million states. `MODEL_THREADS` overrides the number of cores. All of them together took 1,150 s of CPU time
-and 2.4 GB, which was 313 s on 8 busy cores. We have not timed them on an idle machine.
+and 2.4 GB, which was 313 s on 8 busy cores. We have not timed them on an idle machine. More have been added since that count, and so have
+[random walks](random-walks.md). The whole then took 318 s on 12 busy cores.
 
 `crates/model/tests/checks.rs` explains the starts. Node 1 owns the value and node 2 backs it up.
 `AT_OWNER` and `AT_THIRD` are three nodes, and say where the first holder is.
@@ -144,6 +145,17 @@ nothing. They ran before the rule that refuses a load a container that a host ha
 | links that resume | `sends: [2, 1], breaks: 2, half_writes: 1` | 3,366,409 | 20 s |
 | membership and silence | `joined(3), ticks: 14, pauses: 1, pauses_before: 2` | 21,077,808 | 46 s |
 
+Six ran again on 12 threads, after [the latest cures](bugs.md#what-a-second-reader-found-in-those-cures), and found nothing. The rest did not.
+
+| start and bounds | states | time |
+| --- | ---: | ---: |
+| `AT_THIRD, issues: 1, loads: 2, cancels: 1, expulsions: 1` | 6,026,908 | 8 s |
+| `Nest, fetches: 1, sends: 1, expulsions: 2` | 25,296,543 | 43 s |
+| `AT_OWNER, carries: 1, sends: 2, fetches: 1, exits: 1, expulsions: 1` | 11,115,207 | 21 s |
+| `InOpenTicket, expulsions: 2, returns: 1, loads: 1` | 15,178,673 | 22 s |
+| `Nest, expulsions: 2, returns: 1` | 21,838,119 | 41 s |
+| `AT_THIRD, drains: 1, tidying: true, sends: 1, expulsions: 1` | 12,393,638 | 22 s |
+
 Several other searches were stopped unfinished, and so prove nothing. Among them were a nest
 with a drain, a nest with two expulsions, a return and a fetch, and reusable tickets with a return.
 
@@ -196,7 +208,7 @@ the bounds here allow.
 
 ## What is not covered
 
-- More than four members, three handoffs or two expulsions in a run, and messages with several handles.
+- More than four members, three handoffs or two expulsions in a run, which only [the walks](random-walks.md#campaigns) sample, and messages with several handles.
 - Pulls take one step, so none ends after its source has been replaced. Range fetches are the daemon's.
 - The three models are separate: no check has handles, broken connections and leases together.
 - A run that goes round in a circle for ever would not be noticed, unless it is a timer or a redial.

@@ -267,7 +267,10 @@ candidates than before, so it can only come sooner. A slow call's first 10 s are
 vandal hardly ever said that it had written one. So later puts of that pin could not be saved either, and it had fewer real handles to misuse. It now finishes 15 of 16 of them.
 
 The second call's id also never met one of the vandal's own, which it now does one time in 16. But the vandal never fills the store, so it can't find [the panic that such an id caused](bugs.md#what-a-second-reader-found-in-the-faster-put-and-in-fetching-ahead).
-That has a test of its own. These two changes await a reader in their turn.
+That has a test of its own.
+
+**An auditor's verdict on those two changes: no weaker**, from reading the test. No check, limit or seed changed, and every kind of request is still made. One such put in 16 is still left unfinished, and stray
+`Written` requests are sent as before. The extra draws do give each seed another sequence of requests.
 
 ## Contents that waited for a backup which their put had gone round
 
@@ -280,3 +283,14 @@ but the judge knew only of the backup that won. (`a_backup_that_a_put_went_round
 
 **So the judge is now more lenient in one case.** Contents may wait for one of the putting host's backups, if their container's put took 0.1 s or more, and that host's trouble overlapped the put or began within a second of it.
 A host that was already paused does not count. The test's limits, timing, load and seed are unchanged, and the kept record was judged again, not run again.
+
+**An auditor's verdict: the judge was wrong, and the new rule was wider than it need be.** The auditor had not read the implementation.
+
+- **The record fits.** The put took 0.605 s, which is four delayed hops to its first backup. The paused host was another of that owner's backups, and the put had had 0.5 s in which to ask it.
+  The value was listed until 1 s before that host resumed, and gone 1 s after. No worker but its maker ever had a handle to it or to its container.
+- **The one other suspect is cleared.** The container also had a reusable ticket, made and cancelled during the pause. With a host paused *before* the put, 12 of 12 such contents were freed within 4 s.
+  With no ticket, and a backup paused while it pulled a large container, the contents waited, and went within 1.5 s of its return. The record itself does not name a value's holders, so this is inference.
+- **The promise allows it.** That host had a copy of the container under way, and so may hold what is inside. Nobody else can know that it does not.
+- **The rule is now narrower.** It had also excused a host that was dead or cut off from the owner before the put began, one that was cut off only from others, and one that had briefly lost only the registry.
+  None of those can both have heard the put and be silent to its owner. On separate machines, "before" now allows for the doubt in a fault's time.
+  Of that record's 5,069 values, just this one gets a later deadline.

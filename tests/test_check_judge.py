@@ -214,3 +214,23 @@ def test_contents_may_wait_only_for_a_backup_that_their_containers_put_went_roun
     events = {0: made, 1: [*listings, listed(listed_at, {"n0 n1": ["v2"]})]}
     pause = Fault("pause-host", start, start + 29, [host])
     assert violations(events, [pause]) == ["still listed"] * late
+
+
+@pytest.mark.parametrize(
+    ("fault", "late"),
+    [
+        (Fault("cut", 30.5, 60, [2]), False),
+        (Fault("cut", 29.5, 60, [2]), True),
+        (Fault("cut", 29.5, 60, [2], one_way="out"), False),
+        (Fault("cut", 30.5, 60, [2], others=[3]), True),
+        (Fault("kill-node", 30.5, 60, [2]), False),
+        (Fault("kill-node", 29.5, 60, [2]), True),
+        (Fault("cut-registry", 30.5, 50, [2]), True),
+    ],
+)
+def test_such_a_backup_must_have_heard_the_put_and_then_been_silent(violations, fault, late):
+    made = [[29, "make", INNER, []], [29, "saved", INNER, "v2", 29], [30, "make", KEY, [INNER]]]
+    made += [[30.6, "saved", KEY, "v1", 30], [30.6, "drop", INNER], [30.6, "drop", KEY]]
+    listings = [listed(5, {"n0 n1": ["a"], "n0 n2": ["b"]}), listed(31, {"n0 n1": ["v1", "v2"]})]
+    events = {0: made, 1: [*listings, listed(60, {"n0 n1": ["v2"]})]}
+    assert violations(events, [fault]) == ["still listed"] * late

@@ -13,6 +13,7 @@ from .causes import EXPELLED_BY_S, RECLAIM_S, SETTLE_S, WAITS, Causes, Trouble
 from .crowd import LIFE_S
 from .history import History, Ticket, Value, Worker
 from .load import RELAY_NOTE_S
+from .proxy import blocks
 from .worker import DRAFT_BYTES
 
 POOL_SHARE = 0.1
@@ -75,11 +76,16 @@ class Reclaiming:
         """A slow put tries other backups, and one may fall silent while it holds the contents."""
         began, ended = container.born, min(container.saved, container.last_used)
         if ended - began >= GO_ROUND_AFTER_S:
-            for host in self.causes.backups_of({values.owner_of(container.key)}, began, ended):
+            owner = values.owner_of(container.key)
+            for host in self.causes.backups_of({owner}, began, ended):
                 for trouble in self.causes.on_host[host]:
-                    # One that was wholly silent before the put began can't have got them.
-                    could_hear = began <= trouble.start or trouble.fault.kind != "pause-host"
-                    if could_hear and trouble.start <= ended + LET_GO_S and began <= trouble.end:
+                    fault = trouble.fault
+                    # One that could not hear the owner when the put began can't have got them.
+                    deaf = trouble.fatal or fault.kind == "pause-host" or blocks(fault, owner, host)
+                    if deaf and fault.start + fault.slack_s < began:
+                        continue
+                    in_time = trouble.start <= ended + LET_GO_S and began <= trouble.silent_until
+                    if in_time and trouble.hides_from(owner):
                         yield trouble
 
     def depth(self, value: Value) -> int:

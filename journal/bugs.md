@@ -517,3 +517,8 @@ The hang is rare: a test with one writer in a tight loop did not meet it in 2 s,
 
 Two probes found nothing. Puts that time out on a full store leave no byte behind (`puts_that_give_up_just_as_room_comes_free_leave_nothing`). And 14 workers that put without a break were paused 210 times,
 and then killed or expelled: all 1,078 values read were right, and every value was freed. The hosts of the seven that stayed paused kept 25 MB until those were killed, since a paused writer may yet write to its room.
+
+## Seed 86255: a ticket with no value, for ever
+
+One of 100,000 with `--ambush --plots`. A host returned with a ticket that had been withdrawn. The owner called its copy unwanted, but could not yet let it forget the ticket, since a new backup was cut off.
+All three keepers were then lost. The host took over, believed its own old ticket, and kept a record with no bytes until somebody cancelled it. A host now forgets a value's tickets with its copy.

@@ -250,6 +250,7 @@ impl Node {
     }
 
     fn abandon_stranded(&mut self, value: ValueId) {
+        self.forget_stranded_tickets(value);
         self.copies.entry(value).and_modify(|copy| copy.stranded = false);
         self.copies_to_review.push(value);
     }

@@ -91,6 +91,13 @@ impl Node {
         }
     }
 
+    /// The value has been freed, or its keepers have it and its tickets. These could only mislead.
+    pub(super) fn forget_stranded_tickets(&mut self, value: ValueId) {
+        if let Some(stranded) = self.stranded_tickets.get_mut(&value.group()) {
+            stranded.tickets.retain(|(handle, ..)| handle.value != value);
+        }
+    }
+
     pub(super) fn on_offer_tickets(
         &mut self,
         from: NodeId,

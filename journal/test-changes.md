@@ -224,11 +224,24 @@ but overran its second once, and that limit was left as it is.
 ticket must still be spent if none of its values was ever lost. The second was **weaker than it need be, and is repaired**: it also excused a value whose new owner had already acted on its inventory,
 where the limit ends. It is still a little kind, since it can't tell a value that was freed from one that was merely in a message or in a ticket that two were loading.
 
-That reader also made both oracles **stricter**, which awaits a reader in its turn. They excused `HandleExpired` for any reusable ticket whose value had ever been lost, though the promises say that lost hosts
+That reader also made both oracles **stricter**. They excused `HandleExpired` for any reusable ticket whose value had ever been lost, though the promises say that lost hosts
 don't explain it. The model now excuses it only after a third upset, and the simulator only if the contents are forfeit or the gap was given up. A walk that passes 10,000 steps now fails.
 
-One trap was changed, and **awaits a reader too**. `the_old_owner_cannot_say_that_a_valid_ticket_has_expired` began with a load that ended before any backup knew of the failover, and such a load now waits.
+One trap was changed. `the_old_owner_cannot_say_that_a_valid_ticket_has_expired` began with a load that ended before any backup knew of the failover, and such a load now waits.
 It has five nodes in place of three, so that the new backup can know while the asker does not. The rest is as it was, and it still fails if an owner's "no" does not wait for its backups.
+
+**A third reader's verdicts** on those, and on every other test of the protocol that changed with them:
+
+| change | verdict |
+| --- | --- |
+| The model's excuse for `HandleExpired` | Stricter. It is the old excuse, now withheld from a valid reusable ticket too. It is still kinder than the promises, since any third loss or drain restores it. |
+| The simulator's | Stricter. It is the same for an open ticket, and the old one with a further condition for the others. |
+| The excuse for a revived value | Stricter. It has one more condition, and a value that it no longer covers must have two copies. It takes the owner's word, but a false word already fails the check of copies. |
+| The trap with five nodes | As strict. The asker still has the old view when it asks, and the last assertion is the same. With the "no" sent at once, it failed with `Expired for no cause`. |
+| Helpers moved from `gaps.rs` and `witnesses.rs` | The same steps and assertions. |
+| The walks of `everything_at_random` | **Weaker, and repaired.** Three had gone from 20,000 walks to 15,000. Two had been replaced: a listed nest by a carried one, and a pair with one drain by one with two, which earns the excuse of a third upset sooner. All five are back at 20,000, beside the new ones, and passed at the first try. The two are back among the largest bounds as well, where they were not run. |
+
+The walks also choose their steps differently, so each seed is another walk than it was. [That helps with some flaws and hurts with others](random-walks.md#how-good-they-are), and was left.
 
 ## The check's judge, made stricter by a third auditor
 

@@ -524,3 +524,16 @@ and then killed or expelled: all 1,078 values read were right, and every value w
 
 One of 100,000 with `--ambush --plots`. A host returned with a ticket that had been withdrawn. The owner called its copy unwanted, but could not yet let it forget the ticket, since a new backup was cut off.
 All three keepers were then lost. The host took over, believed its own old ticket, and kept a record with no bytes until somebody cancelled it. A host now forgets a value's tickets with its copy.
+
+## A long put waited for its dead backup's expulsion
+
+The audit killed the backup a third of the way through puts of 1 to 2 GB, and 4 of 11 returned only after 32 s. A put goes round a backup when a dial to it fails, or when it has had the time that
+a link of 25 MB/s would need. But once the `Keep` is acknowledged the owner has nothing to say, so it never dials, and 2 GB is allowed 82 s. No check had put over 256 MB under a fault.
+
+A node now also goes round a peer whose link has just closed, or that has missed four renewals. Four such puts with the backup killed ended 1.0 to 1.5 s later, which includes sending it all again, and two with it paused, 4.4 and 6.0 s later.
+(`test_long_puts.py`) Watching the bytes leave would notice a pause sooner, but would have to tell a stalled backup from a stalled writer.
+
+## An operator's cancel could leave a ticket that loads without its contents
+
+Found by reading. A container stayed until its backups had heard of a ticket's end only if a worker had ended it. Now it does whoever ended it.
+(`an_operators_cancel_frees_no_contents_before_the_new_backup_has_heard`)

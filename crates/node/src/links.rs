@@ -188,6 +188,10 @@ impl Links {
             (route.redial, route.dial_after) = (Duration::ZERO, Time::ZERO);
         }
         if let Err(error) = outcome {
+            // A long put has nothing more to say to its backup, so no dial would fail.
+            if route.is_some_and(|route| route.current == Some(id)) {
+                host.node_mut().into_iter().for_each(|node| node.suspect(peer));
+            }
             self.close(id, &error, host);
         } else if let Some(route) =
             route.filter(|r| is_writable && r.blocked && r.current == Some(id))

@@ -27,6 +27,7 @@ impl Dispatcher {
             run.drain(..).try_for_each(|frame| self.host.receive(peer, frame).map(|()| self.act()))
         });
         self.links.end_reading(reading, outcome, event.is_writable(), &mut self.host, self.now);
+        self.act();
     }
 
     pub(super) fn on_input(&mut self, input: Input) {
@@ -92,9 +93,15 @@ impl Dispatcher {
 
     fn on_registry_reply(&mut self, reply: RegistryReply) {
         self.host.handle_registry(reply);
-        let Some(node) = self.host.node() else { return };
-        let silent: Vec<_> = self.host.silent_peers().map(|(node, _)| node.to_string()).collect();
-        let advice = report::advice_when_outnumbered(&silent, node.view().members.len());
+        let silent: Vec<NodeId> = self.host.silent_peers().map(|(node, _)| node).collect();
+        self.act();
+        let Some(node) = self.host.node_mut() else { return };
+        let names: Vec<String> = silent.iter().map(NodeId::to_string).collect();
+        let advice = report::advice_when_outnumbered(&names, node.view().members.len());
+        if advice.is_none() {
+            // A long put would otherwise allow its backup all the time that a slow link needs.
+            silent.into_iter().for_each(|peer| node.suspect(peer));
+        }
         if !replace(&mut self.is_outnumbered, advice.is_some()) {
             advice.inspect(|advice| warn!("{advice}"));
         }

@@ -81,6 +81,9 @@ impl Node {
             (ended, is_unrecorded) =
                 (Some(id), needs_record && self.view.can_record_spent(group, id));
             self.awaits_view |= is_unrecorded;
+            if let Some(record) = self.record_mut(value) {
+                record.is_ending |= is_container && record.tickets.contains_key(&id);
+            }
             self.apply_ticket_op(value, op);
         }
         let value = Some(value);

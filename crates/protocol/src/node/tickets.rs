@@ -252,9 +252,6 @@ impl Node {
             TicketOp::Save(id, _) if fate != Fate::Alive => TicketOp::Check(id),
             _ => op,
         };
-        if let (TicketOp::Spend(id), Some(record)) = (op, self.record_mut(value)) {
-            record.is_ending |= handle.nested && record.tickets.contains_key(&id);
-        }
         let mut then = Some((from, answer));
         if self.settings.has(Flaw::TicketWithoutBackup)
             && let Some((to, answer)) = then.take()

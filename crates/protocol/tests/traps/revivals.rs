@@ -165,3 +165,19 @@ fn a_reusable_ticket_whose_value_is_lost_has_not_expired() {
     bring_back(&mut k, b);
     assert_eq!(k.call(c, Op::Load(ticket)), Ok(Outcome::Nothing));
 }
+
+#[test]
+fn an_operators_cancel_frees_no_contents_before_the_new_backup_has_heard() {
+    let (mut k, [o, b]) = cluster();
+    let (outer, inner) = nest(&mut k, o, b);
+    let ticket = k.issue(o, TicketKind::Open, outer);
+    k.drop(o, outer);
+    k.step(Step::Join);
+    let [_, _, a] = k.workers();
+    k.expel(b);
+    k.settle_with_slow_link(o, a);
+    k.step(Step::Sweep(ticket.id));
+    k.settle_with_slow_link(o, a);
+    assert!(k.copies(inner).contains(&o.node));
+    k.assert_all_freed();
+}

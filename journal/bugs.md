@@ -471,8 +471,7 @@ And postponing the answer only during a gap forgot that a lost value can pass to
 **Not mended,** and known only from reading or a script:
 
 - An operator's cancel does not wait for a new backup to confirm it. If the owner is lost just then, the old backup can bring the ticket back, and it must be cancelled again.
-  A container is not kept for that either. With an operator's cancel in place of the worker's, the trap `a_cancel_that_a_new_backup_has_not_confirmed_frees_no_contents` fails:
-  the ticket loads, and the contents are gone.
+  Its contents [are now kept](#an-operators-cancel-could-leave-a-ticket-that-loads-without-its-contents).
 - A ticket's entry can reach the owner after the free, just ahead of its own delete. If a host returns with the value in between, that entry vouches for it to a late load.
 
 ## Pools of connections only ever grew

@@ -306,4 +306,4 @@ A host that was already paused does not count. The test's limits, timing, load a
 - **The promise allows it.** That host had a copy of the container under way, and so may hold what is inside. Nobody else can know that it does not.
 - **The rule is now narrower.** It had also excused a host that was dead or cut off from the owner before the put began, one that was cut off only from others, and one that had briefly lost only the registry.
   None of those can both have heard the put and be silent to its owner. On separate machines, "before" now allows for the doubt in a fault's time.
-  Of that record's 5,069 values, just this one gets a later deadline.
+  Of that record's 5,069 values, just this one gets a later deadline. Of the 1,671,206 in the 30 minutes on `30f5ce4`, 20 did by the first rule and 2 do now, and none needed it.

@@ -110,6 +110,8 @@ The 8 machines had a three-member etcd, and [partitions, power cuts, frozen and 
 | run | commit | result |
 | --- | --- | --- |
 | 8 machines | `1ced004`, `30f5ce4` | Clean, each with over 93,000 puts, 18.8 million messages and 52 expulsions. |
+| the same, with a join and three drains | `8ad7c2a` | Clean, with 101,926 puts, 20.0 million messages and 120 expulsions. But the two hosts that were cut off together shared no value. |
+| the same, with two that do | `3b8653e` | **Promise 5 broken for five values**: [a ticket that timed out](separate-machines.md#a-ticket-that-timed-out-held-its-value) held them while a host that never had them was silent. The rest held, in 102,487 puts and 20.1 million messages. |
 | 10,000 seeds of 120,000 actions, with `--ambush` | `1ced004`, `30f5ce4`, `535651b` | None failed. The last had 129.0 million sole handoffs and 126,459 faults. |
 | 100,000 seeds with `--ambush --plots` | `1ced004`, `535651b` | **One failed each time**: [85231](bugs.md#seed-85231-contents-lost-when-a-cluster-of-two-is-lost-during-a-drain), then [86255](bugs.md#seed-86255-a-ticket-with-no-value-for-ever). |
 | the same | `30f5ce4`, `8ad7c2a` | None failed. |

@@ -5,7 +5,7 @@ runs take that away. Every figure here is in [`bench/results/machines`](../bench
 
 ## The latest results
 
-The fault check ran on `30f5ce4`. The rest ran on `1ced004`, which lacks only a cure that acts when a group gets a new keeper.
+The fault check ran on `3b8653e`, and the rest on `1ced004`.
 Each machine has two cores and carries a sixtieth of the full load.
 
 | | result | target |
@@ -14,7 +14,7 @@ Each machine has two cores and carries a sixtieth of the full load.
 | its 1 MB exchange, p99 | **216 ms, 3.2 × the idle floor**; the loaded floor stalled, and gives no ratio | 3 × idle, 2 × loaded |
 | its node memory | 123 bytes a handle at the end; **5% more than at minute 10**, and levelling off | 128, and flat |
 | its node CPU; last drop to free at p99 | 0.166 of a core; 1.25 s | 0.2; 2 s |
-| [faults](#faults) on 8 machines, at that load | every promise held | all |
+| [faults](#faults) on 8 machines, at that load | **five values were freed late**; every other promise held | all |
 | [a machine lost at peak](#losing-a-machine-at-peak), of 24, once | the worst surviving wait was 419 ms | 1 s |
 | [256 MB to 23 machines](#large-values-on-24-machines) | 1.43, 1.28, 1.15 × one transfer | 3 × |
 | 2 GB put, as a share of a raw stream's speed | **0.53**, 1.18, 1.21 | 0.8 |
@@ -162,7 +162,7 @@ makes the next flush wait for those who are left, and the benchmark now flushes 
 
 ## Faults
 
-`moorings check load` ran for 790 s on 8 machines with seed 1. Runs 4 to 6 offered each machine its share of the full load:
+`moorings check load` ran on 8 machines with seed 1, for 790 s, and from run 7 for 870 s. From run 4 it offered each machine its share of the full load:
 `--workers 136 --puts 61.33 --handoffs 6667 --handles 440000 --forwards 26667`. Runs 1 to 3 had 64 workers, 80 puts and 4,000 relay hops a
 second, and no crowd. Besides the workers' own crashes, pauses and a busy spell, it met these in turn:
 
@@ -175,7 +175,9 @@ second, and no crowd. Besides the workers' own crashes, pauses and a busy spell,
 | a machine frozen | 25 s; 40 s |
 | clocks an hour ahead and an hour behind; etcd's ten minutes ahead | 45 s; 10 s |
 | etcd's leader killed; power lost on all three members | 20 s; 60 s |
-| a machine destroyed, and replaced by an empty one | about 45 s |
+| a machine destroyed, and replaced by an empty one | about 45 s; from run 7, 80 to 110 s |
+| from run 7: the eighth machine joins under load | |
+| from run 7: one drained, and stopped as another is killed; two drained at once, and stopped together | 8 s each |
 
 The doomed machine was frozen about 2 s before it was destroyed, to copy its record off.
 
@@ -187,12 +189,18 @@ The doomed machine was frozen about 2 s before it was destroyed, to copy its rec
 | 4 | `c1c179d` | 93,100 | 126,320 | 18.8 million | clean |
 | 5 | `1ced004` | 93,933 | 126,908 | 18.9 million | clean |
 | 6 | `30f5ce4` | 93,424 | 127,130 | 18.8 million | clean |
+| 7 | `8ad7c2a` | 101,926 | 136,251 | 20.0 million | clean, but no value lost both its hosts |
+| 8 | `3b8653e` | 102,487 | 136,884 | 20.1 million | **[promise 5 broken 5 times](#a-ticket-that-timed-out-held-its-value)**; the rest held |
 
 In runs 4 to 6 the median second had 20,500 forwards and about 310,000 handles, which is 77% and 70% of what was offered, presumably as an expelled
 worker's handles are gone, and the crowd takes 65 s to grow again. Each run had 52 expulsions, and 94 to 115 fetches raised `ValueLost`. All of those
 fell in the 15 s when the two machines that were cut off together had been expelled and were not yet back, as promise 1 allows.
 
-All runs had the same seed and the same faults of machines. The 69 were two mistakes of the judge, which one machine had
+Runs 7 and 8 had 120 expulsions each, and about 20,000 forwards and 305,000 handles in the median second. Run 7 had no `ValueLost` at all. By the order in which the machines
+had joined, the two that were cut off together shared no value. So from run 8 those two start 2 s before the others, which a second reader accepted. It then had 153, all for
+their values, from 31 s into the cut until 0.4 s after it.
+
+All runs had the same seed. The first run's 69 violations were two mistakes of the judge, which one machine had
 not shown. The first guess, that etcd's outage had delayed the frees, was wrong.
 
 - **One value** lay two deep in a nest whose outermost value was really held. The judge ordered nests
@@ -212,8 +220,18 @@ first two records were judged again too, and their verdicts did not change.
 
 A [stricter judge](test-changes.md#the-checks-judge-made-stricter-by-a-third-auditor) later found one wait in run 3 that outlasted its cut by 10 s, and nothing in runs 5 and 6.
 
-Not tried here: a drain, packet loss, added delay, a small MTU, etcd with TLS, and faults on more than 8 machines
+Not tried here: packet loss, added delay, a small MTU, etcd with TLS, and faults on more than 8 machines
 other than one lost machine.
+
+### A ticket that timed out held its value
+
+In run 8, three seconds after one machine stopped hearing the other nodes, two workers elsewhere each put a nest and asked for an open ticket of it, with a `ttl` of 6 s.
+Both calls timed out after 10 s, and the workers dropped their handles. All five values were still listed 25 s later, and were gone as soon as the cut healed.
+The deaf machine had never kept or held any of them. It could still reach etcd, so it was not expelled.
+
+This is the system's fault, and one fault shows it on one machine. Pause one node of four. On another, make an open ticket of a container that the paused one does not keep, let that time out, and drop the container.
+It is still listed 19 s later, held by the worker and the ticket, and is freed when the node resumes. So the paused node must be the ticket's [witness](../docs/protocol.md#handles-that-travel-another-way),
+and the abandoned call is undone only once it answers. `30f5ce4` and `8ad7c2a` do the same, so their clean runs had been lucky. Nothing is lost, and the run was not repeated on that commit.
 
 ## Surprises
 

@@ -5,15 +5,15 @@ runs take that away. Every figure here is in [`bench/results/machines`](../bench
 
 ## The latest results
 
-The fault check ran on `3b8653e`, and the rest on `1ced004`.
+The fault check ran on `3b8653e`, the hour on `535651b`, and the rest on `1ced004`.
 Each machine has two cores and carries a sixtieth of the full load.
 
 | | result | target |
 | --- | --- | --- |
-| [an hour on 60 machines](#one-hour-at-full-load), once | 199,704 handoffs a second, no error, memory gate passed | 200,000, to within 1% |
-| its 1 MB exchange, p99 | **216 ms, 3.2 × the idle floor**; the loaded floor stalled, and gives no ratio | 3 × idle, 2 × loaded |
-| its node memory | 123 bytes a handle at the end; **5% more than at minute 10**, and levelling off | 128, and flat |
-| its node CPU; last drop to free at p99 | 0.166 of a core; 1.25 s | 0.2; 2 s |
+| [an hour on 60 machines](#one-hour-at-full-load), once | 199,722 handoffs a second, no error, memory gate passed | 200,000, to within 1% |
+| its 1 MB exchange, p99 | 37.8 ms, 0.99 × the loaded floor; the idle floor stalled, and gives no ratio | 3 × idle, 2 × loaded |
+| its node memory | 117 bytes a handle at the end; **3.7% more than at minute 10, and still rising** | 128, and flat |
+| its node CPU; last drop to free at p99 | 0.122 of a core; 0.83 s | 0.2; 2 s |
 | [faults](#faults) on 8 machines, at that load | **five values were freed late**; every other promise held | all |
 | [a machine lost at peak](#losing-a-machine-at-peak), of 24, once | the worst surviving wait was 419 ms | 1 s |
 | [256 MB to 23 machines](#large-values-on-24-machines) | 1.43, 1.28, 1.15 × one transfer | 3 × |
@@ -32,16 +32,28 @@ exchange takes about 20 ms here with no Moorings at all. **Read each wait beside
 same run**, which is plain sockets between the same machines. A slow link flatters that ratio: what
 Moorings adds is 2 to 4 ms at the median, which would count for much more on a fast network.
 
-**The machines of the latest runs were worse**, so their figures can't be set beside the older ones. The round trip was 2.4 to 5.4 ms,
+**The machines of the runs on `1ced004` were worse**, so their figures can't be set beside the others. The round trip was 2.4 to 5.4 ms,
 and Moorings added 3 to 10 ms at the median. Where we looked, the median machine had 1 to 3% of its time stolen and the worst 21 to 35%.
 The hour, the fault check and the shorter runs went on side by side, each with machines and an etcd of its own, but perhaps on shared hosts.
 
 ## One hour at full load
 
-`moorings bench counts --duration 3600 --sample-every 60`: 1,000 workers on 60 machines, with 3 million handles. It ran once on
-`1ced004`, and once before on `5da8105`, on quieter machines. Both held the rate, had no error and no unfinished exchange, and passed the memory gate.
+`moorings bench counts --duration 3600 --sample-every 60`: 1,000 workers on 60 machines, with 3 million handles. It ran once on each of three commits, on
+different machines. All held the rate, had no error and no unfinished exchange, and passed the memory gate. Nobody was expelled, and no node logged a warning in the last two.
 
-| 1 MB, in ms | p50 | p99 | p99.9 | maximum | `5da8105`: p50 | p99 | p99.9 | maximum |
+| 1 MB on `535651b`, in ms | p50 | p99 | p99.9 | maximum |
+| --- | --- | --- | --- | --- |
+| direct (144,000) | 16.4 | 37.8 | 106 | 909 |
+| its floor, under load | 13.3 | 38.3 | 129 | 1,011 |
+| its floor, idle (1,200) | 14.1 | 156 | 995 | 1,070 |
+| over three relays (144,000) | 19.6 | 42.7 | 116 | 1,435 |
+| its floor, under load | 15.4 | 41.2 | 140 | 967 |
+
+The raw link between neighbours had a round trip of 0.9 ms, and one stream carried 219 MB/s (110 to 322), the same before and after. The median machine had 0.2% of its time stolen, and the worst 5.5%.
+The idle floor's 30 s met a stall of a second, so its p99 would flatter us. A rehearsal of 10 s just before, on `86d0fcc`, had a p99 of 35.0 ms beside floors of 24.7 loaded and 21.6 idle.
+Matching the floor's p99 means less than it seems: the floor uses eight fixed sets of machines, where one stall holds up all that follow, and the exchanges use all.
+
+| earlier, in ms | `1ced004`: p50 | p99 | p99.9 | maximum | `5da8105`: p50 | p99 | p99.9 | maximum |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | direct (144,000) | 25.6 | 216 | 1,273 | 16,093 | 21.4 | 49.2 | 84 | 497 |
 | its floor, under load | 19.4 | 22,547 | 60,398 | 62,873 | 18.9 | 51.2 | 148 | 1,545 |
@@ -49,27 +61,41 @@ The hour, the fault check and the shorter runs went on side by side, each with m
 | over three relays (144,000) | 32.2 | 342 | 1,343 | 9,255 | 24.3 | 53.5 | 95 | 2,381 |
 | its floor, under load | 24.4 | 22,567 | 60,395 | 62,865 | 21.1 | 54.5 | 149 | 1,474 |
 
-**The later hour says little about the tail.** By tenths of the run, its p99 was 86, 85, 83, 78, 179, 280, 909, 834, 323 and 159 ms.
-Plain sockets fell up to a minute behind in the same run, and one machine had 21% of its time stolen, against 2.7% for the median. So we suspect the
-machines, but the run does not show when or where the floor stalled. Nobody was expelled, and no node logged a warning.
-That Moorings beat the floor's p99 in both hours means little: the floor uses eight fixed sets of machines, and the exchanges use all.
-A rehearsal of 10 s on the same machines, on `c1c179d`, had a p99 of 97 ms beside floors of 45 and 42.
+**The hour on `1ced004` says little about the tail**, and the fall from its 216 ms is no credit to the code. Plain sockets fell up to a minute behind in that run,
+and one machine had 21% of its time stolen, against 2.7% for the median.
 
 | | cores a node | the busiest | messages and bytes a handoff | last drop to free: p99 | worst |
 | --- | --- | --- | --- | --- | --- |
+| `535651b` | 0.122 | 0.18 | 0.078 and 14 | 0.83 s | 1.5 s |
 | `1ced004` | 0.166 | 0.28 | 0.078 and 14 | 1.25 s | 6.5 s |
 | `5da8105` | 0.117 | 0.18 | 0.078 and 15 | 0.81 s | 2.2 s |
 
+### Whose stalls?
+
+In the last hour each machine also ran a small probe. Every second it noted the time stolen, how late it woke, and its worst plain round trip to a neighbour.
+
+- Minute by minute, the direct p99 was 28 to 88 ms, and 0.56 to 1.67 times the floor's. The two rose together (a correlation of 0.8), and the worst minute was the same for both.
+- 62 of the 288,000 exchanges took over 200 ms, and 177 of the floor's. Over 1 s, it was 2 and 1.
+- Those two came in one second and through one machine, whose plain round trip then took 961 ms. The slowest direct exchange came within 0.2 s of the floor's slowest, and shared a machine with it.
+- But only 21 of the 62 had a stall of 100 ms on one of their own workers' machines, where chance gives 6. The probe watches one link of each machine, and we don't know each value's backup.
+
+So the worst stalls were the machines', and the tail is no longer than that of plain sockets. Two thirds of the lesser stalls are not accounted for.
+
+### Is the memory flat?
+
 | all 60 nodes, at minute | 1 | 5 | 10 | 20 | 30 | 40 | 50 | 60 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `535651b`: bytes a handle | 102.9 | 108.4 | 111.2 | 112.7 | 114.0 | 115.1 | 116.0 | 116.6 |
+| private memory, MB | 396 | 412 | 420 | 424 | 428 | 431 | 434 | 436 |
+| stores, MB | 11,799 | 12,256 | 12,025 | 12,174 | 11,985 | 12,250 | 12,044 | 12,078 |
 | `1ced004`: bytes a handle | 105 | 112 | 115 | 118 | 120 | 122 | 123 | 123 |
 | private memory, MB | 410 | 428 | 438 | 446 | 452 | 457 | 461 | 462 |
-| stores, MB | 11,775 | 12,016 | 11,986 | 11,940 | 12,039 | 11,944 | 12,130 | 12,304 |
 | `5da8105`: private memory, MB | 777 | 821 | 851 | 857 | 865 | 868 | 870 | 873 |
 
-The stores are flat. **Private memory is not quite**: it rose by 5% from minute 10, by 2% in the second half and by 0.2% in the last ten minutes.
-It stayed under 128 bytes a handle, but a short run understates it by a sixth, and we have not run for longer than an hour.
-In the earlier hour a node's open files rose from about 300 to 352, probably as its pools of connections, which are bounded for each peer, met new peaks.
+The stores are flat. **Private memory still is not.** We had blamed [the pools of connections](bugs.md#pools-of-connections-only-ever-grew), and those are flat now: a node had 239 or 240 open files
+at each of these minutes, where on `5da8105` they rose from about 300 to 352. Yet the median node gained 250 KB between minutes 10 and 60, against 400 KB on `1ced004`. So the pools were at most the lesser part, and we don't know the rest.
+
+The rise slows, by 1.5, 1.3, 1.1, 0.9 and 0.6 bytes a handle in each ten minutes. If it kept the last of those rates, it would pass 128 bytes after about four hours. We have not run for longer than one.
 
 `5da8105` ended at 261 bytes a handle, which is why the holder tables were [made denser](bookkeeping-memory.md). The first step, `6ad4143`, ran the same
 load for 90 s and had 138 bytes. Its direct p50 and p99 were 23.5 and 51.6 ms, beside a floor of 19.5 and 66.4. It cost more elsewhere:

@@ -536,3 +536,9 @@ A node now also goes round a peer whose link has just closed, or that has missed
 
 Found by reading. A container stayed until its backups had heard of a ticket's end only if a worker had ended it. Now it does whoever ended it.
 (`an_operators_cancel_frees_no_contents_before_the_new_backup_has_heard`)
+
+## A ticket that timed out held its value
+
+[The check on 8 machines](separate-machines.md#a-ticket-that-timed-out-held-its-value) found this on `3b8653e`, with one fault. A `dumps` of a container timed out, because its witness was cut off. The call ran on in the node,
+and held the value until that host answered. No earlier run had had a `dumps` time out on its witness alone for that long, as far as we know.
+Giving up now withdraws the ticket at once, as a worker's death already did. (`a_ticket_that_was_given_up_does_not_wait_for_its_witness_to_be_freed`)

@@ -143,7 +143,8 @@ impl Exploration {
             ops.extend(may_cancel.then(|| Op::Cancel(facts.ticket.clone())));
         }
         for (&(caller, call), op) in &oracle.calls {
-            let can_end = matches!(op, Op::Put(_) | Op::Resave(_) | Op::Fetch(_) | Op::Load(_));
+            let can_end = matches!(op, Op::Put(_) | Op::Resave(_) | Op::Fetch(_) | Op::Load(_))
+                || matches!(op, Op::Issue(ticket, _) if ticket.kind == TicketKind::Open);
             if caller == worker && can_end {
                 ops.push(Op::Abandon(call));
             }

@@ -258,6 +258,7 @@ part!(open_and_reusable_tickets {
         },
         nodes!(AT_THIRD, issue: Issue::Open, issues: 1, loads: 1, exits: 1, expulsions: 1),
         nodes!(Start::InOpenTicket, loads: 2, abandons: 1, expulsions: 1),
+        nodes!(AT_THIRD, issue: Issue::Open, issues: 1, abandons: 1, expulsions: 1),
         nodes!(AT_OWNER, issue: Issue::OpenWithTtl, issues: 1, loads: 1, early_timers: 2, expulsions: 1),
         nodes!(AT_THIRD, issue: Issue::Reusable, issues: 1, loads: 1, exits: 1, expulsions: 1),
     ],

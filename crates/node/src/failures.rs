@@ -67,6 +67,11 @@ pub fn explain(reason: Reason, waiting: &Waiting) -> Failure {
             "the value did not arrive in time; try again, and look for silent or full hosts with \
              `moorings status`",
         ),
+        (Reason::Abandoned, Waiting::Peers(Some(Call::Issue { .. }))) => (
+            Kind::Timeout,
+            "timed out waiting for a ticket to be saved; try again, and look for silent hosts \
+             with `moorings status`",
+        ),
         _ => (
             Kind::Unavailable,
             "another host did not answer in time; try again, and look for silent hosts with \

@@ -224,11 +224,12 @@ impl Node {
         Ok(())
     }
 
-    /// Ends a put, a fetch or a flush now, and a load that has spent nothing. Others run to their end.
+    /// Ends a put, a fetch, a flush or the making of an open ticket now, and a load that has spent
+    /// nothing. Others run to their end.
     pub fn abandon(&mut self, worker: WorkerId, call: CallId) {
         if self.has_worker(worker) {
             self.stop_call((worker.index, call));
-            self.abandon_load((worker.index, call));
+            self.abandon_asks((worker.index, call));
             self.settle();
         }
     }

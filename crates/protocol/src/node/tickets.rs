@@ -169,13 +169,16 @@ impl Node {
         !keys.is_empty()
     }
 
-    /// Ends a load that has not begun to spend its ticket.
-    pub(super) fn abandon_load(&mut self, key: CallKey) {
-        if let Some(Call::Asks(Asks { goal: Goal::Load | Goal::LoadOpen(_), handles, .. })) =
-            self.calls.get(&key).cloned()
+    /// Ends a load that has not begun to spend its ticket, or the making of an open ticket.
+    pub(super) fn abandon_asks(&mut self, key: CallKey) {
+        if let Some(Call::Asks(Asks { goal, handles, .. })) = self.calls.get(&key).cloned()
+            && matches!(goal, Goal::Load | Goal::LoadOpen(_) | Goal::Issue(_))
         {
             self.calls.remove(&key);
             self.asks.retain(|_, ask| ask.call != Some(key));
+            if let Goal::Issue(id) = goal {
+                self.withdraw(id, &handles);
+            }
             handles.iter().for_each(|h| self.release(*h, Holder::Worker(key.0), Grip::Transit));
             self.finish(key, Err(Reason::Abandoned));
         }

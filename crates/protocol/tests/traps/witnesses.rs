@@ -431,3 +431,19 @@ fn so_do_those_of_a_container_inside_it_that_the_newcomer_has_yet_to_pull() {
     k.come_to_rest();
     assert_whole(&mut k, a, &[outer, middle, inner]);
 }
+
+#[test]
+fn a_ticket_that_was_given_up_does_not_wait_for_its_witness_to_be_freed() {
+    let (mut k, [o, _b, witness, p]) = cluster();
+    let (outer, _) = nest(&mut k, o, p);
+    let ticket = k.ticket(o, TicketKind::Open, outer);
+    k.begin(o, Op::Issue(ticket, None));
+    k.settle_without(witness);
+    assert_eq!(k.result(o), None);
+    k.begin(o, Op::Abandon(CallId(0)));
+    assert_eq!(k.result(o), Some(Err(Reason::Abandoned)));
+    k.drop(o, outer);
+    k.settle_without(witness);
+    assert_eq!(k.copies(outer), []);
+    k.assert_all_freed();
+}

@@ -4,7 +4,8 @@ Four auditors, one after the other, wrote none of Moorings and read none of its 
 the documents, the tests, `moorings check`, and what it recorded. The method was to list each promise, find what checks
 it, and probe the rest with real processes and the real limits of 30 s and 15 s.
 
-**The last fix is `3b8653e`.** [The runs](#the-runs) say what was repeated on it. The last two auditors each found a bug that those before had missed, and [some things remain unchecked](#what-remains-unchecked).
+**On `3b8653e`, 30 minutes near the full load were clean. On 8 separate machines, that commit freed five values late.** `125cf00` mends that, and **has not had the 30 minutes**.
+[The runs](#the-runs) give each one's commit. Every round of checking has found a bug that the one before had missed, and [some things remain unchecked](#what-remains-unchecked).
 
 ## Each promise, and what checks it
 
@@ -74,6 +75,7 @@ tests in `tests/test_audit*.py`, none of which is expected to fail. Other names 
 | reading | New puts starved a waiting one. A load that went through too late held values that nobody could free. | `c2c7fd2`, `77844fb` |
 | the hour on 60 machines | A node's memory crept up, most likely with its pools of connections. | `5502ae8` |
 | a probe | A put of 1 to 2 GB whose backup died waited 32 s for the expulsion, in 4 of 11 tries. | `3b8653e` |
+| [separate machines](separate-machines.md#a-ticket-that-timed-out-held-its-value) | A `dumps` that timed out held its container until a silent third host answered. | `125cf00` |
 | the check | Nothing: the judge was wrong about 69 late frees and an early expiry on separate machines, and about contents that waited for a backup which their put had gone round. | `1330123`, `b7bdb08`, `c622749`, [all reviewed](test-changes.md) |
 
 ## The runs
@@ -93,15 +95,42 @@ moorings check --seed 1 --hosts 60 --workers 1000 --seconds 1800 --puts 460 --ha
 | `1ced004` | 380 million | 2.97 million | 1.68 million | 183,219 | clean |
 | `30f5ce4` | 379 million | 2.96 million | 1.67 million | 182,426 | clean |
 | `8ad7c2a` | | | | | stopped after 11 minutes and never judged, since two more fixes were coming |
+| `3b8653e` | 378 million | 2.96 million | 1.67 million | 182,439 | clean |
 
 The late values had waited for a silent [witness](losing-both-keepers.md#the-second-design-a-witness-that-holds-nothing), which now holds
 nothing. Every run had the same seed. The judge has [become stricter](test-changes.md#the-checks-judge-made-stricter-by-a-third-auditor) since the first, and
-[more lenient in one case](test-changes.md#contents-that-waited-for-a-backup-which-their-put-had-gone-round).
+[more lenient in one case](test-changes.md#contents-that-waited-for-a-backup-which-their-put-had-gone-round). Of the 200,000 forwards a second that were offered, the last run's median second had 91%.
+With the relays and other messages it averaged 210,000. Its verdict:
+
+```text
+Checked: 471,708 arrays kept after a drop, 2,115 bits flipped on the wire, 538 expulsions, 2,400,547 fetches, 182,439 forwards in the median second, 2,956,038 handles in the median second, 783 idle memory samples, 357 listings judged, 109,221 memory samples under load, 377,611,538 messages, 1,666,311 puts, 230,823 relays, 189,869 tickets loaded, 84,335 uses of an expelled worker's handles, 1,608 workers, 42 workers that outlived a pause or a busy spell
+Faults: 1 absent, 5 busy-worker, 3 corrupt, 18 cut, 5 cut-registry, 180 delay, 3 drain, 9 kill-node, 9 kill-node just after a put, 50 kill-worker, 2 pause-host 29 s, 2 pause-host 33 s, 10 pause-worker 29 s, 10 pause-worker 33 s, 3 stop-node
+Errors that a fault or the load explains: 2 cancel Expelled, 68 cancel Timeout, 14 connect Timeout, 8,055 connect Unavailable, 1 dumps Expelled, 1 dumps PeerGone, 150 dumps Timeout, 134 fetch Expelled, 868 fetch Timeout, 1 fetch Unavailable, 15 fetch ValueLost, 1 flush Expelled, 4,465 flush PeerGone, 725 flush Timeout, 1,083 greet PeerGone, 148 greet Timeout, 7,268 loads BadHandle, 5 loads Expelled, 40,090 loads HandleExpired, 419 loads Timeout, 1 loads Unavailable, 87 put Expelled, 560 put NotSaved, 404 put Timeout, 304 recv Expelled, 4 send Expelled, 3,365 send PeerGone, 7,756 send Timeout
+
+1. A saved value survives the loss of its owner or its backup: held
+2. A fetch returns the bytes that were written, or an error: held
+3. Nothing is freed while a worker holds it or a message carries it: held
+4. A worker that is silent for 30 s is expelled, and its handles never revive: held
+5. Memory comes back within 15 s: held
+Messages arrive once and in order, and tickets serve only their addressees: held
+Every error, expulsion and long wait has a fault that explains it: held
+```
 
 ### Are the explanations real?
 
 A judge that excuses too much also says "held". So each record's errors were matched to its faults with a separate script.
-The 20 `ValueLost` on `1ced004` and the 307 on `30f5ce4` were all of values whose two hosts were cut off together, from 30.7 s into the cut until 0.9 s after the first host's return.
+On `3b8653e`:
+
+| errors | what the record shows |
+| --- | --- |
+| 15 `ValueLost` | They are of 7 values, all listed on hosts 15 and 30, which were cut off together. They ran from 31.6 s into the cut until 0.1 s after host 30 returned. Two were then read right, and the other five were not asked for again. |
+| 538 `Expelled` | 331 had lost their node. The rest had been paused or cut off for at least 29.5 s. |
+| 869 fetches that waited and failed | In 853 the caller's host was cut off or without the registry. The other 16 were during that same double cut, for values put on host 30. |
+| 560 `NotSaved`, and 404 puts that timed out | 336 were on a host being drained, and the rest on one that was cut off, paused or without the registry. No put on a healthy host failed. |
+| 8,069 failed connects | Every one met a fault of that worker, its own host or the registry. |
+| 3,365 `PeerGone` from `send` | Every receiver had left, been killed or lost its node, or had been paused or cut off for 29.5 s. |
+
+The errors of tickets, `flush` and `greet`, and the sends that timed out, were left to the judge. The 20 `ValueLost` on `1ced004` and the 307 on `30f5ce4` had the same cause as these.
 
 ### Separate machines, and the simulator
 
@@ -126,6 +155,16 @@ On `597dfdb`, 880 such stories lost and leaked nothing, and one gave [the wrong 
 ### Probes made by hand
 
 These are not in the suite. Every byte was compared, and memory was read from `/proc`.
+
+| on `3b8653e` | result |
+| --- | --- |
+| A put of 2 GB, whose backup is killed or paused a third of the way in | Saved 2.4 to 2.5 s after the kill, and 4.9 to 6.0 s after the pause. It then survived its owner. |
+| The same, to its owner; or to a fetch's own node | `Expelled`, and the other hosts freed what they had. |
+| A fetch of 2 GB, whose owner or backup is killed or paused | Right, 1.1 to 1.4 s later. |
+| Puts and fetches of 1 GB, with a keeper paused for only 5 s | Right. |
+| The check on 6 nodes for 180 s, with 1% of packets dropped (`--seed 3`) | Clean, with 21 expulsions. |
+
+The memory came back in time in all 14 cases with large values. One failed at first by the probe's own mistake: it killed the owner afterwards, and did not allow for that host's expulsion, as it did in the like cases.
 
 | on `8ad7c2a` | result |
 | --- | --- |
@@ -157,7 +196,8 @@ One was left: `numpy.asarray(handle)`, with `fetch` forgotten, gives an array of
 
 ## What remains unchecked
 
-- **Faults at full load on 60 separate machines**, beyond the benchmark's one lost host. The check has run on 8.
+- **The 30 minutes on `125cf00`.** Nor did they show the bug that it mends, which `30f5ce4` had too.
+- **Faults at full load on 60 separate machines**, beyond the benchmark's one lost host. The check has run on 8, and not with a small MTU.
 - **Values over 32 MB under load and faults together**, or under a partition. The probes had one value and one fault at a time.
 - **Three or more host faults that overlap.** Only the simulator, the walks and scripted tests reach those. Nearly every
   campaign found a new way to fail among nests, open tickets and two or more losses, so there may well be more.
@@ -170,6 +210,7 @@ These are known to fall short of a promise or a target, and are documented and n
 - A killed node's memory [stays](../docs/limits.md#memory) while a worker there is paused, or only forked children are left. So does the room of a put or a fetch whose worker is paused, even once that is expelled.
 - The [rare cases](../docs/protocol.md#what-is-not-promised) after both keepers are lost. Most need a third loss, but not all.
 - A put of over about 20 MB [waits more than 1 s](../docs/limits.md#waiting), and up to about 6 s, for a backup that freezes.
+- A node's memory for each handle is within its target, but still [not flat over an hour](../docs/performance.md).
 - Ids after a restored registry are unlikely to recur, and not certain not to.
 
 Two events were never explained for certain. `test_every_promise_holds[two-at-once]` once saw a late free on `ec0b311`, before the witness was mended, and its

@@ -307,3 +307,21 @@ A host that was already paused does not count. The test's limits, timing, load a
 - **The rule is now narrower.** It had also excused a host that was dead or cut off from the owner before the put began, one that was cut off only from others, and one that had briefly lost only the registry.
   None of those can both have heard the put and be silent to its owner. On separate machines, "before" now allows for the doubt in a fault's time.
   Of that record's 5,069 values, just this one gets a later deadline. Of the 1,671,206 in the 30 minutes on `30f5ce4`, 20 did by the first rule and 2 do now, and none needed it.
+
+**A second reader's verdict on the narrower rule (`0edfb84`): within the promise for pauses, deaths and cuts between hosts, and a little kinder than it need be in one case.** This is from reading, and no record was judged again.
+It moves only the contents' deadline, to 15 s after that host's return or certain expulsion. Each excuse is the old one with further conditions, except that a pause
+that began within a fault's doubt of the put (2 s on separate machines) now counts. The record can't place such a pause, so that is right.
+
+- **Still kind:** a backup that loses only the registry for 25 s or more counts as silent from the first moment of that cut to its last. At first it can still hear that it is not needed, and later it may have been expelled.
+  The promise lets reclaiming wait during a partition, and the judge's general rule treats such a cut in the same way, but this rule's own reason does not cover it.
+- **What the record can't show** is which backups the put asked. So any that the owner had within a minute counts, and any host at all if the owner was new.
+
+## Giving up the making of an open ticket (`125cf00`)
+
+The model may now abandon that call, and has one more search and one more trap. **A second reader's verdict: no check is weaker**, from reading alone.
+The oracle is untouched, and no bound, count or seed changed. It already demands that a call ends once, that `Abandoned` was asked for, and that a ticket which
+was never given out holds nothing while its maker's host is a member. Every old step is still offered.
+
+- The walks with open tickets have one abandon to spend and one more place to spend it, so each seed may be another walk than it was.
+- The new search is of a plain value, which has no witness. Containers are left to the walks, the simulator and the trap.
+- The model checks for leaks only at rest, so it would pass without the fix. Only the trap demands that the container goes while its witness is silent, and it looks at the contents only afterwards.

@@ -5,7 +5,7 @@ runs take that away. Every figure here is in [`bench/results/machines`](../bench
 
 ## The latest results
 
-The fault check ran on `3b8653e`, the hour on `535651b`, and the rest on `1ced004`.
+The fault check ran on `125cf00`, the hour on `535651b`, and the rest on `1ced004`.
 Each machine has two cores and carries a sixtieth of the full load.
 
 | | result | target |
@@ -14,7 +14,7 @@ Each machine has two cores and carries a sixtieth of the full load.
 | its 1 MB exchange, p99 | 37.8 ms, 0.99 × the loaded floor; the idle floor stalled, and gives no ratio | 3 × idle, 2 × loaded |
 | its node memory | 117 bytes a handle at the end; **3.7% more than at minute 10, and still rising** | 128, and flat |
 | its node CPU; last drop to free at p99 | 0.122 of a core; 0.83 s | 0.2; 2 s |
-| [faults](#faults) on 8 machines, at that load | **five values were freed late**; every other promise held | all |
+| [faults](#faults) on 8 machines, at that load | every promise held; the run before, on `3b8653e`, **freed five values late** | all |
 | [a machine lost at peak](#losing-a-machine-at-peak), of 24, once | the worst surviving wait was 419 ms | 1 s |
 | [256 MB to 23 machines](#large-values-on-24-machines) | 1.43, 1.28, 1.15 × one transfer | 3 × |
 | 2 GB put, as a share of a raw stream's speed | **0.53**, 1.18, 1.21 | 0.8 |
@@ -201,7 +201,7 @@ second, and no crowd. Besides the workers' own crashes, pauses and a busy spell,
 | a machine frozen | 25 s; 40 s |
 | clocks an hour ahead and an hour behind; etcd's ten minutes ahead | 45 s; 10 s |
 | etcd's leader killed; power lost on all three members | 20 s; 60 s |
-| a machine destroyed, and replaced by an empty one | about 45 s; from run 7, 80 to 110 s |
+| a machine destroyed, and replaced by an empty one | about 45 s; from run 7, 50 to 110 s |
 | from run 7: the eighth machine joins under load | |
 | from run 7: one drained, and stopped as another is killed; two drained at once, and stopped together | 8 s each |
 
@@ -217,13 +217,14 @@ The doomed machine was frozen about 2 s before it was destroyed, to copy its rec
 | 6 | `30f5ce4` | 93,424 | 127,130 | 18.8 million | clean |
 | 7 | `8ad7c2a` | 101,926 | 136,251 | 20.0 million | clean, but no value lost both its hosts |
 | 8 | `3b8653e` | 102,487 | 136,884 | 20.1 million | **[promise 5 broken 5 times](#a-ticket-that-timed-out-held-its-value)**; the rest held |
+| 9 | `125cf00` | 102,273 | 136,412 | 20.1 million | clean |
 
 In runs 4 to 6 the median second had 20,500 forwards and about 310,000 handles, which is 77% and 70% of what was offered, presumably as an expelled
 worker's handles are gone, and the crowd takes 65 s to grow again. Each run had 52 expulsions, and 94 to 115 fetches raised `ValueLost`. All of those
 fell in the 15 s when the two machines that were cut off together had been expelled and were not yet back, as promise 1 allows.
 
-Runs 7 and 8 had 120 expulsions each, and about 20,000 forwards and 305,000 handles in the median second. Run 7 had no `ValueLost` at all. By the order in which the machines
-had joined, the two that were cut off together shared no value. So from run 8 those two start 2 s before the others, which a second reader accepted. It then had 153, all for
+Runs 7 to 9 had 120 expulsions each, and about 20,000 forwards and 305,000 handles in the median second. Run 7 had no `ValueLost` at all. By the order in which the machines
+had joined, the two that were cut off together shared no value. So from run 8 those two start 2 s before the others, which a second reader accepted. Runs 8 and 9 then had 153 and 198, all for
 their values, from 31 s into the cut until 0.4 s after it.
 
 All runs had the same seed. The first run's 69 violations were two mistakes of the judge, which one machine had
@@ -258,6 +259,9 @@ The deaf machine had never kept or held any of them. It could still reach etcd, 
 This is the system's fault, and one fault shows it on one machine. Pause one node of four. On another, make an open ticket of a container that the paused one does not keep, let that time out, and drop the container.
 It is still listed 19 s later, held by the worker and the ticket, and is freed when the node resumes. So the paused node must be the ticket's [witness](../docs/protocol.md#handles-that-travel-another-way),
 and the abandoned call is undone only once it answers. `30f5ce4` and `8ad7c2a` do the same, so their clean runs had been lucky. Nothing is lost, and the run was not repeated on that commit.
+
+[`125cf00` mends it](bugs.md#a-ticket-that-timed-out-held-its-value), and passes that probe. Run 9 had the same seed, faults, judge and order of joining, and met the case again:
+two such calls timed out during the same cut. Their containers were last listed about 2 s later, with 25 s of the cut still to go.
 
 ## Surprises
 

@@ -4,7 +4,7 @@ Four auditors, one after the other, wrote none of Moorings and read none of its 
 the documents, the tests, `moorings check`, and what it recorded. The method was to list each promise, find what checks
 it, and probe the rest with real processes and the real limits of 30 s and 15 s.
 
-**On `3b8653e`, 30 minutes near the full load were clean. On 8 separate machines, that commit freed five values late.** `125cf00` mends that and was clean on those machines, but **has not had the 30 minutes**.
+**On `3b8653e`, 30 minutes near the full load were clean. On 8 separate machines, that commit freed five values late.** `125cf00` mends that and was clean on those machines and in 6 minutes of the same load, but **has not had the 30 minutes**.
 [The runs](#the-runs) give each one's commit. Every round of checking has found a bug that the one before had missed, and [some things remain unchecked](#what-remains-unchecked).
 
 ## Each promise, and what checks it
@@ -96,10 +96,11 @@ moorings check --seed 1 --hosts 60 --workers 1000 --seconds 1800 --puts 460 --ha
 | `30f5ce4` | 379 million | 2.96 million | 1.67 million | 182,426 | clean |
 | `8ad7c2a` | | | | | stopped after 11 minutes and never judged, since two more fixes were coming |
 | `3b8653e` | 378 million | 2.96 million | 1.67 million | 182,439 | clean |
+| `125cf00`, for only 6 minutes | 77 million | 3.00 million | 353,256 | 184,569 | clean |
 
 The late values had waited for a silent [witness](losing-both-keepers.md#the-second-design-a-witness-that-holds-nothing), which now holds
 nothing. Every run had the same seed. The judge has [become stricter](test-changes.md#the-checks-judge-made-stricter-by-a-third-auditor) since the first, and
-[more lenient in one case](test-changes.md#contents-that-waited-for-a-backup-which-their-put-had-gone-round). Of the 200,000 forwards a second that were offered, the last run's median second had 91%.
+[more lenient in one case](test-changes.md#contents-that-waited-for-a-backup-which-their-put-had-gone-round). Of the 200,000 forwards a second that were offered, the median second on `3b8653e` had 91%.
 With the relays and other messages it averaged 210,000. Its verdict:
 
 ```text
@@ -142,9 +143,9 @@ The 8 machines had a three-member etcd, and [partitions, power cuts, frozen and 
 | the same, with a join and three drains | `8ad7c2a` | Clean, with 101,926 puts, 20.0 million messages and 120 expulsions. But the two hosts that were cut off together shared no value. |
 | the same, with two that do | `3b8653e` | **Promise 5 broken for five values**: [a ticket that timed out](separate-machines.md#a-ticket-that-timed-out-held-its-value) held them while a host that never had them was silent. The rest held, in 102,487 puts and 20.1 million messages. |
 | the same | `125cf00` | Clean, with 102,273 puts, 20.1 million messages and 120 expulsions. Two tickets timed out in the same way, and their values were freed on time. |
-| 10,000 seeds of 120,000 actions, with `--ambush` | `1ced004`, `30f5ce4`, `535651b` | None failed. The last had 129.0 million sole handoffs and 126,459 faults. |
+| 10,000 seeds of 120,000 actions, with `--ambush` | `1ced004`, `30f5ce4`, `535651b`, `125cf00` | None failed. The last had 129.8 million sole handoffs and 126,641 faults. |
 | 100,000 seeds with `--ambush --plots` | `1ced004`, `535651b` | **One failed each time**: [85231](bugs.md#seed-85231-contents-lost-when-a-cluster-of-two-is-lost-during-a-drain), then [86255](bugs.md#seed-86255-a-ticket-with-no-value-for-ever). |
-| the same | `30f5ce4`, `8ad7c2a` | None failed. |
+| the same | `30f5ce4`, `8ad7c2a`, `125cf00` | None failed. |
 
 ### Small clusters, at random
 

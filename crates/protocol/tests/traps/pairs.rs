@@ -10,6 +10,20 @@ fn pair_with_nest() -> (Cluster, [WorkerId; 2], Ticket, [Handle; 2]) {
     (k, [o, b], ticket, [outer, inner])
 }
 
+/// The owner is lost too, its old backup returns, and the newcomer loads the ticket.
+fn assert_whole_once_back(
+    k: &mut Cluster,
+    [o, b, a]: [WorkerId; 3],
+    ticket: Ticket,
+    nest: &[Handle],
+) {
+    k.expel(o);
+    catch_up(k);
+    bring_back(k, b);
+    assert_eq!(k.call(a, Op::Load(ticket)), Ok(Outcome::Nothing));
+    assert_whole(k, a, nest);
+}
+
 #[test]
 fn the_contents_outlast_an_owner_that_is_lost_part_way_through_telling_its_new_backup() {
     for delivered in 0..12 {
@@ -21,11 +35,7 @@ fn the_contents_outlast_an_owner_that_is_lost_part_way_through_telling_its_new_b
             let next = Step::Deliver(o.node, a.node);
             k.owed_steps().contains(&next).then(|| k.step(next));
         }
-        k.expel(o);
-        catch_up(&mut k);
-        bring_back(&mut k, b);
-        assert_eq!(k.call(a, Op::Load(ticket)), Ok(Outcome::Nothing));
-        assert_whole(&mut k, a, &nest);
+        assert_whole_once_back(&mut k, [o, b, a], ticket, &nest);
     }
 }
 
@@ -75,11 +85,7 @@ fn a_cancel_that_a_new_backup_has_not_confirmed_frees_no_contents() {
     while let Some(step) = k.tidying_steps().pop() {
         k.step(step);
     }
-    k.expel(o);
-    catch_up(&mut k);
-    bring_back(&mut k, b);
-    assert_eq!(k.call(a, Op::Load(ticket)), Ok(Outcome::Nothing));
-    assert_whole(&mut k, a, &nest);
+    assert_whole_once_back(&mut k, [o, b, a], ticket, &nest);
 }
 
 #[test]

@@ -426,6 +426,9 @@ We weighed three other cures. Briefing *every* host that gets one of our invento
 Never retiring such a group lets the contents come back, but only if the returning host has not been drained of them. Making a drain wait for
 a silent owner needs the backup to know whether there is a witness. Keeping the nest together needs no new message, and let us delete a patch.
 
+**A failed try.** The first form of that rule matched groups by their old keepers and by how many they had now. It could make a node its own backup, which then told itself to keep a value for ever.
+The traps, the views' tests and 3,000 seeds passed, and a campaign of 40,000 hung. Groups must now match in their present keepers too, and the views' tests look for a repeated keeper.
+
 ## What the first random walks found
 
 All but the first need a host to return, and a load of a ticket that had already ended. None gives wrong bytes.

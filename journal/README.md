@@ -21,6 +21,7 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [How a worker talks to its node](worker-transport.md): rings against a socket, and three ways to copy a put in.
 - [A handoff's cache misses](cache-misses.md): a small regression, reading ahead, and a search for slow turns.
 - [The store](store.md): reusing warm pages, and still giving memory back.
+- [A worker that is paused in a call](paused-workers.md): taking its room back, although it may yet write or read there.
 - [Bulk transfer](bulk-transfer.md): page faults, why `sendfile` lost and then won, and going round a silent source.
 - [A value that everyone fetches](broadcast.md): passing it on from host to host, chunk by chunk.
 - [The 1 MB exchange](exchange-latency.md): where the wait at full load goes, and what shortened it.

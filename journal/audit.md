@@ -171,7 +171,7 @@ The memory came back in time in all 14 cases with large values. One failed at fi
 | on `8ad7c2a` | result |
 | --- | --- |
 | A worker killed in the middle of a put or a fetch of 2 GB | All the memory was back within 15 s. |
-| The same, paused until it was expelled | The other hosts' memory came back. **Its own host kept the room** until it resumed, and got `Expelled`. |
+| The same, paused until it was expelled | The other hosts' memory came back. **Its own host kept the room** until it resumed, and got `Expelled`. [Since fixed](paused-workers.md). |
 | A C and a Fortran worker, their node, or both, paused for 29 s and for 33 s | Right bytes after 29 s, and `Expelled` after 33 s. An array that was kept stayed right. 12 of 12. |
 | etcd out of space for 45 s | Nothing was lost and nobody expelled. **Each node logged eight lines a second**, and one was seen to advise expelling three live hosts. |
 
@@ -209,7 +209,7 @@ One was left: `numpy.asarray(handle)`, with `fetch` forgotten, gives an array of
 
 These are known to fall short of a promise or a target, and are documented and not mended:
 
-- A killed node's memory [stays](../docs/limits.md#memory) while a worker there is paused, or only forked children are left. So does the room of a put or a fetch whose worker is paused, even once that is expelled.
+- A killed node's memory [stays](../docs/limits.md#memory) while a worker there is paused, or only forked children are left. So, [rarely](paused-workers.md#what-stays), does the room of a fetch whose worker is paused.
 - The [rare cases](../docs/protocol.md#what-is-not-promised) after both keepers are lost. Most need a third loss, but not all.
 - A put of over about 20 MB [waits more than 1 s](../docs/limits.md#waiting), and up to about 6 s, for a backup that freezes.
 - A node's memory for each handle is within its target, but still [not flat over an hour](../docs/performance.md).

@@ -10,7 +10,7 @@ use crate::{Result, error::nonsense, session::Session};
 /// Read-only bytes in shared memory. They stay right for as long as this lives, whatever becomes
 /// of their handle, worker or node, and in a forked child too.
 pub struct Buffer {
-    session: Arc<Session>,
+    pub(crate) session: Arc<Session>,
     pub(crate) arena: Arc<Arena>,
     pub(crate) pin: Pin,
     len: u64,
@@ -18,6 +18,18 @@ pub struct Buffer {
 
 impl Buffer {
     pub(crate) fn new(session: &Arc<Session>, pin: Pin) -> Result<Self> {
+        // If this is too late, dropping it touches none of its bytes.
+        let buffer = Self::for_put(session, pin)?;
+        match session.shared.take_pin(pin.id) {
+            true => Ok(buffer),
+            false => {
+                Err(session.check().err().unwrap_or_else(|| nonsense("this worker's standing")))
+            }
+        }
+    }
+
+    /// Room that no caller may see, because its contents are lost if the worker is expelled.
+    pub(crate) fn for_put(session: &Arc<Session>, pin: Pin) -> Result<Self> {
         Ok(Self { session: session.clone(), arena: session.lend(pin)?, pin, len: pin.len })
     }
 

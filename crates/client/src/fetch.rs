@@ -66,16 +66,19 @@ impl Worker {
         self.admit(handles, wait)?;
         let mut unstarted = handles.iter();
         let mut started = VecDeque::new();
-        let mut fetched = Vec::with_capacity(handles.len());
+        let mut answered = Vec::with_capacity(handles.len());
         let mut overrun = wait.with_grace().start();
         loop {
             for handle in unstarted.by_ref().take(MAX_PARALLEL_FETCHES - started.len()) {
                 started.push_back((handle, handle.start_fetch(None)?));
             }
-            let Some((handle, call)) = started.pop_front() else { return Ok(fetched) };
+            let Some((handle, call)) = started.pop_front() else { break };
             // Each fetch may overrun the deadline a little, but not all of them in turn.
             overrun.next_sleep(WHAT)?;
-            fetched.push(handle.receive_whole(call.finish(WHAT, wait)?)?);
+            answered.push((handle, call.until_answered(WHAT, wait)?));
         }
+        // Only now, so that a worker that is expelled while it waits has taken no pin.
+        let answered = answered.into_iter();
+        answered.map(|(handle, call)| handle.receive_whole(call.finish(WHAT, wait)?)).collect()
     }
 }

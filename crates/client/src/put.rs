@@ -10,7 +10,7 @@ use std::{
     thread,
 };
 
-use moorings_ipc::{Call, Outcome, Request};
+use moorings_ipc::{Call, Outcome, Pin, Request};
 use moorings_protocol as protocol;
 use moorings_shm::{Window, page_bytes, sums};
 
@@ -116,7 +116,9 @@ impl Worker {
         self.admit(&[], wait)?;
         // Whole pages, so that the mapping reaches no other value.
         let padded_len = len.max(1).checked_next_multiple_of(page_bytes()).unwrap_or(usize::MAX);
-        let room = self.allocate(padded_len as u64, wait)?;
+        let creating = self.session().start(|| Ok(Call::Create { len: padded_len as u64 }))?;
+        let room = Buffer::new(self.session(), await_pin(creating, wait)?)?;
+        let room = room.truncate(padded_len as u64)?;
         let window = room.arena.window(room.pin.offset, padded_len).map_err(no_memory)?;
         Ok(Draft { window, room, worker: self.clone(), len, sealed: AtomicBool::new(false) })
     }
@@ -165,10 +167,14 @@ impl Worker {
     }
 
     fn await_room(&self, allocating: Pending, len: u64, wait: Wait) -> Result<Buffer> {
-        match allocating.finish("room in the store", wait)? {
-            Outcome::Pinned(pin) => Buffer::new(self.session(), pin)?.truncate(len),
-            _ => Err(nonsense("the node's answer to a put")),
-        }
+        Buffer::for_put(self.session(), await_pin(allocating, wait)?)?.truncate(len)
+    }
+}
+
+fn await_pin(allocating: Pending, wait: Wait) -> Result<Pin> {
+    match allocating.finish("room in the store", wait)? {
+        Outcome::Pinned(pin) => Ok(pin),
+        _ => Err(nonsense("the node's answer to a put")),
     }
 }
 
@@ -231,7 +237,9 @@ fn copy_in_pieces(
         let piece_len = total_len(piece) as usize;
         // Before the pages are unmapped, which takes a while.
         let on_written = |so_far: &[u8]| _ = (so_far.len() == piece_len).then(|| finish(index));
-        between_pieces()
+        // The pages of an expelled worker's put have gone back, and it must not bring them in again.
+        (room.session.check())
+            .and_then(|()| between_pieces())
             .and_then(|()| room.arena.write(offset, piece, on_written).map_err(no_memory))
             .inspect_err(|_| next.store(pieces.len(), Relaxed))?;
     };

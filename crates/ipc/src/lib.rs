@@ -17,7 +17,7 @@ use moorings_protocol::{CallId, ClusterId, Handle, Handles, Ticket, WorkerId};
 use serde::{Deserialize, Serialize};
 
 /// Changes whenever anything in this crate, or the layout of a session, does.
-pub const VERSION: u32 = 4;
+pub const VERSION: u32 = 5;
 
 /// A longer message body travels as a [`Call::Wrap`]ped value, so that it delays nobody else.
 pub const MAX_INLINE_BODY: usize = 32 << 10;
@@ -71,9 +71,12 @@ pub struct Welcome {
 }
 
 /// A stretch of the arena that stays as it is until the worker unpins it or its process ends.
+///
+/// An expelled worker keeps only those that it had taken, by noting them in its session. Room for
+/// a put is never taken. Writing to that stays harmless until it is unpinned, but it may read as zeros.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pin {
-    /// Each pin that the node hands out has an id of its own.
+    /// Each pin that the node hands out has a higher id than the last.
     pub id: u64,
     pub offset: u64,
     pub len: u64,
@@ -132,6 +135,8 @@ pub enum Call {
     Resolve(Address),
     /// Gives `Pinned` with room to write in, with any old contents. Waits while the store is full.
     Allocate { len: u64 },
+    /// The same, for room that the program itself will use, and so must be taken like a fetch's.
+    Create { len: u64 },
     /// Saves an allocation as a value that contains `inner`, none of them carried. Gives `Handle`.
     /// The pin remains the worker's to unpin. `site` is the line of code that made the put.
     Put { pin: u64, inner: Vec<Handle>, site: String },

@@ -8,6 +8,8 @@ use moorings_shm::Blob;
 use moorings_transport::{Pull, PullId};
 use rustc_hash::FxHashMap;
 
+use crate::session::PinUse;
+
 /// Beyond the time to expel a silent host: enough to fail over, and for memory to come back.
 const TIME_TO_RECOVER: Duration = Duration::from_secs(15);
 
@@ -43,6 +45,7 @@ pub enum Waiting {
         len: u64,
         since: Time,
         then: Option<NextPut>,
+        purpose: PinUse,
     },
     Saving {
         blob: Arc<Blob>,

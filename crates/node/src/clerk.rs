@@ -17,6 +17,7 @@ use crate::{
     foresight::{Foresight, Mark},
     names::Names,
     peers,
+    session::PinUse,
     workers::Workers,
 };
 
@@ -37,21 +38,24 @@ pub struct Clerk<'a> {
 
 impl Clerk<'_> {
     pub fn on_call(&mut self, key @ (worker, id): CallKey, call: Call) -> Result<(), Misuse> {
-        if matches!(call, Call::Allocate { .. } | Call::AllocateAndPut { .. }) {
+        if matches!(call, Call::Allocate { .. } | Call::Create { .. } | Call::AllocateAndPut { .. })
+        {
             // Room may have come free this very moment, and those that wait have first choice.
             // That can begin a put, so only afterwards is it known whether this call's id is free.
             self.calls.line_for_room().into_iter().for_each(|older| self.advance(older));
         }
         let node = self.host.node_mut().filter(|_| !self.calls.is_open(key)).ok_or(Misuse)?;
         let view = node.view().number;
+        let room = |len, purpose, then| Waiting::Room { len, since: self.now, then, purpose };
         let waiting = match call {
             Call::Resolve(address) => {
                 self.resolve(key, address);
                 return Ok(());
             }
-            Call::Allocate { len } => Waiting::Room { len, since: self.now, then: None },
+            Call::Allocate { len } => room(len, PinUse::Put, None),
+            Call::Create { len } => room(len, PinUse::Array, None),
             Call::AllocateAndPut { len, put, inner, site } => {
-                Waiting::Room { len, since: self.now, then: Some(NextPut { id: put, inner, site }) }
+                room(len, PinUse::Put, Some(NextPut { id: put, inner, site }))
             }
             Call::Put { pin, ref inner, ref site } => {
                 let blob = self.workers.pinned_blob(worker, pin).ok_or(Misuse)?;
@@ -131,8 +135,8 @@ impl Clerk<'_> {
     pub fn advance(&mut self, key: CallKey) {
         let view = self.view_number();
         match self.calls.waiting(key) {
-            Some(&mut Waiting::Room { len, since, .. }) => {
-                self.find_room(Claim { call: key, len, since })
+            Some(&mut Waiting::Room { len, since, purpose, .. }) => {
+                self.find_room(Claim { call: key, len, since }, purpose)
             }
             Some(&mut Waiting::Part { handle, part, .. }) => {
                 self.fetch_part(key, handle.value, part)
@@ -283,14 +287,14 @@ impl Clerk<'_> {
         self.answer(key, Err(failure));
     }
 
-    fn find_room(&mut self, claim: Claim) {
+    fn find_room(&mut self, claim: Claim, purpose: PinUse) {
         let Claim { call: key, len, .. } = claim;
         if len > self.copies.allocator.capacity() {
             return self.answer(key, Err(self.store_full(len)));
         }
         // The node does not read it until the worker says that it has been written.
         if let Some(room) = self.copies.allocator.grant(claim, self.now, |k| self.calls.is_open(k))
-            && let Some(pin) = self.workers.pin(key.0, Arc::new(room.freeze()), 0, len)
+            && let Some(pin) = self.workers.pin(key.0, Arc::new(room.freeze()), purpose)
         {
             self.answer(key, Ok(Outcome::Pinned(pin)));
         }

@@ -1,7 +1,7 @@
 //! One worker's rings, socket and pins.
 //!
 //! A session outlives its worker's membership. A process that has left, been expelled or written
-//! garbage may still have arrays, so its pins stay until it unpins them or its socket closes.
+//! garbage may still have arrays, so their pins stay until it unpins them or its socket closes.
 
 use std::{
     collections::VecDeque,
@@ -12,7 +12,7 @@ use std::{
 };
 
 use moorings_ipc::{Delivery, Notice, Pin, frame};
-use moorings_shm::{Blob, NodeSession, Wake, socket, store::Prefix};
+use moorings_shm::{Blob, Fence, NodeSession, Wake, socket, store::Prefix};
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 
@@ -22,11 +22,21 @@ const MAILBOX_BYTES: u64 = 16 << 20;
 /// More pipes than this, sent ahead of their `Fork`s, are garbage.
 const MAX_UNCLAIMED_PIPES: usize = 1024;
 
+#[derive(Clone, Copy)]
+pub enum PinUse {
+    /// The program will see it, as what a fetch returns or as a draft.
+    Array,
+    /// The library copies a value into it, and nothing that it reads there matters once it is expelled.
+    Put,
+}
+
 pub struct Session {
     pub name: Option<String>,
     pub pid: u32,
     pub shared: NodeSession,
-    pub pins: FxHashMap<u64, Arc<Blob>>,
+    pins: FxHashMap<u64, (Arc<Blob>, PinUse)>,
+    /// In place of the pins of the puts that it was making when it was expelled.
+    fences: FxHashMap<u64, Fence>,
     /// How far the worker has got with the allocations that it is still writing, by offset.
     writing: FxHashMap<u64, watch::Sender<Prefix>>,
     /// Absent once the worker has written garbage, and while its requests are being served.
@@ -77,6 +87,7 @@ impl Session {
             pid: socket::peer(&socket)?.pid,
             shared,
             pins: FxHashMap::default(),
+            fences: FxHashMap::default(),
             writing: FxHashMap::default(),
             requests: Some(frame::Reader::default()),
             is_member: true,
@@ -126,21 +137,44 @@ impl Session {
     }
 
     /// Lends the worker part of a blob.
-    pub fn pin(&mut self, blob: Arc<Blob>, start: u64, len: u64) -> Pin {
+    pub fn pin(&mut self, blob: Arc<Blob>, start: u64, len: u64, purpose: PinUse) -> Pin {
         self.next_pin += 1;
         let pin = Pin { id: self.next_pin, offset: blob.offset() + start, len };
-        self.pins.insert(pin.id, blob);
+        self.pins.insert(pin.id, (blob, purpose));
         pin
     }
 
     pub fn unpin(&mut self, pin: u64) {
-        if let Some(blob) = self.pins.remove(&pin) {
-            self.writing.remove(&blob.offset());
+        match self.pins.remove(&pin) {
+            Some((blob, _)) => _ = self.writing.remove(&blob.offset()),
+            None => _ = self.fences.remove(&pin),
         }
     }
 
+    pub fn pinned_blob(&self, pin: u64) -> Option<&Arc<Blob>> {
+        self.pins.get(&pin).map(|(blob, _)| blob)
+    }
+
+    pub fn pinned(&self) -> impl Iterator<Item = &Arc<Blob>> {
+        self.pins.values().map(|(blob, _)| blob)
+    }
+
+    /// Takes back all but its arrays from a worker that has been told that it is expelled, since it
+    /// may never run again to unpin the rest. After garbage, what it says it has taken means nothing.
+    pub fn keep_only_arrays(&mut self) {
+        if self.requests.is_none() {
+            return;
+        }
+        let last_taken = self.shared.last_pin_taken();
+        self.writing.clear();
+        self.pins.retain(|&pin, (blob, purpose)| match purpose {
+            PinUse::Array => pin <= last_taken,
+            PinUse::Put => blob.fence().map(|fence| self.fences.insert(pin, fence)).is_none(),
+        });
+    }
+
     pub fn note_written(&mut self, pin: u64, len: u64, sums: Vec<u64>) -> Option<()> {
-        let blob = self.pins.get(&pin)?;
+        let (blob, _) = self.pins.get(&pin)?;
         // What anyone else has may be a value already, which this worker must not spoil.
         let is_private = Arc::strong_count(blob) == 1 && !blob.is_shared() && !blob.is_empty();
         if !is_private && !self.writing.contains_key(&blob.offset()) {

@@ -17,7 +17,7 @@ use tracing::warn;
 
 use crate::{
     poller::{Poller, Source},
-    session::Session,
+    session::{PinUse, Session},
     slack::Deferred,
 };
 
@@ -126,12 +126,18 @@ impl Workers {
         self.tally.lately_expelled.truncate(EXPELLED_REMEMBERED);
     }
 
+    /// Follows [`Self::cut_off`], once the worker's last requests have been served.
+    pub fn keep_only_arrays(&mut self, worker: WorkerId) {
+        self.sessions.entry(worker).and_modify(Session::keep_only_arrays);
+    }
+
     /// The node's own membership has ended.
     pub fn expel_all(&mut self) {
         self.lease = Time::ZERO;
         for session in self.sessions.values_mut().filter(|session| session.is_member()) {
             session.shared.expel();
             session.end_membership();
+            session.keep_only_arrays();
             self.tally.expelled += 1;
         }
     }
@@ -234,14 +240,15 @@ impl Workers {
         }
     }
 
-    /// Keeps part of a blob in place for a member.
-    pub fn pin(&mut self, worker: WorkerId, blob: Arc<Blob>, start: u64, len: u64) -> Option<Pin> {
-        Some(self.member(worker)?.pin(blob, start, len))
+    /// Keeps a blob in place for a member to write.
+    pub fn pin(&mut self, worker: WorkerId, blob: Arc<Blob>, purpose: PinUse) -> Option<Pin> {
+        let len = blob.len();
+        Some(self.member(worker)?.pin(blob, 0, len, purpose))
     }
 
-    /// The same, for reading.
+    /// The same with part of one, for reading.
     pub fn lend(&mut self, worker: WorkerId, blob: Arc<Blob>, start: u64, len: u64) -> Option<Pin> {
-        let pin = self.pin(worker, blob, start, len)?;
+        let pin = self.member(worker)?.pin(blob, start, len, PinUse::Array);
         if self.settings.has(Flaw::ReusePinned) {
             self.unpin(worker, pin.id);
         }
@@ -267,13 +274,13 @@ impl Workers {
     }
 
     pub fn pinned_blob(&self, worker: WorkerId, pin: u64) -> Option<Arc<Blob>> {
-        self.sessions.get(&worker)?.pins.get(&pin).cloned()
+        self.sessions.get(&worker)?.pinned_blob(pin).cloned()
     }
 
     /// Every blob that a worker or a forked child has pinned, with repeats.
     pub fn pinned(&self) -> impl Iterator<Item = &Arc<Blob>> {
         let inherited = self.forks.values().flat_map(|(_, blobs)| blobs);
-        self.sessions.values().flat_map(|session| session.pins.values()).chain(inherited)
+        self.sessions.values().flat_map(Session::pinned).chain(inherited)
     }
 
     pub fn pin_for_child(&mut self, worker: WorkerId) -> Result<(), Misuse> {
@@ -281,7 +288,7 @@ impl Workers {
         let pipe = session.take_pipe().ok_or(Misuse)?;
         self.next_fork = self.next_fork.wrapping_add(1);
         self.poller.watch(&pipe, Source::Fork(self.next_fork)).map_err(|_| Misuse)?;
-        self.forks.insert(self.next_fork, (pipe, session.pins.values().cloned().collect()));
+        self.forks.insert(self.next_fork, (pipe, session.pinned().cloned().collect()));
         Ok(())
     }
 

@@ -32,6 +32,8 @@ struct Standing {
 #[repr(C)]
 struct Layout {
     standing: Standing,
+    /// The highest pin that the worker has begun to use. The rings' alignment gives it its own line.
+    last_pin_taken: AtomicU64,
     requests: Ring,
     to_worker: [Ring; 2],
 }
@@ -157,6 +159,11 @@ impl NodeSession {
         self.shared.standing.expelled.store(self.read + 1, SeqCst);
         self.shared.wake_worker();
     }
+
+    /// If this is read after [`expel`](Self::expel), the worker will never take a later pin.
+    pub fn last_pin_taken(&self) -> u64 {
+        self.shared.last_pin_taken.load(SeqCst)
+    }
 }
 
 /// The worker's end of a session, apart from the positions in its rings.
@@ -191,6 +198,13 @@ impl WorkerSession {
 
     pub fn is_expelled(&self) -> bool {
         self.shared.standing.expelled.load(Acquire) != 0
+    }
+
+    /// Whether the pin may be used. Each side writes before it reads, so either the node sees that
+    /// it is taken, or the worker sees that it is expelled.
+    pub fn take_pin(&self, pin: u64) -> bool {
+        self.shared.last_pin_taken.fetch_max(pin, SeqCst);
+        self.shared.standing.expelled.load(SeqCst) == 0
     }
 
     pub fn lease(&self) -> Duration {

@@ -140,3 +140,17 @@ fn a_worker_can_tell_whether_its_last_write_beat_its_expulsion() {
     worker.requests.write(b"!", true).unwrap();
     assert!(worker.requests.was_cut_off());
 }
+
+#[test]
+fn a_pin_that_the_node_finds_untaken_after_expelling_is_never_taken() {
+    for round in 0..2000 {
+        let (_bell, node, WorkerEnds { session, .. }, _file) = session();
+        let taker = thread::spawn(move || (1..).take_while(|&pin| session.take_pin(pin)).count());
+        while node.last_pin_taken() < round % 7 {
+            thread::yield_now();
+        }
+        node.expel();
+        let seen = node.last_pin_taken();
+        assert!(taker.join().unwrap() as u64 <= seen);
+    }
+}

@@ -247,3 +247,22 @@ fn workers_free_around_their_stretches_only_once_the_node_and_every_other_worker
         assert!(bytes.iter().all(|&byte| byte == 7));
     }
 }
+
+#[test]
+fn a_fence_keeps_addresses_but_no_memory() {
+    let store = Store::new(64 * MIB).unwrap();
+    let arena = Arena::open_unclaimed(file(&store).into()).unwrap();
+    let (neighbour, room) = (saved(&store, 5000), saved(&store, 63 * MIB));
+    let (fence, offset) = (room.fence().unwrap(), room.offset());
+    thread::sleep(Duration::from_millis(50));
+    assert!(room.as_slice().iter().all(|&byte| byte == 1));
+    drop(room);
+    within(5, || store.usage().used < MIB && resident(&store) <= 4 * MIB);
+
+    let next = saved(&store, 63 * MIB);
+    arena.write(offset, &[&vec![9; 63 * MIB as usize]], |_| ()).unwrap();
+    assert!([&neighbour, &next].iter().all(|blob| blob.as_slice().iter().all(|&byte| byte == 1)));
+    drop((next, fence));
+    within(5, || resident(&store) <= 8 * MIB);
+    assert!(saved(&store, 100).fence().is_none());
+}

@@ -103,8 +103,20 @@ impl Pending<'_> {
         self
     }
 
-    /// Past the deadline, gives the node a moment to say why the call was waiting.
     pub fn finish(mut self, what: &str, wait: Wait) -> Result<Outcome> {
+        self.await_outcome(what, wait)
+    }
+
+    /// Waits for the answer and leaves it here, to be discarded unless [`Self::finish`] follows.
+    pub fn until_answered(mut self, what: &str, wait: Wait) -> Result<Self> {
+        let outcome = self.await_outcome(what, wait)?;
+        self.session.notices().answers.insert(self.id, Ok(outcome));
+        self.state = State::Open;
+        Ok(self)
+    }
+
+    /// Past the deadline, gives the node a moment to say why the call was waiting.
+    fn await_outcome(&mut self, what: &str, wait: Wait) -> Result<Outcome> {
         match self.await_answer(what, wait) {
             Ok(answer) => answer,
             Err(error) if error.kind == ErrorKind::Timeout => {

@@ -19,8 +19,12 @@ impl Dispatcher {
 
     pub(super) fn expel(&mut self, worker: WorkerId, why: &str) {
         // This comes first, so that nothing which the worker believes it sent is left unread.
+        let was_member = self.workers.is_member(worker);
         self.workers.cut_off(worker, why);
         self.see_off(worker);
+        if was_member {
+            self.workers.keep_only_arrays(worker);
+        }
     }
 
     /// What it sent before it went still counts.

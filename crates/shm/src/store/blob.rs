@@ -15,6 +15,7 @@ struct Lease {
     offset: u64,
     len: u64,
     sums: OnceLock<Box<[u64]>>,
+    fence: OnceLock<Fence>,
 }
 
 impl Lease {
@@ -25,9 +26,32 @@ impl Lease {
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        if self.len > 0 {
+        if let Some(fence) = self.fence.take() {
+            self.store.shared().clear_soon(fence);
+        } else if self.len > 0 {
             self.store.shared().release(self.offset, self.len);
         }
+    }
+}
+
+/// Keeps a stretch's addresses from being used again, without keeping its memory.
+#[derive(Clone)]
+pub struct Fence(Arc<FencedPages>);
+
+struct FencedPages {
+    store: Store,
+    pages: Range<u64>,
+}
+
+impl Fence {
+    pub(super) fn pages(&self) -> Range<u64> {
+        self.0.pages.clone()
+    }
+}
+
+impl Drop for FencedPages {
+    fn drop(&mut self) {
+        self.store.shared().unfence(self.pages.clone());
     }
 }
 
@@ -81,7 +105,7 @@ stretch!(BlobMut Blob);
 
 impl BlobMut {
     pub(super) fn new(store: Store, offset: u64, len: u64) -> Self {
-        Self(Arc::new(Lease { store, offset, len, sums: OnceLock::new() }))
+        Self(Arc::new(Lease { store, offset, len, sums: OnceLock::new(), fence: OnceLock::new() }))
     }
 
     pub fn as_mut_slice(&mut self) -> &mut [u8] {
@@ -126,6 +150,16 @@ impl Blob {
     /// For a stretch of which a worker has written only the first `len` bytes so far.
     pub fn prefix(&self, len: u64) -> Prefix {
         Prefix { lease: self.0.clone(), len: len.min(self.0.len) as usize }
+    }
+
+    /// For a stretch that another process may yet write to, but will never read. Its memory comes
+    /// back with the last reference as usual, and its addresses only once the fence has gone too.
+    /// `None` if it shares a page with others.
+    pub fn fence(&self) -> Option<Fence> {
+        let Lease { store, offset, len, fence, .. } = &*self.0;
+        let pages = store.shared().lock().ledger.own_pages(*offset, *len)?;
+        let new = || Fence(Arc::new(FencedPages { store: store.clone(), pages }));
+        Some(fence.get_or_init(new).clone())
     }
 
     /// Whether the memory would stay in use if this reference were dropped.

@@ -90,6 +90,13 @@ impl Ledger {
         }
     }
 
+    /// The pages of an allocation, unless it shares one.
+    pub fn own_pages(&self, offset: u64, len: u64) -> Option<Range<u64>> {
+        Slots::for_len(len)
+            .is_none()
+            .then(|| offset..offset + len.next_multiple_of(self.page_bytes))
+    }
+
     fn admits(&self, bytes: u64, room: Room) -> bool {
         bytes <= self.capacity
             && match room {
@@ -144,8 +151,18 @@ impl Ledger {
     }
 
     fn return_pages(&mut self, pages: Range<u64>) {
+        self.stop_counting(&pages);
+        self.reopen(pages);
+    }
+
+    /// The first half of a release, for pages that the system has taken back.
+    pub fn stop_counting(&mut self, pages: &Range<u64>) {
         self.used -= pages.end - pages.start;
         self.excused = self.excused.min(self.used.saturating_sub(self.overdraft_limit()));
+    }
+
+    /// The second half. They may have been written to in between, so they count as warm.
+    pub fn reopen(&mut self, pages: Range<u64>) {
         self.free.insert(pages.clone());
         self.warm.insert(pages);
     }

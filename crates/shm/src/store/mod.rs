@@ -11,15 +11,18 @@ mod stretches;
 
 use std::{
     io,
+    ops::Range,
     os::fd::{AsFd, BorrowedFd},
     sync::{Arc, Condvar, Mutex, MutexGuard},
     thread,
     time::{Duration, Instant},
 };
 
-pub use blob::{Blob, BlobMut, Filling, Prefaulter, Prefix};
+pub use blob::{Blob, BlobMut, Fence, Filling, Prefaulter, Prefix};
 use file::MappedFile;
 use ledger::Ledger;
+
+use crate::mapping::HUGE_PAGE_BYTES;
 
 /// Warm pages go back to the system after lying unused for one to two of these.
 const SWEEP_PERIOD: Duration = Duration::from_secs(3);
@@ -68,6 +71,8 @@ struct Shared {
 
 struct State {
     ledger: Ledger,
+    /// Fenced stretches that nothing refers to any more, whose memory is still to be given back.
+    to_clear: Vec<Fence>,
     /// The reclaimer is waiting with no timer.
     dormant: bool,
     refused: bool,
@@ -88,6 +93,7 @@ impl Store {
             file: MappedFile::new(span)?,
             state: Mutex::new(State {
                 ledger: Ledger::new(capacity, span, page_bytes),
+                to_clear: Vec::new(),
                 dormant: false,
                 refused: false,
                 on_release: None,
@@ -161,10 +167,38 @@ impl Shared {
     fn release(&self, offset: u64, len: u64) {
         let mut state = self.lock();
         state.ledger.release(offset, len);
+        self.on_pool_grown(state);
+    }
+
+    fn unfence(&self, pages: Range<u64>) {
+        let mut state = self.lock();
+        state.ledger.reopen(pages);
+        self.on_pool_grown(state);
+    }
+
+    fn on_pool_grown(&self, state: MutexGuard<'_, State>) {
         if state.ledger.excess() > 0 || (state.dormant && state.ledger.surplus() > 0) {
             self.wake_reclaimer.notify_one();
         }
         announce_room(state);
+    }
+
+    fn clear_soon(&self, fence: Fence) {
+        self.lock().to_clear.push(fence);
+        self.wake_reclaimer.notify_one();
+    }
+
+    /// In short steps, as all punching is, so that no worker waits long for the file's locks.
+    fn clear(&self, fence: Fence) {
+        let (mut rest, step) = (fence.pages(), HUGE_PAGE_BYTES as u64);
+        while !rest.is_empty() {
+            let pages = rest.start..(rest.start + 1).next_multiple_of(step).min(rest.end);
+            self.file.punch(&pages).expect(PUNCHABLE);
+            let mut state = self.lock();
+            state.ledger.stop_counting(&pages);
+            announce_room(state);
+            rest.start = pages.end;
+        }
     }
 
     /// The background thread. It has no timer while the pool is small enough to keep for ever.
@@ -177,7 +211,11 @@ impl Shared {
                 state.ledger.sweep();
                 next_sweep = now + SWEEP_PERIOD;
             }
-            if let Some(pages) = state.ledger.begin_warming() {
+            if let Some(fence) = state.to_clear.pop() {
+                drop(state);
+                self.clear(fence);
+                state = self.lock();
+            } else if let Some(pages) = state.ledger.begin_warming() {
                 drop(state);
                 self.file.prefault(pages.clone());
                 state = self.lock();

@@ -471,11 +471,7 @@ Another 150,000 walks found a way round that cure: if the backup was expelled be
 The cure for the fourth was wrong twice. Taking any ticket's entry as proof of loss gave `ValueLost` with no fault at all, when an addressee's add arrived after the free: a small search found that.
 And postponing the answer only during a gap forgot that a lost value can pass to an owner who has none (seed 6651, `--ambush --plots`).
 
-**Not mended,** and known only from reading or a script:
-
-- An operator's cancel does not wait for a new backup to confirm it. If the owner is lost just then, the old backup can bring the ticket back, and it must be cancelled again.
-  Its contents [are now kept](#an-operators-cancel-could-leave-a-ticket-that-loads-without-its-contents).
-- A ticket's entry can reach the owner after the free, just ahead of its own delete. If a host returns with the value in between, that entry vouches for it to a late load.
+The same reading found two more, which were [mended later](#two-that-had-been-written-down-as-limits).
 
 ## Pools of connections only ever grew
 
@@ -545,3 +541,23 @@ Found by reading. A container stayed until its backups had heard of a ticket's e
 [The check on 8 machines](separate-machines.md#a-ticket-that-timed-out-held-its-value) found this on `3b8653e`, with one fault. A `dumps` of a container timed out, because its witness was cut off. The call ran on in the node,
 and held the value until that host answered. No earlier run had had a `dumps` time out on its witness alone for that long, as far as we know.
 Giving up now withdraws the ticket at once, as a worker's death already did. (`a_ticket_that_was_given_up_does_not_wait_for_its_witness_to_be_freed`)
+
+## Two that had been written down as limits
+
+Both were known from reading. No search or seed had met either.
+
+**An ended ticket vouched for a freed container.** An addressee's add was slow, and the ticket was cancelled meanwhile. Nobody on that node held the value, so rule 3 covered the handoff, and the
+value was freed. The add then arrived ahead of its delete, a host returned with the container, and a late load was given it without its contents. One expulsion was enough.
+(`the_entry_of_a_ticket_that_has_ended_does_not_vouch_for_a_freed_container`)
+
+| cure | |
+| --- | --- |
+| A holder kind of its own for a late load | This had been the plan. It marks the loader, but it is the ticket's entry that misleads. |
+| The owner trusts only the entries of reports | A worker that gets a handle out of a container that came back could then make no reusable ticket of it. |
+| **A node that is not yet listed holds on until a ticket's add is acknowledged** | Chosen. No ticket's entry can then be late. A ticket that ends at once frees its value up to one window later. |
+
+**`moorings cancel` said "cancelled" too soon.** It did not wait for the backups, so two losses could bring the ticket back. It also took a host that fell silent between two polls for one that had finished.
+It now asks every host until a whole round finds nothing, and nothing unconfirmed. (`an_operators_cancel_is_unconfirmed_until_the_new_backup_has_heard`)
+
+**One limit stays, by choice.** After three losses, a keeper that returns may have tickets that were spent since it was replaced. It may also have the only copy of a value whose ticket was not.
+Believing it can keep a value until an operator cancels the ticket. Ignoring it would discard saved data, which is worse.

@@ -11,7 +11,7 @@ use crate::{
     failures::{not_a_member, refused},
     inbox::{Inbox, Input},
     report::{Counts, HolderKind, Holding, HostStatus, Inventory, Status, Value, Why},
-    survey::Question,
+    survey::{Cancellation, Question},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -154,23 +154,27 @@ impl<'a> Cluster<'a> {
         holders.sort_by(|a, b| b.age_s.total_cmp(&a.age_s));
     }
 
+    /// Ends only with a round in which no host had the ticket, since it may be moving between them.
     fn cancel(&self, ticket: TicketId) -> Result<serde_json::Value> {
-        let answers = self.ask_all::<bool>(Question::Cancel(ticket));
-        let that_said = |answers: &[(NodeId, Option<bool>)], said| -> Vec<NodeId> {
-            answers.iter().filter(|(_, answer)| *answer == said).map(|(node, _)| *node).collect()
-        };
-        let silent: Vec<_> = that_said(&answers, None).iter().map(NodeId::to_string).collect();
-        let mut unfinished = that_said(&answers, Some(true));
-        let result = json!({ "cancelled": !unfinished.is_empty(), "silent_hosts": silent });
-        // An owner with no backup has finished only when the registry knows.
+        let mut cancelled = false;
         for _ in 0..CANCEL_POLLS {
-            unfinished = that_said(&self.ask(unfinished, Question::Cancel(ticket)), Some(true));
-            if unfinished.is_empty() {
-                return Ok(result);
+            let cluster = Self::reach(self.inbox)?;
+            let (mut silent, mut is_finished) = (Vec::new(), true);
+            for (node, answer) in cluster.ask_all(Question::Cancel(ticket)) {
+                match answer {
+                    Some(Cancellation { was_here, is_confirmed }) => {
+                        cancelled |= was_here;
+                        is_finished &= !was_here && is_confirmed;
+                    }
+                    None => silent.push(node.to_string()),
+                }
+            }
+            if is_finished || !silent.is_empty() {
+                return Ok(json!({ "cancelled": cancelled, "silent_hosts": silent }));
             }
             thread::sleep(POLL_INTERVAL);
         }
-        let message = "the registry has not recorded the cancellation; try again";
+        let message = "a backup or the registry has not confirmed the cancellation; try again";
         Err(Failure::new(FailureKind::Unavailable, message))
     }
 

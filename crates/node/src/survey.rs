@@ -30,10 +30,16 @@ pub enum Question {
     Listing(ValueId),
     /// `Vec<(String, Holding)>`: the node's holders, each beside what the owner calls it.
     Holdings(ValueId),
-    /// `bool`
+    /// `Cancellation`
     Cancel(TicketId),
     /// `bool`
     IsAlive(WorkerId),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Cancellation {
+    pub was_here: bool,
+    pub is_confirmed: bool,
 }
 
 pub fn answer(
@@ -52,7 +58,12 @@ pub fn answer(
             serde_json::to_vec(&node.listing(value).map(|l| survey.describe(l, usize::MAX)))
         }
         Question::Holdings(value) => serde_json::to_vec(&survey.holdings(value)),
-        Question::Cancel(ticket) => serde_json::to_vec(&host.node_mut()?.cancel_here(ticket)),
+        Question::Cancel(ticket) => {
+            let node = host.node_mut()?;
+            let was_here = node.cancel_here(ticket);
+            let is_confirmed = node.has_confirmed_end_of(ticket);
+            serde_json::to_vec(&Cancellation { was_here, is_confirmed })
+        }
         Question::IsAlive(worker) => serde_json::to_vec(&node.has_worker(worker)),
     }
     .ok()

@@ -80,6 +80,10 @@ pub(super) struct Account {
 pub(super) struct Batch {
     listed: Vec<ValueId>,
     pub stand_ins: Vec<StandIn>,
+    /// Tickets that it adds while this node is not listed. Their values stay held until it is
+    /// applied, even if they end, because an owner takes a ticket's entry as proof that the value
+    /// has not been freed. Any other add may arrive too late.
+    pub tickets: Vec<(ValueId, Holder)>,
 }
 
 /// A handoff to a node that was expelled before it covered it.
@@ -360,16 +364,23 @@ impl Node {
     fn fill_batch(&mut self, to: NodeId, books: &mut Books) {
         let Some(account) = self.peers.get_mut(&to).map(|peer| &mut peer.account) else { return };
         let number = account.batches_sent.wrapping_add(1);
-        let mut batch = Batch { listed: Vec::new(), stand_ins: take(&mut account.stand_ins) };
+        let mut batch = Batch { stand_ins: take(&mut account.stand_ins), ..Batch::default() };
         books.stand_ins = batch.stand_ins.iter().map(|s| (s.handle.value, s.receiver)).collect();
         let changed = account.changed.take_sorted();
         for (index, &value) in changed.iter().enumerate() {
             read_holds_ahead(&self.holds, run_at(&changed, index).iter().copied());
             let Some(hold) = self.holds.get_mut(&value) else { continue };
             hold.is_changed = false;
+            let earlier_adds = books.adds.len();
             hold.entries.take_changes(|holder, is_add| {
                 if is_add { &mut books.adds } else { &mut books.deletes }.push((value, holder));
             });
+            for &(_, holder) in &books.adds[earlier_adds..] {
+                if matches!(holder, Holder::Ticket(_)) && hold.standing != Standing::Listed {
+                    hold.entries.add(holder, Grip::Transit);
+                    batch.tickets.push((value, holder));
+                }
+            }
             if hold.entries.is_empty() {
                 self.holds.remove(&value);
             } else if hold.standing == Standing::Unlisted {
@@ -403,7 +414,15 @@ impl Node {
         for StandIn { handle, sender, .. } in batch.stand_ins {
             self.release(handle, sender, Grip::Transit);
         }
+        self.release_added_tickets(batch.tickets);
         Some(())
+    }
+
+    /// Their batch has been applied, or its owner has been expelled.
+    pub(super) fn release_added_tickets(&mut self, tickets: Vec<(ValueId, Holder)>) {
+        for (value, holder) in tickets {
+            self.reduce(value, false, holder, |entries| entries.remove(holder, Grip::Transit));
+        }
     }
 }
 

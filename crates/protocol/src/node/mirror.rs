@@ -148,6 +148,12 @@ impl Node {
         }
     }
 
+    /// Whether all that could outlive this node know that the ticket has ended, if it has. When
+    /// the keepers change, an inventory takes the place of the news.
+    pub fn has_confirmed_end_of(&self, ticket: TicketId) -> bool {
+        self.mirrorings.values().all(|m| m.value.is_some() && m.ended != Some(ticket))
+    }
+
     pub(super) fn awaits_inventory(&self, group: GroupId) -> bool {
         self.mirrorings.values().any(|m| m.group == group && m.value.is_none())
     }

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use super::{Call, CallKey, Misuse, Node, Outcome, Reason, Timer, owner::OpenTicket};
 use crate::{
-    CallId, Change, Content, Fate, Flaw, GroupId, Handle, Holder, Message, NodeId, Ticket,
-    TicketId, TicketKind, TicketOp, Time, ValueId, WorkerId, holds::Grip,
+    CallId, Content, Fate, Flaw, GroupId, Handle, Holder, Message, NodeId, Ticket, TicketId,
+    TicketKind, TicketOp, Time, ValueId, WorkerId, holds::Grip,
 };
 
 #[derive(Clone, Debug, Hash)]
@@ -126,7 +126,8 @@ impl Node {
     }
 
     /// Cancels what this node has of a ticket that is known only by its id. An operator asks every
-    /// node, and again until there is nothing. Returns whether there was anything.
+    /// node, and again until none has anything and each has confirmed the end. Returns whether there
+    /// was anything.
     pub fn cancel_here(&mut self, id: TicketId) -> bool {
         let values: Vec<ValueId> = (self.ledgers.values())
             .flat_map(|ledger| ledger.records.keys_where(|_, r| r.tickets.contains_key(&id)))
@@ -135,8 +136,7 @@ impl Node {
         self.witnessed.iter_mut().for_each(|(_, container)| _ = container.tickets.remove(&id));
         let held = self.drop_tickets_where(|_, ticket| ticket == id);
         self.settle();
-        let is_unrecorded = |change| matches!(change, Change::Spend(_, ticket) if ticket == id);
-        held || !values.is_empty() || self.spends_to_record().any(is_unrecorded)
+        held || !values.is_empty()
     }
 
     /// Takes over handles that are already held in the name of `holder`'s tickets.
@@ -264,7 +264,6 @@ impl Node {
         self.change_tickets(value, handle.nested, op, then);
     }
 
-    /// Only the maker's entry is proof. An addressee's may be a late add, of a value that was freed.
     fn is_reusable_for_lost(&self, value: ValueId, TicketId { maker, .. }: TicketId) -> bool {
         let entry = (maker.node, Holder::Ticket(maker.index));
         let is_listed = self.record(value).is_some_and(|r| r.holders.keys().any(|e| e == entry));

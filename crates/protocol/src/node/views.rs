@@ -115,6 +115,9 @@ impl Node {
                 sender,
                 receiver,
             }));
+            for batch in peer.account.in_flight {
+                self.release_added_tickets(batch.tickets);
+            }
         }
         for member in self.view.members.keys() {
             self.peers.entry(*member).or_default();

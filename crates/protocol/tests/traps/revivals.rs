@@ -181,3 +181,49 @@ fn an_operators_cancel_frees_no_contents_before_the_new_backup_has_heard() {
     assert!(k.copies(inner).contains(&o.node));
     k.assert_all_freed();
 }
+
+#[test]
+fn an_operators_cancel_is_unconfirmed_until_the_new_backup_has_heard() {
+    for is_cancelled_first in [true, false] {
+        let (mut k, [o, b, a]) = cluster();
+        let v = k.put(o, &[]);
+        let ticket = leave_in_ticket(&mut k, o, v);
+        let sweep = [Step::Sweep(ticket.id), Step::Expel(b.node)];
+        k.step(sweep[usize::from(!is_cancelled_first)].clone());
+        k.settle_only(|step| matches!(step, Step::Install(..)));
+        k.step(sweep[usize::from(is_cancelled_first)].clone());
+        k.settle_with_slow_link(o, a);
+        assert!(!k.node(o.node).has_confirmed_end_of(ticket.id), "{is_cancelled_first}");
+        k.come_to_rest();
+        assert!(k.node(o.node).has_confirmed_end_of(ticket.id));
+    }
+}
+
+#[test]
+fn the_entry_of_a_ticket_that_has_ended_does_not_vouch_for_a_freed_container() {
+    let (mut k, [o, b, p, _q, maker, a, c]) = cluster();
+    let (outer, inner) = nest(&mut k, o, p);
+    k.pass(o, maker, outer);
+    k.expel(b);
+    k.come_to_rest();
+    // The addressee's add is slow, and the ticket ends before it arrives.
+    let ticket = k.ticket(maker, TicketKind::Addressed(vec![a]), outer);
+    k.begin(maker, Op::Issue(ticket.clone(), None));
+    k.settle_with_slow_link(a, o);
+    k.drop(maker, outer);
+    k.begin(maker, Op::Cancel(ticket.clone()));
+    k.settle_with_slow_link(a, o);
+    // The add arrives without its delete, and a host returns with the container.
+    while !k.listed(outer).contains(&(a.node, Holder::Ticket(a.index))) {
+        k.step(Step::Deliver(a.node, o.node));
+    }
+    k.step(Step::Return(b.node));
+    let is_not_as = |step: &Step| !matches!(*step, Step::Deliver(from, _) if from == a.node);
+    k.settle_only(is_not_as);
+    k.step(Step::Timer(newest(&k).node));
+    k.settle_only(is_not_as);
+    k.begin(c, Op::Load(ticket));
+    k.settle_only(is_not_as);
+    assert_eq!(k.result(c), Some(Ok(Outcome::Nothing)));
+    assert_whole(&mut k, c, &[outer, inner]);
+}

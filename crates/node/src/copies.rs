@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use moorings_protocol::{Host, NodeId, Purpose, Time, ValueId};
+use moorings_protocol::{Host, LONG_PUT_BYTES, NodeId, Purpose, Time, ValueId};
 use moorings_shm::{Blob, Room, store::Prefix};
 use moorings_transport::{Peer, Pull, PullId, Transport};
 use rustc_hash::FxHashMap;
@@ -28,6 +28,8 @@ pub struct Copies {
     pulls: FxHashMap<PullId, ValueId>,
     /// Fetches and backups, which someone is waiting for.
     without_room: Vec<ValueId>,
+    /// Being pulled for other hosts' long puts, or lately so.
+    long_backups: Vec<ValueId>,
     repairs: Repairs,
 }
 
@@ -50,6 +52,7 @@ impl Copies {
             wanted_bytes: 0,
             pulls: FxHashMap::default(),
             without_room: Vec::new(),
+            long_backups: Vec::new(),
             repairs: Repairs::default(),
         }
     }
@@ -87,6 +90,20 @@ impl Copies {
 
     pub fn is_waiting(&self) -> bool {
         !self.without_room.is_empty()
+    }
+
+    pub fn has_long_backups(&self) -> bool {
+        !self.long_backups.is_empty()
+    }
+
+    pub fn report_long_backups(&mut self, host: &mut Host) {
+        self.long_backups.retain(|&value| {
+            let pull = self.wanted.get(&value).and_then(|wanted| wanted.pull.as_ref());
+            if let (Some(pull), Some(node)) = (pull, host.node_mut()) {
+                node.note_pull(value, pull.quiet_for());
+            }
+            pull.is_some()
+        });
     }
 
     pub fn value_of(&self, pull: PullId) -> Option<ValueId> {
@@ -251,6 +268,8 @@ impl Copies {
         wanted.pull = Some(pull);
         if wanted.purpose == Purpose::Repair {
             self.repairs.started(value, &wanted.sources);
+        } else if wanted.purpose == Purpose::Backup && wanted.size >= LONG_PUT_BYTES {
+            self.long_backups.push(value);
         }
     }
 }

@@ -39,7 +39,8 @@ pub use link::LinkError;
 pub use membership::{Lease, Mismatch, RegistryReply, RegistryRequest};
 pub use message::{Books, Content, Fate, Gap, Message, Parcel, TicketOp};
 pub use node::{
-    Census, Event, Listing, LocalHold, Misuse, Node, Outcome, Purpose, Reason, Stranded,
+    Census, Event, LONG_PUT_BYTES, Listing, LocalHold, Misuse, Node, Outcome, Purpose, Reason,
+    Stranded,
 };
 pub use settings::{Flaw, Settings};
 pub use silence::Silence;

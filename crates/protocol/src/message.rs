@@ -119,6 +119,9 @@ pub enum Message {
         value: ValueId,
         tickets: Vec<(TicketId, Option<Duration>)>,
     },
+
+    /// Backup to owner, again and again: the pull of a long put is going well.
+    Pulling,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

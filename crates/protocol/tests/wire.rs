@@ -113,6 +113,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::Mirror { token, value: value(n), op },
         Message::Mirrored { token },
         Message::AskView,
+        Message::Pulling,
     ];
     messages.get(kind % (messages.len() + 1)).cloned()
 }

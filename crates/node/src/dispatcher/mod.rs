@@ -112,6 +112,7 @@ impl Dispatcher {
         }
         let is_waiting = self.links.is_waiting()
             || self.copies.is_waiting()
+            || self.copies.has_long_backups()
             || !self.calls.is_empty()
             || self.workers.have_a_full_mailbox();
         let chores = if is_waiting { self.next_chores } else { self.workers.next_look() };
@@ -183,6 +184,8 @@ impl Dispatcher {
             self.act();
         }
         self.copies.retry_repairs(self.now, &mut self.host);
+        self.copies.report_long_backups(&mut self.host);
+        self.act();
         for (deadline, call) in self.calls.deadlines() {
             self.clerk().advance(call);
             if deadline <= self.now {

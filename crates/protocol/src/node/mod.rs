@@ -26,6 +26,7 @@ use std::{
 pub use backup::Stranded;
 pub use event::{Event, Misuse, Outcome, Purpose, Reason};
 pub use inspect::{Census, Listing, LocalHold};
+pub use put::LONG_PUT_BYTES;
 
 use crate::{
     CallId, Flaw, GroupId, Handle, Holder, Message, NodeId, Parcel, Settings, TicketId, Time,
@@ -293,6 +294,7 @@ impl Node {
             Message::Books(books) => self.on_books(from, view, books),
             Message::Keep { handle, was_absent } => self.on_keep(view, handle, was_absent),
             Message::Kept(value) => self.on_kept(from, view, value),
+            Message::Pulling => self.on_pulling(from),
             Message::NoRoom(value) => self.on_no_room(from, value),
             Message::Free(value) => self.on_free(view, value),
             Message::Inventory { token, group, values, tickets, gap } => {

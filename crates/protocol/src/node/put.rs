@@ -3,14 +3,33 @@
 //! A put makes one attempt in one of this node's groups. If that stalls it makes another, under a
 //! new id in a group with another backup. The first to be saved wins, and the rest are freed like
 //! any value that nobody holds.
+//!
+//! A short put is allowed the time that a slow link would need. That would be too long for a long
+//! put, so its backup keeps saying that it is pulling, and the put goes round one that stops.
 
 use std::time::Duration;
 
 use super::{Call, CallKey, Event, Misuse, Node, Outcome, Purpose, Reason, Timer};
-use crate::{CallId, Flaw, GroupId, Handle, Holder, NodeId, Time, ValueId, WorkerId, holds::Grip};
+use crate::{
+    CallId, Flaw, GroupId, Handle, Holder, Message, NodeId, Time, ValueId, WorkerId, holds::Grip,
+};
 
-/// A put allows for a link this slow before it suspects the backup.
+/// A short put allows for a link this slow before it suspects the backup.
 const SLOWEST_BYTES_PER_S: f64 = 25e6;
+
+/// From this size, the backup's driver must call [`Node::note_pull`] while it pulls.
+pub const LONG_PUT_BYTES: u64 = 8 << 20;
+
+/// A backup says that it is pulling once in each `hedge_after`, and may miss this many. That
+/// outlasts TCP's 200 ms for sending one again.
+const MOST_MISSED_REPORTS: u32 = 3;
+
+/// It stops saying so once its pull has had no byte for this long. Opening a connection through a
+/// full queue takes several slow round trips, so this is far longer.
+const LONGEST_QUIET_PULL: Duration = Duration::from_secs(2);
+
+/// A long put goes round a backup that is slower than this, even though it is pulling.
+const SLOWEST_PULL_BYTES_PER_S: f64 = 5e6;
 
 /// How long puts avoid a backup that has let one down.
 const AVOID_FOR: Duration = Duration::from_secs(3);
@@ -21,6 +40,8 @@ pub(super) struct Put {
     inner: Vec<Handle>,
     attempts: Vec<ValueId>,
     hedge_at: Option<Time>,
+    /// Only for a long put: when its latest attempt began.
+    long_since: Option<Time>,
     backup_was_full: bool,
 }
 
@@ -38,6 +59,9 @@ impl Put {
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct BackupRecord {
     last_kept_at: Time,
+    last_pulling_at: Time,
+    /// The other way round: when this node may next tell the peer that it is pulling.
+    next_report: Time,
     avoid_until: Time,
     /// How many bytes this node has asked it to keep, so that puts spread evenly.
     bytes_sent: u64,
@@ -89,6 +113,25 @@ impl Node {
         self.settle();
     }
 
+    /// The driver is pulling a long put's value, and that began or last heard from the owner
+    /// `quiet_for` ago. Call it several times in each `hedge_after`.
+    pub fn note_pull(&mut self, value: ValueId, quiet_for: Duration) {
+        if quiet_for < LONGEST_QUIET_PULL
+            && let Some(owner) = self.view.owner_of(value)
+            && let Some(peer) = self.peers.get_mut(&owner)
+            && peer.as_backup.next_report <= self.now
+        {
+            peer.as_backup.next_report = self.now + self.settings.hedge_after;
+            self.tell(owner, Message::Pulling);
+            self.settle();
+        }
+    }
+
+    /// It counts for all that the backup has been asked to keep, since the rest may be waiting their turn.
+    pub(super) fn on_pulling(&mut self, backup: NodeId) {
+        self.peers.entry(backup).and_modify(|peer| peer.as_backup.last_pulling_at = self.now);
+    }
+
     pub(super) fn note_backup_progress(&mut self, backup: NodeId) {
         self.peers.entry(backup).and_modify(|peer| peer.as_backup.last_kept_at = self.now);
     }
@@ -106,17 +149,42 @@ impl Node {
 
     pub(super) fn hedge_if_stuck(&mut self, key: CallKey) {
         let Some(Call::Put(put)) = self.calls.get(&key) else { return };
-        let backups = self.latest_backups(put);
-        // A backup that is working through a queue is not stuck, and a hedge would add to the load.
-        let quiet_since = self.now.saturating_sub(self.patience(put.size));
-        if backups.iter().all(|backup| self.peers[backup].as_backup.last_kept_at > quiet_since) {
-            self.set_hedge(key, true);
-        } else {
-            for backup in backups {
-                self.avoid(backup);
-            }
-            self.attempt(key);
+        let next_look = match put.long_since {
+            Some(since) => self.next_look_at_long_put(put, since),
+            None => self.next_look_at_short_put(put),
+        };
+        if next_look > self.now {
+            return self.set_hedge(key, Some(next_look));
         }
+        for backup in self.latest_backups(put) {
+            self.avoid(backup);
+        }
+        self.attempt(key);
+    }
+
+    /// A backup that is working through a queue is not stuck, and a hedge would add to the load.
+    fn next_look_at_short_put(&self, put: &Put) -> Time {
+        let patience = self.patience(put.size);
+        let quiet_since = self.now.saturating_sub(patience);
+        let is_working = |backup: &NodeId| self.peers[backup].as_backup.last_kept_at > quiet_since;
+        if self.latest_backups(put).iter().all(is_working) { self.now + patience } else { self.now }
+    }
+
+    fn next_look_at_long_put(&self, put: &Put, since: Time) -> Time {
+        let patience = self.patience(put.size);
+        // This node was paused itself, so it has served nothing and read no report.
+        if put.hedge_at.is_some_and(|at| self.now > at + self.settings.hedge_after) {
+            return self.now + patience;
+        }
+        let slowest = Duration::from_secs_f64(put.size as f64 / SLOWEST_PULL_BYTES_PER_S);
+        let deadline = |backup: &NodeId| {
+            let record = &self.peers.get(backup)?.as_backup;
+            let kept_at = since.max(record.last_kept_at);
+            Some((kept_at.max(record.last_pulling_at) + patience).min(kept_at + slowest))
+        };
+        let record = put.attempts.last().and_then(|value| self.record(*value));
+        let awaited = record.iter().flat_map(|record| &record.unsaved_on);
+        awaited.filter_map(deadline).min().unwrap_or(self.now + patience)
     }
 
     pub(super) fn end_put_if_saved(&mut self, value: ValueId) {
@@ -130,7 +198,7 @@ impl Node {
     }
 
     pub(super) fn end_put(&mut self, key: CallKey, saved: Result<ValueId, Reason>) {
-        self.set_hedge(key, false);
+        self.set_hedge(key, None);
         let Some(Call::Put(put)) = self.calls.remove(&key) else { return };
         let result = saved.map(|value| {
             let (handle, holder) = (self.copies[&value].handle, Holder::Worker(key.0));
@@ -169,7 +237,14 @@ impl Node {
     }
 
     fn start_put(&mut self, key: CallKey, size: u64, inner: Vec<Handle>) {
-        let put = Put { size, inner, attempts: Vec::new(), hedge_at: None, backup_was_full: false };
+        let put = Put {
+            size,
+            inner,
+            attempts: Vec::new(),
+            hedge_at: None,
+            long_since: None,
+            backup_was_full: false,
+        };
         self.calls.insert(key, Call::Put(put));
         self.attempt(key);
         self.settle();
@@ -180,7 +255,7 @@ impl Node {
         let Some(group) = self.best_group(put) else {
             return match put.attempts.is_empty() {
                 true => self.end_put(key, Err(self.why_unsavable())),
-                false => self.set_hedge(key, false),
+                false => self.set_hedge(key, None),
             };
         };
         let (size, inner) = (put.size, put.inner.clone());
@@ -198,8 +273,9 @@ impl Node {
         }
         if let Some(Call::Put(put)) = self.calls.get_mut(&key) {
             put.attempts.push(value);
+            put.long_since = (size >= LONG_PUT_BYTES).then_some(self.now);
         }
-        self.set_hedge(key, true);
+        self.set_hedge(key, Some(self.now + self.patience(size)));
     }
 
     fn best_group(&self, put: &Put) -> Option<GroupId> {
@@ -256,12 +332,14 @@ impl Node {
     }
 
     fn patience(&self, size: u64) -> Duration {
+        if size >= LONG_PUT_BYTES {
+            return self.settings.hedge_after * (1 + MOST_MISSED_REPORTS);
+        }
         self.settings.hedge_after + Duration::from_secs_f64(size as f64 / SLOWEST_BYTES_PER_S)
     }
 
-    fn set_hedge(&mut self, key: CallKey, armed: bool) {
+    fn set_hedge(&mut self, key: CallKey, at: Option<Time>) {
         let Some(Call::Put(put)) = self.calls.get(&key) else { return };
-        let at = armed.then(|| self.now + self.patience(put.size));
         if let Some(old) = put.hedge_at {
             self.timers.remove(&(old, Timer::Hedge(key)));
         }

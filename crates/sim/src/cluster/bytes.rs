@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use moorings_protocol::{CallId, NodeId, Purpose, ValueId, WorkerId};
+use moorings_protocol::{CallId, LONG_PUT_BYTES, NodeId, Purpose, Time, ValueId, WorkerId};
 
 use super::{Cluster, Happening, Input, Notice};
 
 /// A puller's wait before it asks the next source.
 const RETRY_AFTER: Duration = Duration::from_millis(200);
+
+const LOOK_AT_LONG_PULL_EVERY: Duration = Duration::from_millis(40);
 
 /// What a worker wrote. No two puts write the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,6 +21,8 @@ pub(super) struct Pull {
     sources: Vec<NodeId>,
     purpose: Purpose,
     attempts: usize,
+    /// Bytes arrive until then, which may be still to come.
+    heard_until: Time,
 }
 
 #[derive(Clone, Copy)]
@@ -64,9 +68,24 @@ impl Cluster {
         sources: Vec<NodeId>,
         purpose: Purpose,
     ) {
-        let pull = Pull { id: self.rng.u64(..), size, sources, purpose, attempts: 0 };
+        let id = self.rng.u64(..);
+        let pull = Pull { id, size, sources, purpose, attempts: 0, heard_until: self.now };
         self.process(machine).pulls.insert(value, pull);
         self.ask_next_source(machine, value, Duration::ZERO);
+        if purpose == Purpose::Backup && size >= LONG_PUT_BYTES {
+            self.plan(machine, Duration::ZERO, Input::LookAtPull(value, id));
+        }
+    }
+
+    pub(super) fn look_at_pull(&mut self, machine: usize, value: ValueId, id: u64) {
+        let now = self.now;
+        let process = self.process(machine);
+        if let Some(pull) = process.pulls.get(&value).filter(|pull| pull.id == id)
+            && let Some(node) = process.host.node_mut()
+        {
+            node.note_pull(value, now.saturating_sub(pull.heard_until));
+            self.plan(machine, LOOK_AT_LONG_PULL_EVERY, Input::LookAtPull(value, id));
+        }
     }
 
     pub(super) fn answer_pull(&mut self, request: Request) {
@@ -84,6 +103,10 @@ impl Cluster {
         let mut after = self.latency();
         if let Answer::Bytes(_) = answer {
             after += Duration::from_secs_f64(request.size as f64 / self.network.bytes_per_s);
+            let pulls = self.machines[puller].process.as_mut().map(|process| &mut process.pulls);
+            if let Some(pull) = pulls.and_then(|pulls| pulls.get_mut(&request.value)) {
+                pull.heard_until = self.now + after;
+            }
         }
         if self.happens(self.network.mishaps.stall) {
             after += crate::seconds_between(&mut self.rng, 0.01, 3.0);

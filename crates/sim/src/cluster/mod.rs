@@ -128,6 +128,7 @@ enum Input {
     Reset(network::Shared),
     Registry(RegistryReply),
     Pull(bytes::Request, bytes::Answer),
+    LookAtPull(ValueId, u64),
 }
 
 impl Cluster {
@@ -315,6 +316,7 @@ impl Cluster {
                 self.process(machine).host.handle_registry(reply);
             }
             Input::Pull(request, answer) => self.on_pull_answered(request, answer),
+            Input::LookAtPull(value, pull) => self.look_at_pull(machine, value, pull),
         }
         self.settle(machine);
     }

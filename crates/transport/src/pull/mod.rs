@@ -6,7 +6,11 @@
 mod incoming;
 mod prefault;
 
-use std::{fmt, io, sync::Arc, time::Duration};
+use std::{
+    fmt, io,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use moorings_protocol::{NodeId, ValueId};
@@ -38,6 +42,7 @@ pub struct PullId(pub(crate) u64);
 pub struct Pull {
     id: PullId,
     sources: watch::Sender<Vec<Peer>>,
+    heard_at: Arc<Mutex<Instant>>,
     /// Where its bytes are offered to the hosts behind it, if it is in line.
     offer: Option<(Arc<Shared>, ValueId)>,
 }
@@ -59,6 +64,11 @@ impl fmt::Debug for Pull {
 impl Pull {
     pub fn id(&self) -> PullId {
         self.id
+    }
+
+    /// Since it began, or last got bytes or word that its source is waiting for them.
+    pub fn quiet_for(&self) -> Duration {
+        lock(&self.heard_at).elapsed()
     }
 
     /// Replaces the sources. If the list differs, the wait between rounds is cut short.
@@ -83,7 +93,8 @@ impl Order {
     pub fn start(self, runtime: &runtime::Handle, into: BlobMut, sources: Vec<Peer>) -> Pull {
         let (sender, updates) = watch::channel(sources.clone());
         let offer = self.in_line.then(|| (self.shared.clone(), self.value));
-        let pull = Pull { id: self.id, sources: sender, offer };
+        let heard_at = Arc::new(Mutex::new(Instant::now()));
+        let pull = Pull { id: self.id, sources: sender, heard_at: heard_at.clone(), offer };
         let (len, prefaulter, into) = (into.len(), into.prefaulter(), into.fill());
         let followers = self.in_line.then(|| {
             let (followers, arriving) = watch::channel(into.finished().clone());
@@ -97,6 +108,7 @@ impl Order {
             order: self,
             len,
             checked: 0,
+            heard_at,
             sources,
             tried: Vec::new(),
             awaited: Vec::new(),
@@ -124,6 +136,7 @@ struct Race {
     len: u64,
     /// The blob is right up to here. Every open request starts here.
     checked: usize,
+    heard_at: Arc<Mutex<Instant>>,
     sources: Vec<Peer>,
     /// Only the first request joins a line.
     next_route: Route,
@@ -307,7 +320,8 @@ impl Race {
     }
 
     async fn on_progress(&mut self, checked: &Prefix) {
-        let Some(&Incoming { source, .. }) = self.incoming.as_ref() else { return };
+        let Some(&Incoming { source, heard_at, .. }) = self.incoming.as_ref() else { return };
+        *lock(&self.heard_at) = heard_at;
         self.be_patient_with(source);
         self.replies.clear();
         self.awaited.clear();

@@ -1,0 +1,108 @@
+//! When a long put goes round its backup, and when it must not.
+
+use std::time::Duration;
+
+use moorings_protocol::{CallId, Event, Settings, Time, ValueId};
+use moorings_sim::cluster::{Cluster, Notice, Tag};
+
+const SIZE: u64 = 2_000_000_000;
+const OWNER: usize = 0;
+
+struct Put {
+    cluster: Cluster,
+    began: Time,
+    /// Each with its time since the put began, as is `saved_after`.
+    attempts: Vec<(ValueId, Duration)>,
+    saved_after: Option<Duration>,
+}
+
+impl Put {
+    fn begin(bytes_per_s: f64, latency_ms: u64) -> Self {
+        let mut cluster = Cluster::started(1, 4, Settings::default());
+        cluster.network.bytes_per_s = bytes_per_s;
+        cluster.network.latency = Duration::from_millis(latency_ms);
+        let worker = cluster.add_worker(OWNER);
+        cluster.write_draft(OWNER, worker, CallId(0), Tag(0));
+        cluster.call(OWNER, |node| node.put(worker, CallId(0), SIZE, Vec::new())).unwrap();
+        Self { began: cluster.now, cluster, attempts: Vec::new(), saved_after: None }
+    }
+
+    fn run(&mut self, seconds: f64) {
+        let until = self.cluster.now + Duration::from_secs_f64(seconds);
+        loop {
+            let after = self.cluster.now - self.began;
+            match self.cluster.notices.pop_front() {
+                Some(Notice::Adopted { value, .. }) => self.attempts.push((value, after)),
+                Some(Notice::ForWorker(Event::Done { result, .. }, _)) => {
+                    self.saved_after = result.ok().map(|_| after);
+                }
+                None if !self.cluster.step(until) => return,
+                _ => {}
+            }
+        }
+    }
+
+    fn first_backup(&self) -> usize {
+        let view = self.cluster.node(OWNER).unwrap().view();
+        let backup = view.group_of(self.attempts[0].0).unwrap().backups()[0];
+        (0..).find(|&machine| self.cluster.node(machine).unwrap().id() == backup).unwrap()
+    }
+
+    fn pause(&mut self, machine: usize, seconds: u64) {
+        self.cluster.machines[machine].paused_until =
+            self.cluster.now + Duration::from_secs(seconds);
+    }
+}
+
+#[test]
+fn it_goes_round_a_backup_that_stops_at_any_moment_within_half_a_second() {
+    for after_s in [0.0, 0.05, 0.3, 1.0, 1.95] {
+        for is_cut_off in [false, true] {
+            let mut put = Put::begin(1e9, 1);
+            put.run(after_s);
+            let backup = put.first_backup();
+            match is_cut_off {
+                true => _ = put.cluster.network.cut_until.insert((backup, OWNER), Time::MAX),
+                false => put.pause(backup, 20),
+            }
+            put.run(2.5);
+            let [_, (_, hedged_after)] = put.attempts[..] else { panic!("{:?}", put.attempts) };
+            assert!(hedged_after.as_secs_f64() < after_s + 0.5 && put.saved_after.is_some());
+        }
+    }
+}
+
+#[test]
+fn it_goes_round_a_backup_that_hears_of_it_and_then_gets_no_bytes() {
+    let mut put = Put::begin(1e9, 100);
+    put.run(0.1);
+    let link = (OWNER, put.first_backup());
+    put.cluster.network.cut_until.insert(link, Time::MAX);
+    put.run(5.5);
+    assert!(put.attempts.len() == 2 && put.saved_after.is_some(), "{:?}", put.attempts);
+}
+
+#[test]
+fn it_stays_with_a_backup_on_a_slow_link() {
+    let mut put = Put::begin(6e6, 100);
+    put.run(340.0);
+    assert!(put.attempts.len() == 1 && put.saved_after.is_some(), "{:?}", put.attempts);
+}
+
+#[test]
+fn it_goes_round_a_backup_that_only_trickles() {
+    let mut put = Put::begin(1e5, 1);
+    put.run(1.0);
+    put.cluster.network.bytes_per_s = 1e9;
+    put.run(405.0);
+    assert!(put.attempts.len() == 2 && put.saved_after.is_some(), "{:?}", put.attempts);
+}
+
+#[test]
+fn an_owner_does_not_blame_its_backup_for_its_own_pause() {
+    let mut put = Put::begin(2e8, 1);
+    put.run(1.0);
+    put.pause(OWNER, 3);
+    put.run(10.0);
+    assert!(put.attempts.len() == 1 && put.saved_after.is_some(), "{:?}", put.attempts);
+}

@@ -140,7 +140,7 @@ impl Oracle {
         let members = view.members.keys().filter(|m| cluster.registry.machine_of(**m) == machine);
         members.copied().chain(node).for_each(|node| self.lose(cluster, view, node));
         self.workers.retain(|_, worker| worker.machine != machine);
-        self.lose_copies(machine);
+        self.lose_copies(machine, node);
     }
 
     pub(super) fn check_silent_are_expelled(&self, cluster: &Cluster) -> Verdict {

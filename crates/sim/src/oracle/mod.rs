@@ -119,7 +119,7 @@ impl Oracle {
             Notice::Adopted { machine, worker, call, value } => {
                 self.on_adopted(cluster, machine, worker, call, value)?;
             }
-            Notice::Stored { machine, value } => self.on_stored(cluster.now, machine, value),
+            Notice::Stored { machine, value } => self.on_stored(cluster, machine, value),
             Notice::Discarded { machine, value } => self.on_discarded(cluster, machine, value)?,
             Notice::WorkerExpelled(worker) => self.on_worker_expelled(cluster.now, worker)?,
             Notice::Renewed(node) => drop(self.renewed_at.insert(node, cluster.now)),

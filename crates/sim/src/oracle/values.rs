@@ -25,6 +25,10 @@ pub(super) struct Value {
     owner_lost_at: Option<Time>,
     /// The last copy to go went with a crash, so no node chose to let go of it.
     crashed_out: bool,
+    /// The nodes that had a copy when they crashed.
+    crashed_with: Vec<NodeId>,
+    /// A full set of keepers that all had it at once, since a host last brought it back.
+    taken_back_by: Vec<NodeId>,
     /// The nodes that had been expelled before it was put, as far as its creator knew.
     gone_before: Vec<NodeId>,
     /// The copies that hosts have brought back from an expulsion.
@@ -117,6 +121,8 @@ impl Oracle {
             freed: false,
             owner_lost_at: None,
             crashed_out: false,
+            crashed_with: Vec::new(),
+            taken_back_by: Vec::new(),
             gone_before: self.lost.iter().copied().filter(is_gone).collect(),
             stranded: 0,
             may_hold: 0,
@@ -135,14 +141,21 @@ impl Oracle {
         Ok(())
     }
 
-    pub(super) fn on_stored(&mut self, now: Time, machine: usize, id: ValueId) {
-        let disturbed = self.disturbed;
+    pub(super) fn on_stored(&mut self, cluster: &Cluster, machine: usize, id: ValueId) {
+        let (now, disturbed) = (cluster.now, self.disturbed);
         let value = self.value(id);
         // A host that returns with a container revives its contents, until it hears that it's unwanted.
         if value.copies == 0 || value.copies & disturbed != 0 {
             value.excused_at = now;
         }
         value.copies |= 1 << machine;
+        let keepers = keepers(&cluster.registry.view, id);
+        let on_keepers = value.copies & !value.stranded & machines(cluster, keepers);
+        if value.stranded != 0
+            && on_keepers.count_ones() >= copies_due(cluster).max(keepers.len() as u32)
+        {
+            value.taken_back_by = keepers.to_vec();
+        }
         self.note_copying(id, 1 << machine);
         self.stored.insert(id);
     }
@@ -184,7 +197,10 @@ impl Oracle {
     }
 
     pub(super) fn note_stranded(&mut self, machine: usize) {
-        self.values.values_mut().for_each(|value| value.stranded |= value.copies & 1 << machine);
+        for value in self.values.values_mut().filter(|value| value.copies & 1 << machine != 0) {
+            value.stranded |= 1 << machine;
+            value.taken_back_by.clear();
+        }
         for state in &mut self.tickets {
             let reached = |handle: &Handle| self.values[&handle.value].touched & 1 << machine != 0;
             state.outlived_a_return |= state.ticket.handles.iter().any(reached);
@@ -264,7 +280,12 @@ impl Oracle {
         value.relied_on |= if was_offered { value.copies & machines(cluster, heirs) } else { 0 };
         let left = value.relied_on | value.copies & on_keepers;
         let due = if value.exposed.is_some() { 1 } else { copies_due(cluster) };
-        if was_relied_on && (frees || left.count_ones() < due) && !value.forfeit {
+        // The keepers may have called the offer unwanted, and crashed before a repair was noted.
+        let takers_crashed = was_offered
+            && !value.taken_back_by.is_empty()
+            && value.taken_back_by.iter().all(|keeper| value.crashed_with.contains(keeper));
+        let is_short = left.count_ones() < due && !takers_crashed;
+        if was_relied_on && (frees || is_short) && !value.forfeit {
             value.freed = true;
             let is_held = self.trace(cluster.now, Certainty::Must).contains(&id);
             ensure!(!is_held, NotFreedEarly, "machine {machine} let go of {id}, which is held");
@@ -272,10 +293,12 @@ impl Oracle {
         Ok(())
     }
 
-    pub(super) fn lose_copies(&mut self, machine: usize) {
+    pub(super) fn lose_copies(&mut self, machine: usize, node: Option<NodeId>) {
         for id in self.stored.clone() {
             let value = self.value(id);
-            value.crashed_out |= value.copies & 1 << machine != 0;
+            let had_copy = value.copies & 1 << machine != 0;
+            value.crashed_out |= had_copy;
+            value.crashed_with.extend(node.filter(|_| had_copy));
             self.remove_copy(machine, id);
         }
     }

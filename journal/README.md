@@ -23,6 +23,7 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [The store](store.md): reusing warm pages, and still giving memory back.
 - [A worker that is paused in a call](paused-workers.md): taking its room back, although it may yet write or read there.
 - [Bulk transfer](bulk-transfer.md): page faults, why `sendfile` lost and then won, and going round a silent source.
+- [The backup of a long put](long-puts.md): telling one that has stopped from one that is slow.
 - [A value that everyone fetches](broadcast.md): passing it on from host to host, chunk by chunk.
 - [The 1 MB exchange](exchange-latency.md): where the wait at full load goes, and what shortened it.
 - [Fetching ahead](fetching-ahead.md): guessing from the line of code that made a put.

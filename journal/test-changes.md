@@ -325,3 +325,11 @@ was never given out holds nothing while its maker's host is a member. Every old 
 - The walks with open tickets have one abandon to spend and one more place to spend it, so each seed may be another walk than it was.
 - The new search is of a plain value, which has no witness. Containers are left to the walks, the simulator and the trap.
 - The model checks for leaks only at rest, so it would pass without the fix. Only the trap demands that the container goes while its witness is silent, and it looks at the contents only afterwards.
+
+## The oracle and an offered copy whose new keepers both crashed (seed 19947, `--ambush --plots`)
+
+A value lost both keepers, and one returned with it. Both new keepers pulled it, and the backup crashed just after saying `Kept`. The owner rightly called the offer unwanted, and the host kept its copy only as a spare.
+Then the owner crashed too, and that host was expelled and dropped its spare. The oracle notes a repair only while both keepers live, so it still relied on that copy, and called this an early free. It was the loss of both keepers of a repaired value.
+
+Dropping an offered copy is now excused if a full set of keepers had the value at once since it came back, and each of them crashed with its copy. No seed, bound or workload changed, and the simulator still catches every flaw that it did.
+A first try looked for those keepers in the host's own view, and did nothing, because the host had just ceased to have one. **No second reader has checked this yet.**

@@ -21,8 +21,7 @@ pub struct Copies {
     transport: Arc<Transport>,
     /// Only pins and calls share these `Arc`s, so a count of one means that no worker is using it.
     blobs: FxHashMap<ValueId, Arc<Blob>>,
-    /// Where and when the values that were put on this host were put.
-    origins: FxHashMap<ValueId, (Arc<str>, Time)>,
+    origins: FxHashMap<ValueId, Origin>,
     wanted: FxHashMap<ValueId, Wanted>,
     wanted_bytes: u64,
     pulls: FxHashMap<PullId, ValueId>,
@@ -31,6 +30,13 @@ pub struct Copies {
     /// Being pulled for other hosts' long puts, or lately so.
     long_backups: Vec<ValueId>,
     repairs: Repairs,
+}
+
+/// Of a value that was put on this host.
+pub struct Origin {
+    pub site: Arc<str>,
+    pub put_at: Time,
+    was_sent_ahead: bool,
 }
 
 struct Wanted {
@@ -66,7 +72,7 @@ impl Copies {
         self.blobs.get(&value).filter(|blob| Arc::strong_count(blob) == 1).map(|blob| blob.len())
     }
 
-    pub fn origin(&self, value: ValueId) -> Option<&(Arc<str>, Time)> {
+    pub fn origin(&self, value: ValueId) -> Option<&Origin> {
         self.origins.get(&value)
     }
 
@@ -120,10 +126,17 @@ impl Copies {
         site: Arc<str>,
         now: Time,
     ) {
-        self.origins.insert(value, (site, now));
+        self.origins.insert(value, Origin { site, put_at: now, was_sent_ahead: false });
         let Some(written) = written else { return self.publish(value, blob) };
         self.transport.publish_growing(value, written);
         self.blobs.insert(value, blob);
+    }
+
+    /// Only once, since a value that many hosts want is better passed along a line.
+    pub fn send_ahead(&mut self, value: ValueId, to: NodeId) {
+        if self.origins.get_mut(&value).is_some_and(|o| !replace(&mut o.was_sent_ahead, true)) {
+            self.transport.send_ahead(value, to);
+        }
     }
 
     pub fn discard(&mut self, value: ValueId, host: &mut Host) {

@@ -120,7 +120,7 @@ pub fn store_full(len: u64, host: &Host, copies: &Copies, workers: &Workers) -> 
     for (rank, (value, size)) in copies.largest(NAMED).into_iter().enumerate() {
         let lead = if rank == 0 { ". The largest values here:" } else { ";" };
         _ = write!(message, "{lead} {value} ({})", ByteSize(size));
-        if let Some((site, _)) = copies.origin(value).filter(|(site, _)| !site.is_empty()) {
+        if let Some(site) = copies.origin(value).map(|o| &o.site).filter(|site| !site.is_empty()) {
             _ = write!(message, " put at {site}");
         }
         let Some(listing) = host.node().and_then(|node| node.listing(value)) else {

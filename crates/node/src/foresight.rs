@@ -63,7 +63,13 @@ impl Foresight {
             site.samples += 1;
             self.samples.insert(value, (mark, now));
         }
-        site.outcomes >= OUTCOMES_TO_TRUST && site.odds >= LEAST_ODDS
+        self.expects_fetch(mark)
+    }
+
+    /// Hosts mostly run the same program, so this is also a guess at what another will do.
+    pub fn expects_fetch(&self, mark: Mark) -> bool {
+        let site = self.sites.get(&mark);
+        site.is_some_and(|site| site.outcomes >= OUTCOMES_TO_TRUST && site.odds >= LEAST_ODDS)
     }
 
     pub fn on_fetch(&mut self, handle: &Handle) {

@@ -162,8 +162,8 @@ impl Survey<'_> {
             owner: node.id().to_string(),
             backups: group.iter().flat_map(|g| g.backups()).map(NodeId::to_string).collect(),
             under_replicated: listing.under_replicated,
-            site: origin.map(|(site, _)| site.to_string()),
-            age_s: origin.map(|(_, at)| self.now.saturating_sub(*at).as_secs_f64()),
+            site: origin.map(|origin| origin.site.to_string()),
+            age_s: origin.map(|origin| self.now.saturating_sub(origin.put_at).as_secs_f64()),
             holder_count,
             holders,
         }

@@ -54,7 +54,7 @@ async fn admit(shared: Arc<Shared>, mut stream: TcpStream, from: SocketAddr) {
             }
         }
         Purpose::Bulk(lane) => {
-            let closed = membership.pool(claim.from).closed.clone();
+            let pool = membership.pool(claim.from);
             let runtime = match lane {
                 Lane::Short => shared.short_runtime.clone(),
                 Lane::Long => shared.long_runtime.clone(),
@@ -62,8 +62,9 @@ async fn admit(shared: Arc<Shared>, mut stream: TcpStream, from: SocketAddr) {
             // A socket is watched by the runtime on which it was last converted.
             let stream = stream.into_std();
             runtime.spawn(async move {
-                let serve = serve::run(shared, TcpStream::from_std(stream?)?, claim.from, &closed);
-                closed.run_until_cancelled(serve).await.transpose()
+                let serve =
+                    serve::run(shared, TcpStream::from_std(stream?)?, claim.from, lane, &pool);
+                pool.closed.run_until_cancelled(serve).await.transpose()
             });
         }
         Purpose::Question => {

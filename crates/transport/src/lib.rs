@@ -232,6 +232,21 @@ impl Transport {
         let _withdrawn = lock(&self.shared.published).remove(&value);
     }
 
+    /// Starts to send a short value that `to` is about to pull, which saves it a round trip. The
+    /// bytes wait in the connection, and are thrown away if the next pull is of anything else.
+    pub fn send_ahead(&self, value: ValueId, to: NodeId) {
+        let published = lock(&self.shared.published).get(&value).cloned();
+        let blob = match published {
+            Some(Published::Whole(blob)) => Some(blob),
+            Some(Published::Growing(written)) => written.borrow().whole(),
+            None => None,
+        };
+        let blob = blob.filter(|blob| serve::LENT_BYTES.contains(&blob.len()));
+        if let Some((blob, membership)) = blob.zip(self.shared.membership()) {
+            membership.pool(to).send_ahead(value, blob);
+        }
+    }
+
     /// Fills `into` with the bytes of `value` from `offset` on, from whichever source delivers,
     /// preferring the first. It ends with [`Event::Pulled`], and never gives up by itself. A source
     /// whose copy is too short counts as lacking the value.

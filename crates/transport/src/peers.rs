@@ -7,11 +7,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use moorings_protocol::{ClusterId, NodeId};
+use moorings_protocol::{ClusterId, NodeId, ValueId};
+use moorings_shm::Blob;
 use serde::{Deserialize, Serialize};
 use tokio::{
     net::TcpStream,
-    sync::{OwnedSemaphorePermit, Semaphore},
+    sync::{OwnedSemaphorePermit, Semaphore, oneshot},
 };
 use tokio_util::sync::CancellationToken;
 
@@ -113,6 +114,8 @@ struct PoolState {
     /// For each lane, with when it was last used. The latest is last and is taken first: its window
     /// has grown.
     idle: [Vec<(TcpStream, Instant)>; 2],
+    /// The other way round: the short connections on which the peer might ask next, latest last.
+    awaiting_requests: Vec<oneshot::Sender<(ValueId, Blob)>>,
     /// A moving average of the time from a request to its reply.
     reply_time: Duration,
     let_down_at: Option<Instant>,
@@ -173,7 +176,13 @@ impl Pool {
             let asked_at = Instant::now();
             let exchange = async {
                 wire::send(&mut stream, &request).await?;
-                wire::receive(&mut stream).await
+                match wire::receive(&mut stream).await? {
+                    Reply::Ahead(value, len) if !request.is_for_all_of(value, len) => {
+                        wire::skip_chunks(&stream, len).await?;
+                        wire::receive(&mut stream).await
+                    }
+                    reply => Ok(reply),
+                }
             };
             match within(STALL_LIMIT, exchange).await {
                 Ok(reply) => {
@@ -187,11 +196,32 @@ impl Pool {
         }
     }
 
-    /// One short connection always stays, since only a long pull can afford a handshake.
+    /// For a short connection on which this peer is served, while it has no request.
+    pub fn next_to_send_ahead(&self) -> oneshot::Receiver<(ValueId, Blob)> {
+        let (sender, receiver) = oneshot::channel();
+        let awaiting = &mut lock(&self.state).awaiting_requests;
+        awaiting.retain(|other| !other.is_closed());
+        awaiting.push(sender);
+        receiver
+    }
+
+    /// Uses the connection that was used last, as the peer will. If all are busy, sends nothing.
+    pub fn send_ahead(&self, value: ValueId, blob: Blob) {
+        let latest = {
+            let awaiting = &mut lock(&self.state).awaiting_requests;
+            awaiting.retain(|other| !other.is_closed());
+            awaiting.pop()
+        };
+        latest.map(|connection| connection.send((value, blob)));
+    }
+
+    /// One short connection stays, since only a long pull can afford a handshake. But none stays
+    /// with a value in it that came ahead, since that is memory too.
     fn close_surplus(&self) {
         for (lane, kept) in [(Lane::Short, 1), (Lane::Long, 0)] {
             let _closed_once_unlocked: Vec<_> = {
                 let idle = &mut lock(&self.state).idle[lane as usize];
+                idle.retain(|(stream, _)| is_empty(stream));
                 let stale = idle.partition_point(|(_, used_at)| used_at.elapsed() >= IDLE_LIMIT);
                 let surplus = idle.drain(..stale.min(idle.len().saturating_sub(kept))).collect();
                 idle.shrink_to(kept);
@@ -217,4 +247,9 @@ impl Pool {
     pub fn is_suspected(&self) -> bool {
         lock(&self.state).let_down_at.is_some_and(|at| at.elapsed() < SUSPICION)
     }
+}
+
+/// Spoils the connection unless it is.
+fn is_empty(stream: &TcpStream) -> bool {
+    stream.try_read(&mut [0]).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
 }

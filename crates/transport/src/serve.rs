@@ -11,7 +11,7 @@ use moorings_protocol::{NodeId, ValueId};
 use moorings_shm::{store::Prefix, sums};
 use rustix::net::SendFlags;
 use tokio::{
-    io::{AsyncWriteExt, Interest},
+    io::{AsyncReadExt, AsyncWriteExt, Interest},
     net::TcpStream,
     sync::watch,
     time::timeout,
@@ -22,6 +22,7 @@ use crate::{
     Published, Shared,
     line::{self, Turn},
     lock,
+    peers::{Lane, Pool},
     socket::{STALL_LIMIT, within},
     wire::{self, CHUNK_BYTES, CHUNK_FOLLOWS, Reply, Request, Route, STILL_WAITING},
 };
@@ -41,10 +42,12 @@ pub async fn run(
     shared: Arc<Shared>,
     mut stream: TcpStream,
     puller: NodeId,
-    closed: &CancellationToken,
+    lane: Lane,
+    pool: &Pool,
 ) -> io::Result<()> {
+    let closed = &pool.closed;
     loop {
-        let request = wire::receive(&mut stream).await?;
+        let Some(request) = next_request(&mut stream, lane, pool).await? else { continue };
         // A request can be read before the task notices that it was cancelled.
         if closed.is_cancelled() {
             return Ok(());
@@ -52,6 +55,28 @@ pub async fn run(
         // Boxed, so that an idle connection does not keep room for it.
         Box::pin(answer(&shared, &mut stream, puller, request, closed)).await?;
     }
+}
+
+/// Gives none if it has been answered ahead.
+async fn next_request(
+    stream: &mut TcpStream,
+    lane: Lane,
+    pool: &Pool,
+) -> io::Result<Option<Request>> {
+    let mut frame = [0; wire::FRAME_BYTES];
+    let (value, blob) = tokio::select! {
+        biased;
+        Ok(ahead) = async { pool.next_to_send_ahead().await }, if lane == Lane::Short => ahead,
+        len = stream.read(&mut frame) => {
+            return wire::finish_receiving(stream, frame, len?).await.map(Some);
+        }
+    };
+    let len = blob.len();
+    let whole = watch::channel(blob.prefix(len)).1;
+    drop(blob);
+    Box::pin(lend(stream, Reply::Ahead(value, len), value, whole)).await?;
+    let request: Request = wire::receive(stream).await?;
+    Ok((!request.is_for_all_of(value, len)).then_some(request))
 }
 
 async fn answer(
@@ -83,7 +108,7 @@ async fn answer(
                     && (offset, len) == (0, whole_len)
                     && timeout(LONGEST_STEP, await_bytes(&mut written, 1)).await.is_ok();
                 return match is_lent {
-                    true => lend(stream, value, written).await,
+                    true => lend(stream, Reply::Sending, value, written).await,
                     false => pass_on(stream, value, written, part.start, part.end).await,
                 };
             }
@@ -105,7 +130,9 @@ async fn answer(
         Some(Turn::Behind((node, pull))) => reply(stream, Reply::Follow(*node, *pull)).await,
         Some(Turn::Now { .. }) | None => {
             match blob.as_ref().filter(|blob| blob.sums().is_some() && len == blob.len()) {
-                Some(blob) => lend(stream, value, watch::channel(blob.prefix(len)).1).await,
+                Some(blob) => {
+                    lend(stream, Reply::Sending, value, watch::channel(blob.prefix(len)).1).await
+                }
                 None => send(stream, value, offset as usize, bytes).await,
             }
         }
@@ -120,10 +147,11 @@ async fn reply(stream: &mut TcpStream, reply: Reply) -> io::Result<()> {
 /// is freed and they are reused before they have gone, the puller finds that they fail their checksum.
 async fn lend(
     stream: &mut TcpStream,
+    reply: Reply,
     value: ValueId,
     mut written: watch::Receiver<Prefix>,
 ) -> io::Result<()> {
-    write_with_more_to_come(stream, &wire::frame(&Reply::Sending)).await?;
+    write_with_more_to_come(stream, &wire::frame(&reply)).await?;
     let len = written.borrow().whole_len() as usize;
     for start in (0..len).step_by(CHUNK_BYTES) {
         let (mut sent, end) = (start, len.min(start + CHUNK_BYTES));

@@ -8,15 +8,16 @@ use std::io;
 use crc_fast::CrcAlgorithm;
 use moorings_protocol::{NodeId, ValueId};
 pub use moorings_shm::sums::CHUNK_BYTES;
+use rustix::net::RecvFlags;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncReadExt, AsyncWriteExt, Interest},
     net::TcpStream,
 };
 
 use crate::PullId;
 
-const FRAME_BYTES: usize = 64;
+pub const FRAME_BYTES: usize = 64;
 pub const CRC_BYTES: usize = 8;
 const CRC: CrcAlgorithm = CrcAlgorithm::Crc64Nvme;
 
@@ -27,6 +28,13 @@ pub struct Request {
     pub offset: u64,
     pub len: u64,
     pub route: Route,
+}
+
+impl Request {
+    /// Whether a value that was sent ahead answers this. Both ends must judge alike.
+    pub fn is_for_all_of(&self, value: ValueId, len: u64) -> bool {
+        (self.value, self.offset, self.len) == (value, 0, len)
+    }
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -56,6 +64,9 @@ pub enum Reply {
     Follow(NodeId, PullId),
     /// The chunks follow as the source gets them, each after [`CHUNK_FOLLOWS`].
     PassingOn,
+    /// A whole value of this length follows unasked. If the next request is for all of it, this is
+    /// its reply. Otherwise the reply comes after it.
+    Ahead(ValueId, u64),
 }
 
 pub fn crc(bytes: &[u8]) -> u64 {
@@ -85,11 +96,35 @@ pub async fn send(stream: &mut TcpStream, message: &impl Serialize) -> io::Resul
 }
 
 pub async fn receive<T: DeserializeOwned>(stream: &mut TcpStream) -> io::Result<T> {
-    let mut frame = [0; FRAME_BYTES];
-    stream.read_exact(&mut frame).await?;
+    finish_receiving(stream, [0; FRAME_BYTES], 0).await
+}
+
+/// For a frame of which `len` bytes have been read.
+pub async fn finish_receiving<T: DeserializeOwned>(
+    stream: &mut TcpStream,
+    mut frame: [u8; FRAME_BYTES],
+    len: usize,
+) -> io::Result<T> {
+    stream.read_exact(&mut frame[len..]).await?;
     let (body, check) = frame.split_at(FRAME_BYTES - CRC_BYTES);
     if check != crc(body).to_le_bytes() {
         return Err(garbled("a message failed its checksum"));
     }
     postcard::from_bytes(body).map_err(|_| garbled("a message made no sense"))
+}
+
+/// Throws away the chunks of a value that came ahead and is not wanted.
+pub async fn skip_chunks(stream: &TcpStream, len: u64) -> io::Result<()> {
+    let seals = len.div_ceil(CHUNK_BYTES as u64) * CRC_BYTES as u64;
+    let (mut rest, mut scratch) = (len.saturating_add(seals), vec![0; 64 << 10]);
+    while rest > 0 {
+        let part = rest.min(scratch.len() as u64) as usize;
+        // With this flag TCP copies nothing.
+        let skip = || Ok(rustix::net::recv(stream, &mut scratch[..part], RecvFlags::TRUNC)?.1);
+        match stream.async_io(Interest::READABLE, skip).await? {
+            0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+            count => rest -= count as u64,
+        }
+    }
+    Ok(())
 }

@@ -76,9 +76,18 @@ impl Dispatcher {
                 let (link_delay, wake_ms) = self.slack.share_out(slack_ms);
                 self.workers.tally.handoffs += handles.len() as u64;
                 let first = handles.iter().find(|handle| self.foresight.concerns(handle));
-                let origin = first.and_then(|handle| self.copies.origin(handle.value));
-                let mark = origin.map(|(site, _)| foresight::mark_of(site));
+                let first = first.map(|handle| handle.value);
+                let origin = first.and_then(|value| self.copies.origin(value));
+                let mark = origin.map(|origin| foresight::mark_of(&origin.site));
                 node.send(worker, to, handles, Preface { wake_ms, mark }.before(body))?;
+                if let Some((value, mark)) = first.zip(mark)
+                    && self.foresight.expects_fetch(mark)
+                    && to.node != worker.node
+                    && node.view().members.contains_key(&to.node)
+                    && node.view().group_of(value).is_some_and(|g| !g.keepers.contains(&to.node))
+                {
+                    self.copies.send_ahead(value, to.node);
+                }
                 if !link_delay.is_zero() {
                     self.links.schedule(Duration::ZERO, &mut self.host, self.now);
                     self.act();

@@ -302,7 +302,7 @@ impl Race {
                     self.follow(node, pull);
                 }
             }
-            Ok((connection, reply @ (Reply::Sending | Reply::PassingOn))) => {
+            Ok((connection, reply @ (Reply::Sending | Reply::PassingOn | Reply::Ahead(..)))) => {
                 let (value, offset) = (self.order.value, self.order.offset + self.checked as u64);
                 let is_passed_on = matches!(reply, Reply::PassingOn);
                 let reply = Incoming::new(source, connection, value, offset, is_passed_on);

@@ -96,7 +96,14 @@ impl Mapping {
         assert!(bytes.start <= bytes.end && bytes.end <= self.len);
         let (start, end) = (self.start.addr() + bytes.start, self.start.addr() + bytes.end);
         let huge = start.next_multiple_of(HUGE_PAGE_BYTES)..end - end % HUGE_PAGE_BYTES;
-        huge.step_by(HUGE_PAGE_BYTES).for_each(|address| self.try_huge_page(address));
+        huge.step_by(HUGE_PAGE_BYTES).for_each(|at| self.try_huge_page(at - self.start.addr()));
+        self.populate_small(bytes)
+    }
+
+    /// The same, making no huge pages.
+    pub fn populate_small(&self, bytes: Range<usize>) -> io::Result<()> {
+        assert!(bytes.start <= bytes.end && bytes.end <= self.len);
+        let (start, end) = (self.start.addr() + bytes.start, self.start.addr() + bytes.end);
         match self.bring_in(start..end) {
             Err(error @ (Errno::NOMEM | Errno::FAULT)) => Err(error.into()),
             // Kernels before 5.14 don't know it, and take the faults instead.
@@ -117,20 +124,28 @@ impl Mapping {
         }
     }
 
-    fn try_huge_page(&self, address: usize) {
+    fn try_huge_page(&self, offset: usize) {
         static PAUSED_UNTIL_S: AtomicU64 = AtomicU64::new(0);
-        if boottime().as_secs() < PAUSED_UNTIL_S.load(Relaxed) {
+        let began = boottime();
+        if began.as_secs() < PAUSED_UNTIL_S.load(Relaxed) {
             return;
         }
+        let took = self.make_huge_page(offset);
+        if took > SLOWEST_HUGE_PAGE {
+            PAUSED_UNTIL_S.store((began + took * PAUSE_PER_TIME_TAKEN).as_secs(), Relaxed);
+        }
+    }
+
+    /// Only a hint. Says how long the kernel took over it.
+    pub fn make_huge_page(&self, offset: usize) -> Duration {
+        assert!(offset + HUGE_PAGE_BYTES <= self.len);
+        let address = self.start.addr() + offset;
         // The kernel will only collapse a stretch that has a page already.
         let _ = self.bring_in(address..address + 1);
         let began = boottime();
         // SAFETY: the range is ours, and this advice changes no contents.
         unsafe { libc::madvise(self.start.with_addr(address), HUGE_PAGE_BYTES, MADV_COLLAPSE) };
-        let took = boottime() - began;
-        if took > SLOWEST_HUGE_PAGE {
-            PAUSED_UNTIL_S.store((began + took * PAUSE_PER_TIME_TAKEN).as_secs(), Relaxed);
-        }
+        boottime() - began
     }
 
     /// Swaps in a copy-on-write mapping of the stretch that this one was made from.

@@ -5,17 +5,42 @@ use std::{
     ops::Range,
     os::fd::{AsFd, BorrowedFd, OwnedFd},
     ptr,
+    time::Duration,
 };
 
 use rustix::{
     fs::{self, FallocateFlags, MemfdFlags, SealFlags},
     mm::{self, Advice},
+    time::{ClockId, clock_gettime},
 };
 
 use crate::{
+    boottime,
     claim::claim,
     mapping::{Mapping, READ_WRITE},
 };
+
+/// Huge pages that are made ahead of need may take a hundredth of a core, saved up for a minute.
+const SHARES_OF_A_CORE: u32 = 100;
+const LONGEST_SAVING: Duration = Duration::from_secs(60);
+
+/// Counts CPU time. On a busy host most of the making is waiting for other cores, which is free.
+#[derive(Default)]
+pub(super) struct Allowance {
+    spent_until: Duration,
+}
+
+impl Allowance {
+    fn spend_on(&mut self, work: impl FnOnce()) {
+        let cpu_time =
+            || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        let (now, before) = (boottime(), cpu_time());
+        if self.spent_until <= now + LONGEST_SAVING {
+            work();
+            self.spent_until = self.spent_until.max(now) + (cpu_time() - before) * SHARES_OF_A_CORE;
+        }
+    }
+}
 
 pub(super) struct MappedFile {
     fd: OwnedFd,
@@ -58,6 +83,12 @@ impl MappedFile {
         Ok(rustix::io::retry_on_intr(|| {
             fs::fallocate(&self.fd, mode, pages.start, pages.end - pages.start)
         })?)
+    }
+
+    /// Brings in one huge page's worth that nobody waits for yet.
+    pub fn warm(&self, pages: &Range<u64>, allowance: &mut Allowance) {
+        allowance.spend_on(|| _ = self.mapping.make_huge_page(pages.start as usize));
+        let _ = self.mapping.populate_small(pages.start as usize..pages.end as usize);
     }
 
     /// Takes the page faults of a coming write in one go. Only a hint.

@@ -19,7 +19,7 @@ use std::{
 };
 
 pub use blob::{Blob, BlobMut, Fence, Filling, Prefaulter, Prefix};
-use file::MappedFile;
+use file::{Allowance, MappedFile};
 use ledger::Ledger;
 
 use crate::mapping::HUGE_PAGE_BYTES;
@@ -204,7 +204,7 @@ impl Shared {
     /// The background thread. It has no timer while the pool is small enough to keep for ever.
     fn reclaim(&self) {
         let mut state = self.lock();
-        let mut next_sweep = Instant::now();
+        let (mut next_sweep, mut allowance) = (Instant::now(), Allowance::default());
         while !state.stopped {
             let now = Instant::now();
             if next_sweep <= now {
@@ -217,7 +217,7 @@ impl Shared {
                 state = self.lock();
             } else if let Some(pages) = state.ledger.begin_warming() {
                 drop(state);
-                self.file.prefault(pages.clone());
+                self.file.warm(&pages, &mut allowance);
                 state = self.lock();
                 state.ledger.finish_warming(pages);
             } else if let Some(pages) = state.ledger.begin_punch() {

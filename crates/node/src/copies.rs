@@ -133,10 +133,9 @@ impl Copies {
     }
 
     /// Only once, since a value that many hosts want is better passed along a line.
-    pub fn send_ahead(&mut self, value: ValueId, to: NodeId) {
-        if self.origins.get_mut(&value).is_some_and(|o| !replace(&mut o.was_sent_ahead, true)) {
-            self.transport.send_ahead(value, to);
-        }
+    pub fn send_ahead(&mut self, value: ValueId, to: NodeId) -> bool {
+        self.origins.get_mut(&value).is_some_and(|o| !replace(&mut o.was_sent_ahead, true))
+            && self.transport.send_ahead(value, to)
     }
 
     pub fn discard(&mut self, value: ValueId, host: &mut Host) {

@@ -53,6 +53,11 @@ impl Foresight {
         (LEAST_BYTES..=self.limit_bytes).contains(&handle.size) && !handle.nested && !handle.carried
     }
 
+    /// The value that speaks for a whole message.
+    pub fn first_concerned(&self, handles: &[Handle]) -> Option<ValueId> {
+        handles.iter().find(|handle| self.concerns(handle)).map(|handle| handle.value)
+    }
+
     /// Returns whether to fetch the value ahead.
     pub fn on_arrival(&mut self, value: ValueId, mark: Mark, now: Time) -> bool {
         if self.sites.len() >= MOST_SITES {

@@ -4,31 +4,41 @@ use moorings_protocol::Body;
 
 use crate::foresight::Mark;
 
-/// Set in the first byte when a mark follows.
+/// Set in the first byte when a forecast follows.
 const MARKED: u8 = 0x80;
 
 #[derive(Clone, Copy)]
 pub struct Preface {
     /// How long the receiver may be left asleep. Under 128.
     pub wake_ms: u8,
-    pub mark: Option<Mark>,
+    pub forecast: Option<Forecast>,
+}
+
+/// For a message with a handle that is leaving the host where it was put.
+#[derive(Clone, Copy)]
+pub struct Forecast {
+    pub mark: Mark,
+    pub is_sent_ahead: bool,
 }
 
 impl Preface {
     pub fn before(self, body: &[u8]) -> Body {
-        let Some([a, b, c, d]) = self.mark.map(Mark::to_le_bytes) else {
+        let Some(Forecast { mark, is_sent_ahead }) = self.forecast else {
             return Body::concat(&[self.wake_ms], body);
         };
-        Body::concat(&[self.wake_ms | MARKED, a, b, c, d], body)
+        let [a, b, c, d] = mark.to_le_bytes();
+        Body::concat(&[self.wake_ms | MARKED, is_sent_ahead.into(), a, b, c, d], body)
     }
 
     pub fn split(whole: &[u8]) -> Option<(Self, &[u8])> {
         let (&first, rest) = whole.split_first()?;
         let wake_ms = first & !MARKED;
         if first & MARKED == 0 {
-            return Some((Self { wake_ms, mark: None }, rest));
+            return Some((Self { wake_ms, forecast: None }, rest));
         }
-        let (mark, body) = rest.split_first_chunk()?;
-        Some((Self { wake_ms, mark: Some(Mark::from_le_bytes(*mark)) }, body))
+        let (&[is_sent_ahead, mark @ ..], body) = rest.split_first_chunk::<5>()?;
+        let forecast =
+            Forecast { mark: Mark::from_le_bytes(mark), is_sent_ahead: is_sent_ahead != 0 };
+        Some((Self { wake_ms, forecast: Some(forecast) }, body))
     }
 }

@@ -234,7 +234,8 @@ impl Transport {
 
     /// Starts to send a short value that `to` is about to pull, which saves it a round trip. The
     /// bytes wait in the connection, and are thrown away if the next pull is of anything else.
-    pub fn send_ahead(&self, value: ValueId, to: NodeId) {
+    /// Returns whether it has begun. If so, `to` should be told to [`Self::expect_ahead`].
+    pub fn send_ahead(&self, value: ValueId, to: NodeId) -> bool {
         let published = lock(&self.shared.published).get(&value).cloned();
         let blob = match published {
             Some(Published::Whole(blob)) => Some(blob),
@@ -242,8 +243,14 @@ impl Transport {
             None => None,
         };
         let blob = blob.filter(|blob| serve::LENT_BYTES.contains(&blob.len()));
-        if let Some((blob, membership)) = blob.zip(self.shared.membership()) {
-            membership.pool(to).send_ahead(value, blob);
+        blob.zip(self.shared.membership())
+            .is_some_and(|(blob, membership)| membership.pool(to).send_ahead(value, blob))
+    }
+
+    /// Makes a pull of `value` ask this source first.
+    pub fn expect_ahead(&self, value: ValueId, from: NodeId) {
+        if let Some(membership) = self.shared.membership() {
+            membership.pool(from).expect_ahead(value);
         }
     }
 

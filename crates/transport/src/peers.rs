@@ -116,6 +116,8 @@ struct PoolState {
     idle: [Vec<(TcpStream, Instant)>; 2],
     /// The other way round: the short connections on which the peer might ask next, latest last.
     awaiting_requests: Vec<oneshot::Sender<(ValueId, Blob)>>,
+    /// What the peer has last said that it is sending ahead.
+    coming_ahead: Option<ValueId>,
     /// A moving average of the time from a request to its reply.
     reply_time: Duration,
     let_down_at: Option<Instant>,
@@ -205,14 +207,23 @@ impl Pool {
         receiver
     }
 
-    /// Uses the connection that was used last, as the peer will. If all are busy, sends nothing.
-    pub fn send_ahead(&self, value: ValueId, blob: Blob) {
+    /// Uses the connection that was used last, as the peer will. False if all are busy.
+    pub fn send_ahead(&self, value: ValueId, blob: Blob) -> bool {
         let latest = {
             let awaiting = &mut lock(&self.state).awaiting_requests;
             awaiting.retain(|other| !other.is_closed());
             awaiting.pop()
         };
-        latest.map(|connection| connection.send((value, blob)));
+        latest.is_some_and(|connection| connection.send((value, blob)).is_ok())
+    }
+
+    pub fn expect_ahead(&self, value: ValueId) {
+        lock(&self.state).coming_ahead = Some(value);
+    }
+
+    /// Lower is better.
+    pub fn rank_as_source_of(&self, value: ValueId) -> (bool, bool) {
+        (self.is_suspected(), lock(&self.state).coming_ahead != Some(value))
     }
 
     /// One short connection stays, since only a long pull can afford a handshake. But none stays

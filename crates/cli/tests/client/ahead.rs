@@ -85,3 +85,20 @@ fn the_handles_of_one_message_together_fill_at_most_half_a_store() {
     let_windows_pass();
     cluster.await_count("stored_bytes", (2 * 8 + 2) * 3 * MB as u64);
 }
+
+#[test]
+fn hosts_that_send_ahead_to_each_other_get_the_right_bytes_whether_or_not_they_guess_right() {
+    let cluster = Cluster::start(4, &[]);
+    let workers = [0, 1, 2, 3].map(|host| cluster.worker(host, &format!("worker-{host}")));
+    for seed in 0..400 {
+        let (from, step) = (seed as usize % 4, 1 + seed as usize % 3);
+        let bytes = pattern(seed, LEN);
+        let handle = hand(put(&workers[from], &bytes), &workers[(from + step) % 4]);
+        match seed % 7 {
+            0 => drop(handle),
+            1 => assert!(*handle.fetch_range(3..99, patient()).unwrap() == bytes[3..99]),
+            _ => assert_holds(&handle, &bytes),
+        }
+    }
+    cluster.await_empty();
+}

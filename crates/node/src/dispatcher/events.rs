@@ -7,7 +7,10 @@ use moorings_protocol::{Event, HostEvent, NodeId, View, WorkerId};
 use tracing::{info, warn};
 
 use super::Dispatcher;
-use crate::{peers, preface::Preface};
+use crate::{
+    peers,
+    preface::{Forecast, Preface},
+};
 
 impl Dispatcher {
     /// Acts on all that the protocol has asked for. It follows every input to the protocol.
@@ -34,10 +37,15 @@ impl Dispatcher {
         match event {
             Event::Send { .. } => unreachable!("the host puts messages on its links"),
             Event::Deliver { receiver, sender, handles, body } => {
-                let Some((Preface { wake_ms, mark }, body)) = Preface::split(&body) else {
+                let Some((Preface { wake_ms, forecast }, body)) = Preface::split(&body) else {
                     return;
                 };
-                mark.inspect(|mark| self.clerk().fetch_ahead(receiver, &handles, *mark));
+                if let Some(Forecast { mark, is_sent_ahead }) = forecast {
+                    if is_sent_ahead && let Some(value) = self.foresight.first_concerned(&handles) {
+                        self.transport.expect_ahead(value, sender.node);
+                    }
+                    self.clerk().fetch_ahead(receiver, &handles, mark);
+                }
                 self.workers.deliver(
                     receiver,
                     &Delivery { sender, handles, body },

@@ -3,11 +3,14 @@
 use std::{mem::take, time::Duration};
 
 use moorings_ipc::{Request, frame};
-use moorings_protocol::{Misuse, RUN, WorkerId};
+use moorings_protocol::{Misuse, NodeId, RUN, ValueId, View, WorkerId};
 use smallvec::SmallVec;
 
 use super::Dispatcher;
-use crate::{foresight, preface::Preface};
+use crate::{
+    foresight,
+    preface::{Forecast, Preface},
+};
 
 impl Dispatcher {
     pub(super) fn on_worker_socket(&mut self, worker: WorkerId) {
@@ -75,19 +78,14 @@ impl Dispatcher {
             (Request::Send { to, handles, body, slack_ms }, Some(node)) => {
                 let (link_delay, wake_ms) = self.slack.share_out(slack_ms);
                 self.workers.tally.handoffs += handles.len() as u64;
-                let first = handles.iter().find(|handle| self.foresight.concerns(handle));
-                let first = first.map(|handle| handle.value);
-                let origin = first.and_then(|value| self.copies.origin(value));
-                let mark = origin.map(|origin| foresight::mark_of(&origin.site));
-                node.send(worker, to, handles, Preface { wake_ms, mark }.before(body))?;
-                if let Some((value, mark)) = first.zip(mark)
-                    && self.foresight.expects_fetch(mark)
-                    && to.node != worker.node
-                    && node.view().members.contains_key(&to.node)
-                    && node.view().group_of(value).is_some_and(|g| !g.keepers.contains(&to.node))
-                {
-                    self.copies.send_ahead(value, to.node);
-                }
+                let forecast = self.foresight.first_concerned(&handles).and_then(|value| {
+                    let mark = foresight::mark_of(&self.copies.origin(value)?.site);
+                    let is_sent_ahead = self.foresight.expects_fetch(mark)
+                        && would_pull(node.view(), to.node, value)
+                        && self.copies.send_ahead(value, to.node);
+                    Some(Forecast { mark, is_sent_ahead })
+                });
+                node.send(worker, to, handles, Preface { wake_ms, forecast }.before(body))?;
                 if !link_delay.is_zero() {
                     self.links.schedule(Duration::ZERO, &mut self.host, self.now);
                     self.act();
@@ -117,4 +115,9 @@ impl Dispatcher {
             self.act();
         }
     }
+}
+
+fn would_pull(view: &View, node: NodeId, value: ValueId) -> bool {
+    view.members.contains_key(&node)
+        && view.group_of(value).is_some_and(|group| !group.keepers.contains(&node))
 }

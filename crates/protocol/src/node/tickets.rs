@@ -133,10 +133,13 @@ impl Node {
             .flat_map(|ledger| ledger.records.keys_where(|_, r| r.tickets.contains_key(&id)))
             .collect();
         values.iter().for_each(|value| self.expire_open_ticket(*value, id));
-        self.witnessed.iter_mut().for_each(|(_, container)| _ = container.tickets.remove(&id));
-        let held = self.drop_tickets_where(|_, ticket| ticket == id);
+        let mut was_here = !values.is_empty();
+        for (_, container) in self.witnessed.iter_mut() {
+            was_here |= container.tickets.remove(&id).is_some();
+        }
+        was_here |= self.drop_tickets_where(|_, ticket| ticket == id);
         self.settle();
-        held || !values.is_empty()
+        was_here
     }
 
     /// Takes over handles that are already held in the name of `holder`'s tickets.

@@ -236,8 +236,9 @@ impl Race {
             let fresh = |peer: &&Peer| {
                 !self.tried.contains(&peer.node) && self.engaged().all(|node| node != peer.node)
             };
-            let suspected = |peer: &&Peer| membership.pool(peer.node).is_suspected();
-            let peer = self.sources.iter().filter(fresh).min_by_key(suspected)?.clone();
+            let rank =
+                |peer: &&Peer| membership.pool(peer.node).rank_as_source_of(self.order.value);
+            let peer = self.sources.iter().filter(fresh).min_by_key(rank)?.clone();
             Some((membership, peer))
         });
         let Some((membership, peer)) = choice else {

@@ -1,5 +1,6 @@
 //! The transport on real sockets.
 
+mod ahead;
 mod connections;
 mod harness;
 mod proxy;

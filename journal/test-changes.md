@@ -332,4 +332,6 @@ A value lost both keepers, and one returned with it. Both new keepers pulled it,
 Then the owner crashed too, and that host was expelled and dropped its spare. The oracle notes a repair only while both keepers live, so it still relied on that copy, and called this an early free. It was the loss of both keepers of a repaired value.
 
 Dropping an offered copy is now excused if a full set of keepers had the value at once since it came back, and each of them crashed with its copy. No seed, bound or workload changed, and the simulator still catches every flaw that it did.
-A first try looked for those keepers in the host's own view, and did nothing, because the host had just ceased to have one. **No second reader has checked this yet.**
+A first try looked for those keepers in the host's own view, and did nothing, because the host had just ceased to have one. 
+**A second reader agrees**, from reading. A discard that frees the value is still an error, and the excuse needs every one of those keepers to have crashed with a copy, which is a double loss.
+It is kind in one place: it does not ask whether the backup had said `Kept`. A host that dropped its offer unasked would still be caught whenever a keeper lived, or had not yet got the value.

@@ -33,8 +33,6 @@ pub(super) struct Ledger {
     set_aside: u64,
     /// A small value has left the pool without a whole huge page.
     wants_warming: bool,
-    /// Such values have been placed since the last sweep.
-    is_busy: bool,
     /// For each slot size, the pages that have room, each with a bit for every vacant slot.
     vacancies: [BTreeMap<u64, u64>; SLOT_SIZES],
 }
@@ -54,7 +52,6 @@ impl Ledger {
             stale: Stretches::default(),
             set_aside: 0,
             wants_warming: false,
-            is_busy: false,
             vacancies: Default::default(),
         }
     }
@@ -132,12 +129,9 @@ impl Ledger {
         if matches!(room, Room::Overdrawn(_)) {
             self.excused = self.used.saturating_sub(self.overdraft_limit());
         }
-        if (self.page_bytes + 1..=HUGE_PAGE_BYTES).contains(&bytes)
+        self.wants_warming |= (self.page_bytes + 1..=HUGE_PAGE_BYTES).contains(&bytes)
             && self.capacity >= LEAST_CAPACITY_TO_WARM
-        {
-            self.is_busy = true;
-            self.wants_warming |= self.warm.shortest_of_at_least(HUGE_PAGE_BYTES).is_none();
-        }
+            && self.warm.shortest_of_at_least(HUGE_PAGE_BYTES).is_none();
         Some(start)
     }
 
@@ -189,13 +183,9 @@ impl Ledger {
         self.warm.bytes().saturating_sub(IDLE_POOL_BYTES)
     }
 
-    /// Condemns the warm pages that nobody has used since the last call. A busy store spares the
-    /// gaps between its values, since punching one would break up its huge page for good.
+    /// Condemns the warm pages that nobody has used since the last call.
     pub fn sweep(&mut self) {
         self.stale = std::mem::replace(&mut self.unused, self.warm.clone());
-        if std::mem::take(&mut self.is_busy) {
-            self.stale = self.stale.whole_multiples_of(HUGE_PAGE_BYTES);
-        }
     }
 
     /// Sets aside the next pages to give back, until [`Self::finish_punch`]. They can't be allocated

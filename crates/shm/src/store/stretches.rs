@@ -54,14 +54,6 @@ impl Stretches {
         self.by_len_and_start.range((len, 0)..).next().map(|&(len, start)| start..start + len)
     }
 
-    pub fn whole_multiples_of(&self, grain: u64) -> Self {
-        let mut whole = Self::default();
-        for (start, end) in &self.end_by_start {
-            whole.list(start.next_multiple_of(grain)..end - end % grain);
-        }
-        whole
-    }
-
     pub fn longest(&self) -> Option<Range<u64>> {
         self.by_len_and_start.last().map(|&(len, start)| start..start + len)
     }

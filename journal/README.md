@@ -27,6 +27,8 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [A value that everyone fetches](broadcast.md): passing it on from host to host, chunk by chunk.
 - [The 1 MB exchange](exchange-latency.md): where the wait at full load goes, and what shortened it.
 - [Fetching ahead](fetching-ahead.md): guessing from the line of code that made a put.
+- [Sending ahead](sending-ahead.md): answering a pull before it is made, and measuring a small gain in much noise.
+- [Huge pages](huge-pages.md): a safeguard that had switched them off.
 - [Carrying](carrying.md): when a fetched value should travel with its handle.
 - [Slack](slack.md): letting handles that are in no hurry share packets and wake-ups.
 

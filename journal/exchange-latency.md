@@ -158,9 +158,23 @@ stops that process's spinning for a hundred times as long, which answers the fea
 each other step that wakes a process. No host had more than 4 of the 39. With about 8% of the CPU stolen, each such step lost 2 to 3 ms. What stands in the way is that an exchange still
 wakes a node about ten times, on a machine that is two thirds busy, while the idle floor has the machine to itself.
 
+## A third look
+
+[Sending the bytes with the handle](sending-ahead.md) and [getting the huge pages back](huge-pages.md) have pages of their own. We also tried other ways to wait, switching between them four times
+a second within one run on a shared Intel machine. Each cell is the p50 and the p99 of 400 to 1,150 exchanges, in ms:
+
+| a worker that waits for its node | 8 nodes | again | full load | again | again, overloaded |
+| --- | --- | --- | --- | --- | --- |
+| **spins and yields, as before** | 4.13, 7.2 | 3.42, 6.7 | 5.83, 37 | 3.34, 12.3 | 17.0, 68 |
+| sleeps | 4.30, 9.0 | 3.67, 8.2 | 5.95, 17 | 3.52, 12.7 | 15.4, 41 |
+| spins without yielding | 4.64, 10.7 | | 6.39, 25 | | |
+| sleeps, and asks for short turns | 4.18, 8.0 | | 6.09, 36 | | |
+| spins until another task takes its core | | 3.54, 9.1 | | 3.41, 10.9 | |
+
+Spinning wins while there are cores to spare, and **loses when there are none**. A worker that puts often soon stops spinning there, but each of the benchmark's workers puts too seldom to learn it.
+We left it. Stolen time and the neighbours on this machine moved these figures far more than any row did.
+
 ## Not built
 
-- **Pushing the bytes with the handle.** By the timestamps it would save 0.25 ms of 3.2. The sender would have to learn what its receivers learn, and the transport would need
-  a second way to move a value, with bytes that nobody asked for.
 - **Smoothing fan-out.** Each new value of the load goes to 100 workers at once, and we think that those bursts make
   much of the tail. Giving them slack would flatter this figure, and slow the broadcast that a real step waits for.

@@ -2,9 +2,11 @@
 
 import os
 import pickle
+import platform
 import socket
 import struct
 import threading
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -245,3 +247,17 @@ def test_handles_do_not_revive_through_a_new_worker(cluster, connect, a):
         with pytest.raises(moorings.Expelled):
             use()
     assert again.id != a.id and again.put(b"new", timeout=20).fetch() == b"new"
+
+
+@pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="only glibc has these caches")
+@pytest.mark.parametrize(
+    ("given", "largest"),
+    [("", 128), ("glibc.malloc.arena_max=2", 128), ("glibc.malloc.tcache_max=256", 256)],
+    ids=["none", "another", "the same"],
+)
+def test_a_node_limits_the_allocators_caches_unless_its_operator_has(given, largest, monkeypatch):
+    monkeypatch.setenv("GLIBC_TUNABLES", given)
+    with moorings.LocalCluster(2) as cluster:
+        environment = Path(f"/proc/{cluster.nodes[0].pid}/environ").read_bytes()
+    assert given.encode() in environment
+    assert environment.count(b"tcache_max") == environment.count(b"tcache_max=%d" % largest) == 1

@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use moorings_protocol::{Host, LONG_PUT_BYTES, NodeId, Purpose, Time, ValueId};
+use moorings_protocol::{Host, LONG_PUT_BYTES, NodeId, Purpose, Table, Time, ValueId};
 use moorings_shm::{Blob, Room, store::Prefix};
 use moorings_transport::{Peer, Pull, PullId, Transport};
 use rustc_hash::FxHashMap;
@@ -20,8 +20,8 @@ pub struct Copies {
     pub allocator: Allocator,
     transport: Arc<Transport>,
     /// Only pins and calls share these `Arc`s, so a count of one means that no worker is using it.
-    blobs: FxHashMap<ValueId, Arc<Blob>>,
-    origins: FxHashMap<ValueId, Origin>,
+    blobs: Table<ValueId, Arc<Blob>>,
+    origins: Table<ValueId, Origin>,
     wanted: FxHashMap<ValueId, Wanted>,
     wanted_bytes: u64,
     pulls: FxHashMap<PullId, ValueId>,
@@ -52,8 +52,8 @@ impl Copies {
         Self {
             allocator,
             transport,
-            blobs: FxHashMap::default(),
-            origins: FxHashMap::default(),
+            blobs: Table::default(),
+            origins: Table::default(),
             wanted: FxHashMap::default(),
             wanted_bytes: 0,
             pulls: FxHashMap::default(),
@@ -227,7 +227,7 @@ impl Copies {
 
     /// For a node that is stopping. A worker that keeps one array keeps the whole file open.
     pub fn give_memory_back(&mut self) {
-        take(&mut self.blobs).into_keys().for_each(|value| self.transport.withdraw(value));
+        take(&mut self.blobs).keys().for_each(|value| self.transport.withdraw(*value));
         self.allocator.give_free_memory_back();
     }
 

@@ -2,11 +2,14 @@
 
 use std::{
     hash::{BuildHasher, Hash, Hasher},
+    mem::replace,
     ops::Index,
 };
 
 use hashbrown::HashTable;
 use rustc_hash::FxBuildHasher;
+
+use crate::table::room_for;
 
 /// From this many entries on, the index is in parts, and growing it moves only one part's keys.
 const SPLIT_AT: usize = 4096;
@@ -121,7 +124,13 @@ impl<K: Copy + Ord + Hash, V> DenseTable<K, V> {
         let (part, entries) = (self.part(&self.entries[at].0), &self.entries);
         let hash_at = |&at: &u32| hash(&entries[at as usize].0);
         let at = u32::try_from(at).expect("memory runs out first");
-        self.index[part].insert_unique(hash_at(&at), at, hash_at);
+        let positions = &mut self.index[part];
+        if positions.len() == positions.capacity() {
+            for at in replace(positions, HashTable::with_capacity(room_for(positions.len()))) {
+                positions.insert_unique(hash_at(&at), at, hash_at);
+            }
+        }
+        positions.insert_unique(hash_at(&at), at, hash_at);
     }
 }
 
@@ -175,5 +184,18 @@ mod tests {
             }
         }
         assert!(table.entries.capacity() < SPLIT_AT);
+    }
+
+    #[test]
+    fn its_index_keeps_its_size_while_keys_come_and_go() {
+        let key = |step: u64| hash(&step.pow(2));
+        let mut table = DenseTable::<u64, ()>::default();
+        (0..1200).for_each(|step| _ = table.get_or_default(key(step)));
+        let capacity = table.index[0].capacity();
+        for step in 1200..1_000_000 {
+            table.remove(&key(step - 1200));
+            table.get_or_default(key(step));
+            assert!(table.len() == 1200 && table.index[0].capacity() <= capacity, "step {step}");
+        }
     }
 }

@@ -44,6 +44,7 @@ pub use node::{
 };
 pub use settings::{Flaw, Settings};
 pub use silence::Silence;
+pub use table::Table;
 pub use view::{Change, Group, Member, Profile, View};
 
 /// A moment, as the time since any fixed origin on a clock that runs on while the host sleeps.

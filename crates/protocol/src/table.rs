@@ -1,18 +1,38 @@
 //! The hash table for everything that grows with the load.
 
 use std::{
+    collections::hash_map::Entry,
     hash::{Hash, Hasher},
+    mem::take,
     ops::{Deref, DerefMut},
 };
 
 use rustc_hash::FxHashMap;
 
 /// Unlike the standard table it behaves the same on every run, so a seed replays; it can itself be
-/// hashed, so a model check can recognise a state; and it gives back its memory after a peak.
+/// hashed, so a model check can recognise a state; and its size follows its entries, not its age.
 #[derive(Clone, Debug)]
-pub(crate) struct Table<K, V>(FxHashMap<K, V>);
+pub struct Table<K, V>(FxHashMap<K, V>);
+
+/// The capacity with which to rebuild a hash table that has run out of room.
+///
+/// Removals leave tombstones, which use up room too. Left to itself, a table that is over half full
+/// would then double, which can come hours after its load has settled.
+pub(crate) fn room_for(len: usize) -> usize {
+    len + len / 3 + 1
+}
 
 impl<K: Copy + Ord + Hash, V> Table<K, V> {
+    pub fn insert(&mut self, key: K, value: V) -> Option<V> {
+        self.make_room();
+        self.0.insert(key, value)
+    }
+
+    pub fn entry(&mut self, key: K) -> Entry<'_, K, V> {
+        self.make_room();
+        self.0.entry(key)
+    }
+
     pub fn remove(&mut self, key: &K) -> Option<V> {
         let removed = self.0.remove(key);
         if self.0.capacity() > 64 && self.0.len() * 8 < self.0.capacity() {
@@ -26,6 +46,14 @@ impl<K: Copy + Ord + Hash, V> Table<K, V> {
         let mut keys: Vec<K> = self.0.iter().filter(|(k, v)| test(**k, v)).map(|e| *e.0).collect();
         keys.sort_unstable();
         keys
+    }
+
+    fn make_room(&mut self) {
+        if self.0.len() == self.0.capacity() {
+            let old = take(&mut self.0);
+            self.0.reserve(room_for(old.len()));
+            self.0.extend(old);
+        }
     }
 }
 
@@ -54,5 +82,30 @@ impl<K: Ord + Hash, V: Hash> Hash for Table<K, V> {
         let mut entries: Vec<_> = self.0.iter().collect();
         entries.sort_unstable_by_key(|entry| entry.0);
         entries.hash(state);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::hash::BuildHasher;
+
+    use rustc_hash::FxBuildHasher;
+
+    use super::*;
+
+    #[test]
+    fn keeps_its_size_while_keys_come_and_go() {
+        let key = |step: u64| FxBuildHasher.hash_one(step.pow(2));
+        let mut table = Table::default();
+        (0..1200).for_each(|step| _ = table.insert(key(step), step));
+        let capacity = table.capacity();
+        for step in 1200..1_000_000 {
+            assert_eq!(table.remove(&key(step - 1200)), Some(step - 1200));
+            match step / 100_000 % 2 {
+                0 => _ = table.insert(key(step), step),
+                _ => _ = table.entry(key(step)).or_insert(step),
+            }
+            assert!(table.capacity() <= capacity, "it grew at step {step}");
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! Keeps a long-lived process's heap near the size of what it uses.
 //!
 //! Left alone, glibc keeps as much as the worst burst ever needed, so memory only ever creeps up.
-//! With another C library the two functions do nothing.
+//! With another C library the three functions do nothing.
 
 use std::{
     alloc::{GlobalAlloc, Layout, System},
@@ -83,6 +83,36 @@ unsafe impl GlobalAlloc for Padding {
                 self.dealloc(block, layout);
             }
             new
+        }
+    }
+}
+
+/// Starts this program again in the same process, so that glibc's threads cache only small blocks.
+/// Call it before anything else. It returns once the limit is set, by anyone, or if it can't be.
+///
+/// Each thread would keep seven free blocks of each of 64 sizes, wherever they happen to lie. The
+/// rare sizes take hours to fill up, and only the environment can limit them.
+pub fn restart_with_small_caches() {
+    #[cfg(target_env = "gnu")]
+    {
+        use std::{env, os::unix::process::CommandExt, process::Command};
+
+        const LARGEST_CACHED: &str = "glibc.malloc.tcache_max=";
+        let mut tunables = env::var("GLIBC_TUNABLES").unwrap_or_default();
+        // SAFETY: this only reads what the kernel told the process at its start.
+        let [is_privileged, has_loader] =
+            [libc::AT_SECURE, libc::AT_BASE].map(|fact| unsafe { libc::getauxval(fact) } != 0);
+        // A privileged program loses the variable, and would restart for ever. One that was started
+        // as `ld.so PROGRAM` would run only the loader.
+        if tunables.contains(LARGEST_CACHED) || is_privileged || !has_loader {
+            return;
+        }
+        let separator = if tunables.is_empty() { "" } else { ":" };
+        tunables += &format!("{separator}{LARGEST_CACHED}128");
+        let mut arguments = env::args_os();
+        if let (Ok(program), Some(name)) = (env::current_exe(), arguments.next()) {
+            let mut again = Command::new(program);
+            _ = again.arg0(name).args(arguments).env("GLIBC_TUNABLES", tunables).exec();
         }
     }
 }

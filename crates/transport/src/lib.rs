@@ -29,7 +29,7 @@ use std::{
     time::Duration,
 };
 
-use moorings_protocol::{ClusterId, NodeId, ValueId};
+use moorings_protocol::{ClusterId, NodeId, Table, ValueId};
 use moorings_shm::store::{Blob, BlobMut, Prefix};
 use tokio::{
     runtime::{self, Runtime},
@@ -111,7 +111,7 @@ struct Shared {
     on_event: Box<dyn Fn(Event) + Send + Sync>,
     membership: Mutex<Option<Arc<Membership>>>,
     view: AtomicU64,
-    published: Mutex<HashMap<ValueId, Published>>,
+    published: Mutex<Table<ValueId, Published>>,
     /// What has arrived of the values that are being passed on.
     arriving: Mutex<HashMap<(ValueId, PullId), watch::Receiver<Prefix>>>,
     lines: Lines,

@@ -233,6 +233,14 @@ impl Session {
         (std::mem::replace(&mut self.mailbox_full, full) != full).then_some(full)
     }
 
+    pub fn free_buffers(&mut self) {
+        for backlog in [&mut self.notices, &mut self.deliveries] {
+            if backlog.bytes.is_empty() {
+                backlog.bytes = Vec::new();
+            }
+        }
+    }
+
     pub fn end_membership(&mut self) {
         self.is_member = false;
         (self.deliveries, self.carried) = Default::default();

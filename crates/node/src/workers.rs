@@ -152,6 +152,12 @@ impl Workers {
         members.for_each(|session| session.shared.set_lease(until));
     }
 
+    /// Lets go of empty buffers, which would otherwise stay as large as the worst stall made them.
+    pub fn free_buffers(&mut self) {
+        self.written_to = self.written_to.to_vec();
+        self.sessions.values_mut().for_each(Session::free_buffers);
+    }
+
     pub fn next_look(&self) -> Time {
         self.next_look
     }

@@ -197,6 +197,7 @@ impl Dispatcher {
         if self.next_trim <= self.now {
             self.next_trim = self.now + TRIM_INTERVAL;
             self.foresight.end_old_samples(self.now);
+            self.workers.free_buffers();
             moorings_shm::heap::trim();
         }
     }

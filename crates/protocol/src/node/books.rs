@@ -397,6 +397,9 @@ impl Node {
     fn on_acknowledged(&mut self, owner: NodeId) -> Option<()> {
         let account = self.account(owner)?;
         let batch = account.in_flight.pop_front()?;
+        if account.in_flight.len() < 2 {
+            account.in_flight.shrink_to(BATCHES_IN_FLIGHT as usize / 2);
+        }
         account.batches_acknowledged = account.batches_acknowledged.wrapping_add(1);
         let number = account.batches_acknowledged;
         for (index, &value) in batch.listed.iter().enumerate() {

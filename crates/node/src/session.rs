@@ -30,6 +30,13 @@ pub enum PinUse {
     Put,
 }
 
+/// An offset and a length. The offset alone would confuse every empty blob with the store's first.
+type Place = (u64, u64);
+
+fn place_of(blob: &Blob) -> Place {
+    (blob.offset(), blob.len())
+}
+
 pub struct Session {
     pub name: Option<String>,
     pub pid: u32,
@@ -37,8 +44,8 @@ pub struct Session {
     pins: FxHashMap<u64, (Arc<Blob>, PinUse)>,
     /// In place of the pins of the puts that it was making when it was expelled.
     fences: FxHashMap<u64, Fence>,
-    /// How far the worker has got with the allocations that it is still writing, by offset.
-    writing: FxHashMap<u64, watch::Sender<Prefix>>,
+    /// How far the worker has got with the allocations that it is still writing.
+    writing: FxHashMap<Place, watch::Sender<Prefix>>,
     /// Absent once the worker has written garbage, and while its requests are being served.
     pub requests: Option<frame::Reader>,
     is_member: bool,
@@ -146,7 +153,7 @@ impl Session {
 
     pub fn unpin(&mut self, pin: u64) {
         match self.pins.remove(&pin) {
-            Some((blob, _)) => _ = self.writing.remove(&blob.offset()),
+            Some((blob, _)) => _ = self.writing.remove(&place_of(&blob)),
             None => _ = self.fences.remove(&pin),
         }
     }
@@ -177,23 +184,23 @@ impl Session {
         let (blob, _) = self.pins.get(&pin)?;
         // What anyone else has may be a value already, which this worker must not spoil.
         let is_private = Arc::strong_count(blob) == 1 && !blob.is_shared() && !blob.is_empty();
-        if !is_private && !self.writing.contains_key(&blob.offset()) {
+        if !is_private && !self.writing.contains_key(&place_of(blob)) {
             return None;
         }
         blob.set_sums(sums);
-        let progress = self.writing.entry(blob.offset());
+        let progress = self.writing.entry(place_of(blob));
         progress
             .or_insert_with(|| watch::Sender::new(blob.prefix(0)))
             .send_replace(blob.prefix(len));
         if len >= blob.len() {
-            self.writing.remove(&blob.offset());
+            self.writing.remove(&place_of(blob));
         }
         Some(())
     }
 
     /// Absent if the blob is whole.
     pub fn progress_with(&self, blob: &Blob) -> Option<watch::Receiver<Prefix>> {
-        self.writing.get(&blob.offset()).filter(|_| !blob.is_empty()).map(watch::Sender::subscribe)
+        self.writing.get(&place_of(blob)).map(watch::Sender::subscribe)
     }
 
     pub fn has_work(&self, wake: Wake) -> bool {

@@ -210,3 +210,18 @@ fn a_host_and_port_given_for_a_socket_is_explained() {
     assert!(advice("host-3:7400").contains("--socket"));
     assert!(advice("/nowhere/node:7400").contains("moorings up"));
 }
+
+/// An empty value is said to lie at offset 0, where a new store also places its first put.
+#[test]
+fn letting_go_of_an_empty_array_does_not_disturb_another_threads_put() {
+    let cluster = Cluster::start(2, &[]);
+    let worker = cluster.worker(0, "worker");
+    let (empty, bytes) = (put(&worker, b""), pattern(1, 64 * MB));
+    thread::scope(|scope| {
+        let putting = scope.spawn(|| put(&worker, &bytes));
+        while !putting.is_finished() {
+            assert_holds(&empty, b"");
+        }
+        assert_holds(&putting.join().unwrap(), &bytes);
+    });
+}

@@ -17,9 +17,10 @@ pub struct Buffer {
 }
 
 impl Buffer {
+    /// Takes the pin, so that the node keeps it even if this worker is expelled.
     pub(crate) fn new(session: &Arc<Session>, pin: Pin) -> Result<Self> {
-        // If this is too late, dropping it touches none of its bytes.
-        let buffer = Self::for_put(session, pin)?;
+        // If it is too late for that, dropping this touches none of its bytes.
+        let buffer = Self::untaken(session, pin)?;
         match session.shared.take_pin(pin.id) {
             true => Ok(buffer),
             false => {
@@ -28,8 +29,8 @@ impl Buffer {
         }
     }
 
-    /// Room that no caller may see, because its contents are lost if the worker is expelled.
-    pub(crate) fn for_put(session: &Arc<Session>, pin: Pin) -> Result<Self> {
+    /// For a put's room. No caller may see it, because its contents are lost if the worker is expelled.
+    pub(crate) fn untaken(session: &Arc<Session>, pin: Pin) -> Result<Self> {
         Ok(Self { session: session.clone(), arena: session.lend(pin)?, pin, len: pin.len })
     }
 

@@ -167,7 +167,7 @@ impl Worker {
     }
 
     fn await_room(&self, allocating: Pending, len: u64, wait: Wait) -> Result<Buffer> {
-        Buffer::for_put(self.session(), await_pin(allocating, wait)?)?.truncate(len)
+        Buffer::untaken(self.session(), await_pin(allocating, wait)?)?.truncate(len)
     }
 }
 

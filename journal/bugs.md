@@ -561,3 +561,14 @@ It now asks every host until a whole round finds nothing, and nothing unconfirme
 
 **One limit stays, by choice.** After three losses, a keeper that returns may have tickets that were spent since it was replaced. It may also have the only copy of a value whose ticket was not.
 Believing it can keep a value until an operator cancels the ticket. Ignoring it would discard saved data, which is worse.
+
+## What a second reader found beside fences and sending ahead
+
+**Dropping an empty array could get a worker expelled.** A node knew the puts that a worker was still writing by their offsets. An empty value is said to lie at offset 0, and so does a store's first put.
+If another thread let go of an empty array meanwhile, the node forgot that put, and took the next word of its progress for garbage. It now knows them by offset and length.
+(`letting_go_of_an_empty_array_does_not_disturb_another_threads_put`)
+
+**A wrong guess could keep memory for good.** The kernel can't free part of a huge page that a socket refers to, and reports success all the same. A socket used to do that only for a moment, but a value that is
+[sent ahead](sending-ahead.md) and never asked for lies there for up to 10 s, and the pool punches after 3 to 6. The freed part then stayed for as long as its neighbour lived, and nothing counted it.
+With 24 such values of 1 MiB beside 24 live ones, 48 MiB stayed resident. The store now looks whether each punch worked, and tries again at every sweep. That test then fell to 27 MiB, in 9.9 s.
+(`one_that_nobody_asks_for_leaves_no_memory_beside_a_value_that_lives_on`)

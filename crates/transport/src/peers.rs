@@ -260,7 +260,7 @@ impl Pool {
     }
 }
 
-/// Spoils the connection unless it is.
+/// It looks by reading a byte, so a connection that is not empty must then be closed.
 fn is_empty(stream: &TcpStream) -> bool {
     stream.try_read(&mut [0]).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
 }

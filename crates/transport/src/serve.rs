@@ -57,7 +57,7 @@ pub async fn run(
     }
 }
 
-/// Gives none if it has been answered ahead.
+/// May send a value ahead while it waits. Gives `None` if that value answers the request.
 async fn next_request(
     stream: &mut TcpStream,
     lane: Lane,

@@ -9,7 +9,7 @@ use std::{
 };
 
 use rustix::{
-    fs::{self, FallocateFlags, MemfdFlags, SealFlags},
+    fs::{self, FallocateFlags, MemfdFlags, SealFlags, SeekFrom},
     mm::{self, Advice},
     time::{ClockId, clock_gettime},
 };
@@ -83,6 +83,10 @@ impl MappedFile {
         Ok(rustix::io::retry_on_intr(|| {
             fs::fallocate(&self.fd, mode, pages.start, pages.end - pages.start)
         })?)
+    }
+
+    pub fn has_memory_in(&self, pages: &Range<u64>) -> bool {
+        fs::seek(&self.fd, SeekFrom::Data(pages.start)).is_ok_and(|found| found < pages.end)
     }
 
     /// Brings in one huge page's worth that nobody waits for yet.

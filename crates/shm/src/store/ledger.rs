@@ -29,6 +29,8 @@ pub(super) struct Ledger {
     unused: Stretches,
     /// The part of `unused` that had lain unused for a whole period at the last sweep.
     stale: Stretches,
+    /// The part of `free` that the system would not take back, until the next sweep.
+    stuck: Stretches,
     /// Bytes that are out of `free` while the system takes them back, or brings them in.
     set_aside: u64,
     /// A small value has left the pool without a whole huge page.
@@ -50,6 +52,7 @@ impl Ledger {
             warm: Stretches::default(),
             unused: Stretches::default(),
             stale: Stretches::default(),
+            stuck: Stretches::default(),
             set_aside: 0,
             wants_warming: false,
             vacancies: Default::default(),
@@ -168,7 +171,8 @@ impl Ledger {
     }
 
     fn remove_from_free(&mut self, pages: &Range<u64>) {
-        for set in [&mut self.free, &mut self.warm, &mut self.unused, &mut self.stale] {
+        let Self { free, warm, unused, stale, stuck, .. } = self;
+        for set in [free, warm, unused, stale, stuck] {
             set.remove(pages);
         }
     }
@@ -183,8 +187,17 @@ impl Ledger {
         self.warm.bytes().saturating_sub(IDLE_POOL_BYTES)
     }
 
-    /// Condemns the warm pages that nobody has used since the last call.
+    pub fn needs_sweeping(&self) -> bool {
+        self.surplus() > 0 || self.stuck.bytes() > 0
+    }
+
+    /// Condemns the warm pages that nobody has used since the last call, and the stuck ones again.
     pub fn sweep(&mut self) {
+        while let Some(pages) = self.stuck.longest() {
+            self.stuck.remove(&pages);
+            self.warm.insert(pages.clone());
+            self.unused.insert(pages);
+        }
         self.stale = std::mem::replace(&mut self.unused, self.warm.clone());
     }
 
@@ -197,8 +210,8 @@ impl Ledger {
             Some(last.start.max((last.end - 1) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES)..last.end)
         };
         let pages = top(&self.stale, self.surplus()).or_else(|| top(&self.warm, self.excess()))?;
-        // The kernel can't free part of a huge page that a socket still refers to, so an earlier
-        // punch may have left some behind. It can always free the whole.
+        // The kernel can't free part of a huge page that a socket still refers to, so some may be
+        // stuck. It can always free the whole.
         let start = pages.start - pages.start % HUGE_PAGE_BYTES;
         let whole = start..start + HUGE_PAGE_BYTES;
         let is_all_free = self.free.overlap(&whole) == HUGE_PAGE_BYTES;
@@ -215,6 +228,12 @@ impl Ledger {
     pub fn finish_punch(&mut self, pages: Range<u64>) {
         self.set_aside -= pages.end - pages.start;
         self.free.insert(pages);
+    }
+
+    /// In place of [`Self::finish_punch`], if the pages are still there.
+    pub fn finish_failed_punch(&mut self, pages: Range<u64>) {
+        self.finish_punch(pages.clone());
+        self.stuck.insert(pages);
     }
 
     pub fn wants_warming(&self) -> bool {

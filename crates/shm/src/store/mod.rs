@@ -223,11 +223,15 @@ impl Shared {
             } else if let Some(pages) = state.ledger.begin_punch() {
                 drop(state);
                 self.file.punch(&pages).expect(PUNCHABLE);
+                let has_failed = self.file.has_memory_in(&pages);
                 state = self.lock();
-                state.ledger.finish_punch(pages);
+                match has_failed {
+                    true => state.ledger.finish_failed_punch(pages),
+                    false => state.ledger.finish_punch(pages),
+                }
                 announce_room(state);
                 state = self.lock();
-            } else if state.ledger.surplus() > 0 {
+            } else if state.ledger.needs_sweeping() {
                 state =
                     self.wake_reclaimer.wait_timeout(state, next_sweep - now).expect(POISONED).0;
             } else {

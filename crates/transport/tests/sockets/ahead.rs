@@ -1,8 +1,14 @@
 //! Sending a value before it is asked for.
 
-use std::sync::atomic::Ordering::SeqCst;
+use std::{
+    collections::HashMap,
+    sync::atomic::Ordering::SeqCst,
+    thread,
+    time::{Duration, Instant},
+};
 
 use moorings_protocol::ValueId;
+use moorings_transport::Event;
 
 use crate::{
     harness::*,
@@ -47,7 +53,7 @@ fn a_value_that_came_ahead_travels_once_and_from_the_source_that_sent_it() {
         pair.puller.transport.expect_ahead(id, pair.source.id);
         let pull = pair.puller.pull(id, 0, MIB, &[other.peer(), pair.proxy.peer.clone()]);
         // Either host would say that it lacks the value, if it were asked.
-        let moorings_transport::Event::Pulled { blob, .. } = pair.puller.event() else { panic!() };
+        let Event::Pulled { blob, .. } = pair.puller.event() else { panic!() };
         assert!(blob.as_slice() == bytes);
         drop(pull);
     }
@@ -93,4 +99,55 @@ fn one_that_nobody_asks_for_does_not_stay_in_memory() {
     let (id, bytes) = value(2, MIB);
     pair.source.publish(id, &bytes);
     pair.fetch(id, &bytes);
+}
+
+/// Requests cross with what is sent ahead, on several connections at once, and some are cancelled.
+#[test]
+fn both_ends_stay_in_step_whatever_is_sent_ahead_and_when() {
+    let (puller, source) = (Host::new(1), Host::new(2));
+    let values: Vec<_> = (0..5).map(|serial| value(serial, (256 << 10) << serial)).collect();
+    values.iter().for_each(|(id, bytes)| source.publish(*id, bytes));
+    let mut sent_ahead = 0;
+    for round in 0..300 {
+        let mut pulls = HashMap::new();
+        for turn in 0..=round % 4 {
+            let (guess, _) = values[(round + turn) % 5];
+            sent_ahead += usize::from(source.transport.send_ahead(guess, puller.id));
+            let (id, bytes) = &values[(round + turn + round / 5 % 2) % 5];
+            let offset = usize::from(round % 7 == 0);
+            let pull = puller.pull(*id, offset, bytes.len() - offset, &[source.peer()]);
+            if (round + turn) % 11 > 0 {
+                pulls.insert(pull.id(), (pull, &bytes[offset..]));
+            }
+        }
+        while !pulls.is_empty() {
+            let Event::Pulled { pull, blob } = puller.event() else { panic!("it was published") };
+            assert!(pulls.remove(&pull).is_none_or(|(_, bytes)| blob.as_slice() == bytes));
+        }
+    }
+    assert!(sent_ahead > 100, "only {sent_ahead} were sent ahead");
+}
+
+/// The kernel can't free half of a huge page while a socket refers to it.
+#[test]
+fn one_that_nobody_asks_for_leaves_no_memory_beside_a_value_that_lives_on() {
+    const PULLERS: usize = 24;
+    let source = Host::new(1);
+    let pullers: Vec<_> = (2..).take(PULLERS).map(Host::new).collect();
+    let mut ids = Vec::new();
+    for (id, bytes) in (0..2 * PULLERS as u64).map(|serial| value(serial, MIB)) {
+        source.publish(id, &bytes);
+        ids.push(id);
+        // Time for the store to make its next huge page.
+        thread::sleep(Duration::from_millis(40));
+    }
+    for (puller, &id) in pullers.iter().zip(ids.iter().step_by(2)) {
+        puller.transport.warm(source.peer());
+        eventually(|| source.transport.send_ahead(id, puller.id));
+        source.transport.withdraw(id);
+    }
+    let freed_at = Instant::now();
+    let resident_bytes = || rustix::fs::fstat(&source.store).unwrap().st_blocks as usize * 512;
+    eventually(|| resident_bytes() <= (PULLERS + 8) * MIB);
+    assert!(freed_at.elapsed() < Duration::from_secs(15));
 }

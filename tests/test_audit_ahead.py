@@ -1,0 +1,64 @@
+"""Bytes that were sent ahead of a fetch, when something fails before anyone has read them."""
+
+import itertools
+from pathlib import Path
+
+import pytest
+
+from faults import Saved, await_pools_only, keepers, paused
+from support import MB, RECLAIM_SECONDS, await_empty, eventually
+
+pytestmark = pytest.mark.slow
+
+EXPEL_AFTER_SECONDS = 6
+
+
+def unread_bytes(node):
+    """What lies in the sockets at this node's own address."""
+    ip = "".join(f"{int(part):02X}" for part in reversed(node.host.split(".")))
+    rows = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines())
+    return sum(int(row[4].split(":")[1], 16) for row in rows if row[1].startswith(ip))
+
+
+def teach(workers):
+    """Every host learns that what `Saved.put` stores is fetched at once."""
+    for sender, receiver in itertools.permutations(workers, 2):
+        # In a row, so that the receiver is not the backup of them all.
+        for _ in range(12):
+            saved = Saved.put(sender, MB).hand(sender, receiver)
+            with saved.handle:
+                saved.check()
+
+
+@pytest.mark.parametrize("fate", ["nobody reads", "sender's host dies", "receiver is expelled"])
+def test_they_are_right_or_unseen_and_leave_nothing(start, connect, fate):
+    cluster = start(3, expel_after=EXPEL_AFTER_SECONDS)
+    workers = {node: connect(node) for node in cluster.nodes}
+    teach(workers.values())
+    sender = workers[cluster.nodes[0]]
+    saved = Saved.put(sender, MB)
+    owner, backup = keepers(saved.handle, cluster)
+    (host,) = set(cluster.nodes) - {owner, backup}
+    receiver = workers[host]
+
+    with paused(host.pid):
+        with saved.handle:
+            sender.send(receiver.id, saved.handle)
+        # A node that is paused has asked for nothing.
+        eventually(lambda: unread_bytes(host) > MB // 32, 3)
+        if fate == "sender's host dies":
+            owner.kill()
+        elif fate == "receiver is expelled":
+            eventually(lambda: len(sender.stats()["hosts"]) == 2, 2 * RECLAIM_SECONDS)
+            await_empty(sender)
+    if fate != "receiver is expelled":
+        with receiver.recv(timeout=10).body as handle:
+            if fate != "nobody reads":
+                Saved(handle, saved.seed).check()
+
+    # Values of the same size now take the same room, and the same connections.
+    survivors = [node for node in cluster.nodes if node.running]
+    eventually(lambda: len(workers[backup].stats()["hosts"]) == len(survivors), 2 * RECLAIM_SECONDS)
+    teach([connect(node) for node in survivors])
+    await_empty(workers[backup])
+    await_pools_only(*survivors)

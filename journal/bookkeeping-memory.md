@@ -90,6 +90,46 @@ and values that live 10 s and not 65. A node's growth was 4,186 KB at the start,
 So it levels off after about nine lifetimes of a value, which is ten minutes at full load, and no leak goes with puts or handoffs. That would end
 near 107 bytes. What grows with the number of peers is tested less: a node gains a pooled connection about every 27 s, at 3 KB, up to 8 for each peer.
 
+## Why it still crept
+
+That forecast was wrong. On 60 machines a node [gained 250 KB between minutes 10 and 60](separate-machines.md#is-the-memory-flat), and bounding the pools had not stopped it.
+
+So we wrapped `malloc` to note each live block and its caller, in a shared file that does not count as private memory. Then 60 nodes ran the full load on 15 machines, a fifth of them with each cure.
+After 21 minutes we paused a random machine for 1 s, 15 times. Each figure is the mean of 12 nodes, in KB. The kinds own different shares of the load, so read along a row and not down a column.
+
+| private (and live), at the load's minute | 2 | 10 | 20 | 23, after the pauses | 30 | cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| as it was, `88537ae` | 6,410 (4,686) | 6,689 (4,831) | 6,754 (4,839) | 7,017 (4,976) | 6,966 (4,973) | 0.150 |
+| tables that don't double | 6,583 (4,771) | 6,749 (4,785) | 6,822 (4,811) | 7,070 (4,977) | 7,006 (4,930) | 0.145 |
+| **and only blocks up to 128 bytes cached** | 6,130 (4,758) | 6,238 (4,847) | 6,271 (4,846) | 6,543 (4,997) | 6,422 (4,978) | 0.145 |
+| the same, with no fast bins | 6,766 (5,262) | 6,769 (5,237) | 6,861 (5,355) | 7,125 (5,468) | 6,969 (5,395) | 0.149 |
+| with no caches or fast bins at all | 6,259 (5,026) | 6,319 (5,076) | 6,361 (5,123) | 6,687 (5,184) | 6,542 (5,182) | 0.152 |
+
+**Nothing leaks**: the count of live blocks is level from the third minute. Three things each move one way only, and at random times. The sum over 60 nodes looks like a smooth line.
+
+1. **glibc's per-thread caches** keep seven free blocks of each of 64 sizes. The rare sizes fill slowly, and a cached block stops the free space around it from joining up.
+   With the limit, private memory lies about 550 KB nearer to what is live. The pauses' rise had also fallen by 45% after seven minutes, against 19 and 26% without it.
+2. **Tombstones, again.** Four tables of copies were still plain hash tables. One that is just over half full gains tombstones very slowly, and doubles minutes or hours after its load has settled.
+   They gained 85 KB between minutes 2 and 8, and 4 KB once mended. A table that runs out of room is now rebuilt with a third to spare, which is usually the same size.
+3. **Stalls.** The pauses cost every kind 250 to 330 KB. About 75 KB of that was three kinds of queue that never shrank back: sessions' backlogs, the list of sessions to write to, and batches in flight.
+   They do now. That came after this run, and was not measured alone. Most of the rest is holes in the heap.
+
+What remains is the heap's high-water mark. glibc puts a block where it fits best, and not at the lowest address, so a page that a peak has touched seldom empties again.
+Even the best row gained 33 KB between minutes 10 and 20. That is bounded by the worst peak, but a longer run meets a worse one.
+
+The caches can be limited only from the environment, so `moorings node` starts itself again, in the same process, with `GLIBC_TUNABLES` set (`b2f7bde`). A limit that is already there is left alone.
+We had thought that every handoff needed those caches. In `relay --native` on 4 nodes, a handoff cost the nodes the same with any setting:
+
+| ns, the median of five runs | as it was | tables, and the limit | tables, and no caches |
+| --- | --- | --- | --- |
+| one machine of 8 cores | 2,210 | 2,215 | 2,254 |
+| another | 2,189 | 2,163 | 2,163 |
+
+Single runs ranged from 2,024 to 2,318. The limit won over no caches only because the nodes without them used about 4% more CPU at full load, where they had no fast bins either.
+
+Wrong guesses: the pools, the arenas, and another allocator. On 16 nodes of one machine, between seconds 120 and 480, a node gained 540 KB as it was, 351 with one arena, 176 with no caches, and **573 with jemalloc**, which
+also ended 1.8 MB larger. Stacks gained under 10 KB. We did not try an allocator that prefers low addresses.
+
 ## The table of holds
 
 | option | |

@@ -496,7 +496,7 @@ We had expected the second row to be flat. Its sockets were, and its memory was 
 
 So nothing leaked. Tokio aligns each task and socket to 128 bytes. We infer that glibc cuts such blocks out of larger ones, and that the pieces collect in its per-thread caches and keep their pages alive.
 Those caches can be turned off only from the environment, and they serve every handoff. The node now pads such blocks itself (`crates/shm/src/heap.rs`).
-**That is nearly flat, not flat**: 26 KB a transport between minutes 10 and 60, and 39 KB more in the next six and a half hours. [The hour, run again](separate-machines.md#is-the-memory-flat), had flat sockets but still gained 250 KB a node, so this was not the whole cause.
+**That is nearly flat, not flat**: 26 KB a transport between minutes 10 and 60, and 39 KB more in the next six and a half hours. [The hour, run again](separate-machines.md#is-the-memory-flat), had flat sockets but still gained 250 KB a node, so this was not the whole cause. [A profile found the rest](bookkeeping-memory.md#why-it-still-crept), and the caches are now limited.
 A pull that is alone needs no handshake, as before. One that overlaps another from the same peer needs one if none has overlapped for 30 s, and so does a long one after as long a rest.
 (`connections_that_only_a_burst_needed_are_closed_and_one_stays_warm`)
 

@@ -11,7 +11,7 @@
 
 The source writes the value on the bulk connection that the peer used last. The bytes wait in the socket. If the next request there is for all of that value, they are its reply.
 If not, the puller skips them. Both ends apply that one rule, so there is no race to settle, and the pull, its checksums, its hedging and the protocol are as they were.
-A connection that is left with such bytes in it is closed within 10 s.
+A connection that is left with such bytes in it is closed within 5 s.
 
 The sender does not know whether its receiver will fetch. It goes by what its own workers do with handles from the same line of code, since hosts mostly run the same program.
 That needs no new messages. A value is sent ahead once at most, so that [a popular one](broadcast.md) is still passed along a line.
@@ -37,4 +37,7 @@ the value's serial or four times a second, in a build with timestamps that was n
 
 ## What it costs
 
-A wrong guess moves up to 4 MiB for nothing, and the next pull on that connection waits for the rest of it. A host that only produces never learns, and sends nothing ahead.
+A wrong guess moves up to 4 MiB for nothing, and the next pull on that connection waits for the rest of it. If no pull comes, the connection is closed, and the next needs a handshake.
+A host that only produces never learns, and sends nothing ahead.
+
+A second reader found that unread bytes [kept memory from coming back](bugs.md). They could then lie for 10 s, which with that cure left only a second of the 15 to spare, so it is now 5.

@@ -33,7 +33,8 @@ pub const MOST_PATIENCE: Duration = Duration::from_millis(250);
 const SUSPICION: Duration = Duration::from_secs(5);
 /// Without this, every pool would grow to the size of its worst burst, and stay so.
 const IDLE_LIMIT: Duration = Duration::from_secs(30);
-const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
+/// Also how long bytes that came ahead can keep their pages, which must be free well within 15 s.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Long pulls have threads and connections of their own, and so never keep a short one waiting.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -572,3 +572,7 @@ If another thread let go of an empty array meanwhile, the node forgot that put, 
 [sent ahead](sending-ahead.md) and never asked for lies there for up to 10 s, and the pool punches after 3 to 6. The freed part then stayed for as long as its neighbour lived, and nothing counted it.
 With 24 such values of 1 MiB beside 24 live ones, 48 MiB stayed resident. The store now looks whether each punch worked, and tries again at every sweep. That test then fell to 27 MiB, in 9.9 s.
 (`one_that_nobody_asks_for_leaves_no_memory_beside_a_value_that_lives_on`)
+
+That test failed once after the 10 s had been cut to 5, and then in 5 of 220 copies that were started at staggered times. Every socket was closed, and the punches still failed. They worked as soon as we had sent a packet from every core.
+So the kernel had left the closed socket's buffers for the core that made them, and an idle core never gets round to it. A connection with unread bytes is now disconnected before it is closed, which frees them at once: 0 of 300.
+Buffers that were read in the usual way can be left in the same manner. That needs several nodes on one machine, and is [a known limit](../docs/limits.md#memory), from reading alone.

@@ -233,7 +233,7 @@ impl Pool {
         for (lane, kept) in [(Lane::Short, 1), (Lane::Long, 0)] {
             let _closed_once_unlocked: Vec<_> = {
                 let idle = &mut lock(&self.state).idle[lane as usize];
-                idle.retain(|(stream, _)| is_empty(stream));
+                idle.retain(|(stream, _)| !disconnect_unless_empty(stream));
                 let stale = idle.partition_point(|(_, used_at)| used_at.elapsed() >= IDLE_LIMIT);
                 let surplus = idle.drain(..stale.min(idle.len().saturating_sub(kept))).collect();
                 idle.shrink_to(kept);
@@ -261,7 +261,12 @@ impl Pool {
     }
 }
 
-/// It looks by reading a byte, so a connection that is not empty must then be closed.
-fn is_empty(stream: &TcpStream) -> bool {
-    stream.try_read(&mut [0]).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+/// Returns whether it had to. Merely closing would leave the bytes for the core that sent them to
+/// free with its next packet, and between nodes on one machine they are the source's own pages.
+fn disconnect_unless_empty(stream: &TcpStream) -> bool {
+    let is_empty = stream.try_read(&mut [0]).is_err_and(|e| e.kind() == io::ErrorKind::WouldBlock);
+    if !is_empty {
+        _ = rustix::net::connect_unspec(stream);
+    }
+    !is_empty
 }

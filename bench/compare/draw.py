@@ -9,6 +9,10 @@ from matplotlib.figure import Figure
 COLOURS = {"moorings": "#1b6ca8", "ray": "#9aa5ad", "dask": "#9aa5ad"}
 
 
+def _span(values: list[float]) -> str:
+    return " to ".join(f"{end:,.0f}" for end in sorted({min(values), max(values)}))
+
+
 def _panel(axes, title: str, unit: str, runs: dict[str, list[float]], names: list[str]) -> None:
     finite = [value for values in runs.values() for value in values if value < math.inf]
     edge = 1.3 * max(finite, default=1)
@@ -35,7 +39,7 @@ def draw(results: dict, path: Path) -> None:
     names = [f"{s.title()} {results['versions'].get(s, '')}".strip() for s in COLOURS]
     loads = each("exchange", lambda run: run["work"]["handoffs_per_s"]).values()
     loaded = [
-        f"{name}\nat {load[0]:,.0f} handoffs/s" for name, load in zip(names, loads, strict=True)
+        f"{name}\nat {_span(load)} handoffs/s" for name, load in zip(names, loads, strict=True)
     ]
     figure = Figure(figsize=(11, 3.2), layout="constrained")
     left, right = figure.subplots(1, 2)

@@ -121,6 +121,30 @@ def test_a_paused_loader_holds_a_value_only_if_it_may_have_been_given_it(
     assert violations(events, [pause]) == ["still listed"] * late
 
 
+@pytest.mark.parametrize(
+    ("error", "host", "killed_at", "listed_at", "late"),
+    [
+        ("Expelled", 2, 2.05, 49, False),
+        ("Expelled", 2, 2.05, 51, True),
+        ("Expelled", 2, 1.95, 20, True),
+        ("Expelled", 3, 2.05, 20, True),
+        ("HandleExpired", 2, 2.05, 20, True),
+    ],
+)
+def test_a_loader_whose_node_dies_holds_a_value_only_if_its_load_was_under_way(
+    violations, error, host, killed_at, listed_at, late
+):
+    made = [*put(1), [1, "ticket", "t", KEY, "expiring", None, 2], [1, "issued", "t", True]]
+    subject = {"id": "t", "key": KEY, "kind": "expiring", "turn": "first"}
+    events = {
+        0: [*made, [1, "drop", KEY]],
+        1: [listed(at, {"n0 n1": ["v1"]}) for at in (1.5, listed_at)],
+        2: [[2.1, "fail", "loads", subject, 2, error, ""]],
+    }
+    found = violations(events, [Fault("kill-node", killed_at, 60, [host])])
+    assert found.count("still listed") == late
+
+
 INNER = "0-128-00000000002b"
 
 

@@ -128,7 +128,7 @@ class Reclaiming:
                 held(ticket.key, self.ticket_end(ticket, ticket.maker), None)
                 for id in ticket.to or []:
                     held(ticket.key, -inf, history.workers[id])
-        for worker, value, began, ended in self.paused_loads():
+        for worker, value, began, ended in self.unfinished_loads():
             if began <= released[value] + RECLAIM_S:
                 held(value.key, min(ended, self.gone[worker.id]), worker)
         departures = sorted(self.gone.values())
@@ -146,15 +146,20 @@ class Reclaiming:
             held(value.key, until, None)
         return released
 
-    def paused_loads(self) -> Iterator[tuple[Worker, Value, float, float]]:
-        """A worker that is paused in the middle of a load may have a handle without knowing it."""
+    def unfinished_loads(self) -> Iterator[tuple[Worker, Value, float, float]]:
+        """A worker that is paused or loses its node in a load may be a holder, and not know it."""
         for worker, host, _, call, subject, began, ended, error, _ in self.history.failures:
             if worker and call == "loads" and subject["turn"] != "stranger":
                 value = self.history.values.get(subject["key"])
                 # A node that refuses a load lets go at once, unless it is paused itself.
                 listed = error in (*WAITS, "Expelled") or self.causes.isolated(host, began, ended)
-                if value and listed and self.causes.stalled(worker, began, ended):
+                cut_short = error == "Expelled" and self.died_between(host, began, ended)
+                if value and (cut_short or listed and self.causes.stalled(worker, began, ended)):
                     yield worker, value, began, ended
+
+    def died_between(self, host: int, began: float, ended: float) -> bool:
+        deaths = (trouble.fault for trouble in self.causes.on_host[host] if trouble.fatal)
+        return any(began - f.slack_s <= f.start <= ended + f.slack_s for f in deaths)
 
     def lost_from_crowds(self) -> Iterator[tuple[Value, float]]:
         """A handle that was never seen to end went with a worker that stopped in its lifetime."""

@@ -1,10 +1,11 @@
 # The audit
 
-Four auditors, one after the other, wrote none of Moorings and read none of its code for this: only the requirements,
+Five auditors, one after the other, wrote none of Moorings and read none of its code for this: only the requirements,
 the documents, the tests, `moorings check`, and what it recorded. The method was to list each promise, find what checks
-it, and probe the rest with real processes and the real limits of 30 s and 15 s.
+it, and probe the rest with real processes and, unless we say otherwise, the real limits of 30 s and 15 s.
 
-**On `3b8653e`, 30 minutes near the full load were clean. On 8 separate machines, that commit freed five values late.** `125cf00` mends that and was clean on those machines and in 6 minutes of the same load, but **has not had the 30 minutes**.
+**On `cd2211b`, 8 separate machines were clean. 30 minutes near the full load [had one late free, by the judge's mistake](#the-one-late-free), and the same record is clean by the mended judge.**
+A smaller run with three faults at once has [a verdict of broken that stands](#a-verdict-of-broken-that-stands), for two loads that waited. None of these saw a wrong byte.
 [The runs](#the-runs) give each one's commit. Every round of checking has found a bug that the one before had missed, and [some things remain unchecked](#what-remains-unchecked).
 
 ## Each promise, and what checks it
@@ -15,7 +16,8 @@ tests in `tests/test_audit*.py`, none of which is expected to fail. Other names 
 | promise | checked by |
 | --- | --- |
 | **1. A saved value survives its owner or its backup** | The check: `restart` and `lose-in-turn`, just after a put. Probe: a keeper restarted as a 256 MB fetch begins. |
-| Fetches and puts go round a lost host at once | The check's 10 s timeouts. Probe: a put goes round a silent backup, and then its owner dies. `test_long_puts`. |
+| Fetches and puts go round a lost host at once | The check's 10 s timeouts. Probe: a put goes round a silent backup, and then its owner dies. |
+| A long put goes round a backup that is frozen or gets no bytes, and stays with a slow one | `test_long_puts` and the Rust tests. [Streams](#streams-large-values-and-three-faults-at-once) check its result, and not its 0.4 s, 2.4 s or 5 MB/s. |
 | Values get a new backup; a full store evicts nothing | Probes: four hosts down to one; 16 restarts in a row; a full store that loses two hosts in turn. `test_limits`. |
 | After `drain`, a host has no copy that matters | The check: `drain`. Probes: killed under load together with a second host; 16 drains in a row. |
 | Backups go to another rack | Probe: a whole rack is lost. |
@@ -23,13 +25,14 @@ tests in `tests/test_audit*.py`, none of which is expected to fail. Other names 
 | Both copies lost is an error, and no hang | The check: `lose-two`. Probe: every way to fetch or load, with no timeout. |
 | A value is back once either expelled host is, with its contents and open tickets | The check: `isolate-two`. Probes: owner or backup returns; a worker or only a pickle holds it, or its container. |
 | **2. The bytes that were written, or an error** | The check compares every word, also under `corrupt`. `test_values`. |
-| Values of 2 GB too; C and Fortran too | [By hand](#probes-made-by-hand). |
+| Values of 2 GB too; C and Fortran too | [By hand](#probes-made-by-hand). Up to 1,000 MiB in streams, under load and faults. |
 | Arrays outlive a drop, an expulsion and their node | The check. Probes: the node ends while a neighbour is closed, forked, paused or expelled. |
 | An expelled worker's writes reach no value | The check. Probes: an open draft, and workers frozen in a loop of puts. |
 | Ids are never reused | The check. Probe: across a restored registry. |
 | **3. Nothing is freed while it is held or in flight** | The check: relays, nests and tickets under `delay`, `partial` and `one-way`. `test_processes`: unread for 45 s. |
 | Messages come once and in order; `flush` means arrived | The check numbers them all. Probe: flushed, and read after their sender's host is expelled. |
 | Each kind of ticket, `cancel` and `ttl` | The check and `test_tickets`. Probes: after the maker's host has died; ended on the last host; after both keepers are replaced. |
+| A ticket that `moorings cancel` has ended stays ended; an entry never comes after its free | The protocol's tests. Stories of cancels during failovers. |
 | A ticket waits only for the hosts that it depends on | The check. Probe: every other host silent in turn. |
 | A load that timed out can be tried again | The check retries its loads. Probe: with either keeper silent. The client's tests: a load that goes through too late. |
 | **4. Expelled after 30 s, for good** | The check: `pause-29`, `pause-33`, `busy`, `pause-host-*`, `isolate-long`. Probe: the first instant after 33 s, for carried, cached, own and remote handles. |
@@ -39,7 +42,8 @@ tests in `tests/test_audit*.py`, none of which is expected to fail. Other names 
 | An emptied or restored registry is refused | Probes: files and etcd, in three states each. |
 | **5. Memory is back in 15 s, as the system counts it** | The check: listings and `/proc`, under load and idle. Probes: a dead node whose workers and their children live on. |
 | A silent host delays only what it keeps or may hold | The check. Probes: a host that once saw a value's container. |
-| Fetching ahead changes no answer, keeps its limits, and a wrong guess is freed | The check runs with it on, but does not count it. The client's tests. |
+| An expelled worker that is still paused loses the room of its unfinished calls | `test_paused_workers`. Stories with threads, drafts and forks. |
+| Fetching and sending ahead change no answer, and a wrong guess is freed | The check, up to 1 MB, without counting them. Streams. Probe: unread bytes whose sender dies or whose receiver is expelled. Their limits, and a guess beside a live value: the Rust tests. |
 | Room goes to the oldest put that fits; idle connections close | The client's and the transport's tests. The audit did not repeat these. |
 | Every error has a cause | The check. `test_limits` has each error's class. |
 | The other calls, and `LocalCluster` | `test_exchange`, `test_values`, `test_messages`, `test_carried`, `test_launcher`. Probe: `put_async`'s future. |
@@ -76,7 +80,9 @@ tests in `tests/test_audit*.py`, none of which is expected to fail. Other names 
 | the hour on 60 machines | A node's memory crept up, most likely with its pools of connections. | `5502ae8` |
 | a probe | A put of 1 to 2 GB whose backup died waited 32 s for the expulsion, in 4 of 11 tries. | `3b8653e` |
 | [separate machines](separate-machines.md#a-ticket-that-timed-out-held-its-value) | A `dumps` that timed out held its container until a silent third host answered. | `125cf00` |
-| the check | Nothing: the judge was wrong about 69 late frees and an early expiry on separate machines, and about contents that waited for a backup which their put had gone round. | `1330123`, `b7bdb08`, `c622749`, [all reviewed](test-changes.md) |
+| reading | Dropping an empty array could get a worker expelled. A wrong guess that was sent ahead could keep memory for good. | `52ed8a8`, `b112802`, `cd2211b` |
+| [three faults at once](#a-verdict-of-broken-that-stands) | Two loads timed out, most likely on a new backup that was already silent. | none |
+| the check | Nothing: the judge was wrong about 69 late frees and an early expiry on separate machines, about contents that waited for a backup which their put had gone round, and about a load whose node died. | `1330123`, `b7bdb08`, `c622749`, `acd5be4`, [all reviewed](test-changes.md) |
 
 ## The runs
 
@@ -97,41 +103,51 @@ moorings check --seed 1 --hosts 60 --workers 1000 --seconds 1800 --puts 460 --ha
 | `8ad7c2a` | | | | | stopped after 11 minutes and never judged, since two more fixes were coming |
 | `3b8653e` | 378 million | 2.96 million | 1.67 million | 182,439 | clean |
 | `125cf00`, for only 6 minutes | 77 million | 3.00 million | 353,256 | 184,569 | clean |
+| `cd2211b`, with `--seed 2718` | 373 million | 2.96 million | 1.64 million | 183,092 | **promise 5 broken once**; the same record is clean by the judge of `acd5be4` |
 
 The late values had waited for a silent [witness](losing-both-keepers.md#the-second-design-a-witness-that-holds-nothing), which now holds
-nothing. Every run had the same seed. The judge has [become stricter](test-changes.md#the-checks-judge-made-stricter-by-a-third-auditor) since the first, and
-[more lenient in one case](test-changes.md#contents-that-waited-for-a-backup-which-their-put-had-gone-round). Of the 200,000 forwards a second that were offered, the median second on `3b8653e` had 91%.
-With the relays and other messages it averaged 210,000. Its verdict:
+nothing. Every run but the last had the same seed. The judge has [become stricter](test-changes.md#the-checks-judge-made-stricter-by-a-third-auditor) since the first, and
+more lenient in [one case](test-changes.md#contents-that-waited-for-a-backup-which-their-put-had-gone-round) and then [another](test-changes.md#a-load-whose-node-died). Of the 200,000 forwards a second that were offered, the median second on `cd2211b` had 92%.
+With the relays and other messages it averaged 207,000. [Its verdict](../bench/results/one-machine/cd2211b-check-verdict.txt), as first given:
 
 ```text
-Checked: 471,708 arrays kept after a drop, 2,115 bits flipped on the wire, 538 expulsions, 2,400,547 fetches, 182,439 forwards in the median second, 2,956,038 handles in the median second, 783 idle memory samples, 357 listings judged, 109,221 memory samples under load, 377,611,538 messages, 1,666,311 puts, 230,823 relays, 189,869 tickets loaded, 84,335 uses of an expelled worker's handles, 1,608 workers, 42 workers that outlived a pause or a busy spell
-Faults: 1 absent, 5 busy-worker, 3 corrupt, 18 cut, 5 cut-registry, 180 delay, 3 drain, 9 kill-node, 9 kill-node just after a put, 50 kill-worker, 2 pause-host 29 s, 2 pause-host 33 s, 10 pause-worker 29 s, 10 pause-worker 33 s, 3 stop-node
-Errors that a fault or the load explains: 2 cancel Expelled, 68 cancel Timeout, 14 connect Timeout, 8,055 connect Unavailable, 1 dumps Expelled, 1 dumps PeerGone, 150 dumps Timeout, 134 fetch Expelled, 868 fetch Timeout, 1 fetch Unavailable, 15 fetch ValueLost, 1 flush Expelled, 4,465 flush PeerGone, 725 flush Timeout, 1,083 greet PeerGone, 148 greet Timeout, 7,268 loads BadHandle, 5 loads Expelled, 40,090 loads HandleExpired, 419 loads Timeout, 1 loads Unavailable, 87 put Expelled, 560 put NotSaved, 404 put Timeout, 304 recv Expelled, 4 send Expelled, 3,365 send PeerGone, 7,756 send Timeout
+Checked: 468,725 arrays kept after a drop, 1,990 bits flipped on the wire, 479 expulsions, 2,384,014 fetches, 183,092 forwards in the median second, 2,964,077 handles in the median second, 860 idle memory samples, 364 listings judged, 109,341 memory samples under load, 372,523,571 messages, 1,643,292 puts, 231,585 relays, 187,092 tickets loaded, 75,400 uses of an expelled worker's handles, 1,549 workers, 62 workers that outlived a pause or a busy spell
+Faults: 1 absent, 5 busy-worker, 3 corrupt, 17 cut, 6 cut-registry, 180 delay, 3 drain, 9 kill-node, 7 kill-node just after a put, 50 kill-worker, 3 pause-host 29 s, 2 pause-host 33 s, 10 pause-worker 29 s, 10 pause-worker 33 s, 3 stop-node
+Errors that a fault or the load explains: 1 cancel Expelled, 78 cancel Timeout, 26 connect Timeout, 7,217 connect Unavailable, 2 dumps Expelled, 130 dumps Timeout, 94 fetch Expelled, 945 fetch Timeout, 1 flush Expelled, 4,207 flush PeerGone, 684 flush Timeout, 1,030 greet PeerGone, 303 greet Timeout, 7,265 loads BadHandle, 12 loads Expelled, 39,319 loads HandleExpired, 427 loads Timeout, 63 put Expelled, 523 put NotSaved, 417 put Timeout, 294 recv Expelled, 12 send Expelled, 3,114 send PeerGone, 10,490 send Timeout
 
 1. A saved value survives the loss of its owner or its backup: held
 2. A fetch returns the bytes that were written, or an error: held
 3. Nothing is freed while a worker holds it or a message carries it: held
 4. A worker that is silent for 30 s is expelled, and its handles never revive: held
-5. Memory comes back within 15 s: held
+5. Memory comes back within 15 s: BROKEN 1 times
+    still listed: 15.5 s after its last holder let go, and 0.5 s past its deadline
 Messages arrive once and in order, and tickets serve only their addressees: held
 Every error, expulsion and long wait has a fault that explains it: held
 ```
 
+### The one late free
+
+A worker began to load that value's reusable ticket, and its node was killed 62 ms later. The last holder that we knew of let go 13 s after that. The value was still listed 1.4 s before the dead host was expelled,
+and gone from the next listing, 3.6 s after. A node lists a loader before it asks for the value, so that host may have held it, and promise 5 lets such a value wait.
+The record does not name holders, so we staged the same thing on four nodes: `moorings why` named the dead loader, and the value went 31.0 s after the kill.
+
+The judge knew this of a loader that is paused, but not of one whose node dies. [It was mended](test-changes.md#a-load-whose-node-died), and the run was not repeated.
+
 ### Are the explanations real?
 
 A judge that excuses too much also says "held". So each record's errors were matched to its faults with a separate script.
-On `3b8653e`:
+On `cd2211b`:
 
 | errors | what the record shows |
 | --- | --- |
-| 15 `ValueLost` | They are of 7 values, all listed on hosts 15 and 30, which were cut off together. They ran from 31.6 s into the cut until 0.1 s after host 30 returned. Two were then read right, and the other five were not asked for again. |
-| 538 `Expelled` | 331 had lost their node. The rest had been paused or cut off for at least 29.5 s. |
-| 869 fetches that waited and failed | In 853 the caller's host was cut off or without the registry. The other 16 were during that same double cut, for values put on host 30. |
-| 560 `NotSaved`, and 404 puts that timed out | 336 were on a host being drained, and the rest on one that was cut off, paused or without the registry. No put on a healthy host failed. |
-| 8,069 failed connects | Every one met a fault of that worker, its own host or the registry. |
-| 3,365 `PeerGone` from `send` | Every receiver had left, been killed or lost its node, or had been paused or cut off for 29.5 s. |
+| 479 workers got `Expelled` | 318 had lost their node. The rest had been paused or cut off for at least 29.4 s. |
+| 945 fetches that timed out | In every one, the caller's host was cut off or without the registry. |
+| 523 `NotSaved`, and 417 puts that timed out | 336 were on a host being drained, and the rest on one that was cut off, paused or without the registry. No put on a healthy host failed. |
+| 7,243 failed connects | Every one met a fault of its own host or the registry. |
+| 3,114 `PeerGone` from `send` | Every receiver had left, been killed or lost its node, or had been paused or cut off for 29.4 s. |
 
-The errors of tickets, `flush` and `greet`, and the sends that timed out, were left to the judge. The 20 `ValueLost` on `1ced004` and the 307 on `30f5ce4` had the same cause as these.
+The errors of tickets, `flush` and `greet`, and the sends that timed out, were left to the judge. This seed gave no `ValueLost`, so only the 8 machines showed a value that lost both its hosts.
+The 20 `ValueLost` on `1ced004`, the 307 on `30f5ce4` and the 15 on `3b8653e` were all of values on two hosts that were cut off together.
 
 ### Separate machines, and the simulator
 
@@ -143,9 +159,44 @@ The 8 machines had a three-member etcd, and [partitions, power cuts, frozen and 
 | the same, with a join and three drains | `8ad7c2a` | Clean, with 101,926 puts, 20.0 million messages and 120 expulsions. But the two hosts that were cut off together shared no value. |
 | the same, with two that do | `3b8653e` | **Promise 5 broken for five values**: [a ticket that timed out](separate-machines.md#a-ticket-that-timed-out-held-its-value) held them while a host that never had them was silent. The rest held, in 102,487 puts and 20.1 million messages. |
 | the same | `125cf00` | Clean, with 102,273 puts, 20.1 million messages and 120 expulsions. Two tickets timed out in the same way, and their values were freed on time. |
+| the same | `cd2211b` | Clean, with 102,201 puts, 20.0 million messages and 120 expulsions. Its 184 `ValueLost` were all of values put on the two hosts that were cut off together, from 30 s into that cut until it ended. |
 | 10,000 seeds of 120,000 actions, with `--ambush` | `1ced004`, `30f5ce4`, `535651b`, `125cf00` | None failed. The last had 129.8 million sole handoffs and 126,641 faults. |
 | 100,000 seeds with `--ambush --plots` | `1ced004`, `535651b` | **One failed each time**: [85231](bugs.md#seed-85231-contents-lost-when-a-cluster-of-two-is-lost-during-a-drain), then [86255](bugs.md#seed-86255-a-ticket-with-no-value-for-ever). |
 | the same | `30f5ce4`, `8ad7c2a`, `125cf00` | None failed. |
+
+### Streams, large values and three faults at once
+
+These probes are not in the suite. In a **stream**, every worker puts from the same lines of code, and most handles are fetched at once, so nodes [send ahead](sending-ahead.md).
+The rest are dropped unread, relayed, read in part, or read late. Meanwhile nodes and workers are killed and frozen, and links are cut, delayed and garbled. Expulsion takes 6 s, and 2 or 3 s in the stories.
+Every call is recorded and every word compared. Each error is matched to a fault, more coarsely than by the check's judge, and memory is judged only at the end.
+The table is for `cd2211b`. All but its last row had run on `1cae838` or `b112802` before, with the same seeds and [one other verdict](#a-verdict-of-broken-that-stands). [The summaries](../bench/results/machines/cd2211b-probes.txt) have both.
+
+| probe | size | result |
+| --- | --- | --- |
+| Streams of 256 KiB to 4 MiB, once in stores that fill | 66,174 puts, 94 GB, 88 faults | Clean. In full stores, puts on healthy hosts waited up to 3.2 s, and 4.6 s in the earlier run. |
+| Streams with three threads each way, drafts and forked children | 7,983 puts, 57 faults | Clean. |
+| Values of 8 MiB to 1,000 MiB beside streams | 273 GB, 80 faults | Clean. No put or fetch failed without a fault of its own worker or host. Of the others, the longest took 3.3 s, and 4.1 s in the earlier run. |
+| Streams, with faults on three hosts of seven at once | 24,277 puts, 144 faults | Clean. Five fetches raised `ValueLost`, each after two losses close together. |
+| The check, with three series of episodes at once on 9 nodes | 2 runs of 330 s | Clean. |
+| A worker frozen at random in up to four kinds of call, expelled, and resumed in a full store | 36 stories | All raised `Expelled`, and no byte was wrong. While it was frozen, its host kept no more than its arrays could be. |
+| `moorings cancel` while one or two hosts fail over | 32 stories, 670 cancels | None of the 476 that it confirmed came back, and every ticket that was left alone loaded. It could not confirm 194, of which 2 had to be repeated. |
+| Streams on 8 separate machines, with the real 30 s | 22,079 puts, 8 faults | No wrong byte or unexplained error. It did flag values that stayed: all were under open tickets that the check had left, and went when those were cancelled. |
+
+In an earlier story, `moorings cancel` said that no host had a ticket which was listed again afterwards. That fits [what is not promised](../docs/protocol.md#what-is-not-promised), and a second cancel ended it.
+
+**Does anything get sent ahead in these?** A frozen node asks for nothing, so we froze nodes for 0.2 s and looked at their sockets. Over 60 kB arrived on an empty one
+121 times in 117 pauses under streams, and 19 times in 118 under a small check.
+
+#### A verdict of broken, that stands
+
+On `b112802`, the check with three series of episodes and seed 52 said **promise 1: broken 2 times**. Two loads had timed out after 10 s. Nothing was lost: both tickets loaded 14 s later, and the bytes were right.
+
+The values' owner had been expelled one second after another host was cut off. From then they were listed as short of a backup, and the loads waited, until the moment when that second host was expelled too.
+So we think that it had been named their new backup. A small experiment agrees: a host that is frozen just before an expulsion does get named, and a load waits if its value has that backup.
+
+[The limits](../docs/limits.md#waiting) allow a ticket to wait for one of its value's two hosts. But the check does not record the keepers of a value that is short of a backup, so this record can't prove it.
+We changed neither the judge nor the system. That the same seed was clean on `cd2211b` is chance, since nothing between them concerns this.
+It also shows that **a value can have one copy for 30 s more, although healthy hosts have room**.
 
 ### Small clusters, at random
 
@@ -198,10 +249,9 @@ One was left: `numpy.asarray(handle)`, with `fetch` forgotten, gives an array of
 
 ## What remains unchecked
 
-- **The 30 minutes on `125cf00`.** Nor did they show the bug that it mends, which `30f5ce4` had too.
 - **Faults at full load on 60 separate machines**, beyond the benchmark's one lost host. The check has run on 8, and not with a small MTU.
-- **Values over 32 MB under load and faults together**, or under a partition. The probes had one value and one fault at a time.
-- **Three or more host faults that overlap.** Only the simulator, the walks and scripted tests reach those. Nearly every
+- **Values over 1 GB under load and faults together**, or over 100 MB on separate machines. The suite and the check stop at 32 MB under load.
+- **Three or more host faults that overlap.** Real nodes have had about 35 minutes of them, at a small load, and the judge [can't see all that it needs](#a-verdict-of-broken-that-stands). Nearly every
   campaign found a new way to fail among nests, open tickets and two or more losses, so there may well be more.
 - **C and Fortran** under partitions, or under load with faults.
 - **The judge is lenient in known places.** Any silent host excuses the wait of a container's open ticket, and the late free of a value that was relayed, in the crowd, never listed, or on a host that had had a fault.
@@ -211,7 +261,8 @@ These are known to fall short of a promise or a target, and are documented and n
 
 - A killed node's memory [stays](../docs/limits.md#memory) while a worker there is paused, or only forked children are left. So, [rarely](paused-workers.md#what-stays), does the room of a fetch whose worker is paused.
 - The [rare cases](../docs/protocol.md#what-is-not-promised) after both keepers are lost. Most need a third loss, but not all.
-- A put of over about 20 MB [waits more than 1 s](../docs/limits.md#waiting), and up to about 6 s, for a backup that freezes.
+- A put of 1 GB or more that loses its backup [takes over 1 s](long-puts.md), since it sends the whole value again.
+- Where nodes share a machine, a freed value [can stay](../docs/limits.md#memory) while the kernel has a packet of it.
 - A node's memory for each handle is within its target, but still [not flat over an hour](../docs/performance.md).
 - Ids after a restored registry are unlikely to recur, and not certain not to.
 

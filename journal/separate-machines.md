@@ -5,7 +5,7 @@ runs take that away. Every figure here is in [`bench/results/machines`](../bench
 
 ## The latest results
 
-The fault check ran on `125cf00`, the hour on `535651b`, and the rest on `1ced004`.
+The fault check ran on `cd2211b`, the hour on `535651b`, and the rest on `1ced004`.
 Each machine has two cores and carries a sixtieth of the full load.
 
 | | result | target |
@@ -14,7 +14,7 @@ Each machine has two cores and carries a sixtieth of the full load.
 | its 1 MB exchange, p99 | 37.8 ms, 0.99 × the loaded floor; the idle floor stalled, and gives no ratio | 3 × idle, 2 × loaded |
 | its node memory | 117 bytes a handle at the end; **3.7% more than at minute 10, and still rising** | 128, and flat |
 | its node CPU; last drop to free at p99 | 0.122 of a core; 0.83 s | 0.2; 2 s |
-| [faults](#faults) on 8 machines, at that load | every promise held; the run before, on `3b8653e`, **freed five values late** | all |
+| [faults](#faults) on 8 machines, at that load | every promise held; two runs before, `3b8653e` **freed five values late** | all |
 | [a machine lost at peak](#losing-a-machine-at-peak), of 24, once | the worst surviving wait was 419 ms | 1 s |
 | [256 MB to 23 machines](#large-values-on-24-machines) | 1.43, 1.28, 1.15 × one transfer | 3 × |
 | 2 GB put, as a share of a raw stream's speed | **0.53**, 1.18, 1.21 | 0.8 |
@@ -218,12 +218,13 @@ The doomed machine was frozen about 2 s before it was destroyed, to copy its rec
 | 7 | `8ad7c2a` | 101,926 | 136,251 | 20.0 million | clean, but no value lost both its hosts |
 | 8 | `3b8653e` | 102,487 | 136,884 | 20.1 million | **[promise 5 broken 5 times](#a-ticket-that-timed-out-held-its-value)**; the rest held |
 | 9 | `125cf00` | 102,273 | 136,412 | 20.1 million | clean |
+| 10 | `cd2211b` | 102,201 | 136,060 | 20.0 million | clean |
 
 In runs 4 to 6 the median second had 20,500 forwards and about 310,000 handles, which is 77% and 70% of what was offered, presumably as an expelled
 worker's handles are gone, and the crowd takes 65 s to grow again. Each run had 52 expulsions, and 94 to 115 fetches raised `ValueLost`. All of those
 fell in the 15 s when the two machines that were cut off together had been expelled and were not yet back, as promise 1 allows.
 
-Runs 7 to 9 had 120 expulsions each, and about 20,000 forwards and 305,000 handles in the median second. Run 7 had no `ValueLost` at all. By the order in which the machines
+Runs 7 to 10 had 120 expulsions each, and about 20,000 forwards and 305,000 handles in the median second. Run 7 had no `ValueLost` at all. By the order in which the machines
 had joined, the two that were cut off together shared no value. So from run 8 those two start 2 s before the others, which a second reader accepted. Runs 8 and 9 then had 153 and 198, all for
 their values, from 31 s into the cut until 0.4 s after it.
 

@@ -335,3 +335,12 @@ Dropping an offered copy is now excused if a full set of keepers had the value a
 A first try looked for those keepers in the host's own view, and did nothing, because the host had just ceased to have one. 
 **A second reader agrees**, from reading. A discard that frees the value is still an error, and the excuse needs every one of those keepers to have crashed with a copy, which is a double loss.
 It is kind in one place: it does not ask whether the backup had said `Kept`. A host that dropped its offer unasked would still be caught whenever a keeper lived, or had not yet got the value.
+
+## A load whose node died
+
+In the 30 minutes on `cd2211b`, the judge called [one free late](audit.md#the-one-late-free). The value had waited for a host that was killed in the middle of a load of its ticket.
+Since `acd5be4`, such a loader counts as a holder, as one that is paused in a load already did. The load must have failed with `Expelled`, and its own node must have died during the call.
+A death just before the call, or on another host, excuses nothing, and tests say so. No seed, limit or workload changed. Of that record's 1,644,296 values, just this one gets a later deadline, by 20 s.
+
+**A second reader agrees**, having traced the record to the same cause independently. A node lists a loader before it asks, so the owner can't free the value before that host's expulsion without risking promise 3.
+It is kind in two places. The record can't show that the add had left the node. And the value then gets the general rule for a holder on a troubled host, under which any silent host extends its deadline.

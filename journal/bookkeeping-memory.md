@@ -116,6 +116,7 @@ After 21 minutes we paused a random machine for 1 s, 15 times. Each figure is th
 
 What remains is the heap's high-water mark. glibc puts a block where it fits best, and not at the lowest address, so a page that a peak has touched seldom empties again.
 Even the best row gained 33 KB between minutes 10 and 20. That is bounded by the worst peak, but a longer run meets a worse one.
+[The hour, with all three cures](separate-machines.md#is-the-memory-flat), gained 2.3 bytes a handle from minute 10 on, in place of 5.4, and ended at 102 in place of 117. **That is still not flat.**
 
 The caches can be limited only from the environment, so `moorings node` starts itself again, in the same process, with `GLIBC_TUNABLES` set (`b2f7bde`). A limit that is already there is left alone.
 We had thought that every handoff needed those caches. In `relay --native` on 4 nodes, a handoff cost the nodes the same with any setting:

@@ -5,15 +5,15 @@ runs take that away. Every figure here is in [`bench/results/machines`](../bench
 
 ## The latest results
 
-The fault check ran on `cd2211b`, the hour on `535651b`, and the rest on `1ced004`.
+The fault check ran on `cd2211b`, the hour on `b112802`, and the rest on `1ced004`.
 Each machine has two cores and carries a sixtieth of the full load.
 
 | | result | target |
 | --- | --- | --- |
-| [an hour on 60 machines](#one-hour-at-full-load), once | 199,722 handoffs a second, no error, memory gate passed | 200,000, to within 1% |
-| its 1 MB exchange, p99 | 37.8 ms, 0.99 × the loaded floor; the idle floor stalled, and gives no ratio | 3 × idle, 2 × loaded |
-| its node memory | 117 bytes a handle at the end; **3.7% more than at minute 10, and still rising** | 128, and flat |
-| its node CPU; last drop to free at p99 | 0.122 of a core; 0.83 s | 0.2; 2 s |
+| [an hour on 60 machines](#one-hour-at-full-load), once | 199,647 handoffs a second, no error, memory gate passed | 200,000, to within 1% |
+| its 1 MB exchange, p99 | 59.2 ms: 1.13 × the loaded floor, and 1.78 × the idle one | 2 × loaded, 3 × idle |
+| its node memory | 102 bytes a handle at the end; **2.3 more than at minute 10, so not quite flat** | 128, and flat |
+| its node CPU; last drop to free at p99 | 0.164 of a core; 0.80 s | 0.2; 2 s |
 | [faults](#faults) on 8 machines, at that load | every promise held; two runs before, `3b8653e` **freed five values late** | all |
 | [a machine lost at peak](#losing-a-machine-at-peak), of 24, once | the worst surviving wait was 419 ms | 1 s |
 | [256 MB to 23 machines](#large-values-on-24-machines) | 1.43, 1.28, 1.15 × one transfer | 3 × |
@@ -38,8 +38,21 @@ The hour, the fault check and the shorter runs went on side by side, each with m
 
 ## One hour at full load
 
-`moorings bench counts --duration 3600 --sample-every 60`: 1,000 workers on 60 machines, with 3 million handles. It ran once on each of three commits, on
-different machines. All held the rate, had no error and no unfinished exchange, and passed the memory gate. Nobody was expelled, and no node logged a warning in the last two.
+`moorings bench counts --duration 3600 --sample-every 60`: 1,000 workers on 60 machines, with 3 million handles. It ran once on each of four commits, on
+different machines. All held the rate, had no error and no unfinished exchange, and passed the memory gate. Nobody was expelled, and no node logged a warning in the last three.
+
+| 1 MB on `b112802`, in ms | p50 | p99 | p99.9 | maximum |
+| --- | --- | --- | --- | --- |
+| direct (144,000) | 23.5 | 59.2 | 107 | 364 |
+| its floor, under load | 20.4 | 52.5 | 95 | 267 |
+| its floor, idle (1,200) | 22.0 | 33.2 | 72 | 83 |
+| over three relays (144,000) | 30.6 | 68.3 | 118 | 699 |
+| its floor, under load | 23.5 | 55.6 | 98 | 350 |
+
+The raw link between neighbours had a round trip of 1.5 ms, and one stream carried 144 MB/s (74 to 284), about the same before and after. The median machine had 0.7% of its time stolen, and the worst 12%.
+So these machines were slower than those of the hour before, below. **The ratios to the floor are worse too, and the nodes took a third more CPU.** No older build ran here, so we can't say how much of that is the code.
+Minute by minute, the direct p99 was 0.9 to 1.6 times the floor's. A rehearsal of 60 s, on `c958611`, had 54.5 ms beside floors of 37.7 loaded and 32.3 idle.
+The fault check ran beside part of the hour, on machines of its own.
 
 | 1 MB on `535651b`, in ms | p50 | p99 | p99.9 | maximum |
 | --- | --- | --- | --- | --- |
@@ -66,13 +79,14 @@ and one machine had 21% of its time stolen, against 2.7% for the median.
 
 | | cores a node | the busiest | messages and bytes a handoff | last drop to free: p99 | worst |
 | --- | --- | --- | --- | --- | --- |
+| `b112802` | 0.164 | 0.24 | 0.078 and 14 | 0.80 s | 1.4 s |
 | `535651b` | 0.122 | 0.18 | 0.078 and 14 | 0.83 s | 1.5 s |
 | `1ced004` | 0.166 | 0.28 | 0.078 and 14 | 1.25 s | 6.5 s |
 | `5da8105` | 0.117 | 0.18 | 0.078 and 15 | 0.81 s | 2.2 s |
 
 ### Whose stalls?
 
-In the last hour each machine also ran a small probe. Every second it noted the time stolen, how late it woke, and its worst plain round trip to a neighbour.
+In the hour on `535651b` each machine also ran a small probe. Every second it noted the time stolen, how late it woke, and its worst plain round trip to a neighbour.
 
 - Minute by minute, the direct p99 was 28 to 88 ms, and 0.56 to 1.67 times the floor's. The two rose together (a correlation of 0.8), and the worst minute was the same for both.
 - 62 of the 288,000 exchanges took over 200 ms, and 177 of the floor's. Over 1 s, it was 2 and 1.
@@ -85,6 +99,9 @@ So the worst stalls were the machines', and the tail is no longer than that of p
 
 | all 60 nodes, at minute | 1 | 5 | 10 | 20 | 30 | 40 | 50 | 60 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `b112802`: bytes a handle | 96.9 | 98.8 | 99.5 | 100.5 | 101.0 | 101.4 | 101.9 | 101.8 |
+| private memory, MB | 371 | 376 | 378 | 381 | 383 | 383 | 385 | 385 |
+| stores, MB | 11,826 | 11,970 | 12,364 | 11,831 | 11,952 | 11,915 | 12,397 | 12,273 |
 | `535651b`: bytes a handle | 102.9 | 108.4 | 111.2 | 112.7 | 114.0 | 115.1 | 116.0 | 116.6 |
 | private memory, MB | 396 | 412 | 420 | 424 | 428 | 431 | 434 | 436 |
 | stores, MB | 11,799 | 12,256 | 12,025 | 12,174 | 11,985 | 12,250 | 12,044 | 12,078 |
@@ -92,10 +109,15 @@ So the worst stalls were the machines', and the tail is no longer than that of p
 | private memory, MB | 410 | 428 | 438 | 446 | 452 | 457 | 461 | 462 |
 | `5da8105`: private memory, MB | 777 | 821 | 851 | 857 | 865 | 868 | 870 | 873 |
 
-The stores are flat. **Private memory still is not.** We had blamed [the pools of connections](bugs.md#pools-of-connections-only-ever-grew), and those are flat now: a node had 239 or 240 open files
-at each of these minutes, where on `5da8105` they rose from about 300 to 352. Yet the median node gained 250 KB between minutes 10 and 60, against 400 KB on `1ced004`. So the pools were at most the lesser part, and we don't know the rest.
+The stores are flat. **Private memory is much nearer to flat, but is not.** Between minutes 10 and 60 the median node gained 116 KB, against 250 KB on `535651b` and 400 KB on `1ced004`.
+Single nodes ranged from losing 428 KB to gaining 423.
 
-The rise slows, by 1.5, 1.3, 1.1, 0.9 and 0.6 bytes a handle in each ten minutes. If it kept the last of those rates, it would pass 128 bytes after about four hours. We have not run for longer than one.
+We had first blamed [the pools of connections](bugs.md#pools-of-connections-only-ever-grew). Those are flat since `535651b`, at 239 or 240 open files a node, and were the lesser part.
+[A profile](bookkeeping-memory.md#why-it-still-crept) then found no leak, but the allocator's caches, tables that doubled late, and queues that stalls had swollen. `b112802` has the cures for those.
+We take what remains for the heap's high-water mark, as in that profile, but the hour itself was not profiled.
+
+The rise was 1.0, 0.5, 0.4, 0.5 and −0.1 bytes a handle in each ten minutes, where one sample is good to about 0.2. So the last ten minutes don't show that it has stopped.
+At the rate of the last half hour it would pass 128 bytes after about 17 hours, against four for `535651b` at its last rate. We have not run for longer than one.
 
 `5da8105` ended at 261 bytes a handle, which is why the holder tables were [made denser](bookkeeping-memory.md). The first step, `6ad4143`, ran the same
 load for 90 s and had 138 bytes. Its direct p50 and p99 were 23.5 and 51.6 ms, beside a floor of 19.5 and 66.4. It cost more elsewhere:

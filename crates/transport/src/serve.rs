@@ -8,7 +8,7 @@ use std::{
 };
 
 use moorings_protocol::{NodeId, ValueId};
-use moorings_shm::{store::Prefix, sums};
+use moorings_shm::{Blob, store::Prefix, sums};
 use rustix::net::SendFlags;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, Interest},
@@ -74,7 +74,7 @@ async fn next_request(
     let len = blob.len();
     let whole = watch::channel(blob.prefix(len)).1;
     drop(blob);
-    Box::pin(lend(stream, Reply::Ahead(value, len), value, whole)).await?;
+    Box::pin(lend(stream, Reply::Ahead(value, len), value, 0, whole)).await?;
     let request: Request = wire::receive(stream).await?;
     Ok((!request.is_for_all_of(value, len)).then_some(request))
 }
@@ -108,7 +108,7 @@ async fn answer(
                     && (offset, len) == (0, whole_len)
                     && timeout(LONGEST_STEP, await_bytes(&mut written, 1)).await.is_ok();
                 return match is_lent {
-                    true => lend(stream, Reply::Sending, value, written).await,
+                    true => lend(stream, Reply::Sending, value, 0, written).await,
                     false => pass_on(stream, value, written, part.start, part.end).await,
                 };
             }
@@ -129,9 +129,17 @@ async fn answer(
     match &turn {
         Some(Turn::Behind((node, pull))) => reply(stream, Reply::Follow(*node, *pull)).await,
         Some(Turn::Now { .. }) | None => {
-            match blob.as_ref().filter(|blob| blob.sums().is_some() && len == blob.len()) {
+            // A pull that resumes must be held to the same sums as one that begins.
+            let has_sums = |blob: &&Blob| {
+                blob.sums().is_some()
+                    && offset.is_multiple_of(CHUNK_BYTES as u64)
+                    && len > 0
+                    && offset + len == blob.len()
+            };
+            match blob.as_ref().filter(has_sums) {
                 Some(blob) => {
-                    lend(stream, Reply::Sending, value, watch::channel(blob.prefix(len)).1).await
+                    let whole = watch::channel(blob.prefix(blob.len())).1;
+                    lend(stream, Reply::Sending, value, offset as usize, whole).await
                 }
                 None => send(stream, value, offset as usize, bytes).await,
             }
@@ -149,11 +157,12 @@ async fn lend(
     stream: &mut TcpStream,
     reply: Reply,
     value: ValueId,
+    first_chunk_at: usize,
     mut written: watch::Receiver<Prefix>,
 ) -> io::Result<()> {
     write_with_more_to_come(stream, &wire::frame(&reply)).await?;
     let len = written.borrow().whole_len() as usize;
-    for start in (0..len).step_by(CHUNK_BYTES) {
+    for start in (first_chunk_at..len).step_by(CHUNK_BYTES) {
         let (mut sent, end) = (start, len.min(start + CHUNK_BYTES));
         while sent < end {
             let so_far = await_bytes(&mut written, sent + 1).await?;

@@ -336,4 +336,8 @@ fn bytes_that_no_longer_match_their_kept_checksums_are_not_believed() {
     }
     puller.fetch(id, &bytes, &[spoiled.peer(), sound.peer()]);
     puller.fetch(id, &bytes, &[sound.peer()]);
+    // Now the spoiled one is asked again, for the rest, before the sound one has answered.
+    let delay = Duration::from_millis(40);
+    let slow = Proxy::on_replies(sound.peer(), Lane { delay, ..Lane::default() });
+    Host::new(4).fetch(id, &bytes, &[spoiled.peer(), slow.peer.clone()]);
 }

@@ -2,9 +2,10 @@
 
 Five auditors, one after the other, wrote none of Moorings and read none of its code for this: only the requirements,
 the documents, the tests, `moorings check`, and what it recorded. The method was to list each promise, find what checks
-it, and probe the rest with real processes and, unless we say otherwise, the real limits of 30 s and 15 s.
+it, and probe the rest with real processes and, unless we say otherwise, the real limits of 30 s and 15 s. A sixth ran the last check, and read the last fix.
 
-**On `cd2211b`, 8 separate machines were clean. 30 minutes near the full load [had one late free, by the judge's mistake](#the-one-late-free), and the same record is clean by the mended judge.**
+**On `cc93c54`, which has the last fix, 5 minutes near the full load were clean, in one run. The 30 minutes and the 8 machines were run before that fix, and not repeated.**
+**On `cd2211b`, the code before it, 8 separate machines were clean. 30 minutes near the full load [had one late free, by the judge's mistake](#the-one-late-free), and the same record is clean by the mended judge.**
 A smaller run with three faults at once has [a verdict of broken that stands](#a-verdict-of-broken-that-stands), for two loads that waited. None of these saw a wrong byte.
 [The runs](#the-runs) give each one's commit. Every round of checking has found a bug that the one before had missed, and [some things remain unchecked](#what-remains-unchecked).
 
@@ -81,6 +82,7 @@ tests in `tests/test_audit*.py`, none of which is expected to fail. Other names 
 | a probe | A put of 1 to 2 GB whose backup died waited 32 s for the expulsion, in 4 of 11 tries. | `3b8653e` |
 | [separate machines](separate-machines.md#a-ticket-that-timed-out-held-its-value) | A `dumps` that timed out held its container until a silent third host answered. | `125cf00` |
 | reading | Dropping an empty array could get a worker expelled. A wrong guess that was sent ahead could keep memory for good. | `52ed8a8`, `b112802`, `cd2211b` |
+| CI | **Wrong bytes**, but only after damage in a source's own memory, which is outside the promise: a pull that resumed [believed the source that it had just refused](bugs.md#a-source-was-believed-the-second-time). | `cc93c54` |
 | [three faults at once](#a-verdict-of-broken-that-stands) | Two loads timed out, most likely on a new backup that was already silent. | none |
 | the check | Nothing: the judge was wrong about 69 late frees and an early expiry on separate machines, about contents that waited for a backup which their put had gone round, and about a load whose node died. | `1330123`, `b7bdb08`, `c622749`, `acd5be4`, [all reviewed](test-changes.md) |
 
@@ -104,9 +106,10 @@ moorings check --seed 1 --hosts 60 --workers 1000 --seconds 1800 --puts 460 --ha
 | `3b8653e` | 378 million | 2.96 million | 1.67 million | 182,439 | clean |
 | `125cf00`, for only 6 minutes | 77 million | 3.00 million | 353,256 | 184,569 | clean |
 | `cd2211b`, with `--seed 2718` | 373 million | 2.96 million | 1.64 million | 183,092 | **promise 5 broken once**; the same record is clean by the judge of `acd5be4` |
+| `cc93c54`, for only 5 minutes, with `--seed 77413` | 63 million | 2.96 million | 294,957 | 182,961 | [clean](../bench/results/one-machine/cc93c54-check-verdict.txt) |
 
 The late values had waited for a silent [witness](losing-both-keepers.md#the-second-design-a-witness-that-holds-nothing), which now holds
-nothing. Every run but the last had the same seed. The judge has [become stricter](test-changes.md#the-checks-judge-made-stricter-by-a-third-auditor) since the first, and
+nothing. Every run but the last two had the same seed. The judge has [become stricter](test-changes.md#the-checks-judge-made-stricter-by-a-third-auditor) since the first, and
 more lenient in [one case](test-changes.md#contents-that-waited-for-a-backup-which-their-put-had-gone-round) and then [another](test-changes.md#a-load-whose-node-died). Of the 200,000 forwards a second that were offered, the median second on `cd2211b` had 92%.
 With the relays and other messages it averaged 207,000. [Its verdict](../bench/results/one-machine/cd2211b-check-verdict.txt), as first given:
 
@@ -124,6 +127,9 @@ Errors that a fault or the load explains: 1 cancel Expelled, 78 cancel Timeout, 
 Messages arrive once and in order, and tickets serve only their addressees: held
 Every error, expulsion and long wait has a fault that explains it: held
 ```
+
+The 5 minutes on `cc93c54` had 110 expulsions, but no flipped bits and no outage of the registry. Its verdict does not say whether any pull resumed.
+So that run shows no harm from the last fix, and the evidence for the fix itself is [its own test](test-changes.md#a-spoiled-source-beside-a-slow-one).
 
 ### The one late free
 

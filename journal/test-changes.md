@@ -344,3 +344,12 @@ A death just before the call, or on another host, excuses nothing, and tests say
 
 **A second reader agrees**, having traced the record to the same cause independently. A node lists a loader before it asks, so the owner can't free the value before that host's expulsion without risking promise 3.
 It is kind in two places. The record can't show that the add had left the node. And the value then gets the general rule for a holder on a troubled host, under which any silent host extends its deadline.
+
+## A spoiled source beside a slow one
+
+`cc93c54` adds a third fetch to `bytes_that_no_longer_match_their_kept_checksums_are_not_believed`, with the sound source 40 ms away, so that [the spoiled one is asked again](bugs.md#a-source-was-believed-the-second-time).
+
+**A second reader finds it at least as strict**, from reading alone. The first two fetches, their bytes and their limits are untouched, and the third compares every byte too. It relies on timing to reach the second request, and does not assert that it did.
+
+The fix gives no new way to wrong bytes. The kept sums serve only a request that starts on a chunk's boundary and runs to the value's end, so both sides cut the same chunks, and each sum is sealed with the value and its offset.
+A page that is reused while it is lent fails its checksum. Other parts, bytes that are passed on, and copies with no kept sums are still summed afresh. A copy that came by a resumed pull is one of those. So damage in a host's own memory stays outside the promise.

@@ -48,6 +48,11 @@ impl Put {
         (0..).find(|&machine| self.cluster.node(machine).unwrap().id() == backup).unwrap()
     }
 
+    #[track_caller]
+    fn assert_saved_in_attempts(&self, count: usize) {
+        assert!(self.attempts.len() == count && self.saved_after.is_some(), "{:?}", self.attempts);
+    }
+
     fn pause(&mut self, machine: usize, seconds: u64) {
         self.cluster.machines[machine].paused_until =
             self.cluster.now + Duration::from_secs(seconds);
@@ -79,14 +84,14 @@ fn it_goes_round_a_backup_that_hears_of_it_and_then_gets_no_bytes() {
     let link = (OWNER, put.first_backup());
     put.cluster.network.cut_until.insert(link, Time::MAX);
     put.run(5.5);
-    assert!(put.attempts.len() == 2 && put.saved_after.is_some(), "{:?}", put.attempts);
+    put.assert_saved_in_attempts(2);
 }
 
 #[test]
 fn it_stays_with_a_backup_on_a_slow_link() {
     let mut put = Put::begin(6e6, 100);
     put.run(340.0);
-    assert!(put.attempts.len() == 1 && put.saved_after.is_some(), "{:?}", put.attempts);
+    put.assert_saved_in_attempts(1);
 }
 
 #[test]
@@ -95,7 +100,7 @@ fn it_goes_round_a_backup_that_only_trickles() {
     put.run(1.0);
     put.cluster.network.bytes_per_s = 1e9;
     put.run(405.0);
-    assert!(put.attempts.len() == 2 && put.saved_after.is_some(), "{:?}", put.attempts);
+    put.assert_saved_in_attempts(2);
 }
 
 #[test]
@@ -104,5 +109,5 @@ fn an_owner_does_not_blame_its_backup_for_its_own_pause() {
     put.run(1.0);
     put.pause(OWNER, 3);
     put.run(10.0);
-    assert!(put.attempts.len() == 1 && put.saved_after.is_some(), "{:?}", put.attempts);
+    put.assert_saved_in_attempts(1);
 }

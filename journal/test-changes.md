@@ -353,3 +353,20 @@ It is kind in two places. The record can't show that the add had left the node. 
 
 The fix gives no new way to wrong bytes. The kept sums serve only a request that starts on a chunk's boundary and runs to the value's end, so both sides cut the same chunks, and each sum is sealed with the value and its offset.
 A page that is reused while it is lent fails its checksum. Other parts, bytes that are passed on, and copies with no kept sums are still summed afresh. A copy that came by a resumed pull is one of those. So damage in a host's own memory stays outside the promise.
+
+## A pause that had not yet begun (`tests/faults.py`)
+
+`test_they_are_right_or_unseen_and_leave_nothing` failed once in CI: no bytes lay unread at a paused host. We suspected the sender, of having no idle connection or not yet trusting its guess.
+It was neither. `SIGSTOP` goes to one thread, and the rest of the process runs on until that thread gets a core. The "paused" node had taken the message, asked for the value and read it.
+
+We ran the test's steps up to that check 12 at a time on 8 cores:
+
+| | runs | no bytes lay unread |
+| --- | --- | --- |
+| going on as soon as the signal is sent | 596 | 34 |
+| waiting until every thread has stopped | 888 | 0 |
+
+In all 34, the socket's counters showed that the node had received the whole value, and in 25 some thread had still not stopped when the send returned.
+
+- **`paused` now waits until every thread has stopped**, for all its users and for two tests of Dask. The Rust tests waited for the main thread, and now wait for all. No limit, load or seed changed.
+- **The check could also pass for no reason.** It counted what lay unread at the node's address, which the nodes of tests that run beside it have too. It now counts that process's own sockets, and so did both rows above.

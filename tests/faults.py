@@ -7,7 +7,9 @@ import os
 import signal
 import subprocess
 import threading
+import time
 import urllib.request
+from pathlib import Path
 
 import numpy as np
 
@@ -72,11 +74,28 @@ def keepers(handle, cluster):
     return [by_id[id] for id in (value["owner"], *value["backups"])]
 
 
-@contextlib.contextmanager
-def paused(*pids):
+def can_run(pid):
+    for stat in Path(f"/proc/{pid}/task").glob("*/stat"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if stat.read_text().rpartition(") ")[2][0] not in "TZX":
+                return True
+    return False
+
+
+def pause(*pids):
+    """The signal goes to one thread, and the others run on until that one gets a core."""
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
+    deadline = time.monotonic() + 30
+    while any(map(can_run, pids)):
+        assert time.monotonic() < deadline, "the pause did not take hold"
+        time.sleep(0.0005)
+
+
+@contextlib.contextmanager
+def paused(*pids):
     try:
+        pause(*pids)
         yield
     finally:
         for pid in pids:

@@ -1,6 +1,7 @@
 """Bytes that were sent ahead of a fetch, when something fails before anyone has read them."""
 
 import itertools
+import os
 from pathlib import Path
 
 import pytest
@@ -14,10 +15,10 @@ EXPEL_AFTER_SECONDS = 6
 
 
 def unread_bytes(node):
-    """What lies in the sockets at this node's own address."""
-    ip = "".join(f"{int(part):02X}" for part in reversed(node.host.split(".")))
+    """What lies in this node's own sockets. Other tests' nodes have the same addresses."""
+    own = {os.readlink(file) for file in Path(f"/proc/{node.pid}/fd").iterdir()}
     rows = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines())
-    return sum(int(row[4].split(":")[1], 16) for row in rows if row[1].startswith(ip))
+    return sum(int(row[4].split(":")[1], 16) for row in rows if f"socket:[{row[9]}]" in own)
 
 
 def teach(workers):

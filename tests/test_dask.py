@@ -17,6 +17,7 @@ from distributed import Client, Event, Nanny, Scheduler, SpecCluster, fire_and_f
 
 import moorings
 import moorings.dask
+from faults import pause
 from support import MB, SETTLE_SECONDS, await_empty, await_stats, eventually, noise, script
 
 SIZE = 100_000
@@ -221,7 +222,7 @@ class KillsItsReceiver:
 def test_a_task_that_is_sent_to_a_dying_worker_is_not_leaked(client, a):
     address = address_of(client, "left")
     pid = client.run(os.getpid, workers=[address])[address]
-    os.kill(pid, signal.SIGSTOP)
+    pause(pid)
     try:
         future = client.submit(is_right, make(1), 1, workers=["left"], allow_other_workers=True)
         eventually(lambda: client.processing()[address])
@@ -233,7 +234,7 @@ def test_a_task_that_is_sent_to_a_dying_worker_is_not_leaked(client, a):
 def test_a_task_that_is_cancelled_on_its_way_harms_no_worker(client, a):
     address = address_of(client, "left")
     pid = client.run(os.getpid, workers=[address])[address]
-    os.kill(pid, signal.SIGSTOP)
+    pause(pid)
     try:
         future = client.submit(is_right, make(1), 1, workers=["left"])
         eventually(lambda: client.processing()[address])

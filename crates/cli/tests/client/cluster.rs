@@ -148,8 +148,11 @@ impl Drop for Cluster {
 /// Returns only once a `STOP` has taken hold.
 pub fn send_signal(process: &Child, signal: Signal) {
     kill_process(Pid::from_child(process), signal).unwrap();
-    let state = || fs::read_to_string(format!("/proc/{}/stat", process.id())).unwrap();
-    while signal == Signal::STOP && !state().contains(") T ") {
+    let threads = || fs::read_dir(format!("/proc/{}/task", process.id())).unwrap().flatten();
+    let can_run = |thread: fs::DirEntry| {
+        fs::read_to_string(thread.path().join("stat")).is_ok_and(|stat| !stat.contains(") T "))
+    };
+    while signal == Signal::STOP && threads().any(can_run) {
         thread::yield_now();
     }
 }

@@ -81,6 +81,7 @@ pub enum Message {
         token: u64,
         fate: Fate,
     },
+    /// Owner to backup: apply this too. Answered by `Mirrored`.
     Mirror {
         token: u64,
         value: ValueId,
@@ -103,10 +104,10 @@ pub enum Message {
     Watch {
         value: ValueId,
         tickets: Vec<(TicketId, Option<Duration>)>,
-        is_holding: bool,
+        has_stepped_in: bool,
     },
     /// The owner has the container, so its witness need not hold the contents.
-    Rest(ValueId),
+    StepBack(ValueId),
     /// Like `Mirror`, to a witness. Answered by `Mirrored` if it has a token.
     WitnessTicket {
         token: Option<u64>,
@@ -114,7 +115,7 @@ pub enum Message {
         op: TicketOp,
     },
     Dismiss(ValueId),
-    /// From a container's backup to a new keeper, after `Witness`: these are its open tickets.
+    /// From a container's old keeper to a new one, after `Witness`: these are its open tickets.
     Briefing {
         value: ValueId,
         tickets: Vec<(TicketId, Option<Duration>)>,
@@ -216,6 +217,7 @@ impl Books {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum TicketOp {
     Save(TicketId, Option<Duration>),
+    /// Ends the ticket, whether it was loaded, cancelled or has expired.
     Spend(TicketId),
     /// Only asks whether the value is still there.
     Check(TicketId),
@@ -237,8 +239,8 @@ pub enum Fate {
 /// Both of a group's keepers were expelled with its open tickets.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Gap {
-    /// Those that have ended since.
-    pub cancelled: BTreeSet<TicketId>,
-    /// The view from which a keeper would know them all. None once such a keeper has returned.
+    /// The tickets that have ended since, which a keeper that returns must not bring back.
+    pub ended: BTreeSet<TicketId>,
+    /// A keeper whose `keepers_since` is at least this knows every ticket. None once one has returned.
     pub awaited_since: Option<u64>,
 }

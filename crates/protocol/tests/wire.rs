@@ -55,7 +55,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         |n: u64| Handle { value: value(n), size: n, nested: n & 1 > 0, carried: n & 2 > 0 };
     let (small, call, ttl) = (n as u32, CallId(n), Some(Duration::from_nanos(n)));
     let ticket = TicketId { maker: WorkerId { node: NodeId(small), index: small }, serial: n };
-    let gap = Some(Gap { cancelled: [ticket].into(), awaited_since: Some(n) });
+    let gap = Some(Gap { ended: [ticket].into(), awaited_since: Some(n) });
     let (token, op, group) = (n, TicketOp::Save(ticket, ttl), GroupId(small));
     let handles: Vec<_> = list.iter().map(|n| handle(*n)).collect();
     let parcel = |content| {
@@ -100,8 +100,8 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         },
         Message::TicketsKnown(group),
         Message::Witness { value: value(n), inner: handles.clone() },
-        Message::Watch { value: value(n), tickets: vec![(ticket, ttl)], is_holding: true },
-        Message::Rest(value(n)),
+        Message::Watch { value: value(n), tickets: vec![(ticket, ttl)], has_stepped_in: true },
+        Message::StepBack(value(n)),
         Message::Briefing { value: value(n), tickets: vec![(ticket, ttl)] },
         Message::WitnessTicket { token: Some(token), value: value(n), op: TicketOp::Spend(ticket) },
         Message::Dismiss(value(n)),

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use super::{Node, Purpose, Timer, gap::StrandedTickets};
+use super::{Node, Purpose, Timer, tickets::StrandedTickets};
 use crate::{Flaw, Gap, GroupId, Handle, Message, NodeId, TicketId, TicketOp, Time, ValueId};
 
 const OFFER_EVERY: Duration = Duration::from_millis(500);
@@ -76,7 +76,7 @@ impl Node {
             record.unsaved_on = backups;
             let keep = Message::Keep { handle, was_absent: record.was_absent };
             self.tell_backups(value.group(), &keep);
-            self.rest_witnesses(value);
+            self.take_over_from_witnesses(value);
             self.end_put_if_saved(value);
         } else if let Some(owner) = self.view.owner_of(value) {
             self.tell(owner, Message::Kept(value));
@@ -123,7 +123,9 @@ impl Node {
             let Some(record) = self.record_mut(value) else { continue };
             record.unsaved_on = if handle.is_some() { backups.clone() } else { Vec::new() };
             values.extend(handle.map(|handle| (handle, record.was_absent)));
-            tickets.extend(record.tickets.iter().map(|(id, ticket)| (value, *id, ticket.ttl(now))));
+            tickets.extend(
+                record.tickets.iter().map(|(id, ticket)| (value, *id, ticket.deadline.ttl(now))),
+            );
         }
         let gap = self.ledgers[&group].gap.clone();
         let inventory = |token| Message::Inventory { token, group, values, tickets, gap };

@@ -134,7 +134,7 @@ impl Node {
     pub fn containers_of(&self, value: ValueId) -> Vec<ValueId> {
         let has_it = |inner: &Vec<Handle>| inner.iter().any(|handle| handle.value == value);
         let mut containers = self.copies.keys_where(|_, copy| copy.inner.iter().any(has_it));
-        containers.extend(self.witnessed.keys_where(|_, w| w.is_holding && has_it(&w.inner)));
+        containers.extend(self.witnessed.keys_where(|_, w| w.has_stepped_in && has_it(&w.inner)));
         containers.sort_unstable();
         containers.dedup();
         containers

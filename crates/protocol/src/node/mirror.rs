@@ -1,99 +1,129 @@
-//! An owner answers for its open tickets only once whoever would outlive it knows the same.
+//! Making what an owner says of its open tickets outlive it.
 //!
-//! That is its backups, and a container's witness. An owner that is alone has only the registry.
+//! If an owner said "saved" or "spent" and was then lost, the next owner must agree. So the owner
+//! first *mirrors* the change, and replies only when it is confirmed by all who could later be
+//! believed about that ticket:
+//!
+//! - the group's backups;
+//! - for a container, the witnesses that know its tickets;
+//! - the view, if a ticket ends while somebody who has it can't be told.
+//!
+//! An inventory is mirrored in the same way, to the backups alone.
 
 use std::collections::BTreeSet;
 
-use super::Node;
+use super::{Node, owner::Ledger};
 use crate::{Change, Flaw, GroupId, Message, NodeId, TicketId, TicketOp, ValueId};
 
-/// An inventory or a change to a ticket that has yet to be confirmed.
+/// What to say once a mirroring is confirmed, and to whom.
+pub(super) type Reply = (NodeId, Message);
+
+/// Something that the owner has mirrored, and whoever has yet to confirm it.
 #[derive(Clone, Debug, Hash)]
 pub(super) struct Mirroring {
     pub group: GroupId,
-    value: Option<ValueId>,
+    subject: Subject,
     backups: Vec<NodeId>,
     witnesses: BTreeSet<NodeId>,
-    /// The ticket that this ends, and whether the view has yet to show that.
-    ended: Option<TicketId>,
-    is_unrecorded: bool,
-    /// What to say, and to whom, once it is.
-    then: Option<(NodeId, Message)>,
+    /// The view has yet to record the end of the ticket.
+    awaits_view: bool,
+    reply: Option<Reply>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Subject {
+    Inventory,
+    /// A [`TicketOp`] on one value. `ended` is the ticket, if the op ends it.
+    Ticket {
+        value: ValueId,
+        ended: Option<TicketId>,
+    },
+}
+
+impl Subject {
+    fn is_op_on(self, value: ValueId) -> bool {
+        matches!(self, Self::Ticket { value: own, .. } if own == value)
+    }
+
+    fn ended_ticket(self) -> Option<TicketId> {
+        match self {
+            Self::Inventory => None,
+            Self::Ticket { ended, .. } => ended,
+        }
+    }
 }
 
 impl Mirroring {
+    /// No keeper that returns can undo it any more. Only witnesses may have yet to confirm.
     fn is_backed_up(&self) -> bool {
-        self.backups.is_empty() && !self.is_unrecorded
+        self.backups.is_empty() && !self.awaits_view
+    }
+
+    /// An inventory takes the place of any op that was under way, so it concerns every value.
+    fn concerns(&self, value: ValueId) -> bool {
+        self.group == value.group()
+            && (self.subject == Subject::Inventory || self.subject.is_op_on(value))
     }
 }
 
 impl Node {
+    /// Sends the backups the message that `inventory` makes from a token.
     pub(super) fn mirror_inventory(
         &mut self,
         group: GroupId,
-        then: Option<(NodeId, Message)>,
+        reply: Option<Reply>,
         inventory: impl FnOnce(u64) -> Message,
     ) {
-        let (token, backups) = (self.new_token(), self.backups_of(group));
+        let token = self.new_token();
         self.tell_backups(group, &inventory(token));
-        let witnesses = BTreeSet::new();
         let mirroring = Mirroring {
             group,
-            value: None,
-            backups,
-            witnesses,
-            ended: None,
-            is_unrecorded: false,
-            then,
+            subject: Subject::Inventory,
+            backups: self.backups_of(group),
+            witnesses: BTreeSet::new(),
+            awaits_view: false,
+            reply,
         };
-        self.mirrorings.insert(token, mirroring);
-        self.end_mirroring_if_confirmed(token);
+        self.await_confirmation(token, mirroring);
     }
 
-    /// Makes a change to an owned value's open tickets, for a call on the node that `then` names.
-    pub(super) fn change_tickets(
+    /// Applies the op to a value that this node owns, and mirrors it.
+    pub(super) fn mirror_ticket_op(
         &mut self,
         value: ValueId,
         is_container: bool,
         op: TicketOp,
-        then: Option<(NodeId, Message)>,
+        reply: Option<Reply>,
     ) {
         let (token, group) = (self.new_token(), value.group());
-        let backups = self.backups_of(group);
         self.tell_backups(group, &Message::Mirror { token, value, op });
+        // The witnesses are told after a save, which may appoint one, and before an end, which may
+        // free the value and dismiss them.
         if let TicketOp::Save(..) = op {
             self.apply_ticket_op(value, op);
-            self.appoint_ticket_witness(value, then.as_ref().map_or(self.me, |(asker, _)| *asker));
+            let maker = reply.as_ref().map_or(self.me, |(asker, _)| *asker);
+            self.appoint_ticket_witness(value, maker);
         }
-        let witnesses = match op {
-            TicketOp::Check(_) => BTreeSet::new(),
-            _ => self.witnesses_to_confirm(value, is_container),
-        };
+        let witnesses = self.witnesses_to_confirm(value, is_container, op);
         for witness in &witnesses {
             self.tell(*witness, Message::WitnessTicket { token: Some(token), value, op });
         }
-        let (mut ended, mut is_unrecorded) = (None, false);
+        let (mut ended, mut awaits_view) = (None, false);
         if let TicketOp::Spend(id) = op {
-            // An old backup could bring it back, and so could a witness that has yet to report.
-            let is_out_of_reach =
-                self.is_alone_in(group) || (is_container && self.ledgers[&group].rebuilding);
-            let needs_record = is_out_of_reach && !self.settings.has(Flaw::SpendAlone);
-            (ended, is_unrecorded) =
-                (Some(id), needs_record && self.view.can_record_spent(group, id));
-            self.awaits_view |= is_unrecorded;
-            if let Some(record) = self.record_mut(value) {
-                record.is_ending |= is_container && record.tickets.contains_key(&id);
+            ended = Some(id);
+            awaits_view = self.must_record_end(group, is_container, id);
+            self.awaits_view |= awaits_view;
+            if is_container {
+                self.delay_free(value, id);
             }
             self.apply_ticket_op(value, op);
         }
-        let value = Some(value);
-        self.mirrorings.insert(
-            token,
-            Mirroring { group, value, backups, witnesses, ended, is_unrecorded, then },
-        );
-        self.end_mirroring_if_confirmed(token);
+        let (subject, backups) = (Subject::Ticket { value, ended }, self.backups_of(group));
+        let mirroring = Mirroring { group, subject, backups, witnesses, awaits_view, reply };
+        self.await_confirmation(token, mirroring);
     }
 
+    /// A backup's part. It confirms nothing to an owner whose view of the keepers is out of date.
     pub(super) fn on_mirror(
         &mut self,
         from: NodeId,
@@ -108,101 +138,151 @@ impl Node {
         }
     }
 
-    /// A witness that has become a backup confirms as each, in that order.
+    /// A node that is both a backup and a witness confirms twice, and as a backup first.
     pub(super) fn on_mirrored(&mut self, from: NodeId, token: u64) {
         let Some(mirroring) = self.mirrorings.get_mut(&token) else { return };
         match mirroring.backups.iter().position(|backup| *backup == from) {
             Some(index) => _ = mirroring.backups.remove(index),
             None => _ = mirroring.witnesses.remove(&from),
         }
-        self.end_mirroring_if_confirmed(token);
+        self.advance_mirroring(token);
     }
 
-    /// The questions will be put again, and their answers must still wait for the same witnesses.
+    /// These groups have new keepers. An inventory will tell the backups everything, and each asker
+    /// will ask again, so the old replies are dropped. If this node is still the owner, it keeps
+    /// what the inventory does not replace: the waits for witnesses and for the view.
     pub(super) fn void_mirrorings(&mut self, new_keepers: &BTreeSet<GroupId>) {
         let (view, me) = (&self.view, self.me);
-        self.mirrorings.retain(|_, m| {
-            if !new_keepers.contains(&m.group) {
+        self.mirrorings.retain(|_, mirroring| {
+            if !new_keepers.contains(&mirroring.group) {
                 return true;
             }
-            let Some(group) = view.groups.get(&m.group).filter(|g| g.owner() == me) else {
+            let Some(group) = view.groups.get(&mirroring.group).filter(|g| g.owner() == me) else {
                 return false;
             };
             // With no backup left, no inventory will tell anyone of a ticket's end.
-            m.is_unrecorded = m.ended.is_some() && view.backups && group.backups().is_empty();
-            self.awaits_view |= m.is_unrecorded;
-            (m.backups, m.then) = (Vec::new(), None);
-            !m.witnesses.is_empty() || m.is_unrecorded
+            let is_alone = view.backups && group.backups().is_empty();
+            mirroring.awaits_view = is_alone && mirroring.subject.ended_ticket().is_some();
+            self.awaits_view |= mirroring.awaits_view;
+            (mirroring.backups, mirroring.reply) = (Vec::new(), None);
+            !mirroring.witnesses.is_empty() || mirroring.awaits_view
         });
     }
 
-    /// Stops waiting for witnesses that the new view has expelled, and for what it has recorded.
+    /// Stops waiting for witnesses that the new view has expelled, and for ends that it has recorded
+    /// or has no room for.
     pub(super) fn review_mirrorings(&mut self) {
         for mirroring in self.mirrorings.values_mut() {
             mirroring.witnesses.retain(|witness| self.view.members.contains_key(witness));
             let can_record = |id| self.view.can_record_spent(mirroring.group, id);
-            mirroring.is_unrecorded &= mirroring.ended.is_some_and(can_record);
+            mirroring.awaits_view &= mirroring.subject.ended_ticket().is_some_and(can_record);
         }
         for token in self.mirrorings.keys().copied().collect::<Vec<_>>() {
-            self.end_mirroring_if_confirmed(token);
+            self.advance_mirroring(token);
         }
     }
 
-    /// Whether all that could outlive this node know that the ticket has ended, if it has. When
-    /// the keepers change, an inventory takes the place of the news.
+    /// Whether all who could outlive this node know that the ticket has ended, if it has. Any
+    /// unconfirmed inventory may be what is taking that news to a backup.
     pub fn has_confirmed_end_of(&self, ticket: TicketId) -> bool {
-        self.mirrorings.values().all(|m| m.value.is_some() && m.ended != Some(ticket))
+        self.mirrorings.values().all(|mirroring| match mirroring.subject {
+            Subject::Inventory => false,
+            Subject::Ticket { ended, .. } => ended != Some(ticket),
+        })
     }
 
+    /// Whether a backup has yet to confirm an inventory of this group.
     pub(super) fn awaits_inventory(&self, group: GroupId) -> bool {
-        self.mirrorings.values().any(|m| m.group == group && m.value.is_none())
+        self.mirrorings.values().any(|m| m.group == group && m.subject == Subject::Inventory)
     }
 
+    /// Whether the group ought to have a backup, and has none.
     pub(super) fn is_alone_in(&self, group: GroupId) -> bool {
         self.view.backups && self.backups_of(group).is_empty()
     }
 
     pub(super) fn spends_to_record(&self) -> impl Iterator<Item = Change> {
-        let unrecorded = self.mirrorings.values().filter(|m| m.is_unrecorded);
-        unrecorded.filter_map(|m| Some(Change::Spend(m.group, m.ended?)))
+        let unrecorded = self.mirrorings.values().filter(|mirroring| mirroring.awaits_view);
+        unrecorded.filter_map(|m| Some(Change::Spend(m.group, m.subject.ended_ticket()?)))
     }
 
-    fn witnesses_to_confirm(&self, value: ValueId, is_container: bool) -> BTreeSet<NodeId> {
+    fn witnesses_to_confirm(
+        &self,
+        value: ValueId,
+        is_container: bool,
+        op: TicketOp,
+    ) -> BTreeSet<NodeId> {
+        if let TicketOp::Check(_) = op {
+            return BTreeSet::new();
+        }
         let mut witnesses: BTreeSet<NodeId> = self.ticket_witnesses(value).collect();
         if is_container {
-            // An earlier change may have freed it, record and all, before its witnesses heard.
-            let earlier = self.mirrorings.values().filter(|earlier| earlier.value == Some(value));
-            witnesses.extend(earlier.flat_map(|earlier| &earlier.witnesses));
+            // An earlier op may have freed it, record and all, before its witnesses heard.
+            let earlier = self.mirrorings.values().filter(|m| m.subject.is_op_on(value));
+            witnesses.extend(earlier.flat_map(|mirroring| &mirroring.witnesses));
         }
         witnesses
     }
 
-    fn end_mirroring_if_confirmed(&mut self, token: u64) {
-        let mirroring @ &Mirroring { group, value, .. } = &self.mirrorings[&token];
+    /// Whether somebody who can't be told of the ticket's end could bring it back: the expelled
+    /// backup of an owner that is now alone, or a witness that has yet to report to a new owner.
+    fn must_record_end(&self, group: GroupId, is_container: bool, id: TicketId) -> bool {
+        let may_have_unknown_witness = is_container && self.ledgers[&group].rebuilding;
+        (self.is_alone_in(group) || may_have_unknown_witness)
+            && !self.settings.has(Flaw::SpendAlone)
+            && self.view.can_record_spent(group, id)
+    }
+
+    fn await_confirmation(&mut self, token: u64, mirroring: Mirroring) {
+        self.mirrorings.insert(token, mirroring);
+        self.advance_mirroring(token);
+    }
+
+    /// A free waits only until the mirroring is backed up. The reply waits for the witnesses too.
+    fn advance_mirroring(&mut self, token: u64) {
+        let mirroring = &self.mirrorings[&token];
         if !mirroring.is_backed_up() {
             return;
         }
         let is_confirmed = mirroring.witnesses.is_empty();
-        self.free_ended(group, value);
+        for container in self.delayed_frees(mirroring) {
+            self.resume_free_if_backed_up(container);
+        }
         if is_confirmed
-            && let Some((to, message)) = self.mirrorings.remove(&token).and_then(|m| m.then)
+            && let Some((to, message)) = self.mirrorings.remove(&token).and_then(|m| m.reply)
         {
             self.tell(to, message);
         }
     }
 
-    /// An inventory takes the place of the changes that it voids, so it concerns every value.
-    fn free_ended(&mut self, group: GroupId, value: Option<ValueId>) {
-        let ending = match (value, self.ledgers.get(&group)) {
-            (None, Some(ledger)) => ledger.records.keys_where(|_, record| record.is_ending),
-            _ => Vec::from_iter(value.filter(|v| self.record(*v).is_some_and(|r| r.is_ending))),
+    /// Keeps a container whose ticket is ending. Until that end is backed up, a keeper could bring
+    /// the ticket back, and the contents must still be there for it.
+    fn delay_free(&mut self, container: ValueId, id: TicketId) {
+        if let Some(record) = self.record_mut(container) {
+            record.is_free_delayed |= record.tickets.contains_key(&id);
+        }
+    }
+
+    /// The containers whose frees may be waiting for this mirroring.
+    fn delayed_frees(&self, mirroring: &Mirroring) -> Vec<ValueId> {
+        let Some(Ledger { records, .. }) = self.ledgers.get(&mirroring.group) else {
+            return Vec::new();
         };
-        for value in ending {
-            let of_it = |m: &&Mirroring| m.group == group && m.value.is_none_or(|v| v == value);
-            if self.mirrorings.values().filter(of_it).all(Mirroring::is_backed_up) {
-                self.record_mut(value).into_iter().for_each(|record| record.is_ending = false);
-                self.free_if_unheld(value);
+        match mirroring.subject {
+            Subject::Inventory => records.keys_where(|_, record| record.is_free_delayed),
+            Subject::Ticket { value, .. } => {
+                let is_delayed = records.get(&value).is_some_and(|record| record.is_free_delayed);
+                Vec::from_iter(is_delayed.then_some(value))
             }
+        }
+    }
+
+    fn resume_free_if_backed_up(&mut self, container: ValueId) {
+        if self.mirrorings.values().filter(|m| m.concerns(container)).all(Mirroring::is_backed_up) {
+            if let Some(record) = self.record_mut(container) {
+                record.is_free_delayed = false;
+            }
+            self.free_if_unheld(container);
         }
     }
 }

@@ -1,4 +1,4 @@
-//! One membership of one host. Its state is here, and each file beside this one is one concern.
+//! One membership of one host. Its state is here, and each module beside this one is one concern.
 //!
 //! A node is its own peer: what it says to itself takes the same path as what it says to others,
 //! only without the wait. So no rule needs a second form for values or workers that are local.
@@ -68,7 +68,7 @@ pub struct Node {
     /// Addressed tickets by addressee, and reusable ones by maker.
     tickets: BTreeMap<(u32, TicketId), tickets::HeldTicket>,
     /// Those that this host was keeping when it was expelled, until their new owners know them.
-    stranded_tickets: BTreeMap<GroupId, gap::StrandedTickets>,
+    stranded_tickets: BTreeMap<GroupId, tickets::StrandedTickets>,
     /// Containers that it brought back, until it is listed for their contents. No handoff protects
     /// those holds, so nobody here may rely on such a copy in place of one elsewhere.
     returned_containers: BTreeSet<ValueId>,
@@ -262,7 +262,7 @@ impl Node {
             match timer {
                 Timer::Hedge(key) => self.hedge_if_stuck(key),
                 Timer::HeldTicket(holder, ticket) => self.drop_ticket(holder, ticket),
-                Timer::OpenTicket(value, ticket) => self.expire_open_ticket(value, ticket),
+                Timer::OpenTicket(value, ticket) => self.end_open_ticket(value, ticket),
                 Timer::Offer => self.offer_stranded(),
             }
             self.settle();
@@ -312,11 +312,11 @@ impl Node {
             Message::AskContents(value) => self.on_ask_contents(from, value),
             Message::Contents { value, inner } => self.on_contents(from, view, value, inner),
             Message::Witness { value, inner } => self.on_witness(view, value, inner),
-            Message::Watch { value, tickets, is_holding } => {
-                self.on_watch(from, view, value, &tickets, is_holding);
+            Message::Watch { value, tickets, has_stepped_in } => {
+                self.on_watch(from, view, value, &tickets, has_stepped_in);
             }
             Message::Briefing { value, tickets } => self.on_briefing(from, value, tickets),
-            Message::Rest(value) => self.on_rest(from, value),
+            Message::StepBack(value) => self.on_step_back(from, value),
             Message::WitnessTicket { token, value, op } => {
                 self.on_witness_ticket(from, token, value, op);
             }

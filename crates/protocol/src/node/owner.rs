@@ -1,10 +1,10 @@
 //! The owner's side of listing: holder lists, the barrier (rule 6), and freeing.
 
-use std::{collections::BTreeMap, mem::take, time::Duration};
+use std::{collections::BTreeMap, mem::take};
 
-use super::{CallKey, Node, list::HolderList, witness::Witness};
+use super::{CallKey, Node, list::HolderList, tickets::OpenTicket, witness::Witness};
 use crate::{
-    Books, Flaw, Gap, GroupId, Holder, Message, NodeId, TicketId, Time, ValueId,
+    Books, Flaw, Gap, GroupId, Holder, Message, NodeId, TicketId, ValueId,
     ahead::{read_ahead, run_at},
     dense::DenseTable,
 };
@@ -38,19 +38,7 @@ pub(super) struct Record {
     pub was_absent: bool,
     /// A container's ticket has ended, and the backups have yet to hear. Until they have, an old
     /// keeper could bring the ticket back, and the contents must be there for it.
-    pub is_ending: bool,
-}
-
-#[derive(Clone, Copy, Debug, Hash)]
-pub(super) struct OpenTicket {
-    pub since: Time,
-    pub deadline: Option<Time>,
-}
-
-impl OpenTicket {
-    pub fn ttl(&self, now: Time) -> Option<Duration> {
-        self.deadline.map(|deadline| deadline.saturating_sub(now))
-    }
+    pub is_free_delayed: bool,
 }
 
 impl Record {
@@ -59,10 +47,14 @@ impl Record {
     }
 
     fn is_unheld(&self) -> bool {
-        self.holders.is_empty() && self.tickets.is_empty() && self.put.is_none() && !self.is_ending
+        self.holders.is_empty()
+            && self.tickets.is_empty()
+            && self.put.is_none()
+            && !self.is_free_delayed
     }
 
-    /// False if it may have been freed. Only somebody with a proper handle can have made a ticket.
+    /// False if the value may have been freed, and a returning host has brought a copy back. A ticket
+    /// that holds it shows otherwise, since only somebody with a proper handle can have made one.
     pub fn is_vouched_for(&self) -> bool {
         !self.was_absent
             || !self.tickets.is_empty()

@@ -143,7 +143,7 @@ impl Node {
             if !replace(&mut ledger.is_informed, true) && !is_new {
                 // No ticket can have been made since this node became a keeper, as it confirmed none.
                 let since = group.predecessors_since.get(&self.me).copied().unwrap_or(0);
-                ledger.gap = Some(Gap { cancelled: BTreeSet::new(), awaited_since: Some(since) });
+                ledger.gap = Some(Gap { ended: BTreeSet::new(), awaited_since: Some(since) });
             }
             self.send_inventory(id, None);
         }

@@ -66,6 +66,13 @@ def test_a_mistaken_option_is_explained(words, advice):
     assert done.returncode != 0 and advice in done.stderr and "Traceback" not in done.stderr
 
 
+@pytest.mark.parametrize("flag", ["-f", "-v"])
+def test_a_limit_that_is_too_low_for_the_store_is_named(flag):
+    words = ["sh", "-c", f'ulimit {flag} 8000000 && exec "$0" up --memory 1GiB', MOORINGS]
+    done = subprocess.run(words, capture_output=True, text=True, timeout=60)
+    assert done.returncode != 0 and f"`ulimit {flag}` is too low" in done.stderr
+
+
 def test_modules_in_the_current_directory_are_not_imported(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     for name in ("moorings.py", "random.py"):

@@ -104,7 +104,10 @@ fn seconds(text: &str) -> Result<Duration> {
 fn store_size(text: &str) -> Result<ByteSize> {
     let size: ByteSize = text.parse().ok().context("give a size, such as 16GiB")?;
     // To Slurm, a bare number is megabytes.
-    ensure!(size >= ByteSize::mib(1), "that is only {size}; give a unit, as in 16GiB");
+    ensure!(
+        size >= ByteSize::mib(1),
+        "that is only {size}; give a unit, as in 16GiB, and at least 1MiB"
+    );
     Ok(size)
 }
 

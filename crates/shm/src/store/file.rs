@@ -11,6 +11,7 @@ use std::{
 use rustix::{
     fs::{self, FallocateFlags, MemfdFlags, SealFlags, SeekFrom},
     mm::{self, Advice},
+    process::{Resource, getrlimit},
     time::{ClockId, clock_gettime},
 };
 
@@ -42,6 +43,20 @@ impl Allowance {
     }
 }
 
+/// Shared machines often set these. Going beyond the first would kill the node without a word.
+fn check_limits(len: u64) -> io::Result<()> {
+    for (resource, flag) in [(Resource::Fsize, "-f"), (Resource::As, "-v")] {
+        if getrlimit(resource).current.is_some_and(|limit| limit <= len) {
+            return Err(io::Error::other(format!(
+                "`ulimit {flag}` is too low for the store, a sparse file of {} GiB that uses memory \
+                 only for its values: raise the limit, or give the node less memory",
+                len >> 30
+            )));
+        }
+    }
+    Ok(())
+}
+
 pub(super) struct MappedFile {
     fd: OwnedFd,
     mapping: Mapping,
@@ -49,6 +64,7 @@ pub(super) struct MappedFile {
 
 impl MappedFile {
     pub fn new(len: u64) -> io::Result<Self> {
+        check_limits(len)?;
         let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
         let fd = fs::memfd_create("moorings-arena", flags)?;
         fs::fchmod(&fd, fs::Mode::RUSR | fs::Mode::WUSR)?;

@@ -4,7 +4,11 @@ use std::time::Duration;
 
 use moorings_protocol::{Handle, Message, TicketKind, WorkerId};
 
-use crate::{Cluster, Model, Op, Step, Violation};
+use crate::{
+    Cluster, Model, Op, Step, Violation, fingerprint,
+    machine::{Input, Machine, effect},
+    shared::Shared,
+};
 
 /// How many times each thing may happen in one run, by anyone, at any moment.
 #[derive(Clone, Copy, Debug, Default, Hash)]
@@ -28,6 +32,8 @@ pub struct Budget {
     pub early_timers: u8,
     pub full_stores: u8,
     pub evictions: u8,
+    /// Owners ask for other new backups. It takes `tidying` to get them.
+    pub passes_over: u8,
     /// Owners finish drains and retire empty groups.
     pub tidying: bool,
 }
@@ -68,6 +74,7 @@ impl Budget {
             Step::Timer(_) => &mut self.early_timers,
             Step::NoRoom(..) => &mut self.full_stores,
             Step::Evict(..) => &mut self.evictions,
+            Step::PassOver(_) => &mut self.passes_over,
             _ => return None,
         })
     }
@@ -165,6 +172,9 @@ impl Exploration {
             }
             steps.extend(machine.node.next_timer().map(|_| Step::Timer(id)));
             steps.extend(machine.pulls.keys().map(|value| Step::NoRoom(id, *value)));
+            if self.left.passes_over > 0 && can_pass_over(machine) {
+                steps.push(Step::PassOver(id));
+            }
             if self.left.evictions > 0 {
                 steps.extend(machine.node.spares().into_iter().map(|v| Step::Evict(id, v)));
             }
@@ -227,4 +237,8 @@ impl Model for Exploration {
             other => format!("{other:?}"),
         }
     }
+}
+
+fn can_pass_over(machine: &Shared<Machine>) -> bool {
+    fingerprint(&effect(machine, &Input::PassOver).machine) != fingerprint(machine)
 }

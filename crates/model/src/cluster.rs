@@ -35,6 +35,8 @@ pub enum Step {
     Evict(NodeId, ValueId),
     /// The node's clock jumps to its next timer.
     Timer(NodeId),
+    /// An owner loses patience with the new backups that have yet to answer.
+    PassOver(NodeId),
     /// An owner asks the registry for the changes that it thinks safe...
     Propose(NodeId),
     /// ...and they take effect, any time later, unless another view came first.
@@ -114,6 +116,7 @@ impl Cluster {
                 self.oracle.edit(Oracle::note_time_passing);
                 self.give(node, &Input::NextTimer)?;
             }
+            Step::PassOver(node) => _ = self.give(node, &Input::PassOver)?,
             Step::Propose(node) => {
                 let changes = self.node(node).wanted_changes();
                 self.registry.edit(|registry| registry.proposal = changes);

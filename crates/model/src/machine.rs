@@ -54,6 +54,7 @@ pub(crate) enum Input<'a> {
     NoRoom(ValueId),
     Evict(ValueId),
     NextTimer,
+    PassOver,
     CancelHere(TicketId),
 }
 
@@ -133,6 +134,7 @@ impl Machine {
             Input::NoRoom(value) => node.no_room(value),
             Input::Evict(value) => node.evict(value),
             Input::NextTimer => _ = node.next_timer().map(|at| node.advance(at)),
+            Input::PassOver => node.pass_over_silent_backups(Duration::ZERO),
             Input::CancelHere(ticket) => _ = node.cancel_here(ticket),
         }
         true

@@ -34,6 +34,8 @@ enum Start {
     CarriedNest,
     /// Node 4 holds a listed handle, and a carried one has reached it ahead of its bytes.
     CarriedOnItsWay,
+    /// Among so many nodes, node 4 holds. This keeper has been expelled, and nobody has heard yet.
+    Bereaved { nodes: usize, lost: u32 },
     /// So many nodes with every group that a real cluster would have. Node 1 holds.
     Unpruned { nodes: usize, backups: bool },
 }
@@ -48,6 +50,11 @@ impl Start {
         let mut k = match self {
             Self::Held { nodes, .. } => Cluster::lean(nodes, &[[1, 2]], settings),
             Self::HeldBesideNeighbour | Self::InOpenTicket => Cluster::lean(3, &[[1, 2]], settings),
+            Self::Bereaved { nodes, lost } => {
+                let mut k = Self::Held { nodes, by: 4 }.cluster(settings);
+                k.step(Step::Expel(NodeId(lost)));
+                return k;
+            }
             Self::Empty => return Cluster::lean(3, &[[1, 2], [1, 3]], settings),
             Self::Nest | Self::CarriedNest => Cluster::lean(3, &[[1, 2], [3, 2]], settings),
             Self::InOpenTicketOfTwo => Cluster::lean(2, &[[1, 2]], settings),
@@ -67,7 +74,10 @@ impl Start {
         let value = k.put(first, inner.as_slice());
         inner.into_iter().for_each(|inner| k.drop(first, inner));
         match self {
-            Self::Held { by: 1, .. } | Self::Unpruned { .. } | Self::Empty => {}
+            Self::Held { by: 1, .. }
+            | Self::Unpruned { .. }
+            | Self::Empty
+            | Self::Bereaved { .. } => {}
             Self::Held { by, .. } => k.pass(first, workers[by - 1], value),
             Self::HeldBesideNeighbour => {
                 k.add_worker(NodeId(3));
@@ -451,4 +461,21 @@ part!(everything_at_random {
         everything!(500_000, PAIR, Open),
         everything!(500_000, PAIR, Open, drains: 2),
     ],
+});
+
+part!(a_new_backup_that_is_passed_over {
+    small: [
+        nodes!(Start::Bereaved { nodes: 4, lost: 2 }, passes_over: 1, tidying: true, puts: 1) => {
+            an_owner_must_stop_listening: HearPassedOver;
+        },
+        nodes!(Start::Bereaved { nodes: 4, lost: 1 }, passes_over: 1, tidying: true, expulsions: 1),
+    ],
+    large: [
+        everything!(20_000, Start::Bereaved { nodes: 5, lost: 1 }, Open, passes_over: 3, expulsions: 1),
+        everything!(20_000, Start::Nest, Open, passes_over: 3),
+        everything!(20_000, Start::NestInOpenTicket, Open, passes_over: 3),
+        everything!(20_000, PAIR, Open, passes_over: 3, joins: 3),
+        everything!(5_000, Start::Unpruned { nodes: 5, backups: true }, Open, passes_over: 3),
+    ],
+    largest: [],
 });

@@ -21,6 +21,9 @@ use crate::{
 /// Peers take turns within the window, so that bookkeeping never comes in one burst.
 const TURNS: u32 = 8;
 
+/// How long a new backup has to answer. It needs a look at the registry and a round trip.
+const PROBATION_BEATS: u32 = 3;
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum HostEvent {
     /// Never [`Event::Send`], which the host puts on a link.
@@ -364,7 +367,9 @@ impl Host {
             Change::Drain(node) => view.members.get(node).is_some_and(|member| !member.draining),
             _ => false,
         });
-        let mut changes = self.node.as_ref().map(Node::wanted_changes).unwrap_or_default();
+        let Some(node) = &mut self.node else { return };
+        node.pass_over_silent_backups(self.settings.beat() * PROBATION_BEATS);
+        let mut changes = node.wanted_changes();
         changes.extend(self.orders.iter().cloned());
         self.membership.propose(changes);
     }

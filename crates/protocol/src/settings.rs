@@ -82,6 +82,8 @@ pub enum Flaw {
     NoTicketsBack,
     /// A keeper that is being drained lets go before the others have everything.
     DrainEarly,
+    /// An owner counts on a new backup although it has asked for another.
+    HearPassedOver,
     /// An open ticket is confirmed before the backup has it.
     TicketWithoutBackup,
     /// A load spends its ticket before the loader is listed.

@@ -85,6 +85,8 @@ pub enum Change {
     Drain(NodeId),
     /// The group's other keepers have everything, so those that are draining can go.
     Relieve(GroupId),
+    /// The group's only backup is new and has confirmed nothing, so this node takes its place.
+    ReplaceBackup(GroupId, NodeId),
     /// None of this node's backups takes its puts, so it needs a group with another.
     Widen(NodeId),
     /// The group is empty, and nobody can put in it any more.
@@ -156,11 +158,20 @@ impl View {
         if !self.backups || !is_staying || own.len() >= MOST_GROUPS_PER_NODE {
             return None;
         }
-        let load =
-            |node: &NodeId| self.groups.values().filter(|g| g.keepers.contains(node)).count();
         (self.members.iter().filter(|(_, member)| !member.draining).map(|(node, _)| *node))
             .filter(|node| *node != creator && own.iter().all(|g| !g.keepers.contains(node)))
-            .min_by_key(load)
+            .min_by_key(|node| self.groups_kept_by(*node))
+    }
+
+    /// The least busy of these members that can back the owner up, in another rack if there is one.
+    pub fn best_backup(
+        &self,
+        owner: NodeId,
+        nodes: impl Iterator<Item = NodeId>,
+    ) -> Option<NodeId> {
+        nodes
+            .filter(|node| *node != owner && !self.members[node].draining)
+            .min_by_key(|node| (!self.racks_differ(owner, *node), self.groups_kept_by(*node)))
     }
 
     /// The next view: this one with the changes made, and every group given its keepers.
@@ -212,6 +223,13 @@ impl View {
                     self.groups.entry(id).and_modify(|group| group.keepers = staying);
                 }
             }
+            Change::ReplaceBackup(id, successor) => {
+                let group =
+                    self.groups.get_mut(&id).filter(|_| self.members.contains_key(&successor));
+                if let Some([_, backup]) = group.map(|group| &mut group.keepers[..]) {
+                    *backup = successor;
+                }
+            }
             Change::Widen(creator) => {
                 if let Some(backup) = self.untried_backup(creator) {
                     self.add_group(vec![creator, backup]);
@@ -233,6 +251,10 @@ impl View {
 
     fn copies(&self) -> usize {
         if self.backups { 2 } else { 1 }
+    }
+
+    fn groups_kept_by(&self, node: NodeId) -> usize {
+        self.groups.values().filter(|group| group.keepers.contains(&node)).count()
     }
 
     fn staying(&self, nodes: &[NodeId]) -> Vec<NodeId> {

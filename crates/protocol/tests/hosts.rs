@@ -414,3 +414,63 @@ fn a_put_whose_every_backup_is_silent_gets_another_long_before_they_are_expelled
     assert!(events.iter().any(|e| matches!(e, Event::Done { result: Ok(_), .. })), "{events:?}");
     assert_eq!(hosts.all[0].node_mut().view().groups.len(), view.groups.len() + 1);
 }
+
+mod new_backups {
+    use super::*;
+
+    fn backup_of(hosts: &Hosts, handle: Handle) -> usize {
+        let view = hosts.all[0].host.node().unwrap().view();
+        view.group_of(handle.value).unwrap().backups()[0].0 as usize - 1
+    }
+
+    fn is_repaired(hosts: &Hosts, handle: Handle) -> bool {
+        !hosts.all[0].host.node().unwrap().listing(handle.value).unwrap().under_replicated
+    }
+
+    /// Host 0 puts a value, and its backup is expelled. Nothing more has yet come from any peer.
+    fn bereaved(count: usize) -> (Hosts, Handle) {
+        let mut hosts = Hosts::new(count);
+        let v = hosts.put(0);
+        let lost = backup_of(&hosts, v);
+        hosts.paused.insert(lost);
+        hosts.stalled.extend((1..count).map(|peer| (peer, 0)));
+        hosts.all[0].host.order(Change::Expel(node(lost)));
+        hosts.run(seconds(2));
+        assert_ne!(backup_of(&hosts, v), lost);
+        (hosts, v)
+    }
+
+    #[test]
+    fn one_that_is_silent_is_passed_over_within_five_seconds() {
+        let (mut hosts, v) = bereaved(5);
+        hosts.stalled.clear();
+        hosts.paused.insert(backup_of(&hosts, v));
+        hosts.run(seconds(3));
+        assert!(is_repaired(&hosts, v));
+    }
+
+    #[test]
+    fn an_owner_that_hears_from_nobody_asks_for_nobody() {
+        let (mut hosts, v) = bereaved(5);
+        let backup = backup_of(&hosts, v);
+        hosts.run(seconds(20));
+        assert_eq!(backup_of(&hosts, v), backup);
+    }
+
+    #[test]
+    fn an_owner_that_nobody_hears_tries_each_host_once() {
+        let (mut hosts, v) = bereaved(5);
+        hosts.stalled = (1..5).map(|peer| (0, peer)).collect();
+        let mut tried = vec![backup_of(&hosts, v)];
+        hosts.stalled.insert((tried[0], 0));
+        for _ in 0..120 {
+            hosts.run(seconds(1));
+            tried.push(backup_of(&hosts, v));
+        }
+        tried.dedup();
+        assert_eq!((tried.len(), BTreeSet::from_iter(&tried).len()), (3, 3));
+        hosts.stalled.clear();
+        hosts.run(seconds(2));
+        assert!(is_repaired(&hosts, v));
+    }
+}

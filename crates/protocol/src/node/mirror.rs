@@ -142,7 +142,10 @@ impl Node {
     pub(super) fn on_mirrored(&mut self, from: NodeId, token: u64) {
         let Some(mirroring) = self.mirrorings.get_mut(&token) else { return };
         match mirroring.backups.iter().position(|backup| *backup == from) {
-            Some(index) => _ = mirroring.backups.remove(index),
+            Some(index) => {
+                mirroring.backups.remove(index);
+                self.probations.remove(&mirroring.group);
+            }
             None => _ = mirroring.witnesses.remove(&from),
         }
         self.advance_mirroring(token);

@@ -13,6 +13,7 @@ mod list;
 mod mail;
 mod mirror;
 mod owner;
+mod probation;
 mod put;
 mod tickets;
 mod views;
@@ -55,6 +56,8 @@ pub struct Node {
     awaiting_listing: Table<ValueId, smallvec::SmallVec<[Handoff; 1]>>,
     /// As a keeper: the groups that this node owns or backs up.
     ledgers: BTreeMap<GroupId, owner::Ledger>,
+    /// The owned groups whose new backup has yet to confirm anything.
+    probations: BTreeMap<GroupId, probation::Probation>,
     /// Some member has yet to report for the view's barrier.
     awaiting_reports: bool,
     /// The values whose bytes this host has or is pulling, for whatever reason.
@@ -143,6 +146,7 @@ impl Node {
             listed_handles: 0,
             awaiting_listing: Table::default(),
             ledgers: BTreeMap::new(),
+            probations: BTreeMap::new(),
             awaiting_reports: true,
             copies: Table::default(),
             witnessed: Table::default(),
@@ -236,11 +240,11 @@ impl Node {
     }
 
     /// Handles a message that was made in the view `view`, or gives it back if this node must first
-    /// catch up with that view.
+    /// have a later view than its own.
     pub fn receive(&mut self, from: NodeId, view: u64, message: Message) -> Result<(), Message> {
         let is_member = self.peers.contains_key(&from);
         let skips_catch_up = is_member && self.settings.has(Flaw::NoCatchUp);
-        if view > self.view.number && !skips_catch_up {
+        if (view > self.view.number && !skips_catch_up) || self.is_passing_over(from) {
             return Err(message);
         }
         // Rule 4: nothing is accepted from an expelled node.

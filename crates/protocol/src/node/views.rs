@@ -34,6 +34,7 @@ impl Node {
             self.relist(value);
         }
         self.review_witnessing(&new_owner);
+        self.review_probations(&new_keepers, &old);
         self.review_mirrorings();
         stand_ins.sort_unstable();
         for stand_in in stand_ins {
@@ -91,6 +92,7 @@ impl Node {
                 }
             })
             .chain(self.spends_to_record())
+            .chain(self.backups_to_replace())
             .chain(self.needs_another_backup().then_some(Change::Widen(self.me)))
             .collect()
     }
@@ -126,13 +128,15 @@ impl Node {
     }
 
     fn take_up_role(&mut self, id: GroupId, has_new_owner: bool, old: &View) {
-        let group = self.view.groups.get(&id).filter(|group| group.keepers.contains(&self.me));
-        let Some(group) = group else {
-            let records = self.ledgers.get(&id).map(|l| l.records.keys_where(|_, _| true));
-            records.into_iter().flatten().for_each(|value| self.forget_record(value));
-            self.ledgers.remove(&id);
-            return;
+        let (view, me) = (self.view.clone(), self.me);
+        let Some(group) = view.groups.get(&id).filter(|group| group.keepers.contains(&me)) else {
+            return self.leave_group(id);
         };
+        let term = |group: &Group| group.predecessors_since.get(&me).copied();
+        if old.groups.get(&id).is_some_and(|before| term(before) != term(group)) {
+            // It may have been let go and named again in views that it skipped.
+            self.leave_group(id);
+        }
         let ledger = self.ledgers.entry(id).or_default();
         let is_new = group.owner() == group.creator && !old.groups.contains_key(&id);
         if is_new && group.keepers_since == group.owner_since {
@@ -147,6 +151,12 @@ impl Node {
             }
             self.send_inventory(id, None);
         }
+    }
+
+    fn leave_group(&mut self, id: GroupId) {
+        let records = self.ledgers.get(&id).map(|l| l.records.keys_where(|_, _| true));
+        records.into_iter().flatten().for_each(|value| self.forget_record(value));
+        self.ledgers.remove(&id);
     }
 }
 

@@ -10,6 +10,7 @@ mod failover;
 mod fetching;
 mod gaps;
 mod pairs;
+mod probation;
 mod putting;
 mod revivals;
 mod tickets;

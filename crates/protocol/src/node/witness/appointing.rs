@@ -18,7 +18,7 @@ pub(in crate::node) struct Witness {
     /// They have arrived: it has sent this owner a `Watch`.
     is_watching: bool,
     /// It has been sent the container's open tickets, and must confirm each change to them.
-    knows_tickets: bool,
+    pub(super) knows_tickets: bool,
 }
 
 impl Node {

@@ -16,8 +16,7 @@ use crate::{
 impl Node {
     /// Must be done for every group before any inventory is sent.
     pub(in crate::node) fn brief_new_keepers(&mut self, group: GroupId, old: &View) {
-        let (Some(before), Some(after), Some(ledger)) =
-            (old.groups.get(&group), self.view.groups.get(&group), self.ledgers.get(&group))
+        let (Some(before), Some(after)) = (old.groups.get(&group), self.view.groups.get(&group))
         else {
             return;
         };
@@ -26,13 +25,19 @@ impl Node {
         }
         let newcomers: Vec<NodeId> =
             after.keepers.iter().copied().filter(|node| !before.keepers.contains(node)).collect();
-        let containers = ledger
-            .records
-            .keys_where(|value, record| !record.tickets.is_empty() && self.keeps_container(value));
-        for value in containers {
+        for value in self.containers_in_tickets(group) {
             for &newcomer in &newcomers {
                 self.tell_nest(newcomer, value, Self::is_untold);
                 self.tell(newcomer, Message::Briefing { value, tickets: self.open_tickets(value) });
+            }
+        }
+    }
+
+    /// A new backup keeps its briefing even if it is passed over, so it must hear of each ticket's end.
+    pub(in crate::node) fn count_as_ticket_witness(&mut self, group: GroupId, backup: NodeId) {
+        for value in self.containers_in_tickets(group) {
+            if let Some(record) = self.record_mut(value) {
+                record.witnesses.entry(backup).or_default().knows_tickets = true;
             }
         }
     }
@@ -50,5 +55,11 @@ impl Node {
         }
         // A backup's tickets may be out of date. The owner corrects them in reply to this.
         self.watch(value);
+    }
+
+    fn containers_in_tickets(&self, group: GroupId) -> Vec<ValueId> {
+        let Some(ledger) = self.ledgers.get(&group) else { return Vec::new() };
+        (ledger.records)
+            .keys_where(|value, record| !record.tickets.is_empty() && self.keeps_container(value))
     }
 }

@@ -10,6 +10,7 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [The batching window](batching-window.md): why it is 250 ms, and when a large value skips it.
 - [Covering a handoff](covering.md): why a node, and not a worker, has to be listed, and why a stand-in must be acknowledged.
 - [Keepers and copies](keepers.md): one list of keepers and one way to pull, in place of four mechanisms.
+- [A new backup that never answers](new-backups.md): which backups can be replaced, and three ways to get that wrong.
 - [Membership](membership.md): polling leases, and where 30 s really falls.
 - [Losing both keepers](losing-both-keepers.md): how contents and open tickets come back with a value.
 - [Memory for each handle](bookkeeping-memory.md): hash tables that are mostly empty, what a heap profile added, and why it crept.

@@ -189,6 +189,7 @@ impl Node {
             self.stranded_tickets.len(),
             self.asks.len(),
             self.mirrorings.len(),
+            self.probations.len(),
             self.timers.len(),
         ];
         for_peers.chain(records).chain(tables).sum()

@@ -370,3 +370,5 @@ In all 34, the socket's counters showed that the node had received the whole val
 
 - **`paused` now waits until every thread has stopped**, for all its users and for two tests of Dask. The Rust tests waited for the main thread, and now wait for all. No limit, load or seed changed.
 - **The check could also pass for no reason.** It counted what lay unread at the node's address, which the nodes of tests that run beside it have too. It now counts that process's own sockets, and so did both rows above.
+
+**Read by someone who did not write it.** The wait comes before the test's own steps and loosens nothing, and counting one process's sockets is stricter. Accepted.

@@ -582,3 +582,10 @@ Buffers that were read in the usual way can be left in the same manner. That nee
 CI failed once, on a busy machine, in a test that spoils one byte of a source's memory. The puller refused that chunk and asked the other source, which was slow. So it asked the first again, for the rest.
 Only a whole value was served with the sums that its writer had left, and a part was summed afresh, spoiled byte and all. That needs damage in a host's own memory, which we [don't promise to detect](../docs/limits.md#losing-values).
 The rest of a value now has the kept sums too. The test has a slow source as well, with which it failed before the cure. (`bytes_that_no_longer_match_their_kept_checksums_are_not_believed`)
+
+## A long pull that was answered too quickly
+
+Under repeated runs on a loaded machine, one test found that a blob was still shared when its pull ended. A pull sends its request before its task begins, and looks once for a reply.
+If the thread lost its core in between, the reply was already there, and that path never started the threads that take a long pull's page faults.
+The bytes were right, but the pull took its own faults, and kept the blob for a moment after reporting it. They now start wherever the reply was read.
+A test of 200 such pulls failed 28 times of 30 before, and never in 30 after. We did not measure what it had cost in speed. (`a_long_pull_that_is_answered_at_once_keeps_no_hold_on_its_blob`)

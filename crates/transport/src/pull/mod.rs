@@ -165,11 +165,13 @@ impl Race {
         mut updates: watch::Receiver<Vec<Peer>>,
     ) {
         let (mut prefaulter, mut prefaulting) = (Some(prefaulter), None);
-        if self.order.lane == Lane::Short {
-            // The pages come in while the request is on its way.
-            prefaulting = prefaulter.take().map(|pages| Prefaulting::start(pages, self.len));
-        }
         loop {
+            // A short pull's pages come in while its request is on its way. A long one waits for a
+            // reply, which may have come before this task began.
+            let is_due = self.order.lane == Lane::Short || self.incoming.is_some();
+            if let Some(prefaulter) = prefaulter.take_if(|_| is_due) {
+                prefaulting = Some(Prefaulting::start(prefaulter, self.len));
+            }
             tokio::select! {
                 // Timers come last: after a pause of our own, what has arrived counts first.
                 biased;
@@ -182,12 +184,7 @@ impl Race {
                     Ok(false) => self.on_progress(into.finished()).await,
                     Err(error) => self.on_broken_reply(&error),
                 },
-                Some((source, outcome)) = self.replies.next() => {
-                    self.on_reply(source, outcome);
-                    if let Some(prefaulter) = prefaulter.take_if(|_| self.incoming.is_some()) {
-                        prefaulting = Some(Prefaulting::start(prefaulter, self.len));
-                    }
-                }
+                Some((source, outcome)) = self.replies.next() => self.on_reply(source, outcome),
                 () = sleep_until(self.ask_at) => self.on_silence(),
             }
         }

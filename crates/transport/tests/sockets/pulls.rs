@@ -341,3 +341,11 @@ fn bytes_that_no_longer_match_their_kept_checksums_are_not_believed() {
     let slow = Proxy::on_replies(sound.peer(), Lane { delay, ..Lane::default() });
     Host::new(4).fetch(id, &bytes, &[spoiled.peer(), slow.peer.clone()]);
 }
+
+/// The puller can lose its core between its request and its first look for a reply.
+#[test]
+fn a_long_pull_that_is_answered_at_once_keeps_no_hold_on_its_blob() {
+    let ([puller, source], (id, bytes)) = ([1, 2].map(Host::new), value(1, 4 * MIB + 1));
+    source.publish(id, &bytes);
+    (0..200).for_each(|_| _ = puller.fetch(id, &bytes, &[source.peer()]));
+}

@@ -97,8 +97,11 @@ class Cluster:
         for host in founders:
             self.await_node(host)
         for host in hosts:
-            arguments = (self.address(host), self.memory_bytes, self.command, self.folder)
-            self.loads[host] = self.fork(Host(self.plan, host, *arguments, self.clock).run)
+            self.loads[host] = self.fork(self.run_load, host)
+
+    def run_load(self, host: int) -> None:
+        arguments = (self.address(host), self.memory_bytes, self.command, self.folder)
+        Host(self.plan, host, *arguments, self.clock).run()
 
     def run_proxy(self, host: int, etcd: tuple[str, int] | None) -> None:
         log = Log(self.folder, self.clock, host)

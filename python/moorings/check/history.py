@@ -280,7 +280,7 @@ class Reader:
     def on_memory(self, at: float, nbytes: int) -> None:
         self.history.memory[self.host].append((at, nbytes))
 
-    def on_listed(self, at: float, began: float, by_keepers: dict, worker_of: dict) -> None:
+    def on_listed(self, at: float, began: float, by_keepers: dict, worker_of: dict, *_) -> None:
         self.history.listings.append((began + self.correction_s, self.host, by_keepers))
         self.history._workers_of_nodes.update(worker_of.items())
 

@@ -19,6 +19,8 @@ RESPAWN_AFTER_S = 2.0
 HUNG_AFTER_S = 20
 DRAIN_WITHIN_S = 60
 
+Keepers = dict[str, list[str]]  # values' ids, by their owner and backups
+
 
 @dataclass
 class Host:
@@ -146,12 +148,20 @@ def drain_host(host: int, address: str, command: str, log: Log, output: IO | Non
     return True
 
 
-def summarise(listed: list[dict]) -> tuple[dict[str, list[str]], dict[str, str]]:
-    """The values' ids by their keepers, and a worker of each node, to tell which host it is."""
-    by_keepers: dict[str, list[str]] = {}
+def summarise(listed: list[dict]) -> tuple[Keepers, dict[str, str], Keepers]:
+    """The values' ids by their keepers, and a worker of each node, to tell which host it is.
+
+    A value that is short of a copy has no keepers in the first part, so that a backup which may not
+    have it excuses nothing. The last part names them, for whoever has to explain a verdict.
+    """
+    by_keepers: Keepers = {}
+    short_of_a_copy: Keepers = {}
     worker_of = {}
     for value in listed:
-        keepers = "" if value["under_replicated"] else " ".join([value["owner"], *value["backups"]])
+        keepers = " ".join([value["owner"], *value["backups"]])
+        if value["under_replicated"]:
+            short_of_a_copy.setdefault(keepers, []).append(value["id"])
+            keepers = ""
         by_keepers.setdefault(keepers, []).append(value["id"])
         worker_of.update({h["host"]: h["id"] for h in value["holders"] if h["kind"] == "worker"})
-    return by_keepers, worker_of
+    return by_keepers, worker_of, short_of_a_copy

@@ -25,6 +25,9 @@ Each was found on paper, and has a test.
 - **It was briefed on a container's tickets.** If it misses a ticket's end, and both keepers are then lost, it brings the ticket back. We built that story, and the contents stayed for good.
   So it remains a witness of those tickets, and they still wait for it. That costs time, where the other way costs a right answer.
 
+A second reader found a fourth. The view took the silent host for one that might know newer tickets than the lost backup. So if the owner was lost too, that backup's return
+no longer closed the [gap](../docs/protocol.md#gaps), and a ticket that had ended raised `ValueLost`. The successor now waits for the same keepers as the host that it replaces.
+
 ## Results
 
 | | before | after |

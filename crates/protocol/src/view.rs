@@ -61,7 +61,8 @@ pub struct Group {
     pub keepers_since: u64,
     /// The same for the latest keepers that were enough to make an open ticket.
     full_since: u64,
-    /// For each keeper that was not there from the start, `full_since` just before it came.
+    /// For each keeper that was not there from the start, `full_since` just before it came, or
+    /// before the backup that was passed over for it.
     pub predecessors_since: BTreeMap<NodeId, u64>,
     /// Open tickets that ended while the owner had no backup to tell. An old keeper still has them.
     pub spent: BTreeSet<TicketId>,
@@ -74,6 +75,16 @@ impl Group {
 
     pub fn backups(&self) -> &[NodeId] {
         &self.keepers[1..]
+    }
+
+    /// No ticket was made with a backup that confirmed nothing, so its successor has the same
+    /// predecessors. An owner tries no host twice, so one that is named again still gets a new number.
+    fn replace_backup(&mut self, successor: NodeId) {
+        if let [_, backup] = &mut self.keepers[..] {
+            let since = self.predecessors_since.get(backup).copied();
+            self.predecessors_since.extend(since.map(|since| (successor, since)));
+            *backup = successor;
+        }
     }
 }
 
@@ -164,6 +175,9 @@ impl View {
     }
 
     /// The least busy of these members that can back the owner up, in another rack if there is one.
+    ///
+    /// It must not depend on the group. Groups that had the same keepers need the same new one, so
+    /// that whoever gets the contents of a nest has been briefed on its container.
     pub fn best_backup(
         &self,
         owner: NodeId,
@@ -191,8 +205,9 @@ impl View {
                     group.full_since = next.number;
                 }
                 group.predecessors_since.retain(|keeper, _| group.keepers.contains(keeper));
-                let newcomers = group.keepers.iter().filter(|k| !before.keepers.contains(k));
-                group.predecessors_since.extend(newcomers.map(|k| (*k, before.full_since)));
+                for newcomer in group.keepers.iter().filter(|k| !before.keepers.contains(k)) {
+                    group.predecessors_since.entry(*newcomer).or_insert(before.full_since);
+                }
             }
             if group.owner() != before.owner() {
                 group.owner_since = next.number;
@@ -224,10 +239,8 @@ impl View {
                 }
             }
             Change::ReplaceBackup(id, successor) => {
-                let group =
-                    self.groups.get_mut(&id).filter(|_| self.members.contains_key(&successor));
-                if let Some([_, backup]) = group.map(|group| &mut group.keepers[..]) {
-                    *backup = successor;
+                if self.members.contains_key(&successor) {
+                    self.groups.entry(id).and_modify(|group| group.replace_backup(successor));
                 }
             }
             Change::Widen(creator) => {

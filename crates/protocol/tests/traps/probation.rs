@@ -109,3 +109,19 @@ fn one_that_was_briefed_on_a_container_must_hear_that_its_ticket_has_ended() {
     k.assert_all_freed();
     assert_eq!(k.result(c), Some(Ok(Outcome::Nothing)));
 }
+
+#[test]
+fn the_backup_before_it_still_closes_the_gap() {
+    let (mut k, [o, b, _s, _c, a]) = lean_cluster();
+    let v = k.put(o, &[]);
+    let ticket = leave_in_ticket(&mut k, o, v);
+    let ended = k.call(o, Op::Cancel(ticket.clone()));
+    assert_eq!(ended, Ok(Outcome::Nothing));
+    name_an_unheard_backup(&mut k, v);
+    pass_over(&mut k, o);
+    k.step(Step::Expel(o.node));
+    catch_up(&mut k);
+    assert_eq!(k.call(a, Op::Load(ticket.clone())), Err(Reason::ValueLost));
+    bring_back(&mut k, b);
+    assert_eq!(k.call(a, Op::Load(ticket)), Err(Reason::Expired));
+}

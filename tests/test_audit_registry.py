@@ -1,9 +1,11 @@
 """The audit's probes of the registry: emptied, restored, leaderless and dead."""
 
 import contextlib
+import json
 import shutil
 import signal
 import time
+import urllib.request
 from pathlib import Path
 
 import pytest
@@ -121,3 +123,23 @@ def test_ids_and_tickets_do_not_recur_on_a_restored_registry(start, connect, tmp
         shutil.rmtree(directory)
         shutil.copytree(tmp_path / "copy", directory)
     assert len(set(ids)) == len(ids), ids
+
+
+def test_a_full_etcd_is_logged_once_and_so_is_its_recovery(start, connect, tmp_path):
+    with Etcd(tmp_path / "etcd", 1) as etcd:
+        node = start(2, registry=etcd.url).nodes[0]
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+        def alarm(action):
+            body = json.dumps({"action": action, "alarm": "NOSPACE"}).encode()
+            direct.open(f"http://{etcd.clients[0]}/v3/maintenance/alarm", body, timeout=10).close()
+
+        alarm("ACTIVATE")
+        eventually(lambda: "space exceeded" in node.log.read_text())
+        since = node.log.read_text()
+        time.sleep(6)
+        added = node.log.read_text().removeprefix(since)
+        assert "trying again" not in added and "answers again" not in added
+        alarm("DEACTIVATE")
+        eventually(lambda: "answers again" in node.log.read_text().removeprefix(since))
+        Saved.put(connect(node), MB).check()

@@ -33,16 +33,20 @@ pub fn start(config: &Config, inbox: Inbox) -> io::Result<mpsc::Sender<RegistryR
     let mut reader =
         Reader { registry: config.registry.clone(), unchecked: Some(fingerprint), last_view: None };
     thread::Builder::new().name("registry".into()).spawn(move || {
-        let mut was_failing = false;
+        let (mut reads_fail, mut writes_fail) = (false, false);
         for request in pending {
+            let is_read = matches!(request, RegistryRequest::Read);
             let reply = match reader.has_the_right_secret() {
                 Ok(true) => reader.carry_out(request),
                 Ok(false) => return inbox.send(Input::Fail(WRONG_SECRET)),
                 Err(error) => Err(error),
             };
-            match (&reply, std::mem::replace(&mut was_failing, reply.is_err())) {
-                (Err(error), false) => warn!("{error}; trying again"),
-                (Ok(_), true) => info!("the registry answers again"),
+            // A registry that is full can still be read, and has not recovered by that.
+            let was_failing = reads_fail || writes_fail;
+            *(if is_read { &mut reads_fail } else { &mut writes_fail }) = reply.is_err();
+            match (&reply, was_failing, reads_fail || writes_fail) {
+                (Err(error), false, _) => warn!("{error}; trying again"),
+                (_, true, false) => info!("the registry answers again"),
                 _ => {}
             }
             inbox.send(Input::Registry(reply.unwrap_or(RegistryReply::Failed)));

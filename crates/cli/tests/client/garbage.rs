@@ -44,7 +44,7 @@ fn ask<T: serde::de::DeserializeOwned>(cluster: &Cluster, operation: Operation) 
 }
 
 /// Repeats the attack while new values go round every host. Then all memory must come back.
-fn withstands(attack: fn(&Target, &mut Rng)) {
+fn withstands(attack: impl Fn(&Target, &mut Rng) + Sync) {
     let mut secret = tempfile::NamedTempFile::new().unwrap();
     secret.write_all(SECRET.as_bytes()).unwrap();
     let cluster = Cluster::start(HOSTS, &[("--secret-file", secret.path().to_str().unwrap())]);
@@ -265,9 +265,21 @@ fn in_a_request_that_names_the_handle_of_another_worker() {
 
 #[test]
 fn in_requests_that_are_well_formed_but_senseless() {
+    withstands_senseless_requests(false);
+}
+
+#[test]
+fn in_senseless_requests_that_also_create_arrays() {
+    withstands_senseless_requests(true);
+}
+
+fn withstands_senseless_requests(creates: bool) {
     withstands(|target, random| {
-        let attach =
-            |random: &mut Rng| Vandal::attach(&target.cluster.address(random.usize(..HOSTS)));
+        let attach = |random: &mut Rng| {
+            let mut vandal = Vandal::attach(&target.cluster.address(random.usize(..HOSTS)));
+            vandal.creates = creates;
+            vandal
+        };
         let mut vandals: Vec<_> = (0..4).map(|_| attach(random)).collect();
         for _ in 0..400 {
             let overheard = target.overheard.lock().unwrap();

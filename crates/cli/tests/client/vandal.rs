@@ -25,6 +25,8 @@ pub struct Vandal {
     /// Its session's memory.
     pub file: File,
     pub tickets: Vec<Ticket>,
+    /// Whether it also asks for room that the program itself would write in.
+    pub creates: bool,
     friends: Vec<WorkerId>,
     handles: Vec<Handle>,
     pins: Vec<u64>,
@@ -74,6 +76,7 @@ impl Vandal {
                 .unwrap(),
             file: session.into(),
             tickets: Vec::new(),
+            creates: false,
             friends: vec![id],
             handles: Vec::new(),
             pins: Vec::new(),
@@ -189,6 +192,10 @@ impl Vandal {
             (13, _) => Call::Cancel(self.forged_ticket(random, others)),
             (14, _) if seldom(random) => Call::Leave,
             // Never so much as to fill the store, which any worker may do by right.
+            _ if self.creates && random.u8(..3) == 0 => match seldom(random) {
+                true => Call::Create { len: number(random) | 1 << 40 },
+                false => Call::Create { len: number(random) % 20_000 },
+            },
             _ if seldom(random) => Call::Allocate { len: number(random) | 1 << 40 },
             (15, _) if random.bool() => Call::AllocateAndPut {
                 len: number(random) % 20_000,

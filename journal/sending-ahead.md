@@ -38,6 +38,7 @@ the value's serial or four times a second, in a build with timestamps that was n
 ## What it costs
 
 A wrong guess moves up to 4 MiB for nothing, and the next pull on that connection waits for the rest of it. If no pull comes, the connection is closed, and the next needs a handshake.
+A source that lost a race with another used to be left without a connection too. It is now dialed again when that pull ends.
 A host that only produces never learns, and sends nothing ahead.
 
 A second reader found that unread bytes [kept memory from coming back](bugs.md). They could then lie for 10 s, which with that cure left only a second of the 15 to spare, so it is now 5.

@@ -129,6 +129,12 @@ impl Shared {
     fn membership(&self) -> Option<Arc<Membership>> {
         lock(&self.membership).clone()
     }
+
+    fn warm(self: &Arc<Self>, peer: Peer) {
+        let Some(membership) = self.membership() else { return };
+        let (shared, pool) = (self.clone(), membership.pool(peer.node));
+        self.short_runtime.spawn(async move { pool.warm(&shared, &membership, &peer).await });
+    }
 }
 
 /// None of this crate's locks guards anything that a panic could leave half done.
@@ -291,13 +297,9 @@ impl Transport {
     /// Opens a bulk connection, unless there is one, so that the first pull needs no handshake.
     /// A pull follows only hosts that were introduced in this way.
     pub fn warm(&self, peer: Peer) {
-        let shared = self.shared.clone();
-        if let Some(membership) = shared.membership() {
-            let pool = membership.pool(peer.node);
-            pool.set_address(peer.address.clone());
-            self.shared
-                .short_runtime
-                .spawn(async move { pool.warm(&shared, &membership, &peer).await });
+        if let Some(membership) = self.shared.membership() {
+            membership.pool(peer.node).set_address(peer.address.clone());
+            self.shared.warm(peer);
         }
     }
 

@@ -67,6 +67,7 @@ impl Membership {
             Arc::new(Pool {
                 closed: self.ended.child_token(),
                 turns: [SHORT_PULLS_AT_ONCE, LONG_PULLS_AT_ONCE].map(|n| Semaphore::new(n).into()),
+                warming: Semaphore::new(1),
                 state: Mutex::default(),
             })
         };
@@ -106,6 +107,8 @@ pub struct Pool {
     pub closed: CancellationToken,
     /// For each lane.
     turns: [Arc<Semaphore>; 2],
+    /// However many pulls a silent peer lets down, it is dialed once at a time for their sake.
+    warming: Semaphore,
     state: Mutex<PoolState>,
 }
 
@@ -149,6 +152,7 @@ impl Pool {
     pub async fn warm(&self, shared: &Shared, membership: &Membership, peer: &Peer) {
         let lane = Lane::Short;
         if lock(&self.state).idle[lane as usize].is_empty()
+            && let Ok(_turn) = self.warming.try_acquire()
             && let Ok(stream) = handshake::dial(shared, membership, peer, Purpose::Bulk(lane)).await
         {
             let idle = &mut lock(&self.state).idle[lane as usize];

@@ -115,6 +115,7 @@ impl Order {
             replies: FuturesUnordered::new(),
             incoming: None,
             ask_at: Instant::now(),
+            met_silence: false,
             patience_factor: 1,
             backoff: FIRST_BACKOFF,
         };
@@ -152,6 +153,7 @@ struct Race {
     incoming: Option<Incoming>,
     /// When to ask another source, unless bytes arrive first.
     ask_at: Instant,
+    met_silence: bool,
     /// Doubles whenever part of a chunk is thrown away, so that slow sources get to finish one.
     patience_factor: u32,
     backoff: Duration,
@@ -190,8 +192,13 @@ impl Race {
         }
         self.pass_on(into.finished());
         let blob = into.freeze();
-        if let Some(Incoming { connection, sums, .. }) = self.incoming {
+        if let Some(Incoming { source, connection, sums, .. }) = self.incoming {
             connection.recycle();
+            if self.met_silence && self.order.lane == Lane::Short {
+                // The losers' connections were closed, and without one they would lose again.
+                let losers = self.sources.into_iter().filter(|peer| peer.node != source);
+                losers.for_each(|peer| self.order.shared.warm(peer));
+            }
             if serve::LENT_BYTES.contains(&self.len) {
                 blob.set_sums(sums);
             }
@@ -280,6 +287,7 @@ impl Race {
     }
 
     fn on_silence(&mut self) {
+        self.met_silence = true;
         self.engaged().for_each(|node| self.suspect(node));
         self.incoming.take_if(|reply| reply.heard_at.elapsed() >= STALL_LIMIT);
         self.ask_next();

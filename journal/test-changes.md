@@ -372,3 +372,9 @@ In all 34, the socket's counters showed that the node had received the whole val
 - **The check could also pass for no reason.** It counted what lay unread at the node's address, which the nodes of tests that run beside it have too. It now counts that process's own sockets, and so did both rows above.
 
 **Read by someone who did not write it.** The wait comes before the test's own steps and loosens nothing, and counting one process's sockets is stricter. Accepted.
+
+## A connection that was not yet warm (`crates/transport/tests/sockets/ahead.rs`)
+
+With 16 copies on 2 cores, two tests failed 16 and 12 times in 300: one counted two connections, and the other was told that the source lacked a value which it had sent ahead. They began as soon as the *source* had
+its end of a warmed connection. The puller could be a step behind, and then rightly dialed another. They now make their connection with a fetch of one byte, and failed in none of 1,200 runs.
+Every assertion and limit is as it was. The last test in that file still sends ahead on connections that were only warmed.

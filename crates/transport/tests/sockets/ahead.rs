@@ -25,7 +25,11 @@ impl Pair {
     fn new(replies: Lane) -> Self {
         let (puller, source) = (Host::new(1), Host::new(2));
         let proxy = Proxy::on_replies(source.peer(), replies);
-        puller.transport.warm(proxy.peer.clone());
+        // Nothing shows when `warm` has ended, and a pull before then would dial again.
+        let (id, bytes) = value(0, 1);
+        source.publish(id, &bytes);
+        puller.fetch(id, &bytes, std::slice::from_ref(&proxy.peer));
+        source.transport.withdraw(id);
         Self { puller, source, proxy }
     }
 
@@ -53,7 +57,8 @@ fn a_value_that_came_ahead_travels_once_and_from_the_source_that_sent_it() {
         pair.puller.transport.expect_ahead(id, pair.source.id);
         let pull = pair.puller.pull(id, 0, MIB, &[other.peer(), pair.proxy.peer.clone()]);
         // Either host would say that it lacks the value, if it were asked.
-        let Event::Pulled { blob, .. } = pair.puller.event() else { panic!() };
+        let event = pair.puller.event();
+        let Event::Pulled { blob, .. } = event else { panic!("{event:?}") };
         assert!(blob.as_slice() == bytes);
         drop(pull);
     }
@@ -150,4 +155,25 @@ fn one_that_nobody_asks_for_leaves_no_memory_beside_a_value_that_lives_on() {
     let resident_bytes = || rustix::fs::fstat(&source.store).unwrap().st_blocks as usize * 512;
     eventually(|| resident_bytes() <= (PULLERS + 8) * MIB);
     assert!(freed_at.elapsed() < Duration::from_secs(15));
+}
+
+#[test]
+fn a_source_that_lost_a_race_can_send_ahead_again() {
+    let (pair, quicker) = (Pair::new(Lane::default()), Host::new(3));
+    let (id, bytes) = pair.send_ahead(1, MIB);
+    pair.fetch(id, &bytes);
+    quicker.publish(id, &bytes);
+    pair.proxy.hold();
+    pair.puller.transport.expect_ahead(id, pair.source.id);
+    pair.puller.fetch(id, &bytes, &[pair.proxy.peer.clone(), quicker.peer()]);
+    eventually(|| pair.proxy.connections.load(SeqCst) == 2);
+    pair.proxy.release();
+    eventually(|| pair.proxy.replies.ended.load(SeqCst) == 1);
+    let before = pair.proxy.passed();
+    // The source may first try the old connection, whose end it has yet to see.
+    eventually(|| {
+        pair.source.transport.send_ahead(id, pair.puller.id);
+        pair.proxy.passed() > before + 10_000
+    });
+    pair.fetch(id, &bytes);
 }

@@ -378,3 +378,12 @@ In all 34, the socket's counters showed that the node had received the whole val
 With 16 copies on 2 cores, two tests failed 16 and 12 times in 300: one counted two connections, and the other was told that the source lacked a value which it had sent ahead. They began as soon as the *source* had
 its end of a warmed connection. The puller could be a step behind, and then rightly dialed another. They now make their connection with a fetch of one byte, and failed in none of 1,200 runs.
 Every assertion and limit is as it was. The last test in that file still sends ahead on connections that were only warmed.
+
+## Two races in setting up
+
+Both failed before the test had begun, in repeated runs on a loaded machine. No assertion, limit or seed changed.
+
+- **A free port was taken meanwhile** (`tests/test_bench.py`, one run in five). The test found a port, closed it and passed its number on. `free_port` now keeps it bound, without listening.
+  Of 50,000 later requests for any port, 3,506 got one of 300 that had been found in the old way, and none got one of 300 that were held.
+- **The attacks of garbage could begin with a list of two hosts** (2 runs of that suite in 8, on starved cores). The first host had yet to read the view that admitted the third. One attack then had no third host to aim at,
+  and another saw the list change and called it an expulsion. They now wait until it has all three.

@@ -1,5 +1,6 @@
 """What the tests share: waiting, child processes, and memory as the operating system counts it."""
 
+import atexit
 import contextlib
 import multiprocessing
 import os
@@ -31,8 +32,12 @@ def leave_out(reason):
 
 
 def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return probe.getsockname()[1]
+    """It stays bound, so the kernel gives it to nobody else. A server may still listen there."""
+    holder = socket.socket()
+    atexit.register(holder.close)
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    holder.bind(("127.0.0.1", 0))
+    return holder.getsockname()[1]
 
 
 def etcd_program():

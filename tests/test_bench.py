@@ -2,7 +2,6 @@
 
 import json
 import shutil
-import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -11,6 +10,7 @@ import numpy as np
 import pytest
 
 from moorings.bench import payload, plan, timing
+from support import free_port
 
 pytestmark = pytest.mark.slow
 
@@ -81,8 +81,7 @@ def test_exchanges_between_surviving_hosts_finish_after_a_kill(cluster_size):
 
 def test_a_copy_of_the_benchmark_runs_on_existing_nodes_as_several_ranks(cluster, tmp_path):
     shutil.copytree(Path(plan.__file__).parent, tmp_path / "copied")
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        team = f"--of 3 --coordinator 127.0.0.1:{probe.getsockname()[1]}"
+    team = f"--of 3 --coordinator 127.0.0.1:{free_port()}"
     first, *others = (
         launch(f"{COUNTS} {team} --rank {rank} --node {node.address}", "copied", cwd=tmp_path)
         for rank, node in enumerate(cluster.nodes)

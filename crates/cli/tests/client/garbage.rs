@@ -49,7 +49,11 @@ fn withstands(attack: impl Fn(&Target, &mut Rng) + Sync) {
     secret.write_all(SECRET.as_bytes()).unwrap();
     let cluster = Cluster::start(HOSTS, &[("--secret-file", secret.path().to_str().unwrap())]);
     let workers: Vec<_> = (0..HOSTS).map(|i| cluster.worker(i, &format!("honest-{i}"))).collect();
-    let before: Status = ask(&cluster, Operation::Status);
+    // The first host may not yet have read the view that admits the last.
+    let before = std::iter::repeat_with(|| ask::<Status>(&cluster, Operation::Status))
+        .take(10_000)
+        .find(|status| status.hosts.len() == HOSTS)
+        .expect("the hosts never met");
     let peer = |(id, address): (&String, &String)| Peer {
         node: id.parse().unwrap(),
         address: address.clone(),

@@ -250,7 +250,8 @@ impl Cluster {
 
     fn rejoin(&mut self, id: NodeId) -> Result<(), Violation> {
         let Machine { node, mut bytes, .. } = Machine::clone(&self.stop(id));
-        self.oracle.edit(|oracle| oracle.note_return(&node));
+        let next_view = self.view().number + 1;
+        self.oracle.edit(|oracle| oracle.note_return(&node, next_view));
         let (stranded, unwanted) = node.into_stranded();
         bytes.retain(|value| !unwanted.contains(value));
         self.join_with(stranded, bytes)

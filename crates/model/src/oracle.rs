@@ -35,6 +35,8 @@ pub(crate) struct Oracle {
 struct ValueFacts {
     inner: Vec<Handle>,
     health: Health,
+    /// The view in which a keeper last returned with it.
+    returned_in: u64,
 }
 
 /// What the faults so far excuse.
@@ -128,7 +130,7 @@ impl Oracle {
         (facts.swept, facts.may_be_back) = (true, false);
     }
 
-    pub fn note_return(&mut self, old: &Node) {
+    pub fn note_return(&mut self, old: &Node, view: u64) {
         // An operator can't cancel what no member has. After one loss, a member still has it.
         for facts in self.tickets.values_mut().filter(|facts| facts.swept) {
             let is_lost = |handle: &Handle| self.values[&handle.value].health > Health::Weakened;
@@ -138,7 +140,7 @@ impl Oracle {
             let was_keeper =
                 old.view().group_of(*value).is_some_and(|g| g.keepers.contains(&old.id()));
             if facts.health == Health::Lost && was_keeper && old.has_copy(*value) {
-                facts.health = Health::Returned;
+                (facts.health, facts.returned_in) = (Health::Returned, view);
             }
         }
     }
@@ -374,7 +376,7 @@ impl Cluster {
             _ => Health::Lost,
         };
         self.oracle.edit(|oracle| {
-            oracle.values.insert(handle.value, ValueFacts { inner, health });
+            oracle.values.insert(handle.value, ValueFacts { inner, health, returned_in: 0 });
             oracle.worsen(handle.value, health);
             oracle.give(worker, &[handle]);
         });
@@ -396,7 +398,12 @@ impl Cluster {
                 self.oracle.abandoned.contains(&(worker, call))
             }
             (Op::FlushMail(to), Reason::PeerGone) => !self.is_member(to.node),
-            (Op::Fetch(handle), Reason::ValueLost) => !handle.carried && is_lost(handle),
+            (Op::Fetch(handle), Reason::ValueLost) => {
+                let facts = &self.oracle.values[&handle.value];
+                let is_known_to_be_back =
+                    facts.health == Health::Returned && facts.returned_in <= view.number;
+                !handle.carried && is_lost(handle) && !is_known_to_be_back
+            }
             (Op::Issue(ticket, _) | Op::Load(ticket), Reason::ValueLost) => {
                 ticket.handles.iter().any(is_lost)
             }

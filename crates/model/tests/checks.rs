@@ -336,6 +336,9 @@ part!(both_keepers_cut_off {
         nodes!(AT_THIRD, expulsions: 2, returns: 1) => {
             a_returning_node_must_offer: NoOffer;
         },
+        walks!(5_000, AT_THIRD, expulsions: 2, returns: 1, fetches: 2) => {
+            a_value_that_has_returned_is_not_lost: LostTooSoon;
+        },
         nodes!(Start::Nest, sends: 1, expulsions: 2) => {
             a_container_must_have_a_witness: NoWitness;
         },

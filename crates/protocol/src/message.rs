@@ -123,6 +123,15 @@ pub enum Message {
 
     /// Backup to owner, again and again: the pull of a long put is going well.
     Pulling,
+
+    /// From a host that has returned to an owner: all the copies that it has of that owner's values.
+    HasStranded(BTreeSet<ValueId>),
+    /// To an owner that lacks the value. Answered by `IsLost`, once it has it or knows that nobody does.
+    AskIfLost(ValueId),
+    IsLost {
+        value: ValueId,
+        is_lost: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -78,6 +78,8 @@ pub enum Flaw {
     NoReconcile,
     /// A returning node wipes its copies without offering them.
     NoOffer,
+    /// An owner calls a value lost although a member may have brought it back.
+    LostTooSoon,
     /// An owner ignores the open tickets that a returning node offers.
     NoTicketsBack,
     /// A keeper that is being drained lets go before the others have everything.

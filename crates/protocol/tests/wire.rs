@@ -114,6 +114,9 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::Mirrored { token },
         Message::AskView,
         Message::Pulling,
+        Message::HasStranded(list.iter().map(|n| value(*n)).collect()),
+        Message::AskIfLost(value(n)),
+        Message::IsLost { value: value(n), is_lost: true },
     ];
     messages.get(kind % (messages.len() + 1)).cloned()
 }

@@ -82,7 +82,7 @@ impl Dispatcher {
         if self.copies.value_of(pull).is_some() {
             node.source_lacks(value, source, view);
         } else if let Some(call) = self.calls.caller_of(pull)
-            && node.proves_lost(value, source, view)
+            && node.is_owners_word(value, source, view)
         {
             self.clerk().on_part_lacking(call);
         }

@@ -78,6 +78,7 @@ impl Node {
             self.tell_backups(value.group(), &keep);
             self.take_over_from_witnesses(value);
             self.end_put_if_saved(value);
+            self.answer_postponed(value.group());
         } else if let Some(owner) = self.view.owner_of(value) {
             self.tell(owner, Message::Kept(value));
         }
@@ -230,6 +231,7 @@ impl Node {
         for value in values {
             self.abandon_stranded(value);
         }
+        self.announce_stranded();
     }
 
     /// Lets workers use each container that has come back, once its contents are listed.

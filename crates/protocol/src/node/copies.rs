@@ -28,7 +28,9 @@ pub(super) struct Copy {
     /// It is a stranded container, and its owner has yet to answer an offer of it.
     pub is_in_doubt: bool,
     pub carriers: Entries,
-    fetches: Vec<CallKey>,
+    pub fetches: Vec<CallKey>,
+    /// The owner lacked it, and has yet to say whether it is lost.
+    pub is_asking_if_lost: bool,
 
     /// Handoffs of carried handles, which will be covered when the copy is complete.
     arriving: Vec<Handoff>,
@@ -48,6 +50,10 @@ impl Copy {
 
     pub fn is_needed(&self) -> bool {
         self.kept || self.stranded || self.is_awaited()
+    }
+
+    pub fn is_sought_by_a_fetch(&self) -> bool {
+        !self.is_complete() && !self.fetches.is_empty()
     }
 
     fn is_awaited(&self) -> bool {
@@ -98,14 +104,14 @@ impl Node {
         self.settle();
     }
 
-    /// Whether that answer proves the value lost: it came from the present owner, as owner.
-    pub fn proves_lost(&self, value: ValueId, source: NodeId, view: u64) -> bool {
+    /// Whether that answer came from the present owner, as owner, so that the value may be lost.
+    pub fn is_owners_word(&self, value: ValueId, source: NodeId, view: u64) -> bool {
         self.view.group_of(value).is_none_or(|group| {
             group.owner() == source && (group.owner_since..=self.view.number).contains(&view)
         })
     }
 
-    /// The nodes to ask for a listed value that is not on this host. With none, it is lost.
+    /// The nodes to ask for a listed value that is not on this host. With none, it may be lost.
     pub fn keepers_to_ask(&self, value: ValueId) -> Vec<NodeId> {
         match self.view.group_of(value) {
             Some(group) if group.owner() != self.me => {
@@ -146,6 +152,7 @@ impl Node {
                 is_in_doubt: false,
                 carriers: Entries::default(),
                 fetches: Vec::new(),
+                is_asking_if_lost: false,
                 arriving: Vec::new(),
                 offered_by: BTreeSet::new(),
                 pulling: None,
@@ -293,28 +300,23 @@ impl Node {
         }
     }
 
+    /// While a carried handle is arriving, its sender has the bytes whatever the owner says.
+    pub(super) fn is_arriving(&self, value: ValueId) -> bool {
+        let mut handoffs = self.copies.get(&value).into_iter().flat_map(|copy| &copy.arriving);
+        handoffs.any(|(sender, _)| self.peers.contains_key(sender))
+    }
+
     fn note_lacking(&mut self, value: ValueId, source: NodeId, view: u64) {
-        // While a carried handle is arriving, its sender has the bytes whatever the owner says.
-        let is_arriving = |copy: &Copy| copy.arriving.iter().any(|a| self.peers.contains_key(&a.0));
-        let hopeless = |copy: &Copy| !copy.is_complete() && !is_arriving(copy);
-        if self.proves_lost(value, source, view)
-            && self.copies.get(&value).is_some_and(|copy| hopeless(copy))
-        {
-            self.fail_fetches(value);
+        if self.is_owners_word(value, source, view) && !self.is_arriving(value) {
+            self.ask_if_lost(value);
         }
     }
 
     fn give_up(&mut self, value: ValueId) {
-        self.fail_fetches(value);
+        self.ask_if_lost(value);
         if let Some(copy) = self.copies.get_mut(&value).filter(|copy| copy.kept) {
             copy.kept = false;
             self.copies_to_review.push(value);
-        }
-    }
-
-    fn fail_fetches(&mut self, value: ValueId) {
-        for key in self.copies[&value].fetches.clone() {
-            self.end_fetch(key, Err(Reason::ValueLost));
         }
     }
 

@@ -176,6 +176,7 @@ impl Node {
                 + account.covered.len()
                 + flow.congested.len()
                 + flow.throttled.len()
+                + peer.stranded.len()
         });
         let records = self.ledgers.values().map(|ledger| ledger.records.len());
         let tables = [

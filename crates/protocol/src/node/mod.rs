@@ -10,6 +10,7 @@ mod event;
 mod gap;
 mod inspect;
 mod list;
+mod lost;
 mod mail;
 mod mirror;
 mod owner;
@@ -104,6 +105,7 @@ struct Peer {
     reported: u64,
     /// An offer of stranded copies has not been answered. These are the containers in it.
     open_offer: Option<Vec<ValueId>>,
+    stranded: lost::StrandedCopies,
 }
 
 /// A handoff as its receiver knows it: the sending node, and its number on that link.
@@ -313,6 +315,9 @@ impl Node {
             }
             Message::TicketsKnown(group) => _ = self.stranded_tickets.remove(&group),
             Message::Unwanted(values) => self.on_unwanted(from, values),
+            Message::HasStranded(values) => self.on_has_stranded(from, values),
+            Message::AskIfLost(value) => self.on_ask_if_lost(from, view, value),
+            Message::IsLost { value, is_lost } => self.on_is_lost(view, value, is_lost),
             Message::AskContents(value) => self.on_ask_contents(from, value),
             Message::Contents { value, inner } => self.on_contents(from, view, value, inner),
             Message::Witness { value, inner } => self.on_witness(view, value, inner),

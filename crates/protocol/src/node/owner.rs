@@ -1,6 +1,6 @@
 //! The owner's side of listing: holder lists, the barrier (rule 6), and freeing.
 
-use std::{collections::BTreeMap, mem::take};
+use std::collections::BTreeMap;
 
 use super::{CallKey, Node, list::HolderList, tickets::OpenTicket, witness::Witness};
 use crate::{
@@ -15,7 +15,7 @@ pub(super) struct Ledger {
     pub records: DenseTable<ValueId, Record>,
     /// This node has taken over as owner, and its lists are incomplete until everyone has reported.
     pub rebuilding: bool,
-    /// Questions that can't be answered until then, each with its sender and its view.
+    /// Questions that wait for those reports or for a copy that is coming back, each with its sender and its view.
     pub postponed: Vec<(NodeId, u64, Message)>,
     /// This node has kept the group from the start, or has had its inventory, or knows of the gap.
     pub is_informed: bool,
@@ -105,9 +105,9 @@ impl Node {
     }
 
     pub(super) fn note_report(&mut self, from: NodeId, view: u64) {
-        if let Some(peer) = self.peers.get_mut(&from) {
-            peer.reported = peer.reported.max(view);
-        }
+        let Some(peer) = self.peers.get_mut(&from) else { return };
+        let is_report = peer.reported < self.view.barrier && self.view.barrier <= view;
+        peer.reported = peer.reported.max(view);
         if self.awaiting_reports && self.peers.values().all(|p| p.reported >= self.view.barrier) {
             // Rule 6: every member has cut off the expelled nodes and listed what it had from them,
             // so nothing that they handed on is unaccounted for.
@@ -115,12 +115,9 @@ impl Node {
             self.ledgers.values_mut().for_each(|ledger| ledger.rebuilding = false);
             self.strike_expelled();
             self.close_filled_gaps();
-            let postponed = self.ledgers.values_mut().flat_map(|l| take(&mut l.postponed));
-            for (asker, view, question) in postponed.collect::<Vec<_>>() {
-                if self.peers.contains_key(&asker) {
-                    self.handle(asker, view, question);
-                }
-            }
+        }
+        if is_report {
+            self.answer_all_postponed();
         }
     }
 

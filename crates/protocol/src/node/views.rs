@@ -40,6 +40,8 @@ impl Node {
         for stand_in in stand_ins {
             self.stand_in(stand_in);
         }
+        self.offer_tickets(&new_keepers);
+        self.announce_stranded();
         for peer in view.members.keys() {
             if raised_barrier || !old.members.contains_key(peer) {
                 self.send_books(*peer, true);
@@ -49,7 +51,6 @@ impl Node {
             self.strike_expelled();
         }
 
-        self.offer_tickets(&new_keepers);
         self.review_returned_containers();
         self.ask_again(|group| new_keepers.contains(&group));
         for value in self.copies.keys_where(|_, copy| !copy.is_complete()) {
@@ -60,6 +61,7 @@ impl Node {
                 self.copies.entry(value).and_modify(|copy| {
                     (copy.pulling, copy.unconfirmed) =
                         (None, copy.unconfirmed.filter(|_| confirms));
+                    copy.is_asking_if_lost = false;
                 });
             }
             self.copies_to_review.push(value);

@@ -9,6 +9,7 @@ mod deaths;
 mod failover;
 mod fetching;
 mod gaps;
+mod losses;
 mod pairs;
 mod probation;
 mod putting;

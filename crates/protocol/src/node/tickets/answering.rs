@@ -32,12 +32,16 @@ impl Node {
             return;
         }
         let presence = self.presence(handle, op);
-        if self.could_reports_change(group, presence, op)
-            && let Some(ledger) = self.ledgers.get_mut(&group).filter(|ledger| ledger.rebuilding)
-        {
-            return ledger.postponed.push((from, view, Message::Ask { token, handle, op }));
-        }
         let fate = self.fate(value, presence, op);
+        let would_be_called_lost = fate == Fate::Lost || matches!(op, TicketOp::Save(..));
+        if (self.ledgers[&group].rebuilding && self.could_reports_change(group, presence, op))
+            || (would_be_called_lost && self.may_come_back(value))
+        {
+            return self.postpone(group, from, view, Message::Ask { token, handle, op });
+        }
+        if let TicketOp::Spend(id) = op {
+            self.forget_postponed_saves(group, id);
+        }
         let answer = Message::Answer { token, fate };
         if self.can_answer_alone(group, fate, op) {
             return self.tell(from, answer);
@@ -104,8 +108,9 @@ impl Node {
             && self.record(value).is_some_and(|record| record.holders.keys().any(|e| e == entry))
     }
 
-    /// This node was not one of the group's first keepers, so it may never have had some values.
-    fn joined_late(&self, group: GroupId) -> bool {
-        self.view.groups[&group].predecessors_since.contains_key(&self.me)
+    /// Its maker has withdrawn the ticket, so it must not be saved after all.
+    fn forget_postponed_saves(&mut self, group: GroupId, id: TicketId) {
+        let saves_it = |question: &Message| matches!(question, Message::Ask { op: TicketOp::Save(saved, _), .. } if *saved == id);
+        self.ledgers.entry(group).and_modify(|l| l.postponed.retain(|(.., q)| !saves_it(q)));
     }
 }

@@ -1,0 +1,131 @@
+//! Calling a value lost only when no member can bring it back.
+//!
+//! An owner that lacks a value proves nothing by that. A keeper that was expelled may be a member
+//! again, with a copy that it has yet to offer or that is still on its way. So such a host tells each
+//! owner which of its values it has, ahead of its report, and a fetch that finds the owner lacking
+//! asks it whether the value is lost. The owner answers once it has the value, or once every member has
+//! reported and none has it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem::{replace, take},
+};
+
+use super::{Node, Reason};
+use crate::{Flaw, GroupId, Message, NodeId, ValueId};
+
+/// The copies that came back from an expulsion, between this node and one peer.
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct StrandedCopies {
+    /// Those here that the peer owns, as it was last told.
+    told: BTreeSet<ValueId>,
+    /// Those there that this node owns.
+    heard: BTreeSet<ValueId>,
+}
+
+impl StrandedCopies {
+    pub fn len(&self) -> usize {
+        self.told.len() + self.heard.len()
+    }
+}
+
+impl Node {
+    /// Brings each owner up to date on which of its values have a stranded copy here.
+    pub(super) fn announce_stranded(&mut self) {
+        let mut by_owner: BTreeMap<NodeId, BTreeSet<ValueId>> = BTreeMap::new();
+        for value in self.copies.keys_where(|_, copy| copy.stranded) {
+            if let Some(owner) = self.view.owner_of(value) {
+                by_owner.entry(owner).or_default().insert(value);
+            }
+        }
+        for owner in self.peers.keys().copied().collect::<Vec<_>>() {
+            let values = by_owner.remove(&owner).unwrap_or_default();
+            if let Some(peer) = self.peers.get_mut(&owner).filter(|p| p.stranded.told != values) {
+                peer.stranded.told = values.clone();
+                self.tell(owner, Message::HasStranded(values));
+            }
+        }
+    }
+
+    pub(super) fn on_has_stranded(&mut self, from: NodeId, values: BTreeSet<ValueId>) {
+        self.peers.entry(from).and_modify(|peer| peer.stranded.heard = values);
+        self.answer_all_postponed();
+    }
+
+    /// For an owner: whether it lacks the value, and it is too soon to say that every member does.
+    pub(super) fn may_come_back(&self, value: ValueId) -> bool {
+        // One of the group's first keepers has had every value that was ever saved in it.
+        let may_be_unheard =
+            |reported| reported < self.view.barrier && self.joined_late(value.group());
+        !self.keeps(value)
+            && (self.peers.values())
+                .any(|peer| peer.stranded.heard.contains(&value) || may_be_unheard(peer.reported))
+            && !self.settings.has(Flaw::LostTooSoon)
+    }
+
+    /// The owner lacks a value, or there is no owner any more.
+    pub(super) fn ask_if_lost(&mut self, value: ValueId) {
+        let Some(copy) = self.copies.get_mut(&value).filter(|c| c.is_sought_by_a_fetch()) else {
+            return;
+        };
+        let Some(owner) = self.view.owner_of(value) else { return self.fail_fetches(value) };
+        if !replace(&mut copy.is_asking_if_lost, true) {
+            self.tell(owner, Message::AskIfLost(value));
+        }
+    }
+
+    pub(super) fn on_ask_if_lost(&mut self, from: NodeId, view: u64, value: ValueId) {
+        if !self.is_current(value.group(), view) {
+            // The asker will ask again when it has the new view.
+        } else if self.may_come_back(value) {
+            self.postpone(value.group(), from, view, Message::AskIfLost(value));
+        } else {
+            self.tell(from, Message::IsLost { value, is_lost: !self.keeps(value) });
+        }
+    }
+
+    /// An answer from an earlier view is not believed, since a host may have returned in this one.
+    pub(super) fn on_is_lost(&mut self, view: u64, value: ValueId, is_lost: bool) {
+        let Some(copy) = self.copies.get_mut(&value) else { return };
+        if !take(&mut copy.is_asking_if_lost) || copy.is_complete() {
+            return;
+        }
+        if is_lost && view == self.view.number && !self.is_arriving(value) {
+            self.fail_fetches(value);
+        } else {
+            self.copies.entry(value).and_modify(|copy| copy.pulling = None);
+            self.copies_to_review.push(value);
+        }
+    }
+
+    pub(super) fn postpone(&mut self, group: GroupId, from: NodeId, view: u64, question: Message) {
+        self.ledgers.entry(group).and_modify(|l| l.postponed.push((from, view, question)));
+    }
+
+    /// Takes up the group's questions again. Those that still can't be answered go back.
+    pub(super) fn answer_postponed(&mut self, group: GroupId) {
+        let postponed = self.ledgers.get_mut(&group).map(|ledger| take(&mut ledger.postponed));
+        for (asker, view, question) in postponed.unwrap_or_default() {
+            if self.peers.contains_key(&asker) {
+                self.handle(asker, view, question);
+            }
+        }
+    }
+
+    pub(super) fn answer_all_postponed(&mut self) {
+        for group in self.ledgers.keys().copied().collect::<Vec<_>>() {
+            self.answer_postponed(group);
+        }
+    }
+
+    /// This node was not one of the group's first keepers, so it may never have had some values.
+    pub(super) fn joined_late(&self, group: GroupId) -> bool {
+        self.view.groups[&group].predecessors_since.contains_key(&self.me)
+    }
+
+    fn fail_fetches(&mut self, value: ValueId) {
+        for key in self.copies[&value].fetches.clone() {
+            self.end_fetch(key, Err(Reason::ValueLost));
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! Both keepers are expelled, and one is a member again by the time that the value is asked for.
+
+use super::*;
+
+/// `o` is expelled and returns while `b` is silent. Then `b` is expelled, and `o` offers nothing yet.
+fn return_before_the_second_loss(k: &mut Cluster, o: WorkerId, b: WorkerId) -> WorkerId {
+    k.expel(o);
+    k.step(Step::Return(o.node));
+    let back = newest(k);
+    k.settle_without(b);
+    k.expel(b);
+    k.settle_without(b);
+    back
+}
+
+#[test]
+fn a_fetch_on_any_host_waits_for_the_copy_that_has_come_back() {
+    for reader in 2..5 {
+        let (mut k, workers @ [o, b, ..]) = cluster::<5>();
+        let v = k.put_for(o, workers[reader]);
+        return_before_the_second_loss(&mut k, o, b);
+        k.begin(workers[reader], Op::Fetch(v));
+        k.come_to_rest();
+        assert!(matches!(k.result(workers[reader]), Some(Ok(_))));
+    }
+}
+
+#[test]
+fn so_does_the_load_of_an_open_ticket() {
+    let (mut k, [o, b, _c, _d, a]) = cluster();
+    let (outer, inner) = nest(&mut k, o, o);
+    let ticket = leave_in_ticket(&mut k, o, outer);
+    return_before_the_second_loss(&mut k, o, b);
+    k.begin(a, Op::Load(ticket));
+    k.come_to_rest();
+    assert_eq!(k.result(a), Some(Ok(Outcome::Nothing)));
+    assert_whole(&mut k, a, &[outer, inner]);
+}
+
+#[test]
+fn so_does_the_making_of_one_and_it_is_not_saved_once_it_has_been_abandoned() {
+    for abandons in [false, true] {
+        let (mut k, [o, b, _c, _d, a]) = cluster();
+        let v = k.put_for(o, a);
+        return_before_the_second_loss(&mut k, o, b);
+        let ticket = k.ticket(a, TicketKind::Open, v);
+        k.begin(a, Op::Issue(ticket.clone(), None));
+        k.settle_without(b);
+        if abandons {
+            k.step(Step::Work(a, Op::Abandon(CallId(0))));
+            k.come_to_rest();
+        } else {
+            k.come_to_rest();
+            assert_eq!(k.result(a), Some(Ok(Outcome::Nothing)));
+            k.call(a, Op::Cancel(ticket)).unwrap();
+        }
+        k.assert_last_holder(a, v);
+    }
+}
+
+#[test]
+fn the_value_is_lost_after_all_if_that_host_goes_again() {
+    let (mut k, [o, b, _c, _d, a]) = cluster();
+    let v = k.put_for(o, a);
+    let back = return_before_the_second_loss(&mut k, o, b);
+    k.begin(a, Op::Fetch(v));
+    k.settle_without(back);
+    assert_eq!(k.result(a), None);
+    k.expel(back);
+    k.come_to_rest();
+    assert_eq!(k.result(a), Some(Err(Reason::ValueLost)));
+}

@@ -82,3 +82,21 @@ Three later seeds failed through faults of the stricter oracle, and not of the p
 node handed its copy to another that was expelled too, and that copy was not counted. In 20141 (with
 `--actions 60000 --ambush`) a silent witness was not seen as a host that may hold the contents. In 20189
 (the same) both keepers had crashed, and the owner had given up on the gap.
+
+## Saying that a value is lost
+
+A fetch used to raise `ValueLost` when the owner lacked the bytes. [The audit](audit.md) found that untrue. One keeper had been expelled and had come back, and the other was expelled 19 s later.
+For 0.6 s, until the next offer, the new owner called values lost that a member had had all along. It would have gone on saying so for as long as its pull took. Neither oracle had noticed,
+since both excused any error about a value that had once lost two keepers.
+
+| how | why not |
+| --- | --- |
+| Offer at once in a new view | Shortens the window. An offer can still come before the holder's report, or wait behind another, and the pull takes seconds. |
+| The owner's transport answers "not yet" | Saves a round trip, but the rule would be written in three drivers, and fetches on the owner itself never reach it. |
+| **The returning host names its copies ahead of its report, and the owner gives the verdict** | Chosen, and the only one built. One rule serves fetches, loads and the making of tickets. |
+
+Only a fetch that has already found the owner lacking pays for the question. While a third host is silent the error now waits for it, since that may be the one that came back.
+The two extra messages also double the states of the model checks in which a host returns, from 32 to 75 million for the largest.
+
+The model's oracle now refuses that error once the fetching host has seen the keeper return. Without the rule (`LostTooSoon`), a random walk finds it within 500 steps.
+One trap was new: the making of a ticket can now wait at the owner, so its withdrawal could overtake it, and the ticket would have held its value for good.

@@ -379,6 +379,8 @@ With 16 copies on 2 cores, two tests failed 16 and 12 times in 300: one counted 
 its end of a warmed connection. The puller could be a step behind, and then rightly dialed another. They now make their connection with a fetch of one byte, and failed in none of 1,200 runs.
 Every assertion and limit is as it was. The last test in that file still sends ahead on connections that were only warmed.
 
+**Read by someone who did not write it.** Only the making of the connection changed, and the assertions are the same. Accepted.
+
 ## Two races in setting up
 
 Both failed before the test had begun, in repeated runs on a loaded machine. No assertion, limit or seed changed.

@@ -27,8 +27,8 @@ fn a_fetch_on_any_host_waits_for_the_copy_that_has_come_back() {
 
 #[test]
 fn so_does_the_load_of_an_open_ticket() {
-    let (mut k, [o, b, _c, _d, a]) = cluster();
-    let (outer, inner) = nest(&mut k, o, o);
+    let (mut k, [o, b, _c, p, a]) = cluster();
+    let (outer, inner) = nest(&mut k, o, p);
     let ticket = leave_in_ticket(&mut k, o, outer);
     return_before_the_second_loss(&mut k, o, b);
     k.begin(a, Op::Load(ticket));

@@ -389,3 +389,5 @@ Both failed before the test had begun, in repeated runs on a loaded machine. No 
   Of 50,000 later requests for any port, 3,506 got one of 300 that had been found in the old way, and none got one of 300 that were held.
 - **The attacks of garbage could begin with a list of two hosts** (2 runs of that suite in 8, on starved cores). The first host had yet to read the view that admitted the third. One attack then had no third host to aim at,
   and another saw the list change and called it an expulsion. They now wait until it has all three.
+
+**Read by someone who did not write them.** Both only finish the setting up before the test begins. Accepted.

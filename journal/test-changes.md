@@ -391,3 +391,10 @@ Both failed before the test had begun, in repeated runs on a loaded machine. No 
   and another saw the list change and called it an expulsion. They now wait until it has all three.
 
 **Read by someone who did not write them.** Both only finish the setting up before the test begins. Accepted.
+
+## A listing that took a second
+
+The judge excuses `ValueLost` only if none of the value's keepers was spared, by the last listing before the call. It dated a listing by its start, and one that meets a silent host takes over a second.
+In one run, a fetch failed 0.2 s into such a listing, while one keeper was dead and the other still cut off. That host came back 0.7 s later, and the listing ended by showing the value safe on two others.
+
+A change of keepers is now dated by the listing's end, so the listing before it counts until then. Nothing else moved: six other records with violations keep every one.

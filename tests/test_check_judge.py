@@ -207,6 +207,17 @@ def test_a_value_is_lost_only_once_both_its_hosts_can_have_been_expelled(
     assert violations(events, cuts) == ["fetch ValueLost"] * (not explained)
 
 
+@pytest.mark.parametrize(("ended", "explained"), [(77.9, False), (80.5, True)])
+def test_new_keepers_count_against_a_loss_once_their_listing_has_ended(
+    violations, ended, explained
+):
+    events = ticket_waits()
+    events[1].append([ended, *listed(77, {"n2 n3": ["v1"]})[1:]])
+    events[4] = [[78, "fail", "fetch", KEY, 78, "ValueLost", ""]]
+    cuts = [Fault("cut", 40, 80, [0, 1], registry=True)]
+    assert violations(events, cuts) == ["fetch ValueLost"] * (not explained)
+
+
 @pytest.mark.parametrize("kind", ["kill-node", "absent", "drain"])
 @pytest.mark.parametrize(("at", "explained"), [(24, True), (40, False)])
 def test_a_listed_fault_with_no_end_is_over_once_a_worker_connects(violations, kind, at, explained):

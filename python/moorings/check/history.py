@@ -135,7 +135,7 @@ class History:
         self.oddities: list[Oddity] = []
         self.kept: list[tuple[int, str, float, float | None, Worker]] = []
         self.memory: dict[int, list[tuple[float, int]]] = defaultdict(list)
-        self.listings: list[tuple[float, int, dict[str, list[str]]]] = []
+        self.listings: list[tuple[float, float, int, dict[str, list[str]]]] = []  # began, ended
         self.backups: dict[int, list[tuple[float, int]]] = defaultdict(list)  # of any of its values
         self.capacity: dict[int, int] = {}
         self.counts: Counter[str] = Counter()
@@ -199,7 +199,7 @@ class History:
         pairs = self._workers_of_nodes
         host_of = {node: self.workers[id].host for node, id in pairs if id in self.workers}
         self.listings.sort(key=lambda listing: listing[0])
-        for at, _, by_keepers in self.listings:
+        for at, ended, _, by_keepers in self.listings:
             for nodes, ids in by_keepers.items():
                 if not nodes or any(node not in host_of for node in nodes.split()):
                     continue
@@ -209,7 +209,7 @@ class History:
                 for value in filter(None, map(self.by_id.get, ids)):
                     value.keepers = value.keepers or [(at, hosts)]
                     if value.keepers[-1][1] != hosts:
-                        value.keepers.append((at, hosts))
+                        value.keepers.append((ended, hosts))  # it may have moved only meanwhile
 
     def promised_counts(self) -> Iterator[tuple[Worker, str, int, float, bool]]:
         """Sender, receiver, how many messages had been sent, when, and whether it had flushed."""
@@ -281,7 +281,7 @@ class Reader:
         self.history.memory[self.host].append((at, nbytes))
 
     def on_listed(self, at: float, began: float, by_keepers: dict, worker_of: dict, *_) -> None:
-        self.history.listings.append((began + self.correction_s, self.host, by_keepers))
+        self.history.listings.append((began + self.correction_s, at, self.host, by_keepers))
         self.history._workers_of_nodes.update(worker_of.items())
 
     def on_join(self, at: float, id: str) -> None:

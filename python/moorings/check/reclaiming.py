@@ -225,7 +225,7 @@ class Reclaiming:
 
     def late_in_listings(self) -> Iterator[Finding]:
         late: dict[Value, float] = {}
-        for at, host, by_keepers in self.history.listings:
+        for at, _, host, by_keepers in self.history.listings:
             if self.recovering(host, at):
                 continue
             self.counts["listings judged"] += 1

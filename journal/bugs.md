@@ -476,7 +476,7 @@ The same reading found two more, which were [mended later](#two-that-had-been-wr
 ## Pools of connections only ever grew
 
 In [the hour on 60 machines](separate-machines.md#one-hour-at-full-load), a node gained 400 KB between minutes 10 and 60. Each pool of bulk connections kept as many as its worst burst
-had needed. `crates/transport/examples/pools.rs` shows that alone: 24 transports in one process pull from each other at random, 400 times a second, and one pull in 200 is a burst.
+had needed. `crates/transport/examples/pools.rs`, in `a924085`, shows that alone: 24 transports in one process pull from each other at random, 400 times a second, and one pull in 200 is a burst.
 A connection's two ends cost 4.4 KB, so 400 KB is about 90 connections. That fits the one every 27 s that [we had counted](bookkeeping-memory.md), but the hour itself was not profiled.
 
 | private KB of all 24, and their sockets | at the start | after 60 s | 300 s | 600 s | 900 s |
@@ -495,8 +495,8 @@ We had expected the second row to be flat. Its sockets were, and its memory was 
 | the fourth row | 6,592 | 7,216 | 7,736 | 8,152 |
 
 So nothing leaked. Tokio aligns each task and socket to 128 bytes. We infer that glibc cuts such blocks out of larger ones, and that the pieces collect in its per-thread caches and keep their pages alive.
-Those caches can be turned off only from the environment, and they serve every handoff. The node now pads such blocks itself (`crates/shm/src/heap.rs`).
-**That is nearly flat, not flat**: 26 KB a transport between minutes 10 and 60, and 39 KB more in the next six and a half hours. [The hour, run again](separate-machines.md#is-the-memory-flat), had flat sockets but still gained 250 KB a node, so this was not the whole cause. [A profile found the rest](bookkeeping-memory.md#why-it-still-crept), and the caches are now limited.
+Those caches can be turned off only from the environment, and they serve every handoff. So the node padded such blocks itself, until it left glibc.
+**That is nearly flat, not flat**: 26 KB a transport between minutes 10 and 60, and 39 KB more in the next six and a half hours. [The hour, run again](separate-machines.md#is-the-memory-flat), had flat sockets but still gained 250 KB a node, so this was not the whole cause. [A profile found the rest](bookkeeping-memory.md#why-it-still-crept).
 A pull that is alone needs no handshake, as before. One that overlaps another from the same peer needs one if none has overlapped for 30 s, and so does a long one after as long a rest.
 (`connections_that_only_a_burst_needed_are_closed_and_one_stays_warm`)
 

@@ -2,9 +2,9 @@
 
 import os
 import pickle
-import platform
 import socket
 import struct
+import subprocess
 import threading
 from pathlib import Path
 
@@ -13,7 +13,7 @@ import pytest
 
 import moorings
 from faults import paused
-from support import MB, await_empty, await_stats, command, noise, takes
+from support import MB, MOORINGS, await_empty, await_stats, command, eventually, noise, takes
 
 
 def fill(worker, size):
@@ -249,15 +249,20 @@ def test_handles_do_not_revive_through_a_new_worker(cluster, connect, a):
     assert again.id != a.id and again.put(b"new", timeout=20).fetch() == b"new"
 
 
-@pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="only glibc has these caches")
-@pytest.mark.parametrize(
-    ("given", "largest"),
-    [("", 128), ("glibc.malloc.arena_max=2", 128), ("glibc.malloc.tcache_max=256", 256)],
-    ids=["none", "another", "the same"],
-)
-def test_a_node_limits_the_allocators_caches_unless_its_operator_has(given, largest, monkeypatch):
-    monkeypatch.setenv("GLIBC_TUNABLES", given)
-    with moorings.LocalCluster(2) as cluster:
-        environment = Path(f"/proc/{cluster.nodes[0].pid}/environ").read_bytes()
-    assert given.encode() in environment
-    assert environment.count(b"tcache_max") == environment.count(b"tcache_max=%d" % largest) == 1
+def test_a_node_gives_back_the_memory_that_a_burst_of_values_took(cluster, a):
+    def private_bytes():
+        status = Path(f"/proc/{cluster.nodes[0].pid}/status").read_text()
+        return int(status.partition("RssAnon:")[2].split()[0]) << 10
+
+    at_rest = private_bytes()
+    handles = [a.put(b"x") for _ in range(8000)]
+    burst = private_bytes() - at_rest
+    assert burst > 2 * MB
+    handles.clear()
+    eventually(lambda: private_bytes() - at_rest < burst / 4)
+
+
+def test_the_command_is_built_with_its_allocators_settings(monkeypatch):
+    monkeypatch.setenv("_RJEM_MALLOC_CONF", "confirm_conf:true")
+    done = subprocess.run([MOORINGS, "--version"], capture_output=True, text=True, check=True)
+    assert "Set conf value: narenas:1" in done.stderr

@@ -11,10 +11,11 @@ use std::{env, ffi::OsString, os::unix::process::CommandExt, process, process::E
 use anyhow::{Context, Result};
 use clap::{Args, Parser};
 use inspect::{NodeToAsk, Target};
-use moorings_shm::heap;
 
+/// It fills its oldest pages first, so those that a burst took empty again. With glibc's, a node
+/// only ever grew. Its settings are in `.cargo/config.toml`.
 #[global_allocator]
-static HEAP: heap::Padding = heap::Padding;
+static HEAP: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Share large values between worker processes by handle, and free each when all have let go.
 #[derive(Parser)]

@@ -112,7 +112,6 @@ fn store_size(text: &str) -> Result<ByteSize> {
 }
 
 pub fn run(options: Options) -> Result<()> {
-    moorings_shm::heap::restart_with_small_caches();
     log_to_stderr();
     abort_on_panic();
     let most_files = getrlimit(Resource::Nofile).maximum;

@@ -52,7 +52,6 @@ impl Daemon {
     /// Starts to listen. Nothing is answered until [`Self::run`].
     pub fn start(config: Config) -> io::Result<Self> {
         moorings_shm::ask_for_short_turns();
-        moorings_shm::heap::keep_little_spare();
         let poll = Poll::new()?;
         let (inbox, inputs) = Inbox::new();
         let (poller, doorbell) = (Poller::of(&poll)?, Doorbell::new()?);

@@ -9,7 +9,6 @@ mod claim;
 mod connection;
 mod doorbell;
 pub mod fork;
-pub mod heap;
 mod mapping;
 mod ring;
 mod session;

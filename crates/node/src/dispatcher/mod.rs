@@ -34,7 +34,7 @@ use crate::{
 /// How often anything that waits is looked at again.
 const CHORE_INTERVAL: Duration = Duration::from_millis(20);
 
-const TRIM_INTERVAL: Duration = Duration::from_secs(10);
+const TIDY_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Dispatcher {
     host: Host,
@@ -51,7 +51,7 @@ pub struct Dispatcher {
     view: Option<Arc<View>>,
     now: Time,
     next_chores: Time,
-    next_trim: Time,
+    next_tidying: Time,
     /// The workers with work, kept only for its allocation.
     ready: Vec<WorkerId>,
     is_outnumbered: bool,
@@ -79,7 +79,7 @@ impl Dispatcher {
             view: None,
             now: boottime(),
             next_chores: Time::ZERO,
-            next_trim: Time::ZERO,
+            next_tidying: Time::ZERO,
             ready: Vec::new(),
             is_outnumbered: false,
             stop_at: None,
@@ -194,11 +194,10 @@ impl Dispatcher {
             self.act();
         }
         self.links.mend(&self.host, self.now);
-        if self.next_trim <= self.now {
-            self.next_trim = self.now + TRIM_INTERVAL;
+        if self.next_tidying <= self.now {
+            self.next_tidying = self.now + TIDY_INTERVAL;
             self.foresight.end_old_samples(self.now);
             self.workers.free_buffers();
-            moorings_shm::heap::trim();
         }
     }
 

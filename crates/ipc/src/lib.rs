@@ -182,6 +182,9 @@ pub struct Delivery<'a> {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Notice {
     Done(CallId, Result<Outcome, Failure>),
+    /// The call has waited too long for another host, and can't be stopped. Its caller should give up
+    /// as if its own time had run out. `Done` still follows.
+    Overdue(CallId),
     /// Send no more to this worker until `Resume`, `Gone` or `Bounced`.
     Throttle(WorkerId),
     Resume(WorkerId),

@@ -171,6 +171,15 @@ impl Clerk<'_> {
         self.answer(key, Err(failure));
     }
 
+    /// A call that has begun to hand over or end a ticket outlasts being abandoned.
+    pub fn warn_if_unstoppable(&mut self, key @ (worker, id): CallKey) {
+        if let Some(Waiting::Peers(call)) = self.calls.waiting(key) {
+            let waiting = Waiting::Peers(call.take());
+            self.wait(key, waiting);
+            self.workers.notify(worker, &Notice::Overdue(id));
+        }
+    }
+
     /// Ends the worker's membership, and leaves its session.
     pub fn remove_worker(&mut self, worker: WorkerId) {
         if self.workers.end_membership(worker) {

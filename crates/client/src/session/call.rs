@@ -9,7 +9,7 @@ use super::{
     Session, Step,
     spin::{SPUN_BYTES, spin_until},
 };
-use crate::{ErrorKind, Result, Wait, wait::GRACE};
+use crate::{Error, ErrorKind, Result, Wait, wait::GRACE};
 
 /// What to do, beyond dropping what the answer itself brings, if a call succeeds too late.
 #[derive(Default)]
@@ -131,7 +131,11 @@ impl Pending<'_> {
         let session = self.session;
         let answer = session.wait_for(what, wait, || {
             session.check()?;
-            let answer = session.notices().answers.remove(&self.id);
+            let mut notices = session.notices();
+            if notices.overdue.contains(&self.id) {
+                return Err(waited_too_long(what));
+            }
+            let answer = notices.answers.remove(&self.id);
             Ok(answer.map_or(Step::Await(session.shared.notice_signal()), Step::Ready))
         })?;
         self.state = State::Answered;
@@ -156,4 +160,12 @@ impl Drop for Pending<'_> {
         }
         notices.give_up(self.id, mem::take(&mut self.undo), self.session);
     }
+}
+
+fn waited_too_long(what: &str) -> Error {
+    let message = format!(
+        "another host did not answer in time, while waiting for {what}; try again, and look for \
+         silent hosts with `moorings status`"
+    );
+    Error::new(ErrorKind::Unavailable, message)
 }

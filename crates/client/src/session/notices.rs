@@ -17,6 +17,8 @@ pub(crate) struct Notices {
     reader: frame::Reader,
     /// Answers that their callers have yet to pick up.
     pub answers: FxHashMap<CallId, Result<Outcome>>,
+    /// Unanswered calls that their callers should give up on.
+    pub overdue: FxHashSet<CallId>,
     abandoned: FxHashMap<CallId, Undo>,
     /// Tickets that were loaded after their callers had given up, and made again for this worker.
     unclaimed: FxHashSet<TicketId>,
@@ -52,6 +54,7 @@ impl Notices {
             inlet,
             reader: frame::Reader::default(),
             answers: FxHashMap::default(),
+            overdue: FxHashSet::default(),
             abandoned: FxHashMap::default(),
             unclaimed: FxHashSet::default(),
             in_background: FxHashMap::default(),
@@ -78,6 +81,7 @@ impl Notices {
     fn note(&mut self, notice: Notice, session: &Session) {
         match notice {
             Notice::Done(call, answer) => self.note_answer(call, answer, session),
+            Notice::Overdue(call) => _ = self.overdue.insert(call),
             Notice::Throttle(peer) => _ = self.peers.throttled.insert(peer),
             Notice::Resume(peer) => _ = self.peers.throttled.remove(&peer),
             Notice::Gone(peer) => self.peers.forget(peer),
@@ -89,6 +93,7 @@ impl Notices {
     }
 
     fn note_answer(&mut self, call: CallId, answer: Result<Outcome>, session: &Session) {
+        self.overdue.remove(&call);
         // Noted here rather than by the caller, so that it can't overtake the peer's going.
         if let Ok(Outcome::Worker(peer)) = answer {
             self.peers.live.insert(peer);

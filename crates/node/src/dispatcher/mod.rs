@@ -190,6 +190,8 @@ impl Dispatcher {
             self.clerk().advance(call);
             if deadline <= self.now {
                 self.clerk().abandon(call);
+                self.act();
+                self.clerk().warn_if_unstoppable(call);
             }
             self.act();
         }

@@ -1,0 +1,48 @@
+"""A call with no timeout ends by itself, even if the host that it needs is never expelled."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import moorings
+from faults import Saved, keepers, paused
+from support import MB, await_empty
+
+pytestmark = pytest.mark.slow
+
+EXPEL_AFTER_SECONDS = 6
+GIVE_UP_SECONDS = EXPEL_AFTER_SECONDS + 15
+
+
+def seconds_until_it_gives_up(call):
+    began = time.monotonic()
+    with pytest.raises((moorings.Unavailable, moorings.Timeout)):
+        call()
+    return time.monotonic() - began
+
+
+def test_every_call_about_a_ticket_gives_up_and_leaves_nothing(start, connect):
+    cluster = start(3, expel_after=EXPEL_AFTER_SECONDS)
+    owner = connect(cluster.nodes[0])
+    saved = Saved.put(owner, MB)
+    hosts = keepers(saved.handle, cluster)
+    (third,) = set(cluster.nodes) - set(hosts)
+    worker = connect(third)
+    saved = saved.hand(owner, worker)
+    to_load, to_cancel = worker.dumps(saved.handle), worker.dumps(saved.handle)
+    worker.send(owner.id, "so that the id is known")
+    calls = [
+        lambda: worker.loads(to_load),
+        lambda: worker.cancel(to_cancel),
+        lambda: worker.dumps(saved.handle),
+        lambda: worker.dumps(saved.handle, to=owner.id),
+    ]
+    # One host of three expels nobody.
+    with ThreadPoolExecutor(len(calls)) as pool, paused(*(host.pid for host in hosts)):
+        waits = list(pool.map(seconds_until_it_gives_up, calls, timeout=GIVE_UP_SECONDS + 10))
+    assert min(waits) > GIVE_UP_SECONDS - 1
+    saved.handle.drop()
+    with worker.loads(to_load) as handle:
+        Saved(handle, saved.seed).check()
+    await_empty(worker)

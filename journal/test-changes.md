@@ -398,3 +398,5 @@ The judge excuses `ValueLost` only if none of the value's keepers was spared, by
 In one run, a fetch failed 0.2 s into such a listing, while one keeper was dead and the other still cut off. That host came back 0.7 s later, and the listing ended by showing the value safe on two others.
 
 A change of keepers is now dated by the listing's end, so the listing before it counts until then. Nothing else moved: six other records with violations keep every one.
+
+**Read by someone who did not write it.** The date is used in one place, to decide which keepers a call could rely on, and a listing can't vouch for anything before it ended. Accepted.

@@ -118,7 +118,7 @@ What remains is the heap's high-water mark. glibc puts a block where it fits bes
 Even the best row gained 33 KB between minutes 10 and 20. That is bounded by the worst peak, but a longer run meets a worse one.
 [The hour, with all three cures](separate-machines.md#is-the-memory-flat), gained 2.3 bytes a handle from minute 10 on, in place of 5.4, and ended at 102 in place of 117. **That is still not flat.**
 
-The caches can be limited only from the environment, so `moorings node` starts itself again, in the same process, with `GLIBC_TUNABLES` set (`b2f7bde`). A limit that is already there is left alone.
+The caches can be limited only from the environment, so `moorings node` started itself again, in the same process, with `GLIBC_TUNABLES` set (`b2f7bde`), until it [left glibc](#leaving-glibc).
 We had thought that every handoff needed those caches. In `relay --native` on 4 nodes, a handoff cost the nodes the same with any setting:
 
 | ns, the median of five runs | as it was | tables, and the limit | tables, and no caches |
@@ -130,6 +130,57 @@ Single runs ranged from 2,024 to 2,318. The limit won over no caches only becaus
 
 Wrong guesses: the pools, the arenas, and another allocator. On 16 nodes of one machine, between seconds 120 and 480, a node gained 540 KB as it was, 351 with one arena, 176 with no caches, and **573 with jemalloc**, which
 also ended 1.8 MB larger. Stacks gained under 10 KB. We did not try an allocator that prefers low addresses.
+
+## Leaving glibc
+
+That the rest was the allocator's was still a guess. So one build counted the bytes that it had asked for, and chose its allocator at its start. 60 nodes ran the full load
+on 15 machines, taking the kinds in turn ([figures](../bench/results/machines/allocators.json)). Each figure is in KB, for a mean of 8 or 9 nodes over the five minutes before.
+The kinds own different shares of the load, so compare rises and not levels.
+
+| private, at minute | 10 | 20 | 30 | 40 | 49 | rise | the part that is not live | cores |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| glibc, as it was | 6,478 | 6,524 | 6,552 | 6,584 | 6,602 | 124 | 105 | 0.141 |
+| the same, with each block's caller noted | 6,679 | 6,698 | 6,730 | 6,754 | 6,754 | 75 | 60 | 0.148 |
+| glibc: one arena, no caches, blocks from 16 KB mapped | 6,496 | 6,517 | 6,564 | 6,573 | 6,587 | 91 | 57 | 0.147 |
+| mimalloc, purging after 10 ms | 9,850 | 9,857 | 9,899 | 9,904 | 9,922 | 72 | −3 | 0.141 |
+| jemalloc: no caches, purging at once | 7,347 | 7,382 | 7,388 | 7,396 | 7,396 | 49 | 15 | 0.155 |
+| jemalloc: no caches, purging after 1 s | 6,387 | 6,399 | 6,411 | 6,404 | 6,412 | 25 | 8 | 0.142 |
+| **the same, with caches up to 128 bytes** | 6,729 | 6,740 | 6,744 | 6,765 | 6,754 | 25 | −21 | 0.143 |
+
+**The guess was right: most of the rise was free space that glibc kept resident.** The number of threads did not change, nor did the stacks. Of the live bytes, from minute 8 on, only a table's reserve
+(15 KB), the receipts' queues (4) and the store's lists of free stretches (5) gained more than 3 KB, and most of that by minute 30. jemalloc keeps each size in pages of its own and
+fills the oldest first, so a page that a peak has touched does empty again.
+
+Three shorter runs paused a random node every 10 s, for 0.15 s at the median and up to 2 s.
+
+| with pauses, 12 or 15 nodes of each kind | minutes | rise | the part that is not live |
+| --- | --- | --- | --- |
+| glibc, as it was | 10 to 28 | 46 | 24 |
+| glibc: no caches | | 77 | 67 |
+| glibc: one arena, blocks from 16 KB mapped | | 27 | 7 |
+| the same, with no caches | | 60 | 31 |
+| jemalloc: no caches | | 41 | 2 |
+| glibc, as it was | 10 to 17 | 42 | not counted |
+| jemalloc: no caches; small ones; **and a thread that purges** | | 18; 62; 18 | not counted |
+
+**With pauses, jemalloc's nodes grow too**, and these runs are too short to rank the kinds. The three that were paused for 2 s were still 110 to 190 KB larger at the end. Where it was counted, the gain was live:
+our own tables shrink only at a quarter or an eighth full, so they keep the room of their worst stall. We left that, since it is bounded by those ratios.
+
+The third row of that table would have been a change of two lines. We chose jemalloc (`049de1b`), because its overhead was level in every run that counted it, while nearly the same glibc settings crept in the long one.
+It also let us delete the restart, the padding allocator and the trimming, which `a924085` still has. The thread that purges is for a node that falls idle: after 20,000 values were dropped, it had given back 16 MB within 2 s, and took 16 s without.
+
+| `relay --native` on 4 nodes, millions of handoffs a second | glibc | jemalloc, no caches | **small caches** | full caches |
+| --- | --- | --- | --- | --- |
+| one machine, the median of five | 1.58 | 1.68 | 1.69 | 1.63 |
+| another, which doubled its speed midway: first two runs; last two | 1.94; 3.29 | 2.01; 3.77 | 2.10; 3.77 | 2.06; 3.32 |
+
+It costs about 380 KB more in a node at rest. **The figure for each handle counts growth since rest, so it does not see that**; the totals are given beside it. It also adds a C library to the build, which fixes the page size when it is compiled.
+
+Wrong guesses:
+
+- **That jemalloc had been tried and had lost.** That trial had its full caches on, and ended after eight minutes, which is too soon to tell a slope from warming up.
+- That one arena and a low threshold for mapping had cured glibc. They looked level for the first quarter of an hour, and we nearly stopped there.
+- That mimalloc would be as small. Its overhead was level, but 3 MB larger.
 
 ## The table of holds
 

@@ -1,13 +1,19 @@
 # The audit
 
-Five auditors, one after the other, wrote none of Moorings and read none of its code for this: only the requirements,
-the documents, the tests, `moorings check`, and what it recorded. The method was to list each promise, find what checks
-it, and probe the rest with real processes and, unless we say otherwise, the real limits of 30 s and 15 s. A sixth ran the last check, and read the last fix.
+Seven auditors, one after the other, wrote none of Moorings. They worked from the requirements, the documents, the tests, `moorings check` and what it recorded,
+and only the sixth read any of the code: one fix. The method was to list each promise, find what checks it, and probe the rest with real processes and,
+unless we say otherwise, the real limits of 30 s and 15 s.
 
-**On `cc93c54`, which has the last fix, 5 minutes near the full load were clean, in one run. The 30 minutes and the 8 machines were run before that fix, and not repeated.**
-**On `cd2211b`, the code before it, 8 separate machines were clean. 30 minutes near the full load [had one late free, by the judge's mistake](#the-one-late-free), and the same record is clean by the mended judge.**
-A smaller run with three faults at once has [a verdict of broken that stands](#a-verdict-of-broken-that-stands), for two loads that waited. None of these saw a wrong byte.
-[The runs](#the-runs) give each one's commit. Every round of checking has found a bug that the one before had missed, and [some things remain unchecked](#what-remains-unchecked).
+**On `d6a9e72`, which has the last fix:**
+
+| run | verdict |
+| --- | --- |
+| [30 minutes near the full load](#the-30-minutes), on one machine | Clean. |
+| [12 minutes near the full load on 60 separate machines](#sixty-machines), with a three-member etcd | Clean. |
+| [Three series of faults at once](#three-series-of-faults-at-once), with the seed that had been red | Clean. |
+| The same with a harsher mix, in which up to five hosts of nine are lost in about a minute | **Broken in two runs of four**: a ticket that had ended [said `ValueLost`](#verdicts-of-broken-that-stand), and not `HandleExpired`. |
+
+None of these saw a wrong byte. Every round of checking has found a bug that the one before had missed, and [some things remain unchecked](#what-remains-unchecked).
 
 ## Each promise, and what checks it
 
@@ -18,15 +24,19 @@ tests in `tests/test_audit*.py`, none of which is expected to fail. Other names 
 | --- | --- |
 | **1. A saved value survives its owner or its backup** | The check: `restart` and `lose-in-turn`, just after a put. Probe: a keeper restarted as a 256 MB fetch begins. |
 | Fetches and puts go round a lost host at once | The check's 10 s timeouts. Probe: a put goes round a silent backup, and then its owner dies. |
-| A long put goes round a backup that is frozen or gets no bytes, and stays with a slow one | `test_long_puts` and the Rust tests. [Streams](#streams-large-values-and-three-faults-at-once) check its result, and not its 0.4 s, 2.4 s or 5 MB/s. |
+| A long put goes round a backup that is frozen or gets no bytes, and stays with a slow one | `test_long_puts` and the Rust tests. [Streams](#streams-and-large-values) check its result, and not its 0.4 s, 2.4 s or 5 MB/s. |
 | Values get a new backup; a full store evicts nothing | Probes: four hosts down to one; 16 restarts in a row; a full store that loses two hosts in turn. `test_limits`. |
+| A new backup that never answers is replaced | Probe: each host in turn is frozen as another is lost. [Three series, and random stories](#three-series-of-faults-at-once). |
 | After `drain`, a host has no copy that matters | The check: `drain`. Probes: killed under load together with a second host; 16 drains in a row. |
 | Backups go to another rack | Probe: a whole rack is lost. |
 | A small cluster may grow and be drained | Probes: two hosts and one or two joiners, with nests in open tickets; a drain that lacks a host, or room. |
 | Both copies lost is an error, and no hang | The check: `lose-two`. Probe: every way to fetch or load, with no timeout. |
 | A value is back once either expelled host is, with its contents and open tickets | The check: `isolate-two`. Probes: owner or backup returns; a worker or only a pickle holds it, or its container. |
+| `ValueLost` means that no member has a copy | Probe: one keeper is back before the other is expelled. Three series, and random stories. |
 | **2. The bytes that were written, or an error** | The check compares every word, also under `corrupt`. `test_values`. |
-| Values of 2 GB too; C and Fortran too | [By hand](#probes-made-by-hand). Up to 1,000 MiB in streams, under load and faults. |
+| Values of 2 GB too | [By hand](#probes-made-by-hand), and [in streams](#streams-and-large-values) under load and faults. `test_scale`. |
+| C and Fortran too | Probe: both stream values and tickets on four hosts, while one is cut off three times and then killed. By hand: pauses. |
+| Arrays are read-only, and not copied on their host; a carried handle brings its bytes | `test_values`, `test_scale`, `test_carried`. The check relays carried handles. |
 | Arrays outlive a drop, an expulsion and their node | The check. Probes: the node ends while a neighbour is closed, forked, paused or expelled. |
 | An expelled worker's writes reach no value | The check. Probes: an open draft, and workers frozen in a loop of puts. |
 | Ids are never reused | The check. Probe: across a restored registry. |
@@ -46,11 +56,15 @@ tests in `tests/test_audit*.py`, none of which is expected to fail. Other names 
 | An expelled worker that is still paused loses the room of its unfinished calls | `test_paused_workers`. Stories with threads, drafts and forks. |
 | Fetching and sending ahead change no answer, and a wrong guess is freed | The check, up to 1 MB, without counting them. Streams. Probe: unread bytes whose sender dies or whose receiver is expelled. Their limits, and a guess beside a live value: the Rust tests. |
 | Room goes to the oldest put that fits; idle connections close | The client's and the transport's tests. The audit did not repeat these. |
+| A wait with no timeout ends when [the reference](../docs/api.md) says, and answers Ctrl-C | The check leaves the timeout off some calls. `test_waits`, `test_limits`, `test_processes`. |
+| A node stays under 2.25 times `--memory` | By hand only: 16 threads overfilled four small stores, and the most was 1.8 times. |
+| etcd's history is compacted unless told not to; a node with other settings can't join | By hand. |
 | Every error has a cause | The check. `test_limits` has each error's class. |
 | The other calls, and `LocalCluster` | `test_exchange`, `test_values`, `test_messages`, `test_carried`, `test_launcher`. Probe: `put_async`'s future. |
+| MPI, Dask, xarray and process pools | `test_mpi`, `test_dask`, `test_xarray`, `test_pools`. The audit did not repeat these. |
 | The commands, and the documents' examples | `test_commands`, `test_watching`, `test_run`, `test_demo`, `test_docs`, `test_guides`. |
 | Secrets, other users, etcd with TLS, garbage | `test_security` and [the attacks](garbage.md). The audit did not repeat these. |
-| The figures | [The benchmark](../docs/performance.md), which the audit did not repeat. |
+| The figures | [The benchmark](../docs/performance.md) and, for 600 hosts, [the simulator](simulation.md). The audit repeated neither. |
 
 ## Findings
 
@@ -83,8 +97,12 @@ tests in `tests/test_audit*.py`, none of which is expected to fail. Other names 
 | [separate machines](separate-machines.md#a-ticket-that-timed-out-held-its-value) | A `dumps` that timed out held its container until a silent third host answered. | `125cf00` |
 | reading | Dropping an empty array could get a worker expelled. A wrong guess that was sent ahead could keep memory for good. | `52ed8a8`, `b112802`, `cd2211b` |
 | CI | **Wrong bytes**, but only after damage in a source's own memory, which is outside the promise: a pull that resumed [believed the source that it had just refused](bugs.md#a-source-was-believed-the-second-time). | `cc93c54` |
-| [three faults at once](#a-verdict-of-broken-that-stands) | Two loads timed out, most likely on a new backup that was already silent. | none |
-| the check | Nothing: the judge was wrong about 69 late frees and an early expiry on separate machines, about contents that waited for a backup which their put had gone round, and about a load whose node died. | `1330123`, `b7bdb08`, `c622749`, `acd5be4`, [all reviewed](test-changes.md) |
+| [three series](#three-series-of-faults-at-once) | A host that was already silent became a new backup. Loads waited for it, and values had one copy until it was expelled. | `7438eb4` |
+| three series | `ValueLost`, for 0.6 s, of a value that a returned host had had for 19 s. | `6f8a8dc` |
+| three series, a probe | With no timeout, `cancel` and an addressed `dumps` never gave up on a silent host, and a load could overrun. | `dc18a79` |
+| three series | After three losses, [an ended ticket says `ValueLost`](#verdicts-of-broken-that-stand) although a keeper is back. | none |
+| random stories | `moorings ls` omits the open ticket of a lost container, which still holds the contents. | none: [documented](../docs/limits.md#memory) |
+| the check | Nothing: the judge was wrong about 69 late frees and an early expiry on separate machines, about contents that waited for a backup which their put had gone round, about a load whose node died, and about a slow listing. | `1330123`, `b7bdb08`, `c622749`, `acd5be4`, `8cd81be`, [all reviewed](test-changes.md) |
 
 ## The runs
 
@@ -105,35 +123,18 @@ moorings check --seed 1 --hosts 60 --workers 1000 --seconds 1800 --puts 460 --ha
 | `8ad7c2a` | | | | | stopped after 11 minutes and never judged, since two more fixes were coming |
 | `3b8653e` | 378 million | 2.96 million | 1.67 million | 182,439 | clean |
 | `125cf00`, for only 6 minutes | 77 million | 3.00 million | 353,256 | 184,569 | clean |
-| `cd2211b`, with `--seed 2718` | 373 million | 2.96 million | 1.64 million | 183,092 | **promise 5 broken once**; the same record is clean by the judge of `acd5be4` |
+| `cd2211b`, with `--seed 2718` | 373 million | 2.96 million | 1.64 million | 183,092 | **[promise 5 broken once](../bench/results/one-machine/cd2211b-check-verdict.txt)**; the same record is clean by the judge of `acd5be4` |
 | `cc93c54`, for only 5 minutes, with `--seed 77413` | 63 million | 2.96 million | 294,957 | 182,961 | [clean](../bench/results/one-machine/cc93c54-check-verdict.txt) |
+| `d6a9e72`, with `--seed 50917` | 373 million | 2.98 million | 1.65 million | 183,500 | [clean](../bench/results/one-machine/d6a9e72-check-verdict.txt) |
 
 The late values had waited for a silent [witness](losing-both-keepers.md#the-second-design-a-witness-that-holds-nothing), which now holds
-nothing. Every run but the last two had the same seed. The judge has [become stricter](test-changes.md#the-checks-judge-made-stricter-by-a-third-auditor) since the first, and
-more lenient in [one case](test-changes.md#contents-that-waited-for-a-backup-which-their-put-had-gone-round) and then [another](test-changes.md#a-load-whose-node-died). Of the 200,000 forwards a second that were offered, the median second on `cd2211b` had 92%.
-With the relays and other messages it averaged 207,000. [Its verdict](../bench/results/one-machine/cd2211b-check-verdict.txt), as first given:
-
-```text
-Checked: 468,725 arrays kept after a drop, 1,990 bits flipped on the wire, 479 expulsions, 2,384,014 fetches, 183,092 forwards in the median second, 2,964,077 handles in the median second, 860 idle memory samples, 364 listings judged, 109,341 memory samples under load, 372,523,571 messages, 1,643,292 puts, 231,585 relays, 187,092 tickets loaded, 75,400 uses of an expelled worker's handles, 1,549 workers, 62 workers that outlived a pause or a busy spell
-Faults: 1 absent, 5 busy-worker, 3 corrupt, 17 cut, 6 cut-registry, 180 delay, 3 drain, 9 kill-node, 7 kill-node just after a put, 50 kill-worker, 3 pause-host 29 s, 2 pause-host 33 s, 10 pause-worker 29 s, 10 pause-worker 33 s, 3 stop-node
-Errors that a fault or the load explains: 1 cancel Expelled, 78 cancel Timeout, 26 connect Timeout, 7,217 connect Unavailable, 2 dumps Expelled, 130 dumps Timeout, 94 fetch Expelled, 945 fetch Timeout, 1 flush Expelled, 4,207 flush PeerGone, 684 flush Timeout, 1,030 greet PeerGone, 303 greet Timeout, 7,265 loads BadHandle, 12 loads Expelled, 39,319 loads HandleExpired, 427 loads Timeout, 63 put Expelled, 523 put NotSaved, 417 put Timeout, 294 recv Expelled, 12 send Expelled, 3,114 send PeerGone, 10,490 send Timeout
-
-1. A saved value survives the loss of its owner or its backup: held
-2. A fetch returns the bytes that were written, or an error: held
-3. Nothing is freed while a worker holds it or a message carries it: held
-4. A worker that is silent for 30 s is expelled, and its handles never revive: held
-5. Memory comes back within 15 s: BROKEN 1 times
-    still listed: 15.5 s after its last holder let go, and 0.5 s past its deadline
-Messages arrive once and in order, and tickets serve only their addressees: held
-Every error, expulsion and long wait has a fault that explains it: held
-```
-
-The 5 minutes on `cc93c54` had 110 expulsions, but no flipped bits and no outage of the registry. Its verdict does not say whether any pull resumed.
-So that run shows no harm from the last fix, and the evidence for the fix itself is [its own test](test-changes.md#a-spoiled-source-beside-a-slow-one).
+nothing. Every run but the last three had the same seed. The judge has [become stricter](test-changes.md#the-checks-judge-made-stricter-by-a-third-auditor) since the first, and
+more lenient in [one case](test-changes.md#contents-that-waited-for-a-backup-which-their-put-had-gone-round) and then [another](test-changes.md#a-load-whose-node-died). Of the 200,000 forwards a second that were offered, the median second on `d6a9e72` had 92%.
+With the relays and other messages it averaged 207,000. That run had 509 expulsions and 1,351 flipped bits, and shared its machine for a few minutes with small probes and another record's judge.
 
 ### The one late free
 
-A worker began to load that value's reusable ticket, and its node was killed 62 ms later. The last holder that we knew of let go 13 s after that. The value was still listed 1.4 s before the dead host was expelled,
+On `cd2211b`, one value was still listed 0.5 s past its deadline. A worker began to load its reusable ticket, and its node was killed 62 ms later. The last holder that we knew of let go 13 s after that. The value was still listed 1.4 s before the dead host was expelled,
 and gone from the next listing, 3.6 s after. A node lists a loader before it asks for the value, so that host may have held it, and promise 5 lets such a value wait.
 The record does not name holders, so we staged the same thing on four nodes: `moorings why` named the dead loader, and the value went 31.0 s after the kill.
 
@@ -142,18 +143,38 @@ The judge knew this of a loader that is paused, but not of one whose node dies. 
 ### Are the explanations real?
 
 A judge that excuses too much also says "held". So each record's errors were matched to its faults with a separate script.
-On `cd2211b`:
+On `d6a9e72`:
 
 | errors | what the record shows |
 | --- | --- |
-| 479 workers got `Expelled` | 318 had lost their node. The rest had been paused or cut off for at least 29.4 s. |
-| 945 fetches that timed out | In every one, the caller's host was cut off or without the registry. |
-| 523 `NotSaved`, and 417 puts that timed out | 336 were on a host being drained, and the rest on one that was cut off, paused or without the registry. No put on a healthy host failed. |
-| 7,243 failed connects | Every one met a fault of its own host or the registry. |
-| 3,114 `PeerGone` from `send` | Every receiver had left, been killed or lost its node, or had been paused or cut off for 29.4 s. |
+| 509 workers got `Expelled` | 317 had lost their node. The rest had been paused or cut off for at least 29.4 s. |
+| 1,051 fetches that gave up | In 947, the caller's host was cut off, paused or without the registry. The rest were of values put on two hosts that were cut off together. |
+| 263 `ValueLost` | All were of those two hosts' values, from their expulsion until the first was back. |
+| 588 `NotSaved`, and 461 puts that timed out | 390 were on a host being drained, and the rest on one that was cut off, paused or without the registry. No put on a healthy host failed. |
+| 6,992 failed connects | Every one met a fault of its own host or the registry. |
+| 3,818 `PeerGone` from `send` | Every receiver had left, been killed or lost its node, or had been paused or cut off for 29.4 s. |
 
-The errors of tickets, `flush` and `greet`, and the sends that timed out, were left to the judge. This seed gave no `ValueLost`, so only the 8 machines showed a value that lost both its hosts.
+The errors of tickets, `flush` and `greet`, and the sends that timed out, were left to the judge.
 The 20 `ValueLost` on `1ced004`, the 307 on `30f5ce4` and the 15 on `3b8653e` were all of values on two hosts that were cut off together.
+
+### Sixty machines
+
+On `d6a9e72`, 60 machines of two cores were offered the load of the 30 minutes for 720 s, with seed 60417, and [every promise held](../bench/results/machines/check-60-machines-verdict.txt).
+There were 683,419 puts, 153 million messages and 191 expulsions. The median second had 2.93 million handles and 179,386 forwards, which is 90% of what was offered.
+Besides the workers' own faults, they met [these](../bench/results/machines/check-60-machines-faults.toml):
+
+| fault | how long |
+| --- | --- |
+| a machine joins under load | |
+| one cut off from all, etcd too; then two that share values; then six | 12 s; 45 s; 44 s |
+| one that nobody can hear; one that hears no other node; six that can't reach six others | 15 s; 40 s; 15 s |
+| power lost, and back soon; and late, with four others cut off just before its expulsion | 6 s; 58 s |
+| a machine frozen | 24 s; 40 s |
+| etcd's leader killed; power lost on all three members | 11 s; 43 s |
+| one drained, and stopped as another is killed | 8 s |
+
+We matched the errors to the faults without the judge too. No put or connect failed on a healthy host. All 1,166 `ValueLost` came while the two or the six were expelled and not yet back.
+Their values had been put on those hosts, but for 24 errors about values of the drained one. Healthy hosts had 233 fetches time out: 217 earlier in those two cuts, and 16 of the dead machine's values while the four were cut off.
 
 ### Separate machines, and the simulator
 
@@ -170,20 +191,20 @@ The 8 machines had a three-member etcd, and [partitions, power cuts, frozen and 
 | 100,000 seeds with `--ambush --plots` | `1ced004`, `535651b` | **One failed each time**: [85231](bugs.md#seed-85231-contents-lost-when-a-cluster-of-two-is-lost-during-a-drain), then [86255](bugs.md#seed-86255-a-ticket-with-no-value-for-ever). |
 | the same | `30f5ce4`, `8ad7c2a`, `125cf00` | None failed. |
 
-### Streams, large values and three faults at once
+### Streams and large values
 
 These probes are not in the suite. In a **stream**, every worker puts from the same lines of code, and most handles are fetched at once, so nodes [send ahead](sending-ahead.md).
-The rest are dropped unread, relayed, read in part, or read late. Meanwhile nodes and workers are killed and frozen, and links are cut, delayed and garbled. Expulsion takes 6 s, and 2 or 3 s in the stories.
+The rest are dropped unread, relayed, read in part, or read late. Meanwhile nodes and workers are killed and frozen, and links are cut, delayed and garbled. Expulsion takes 6 or 10 s, and 2 or 3 s in the stories.
 Every call is recorded and every word compared. Each error is matched to a fault, more coarsely than by the check's judge, and memory is judged only at the end.
-The table is for `cd2211b`. All but its last row had run on `1cae838` or `b112802` before, with the same seeds and [one other verdict](#a-verdict-of-broken-that-stands). [The summaries](../bench/results/machines/cd2211b-probes.txt) have both.
+But for one row, the table is for `cd2211b`. All of those but the last had run on `1cae838` or `b112802` before, with the same seeds and verdicts. [The summaries](../bench/results/machines/cd2211b-probes.txt) have both.
 
 | probe | size | result |
 | --- | --- | --- |
 | Streams of 256 KiB to 4 MiB, once in stores that fill | 66,174 puts, 94 GB, 88 faults | Clean. In full stores, puts on healthy hosts waited up to 3.2 s, and 4.6 s in the earlier run. |
 | Streams with three threads each way, drafts and forked children | 7,983 puts, 57 faults | Clean. |
 | Values of 8 MiB to 1,000 MiB beside streams | 273 GB, 80 faults | Clean. No put or fetch failed without a fault of its own worker or host. Of the others, the longest took 3.3 s, and 4.1 s in the earlier run. |
+| Values of 1 to 2 GiB beside streams, [on `0e53777` and `b552ade`](../bench/results/machines/d6a9e72-probes.txt) | 160 such values, 159 faults | Clean. No put or fetch failed without a fault of its own worker or host. Of the others, the longest took 7.3 s, through a proxy. |
 | Streams, with faults on three hosts of seven at once | 24,277 puts, 144 faults | Clean. Five fetches raised `ValueLost`, each after two losses close together. |
-| The check, with three series of episodes at once on 9 nodes | 2 runs of 330 s | Clean. |
 | A worker frozen at random in up to four kinds of call, expelled, and resumed in a full store | 36 stories | All raised `Expelled`, and no byte was wrong. While it was frozen, its host kept no more than its arrays could be. |
 | `moorings cancel` while one or two hosts fail over | 32 stories, 670 cancels | None of the 476 that it confirmed came back, and every ticket that was left alone loaded. It could not confirm 194, of which 2 had to be repeated. |
 | Streams on 8 separate machines, with the real 30 s | 22,079 puts, 8 faults | No wrong byte or unexplained error. It did flag values that stayed: all were under open tickets that the check had left, and went when those were cancelled. |
@@ -193,16 +214,36 @@ In an earlier story, `moorings cancel` said that no host had a ticket which was 
 **Does anything get sent ahead in these?** A frozen node asks for nothing, so we froze nodes for 0.2 s and looked at their sockets. Over 60 kB arrived on an empty one
 121 times in 117 pauses under streams, and 19 times in 118 under a small check.
 
-#### A verdict of broken, that stands
+### Three series of faults at once
 
-On `b112802`, the check with three series of episodes and seed 52 said **promise 1: broken 2 times**. Two loads had timed out after 10 s. Nothing was lost: both tickets loaded 14 s later, and the bytes were right.
+The check gives hosts one episode at a time. Here its plan was changed to give each third of 9 hosts a series of its own, for 330 s, with 27 workers and the default load.
+The episodes were `restart`, `isolate`, `isolate-long`, `one-way`, `partial` and `corrupt`. The **harsher mix** has only `restart`, `partial` and, half of the time, `isolate-long`.
+The first red run's options had not been kept, so we found them again from its counts. They give the same faults, expulsions and workers, and its puts to within 0.2%.
 
-The values' owner had been expelled one second after another host was cut off. From then they were listed as short of a backup, and the loads waited, until the moment when that second host was expelled too.
-So we think that it had been named their new backup. A small experiment agrees: a host that is frozen just before an expulsion does get named, and a load waits if its value has that backup.
+| commit | seeds | verdict |
+| --- | --- | --- |
+| `b112802` | 51, 52 | **52 broken**: two loads timed out, while their values were short of a backup. |
+| `cd2211b` | 51, 52 | Clean, by chance: nothing had been mended. |
+| `0e53777` | 52, at two loads | **Both broken**, by `ValueLost`. The record now names the keepers of a value that is short of a copy, and showed [a new backup that had been silent for 7 s](new-backups.md). The other run had [a value called lost that a member had](losing-both-keepers.md#saying-that-a-value-is-lost). |
+| `b552ade`, with the first of those mended | 61 to 64, 71 to 74 | **62 and 64 broken**, both by the second. |
+| `a924085`, with both mended | 61 to 64, 81 to 84 | Clean. |
+| the same, harsher | 91 to 94 | **91 to 93 broken.** Two loads with no timeout took 56 and 58 s, as two hosts were silent in turn. An ended ticket said `ValueLost`. And [the judge misdated a listing](test-changes.md#a-listing-that-took-a-second). |
+| `d6a9e72`, where such loads give up | 51, 52 | Clean. |
+| the same, harsher | 91 to 94 | **92 and 93 broken**, by four loads each. |
 
-[The limits](../docs/limits.md#waiting) allow a ticket to wait for one of its value's two hosts. But the check does not record the keepers of a value that is short of a backup, so this record can't prove it.
-We changed neither the judge nor the system. That the same seed was clean on `cd2211b` is chance, since nothing between them concerns this.
-It also shows that **a value can have one copy for 30 s more, although healthy hosts have room**.
+All from `b552ade` on ran on machines of 8 cores, beside other probes. Seed 52 was kept to six of them, as when it was red. [The verdicts](../bench/results/machines/d6a9e72-probes.txt) are kept.
+
+The two fixes were also attacked with 712 random stories on 4 to 7 nodes, 192 of them on `d6a9e72`. One or two hosts are frozen as another is lost, and most wake at about the moment when they would be passed over,
+while puts go on and tickets end. Then a host is killed or drained, or two are expelled and return, or one returns before the other is expelled. Every value and live ticket that the promises cover had to be right, and the store had to empty.
+None failed. An earlier version had forgotten to cancel the tickets of lost containers, and so found that `moorings ls` omits them. Before the second fix, six of the eight stories in which one keeper returns first, and stays, did.
+
+#### Verdicts of broken, that stand
+
+All eight loads were of three open tickets that had been cancelled or had expired. They raised `ValueLost`, for up to 96 s after a keeper had returned, where `HandleExpired` was due.
+Each time one keeper had died while the other and a third host were cut off. We staged that on six nodes, and it happens for about one choice of the third host in four, presumably the one that is named as new backup. It does not happen without a third.
+
+Nothing stayed in memory, and live tickets of plain values all loaded. Some of containers did not, as [promise 1](../docs/promises.md#1-a-saved-value-survives-the-loss-of-its-owner-or-its-backup) allows after a third loss.
+But the documents had said that this error ends when a keeper returns. We corrected [them](../docs/protocol.md#what-is-not-promised), and changed neither the system nor the judge.
 
 ### Small clusters, at random
 
@@ -255,11 +296,11 @@ One was left: `numpy.asarray(handle)`, with `fetch` forgotten, gives an array of
 
 ## What remains unchecked
 
-- **Faults at full load on 60 separate machines**, beyond the benchmark's one lost host. The check has run on 8, and not with a small MTU.
-- **Values over 1 GB under load and faults together**, or over 100 MB on separate machines. The suite and the check stop at 32 MB under load.
-- **Three or more host faults that overlap.** Real nodes have had about 35 minutes of them, at a small load, and the judge [can't see all that it needs](#a-verdict-of-broken-that-stands). Nearly every
+- **On separate machines:** a small MTU, lost packets, and values over 100 MB under faults. The run on 60 had no destroyed machine, clock jump or flipped bit.
+- **Values over 1 GB under load and faults** were not repeated on the last commit. The suite and the check stop at 32 MB under load.
+- **Three or more host faults that overlap.** Real nodes have had about three hours of them, nearly all at a small load, and [not all runs are clean](#verdicts-of-broken-that-stand). Nearly every
   campaign found a new way to fail among nests, open tickets and two or more losses, so there may well be more.
-- **C and Fortran** under partitions, or under load with faults.
+- **C and Fortran** when both of a value's hosts are lost, and their open tickets under faults.
 - **The judge is lenient in known places.** Any silent host excuses the wait of a container's open ticket, and the late free of a value that was relayed, in the crowd, never listed, or on a host that had had a fault.
   [The promises](../docs/promises.md#what-the-check-cant-see) say what else it can't see.
 

@@ -400,3 +400,12 @@ In one run, a fetch failed 0.2 s into such a listing, while one keeper was dead 
 A change of keepers is now dated by the listing's end, so the listing before it counts until then. Nothing else moved: six other records with violations keep every one.
 
 **Read by someone who did not write it.** The date is used in one place, to decide which keepers a call could rely on, and a listing can't vouch for anything before it ended. Accepted.
+
+## A ticket for a name that passed on (`tests/test_audit_languages.py`)
+
+This test failed its first run, before it was in the suite: one load raised `BadHandle`. A rank made a ticket for a name, and then sent it to that name. We take it that the addressee's host was restarted in between,
+so that the name's next worker got a ticket that was not meant for it. Staged alone, a `dumps` that waits for a dead addressee does return a ticket as its host restarts. The ranks now address and send tickets by id. No fault, limit or allowed error changed.
+
+**A second reader agrees**, from the test as it is now: `BadHandle` is the documented answer, and is still never allowed. It is narrower in that tickets for a name are no longer made under faults.
+The reader also asked why each rank now keeps 32 handles unread, and not 64. That was changed after the mended test had passed with 64. The faulty host's ranks must fetch something in the 20 s between their return and their node's death,
+and a rank fetches only once that many handles have arrived, so 64 left a slow machine less room.

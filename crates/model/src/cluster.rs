@@ -127,7 +127,7 @@ impl Cluster {
                 self.publish(vec![Change::Expel(node)]);
             }
             Step::Return(node) => self.rejoin(node)?,
-            Step::Join => self.join_with(Vec::new(), BTreeSet::new())?,
+            Step::Join => self.join_with(None, Vec::new(), BTreeSet::new())?,
             Step::Drain(node) => self.publish(vec![Change::Drain(node)]),
             Step::Sweep(ticket) => {
                 self.oracle.edit(|oracle| oracle.note_sweep(ticket));
@@ -240,10 +240,12 @@ impl Cluster {
 
     fn join_with(
         &mut self,
+        farewell: Option<Change>,
         kept: Vec<Stranded>,
         bytes: BTreeSet<ValueId>,
     ) -> Result<(), Violation> {
-        self.publish(vec![Change::Join(profile(100 + self.view().number as usize))]);
+        let join = Change::Join(profile(100 + self.view().number as usize));
+        self.publish(farewell.into_iter().chain([join]).collect());
         let id = *self.view().members.keys().last().expect("a node has just joined");
         self.start(id, kept, bytes)
     }
@@ -252,9 +254,10 @@ impl Cluster {
         let Machine { node, mut bytes, .. } = Machine::clone(&self.stop(id));
         let next_view = self.view().number + 1;
         self.oracle.edit(|oracle| oracle.note_return(&node, next_view));
+        let farewell = node.farewell();
         let (stranded, unwanted) = node.into_stranded();
         bytes.retain(|value| !unwanted.contains(value));
-        self.join_with(stranded, bytes)
+        self.join_with(Some(farewell), stranded, bytes)
     }
 
     fn publish(&mut self, changes: Vec<Change>) {

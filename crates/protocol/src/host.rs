@@ -382,6 +382,7 @@ impl Host {
             if self.orders.contains(&Change::Expel(node.id())) {
                 self.membership.stop();
             }
+            self.membership.farewell = Some(node.farewell());
             let (stranded, unwanted) = node.into_stranded();
             self.stranded = stranded;
             self.events.extend(unwanted.into_iter().map(|v| HostEvent::Node(Event::Discard(v))));

@@ -19,6 +19,7 @@ mod dense;
 mod holds;
 mod host;
 mod ids;
+mod lineage;
 mod link;
 mod membership;
 mod message;

@@ -75,6 +75,8 @@ pub(crate) struct Membership {
     /// The newest view seen, or the one to found the cluster from.
     view: Arc<View>,
     me: Option<NodeId>,
+    /// What the next join says of the last membership.
+    pub farewell: Option<Change>,
     leases: BTreeMap<NodeId, Lease>,
     /// The last renewal known to have been written.
     renewals: u64,
@@ -97,6 +99,7 @@ impl Membership {
             profile,
             view: Arc::new(View::empty(cluster, settings)),
             me: None,
+            farewell: None,
             leases: BTreeMap::new(),
             renewals: 0,
             attempted: 0,
@@ -237,6 +240,7 @@ impl Membership {
             .filter(|(_, member)| member.profile.address == self.profile.address)
             .map(|(node, _)| Change::Expel(*node))
             .collect();
+        changes.extend(self.farewell.clone());
         changes.push(Change::Join(self.profile.clone()));
         self.propose(changes);
         None

@@ -250,6 +250,8 @@ pub enum Fate {
 pub struct Gap {
     /// The tickets that have ended since, which a keeper that returns must not bring back.
     pub ended: BTreeSet<TicketId>,
-    /// A keeper whose `keepers_since` is at least this knows every ticket. None once one has returned.
-    pub awaited_since: Option<u64>,
+    /// No keepers that were named after this view, and before the gap, made a ticket.
+    pub awaited_since: u64,
+    /// The latest `keepers_since` with which a keeper has returned.
+    pub returned_since: Option<u64>,
 }

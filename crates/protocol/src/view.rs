@@ -7,7 +7,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, GroupId, NodeId, Settings, TicketId, ValueId};
+use crate::{ClusterId, GroupId, NodeId, Settings, TicketId, ValueId, lineage::Lineage};
 
 /// How many different backups a node can choose between for a put.
 const GROUPS_PER_NODE: usize = 3;
@@ -64,6 +64,7 @@ pub struct Group {
     /// For each keeper that was not there from the start, `full_since` just before it came, or
     /// before the backup that was passed over for it.
     pub predecessors_since: BTreeMap<NodeId, u64>,
+    pub(crate) lineage: Lineage,
     /// Open tickets that ended while the owner had no backup to tell. An old keeper still has them.
     pub spent: BTreeSet<TicketId>,
 }
@@ -91,6 +92,11 @@ impl Group {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Change {
     Join(Profile),
+    /// A host that joins was once this node, and saw no view after this one.
+    Return {
+        node: NodeId,
+        last_view: u64,
+    },
     Expel(NodeId),
     /// Start to move this node's copies elsewhere.
     Drain(NodeId),
@@ -203,6 +209,7 @@ impl View {
                 group.keepers_since = next.number;
                 if group.keepers.len() >= self.copies() {
                     group.full_since = next.number;
+                    group.lineage.push(next.number, group.keepers.clone());
                 }
                 group.predecessors_since.retain(|keeper, _| group.keepers.contains(keeper));
                 for newcomer in group.keepers.iter().filter(|k| !before.keepers.contains(k)) {
@@ -223,6 +230,9 @@ impl View {
                 let member = Member { profile, draining: false, unlisted_group: self.new_group() };
                 self.members.insert(NodeId(self.next_node), member);
                 self.next_node += 1;
+            }
+            Change::Return { node, last_view } => {
+                self.groups.values_mut().for_each(|g| g.lineage.note_absence(node, last_view));
             }
             Change::Expel(node) => {
                 if self.members.remove(&node).is_some() {
@@ -290,6 +300,7 @@ impl View {
                 keepers_since: since,
                 full_since: since,
                 predecessors_since: BTreeMap::new(),
+                lineage: Lineage::default(),
                 spent: BTreeSet::new(),
             },
         );

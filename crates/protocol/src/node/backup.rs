@@ -11,7 +11,9 @@ use std::{
 };
 
 use super::{Node, Purpose, Timer, tickets::StrandedTickets};
-use crate::{Flaw, Gap, GroupId, Handle, Message, NodeId, TicketId, TicketOp, Time, ValueId};
+use crate::{
+    Change, Flaw, Gap, GroupId, Handle, Message, NodeId, TicketId, TicketOp, Time, ValueId,
+};
 
 const OFFER_EVERY: Duration = Duration::from_millis(500);
 
@@ -23,6 +25,11 @@ pub enum Stranded {
 }
 
 impl Node {
+    /// What to tell the view when this host joins again.
+    pub fn farewell(&self) -> Change {
+        Change::Return { node: self.me, last_view: self.view.number }
+    }
+
     /// What to take into the next membership, and the values to discard.
     pub fn into_stranded(self) -> (Vec<Stranded>, Vec<ValueId>) {
         let (mut stranded, mut unwanted) = (Vec::new(), Vec::new());

@@ -5,13 +5,13 @@
 //! gap from keepers that return, and from the witnesses of containers.
 //!
 //! An owner believes what it is told of a ticket only while it has a gap, and only if it has not
-//! seen that ticket end. The gap closes when one of the *last* keepers has returned and every member
-//! has reported. An earlier keeper is believed too, but may not know the newest tickets.
+//! seen that ticket end. The gap closes when every member has reported, and a keeper has returned
+//! that no later keepers can have made a ticket without. An earlier one is believed too.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use super::{Node, owner::Ledger};
-use crate::{Flaw, GroupId, Handle, Message, NodeId, TicketId, TicketOp, ValueId};
+use crate::{Flaw, Gap, Group, GroupId, Handle, Message, NodeId, TicketId, TicketOp, ValueId};
 
 /// Hosts that never return must not make the view grow, so an owner waits only for its latest gaps.
 const GAPS_AWAITED: usize = 64;
@@ -24,13 +24,17 @@ impl Ledger {
     /// A keeper has returned with the tickets as they were under the keepers of that view.
     fn note_return(&mut self, keepers_since: u64) {
         if let Some(gap) = &mut self.gap {
-            gap.awaited_since.take_if(|awaited| *awaited <= keepers_since);
+            gap.returned_since = gap.returned_since.max(Some(keepers_since));
         }
     }
 
     /// Returns whether it did. Until everyone has reported, a witness may still have more to tell.
-    fn close_gap_if_filled(&mut self) -> bool {
-        !self.rebuilding && self.gap.take_if(|gap| gap.awaited_since.is_none()).is_some()
+    fn close_gap_if_filled(&mut self, group: &Group) -> bool {
+        let is_filled = |gap: &mut Gap| {
+            let knows_all = |since| !group.lineage.may_have_made_tickets(since, gap.awaited_since);
+            gap.returned_since.is_some_and(knows_all)
+        };
+        !self.rebuilding && self.gap.take_if(is_filled).is_some()
     }
 }
 
@@ -61,7 +65,7 @@ impl Node {
             self.restore_offered_tickets(group, tickets, scattered);
             self.ledgers.entry(group).and_modify(|ledger| {
                 ledger.note_return(keepers_since);
-                ledger.close_gap_if_filled();
+                ledger.close_gap_if_filled(&self.view.groups[&group]);
             });
         }
         if has_gap || self.awaits_inventory(group) {
@@ -84,11 +88,13 @@ impl Node {
         }
     }
 
-    /// Everyone has reported, so every witness has said what it knows.
+    /// The last report has come, or the view may show that some lost keepers made no ticket.
     pub(super) fn close_filled_gaps(&mut self) {
         let owned =
             self.ledgers.iter_mut().filter(|(id, _)| self.view.groups[id].owner() == self.me);
-        let closed = owned.filter_map(|(id, ledger)| ledger.close_gap_if_filled().then_some(*id));
+        let closed = owned.filter_map(|(id, ledger)| {
+            ledger.close_gap_if_filled(&self.view.groups[id]).then_some(*id)
+        });
         for group in closed.collect::<Vec<_>>() {
             self.send_inventory(group, None);
         }

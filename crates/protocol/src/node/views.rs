@@ -36,6 +36,7 @@ impl Node {
         self.review_witnessing(&new_owner);
         self.review_probations(&new_keepers, &old);
         self.review_mirrorings();
+        self.close_filled_gaps();
         stand_ins.sort_unstable();
         for stand_in in stand_ins {
             self.stand_in(stand_in);
@@ -149,7 +150,11 @@ impl Node {
             if !replace(&mut ledger.is_informed, true) && !is_new {
                 // No ticket can have been made since this node became a keeper, as it confirmed none.
                 let since = group.predecessors_since.get(&self.me).copied().unwrap_or(0);
-                ledger.gap = Some(Gap { ended: BTreeSet::new(), awaited_since: Some(since) });
+                ledger.gap = Some(Gap {
+                    ended: BTreeSet::new(),
+                    awaited_since: since,
+                    returned_since: None,
+                });
             }
             self.send_inventory(id, None);
         }

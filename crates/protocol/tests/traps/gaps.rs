@@ -161,3 +161,46 @@ fn a_gap_that_was_waiting_only_for_a_report_closes_under_its_next_owner() {
     catch_up(&mut k);
     assert_eq!(k.call(silent, Op::Load(ticket)), Err(Reason::Expired));
 }
+
+/// Expels the group's owner, and returns its first worker.
+fn expel_owner(k: &mut Cluster, v: Handle) -> WorkerId {
+    let owner = WorkerId { node: k.view().owner_of(v.value).unwrap(), index: 1 };
+    k.expel(owner);
+    owner
+}
+
+#[test]
+fn keepers_that_never_heard_of_being_named_do_not_keep_a_gap_open() {
+    for (losses, last_returns_first) in [(3, false), (4, false), (4, true), (5, true)] {
+        let (mut k, [o, ..]) = cluster::<8>();
+        let (v, ticket) = only_in_ticket(&mut k, o);
+        k.call(o, Op::Cancel(ticket.clone())).unwrap();
+        let mut lost: Vec<WorkerId> = (0..losses).map(|_| expel_owner(&mut k, v)).collect();
+        last_returns_first.then(|| lost.reverse());
+        for host in lost.into_iter().filter(|host| *host != o) {
+            k.step(Step::Return(host.node));
+            let latest = k.view().number;
+            k.settle_only(|step| !matches!(step, Step::Install(_, view) if *view != latest));
+        }
+        k.come_to_rest();
+        assert_eq!(k.call(newest(&k), Op::Load(ticket)), Err(Reason::Expired));
+    }
+}
+
+#[test]
+fn keepers_that_did_hear_keep_it_open_for_the_tickets_that_they_made() {
+    let (mut k, [o, ..]) = cluster::<7>();
+    let holder = newest(&k);
+    let v = k.put_for(o, holder);
+    expel_owner(&mut k, v);
+    catch_up(&mut k);
+    let ticket = leave_in_ticket(&mut k, holder, v);
+    let [second, _third] = [(); 2].map(|()| expel_owner(&mut k, v));
+    catch_up(&mut k);
+    bring_back(&mut k, o);
+    let loader = newest(&k);
+    assert_eq!(k.call(loader, Op::Load(ticket.clone())), Err(Reason::ValueLost));
+    bring_back(&mut k, second);
+    assert_eq!(k.call(loader, Op::Load(ticket)), Ok(Outcome::Nothing));
+    k.assert_last_holder(loader, v);
+}

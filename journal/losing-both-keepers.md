@@ -100,3 +100,17 @@ The two extra messages also double the states of the model checks in which a hos
 
 The model's oracle now refuses that error once the fetching host has seen the keeper return. Without the rule (`LostTooSoon`), a random walk finds it within 500 steps.
 One trap was new: the making of a ticket can now wait at the owner, so its withdrawal could overtake it, and the ticket would have held its value for good.
+
+## Keepers that never heard of it
+
+With three or four hosts of nine out at once, the audit saw a ticket that had ended raise `ValueLost`, and not `HandleExpired`, long after its keeper was back. That keeper had been silent when its partner died.
+The view had named a third host beside it, which was lost too. The gap waited for somebody who had seen that pair, and nobody had.
+
+| how | why not |
+| --- | --- |
+| Leave it, and say so | It takes three losses, and the value really is gone. We chose this at first. But the error told a user to compute again what they had cancelled, and the group stayed in the view. |
+| Record in the view that new keepers have met, before they make a ticket | Exact, but every failover would cost another view, and making a ticket would wait for the registry. |
+| Let the senior keeper close the gap | Covers one silent newcomer, and not two in a row. |
+| **A host that returns says which view it saw last** | Chosen, and the only one built. Keepers that it never knew itself among made no ticket. It rides on the join, so it needs no message. |
+
+Closing a gap too soon would lose live tickets, which is worse than the error. So one test has the middle keepers make a ticket, and fails if the lineage is simply cleared.

@@ -114,3 +114,6 @@ The view had named a third host beside it, which was lost too. The gap waited fo
 | **A host that returns says which view it saw last** | Chosen, and the only one built. Keepers that it never knew itself among made no ticket. It rides on the join, so it needs no message. |
 
 Closing a gap too soon would lose live tickets, which is worse than the error. So one test has the middle keepers make a ticket, and fails if the lineage is simply cleared.
+
+A second reader of this change found **an older bug that lost data**. A new backup has the inventory before it has the bytes, and brought back only the tickets of the values that it had. If it returned first, it closed the gap.
+The keeper with the bytes was then not believed, and discarded the only copy. That takes three losses, where both oracles stop looking. Such a backup's word no longer closes a gap.

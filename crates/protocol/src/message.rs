@@ -57,7 +57,8 @@ pub enum Message {
     /// It has also come back with all of this group's open tickets. Answered by `TicketsKnown`.
     OfferTickets {
         group: GroupId,
-        keepers_since: u64,
+        /// None if it may not be all of them.
+        keepers_since: Option<u64>,
         tickets: Vec<(Handle, TicketId, Option<Duration>)>,
         /// The containers whose contents had other keepers, and so may have been freed since.
         scattered: BTreeSet<ValueId>,

@@ -93,7 +93,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         },
         Message::Offer(handles.clone()),
         Message::OfferTickets {
-            keepers_since: token,
+            keepers_since: Some(token),
             group,
             tickets: handles.iter().map(|h| (*h, ticket, ttl)).collect(),
             scattered: handles.iter().map(|h| h.value).collect(),

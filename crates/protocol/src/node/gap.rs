@@ -22,9 +22,9 @@ impl Ledger {
     }
 
     /// A keeper has returned with the tickets as they were under the keepers of that view.
-    fn note_return(&mut self, keepers_since: u64) {
+    fn note_return(&mut self, keepers_since: Option<u64>) {
         if let Some(gap) = &mut self.gap {
-            gap.returned_since = gap.returned_since.max(Some(keepers_since));
+            gap.returned_since = gap.returned_since.max(keepers_since);
         }
     }
 
@@ -53,7 +53,7 @@ impl Node {
         &mut self,
         from: NodeId,
         group: GroupId,
-        keepers_since: u64,
+        keepers_since: Option<u64>,
         tickets: Vec<(Handle, TicketId, Option<Duration>)>,
         scattered: &BTreeSet<ValueId>,
     ) {

@@ -204,3 +204,21 @@ fn keepers_that_did_hear_keep_it_open_for_the_tickets_that_they_made() {
     assert_eq!(k.call(loader, Op::Load(ticket)), Ok(Outcome::Nothing));
     k.assert_last_holder(loader, v);
 }
+
+#[test]
+fn a_backup_that_had_yet_to_get_the_bytes_does_not_close_it_without_their_tickets() {
+    let (mut k, [o, ..]) = cluster::<6>();
+    let (v, ticket) = only_in_ticket(&mut k, o);
+    expel_owner(&mut k, v);
+    k.settle_only(|step| !matches!(step, Step::Pull { .. }));
+    let [with_bytes, without] = [(); 2].map(|()| expel_owner(&mut k, v));
+    for keeper in [without, with_bytes] {
+        k.step(Step::Return(keeper.node));
+        let latest = k.view().number;
+        k.settle_only(|step| !matches!(step, Step::Install(_, view) if *view != latest));
+    }
+    k.come_to_rest();
+    let loader = newest(&k);
+    assert_eq!(k.call(loader, Op::Load(ticket)), Ok(Outcome::Nothing));
+    k.assert_last_holder(loader, v);
+}

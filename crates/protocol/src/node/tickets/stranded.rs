@@ -12,8 +12,9 @@ use crate::{GroupId, Handle, Message, TicketId, Time, ValueId, node::Node};
 /// All the open tickets of one group, as a keeper had them when it was expelled.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct StrandedTickets {
-    /// The group's `keepers_since` then, which tells the owner how recent these are.
-    keepers_since: u64,
+    /// The group's `keepers_since` then, which tells the owner how recent these are. None if some
+    /// were left out with bytes that this node had yet to get, so that another keeper is awaited.
+    keepers_since: Option<u64>,
     tickets: Vec<(Handle, TicketId, Deadline)>,
     /// The containers among them whose contents had other keepers, who may have freed them since.
     scattered: BTreeSet<ValueId>,
@@ -43,7 +44,9 @@ impl Node {
                 let (handle, record) = (self.copies[&value].handle, &ledger.records[&value]);
                 tickets.extend(record.tickets.iter().map(|(id, t)| (handle, *id, t.deadline)));
             }
-            let keepers_since = self.view.groups[group].keepers_since;
+            let all: usize = ledger.records.values().map(|record| record.tickets.len()).sum();
+            let keepers_since =
+                (tickets.len() == all).then_some(self.view.groups[group].keepers_since);
             let values = tickets.iter().map(|(handle, ..)| handle.value);
             let scattered = values.filter(|value| self.is_scattered(*value)).collect();
             groups.insert(*group, StrandedTickets { keepers_since, tickets, scattered });

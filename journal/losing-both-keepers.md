@@ -116,4 +116,5 @@ The view had named a third host beside it, which was lost too. The gap waited fo
 Closing a gap too soon would lose live tickets, which is worse than the error. So one test has the middle keepers make a ticket, and fails if the lineage is simply cleared.
 
 A second reader of this change found **an older bug that lost data**. A new backup has the inventory before it has the bytes, and brought back only the tickets of the values that it had. If it returned first, it closed the gap.
-The keeper with the bytes was then not believed, and discarded the only copy. That takes three losses, where both oracles stop looking. Such a backup's word no longer closes a gap.
+The keeper with the bytes was then not believed, and discarded the only copy. That takes three losses, where both oracles stop looking. The first fix kept such a backup from closing the gap. The next reader showed that this missed a backup with a container
+and not its contents, and left gaps open for good. Now it brings back those tickets too, and only half a nest keeps the gap open. Each reading of this code has found a case with one loss more, and we expect that others remain.

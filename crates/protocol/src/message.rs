@@ -57,7 +57,7 @@ pub enum Message {
     /// It has also come back with all of this group's open tickets. Answered by `TicketsKnown`.
     OfferTickets {
         group: GroupId,
-        /// None if it may not be all of them.
+        /// None if this offer must not close a gap.
         keepers_since: Option<u64>,
         tickets: Vec<(Handle, TicketId, Option<Duration>)>,
         /// The containers whose contents had other keepers, and so may have been freed since.

@@ -169,6 +169,20 @@ fn expel_owner(k: &mut Cluster, v: Handle) -> WorkerId {
     owner
 }
 
+/// Those that are still away learn nothing meanwhile: they see no view, and get no bytes.
+fn return_in_turn(k: &mut Cluster, hosts: impl IntoIterator<Item = WorkerId>) {
+    for host in hosts {
+        k.step(Step::Return(host.node));
+        let latest = k.view().clone();
+        k.settle_only(|step| match step {
+            Step::Install(_, view) => *view == latest.number,
+            Step::Pull { node, .. } => latest.members.contains_key(node),
+            _ => true,
+        });
+    }
+    k.come_to_rest();
+}
+
 #[test]
 fn keepers_that_never_heard_of_being_named_do_not_keep_a_gap_open() {
     for (losses, last_returns_first) in [(3, false), (4, false), (4, true), (5, true)] {
@@ -177,12 +191,7 @@ fn keepers_that_never_heard_of_being_named_do_not_keep_a_gap_open() {
         k.call(o, Op::Cancel(ticket.clone())).unwrap();
         let mut lost: Vec<WorkerId> = (0..losses).map(|_| expel_owner(&mut k, v)).collect();
         last_returns_first.then(|| lost.reverse());
-        for host in lost.into_iter().filter(|host| *host != o) {
-            k.step(Step::Return(host.node));
-            let latest = k.view().number;
-            k.settle_only(|step| !matches!(step, Step::Install(_, view) if *view != latest));
-        }
-        k.come_to_rest();
+        return_in_turn(&mut k, lost.into_iter().filter(|host| *host != o));
         assert_eq!(k.call(newest(&k), Op::Load(ticket)), Err(Reason::Expired));
     }
 }
@@ -212,13 +221,43 @@ fn a_backup_that_had_yet_to_get_the_bytes_does_not_close_it_without_their_ticket
     expel_owner(&mut k, v);
     k.settle_only(|step| !matches!(step, Step::Pull { .. }));
     let [with_bytes, without] = [(); 2].map(|()| expel_owner(&mut k, v));
-    for keeper in [without, with_bytes] {
-        k.step(Step::Return(keeper.node));
-        let latest = k.view().number;
-        k.settle_only(|step| !matches!(step, Step::Install(_, view) if *view != latest));
-    }
-    k.come_to_rest();
+    return_in_turn(&mut k, [without, with_bytes]);
     let loader = newest(&k);
     assert_eq!(k.call(loader, Op::Load(ticket)), Ok(Outcome::Nothing));
     k.assert_last_holder(loader, v);
+}
+
+#[test]
+fn nor_one_that_had_a_container_and_not_yet_its_contents() {
+    let mut k = Cluster::lean(2, &[[1, 2]], Settings::default());
+    let [o, b] = k.workers();
+    let (outer, inner) = nest(&mut k, o, o);
+    let ticket = leave_in_ticket(&mut k, o, outer);
+    let without = join(&mut k);
+    k.expel(o);
+    k.settle_only(|step| !matches!(step, Step::Pull { value, .. } if *value == inner.value));
+    join(&mut k);
+    [b, without].into_iter().for_each(|keeper| k.expel(keeper));
+    return_in_turn(&mut k, [without, b]);
+    let loader = newest(&k);
+    assert_eq!(k.call(loader, Op::Load(ticket)), Ok(Outcome::Nothing));
+    assert_whole(&mut k, loader, &[outer, inner]);
+}
+
+#[test]
+fn a_ticket_that_only_a_backup_without_the_bytes_knows_holds_them_when_they_return() {
+    let (mut k, [o, ..]) = cluster::<6>();
+    let holder = newest(&k);
+    let v = k.put_for(o, holder);
+    expel_owner(&mut k, v);
+    let all_but_pulls = |step: &Step| !matches!(step, Step::Pull { .. });
+    k.settle_only(all_but_pulls);
+    let ticket = k.ticket(holder, TicketKind::Open, v);
+    k.begin(holder, Op::Issue(ticket.clone(), None));
+    k.settle_only(all_but_pulls);
+    k.drop(holder, v);
+    let [_dead, without] = [(); 2].map(|()| expel_owner(&mut k, v));
+    return_in_turn(&mut k, [without, o]);
+    assert_eq!(k.call(holder, Op::Load(ticket)), Ok(Outcome::Nothing));
+    k.assert_last_holder(holder, v);
 }

@@ -12,8 +12,8 @@ use crate::{GroupId, Handle, Message, TicketId, Time, ValueId, node::Node};
 /// All the open tickets of one group, as a keeper had them when it was expelled.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct StrandedTickets {
-    /// The group's `keepers_since` then, which tells the owner how recent these are. None if some
-    /// were left out with bytes that this node had yet to get, so that another keeper is awaited.
+    /// The group's `keepers_since` then, which tells the owner how recent these are. None if
+    /// this node had only part of a nest. Its ticket may then be refused, and another keeper's is awaited.
     keepers_since: Option<u64>,
     tickets: Vec<(Handle, TicketId, Deadline)>,
     /// The containers among them whose contents had other keepers, who may have freed them since.
@@ -39,16 +39,17 @@ impl Node {
     pub(in crate::node) fn tickets_to_strand(&self) -> Vec<(GroupId, StrandedTickets)> {
         let mut groups = self.stranded_tickets.clone();
         for (group, ledger) in self.ledgers.iter().filter(|(_, l)| l.knows_every_ticket()) {
+            // A new backup knows the tickets of values that it is still pulling.
+            let is_kept = |value| self.copies.get(&value).is_some_and(|copy| copy.kept);
             let mut tickets = Vec::new();
-            for value in ledger.records.keys_where(|value, _| self.keeps(value)) {
+            for value in ledger.records.keys_where(|value, _| is_kept(value)) {
                 let (handle, record) = (self.copies[&value].handle, &ledger.records[&value]);
                 tickets.extend(record.tickets.iter().map(|(id, t)| (handle, *id, t.deadline)));
             }
-            let all: usize = ledger.records.values().map(|record| record.tickets.len()).sum();
-            let keepers_since =
-                (tickets.len() == all).then_some(self.view.groups[group].keepers_since);
-            let values = tickets.iter().map(|(handle, ..)| handle.value);
-            let scattered = values.filter(|value| self.is_scattered(*value)).collect();
+            let containers = tickets.iter().filter(|(h, ..)| h.nested).map(|(h, ..)| h.value);
+            let scattered: BTreeSet<_> = containers.filter(|v| self.is_scattered(*v)).collect();
+            let is_conclusive = !scattered.iter().any(|value| self.has_yet_to_get_all_of(*value));
+            let keepers_since = is_conclusive.then_some(self.view.groups[group].keepers_since);
             groups.insert(*group, StrandedTickets { keepers_since, tickets, scattered });
         }
         groups.into_iter().collect()
@@ -70,6 +71,20 @@ impl Node {
         if let Some(stranded) = self.stranded_tickets.get_mut(&value.group()) {
             stranded.tickets.retain(|(handle, ..)| handle.value != value);
         }
+    }
+
+    /// Whether this node is a keeper of the container, or of anything inside it, without having that.
+    fn has_yet_to_get_all_of(&self, container: ValueId) -> bool {
+        let (mut unopened, mut seen) = (vec![container], BTreeSet::new());
+        while let Some(value) = unopened.pop() {
+            if self.keeps(value) {
+                let inner = self.copies[&value].inner.iter().flatten().map(|handle| handle.value);
+                unopened.extend(inner.filter(|value| seen.insert(*value)));
+            } else if self.ledgers.contains_key(&value.group()) {
+                return true;
+            }
+        }
+        false
     }
 
     /// Whether anything inside a kept value, at any depth, has keepers other than the value's own.

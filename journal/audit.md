@@ -4,14 +4,12 @@ Seven auditors, one after the other, wrote none of Moorings. They worked from th
 and only the sixth read any of the code: one fix. The method was to list each promise, find what checks it, and probe the rest with real processes and,
 unless we say otherwise, the real limits of 30 s and 15 s.
 
-**On `d6a9e72`, which has the last fix:**
-
-| run | verdict |
-| --- | --- |
-| [30 minutes near the full load](#the-30-minutes), on one machine | Clean. |
-| [12 minutes near the full load on 60 separate machines](#sixty-machines), with a three-member etcd | Clean. |
-| [Three series of faults at once](#three-series-of-faults-at-once), with the seed that had been red | Clean. |
-| The same with a harsher mix, in which up to five hosts of nine are lost in about a minute | **Broken in two runs of four**: a ticket that had ended [said `ValueLost`](#verdicts-of-broken-that-stand), and not `HandleExpired`. |
+| run | commit | verdict |
+| --- | --- | --- |
+| [12 minutes near the full load on 60 separate machines](#sixty-machines), with a three-member etcd | `afe53c6`, which has the last fix | Clean. |
+| [Three series of faults at once](#three-series-of-faults-at-once), with the seed that had been red | `afe53c6` | Clean. |
+| The same with a harsher mix, in which up to five hosts of nine are lost in about a minute | `afe53c6` | **[Broken in two runs of eight](#verdicts-of-broken-that-stand)**, both within the documented limits: two loads timed out, and a spent ticket held its value again. |
+| [30 minutes near the full load](#the-30-minutes), on one machine | `d6a9e72` | Clean. **It was not repeated** after the last fixes, which concern tickets after three losses. |
 
 None of these saw a wrong byte. Every round of checking has found a bug that the one before had missed, and [some things remain unchecked](#what-remains-unchecked).
 
@@ -32,7 +30,7 @@ tests in `tests/test_audit*.py`, none of which is expected to fail. Other names 
 | A small cluster may grow and be drained | Probes: two hosts and one or two joiners, with nests in open tickets; a drain that lacks a host, or room. |
 | Both copies lost is an error, and no hang | The check: `lose-two`. Probe: every way to fetch or load, with no timeout. |
 | A value is back once either expelled host is, with its contents and open tickets | The check: `isolate-two`. Probes: owner or backup returns; a worker or only a pickle holds it, or its container. |
-| `ValueLost` means that no member has a copy | Probe: one keeper is back before the other is expelled. Three series, and random stories. |
+| `ValueLost` means that no member has a copy | Probes: one keeper is back before the other is expelled; ended tickets after three losses. Three series, and random stories. |
 | **2. The bytes that were written, or an error** | The check compares every word, also under `corrupt`. `test_values`. |
 | Values of 2 GB too | [By hand](#probes-made-by-hand), and [in streams](#streams-and-large-values) under load and faults. `test_scale`. |
 | C and Fortran too | Probe: both stream values and tickets on four hosts, while one is cut off three times and then killed. By hand: pauses. |
@@ -100,7 +98,8 @@ tests in `tests/test_audit*.py`, none of which is expected to fail. Other names 
 | [three series](#three-series-of-faults-at-once) | A host that was already silent became a new backup. Loads waited for it, and values had one copy until it was expelled. | `7438eb4` |
 | three series | `ValueLost`, for 0.6 s, of a value that a returned host had had for 19 s. | `6f8a8dc` |
 | three series, a probe | With no timeout, `cancel` and an addressed `dumps` never gave up on a silent host, and a load could overrun. | `dc18a79` |
-| three series | After three losses, [an ended ticket says `ValueLost`](#verdicts-of-broken-that-stand) although a keeper is back. | none |
+| three series | After three losses, an ended ticket said `ValueLost`, and not `HandleExpired`, although a keeper was back. | `4897b42` |
+| reading that fix | **Lost data** after three losses: [a new backup that lacked the bytes returned first](losing-both-keepers.md#keepers-that-never-heard-of-it). | `2a98439`, `afe53c6` |
 | random stories | `moorings ls` omits the open ticket of a lost container, which still holds the contents. | none: [documented](../docs/limits.md#memory) |
 | the check | Nothing: the judge was wrong about 69 late frees and an early expiry on separate machines, about contents that waited for a backup which their put had gone round, about a load whose node died, and about a slow listing. | `1330123`, `b7bdb08`, `c622749`, `acd5be4`, `8cd81be`, [all reviewed](test-changes.md) |
 
@@ -159,9 +158,9 @@ The 20 `ValueLost` on `1ced004`, the 307 on `30f5ce4` and the 15 on `3b8653e` we
 
 ### Sixty machines
 
-On `d6a9e72`, 60 machines of two cores were offered the load of the 30 minutes for 720 s, with seed 60417, and [every promise held](../bench/results/machines/check-60-machines-verdict.txt).
-There were 683,419 puts, 153 million messages and 191 expulsions. The median second had 2.93 million handles and 179,386 forwards, which is 90% of what was offered.
-Besides the workers' own faults, they met [these](../bench/results/machines/check-60-machines-faults.toml):
+On `afe53c6`, 60 machines of two cores were offered the load of the 30 minutes for 720 s, with seed 60417, and [every promise held](../bench/results/machines/afe53c6-check-60-verdict.txt).
+There were 684,744 puts, 154 million messages and 191 expulsions. The median second had 2.94 million handles and 180,018 forwards, which is 90% of what was offered.
+The same run on `d6a9e72`, on other machines, [was clean too](../bench/results/machines/d6a9e72-check-60-verdict.txt). Besides the workers' own faults, they met [these](../bench/results/machines/afe53c6-check-60-faults.toml):
 
 | fault | how long |
 | --- | --- |
@@ -173,8 +172,8 @@ Besides the workers' own faults, they met [these](../bench/results/machines/chec
 | etcd's leader killed; power lost on all three members | 11 s; 43 s |
 | one drained, and stopped as another is killed | 8 s |
 
-We matched the errors to the faults without the judge too. No put or connect failed on a healthy host. All 1,166 `ValueLost` came while the two or the six were expelled and not yet back.
-Their values had been put on those hosts, but for 24 errors about values of the drained one. Healthy hosts had 233 fetches time out: 217 earlier in those two cuts, and 16 of the dead machine's values while the four were cut off.
+We matched the errors to the faults without the judge too. No put or connect failed on a healthy host. All 1,063 `ValueLost` were of values put on the two or the six, from their expulsion until their return.
+Healthy hosts had 242 fetches time out: 227 earlier in those two cuts, and 15 of values put on one of the four, while they were cut off just after another machine's death.
 
 ### Separate machines, and the simulator
 
@@ -203,7 +202,7 @@ But for one row, the table is for `cd2211b`. All of those but the last had run o
 | Streams of 256 KiB to 4 MiB, once in stores that fill | 66,174 puts, 94 GB, 88 faults | Clean. In full stores, puts on healthy hosts waited up to 3.2 s, and 4.6 s in the earlier run. |
 | Streams with three threads each way, drafts and forked children | 7,983 puts, 57 faults | Clean. |
 | Values of 8 MiB to 1,000 MiB beside streams | 273 GB, 80 faults | Clean. No put or fetch failed without a fault of its own worker or host. Of the others, the longest took 3.3 s, and 4.1 s in the earlier run. |
-| Values of 1 to 2 GiB beside streams, [on `0e53777` and `b552ade`](../bench/results/machines/d6a9e72-probes.txt) | 160 such values, 159 faults | Clean. No put or fetch failed without a fault of its own worker or host. Of the others, the longest took 7.3 s, through a proxy. |
+| Values of 1 to 2 GiB beside streams, [on `0e53777` and `b552ade`](../bench/results/machines/afe53c6-probes.txt) | 160 such values, 159 faults | Clean. No put or fetch failed without a fault of its own worker or host. Of the others, the longest took 7.3 s, through a proxy. |
 | Streams, with faults on three hosts of seven at once | 24,277 puts, 144 faults | Clean. Five fetches raised `ValueLost`, each after two losses close together. |
 | A worker frozen at random in up to four kinds of call, expelled, and resumed in a full store | 36 stories | All raised `Expelled`, and no byte was wrong. While it was frozen, its host kept no more than its arrays could be. |
 | `moorings cancel` while one or two hosts fail over | 32 stories, 670 cancels | None of the 476 that it confirmed came back, and every ticket that was left alone loaded. It could not confirm 194, of which 2 had to be repeated. |
@@ -229,21 +228,24 @@ The first red run's options had not been kept, so we found them again from its c
 | `a924085`, with both mended | 61 to 64, 81 to 84 | Clean. |
 | the same, harsher | 91 to 94 | **91 to 93 broken.** Two loads with no timeout took 56 and 58 s, as two hosts were silent in turn. An ended ticket said `ValueLost`. And [the judge misdated a listing](test-changes.md#a-listing-that-took-a-second). |
 | `d6a9e72`, where such loads give up | 51, 52 | Clean. |
-| the same, harsher | 91 to 94 | **92 and 93 broken**, by four loads each. |
+| the same, harsher | 91 to 94 | **92 and 93 broken**: [ended tickets said `ValueLost`](losing-both-keepers.md#keepers-that-never-heard-of-it) for up to 96 s after a keeper's return. |
+| `afe53c6`, with that mended | 51, 52 | Clean. |
+| the same, harsher | 91 to 98 | **91 and 93 broken**, as below. |
 
-All from `b552ade` on ran on machines of 8 cores, beside other probes. Seed 52 was kept to six of them, as when it was red. [The verdicts](../bench/results/machines/d6a9e72-probes.txt) are kept.
+All from `b552ade` on ran on machines of 8 cores, beside other probes. Seed 52 was kept to six of them, as when it was red. [The verdicts](../bench/results/machines/afe53c6-probes.txt) are kept.
 
-The two fixes were also attacked with 712 random stories on 4 to 7 nodes, 192 of them on `d6a9e72`. One or two hosts are frozen as another is lost, and most wake at about the moment when they would be passed over,
+The first two fixes were also attacked with 904 random stories on 4 to 7 nodes, 192 of them on `afe53c6`. One or two hosts are frozen as another is lost, and most wake at about the moment when they would be passed over,
 while puts go on and tickets end. Then a host is killed or drained, or two are expelled and return, or one returns before the other is expelled. Every value and live ticket that the promises cover had to be right, and the store had to empty.
 None failed. An earlier version had forgotten to cancel the tickets of lost containers, and so found that `moorings ls` omits them. Before the second fix, six of the eight stories in which one keeper returns first, and stays, did.
 
 #### Verdicts of broken, that stand
 
-All eight loads were of three open tickets that had been cancelled or had expired. They raised `ValueLost`, for up to 96 s after a keeper had returned, where `HandleExpired` was due.
-Each time one keeper had died while the other and a third host were cut off. We staged that on six nodes, and it happens for about one choice of the third host in four, presumably the one that is named as new backup. It does not happen without a third.
+We changed neither the system nor the judge for these.
 
-Nothing stayed in memory, and live tickets of plain values all loaded. Some of containers did not, as [promise 1](../docs/promises.md#1-a-saved-value-survives-the-loss-of-its-owner-or-its-backup) allows after a third loss.
-But the documents had said that this error ends when a keeper returns. We corrected [them](../docs/protocol.md#what-is-not-promised), and changed neither the system nor the judge.
+- **Seed 91: two loads of ended tickets timed out**, and raised `HandleExpired` at the next try. Each value had failed over, and the record shows that its two new keepers were cut off from each other throughout the wait.
+  [A ticket may wait for that](../docs/limits.md#waiting). The judge looks for silence only from the caller's host and the first owner's, so it found no cause.
+- **Seed 93: a value that had been freed was listed again.** Its owner was cut off and expelled, and its ticket was then spent. The other keeper and a third host were killed just before the owner returned with that ticket.
+  The value then stayed until its new keepers were cut off too, 19 s later. This is [a known miss of promise 5](../docs/promises.md#5-memory-comes-back-within-15-s-of-the-last-drop-or-expulsion) after three losses, here seen on real nodes.
 
 ### Small clusters, at random
 
@@ -298,8 +300,9 @@ One was left: `numpy.asarray(handle)`, with `fetch` forgotten, gives an array of
 
 - **On separate machines:** a small MTU, lost packets, and values over 100 MB under faults. The run on 60 had no destroyed machine, clock jump or flipped bit.
 - **Values over 1 GB under load and faults** were not repeated on the last commit. The suite and the check stop at 32 MB under load.
-- **Three or more host faults that overlap.** Real nodes have had about three hours of them, nearly all at a small load, and [not all runs are clean](#verdicts-of-broken-that-stand). Nearly every
+- **Three or more host faults that overlap.** Real nodes have had about four hours of them, nearly all at a small load, and [not all runs are clean](#verdicts-of-broken-that-stand). Nearly every
   campaign found a new way to fail among nests, open tickets and two or more losses, so there may well be more.
+- **The last fix for lost data** has its own tests. No probe from outside was aimed at it.
 - **C and Fortran** when both of a value's hosts are lost, and their open tickets under faults.
 - **The judge is lenient in known places.** Any silent host excuses the wait of a container's open ticket, and the late free of a value that was relayed, in the crowd, never listed, or on a host that had had a fault.
   [The promises](../docs/promises.md#what-the-check-cant-see) say what else it can't see.

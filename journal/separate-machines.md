@@ -14,7 +14,7 @@ Each machine has two cores and carries a sixtieth of the full load.
 | its 1 MB exchange, p99 | 59.2 ms: 1.13 × the loaded floor, and 1.78 × the idle one | 2 × loaded, 3 × idle |
 | its node memory | 102 bytes a handle at the end; **2.3 more than at minute 10, so not quite flat** | 128, and flat |
 | its node CPU; last drop to free at p99 | 0.164 of a core; 0.80 s | 0.2; 2 s |
-| [faults on 60 machines](audit.md#sixty-machines), at that load, once on `d6a9e72` | every promise held | all |
+| [faults on 60 machines](audit.md#sixty-machines), at that load, on `d6a9e72` and `afe53c6` | every promise held | all |
 | [faults](#faults) on 8 machines, at that load | every promise held; two runs before, `3b8653e` **freed five values late** | all |
 | [a machine lost at peak](#losing-a-machine-at-peak), of 24, once | the worst surviving wait was 419 ms | 1 s |
 | [256 MB to 23 machines](#large-values-on-24-machines) | 1.43, 1.28, 1.15 × one transfer | 3 × |

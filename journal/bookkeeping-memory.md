@@ -163,8 +163,8 @@ Three shorter runs paused a random node every 10 s, for 0.15 s at the median and
 | glibc, as it was | 10 to 17 | 42 | not counted |
 | jemalloc: no caches; small ones; **and a thread that purges** | | 18; 62; 18 | not counted |
 
-**With pauses, jemalloc's nodes grow too**, and these runs are too short to rank the kinds. The three that were paused for 2 s were still 110 to 190 KB larger at the end. Where it was counted, the gain was live:
-our own tables shrink only at a quarter or an eighth full, so they keep the room of their worst stall. We left that, since it is bounded by those ratios.
+**With pauses, jemalloc's nodes grow too**, and these runs are too short to rank the kinds. Three that were paused for 2 s were still 110 to 190 KB larger at the end. Where it was counted, the gain was live.
+We infer that it is our own tables, which shrink only at a quarter or an eighth full, and so keep the room of their worst stall. Shrinking them on a timer was not tried.
 
 The third row of that table would have been a change of two lines. We chose jemalloc (`049de1b`), because its overhead was level in every run that counted it, while nearly the same glibc settings crept in the long one.
 It also let us delete the restart, the padding allocator and the trimming, which `a924085` still has. The thread that purges is for a node that falls idle: after 20,000 values were dropped, it had given back 16 MB within 2 s, and took 16 s without.
@@ -174,7 +174,7 @@ It also let us delete the restart, the padding allocator and the trimming, which
 | one machine, the median of five | 1.58 | 1.68 | 1.69 | 1.63 |
 | another, which doubled its speed midway: first two runs; last two | 1.94; 3.29 | 2.01; 3.77 | 2.10; 3.77 | 2.06; 3.32 |
 
-It costs about 380 KB more in a node at rest. **The figure for each handle counts growth since rest, so it does not see that**; the totals are given beside it. It also adds a C library to the build, which fixes the page size when it is compiled.
+[The hour with it](separate-machines.md#is-the-memory-flat) gained 0.7 bytes a handle from minute 10 on, in place of 2.3. It costs about 0.4 MB more in a node at rest. **The figure for each handle counts growth since rest, so it does not see that**; the totals are given beside it. It also adds a C library to the build, which fixes the page size when it is compiled.
 
 Wrong guesses:
 

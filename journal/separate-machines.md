@@ -5,15 +5,15 @@ runs take that away. Every figure here is in [`bench/results/machines`](../bench
 
 ## The latest results
 
-The fault check ran on `cd2211b`, the hour on `b112802`, and the rest on `1ced004`.
+The fault check ran on `cd2211b`, the hour on `d6a9e72`, and the rest on `1ced004`.
 Each machine has two cores and carries a sixtieth of the full load.
 
 | | result | target |
 | --- | --- | --- |
-| [an hour on 60 machines](#one-hour-at-full-load), once | 199,647 handoffs a second, no error, memory gate passed | 200,000, to within 1% |
-| its 1 MB exchange, p99 | 59.2 ms: 1.13 × the loaded floor, and 1.78 × the idle one | 2 × loaded, 3 × idle |
-| its node memory | 102 bytes a handle at the end; **2.3 more than at minute 10, so not quite flat** | 128, and flat |
-| its node CPU; last drop to free at p99 | 0.164 of a core; 0.80 s | 0.2; 2 s |
+| [an hour on 60 machines](#one-hour-at-full-load), once | 199,698 handoffs a second, no error, memory gate passed | 200,000, to within 1% |
+| its 1 MB exchange, p99 | 49.5 ms: 1.32 × the loaded floor, and 1.62 × the idle one | 2 × loaded, 3 × idle |
+| its node memory | 97.8 bytes a handle at the end; **0.7 more than at minute 10** | 128, and flat |
+| its node CPU; last drop to free at p99 | 0.166 of a core; 0.81 s | 0.2; 2 s |
 | [faults on 60 machines](audit.md#sixty-machines), at that load, on `d6a9e72` and `afe53c6` | every promise held | all |
 | [faults](#faults) on 8 machines, at that load | every promise held; two runs before, `3b8653e` **freed five values late** | all |
 | [a machine lost at peak](#losing-a-machine-at-peak), of 24, once | the worst surviving wait was 419 ms | 1 s |
@@ -39,8 +39,21 @@ The hour, the fault check and the shorter runs went on side by side, each with m
 
 ## One hour at full load
 
-`moorings bench counts --duration 3600 --sample-every 60`: 1,000 workers on 60 machines, with 3 million handles. It ran once on each of four commits, on
-different machines. All held the rate, had no error and no unfinished exchange, and passed the memory gate. Nobody was expelled, and no node logged a warning in the last three.
+`moorings bench counts --duration 3600 --sample-every 60`: 1,000 workers on 60 machines, with 3 million handles. It ran once on each of five commits, on
+different machines. All held the rate, had no error and no unfinished exchange, and passed the memory gate. Nobody was expelled, and no node logged a warning in the last four.
+
+| 1 MB on `d6a9e72`, in ms | p50 | p99 | p99.9 | maximum |
+| --- | --- | --- | --- | --- |
+| direct (144,000) | 19.4 | 49.5 | 91 | 317 |
+| its floor, under load | 16.5 | 37.5 | 58 | 241 |
+| its floor, idle (1,200) | 15.2 | 30.6 | 48 | 57 |
+| over three relays (144,000) | 26.5 | 58.6 | 103 | 552 |
+| its floor, under load | 19.8 | 42.1 | 65 | 324 |
+
+The raw link had a round trip of 1.2 ms before and 1.6 after, and one stream carried 180 MB/s (90 to 247). The median machine had 1.1% of its time stolen, and the worst 7%.
+**The ratio to the loaded floor is worse than in the two hours before**, at 1.32 against 1.13 and 0.99. Minute by minute it was 1.1 to **2.3**. Our p99 followed the stolen time (a correlation of 0.8) more than
+the floor's p99 (0.35), perhaps as the floor does not use every machine. No older build ran here. The fault check on 60 other machines ran beside part of the hour.
+The later changes of the code, up to `afe53c6`, concern lost keepers, and have not run for an hour.
 
 | 1 MB on `b112802`, in ms | p50 | p99 | p99.9 | maximum |
 | --- | --- | --- | --- | --- |
@@ -80,6 +93,7 @@ and one machine had 21% of its time stolen, against 2.7% for the median.
 
 | | cores a node | the busiest | messages and bytes a handoff | last drop to free: p99 | worst |
 | --- | --- | --- | --- | --- | --- |
+| `d6a9e72` | 0.166 | 0.27 | 0.078 and 14 | 0.81 s | 1.1 s |
 | `b112802` | 0.164 | 0.24 | 0.078 and 14 | 0.80 s | 1.4 s |
 | `535651b` | 0.122 | 0.18 | 0.078 and 14 | 0.83 s | 1.5 s |
 | `1ced004` | 0.166 | 0.28 | 0.078 and 14 | 1.25 s | 6.5 s |
@@ -100,6 +114,9 @@ So the worst stalls were the machines', and the tail is no longer than that of p
 
 | all 60 nodes, at minute | 1 | 5 | 10 | 20 | 30 | 40 | 50 | 60 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `d6a9e72`: bytes a handle | 95.4 | 96.6 | 97.1 | 97.5 | 97.8 | 97.6 | 97.8 | 97.8 |
+| private memory, MB | 393 | 396 | 398 | 399 | 400 | 399 | 399 | 399 |
+| stores, MB | 11,952 | 11,902 | 12,238 | 12,063 | 12,081 | 12,091 | 11,790 | 12,019 |
 | `b112802`: bytes a handle | 96.9 | 98.8 | 99.5 | 100.5 | 101.0 | 101.4 | 101.9 | 101.8 |
 | private memory, MB | 371 | 376 | 378 | 381 | 383 | 383 | 385 | 385 |
 | stores, MB | 11,826 | 11,970 | 12,364 | 11,831 | 11,952 | 11,915 | 12,397 | 12,273 |
@@ -110,15 +127,19 @@ So the worst stalls were the machines', and the tail is no longer than that of p
 | private memory, MB | 410 | 428 | 438 | 446 | 452 | 457 | 461 | 462 |
 | `5da8105`: private memory, MB | 777 | 821 | 851 | 857 | 865 | 868 | 870 | 873 |
 
-The stores are flat. **Private memory is much nearer to flat, but is not.** Between minutes 10 and 60 the median node gained 116 KB, against 250 KB on `535651b` and 400 KB on `1ced004`.
-Single nodes ranged from losing 428 KB to gaining 423.
+![The nodes' memory in each of four hour-long runs](../bench/results/machines/memory.png)
 
-We had first blamed [the pools of connections](bugs.md#pools-of-connections-only-ever-grew). Those are flat since `535651b`, at 239 or 240 open files a node, and were the lesser part.
+The stores are flat. **On `d6a9e72`, private memory is flat to within 1% from minute 10, but a small rise can still be measured.** The median node gained 30 KB between minutes 10 and 60, against 116 KB on `b112802`,
+250 on `535651b` and 400 on `1ced004`. Single nodes ranged from losing 64 KB to gaining 209.
+
+One sample is good to about 0.2 bytes a handle, so the table hides the trend. The means of each ten minutes were 96.7, 97.4, 97.6, 97.7, 97.8 and 97.85, and a line through the last half hour rises 0.5 bytes an hour, against 1.7 on `b112802`.
+If that went on, it would pass 128 bytes in two and a half days. It was still slowing: by the probe's samples of every second, the mean node gained 5 KB in the last 25 minutes, after 37 in the 25 before. We have not run for longer than an hour.
+
+**The lower figure for each handle is no saving.** It counts growth since rest, and the 60 nodes at rest now take 120 MB in place of 94. In all, they ended 4% larger than on `b112802`.
+
+We had first blamed [the pools of connections](bugs.md#pools-of-connections-only-ever-grew). Those are flat since `535651b`, at 237 to 240 open files a node, and were the lesser part.
 [A profile](bookkeeping-memory.md#why-it-still-crept) then found no leak, but the allocator's caches, tables that doubled late, and queues that stalls had swollen. `b112802` has the cures for those.
-We take what remains for the heap's high-water mark, as in that profile, but the hour itself was not profiled.
-
-The rise was 1.0, 0.5, 0.4, 0.5 and −0.1 bytes a handle in each ten minutes, where one sample is good to about 0.2. So the last ten minutes don't show that it has stopped.
-At the rate of the last half hour it would pass 128 bytes after about 17 hours, against four for `535651b` at its last rate. We have not run for longer than one.
+Most of what was left was [free space that glibc kept](bookkeeping-memory.md#leaving-glibc), so `d6a9e72` uses jemalloc. We take the rest for the room that tables keep after their worst moment, as in the shorter runs, but the hour itself was not profiled.
 
 `5da8105` ended at 261 bytes a handle, which is why the holder tables were [made denser](bookkeeping-memory.md). The first step, `6ad4143`, ran the same
 load for 90 s and had 138 bytes. Its direct p50 and p99 were 23.5 and 51.6 ms, beside a floor of 19.5 and 66.4. It cost more elsewhere:

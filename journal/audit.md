@@ -313,7 +313,7 @@ These are known to fall short of a promise or a target, and are documented and n
 - The [rare cases](../docs/protocol.md#what-is-not-promised) after both keepers are lost. Most need a third loss, but not all.
 - A put of 1 GB or more that loses its backup [takes over 1 s](long-puts.md), since it sends the whole value again.
 - Where nodes share a machine, a freed value [can stay](../docs/limits.md#memory) while the kernel has a packet of it.
-- A node's memory for each handle is within its target, but still [not flat over an hour](../docs/performance.md).
+- A node's memory for each handle is within its target, and [flat over an hour only to within 1%](../docs/performance.md).
 - Ids after a restored registry are unlikely to recur, and not certain not to.
 
 Two events were never explained for certain. `test_every_promise_holds[two-at-once]` once saw a late free on `ec0b311`, before the witness was mended, and its

@@ -9,7 +9,7 @@ unless we say otherwise, the real limits of 30 s and 15 s.
 | [12 minutes near the full load on 60 separate machines](#sixty-machines), with a three-member etcd | `afe53c6`, which has the last fix | Clean. |
 | [Three series of faults at once](#three-series-of-faults-at-once), with the seed that had been red | `afe53c6` | Clean. |
 | The same with a harsher mix, in which up to five hosts of nine are lost in about a minute | `afe53c6` | **[Broken in two runs of eight](#verdicts-of-broken-that-stand)**, both within the documented limits: two loads timed out, and a spent ticket held its value again. |
-| [30 minutes near the full load](#the-30-minutes), on one machine | `d6a9e72` | Clean. **It was not repeated** after the last fixes, which concern tickets after three losses. |
+| [30 minutes near the full load](#the-30-minutes), on one machine | `d6a9e72` | Clean. **Only 5 minutes were repeated**, also clean, after the last fixes, which concern tickets after three losses. |
 
 None of these saw a wrong byte. Every round of checking has found a bug that the one before had missed, and [some things remain unchecked](#what-remains-unchecked).
 
@@ -125,6 +125,7 @@ moorings check --seed 1 --hosts 60 --workers 1000 --seconds 1800 --puts 460 --ha
 | `cd2211b`, with `--seed 2718` | 373 million | 2.96 million | 1.64 million | 183,092 | **[promise 5 broken once](../bench/results/one-machine/cd2211b-check-verdict.txt)**; the same record is clean by the judge of `acd5be4` |
 | `cc93c54`, for only 5 minutes, with `--seed 77413` | 63 million | 2.96 million | 294,957 | 182,961 | [clean](../bench/results/one-machine/cc93c54-check-verdict.txt) |
 | `d6a9e72`, with `--seed 50917` | 373 million | 2.98 million | 1.65 million | 183,500 | [clean](../bench/results/one-machine/d6a9e72-check-verdict.txt) |
+| `afe53c6`, for only 5 minutes, with `--seed 61043` | 59 million | 2.70 million | 284,147 | 171,560 | [clean](../bench/results/one-machine/afe53c6-check-verdict.txt) |
 
 The late values had waited for a silent [witness](losing-both-keepers.md#the-second-design-a-witness-that-holds-nothing), which now holds
 nothing. Every run but the last three had the same seed. The judge has [become stricter](test-changes.md#the-checks-judge-made-stricter-by-a-third-auditor) since the first, and

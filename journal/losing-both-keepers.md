@@ -48,7 +48,7 @@ value lost, that spent the ticket's other values and freed them. A load now asks
 afterwards, which costs one more round trip to the owner.
 
 With a third loss, the first keeper to return may be an old one with stale tickets: 2 of the first 3,000 seeds.
-[The protocol](../docs/protocol.md#what-is-not-promised) states that limit.
+That stood as a limit until [groups were settled](settling.md).
 
 ## The second design: a witness that holds nothing
 
@@ -75,7 +75,7 @@ since it could later revive the ticket.
 
 Both oracles used to excuse all the contents and open tickets of a lost value. They now do so only
 after a third host has been lost or drained. With a rule left out (`NoWitness`, `NoTicketWitness`,
-`NoTicketsBack`, `SpendAlone`), the model check reports the loss or the leak. The scripts are the modules
+`NoTicketsBack`, `EndNotRecorded`), the model check reports the loss or the leak. The scripts are the modules
 `witnesses` and `gaps` in `crates/protocol/tests/traps/`.
 
 Three later seeds failed through faults of the stricter oracle, and not of the protocol. In 6013 an expelled

@@ -32,7 +32,7 @@ Each walk has its own **tastes**, which make some kinds of step up to a thousand
 | `NoStandIn`, `NoTicketsBack` | 0 each | 1 each |
 | `SplitBatch` | 5 | 6 |
 | `NoBarrier` | 13 | 4 |
-| `SpendAlone` | 1 | 0 |
+| `EndNotRecorded` | 1 | 0 |
 | `NoBriefing` | 0 | 0, and 1 from a pair |
 | `NoReconcile`, `NoOffer`, `SpendBeforeListed` | 31 to 43 | 23 to 59 |
 | seven others | 138 to 1,229 | 131 to 1,206 |

@@ -129,7 +129,7 @@ and the last copy went with a crash. If any node discards the last copy, or only
 | Making an open ticket may give `NoBackup` | New behaviour. It needs a view with fewer than two staying members, no older than the caller's. |
 | A retired group excuses `HandleExpired` only after 64 later gaps, not 8 | Stricter. The trap that bounds the view now expects 64 such groups after 40 losses, not 8 after 20: the bound itself was raised, for seed 25923. |
 
-Seed 8177 needed no change to the oracle. Leaving out either new rule (`NoTicketWitness`, `SpendAlone`) is caught.
+Seed 8177 needed no change to the oracle. Leaving out either new rule (`NoTicketWitness`, `EndNotRecorded`) is caught.
 
 ## Counting on a host that has yet to join again
 

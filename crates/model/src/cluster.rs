@@ -260,7 +260,7 @@ impl Cluster {
         self.join_with(Some(farewell), stranded, bytes)
     }
 
-    fn publish(&mut self, changes: Vec<Change>) {
+    pub(crate) fn publish(&mut self, changes: Vec<Change>) {
         let mut next = self.view().after(changes);
         if self.registry.lean {
             next.groups.retain(|id, _| self.view().groups.contains_key(id));

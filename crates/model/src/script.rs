@@ -1,7 +1,7 @@
 //! Moving a cluster by hand. Each of these panics as soon as a promise is broken.
 
 use moorings_protocol::{
-    Handle, Holder, NodeId, Outcome, Reason, Ticket, TicketId, TicketKind, WorkerId,
+    Change, Handle, Holder, NodeId, Outcome, Reason, Ticket, TicketId, TicketKind, WorkerId,
 };
 
 use crate::{Cluster, Op, Step, fingerprint};
@@ -108,6 +108,16 @@ impl Cluster {
 
     pub fn expel(&mut self, worker: WorkerId) {
         self.step(Step::Expel(worker.node));
+    }
+
+    /// Publishes a view with those of the worker's node's wanted changes that are allowed, if any are.
+    pub fn grant(&mut self, worker: WorkerId, allowed: impl Fn(&Change) -> bool) {
+        let node = self.node(worker.node);
+        assert_eq!(node.view().number, self.view().number, "only a node that is up to date can");
+        let changes: Vec<Change> = node.wanted_changes().into_iter().filter(allowed).collect();
+        if !changes.is_empty() {
+            self.publish(changes);
+        }
     }
 
     /// Takes steps until none that is allowed changes anything. No time passes.

@@ -349,7 +349,7 @@ part!(both_keepers_cut_off {
             an_open_ticket_must_have_a_witness: NoTicketWitness;
         },
         nodes!(Start::InOpenTicketOfTwo, expulsions: 2, returns: 1, cancels: 1, tidying: true) => {
-            a_lone_owner_must_record_what_ends: SpendAlone;
+            a_lone_owner_must_record_what_ends: EndNotRecorded;
         },
     ],
     large: [

@@ -38,7 +38,7 @@ pub use host::{Host, HostEvent, Traffic};
 pub use ids::*;
 pub use link::LinkError;
 pub use membership::{Lease, Mismatch, RegistryReply, RegistryRequest};
-pub use message::{Books, Content, Fate, Gap, Message, Parcel, TicketOp};
+pub use message::{Books, Content, Fate, Gap, Message, Parcel, TicketOffer, TicketOp};
 pub use node::{
     Census, Event, LONG_PUT_BYTES, Listing, LocalHold, Misuse, Node, Outcome, Purpose, Reason,
     Stranded,

@@ -54,16 +54,7 @@ pub enum Message {
     /// A node that was expelled has come back with these copies.
     Offer(Vec<Handle>),
     Unwanted(Vec<ValueId>),
-    /// It has also come back with all of this group's open tickets. Answered by `TicketsKnown`.
-    OfferTickets {
-        group: GroupId,
-        /// None if this offer must not close a gap.
-        keepers_since: Option<u64>,
-        tickets: Vec<(Handle, TicketId, Option<Duration>)>,
-        /// The containers whose contents had other keepers, and so may have been freed since.
-        scattered: BTreeSet<ValueId>,
-    },
-    TicketsKnown(GroupId),
+    OfferTickets(TicketOffer),
 
     /// Asks for the handles inside a value.
     AskContents(ValueId),
@@ -77,6 +68,8 @@ pub enum Message {
         token: u64,
         handle: Handle,
         op: TicketOp,
+        /// The group's earlier keepers were asked the same, and may have acted on it.
+        is_repeat: bool,
     },
     Answer {
         token: u64,
@@ -255,4 +248,24 @@ pub struct Gap {
     pub awaited_since: u64,
     /// The latest `keepers_since` with which a keeper has returned.
     pub returned_since: Option<u64>,
+}
+
+impl Gap {
+    /// Nothing is known of the tickets that were made until the keepers of this view were replaced.
+    pub(crate) fn until(awaited_since: u64) -> Self {
+        Self { ended: BTreeSet::new(), awaited_since, returned_since: None }
+    }
+}
+
+/// A group's open tickets, as a keeper had them when it was expelled.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TicketOffer {
+    pub group: GroupId,
+    /// The group's `keepers_since` then, which says how recent these are.
+    pub keepers_since: u64,
+    /// What that keeper itself may have lacked.
+    pub gap: Option<Gap>,
+    pub tickets: Vec<(ValueId, TicketId, Option<Duration>)>,
+    /// The containers whose contents had other keepers, and so may have been freed since.
+    pub scattered: BTreeSet<ValueId>,
 }

@@ -98,8 +98,12 @@ pub enum Flaw {
     NoTicketWitness,
     /// A new keeper gets the inventories without first hearing of the containers in open tickets.
     NoBriefing,
-    /// An owner with no backup ends an open ticket without recording that in the view.
-    SpendAlone,
+    /// The view does not record the end of an open ticket that a keeper took with it when it left.
+    EndNotRecorded,
+    /// A returning keeper is believed about open tickets although the group has settled since.
+    BelieveSuperseded,
+    /// A group is settled before its keepers have the values in its open tickets.
+    SettleEarly,
     /// A carried handle is delivered and covered before its bytes have arrived.
     CarriedWithoutBytes,
     /// A worker's handles stay held after it has gone.

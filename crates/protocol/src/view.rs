@@ -15,7 +15,7 @@ const GROUPS_PER_NODE: usize = 3;
 /// A node whose backups all let it down can ask for more, up to this many.
 const MOST_GROUPS_PER_NODE: usize = 12;
 
-/// The view is read every second, so it must stay small whatever a lone host does.
+/// The view is read every second, so it must stay small however long a group is unsettled.
 const MOST_SPENT: usize = 16_384;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -65,7 +65,12 @@ pub struct Group {
     /// before the backup that was passed over for it.
     pub predecessors_since: BTreeMap<NodeId, u64>,
     pub(crate) lineage: Lineage,
-    /// Open tickets that ended while the owner had no backup to tell. An old keeper still has them.
+    /// The latest view in which a keeper left, perhaps taking open tickets with it.
+    left_in: u64,
+    /// The `keepers_since` of the latest keepers that were known to have every open ticket and its
+    /// value. Nobody needs what earlier keepers know.
+    settled_since: u64,
+    /// Open tickets that have ended, and that a keeper which has left may still have.
     pub spent: BTreeSet<TicketId>,
 }
 
@@ -76,6 +81,27 @@ impl Group {
 
     pub fn backups(&self) -> &[NodeId] {
         &self.keepers[1..]
+    }
+
+    /// Whether a keeper has left that would be believed about open tickets, if the others went too.
+    pub fn is_unsettled(&self) -> bool {
+        self.settled_since < self.left_in
+    }
+
+    /// Whether such a keeper may have a ticket whose making began in this view.
+    pub(crate) fn may_be_known_to_leaver(&self, made_in: u64) -> bool {
+        self.is_unsettled() && made_in < self.left_in
+    }
+
+    /// Whether the view no longer records the ends that the keepers of this view have missed.
+    pub(crate) fn has_superseded(&self, keepers_since: u64) -> bool {
+        keepers_since < self.settled_since
+    }
+
+    fn settle(&mut self) {
+        self.settled_since = self.keepers_since;
+        self.spent.clear();
+        self.lineage = Lineage::default();
     }
 
     /// No ticket was made with a backup that confirmed nothing, so its successor has the same
@@ -108,10 +134,10 @@ pub enum Change {
     Widen(NodeId),
     /// The group is empty, and nobody can put in it any more.
     Retire(GroupId),
-    /// This open ticket has ended, and the group has no backup to tell.
+    /// This open ticket has ended, and a keeper that has left can't be told.
     Spend(GroupId, TicketId),
-    /// The group has a backup again, which knows its open tickets.
-    ForgetSpent(GroupId),
+    /// The group's keepers have all its open tickets, and the values in them.
+    Settle(GroupId),
 }
 
 impl View {
@@ -162,9 +188,9 @@ impl View {
         (staying.len() < group.keepers.len() && staying.len() >= self.copies()).then_some(staying)
     }
 
-    /// False once it is recorded, or if there is no room.
+    /// False once it is recorded or need not be, or if there is no room.
     pub fn can_record_spent(&self, group: GroupId, ticket: TicketId) -> bool {
-        self.groups.get(&group).is_some_and(|group| !group.spent.contains(&ticket))
+        self.groups.get(&group).is_some_and(|g| g.is_unsettled() && !g.spent.contains(&ticket))
             && self.groups.values().map(|group| group.spent.len()).sum::<usize>() < MOST_SPENT
     }
 
@@ -207,6 +233,9 @@ impl View {
             let Some(before) = self.groups.get(id) else { continue };
             if group.keepers != before.keepers {
                 group.keepers_since = next.number;
+                if before.keepers.iter().any(|keeper| !group.keepers.contains(keeper)) {
+                    group.left_in = next.number;
+                }
                 if group.keepers.len() >= self.copies() {
                     group.full_since = next.number;
                     group.lineage.push(next.number, group.keepers.clone());
@@ -266,8 +295,8 @@ impl View {
                     self.groups.entry(id).and_modify(|group| _ = group.spent.insert(ticket));
                 }
             }
-            Change::ForgetSpent(id) => {
-                self.groups.entry(id).and_modify(|group| group.spent.clear());
+            Change::Settle(id) => {
+                self.groups.entry(id).and_modify(Group::settle);
             }
         }
     }
@@ -301,6 +330,8 @@ impl View {
                 full_since: since,
                 predecessors_since: BTreeMap::new(),
                 lineage: Lineage::default(),
+                left_in: 0,
+                settled_since: 0,
                 spent: BTreeSet::new(),
             },
         );

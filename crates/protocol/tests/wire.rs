@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use moorings_protocol::{
     Books, CallId, Content, Fate, Gap, GroupId, Handle, Holder, Message, NodeId, Parcel, TicketId,
-    TicketOp, ValueId, WorkerId,
+    TicketOffer, TicketOp, ValueId, WorkerId,
     wire::{self, Frame, MAX_BODY_LEN, Malformed},
 };
 use proptest::{collection::vec, prelude::*, sample::Index};
@@ -89,16 +89,16 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
             group,
             values: handles.iter().map(|h| (*h, h.nested)).collect(),
             tickets,
-            gap,
+            gap: gap.clone(),
         },
         Message::Offer(handles.clone()),
-        Message::OfferTickets {
-            keepers_since: Some(token),
+        Message::OfferTickets(TicketOffer {
             group,
-            tickets: handles.iter().map(|h| (*h, ticket, ttl)).collect(),
+            keepers_since: token,
+            gap,
+            tickets: handles.iter().map(|h| (h.value, ticket, ttl)).collect(),
             scattered: handles.iter().map(|h| h.value).collect(),
-        },
-        Message::TicketsKnown(group),
+        }),
         Message::Witness { value: value(n), inner: handles.clone() },
         Message::Watch { value: value(n), tickets: vec![(ticket, ttl)], has_stepped_in: true },
         Message::StepBack(value(n)),
@@ -108,7 +108,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::Unwanted(list.iter().map(|n| value(*n)).collect()),
         Message::AskContents(value(n)),
         Message::Contents { value: value(n), inner: Some(handles.clone()) },
-        Message::Ask { token, handle: handle(n), op },
+        Message::Ask { token, handle: handle(n), op, is_repeat: true },
         Message::Answer { token, fate: Fate::Lost },
         Message::Mirror { token, value: value(n), op },
         Message::Mirrored { token },

@@ -10,7 +10,7 @@ use moorings_sim::{
 use rayon::prelude::*;
 
 fn is_caught(flaw: Flaw, promise: Promise) {
-    let plots = matches!(flaw, Flaw::NoTicketWitness | Flaw::SpendAlone);
+    let plots = matches!(flaw, Flaw::NoTicketWitness | Flaw::EndNotRecorded);
     let options = Options { flaw: Some(flaw), plots, ..Options::default() };
     let breaks_it = |seed: &u64| trial::run(*seed, options).is_err_and(|v| v.promise == promise);
     let seed = (0..5000).par_bridge().find_any(breaks_it);
@@ -47,7 +47,7 @@ caught! {
     contents_not_held: ContentsNotHeld breaks NotFreedEarly;
     no_witness: NoWitness breaks NotFreedEarly;
     no_ticket_witness: NoTicketWitness breaks NotFreedEarly;
-    spend_alone: SpendAlone breaks Reclaimed;
+    spend_alone: EndNotRecorded breaks Reclaimed;
     carried_without_bytes: CarriedWithoutBytes breaks NotFreedEarly;
     dead_worker_holds: DeadWorkerHolds breaks Reclaimed;
     forget_when_sent: ForgetWhenSent breaks OnceInOrder;

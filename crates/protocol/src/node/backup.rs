@@ -21,7 +21,7 @@ const OFFER_EVERY: Duration = Duration::from_millis(500);
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Stranded {
     Copy { handle: Handle, inner: Vec<Handle> },
-    Tickets(GroupId, StrandedTickets),
+    Tickets(StrandedTickets),
 }
 
 impl Node {
@@ -41,8 +41,7 @@ impl Node {
                 None => unwanted.push(value),
             }
         }
-        let tickets = self.tickets_to_strand().into_iter();
-        stranded.extend(tickets.map(|(group, tickets)| Stranded::Tickets(group, tickets)));
+        stranded.extend(self.tickets_to_strand().map(Stranded::Tickets));
         (stranded, unwanted)
     }
 
@@ -122,7 +121,7 @@ impl Node {
         }
     }
 
-    pub(super) fn send_inventory(&mut self, group: GroupId, then: Option<(NodeId, Message)>) {
+    pub(super) fn send_inventory(&mut self, group: GroupId) {
         let backups = self.backups_of(group);
         let (mut values, mut tickets) = (Vec::new(), Vec::new());
         let now = self.now;
@@ -137,7 +136,7 @@ impl Node {
         }
         let gap = self.ledgers[&group].gap.clone();
         let inventory = |token| Message::Inventory { token, group, values, tickets, gap };
-        self.mirror_inventory(group, then, inventory);
+        self.mirror_inventory(group, inventory);
     }
 
     pub(super) fn on_inventory(
@@ -171,7 +170,7 @@ impl Node {
                 (copy.stranded, copy.is_in_doubt) = (true, handle.nested);
                 self.offer_at(self.now);
             }
-            Stranded::Tickets(group, tickets) => _ = self.stranded_tickets.insert(group, tickets),
+            Stranded::Tickets(tickets) => self.stranded_tickets.push(tickets),
         }
     }
 

@@ -4,27 +4,31 @@
 //! inventory, the next owner can't know what tickets there were: its ledger has a gap. It fills the
 //! gap from keepers that return, and from the witnesses of containers.
 //!
-//! An owner believes what it is told of a ticket only while it has a gap, and only if it has not
-//! seen that ticket end. The gap closes when every member has reported, and a keeper has returned
-//! that no later keepers can have made a ticket without. An earlier one is believed too.
+//! An owner believes what it is told of a ticket only while it has a gap, and only if neither it nor
+//! the view has seen that ticket end. The gap closes when every member has reported, and a keeper has
+//! returned that no later keepers can have made a ticket without. An earlier one is believed too,
+//! unless the group has been settled since it left.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use super::{Node, owner::Ledger};
-use crate::{Flaw, Gap, Group, GroupId, Handle, Message, NodeId, TicketId, TicketOp, ValueId};
+use crate::{Flaw, Gap, Group, GroupId, TicketId, TicketOffer, TicketOp, ValueId};
 
 /// Hosts that never return must not make the view grow, so an owner waits only for its latest gaps.
 const GAPS_AWAITED: usize = 64;
 
 impl Ledger {
-    pub fn knows_every_ticket(&self) -> bool {
-        self.is_informed && self.gap.is_none()
-    }
-
-    /// A keeper has returned with the tickets as they were under the keepers of that view.
-    fn note_return(&mut self, keepers_since: Option<u64>) {
-        if let Some(gap) = &mut self.gap {
-            gap.returned_since = gap.returned_since.max(keepers_since);
+    /// A keeper that had a gap of its own vouches only for what came after that, and for what others
+    /// had brought back to it.
+    fn narrow_gap(&mut self, group: &Group, offer: TicketOffer) {
+        let Some(gap) = &mut self.gap else { return };
+        let Some(theirs) = offer.gap else {
+            return gap.returned_since = gap.returned_since.max(Some(offer.keepers_since));
+        };
+        gap.ended.extend(theirs.ended);
+        gap.returned_since = gap.returned_since.max(theirs.returned_since);
+        if !group.lineage.may_have_made_tickets(offer.keepers_since, gap.awaited_since) {
+            gap.awaited_since = gap.awaited_since.min(theirs.awaited_since);
         }
     }
 
@@ -47,32 +51,27 @@ impl Node {
         by_age.into_iter().rev().take(GAPS_AWAITED).map(|(_, id)| id).collect()
     }
 
-    /// A keeper has returned. It may forget its tickets once this node's backups know as much as
-    /// this node does. Before that, a backup that took over would have a gap, and need them again.
-    pub(super) fn on_offer_tickets(
-        &mut self,
-        from: NodeId,
-        group: GroupId,
-        keepers_since: Option<u64>,
-        tickets: Vec<(Handle, TicketId, Option<Duration>)>,
-        scattered: &BTreeSet<ValueId>,
-    ) {
-        if !self.owns(group) {
+    /// A keeper has returned. Only an owner with a gap has any use for its tickets.
+    pub(super) fn on_offer_tickets(&mut self, offer: TicketOffer) {
+        let id = offer.group;
+        if !self.owns(id) || self.ledgers[&id].gap.is_none() {
             return;
         }
-        let has_gap = self.ledgers[&group].gap.is_some();
-        if has_gap {
-            self.restore_offered_tickets(group, tickets, scattered);
-            self.ledgers.entry(group).and_modify(|ledger| {
-                ledger.note_return(keepers_since);
-                ledger.close_gap_if_filled(&self.view.groups[&group]);
-            });
+        let view = self.view.clone();
+        let group = &view.groups[&id];
+        if self.is_superseded(group, offer.keepers_since) {
+            return;
         }
-        if has_gap || self.awaits_inventory(group) {
-            self.send_inventory(group, Some((from, Message::TicketsKnown(group))));
-        } else {
-            self.tell(from, Message::TicketsKnown(group));
-        }
+        self.restore_offered_tickets(&offer);
+        self.ledgers.entry(id).and_modify(|ledger| {
+            ledger.narrow_gap(group, offer);
+            ledger.close_gap_if_filled(group);
+        });
+        self.send_inventory(id);
+    }
+
+    pub(super) fn is_superseded(&self, group: &Group, keepers_since: u64) -> bool {
+        group.has_superseded(keepers_since) && !self.settings.has(Flaw::BelieveSuperseded)
     }
 
     /// Believes a witness about one container, so that its contents wait for a keeper's return.
@@ -96,7 +95,7 @@ impl Node {
             ledger.close_gap_if_filled(&self.view.groups[id]).then_some(*id)
         });
         for group in closed.collect::<Vec<_>>() {
-            self.send_inventory(group, None);
+            self.send_inventory(group);
         }
     }
 
@@ -112,21 +111,16 @@ impl Node {
         self.may_be_in_gap(value.group(), id) || self.has_open_ticket(value, id)
     }
 
-    fn restore_offered_tickets(
-        &mut self,
-        group: GroupId,
-        tickets: Vec<(Handle, TicketId, Option<Duration>)>,
-        scattered: &BTreeSet<ValueId>,
-    ) {
+    fn restore_offered_tickets(&mut self, offer: &TicketOffer) {
         if self.settings.has(Flaw::NoTicketsBack) {
             return;
         }
-        for (Handle { value, .. }, id, ttl) in tickets {
+        for &(value, id, ttl) in &offer.tickets {
             // Only a witness can have kept alive contents that had other keepers. If none is
             // watching, it may have heard that the ticket ended and let them go. Or it has yet to
             // report, and will then restore the ticket itself.
-            let has_contents = !scattered.contains(&value) || self.is_watched(value);
-            if has_contents && self.may_be_in_gap(group, id) {
+            let has_contents = !offer.scattered.contains(&value) || self.is_watched(value);
+            if has_contents && self.may_be_in_gap(offer.group, id) {
                 self.apply_ticket_op(value, TicketOp::Save(id, ttl));
             }
         }

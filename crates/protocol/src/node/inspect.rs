@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, time::Duration};
 
-use super::{Node, owner::Record};
+use super::{Node, owner::Record, tickets::StrandedTickets};
 use crate::{Handle, Holder, NodeId, TicketId, ValueId, holds::Entries};
 
 /// How much this node has of everything that grows with the load.
@@ -187,7 +187,7 @@ impl Node {
             self.witnessed.len(),
             self.held_back.len(),
             self.tickets.len(),
-            self.stranded_tickets.len(),
+            self.stranded_tickets.iter().map(StrandedTickets::len).sum(),
             self.asks.len(),
             self.mirrorings.len(),
             self.probations.len(),

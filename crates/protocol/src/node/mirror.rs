@@ -6,13 +6,19 @@
 //!
 //! - the group's backups;
 //! - for a container, the witnesses that know its tickets;
-//! - the view, if a ticket ends while somebody who has it can't be told.
+//! - the view, if a ticket ends that a keeper may have taken with it when it left.
+//!
+//! The view can't record ends for ever. So once the present keepers have every ticket and its value,
+//! the owner *settles* the group: the records go, and earlier keepers are no longer believed.
 //!
 //! An inventory is mirrored in the same way, to the backups alone.
 
 use std::collections::BTreeSet;
 
-use super::{Node, owner::Ledger};
+use super::{
+    Node,
+    owner::{Ledger, Record},
+};
 use crate::{Change, Flaw, GroupId, Message, NodeId, TicketId, TicketOp, ValueId};
 
 /// What to say once a mirroring is confirmed, and to whom.
@@ -71,7 +77,6 @@ impl Node {
     pub(super) fn mirror_inventory(
         &mut self,
         group: GroupId,
-        reply: Option<Reply>,
         inventory: impl FnOnce(u64) -> Message,
     ) {
         let token = self.new_token();
@@ -82,7 +87,7 @@ impl Node {
             backups: self.backups_of(group),
             witnesses: BTreeSet::new(),
             awaits_view: false,
-            reply,
+            reply: None,
         };
         self.await_confirmation(token, mirroring);
     }
@@ -111,7 +116,7 @@ impl Node {
         let (mut ended, mut awaits_view) = (None, false);
         if let TicketOp::Spend(id) = op {
             ended = Some(id);
-            awaits_view = self.must_record_end(group, is_container, id);
+            awaits_view = self.must_record_end(value, id);
             self.awaits_view |= awaits_view;
             if is_container {
                 self.delay_free(value, id);
@@ -163,9 +168,10 @@ impl Node {
             let Some(group) = view.groups.get(&mirroring.group).filter(|g| g.owner() == me) else {
                 return false;
             };
-            // With no backup left, no inventory will tell anyone of a ticket's end.
-            let is_alone = view.backups && group.backups().is_empty();
-            mirroring.awaits_view = is_alone && mirroring.subject.ended_ticket().is_some();
+            // A backup may have left without hearing of the end.
+            mirroring.awaits_view = group.is_unsettled()
+                && mirroring.subject.ended_ticket().is_some()
+                && !self.settings.has(Flaw::EndNotRecorded);
             self.awaits_view |= mirroring.awaits_view;
             (mirroring.backups, mirroring.reply) = (Vec::new(), None);
             !mirroring.witnesses.is_empty() || mirroring.awaits_view
@@ -204,6 +210,25 @@ impl Node {
         self.view.backups && self.backups_of(group).is_empty()
     }
 
+    /// Whether this owner and its backups can do without the keepers that have left, and without
+    /// the view's record of what has ended.
+    pub(super) fn can_settle(&self, id: GroupId) -> bool {
+        let (group, ledger) = (&self.view.groups[&id], &self.ledgers[&id]);
+        let relies_on_view = |mirroring: &Mirroring| match mirroring.subject {
+            Subject::Inventory => true,
+            Subject::Ticket { ended, .. } => ended.is_some_and(|id| group.spent.contains(&id)),
+        };
+        let lacks_a_copy = |value, record: &Record| {
+            !record.tickets.is_empty()
+                && (!self.keeps(value) || !record.unsaved_on.is_empty())
+                && !self.settings.has(Flaw::SettleEarly)
+        };
+        group.is_unsettled()
+            && !(self.is_alone_in(id) || ledger.rebuilding || ledger.gap.is_some())
+            && !self.mirrorings.values().any(|m| m.group == id && relies_on_view(m))
+            && ledger.records.keys_where(lacks_a_copy).is_empty()
+    }
+
     pub(super) fn spends_to_record(&self) -> impl Iterator<Item = Change> {
         let unrecorded = self.mirrorings.values().filter(|mirroring| mirroring.awaits_view);
         unrecorded.filter_map(|m| Some(Change::Spend(m.group, m.subject.ended_ticket()?)))
@@ -227,13 +252,14 @@ impl Node {
         witnesses
     }
 
-    /// Whether somebody who can't be told of the ticket's end could bring it back: the expelled
-    /// backup of an owner that is now alone, or a witness that has yet to report to a new owner.
-    fn must_record_end(&self, group: GroupId, is_container: bool, id: TicketId) -> bool {
-        let may_have_unknown_witness = is_container && self.ledgers[&group].rebuilding;
-        (self.is_alone_in(group) || may_have_unknown_witness)
-            && !self.settings.has(Flaw::SpendAlone)
-            && self.view.can_record_spent(group, id)
+    /// Whether somebody who can't be told of the ticket's end could bring it back: a keeper that has
+    /// left, or a witness of that keeper's that has yet to report.
+    fn must_record_end(&self, value: ValueId, id: TicketId) -> bool {
+        let ticket = self.record(value).and_then(|record| record.tickets.get(&id));
+        let made_in = ticket.map_or(0, |ticket| ticket.made_in);
+        self.view.groups[&value.group()].may_be_known_to_leaver(made_in)
+            && !self.settings.has(Flaw::EndNotRecorded)
+            && self.view.can_record_spent(value.group(), id)
     }
 
     fn await_confirmation(&mut self, token: u64, mirroring: Mirroring) {

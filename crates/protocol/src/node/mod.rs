@@ -72,7 +72,7 @@ pub struct Node {
     /// Addressed tickets by addressee, and reusable ones by maker.
     tickets: BTreeMap<(u32, TicketId), tickets::HeldTicket>,
     /// Those that this host was keeping when it was expelled, until their new owners know them.
-    stranded_tickets: BTreeMap<GroupId, tickets::StrandedTickets>,
+    stranded_tickets: Vec<tickets::StrandedTickets>,
     /// Containers that it brought back, until it is listed for their contents. No handoff protects
     /// those holds, so nobody here may rely on such a copy in place of one elsewhere.
     returned_containers: BTreeSet<ValueId>,
@@ -154,7 +154,7 @@ impl Node {
             witnessed: Table::default(),
             held_back: BTreeMap::new(),
             tickets: BTreeMap::new(),
-            stranded_tickets: BTreeMap::new(),
+            stranded_tickets: Vec::new(),
             returned_containers: BTreeSet::new(),
             asks: BTreeMap::new(),
             mirrorings: BTreeMap::new(),
@@ -310,10 +310,7 @@ impl Node {
                 }
             }
             Message::Offer(handles) => self.on_offer(from, handles),
-            Message::OfferTickets { group, keepers_since, tickets, scattered } => {
-                self.on_offer_tickets(from, group, keepers_since, tickets, &scattered);
-            }
-            Message::TicketsKnown(group) => _ = self.stranded_tickets.remove(&group),
+            Message::OfferTickets(offer) => self.on_offer_tickets(offer),
             Message::Unwanted(values) => self.on_unwanted(from, values),
             Message::HasStranded(values) => self.on_has_stranded(from, values),
             Message::AskIfLost(value) => self.on_ask_if_lost(from, view, value),
@@ -330,7 +327,9 @@ impl Node {
                 self.on_witness_ticket(from, token, value, op);
             }
             Message::Dismiss(value) => self.on_dismiss(from, value),
-            Message::Ask { token, handle, op } => self.on_ask(from, view, token, handle, op),
+            Message::Ask { token, handle, op, is_repeat } => {
+                self.on_ask(from, view, token, handle, op, is_repeat)
+            }
             Message::Answer { token, fate } => self.on_answer(token, fate),
             Message::Mirror { token, value, op } => self.on_mirror(from, view, token, value, op),
             Message::Mirrored { token } => self.on_mirrored(from, token),

@@ -41,7 +41,7 @@ impl Node {
         for stand_in in stand_ins {
             self.stand_in(stand_in);
         }
-        self.offer_tickets(&new_keepers);
+        self.offer_tickets(&old);
         self.announce_stranded();
         for peer in view.members.keys() {
             if raised_barrier || !old.members.contains_key(peer) {
@@ -88,10 +88,7 @@ impl Node {
                     let ready = is_mirrored() || self.settings.has(Flaw::DrainEarly);
                     ready.then_some(Change::Relieve(id))
                 } else {
-                    let is_shared =
-                        !self.is_alone_in(id) && ledger.gap.is_none() && !ledger.rebuilding;
-                    (!group.spent.is_empty() && is_shared && is_mirrored())
-                        .then_some(Change::ForgetSpent(id))
+                    self.can_settle(id).then_some(Change::Settle(id))
                 }
             })
             .chain(self.spends_to_record())
@@ -150,13 +147,9 @@ impl Node {
             if !replace(&mut ledger.is_informed, true) && !is_new {
                 // No ticket can have been made since this node became a keeper, as it confirmed none.
                 let since = group.predecessors_since.get(&self.me).copied().unwrap_or(0);
-                ledger.gap = Some(Gap {
-                    ended: BTreeSet::new(),
-                    awaited_since: since,
-                    returned_since: None,
-                });
+                ledger.gap = Some(Gap::until(since));
             }
-            self.send_inventory(id, None);
+            self.send_inventory(id);
         }
     }
 

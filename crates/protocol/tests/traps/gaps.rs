@@ -2,7 +2,7 @@
 
 use super::*;
 
-fn only_in_ticket(k: &mut Cluster, worker: WorkerId) -> (Handle, Ticket) {
+pub fn only_in_ticket(k: &mut Cluster, worker: WorkerId) -> (Handle, Ticket) {
     let v = k.put(worker, &[]);
     (v, leave_in_ticket(k, worker, v))
 }
@@ -62,7 +62,7 @@ fn a_ticket_that_is_cancelled_meanwhile_stays_cancelled_through_a_failover() {
     cut_off(&mut k, [o, b]);
     let heir = k.view().owner_of(v.value).unwrap();
     let a = if heir == p.node { q } else { p };
-    k.call(a, Op::Cancel(ticket.clone())).unwrap();
+    cancel_on_record(&mut k, a, &ticket);
     assert_eq!(k.call(a, Op::Load(ticket)), Err(Reason::Expired));
     k.step(Step::Expel(heir));
     k.come_to_rest();
@@ -163,14 +163,14 @@ fn a_gap_that_was_waiting_only_for_a_report_closes_under_its_next_owner() {
 }
 
 /// Expels the group's owner, and returns its first worker.
-fn expel_owner(k: &mut Cluster, v: Handle) -> WorkerId {
+pub fn expel_owner(k: &mut Cluster, v: Handle) -> WorkerId {
     let owner = WorkerId { node: k.view().owner_of(v.value).unwrap(), index: 1 };
     k.expel(owner);
     owner
 }
 
 /// Those that are still away learn nothing meanwhile: they see no view, and get no bytes.
-fn return_in_turn(k: &mut Cluster, hosts: impl IntoIterator<Item = WorkerId>) {
+pub fn return_in_turn(k: &mut Cluster, hosts: impl IntoIterator<Item = WorkerId>) {
     for host in hosts {
         k.step(Step::Return(host.node));
         let latest = k.view().clone();

@@ -14,6 +14,7 @@ mod pairs;
 mod probation;
 mod putting;
 mod revivals;
+mod settling;
 mod tickets;
 mod transit;
 mod witnesses;
@@ -22,7 +23,7 @@ use std::time::Duration;
 
 use moorings_model::{Cluster, Op, Step};
 use moorings_protocol::{
-    CallId, Handle, Holder, NodeId, Outcome, Reason, Settings, Ticket, TicketKind, ValueId,
+    CallId, Change, Handle, Holder, NodeId, Outcome, Reason, Settings, Ticket, TicketKind, ValueId,
     WorkerId,
 };
 
@@ -51,6 +52,24 @@ fn catch_up(k: &mut Cluster) {
     let latest = k.view().number;
     k.settle_only(|step| matches!(step, Step::Install(_, view) if *view == latest));
     k.come_to_rest();
+}
+
+fn is_spend(change: &Change) -> bool {
+    matches!(change, Change::Spend(..))
+}
+
+/// The view records the ends of the tickets that this value's owner is waiting for, and nothing else.
+fn record_ends(k: &mut Cluster, handle: Handle) {
+    k.grant(WorkerId { node: k.view().owner_of(handle.value).unwrap(), index: 1 }, is_spend);
+}
+
+/// Cancels a ticket from before a failover.
+fn cancel_on_record(k: &mut Cluster, worker: WorkerId, ticket: &Ticket) {
+    k.begin(worker, Op::Cancel(ticket.clone()));
+    k.settle();
+    record_ends(k, ticket.handles[0]);
+    k.settle();
+    assert_eq!(k.result(worker), Some(Ok(Outcome::Nothing)));
 }
 
 /// Makes an open ticket, and drops the worker's handle.

@@ -82,9 +82,7 @@ fn a_cancel_that_a_new_backup_has_not_confirmed_frees_no_contents() {
     k.settle_with_slow_link(o, a);
     k.begin(o, Op::Cancel(ticket.clone()));
     // If the contents' group is empty now, it is retired.
-    while let Some(step) = k.tidying_steps().pop() {
-        k.step(step);
-    }
+    k.grant(o, |change| !is_spend(change));
     assert_whole_once_back(&mut k, [o, b, a], ticket, &nest);
 }
 
@@ -96,9 +94,7 @@ fn nor_does_one_whose_backup_was_expelled_before_it_could() {
     k.install(o);
     let a = join(&mut k);
     k.settle_only(|step| !matches!(step, Step::Deliver(from, _) if *from == o.node));
-    while let Some(step) = k.tidying_steps().pop() {
-        k.step(step);
-    }
+    k.grant(o, |change| !is_spend(change));
     k.expel(o);
     k.step(Step::Return(b.node));
     catch_up(&mut k);

@@ -44,6 +44,8 @@ fn a_load_and_the_second_copy_do_not_wait_for_it() {
 
     pass_over(&mut k, o);
     k.settle_without(silent);
+    record_ends(&mut k, v);
+    k.settle_without(silent);
     assert_eq!(k.result(o), Some(Ok(Outcome::Nothing)));
     let successor = keepers(&k, v)[1];
     assert!(successor != silent && k.has_bytes(successor.node, v.value));
@@ -53,11 +55,11 @@ fn a_load_and_the_second_copy_do_not_wait_for_it() {
 #[test]
 fn one_that_has_confirmed_anything_stays() {
     let (mut k, [o, b, _s, _c]) = lean_cluster();
-    k.put(o, &[]);
+    let v = k.put(o, &[]);
     k.expel(b);
     k.settle_only(|step| !matches!(step, Step::Pull { .. }));
     k.step(Step::PassOver(o.node));
-    assert_eq!(k.node(o.node).wanted_changes(), []);
+    assert_eq!(k.node(o.node).wanted_changes(), [Change::Settle(v.value.group())]);
 }
 
 #[test]
@@ -82,6 +84,8 @@ fn one_that_is_named_again_does_not_trust_its_first_inventory() {
     let silent = name_an_unheard_backup(&mut k, v);
     pass_over(&mut k, o);
     k.begin(o, Op::Cancel(ticket));
+    k.settle_without(silent);
+    record_ends(&mut k, v);
     k.settle_without(silent);
     assert_eq!((k.result(o), keepers(&k, v)), (Some(Ok(Outcome::Nothing)), vec![o, c]));
 

@@ -179,7 +179,7 @@ fn cancelling_that_ticket_frees_the_contents_though_no_keeper_returns() {
         }
         cut_off_keepers(&mut k, outer);
         if !is_before {
-            k.call(a, Op::Cancel(ticket)).unwrap();
+            cancel_on_record(&mut k, a, &ticket);
         }
         k.assert_all_freed();
     }
@@ -332,6 +332,8 @@ fn a_cancel_still_waits_for_the_witness_when_the_backup_is_replaced() {
     let (mut k, [o, b, witness, _q, _r]) = cluster();
     cancel_behind_witness(&mut k, o, witness);
     k.expel(b);
+    k.settle_with_slow_link(o, witness);
+    k.grant(o, is_spend);
     k.settle_with_slow_link(o, witness);
     assert_eq!(k.result(o), None);
     k.settle();

@@ -25,6 +25,7 @@ impl Node {
         token: u64,
         handle: Handle,
         op: TicketOp,
+        is_repeat: bool,
     ) {
         let (value, group) = (handle.value, handle.value.group());
         if !self.is_current(group, view) {
@@ -37,7 +38,7 @@ impl Node {
         if (self.ledgers[&group].rebuilding && self.could_reports_change(group, presence, op))
             || (would_be_called_lost && self.may_come_back(value))
         {
-            return self.postpone(group, from, view, Message::Ask { token, handle, op });
+            return self.postpone(group, from, view, Message::Ask { token, handle, op, is_repeat });
         }
         if let TicketOp::Spend(id) = op {
             self.forget_postponed_saves(group, id);
@@ -58,6 +59,9 @@ impl Node {
             self.tell(to, answer);
         }
         self.mirror_ticket_op(value, handle.nested, op, reply);
+        if let (TicketOp::Save(id, _), false) = (op, is_repeat) {
+            self.note_made_in(value, id, view);
+        }
     }
 
     fn presence(&self, handle: Handle, op: TicketOp) -> Presence {

@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// An unanswered question to one value's owner.
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Copy, Debug, Hash)]
 pub(in crate::node) struct Ask {
     /// The call that waits for the answer, if any does.
     call: Option<CallKey>,
@@ -79,8 +79,12 @@ impl Node {
     }
 
     pub(super) fn ask_owner(&mut self, call: Option<CallKey>, handle: Handle, op: TicketOp) {
+        self.put_question(Ask { call, handle, op }, false);
+    }
+
+    fn put_question(&mut self, ask @ Ask { handle, op, .. }: Ask, is_repeat: bool) {
         let token = self.new_token();
-        self.asks.insert(token, Ask { call, handle, op });
+        self.asks.insert(token, ask);
         let Some(owner) = self.view.owner_of(handle.value) else {
             return self.tell(self.me, Message::Answer { token, fate: Fate::Gone });
         };
@@ -88,7 +92,7 @@ impl Node {
         if !matches!(op, TicketOp::Save(..)) && !self.settings.has(Flaw::SpendBeforeListed) {
             self.send_books(owner, true);
         }
-        self.tell(owner, Message::Ask { token, handle, op });
+        self.tell(owner, Message::Ask { token, handle, op, is_repeat });
     }
 
     /// Asks again under new tokens. An answer to the old question must not end the call: the ticket
@@ -96,8 +100,8 @@ impl Node {
     pub(in crate::node) fn ask_again(&mut self, has_new_keepers: impl Fn(GroupId) -> bool) {
         let stale = self.asks.iter().filter(|(_, ask)| has_new_keepers(ask.handle.value.group()));
         for token in stale.map(|(token, _)| *token).collect::<Vec<_>>() {
-            if let Some(Ask { call, handle, op }) = self.asks.remove(&token) {
-                self.ask_owner(call, handle, op);
+            if let Some(ask) = self.asks.remove(&token) {
+                self.put_question(ask, true);
             }
         }
     }

@@ -16,6 +16,8 @@ use crate::{
 pub(in crate::node) struct OpenTicket {
     pub since: Time,
     pub deadline: Deadline,
+    /// The view in which any keeper first heard of it, if this node knows that. Otherwise 0.
+    pub made_in: u64,
 }
 
 impl Node {
@@ -39,6 +41,13 @@ impl Node {
             self.mirror_ticket_op(value, is_container, TicketOp::Spend(id), None);
         } else {
             self.apply_ticket_op(value, TicketOp::Spend(id));
+        }
+    }
+
+    /// No earlier keepers have heard of this ticket, so the view need not record its end for them.
+    pub(super) fn note_made_in(&mut self, value: ValueId, id: TicketId, view: u64) {
+        if let Some(ticket) = self.record_mut(value).and_then(|r| r.tickets.get_mut(&id)) {
+            ticket.made_in = view;
         }
     }
 
@@ -71,7 +80,8 @@ impl Node {
 
     fn save_open_ticket(&mut self, value: ValueId, id: TicketId, ttl: Option<Duration>) {
         self.erase_open_ticket(value, id);
-        let ticket = OpenTicket { since: self.now, deadline: Deadline::after(ttl, self.now) };
+        let ticket =
+            OpenTicket { since: self.now, deadline: Deadline::after(ttl, self.now), made_in: 0 };
         if let Some(record) = self.open_record(value) {
             record.tickets.insert(id, ticket);
             self.timers.extend(ticket.deadline.time().map(|at| (at, Timer::OpenTicket(value, id))));

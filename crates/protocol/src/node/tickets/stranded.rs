@@ -1,90 +1,98 @@
 //! Open tickets on a keeper that was expelled and has come back.
 //!
-//! If the other keeper was lost too, nobody else knows these tickets. So the host offers them to the
-//! group's present owner, and remembers them until that owner says that it no longer needs them.
+//! If the other keeper was lost too, nobody else knows these tickets. So the host offers them to each
+//! owner that the group has, and remembers them until the group is settled.
 //! [`crate::node::gap`] is the owner's side, and decides whether to believe them.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, mem::take};
 
 use super::Deadline;
-use crate::{GroupId, Handle, Message, TicketId, Time, ValueId, node::Node};
+use crate::{
+    Gap, GroupId, Message, TicketId, TicketOffer, Time, ValueId, View,
+    node::{Node, owner::Ledger},
+};
 
-/// All the open tickets of one group, as a keeper had them when it was expelled.
+/// A [`TicketOffer`] with deadlines, where that has the time that is left.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct StrandedTickets {
-    /// The group's `keepers_since` then, which tells the owner how recent these are. None if
-    /// this node had only part of a nest. Its ticket may then be refused, and another keeper's is awaited.
-    keepers_since: Option<u64>,
-    tickets: Vec<(Handle, TicketId, Deadline)>,
-    /// The containers among them whose contents had other keepers, who may have freed them since.
+    group: GroupId,
+    keepers_since: u64,
+    gap: Option<Gap>,
+    tickets: Vec<(ValueId, TicketId, Deadline)>,
     scattered: BTreeSet<ValueId>,
 }
 
 impl StrandedTickets {
-    fn offer(&self, group: GroupId, now: Time) -> Message {
+    pub(in crate::node) fn len(&self) -> usize {
+        self.tickets.len()
+    }
+
+    fn offer(&self, now: Time) -> TicketOffer {
         let unexpired = self.tickets.iter().filter(|(.., deadline)| !deadline.has_passed(now));
-        let tickets = unexpired.map(|&(handle, id, deadline)| (handle, id, deadline.ttl(now)));
-        Message::OfferTickets {
-            group,
+        TicketOffer {
+            group: self.group,
             keepers_since: self.keepers_since,
-            tickets: tickets.collect(),
+            gap: self.gap.clone(),
+            tickets: unexpired
+                .map(|&(value, id, deadline)| (value, id, deadline.ttl(now)))
+                .collect(),
             scattered: self.scattered.clone(),
         }
     }
 }
 
 impl Node {
-    /// What to take into the next membership: each group whose tickets this node knows in full.
-    /// One with no tickets counts too, since that news also closes a gap.
-    pub(in crate::node) fn tickets_to_strand(&self) -> Vec<(GroupId, StrandedTickets)> {
-        let mut groups = self.stranded_tickets.clone();
-        for (group, ledger) in self.ledgers.iter().filter(|(_, l)| l.knows_every_ticket()) {
-            // A new backup knows the tickets of values that it is still pulling.
-            let is_kept = |value| self.copies.get(&value).is_some_and(|copy| copy.kept);
-            let mut tickets = Vec::new();
-            for value in ledger.records.keys_where(|value, _| is_kept(value)) {
-                let (handle, record) = (self.copies[&value].handle, &ledger.records[&value]);
-                tickets.extend(record.tickets.iter().map(|(id, t)| (handle, *id, t.deadline)));
-            }
-            let containers = tickets.iter().filter(|(h, ..)| h.nested).map(|(h, ..)| h.value);
-            let scattered: BTreeSet<_> = containers.filter(|v| self.is_scattered(*v)).collect();
-            let is_conclusive = !scattered.iter().any(|value| self.has_yet_to_get_all_of(*value));
-            let keepers_since = is_conclusive.then_some(self.view.groups[group].keepers_since);
-            groups.insert(*group, StrandedTickets { keepers_since, tickets, scattered });
-        }
-        groups.into_iter().collect()
+    /// What to take into the next membership, oldest first. A group with no tickets counts too, since
+    /// that news also closes a gap.
+    pub(in crate::node) fn tickets_to_strand(&self) -> impl Iterator<Item = StrandedTickets> {
+        let informed = self.ledgers.iter().filter(|(_, ledger)| ledger.is_informed);
+        let own = informed.map(|(group, ledger)| self.strand_ledger(*group, ledger));
+        self.stranded_tickets.iter().cloned().chain(own)
     }
 
     /// Offers the tickets in this node's first view, ahead of the copies that they hold. It does so
-    /// again whenever the group's keepers change, since the owner then forgets the replies it owed.
-    pub(in crate::node) fn offer_tickets(&mut self, new_keepers: &BTreeSet<GroupId>) {
-        self.stranded_tickets.retain(|group, _| self.view.groups.contains_key(group));
-        for &group in new_keepers {
-            if let Some(stranded) = self.stranded_tickets.get(&group) {
-                self.tell(self.view.groups[&group].owner(), stranded.offer(group, self.now));
+    /// again if the keepers change, or their lineage, since the offer may then close a gap.
+    pub(in crate::node) fn offer_tickets(&mut self, old: &View) {
+        let view = self.view.clone();
+        for mut stranded in take(&mut self.stranded_tickets) {
+            let Some(group) = view.groups.get(&stranded.group) else { continue };
+            if self.is_superseded(group, stranded.keepers_since) {
+                continue;
             }
+            stranded.tickets.retain(|(_, id, _)| !group.spent.contains(id));
+            if old.groups.get(&stranded.group).is_none_or(|before| {
+                (before.keepers_since, &before.lineage) != (group.keepers_since, &group.lineage)
+            }) {
+                self.tell(group.owner(), Message::OfferTickets(stranded.offer(self.now)));
+            }
+            self.stranded_tickets.push(stranded);
         }
     }
 
     /// The value has been freed, or its keepers have it and its tickets. These could only mislead.
     pub(in crate::node) fn forget_stranded_tickets(&mut self, value: ValueId) {
-        if let Some(stranded) = self.stranded_tickets.get_mut(&value.group()) {
-            stranded.tickets.retain(|(handle, ..)| handle.value != value);
+        for stranded in self.stranded_tickets.iter_mut().filter(|s| s.group == value.group()) {
+            stranded.tickets.retain(|(held, ..)| *held != value);
         }
     }
 
-    /// Whether this node is a keeper of the container, or of anything inside it, without having that.
-    fn has_yet_to_get_all_of(&self, container: ValueId) -> bool {
-        let (mut unopened, mut seen) = (vec![container], BTreeSet::new());
-        while let Some(value) = unopened.pop() {
-            if self.keeps(value) {
-                let inner = self.copies[&value].inner.iter().flatten().map(|handle| handle.value);
-                unopened.extend(inner.filter(|value| seen.insert(*value)));
-            } else if self.ledgers.contains_key(&value.group()) {
-                return true;
-            }
+    /// The tickets of values that this node lacks come too, since another host may bring the bytes.
+    fn strand_ledger(&self, group: GroupId, ledger: &Ledger) -> StrandedTickets {
+        let (mut tickets, mut scattered) = (Vec::new(), BTreeSet::new());
+        for value in ledger.records.keys_where(|_, record| !record.tickets.is_empty()) {
+            let own = ledger.records[&value].tickets.iter();
+            tickets.extend(own.map(|(id, ticket)| (value, *id, ticket.deadline)));
+            let is_container = self.copies.get(&value).is_some_and(|copy| copy.handle.nested);
+            scattered.extend((is_container && self.is_scattered(value)).then_some(value));
         }
-        false
+        // The ticket of half a nest may be refused, so another keeper's must still be awaited.
+        let is_missing =
+            |value: ValueId| !self.keeps(value) && self.ledgers.contains_key(&value.group());
+        let has_half_a_nest = scattered.iter().any(|value| self.any_in_nest(*value, is_missing));
+        let keepers_since = self.view.groups[&group].keepers_since;
+        let gap =
+            if has_half_a_nest { Some(Gap::until(keepers_since)) } else { ledger.gap.clone() };
+        StrandedTickets { group, keepers_since, gap, tickets, scattered }
     }
 
     /// Whether anything inside a kept value, at any depth, has keepers other than the value's own.
@@ -98,13 +106,20 @@ impl Node {
             let newcomer = has_newcomer.then_some((group.keepers.last(), group.keepers_since));
             (BTreeSet::from_iter(&group.keepers), newcomer)
         };
+        self.any_in_nest(container, |v| !self.keeps(v) || keepers_of(v) != keepers_of(container))
+    }
+
+    /// Tests the container, and all that is inside it as far as this node keeps them.
+    fn any_in_nest(&self, container: ValueId, test: impl Fn(ValueId) -> bool) -> bool {
         let (mut unopened, mut seen) = (vec![container], BTreeSet::new());
         while let Some(value) = unopened.pop() {
-            if !self.keeps(value) || keepers_of(value) != keepers_of(container) {
+            if test(value) {
                 return true;
             }
-            let inner = self.copies[&value].inner.iter().flatten().map(|handle| handle.value);
-            unopened.extend(inner.filter(|value| seen.insert(*value)));
+            if self.keeps(value) {
+                let inner = self.copies[&value].inner.iter().flatten().map(|handle| handle.value);
+                unopened.extend(inner.filter(|value| seen.insert(*value)));
+            }
         }
         false
     }

@@ -1,0 +1,33 @@
+# Which returning keeper to believe
+
+Only a group's keepers store its open tickets, so when both are lost, a host that returns must be believed. But it may have left long
+before them, and know nothing of the loads since. A revived ticket holds its value for good.
+
+We had seen that in 2 of the first 3,000 simulator seeds, and called it a limit of three losses. Then [the audit](audit.md) met it on real processes, in 1 of 8 runs with up to five
+hosts of nine lost in a minute. Reading the same code also gave [one way after another](losing-both-keepers.md#keepers-that-never-heard-of-it) to lose a live ticket after a third loss.
+
+**Our wrong guess** was that these were two problems, and that curing one must worsen the other: trust a returning host and tickets revive, distrust it and data is lost. They had one cause. Because a
+returning keeper could be stale, we had it forget its tickets as soon as an owner had heard them, and let a keeper with a gap bring back none. Those two precautions were what lost data.
+
+| how | why not |
+| --- | --- |
+| Never believe a keeper that has been replaced | Between the failover and the end of the repair, it may have one of only two copies. |
+| Later keepers remember the ends, and correct the owner when they return | They may be dead. Nothing that only keepers know survives them. |
+| Record every open ticket in the registry | Exact and simple, but each pickle of a handle would cost two writes to etcd, and stop when it does. |
+| The view records every end until the absent keeper returns | Most never return. The view would grow without bound, and every load of an old ticket would need the registry for ever. |
+| **The view records ends until the new keepers have everything, and then disowns the old** | Chosen, and the only one built. |
+
+It is the rule by which Ceph forgets past intervals once a placement group is clean. Half of it was there already: a lone owner recorded ends in the view, and cleared them once it had a backup. The bug was that
+clearing them did not also stop the old keeper from being believed.
+
+With staleness ruled out, a keeper can always offer all that it knows, to every owner, until the group is settled. So the acknowledgement of offered tickets went, and so did two special cases
+of recording, for a lone owner and for an unknown witness.
+
+## What it costs
+
+- One more view for each owner after a failover or a drain. It raises no barrier.
+- Until then, ending a ticket from before the failover waits for a view. Recording *every* end would have been simpler, but a busy group would then make a view for each load throughout a long repair. So the owner notes which
+  tickets were first heard of under the present keepers. A question that is put again after a failover doesn't count, since the old owner may have acted on it.
+- If both later keepers die, a superseded host's copy no longer rescues a value that only a ticket held. Two deaths were never promised to be survived, and that rescue was the same act as the revival.
+
+The scripts are in `crates/protocol/tests/traps/settling.rs`.

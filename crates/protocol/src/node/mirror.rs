@@ -39,22 +39,40 @@ pub(super) struct Mirroring {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Subject {
     Inventory,
-    /// A [`TicketOp`] on one value. `ended` is the ticket, if the op ends it.
     Ticket {
         value: ValueId,
-        ended: Option<TicketId>,
+        op: TicketOp,
+    },
+    /// A witness has a ticket that the owner lacks. It has ended, or its making will be repeated.
+    Correction {
+        value: ValueId,
+        id: TicketId,
     },
 }
 
 impl Subject {
-    fn is_op_on(self, value: ValueId) -> bool {
-        matches!(self, Self::Ticket { value: own, .. } if own == value)
+    fn value(self) -> Option<ValueId> {
+        match self {
+            Self::Inventory => None,
+            Self::Ticket { value, .. } | Self::Correction { value, .. } => Some(value),
+        }
     }
 
     fn ended_ticket(self) -> Option<TicketId> {
         match self {
-            Self::Inventory => None,
-            Self::Ticket { ended, .. } => ended,
+            Self::Ticket { op: TicketOp::Spend(id), .. } => Some(id),
+            _ => None,
+        }
+    }
+
+    /// Whether somebody may still have this ticket until the mirroring is confirmed.
+    fn may_erase(self, is_ticket: impl Fn(TicketId) -> bool) -> bool {
+        match self {
+            Self::Inventory => true,
+            Self::Ticket { op: TicketOp::Spend(id), .. } | Self::Correction { id, .. } => {
+                is_ticket(id)
+            }
+            Self::Ticket { .. } => false,
         }
     }
 }
@@ -67,8 +85,7 @@ impl Mirroring {
 
     /// An inventory takes the place of any op that was under way, so it concerns every value.
     fn concerns(&self, value: ValueId) -> bool {
-        self.group == value.group()
-            && (self.subject == Subject::Inventory || self.subject.is_op_on(value))
+        self.group == value.group() && self.subject.value().is_none_or(|own| own == value)
     }
 }
 
@@ -113,9 +130,8 @@ impl Node {
         for witness in &witnesses {
             self.tell(*witness, Message::WitnessTicket { token: Some(token), value, op });
         }
-        let (mut ended, mut awaits_view) = (None, false);
+        let mut awaits_view = false;
         if let TicketOp::Spend(id) = op {
-            ended = Some(id);
             awaits_view = self.must_record_end(value, id);
             self.awaits_view |= awaits_view;
             if is_container {
@@ -123,8 +139,23 @@ impl Node {
             }
             self.apply_ticket_op(value, op);
         }
-        let (subject, backups) = (Subject::Ticket { value, ended }, self.backups_of(group));
+        let (subject, backups) = (Subject::Ticket { value, op }, self.backups_of(group));
         let mirroring = Mirroring { group, subject, backups, witnesses, awaits_view, reply };
+        self.await_confirmation(token, mirroring);
+    }
+
+    /// Has a witness forget a ticket. The view keeps any record of its end until the witness confirms.
+    pub(super) fn mirror_correction(&mut self, witness: NodeId, value: ValueId, id: TicketId) {
+        let (token, op) = (self.new_token(), TicketOp::Spend(id));
+        self.tell(witness, Message::WitnessTicket { token: Some(token), value, op });
+        let mirroring = Mirroring {
+            group: value.group(),
+            subject: Subject::Correction { value, id },
+            backups: Vec::new(),
+            witnesses: BTreeSet::from([witness]),
+            awaits_view: false,
+            reply: None,
+        };
         self.await_confirmation(token, mirroring);
     }
 
@@ -187,6 +218,7 @@ impl Node {
             mirroring.awaits_view &= mirroring.subject.ended_ticket().is_some_and(can_record);
         }
         for token in self.mirrorings.keys().copied().collect::<Vec<_>>() {
+            self.await_replacement_witnesses(token);
             self.advance_mirroring(token);
         }
     }
@@ -194,10 +226,7 @@ impl Node {
     /// Whether all who could outlive this node know that the ticket has ended, if it has. Any
     /// unconfirmed inventory may be what is taking that news to a backup.
     pub fn has_confirmed_end_of(&self, ticket: TicketId) -> bool {
-        self.mirrorings.values().all(|mirroring| match mirroring.subject {
-            Subject::Inventory => false,
-            Subject::Ticket { ended, .. } => ended != Some(ticket),
-        })
+        !self.mirrorings.values().any(|mirroring| mirroring.subject.may_erase(|id| id == ticket))
     }
 
     /// Whether a backup has yet to confirm an inventory of this group.
@@ -214,10 +243,7 @@ impl Node {
     /// the view's record of what has ended.
     pub(super) fn can_settle(&self, id: GroupId) -> bool {
         let (group, ledger) = (&self.view.groups[&id], &self.ledgers[&id]);
-        let relies_on_view = |mirroring: &Mirroring| match mirroring.subject {
-            Subject::Inventory => true,
-            Subject::Ticket { ended, .. } => ended.is_some_and(|id| group.spent.contains(&id)),
-        };
+        let relies_on_view = |m: &Mirroring| m.subject.may_erase(|id| group.spent.contains(&id));
         let lacks_a_copy = |value, record: &Record| {
             !record.tickets.is_empty()
                 && (!self.keeps(value) || !record.unsaved_on.is_empty())
@@ -246,7 +272,7 @@ impl Node {
         let mut witnesses: BTreeSet<NodeId> = self.ticket_witnesses(value).collect();
         if is_container {
             // An earlier op may have freed it, record and all, before its witnesses heard.
-            let earlier = self.mirrorings.values().filter(|m| m.subject.is_op_on(value));
+            let earlier = self.mirrorings.values().filter(|m| m.subject.value() == Some(value));
             witnesses.extend(earlier.flat_map(|mirroring| &mirroring.witnesses));
         }
         witnesses
@@ -260,6 +286,23 @@ impl Node {
         self.view.groups[&value.group()].may_be_known_to_leaver(made_in)
             && !self.settings.has(Flaw::EndNotRecorded)
             && self.view.can_record_spent(value.group(), id)
+    }
+
+    /// A ticket that is being made must have a witness when its maker is told, even if the first one
+    /// has just left. Its replacement has been sent the ticket, so any op will do to confirm that.
+    fn await_replacement_witnesses(&mut self, token: u64) {
+        let Mirroring { subject, ref witnesses, reply: Some(_), .. } = self.mirrorings[&token]
+        else {
+            return;
+        };
+        let Subject::Ticket { value, op: TicketOp::Save(id, _) } = subject else { return };
+        let unasked: Vec<NodeId> =
+            self.ticket_witnesses(value).filter(|node| !witnesses.contains(node)).collect();
+        for &witness in &unasked {
+            let op = TicketOp::Prepare(id);
+            self.tell(witness, Message::WitnessTicket { token: Some(token), value, op });
+        }
+        self.mirrorings.entry(token).and_modify(|mirroring| mirroring.witnesses.extend(unasked));
     }
 
     fn await_confirmation(&mut self, token: u64, mirroring: Mirroring) {
@@ -299,7 +342,7 @@ impl Node {
         };
         match mirroring.subject {
             Subject::Inventory => records.keys_where(|_, record| record.is_free_delayed),
-            Subject::Ticket { value, .. } => {
+            Subject::Ticket { value, .. } | Subject::Correction { value, .. } => {
                 let is_delayed = records.get(&value).is_some_and(|record| record.is_free_delayed);
                 Vec::from_iter(is_delayed.then_some(value))
             }

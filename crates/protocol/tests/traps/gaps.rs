@@ -71,6 +71,22 @@ fn a_ticket_that_is_cancelled_meanwhile_stays_cancelled_through_a_failover() {
 }
 
 #[test]
+fn so_does_one_that_only_the_backup_had_time_to_hear_of() {
+    let (mut k, [o, b, _p, _q, _r]) = cluster();
+    let (v, ticket) = only_in_ticket(&mut k, o);
+    [o, b].into_iter().for_each(|keeper| k.expel(keeper));
+    catch_up(&mut k);
+    let heir = WorkerId { node: k.view().owner_of(v.value).unwrap(), index: 1 };
+    k.begin(heir, Op::Cancel(ticket));
+    k.settle();
+    k.expel(heir);
+    k.come_to_rest();
+    assert!(k.view().group_of(v.value).unwrap().spent.is_empty());
+    bring_back(&mut k, o);
+    k.assert_all_freed();
+}
+
+#[test]
 fn after_one_loss_a_returning_keeper_is_not_believed() {
     for keeper in 0..2 {
         let (mut k, [o, b, a]) = cluster();

@@ -101,3 +101,31 @@ fn nor_does_one_whose_backup_was_expelled_before_it_could() {
     assert_eq!(k.call(a, Op::Load(ticket)), Ok(Outcome::Nothing));
     assert_whole(&mut k, a, &nest);
 }
+
+#[test]
+fn nor_one_that_the_view_has_recorded_and_the_new_backup_has_not_heard_of() {
+    for delivered in 0..12 {
+        let (mut k, [o, b], ticket, nest) = pair_with_nest();
+        let a = join(&mut k);
+        k.expel(b);
+        k.settle_with_slow_link(o, a);
+        k.begin(o, Op::Cancel(ticket.clone()));
+        for _ in 0..2 {
+            k.grant(o, |_| true);
+            k.settle_with_slow_link(o, a);
+        }
+        let next = Step::Deliver(o.node, a.node);
+        for _ in 0..delivered {
+            k.owed_steps().contains(&next).then(|| k.step(next.clone()));
+        }
+        k.expel(o);
+        k.install(a);
+        k.come_to_rest();
+        bring_back(&mut k, b);
+        match k.call(a, Op::Load(ticket)) {
+            Ok(_) => assert_whole(&mut k, a, &nest),
+            Err(reason) => assert_eq!(reason, Reason::Expired),
+        }
+        k.assert_all_freed();
+    }
+}

@@ -133,3 +133,46 @@ fn keepers_that_had_a_gap_bring_back_what_they_had_been_given() {
     k.assert_last_holder(loader, v);
     assert_eq!(k.call(loader, Op::Load(ticket)), Err(Reason::Expired));
 }
+
+#[test]
+fn a_ticket_that_a_witness_heard_of_before_the_next_owner_is_not_recorded_as_ended() {
+    let mut k = Cluster::lean(5, &[[1, 2]], Settings::default());
+    let [o, b, _c, _d, maker] = k.workers();
+    let (outer, _) = nest(&mut k, o, o);
+    k.pass(o, maker, outer);
+    k.settle();
+    k.begin(maker, Op::Issue(k.ticket(maker, TicketKind::Open, outer), None));
+    k.deliver(maker, o);
+    k.deliver(o, maker);
+    k.expel(o);
+    k.settle_without(o);
+    assert_eq!(k.result(maker), Some(Ok(Outcome::Nothing)));
+    k.grant(b, is_spend);
+    assert!(k.view().group_of(outer.value).unwrap().spent.is_empty());
+}
+
+#[test]
+fn a_keeper_that_has_handed_a_ticket_to_a_lone_owner_no_longer_closes_a_gap() {
+    let mut k = Cluster::lean(4, &[[1, 2]], Settings::default());
+    let [o, b, lone, silent] = k.workers();
+    let (v, ticket) = only_in_ticket(&mut k, o);
+    [o, b].into_iter().for_each(|keeper| k.expel(keeper));
+    let in_turn = |k: &mut Cluster| {
+        let latest = k.view().clone();
+        k.settle_only(|step| !matches!(step, Step::Install(_, view) if *view != latest.number));
+    };
+    k.step(Step::Return(o.node));
+    let back = newest(&k);
+    k.step(Step::Drain(back.node));
+    k.expel(silent);
+    while k.node(back.node).next_timer().is_some() {
+        k.step(Step::Timer(back.node));
+        in_turn(&mut k);
+    }
+    assert_eq!(k.copies(v), [lone.node]);
+    k.expel(lone);
+    return_in_turn(&mut k, [silent, lone]);
+    let loader = newest(&k);
+    assert_eq!(k.call(loader, Op::Load(ticket)), Ok(Outcome::Nothing));
+    k.assert_last_holder(loader, v);
+}

@@ -186,6 +186,22 @@ fn cancelling_that_ticket_frees_the_contents_though_no_keeper_returns() {
 }
 
 #[test]
+fn a_ticket_whose_witness_leaves_while_it_is_being_made_waits_for_the_next() {
+    let mut k = Cluster::lean(4, &[[1, 2]], Settings::default());
+    let [o, _b, first, next] = k.workers();
+    let (outer, _) = nest(&mut k, o, o);
+    k.begin(o, Op::Issue(k.ticket(o, TicketKind::Open, outer), None));
+    k.settle_without(first);
+    assert_eq!(k.result(o), None);
+    k.expel(first);
+    k.install(o);
+    k.settle_with_slow_link(o, next);
+    assert_eq!(k.result(o), None);
+    k.settle();
+    assert_eq!(k.result(o), Some(Ok(Outcome::Nothing)));
+}
+
+#[test]
 fn a_dead_workers_ticket_does_not_wait_for_a_silent_witness() {
     let (mut k, [o, b, a]) = cluster();
     let inner = k.put(o, &[]);

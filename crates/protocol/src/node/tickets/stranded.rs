@@ -72,7 +72,10 @@ impl Node {
     /// The value has been freed, or its keepers have it and its tickets. These could only mislead.
     pub(in crate::node) fn forget_stranded_tickets(&mut self, value: ValueId) {
         for stranded in self.stranded_tickets.iter_mut().filter(|s| s.group == value.group()) {
-            stranded.tickets.retain(|(held, ..)| *held != value);
+            if stranded.tickets.extract_if(.., |(held, ..)| *held == value).count() > 0 {
+                // What is left is no longer all that there is, so it must not close a gap.
+                stranded.gap = Some(Gap::until(stranded.keepers_since));
+            }
         }
     }
 

@@ -191,14 +191,14 @@ impl Node {
         let Some(record) = self.record_mut(value) else { return };
         record.witnesses.entry(witness).or_default().knows_tickets = true;
         let believed = believed.iter().map(|(id, _)| *id);
-        let ended: Vec<TicketId> = believed.filter(|id| !record.tickets.contains_key(id)).collect();
+        let unknown: Vec<TicketId> =
+            believed.filter(|id| !record.tickets.contains_key(id)).collect();
         for (id, ttl) in self.open_tickets(value) {
             let op = TicketOp::Save(id, ttl);
             self.tell(witness, Message::WitnessTicket { token: None, value, op });
         }
-        // These are mirrored, so that the view keeps its record of them until the witness has heard.
-        for id in ended {
-            self.mirror_ticket_op(value, true, TicketOp::Spend(id), None);
+        for id in unknown {
+            self.mirror_correction(witness, value, id);
         }
     }
 

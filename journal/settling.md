@@ -31,3 +31,12 @@ of recording, for a lone owner and for an unknown witness.
 - If both later keepers die, a superseded host's copy no longer rescues a value that only a ticket held. Two deaths were never promised to be survived, and that rescue was the same act as the revival.
 
 The scripts are in `crates/protocol/tests/traps/settling.rs`.
+
+## What its readers found
+
+| found by | the fault | the fix |
+| --- | --- | --- |
+| Simulator seed 549, an older bug that the new views happened to reach | A container's witness left while its ticket was being made. The maker was told that it was saved before the next witness had it. | The making waits for the replacement. |
+| A second reader | A witness heard of a ticket before the next owner did. Correcting it counted as an end, and the view recorded a live ticket as spent. | A correction concerns that witness alone. |
+| The same | A host that had handed its tickets to a lone owner, and forgotten them, could still close a later gap with what was left. | An offer that has forgotten a ticket closes none. |
+| The same | A group whose keepers both died is never settled, so cancels there use up the view's 16,384 records. | None. [It is a stated limit](../docs/protocol.md#what-is-not-promised). |

@@ -409,3 +409,15 @@ so that the name's next worker got a ticket that was not meant for it. Staged al
 **A second reader agrees**, from the test as it is now: `BadHandle` is the documented answer, and is still never allowed. It is narrower in that tickets for a name are no longer made under faults.
 The reader also asked why each rank now keeps 32 handles unread, and not 64. That was changed after the mended test had passed with 64. The faulty host's ranks must fetch something in the 20 s between their return and their node's death,
 and a rank fetches only once that many handles have arrived, so 64 left a slow machine less room.
+
+## Scripts in which the registry was never asked
+
+Since [groups are settled](settling.md), ending a ticket from before a failover takes one step of the registry's. Eight scripts in `crates/protocol/tests/traps` took no such step, or took every one.
+Six now grant exactly that record, or expect the owner to ask to settle, and two in `pairs` withhold it. The second reader found five as strict as before, and three weaker:
+
+| script | what the record now hid | added |
+| --- | --- | --- |
+| Two in `pairs` | A container's free must also wait for the backup. | The view records the end, and the backup gets from 0 to 11 of the owner's messages. |
+| A cancel during a gap | The gap's own list of ended tickets. | The owner is lost before the view has it, and then the next. It fails if an inventory leaves that list out. |
+
+The author's first versions of two new scripts passed with the rule taken out, which only trying that showed.

@@ -79,8 +79,10 @@ fn so_does_one_that_only_the_backup_had_time_to_hear_of() {
     let heir = WorkerId { node: k.view().owner_of(v.value).unwrap(), index: 1 };
     k.begin(heir, Op::Cancel(ticket));
     k.settle();
-    k.expel(heir);
-    k.come_to_rest();
+    for _ in 0..2 {
+        expel_owner(&mut k, v);
+        catch_up(&mut k);
+    }
     assert!(k.view().group_of(v.value).unwrap().spent.is_empty());
     bring_back(&mut k, o);
     k.assert_all_freed();

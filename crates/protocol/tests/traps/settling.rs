@@ -171,7 +171,7 @@ fn a_keeper_that_has_handed_a_ticket_to_a_lone_owner_no_longer_closes_a_gap() {
     }
     assert_eq!(k.copies(v), [lone.node]);
     k.expel(lone);
-    return_in_turn(&mut k, [silent, lone]);
+    return_in_turn(&mut k, [silent, b, lone]);
     let loader = newest(&k);
     assert_eq!(k.call(loader, Op::Load(ticket)), Ok(Outcome::Nothing));
     k.assert_last_holder(loader, v);

@@ -421,3 +421,19 @@ Six now grant exactly that record, or expect the owner to ask to settle, and two
 | A cancel during a gap | The gap's own list of ended tickets. | The owner is lost before the view has it, and then the next. It fails if an inventory leaves that list out. |
 
 The author's first versions of two new scripts passed with the rule taken out, which only trying that showed.
+
+## Two new keepers that were cut off from each other
+
+With seed 91 of [the harsher mix](audit.md#three-series-of-faults-at-once), two loads timed out and the judge found no cause. [A ticket may wait](../docs/limits.md#waiting) until its value's two hosts
+reach each other, but the judge looked only from the caller's host and from the value's *first* owner. Both values had failed over.
+
+| the wait | the keepers then | the cut between them |
+| --- | --- | --- |
+| 282.9 to 292.9 s | hosts 4 and 1, by the value's own listings | 281.6 to 296.6 s |
+| 299.7 to 309.7 s | hosts 3 and 6. The value had long been freed, so only the other values of its group show that. | 296.6 to 311.6 s |
+
+The judge now takes a value's keepers from the listings of its group, the last before the call and any during it. A cut between those two is a cause. In return, the first owner's
+point of view no longer counts once those listings show another owner. No seed, limit or load changed, and the record was judged again, not run again.
+
+We then doctored that record. With either cut removed, or ended 6 s before the wait did, its load is a violation again. Moved to each of the 36 pairs of hosts, a cut used to excuse the load for 15 pairs, and now does for 9:
+the keepers, and the caller with anyone. Ten other records of three series keep every violation and every excuse.

@@ -187,6 +187,32 @@ def test_a_silence_must_cover_the_wait_that_it_explains(violations, start, end, 
     assert violations(ticket_waits(), [Fault("cut", start, end, [1])]) == ["loads Timeout"] * late
 
 
+@pytest.mark.parametrize(
+    ("cut", "start", "end", "explained"),
+    [
+        ((1, 2), 59, 71, True),
+        ((2, 1), 59, 71, True),
+        ((1, 2), 50, 64, False),
+        ((1, 2), 66, 80, False),
+        ((1, 3), 59, 71, False),
+        ((2, 3), 59, 71, False),
+        ((0, 1), 59, 71, False),
+    ],
+)
+def test_after_a_failover_only_a_cut_between_the_new_keepers_explains_a_wait(
+    violations, cut, start, end, explained
+):
+    """The value has been freed, so only another of its group shows who they are."""
+    events = ticket_waits(began=60)
+    events[0][2][3] = "v1.1"
+    events[1] = [
+        listed(31, {"n0 n1": ["v1.1"]}),
+        listed(50, {"n1 n2": ["v1.2"], "n1 n3": ["v2.1"]}),
+    ]
+    faults = [Fault("kill-node", 35, 41, [0]), Fault("cut", start, end, [cut[0]], [cut[1]])]
+    assert violations(events, faults) == ["loads Timeout"] * (not explained)
+
+
 @pytest.mark.parametrize(("took_s", "late"), [(16, False), (18, True)])
 def test_a_wait_with_no_timeout_ends_with_its_cause(violations, took_s, late):
     events = ticket_waits("pickled")

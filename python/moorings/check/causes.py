@@ -39,6 +39,9 @@ class Trouble:
     def active(self, began: float, ended: float) -> bool:
         return self.start <= ended and began <= self.end + SETTLE_S
 
+    def silent(self, began: float, ended: float) -> bool:
+        return self.start <= ended and began <= self.silent_until + SETTLE_S
+
     def may_have_expelled(self, at: float) -> bool:
         return self.may_expel and at >= self.start + SAFE_CUT_S * (not self.fatal)
 
@@ -159,11 +162,7 @@ class Causes:
 
     def hidden(self, reader: int, began: float, ended: float) -> set[int]:
         """The hosts that are silent to this one, and not yet known to be gone."""
-        return {
-            t.host
-            for t in self.troubles
-            if t.hides_from(reader) and t.start <= ended and began <= t.silent_until + SETTLE_S
-        }
+        return {t.host for t in self.troubles if t.hides_from(reader) and t.silent(began, ended)}
 
     def may_have_moved(self, host: int, born: float, until: float) -> bool:
         """Whether another host may have taken over this one's copy of a value."""
@@ -330,14 +329,24 @@ class Causes:
 
     def ticket_held_up(self, failure: Failure) -> bool:
         """A host that it needs was silent early in the wait, and one still was as it ended."""
-        needed = self.ticket_needs(failure)
+        needed, key = self.ticket_needs(failure), failure.subject["key"]
+        keepers = self.history.keepers_between(key, failure.began, failure.ended)
         # A ticket is saved, so it needs the value's keepers to reach each other too.
-        hosts = (failure.host, values.owner_of(failure.subject["key"]))
+        hosts = {failure.host, values.owner_of(key)}
+        if keepers and all(owner != values.owner_of(key) for owner, *_ in keepers):
+            hosts = {failure.host}
         early = failure.began, min(failure.began + SETTLE_S, failure.ended)
         return all(
             any(needed & self.hidden(host, *span) for host in hosts)
+            or any(self.parted(pair, *span) for pair in keepers)
             for span in (early, (failure.ended, failure.ended))
         )
+
+    def parted(self, keepers: list[int], began: float, ended: float) -> bool:
+        """A cut lay between this owner and a backup."""
+        owner, *backups = keepers
+        cuts = (t.fault for t in self.troubles if t.fault.kind == "cut" and t.silent(began, ended))
+        return any(cut.separates(owner, backup) for cut in cuts for backup in backups)
 
     def explains_ticket(self, failure: Failure) -> bool:
         subject, error = failure.subject, failure.error

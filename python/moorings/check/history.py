@@ -91,6 +91,11 @@ class Oddity(NamedTuple):
     details: list
 
 
+def group_of(id: str) -> str:
+    """A value's id names its group, whose values all have the same keepers."""
+    return id.rpartition(".")[0] or id
+
+
 def read_events(path: Path) -> list[list]:
     text = path.read_text()
     whole_lines = text[: max(0, text.rfind("\n"))]  # a power cut may tear the last one
@@ -137,6 +142,7 @@ class History:
         self.memory: dict[int, list[tuple[float, int]]] = defaultdict(list)
         self.listings: list[tuple[float, float, int, dict[str, list[str]]]] = []  # began, ended
         self.backups: dict[int, list[tuple[float, int]]] = defaultdict(list)  # of any of its values
+        self.groups: dict[str, list[tuple[float, list[int]]]] = defaultdict(list)  # owner first
         self.capacity: dict[int, int] = {}
         self.counts: Counter[str] = Counter()
         self.hosts, self.begin, self.stop = 0, inf, -inf
@@ -145,6 +151,7 @@ class History:
         self._ended_tags, self._ended_at = array("q"), array("d")
         self._ups: list[tuple[float, int]] = []
         self._workers_of_nodes: set[tuple[str, str]] = set()
+        self._groups_listed: list[tuple[float, str, str]] = []
         self._known_of: dict[str, tuple[int, float]] = {}
         paths = [path for folder in folders for path in sorted(folder.rglob("*.jsonl"))]
         clocks = {path: name for path in paths if (name := clock_name(path))}
@@ -210,6 +217,16 @@ class History:
                     value.keepers = value.keepers or [(at, hosts)]
                     if value.keepers[-1][1] != hosts:
                         value.keepers.append((ended, hosts))  # it may have moved only meanwhile
+        for at, group, nodes in sorted(self._groups_listed):
+            if all(node in host_of for node in nodes.split()):
+                self.groups[group].append((at, [host_of[node] for node in nodes.split()]))
+
+    def keepers_between(self, key: str, began: float, ended: float) -> list[list[int]]:
+        """Those of the value's group, who answer for it even once it is freed or lost."""
+        value = self.values.get(key)
+        listed = self.groups[group_of(value.id)] if value and value.id else []
+        before = [hosts for at, hosts in listed if at < began]
+        return before[-1:] + [hosts for at, hosts in listed if began <= at <= ended]
 
     def promised_counts(self) -> Iterator[tuple[Worker, str, int, float, bool]]:
         """Sender, receiver, how many messages had been sent, when, and whether it had flushed."""
@@ -280,9 +297,15 @@ class Reader:
     def on_memory(self, at: float, nbytes: int) -> None:
         self.history.memory[self.host].append((at, nbytes))
 
-    def on_listed(self, at: float, began: float, by_keepers: dict, worker_of: dict, *_) -> None:
-        self.history.listings.append((began + self.correction_s, at, self.host, by_keepers))
+    def on_listed(
+        self, at: float, began: float, by_keepers: dict, worker_of: dict, short: dict | None = None
+    ) -> None:
+        began += self.correction_s
+        self.history.listings.append((began, at, self.host, by_keepers))
         self.history._workers_of_nodes.update(worker_of.items())
+        for nodes, ids in [*by_keepers.items(), *(short or {}).items()]:
+            groups = set(map(group_of, ids)) if nodes else ()
+            self.history._groups_listed += ((began, group, nodes) for group in groups)
 
     def on_join(self, at: float, id: str) -> None:
         if id in self.history.workers:

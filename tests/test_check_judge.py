@@ -295,3 +295,17 @@ def test_such_a_backup_must_have_heard_the_put_and_then_been_silent(violations, 
     listings = [listed(5, {"n0 n1": ["a"], "n0 n2": ["b"]}), listed(31, {"n0 n1": ["v1", "v2"]})]
     events = {0: made, 1: [*listings, listed(60, {"n0 n1": ["v2"]})]}
     assert violations(events, [fault]) == ["still listed"] * late
+
+
+@pytest.mark.parametrize("ending", [["loaded", "t", "first"], ["cancelled", "t"]], ids=str)
+@pytest.mark.parametrize(
+    ("host", "at", "back"), [(4, 44, False), (4, 46, True), (4, 90, True), (0, 46, False)]
+)
+def test_no_number_of_losses_lets_a_ticket_that_has_ended_hold_its_value(
+    violations, ending, host, at, back
+):
+    """But a host that is cut off lists what it last knew."""
+    events = {0: ticket_waits()[0], 3: [[45, *ending]], 4: []}
+    events[host].append([at + 1.5, "open", at, ["v1"]])
+    cuts = [Fault("cut", 10 + 20 * n, 80 + 20 * n, [n], registry=True) for n in range(3)]
+    assert violations(events, cuts) == ["ticket back"] * back

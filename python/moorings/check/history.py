@@ -143,6 +143,7 @@ class History:
         self.listings: list[tuple[float, float, int, dict[str, list[str]]]] = []  # began, ended
         self.backups: dict[int, list[tuple[float, int]]] = defaultdict(list)  # of any of its values
         self.groups: dict[str, list[tuple[float, list[int]]]] = defaultdict(list)  # owner first
+        self.open_tickets: list[tuple[float, int, list[str]]] = []  # the values that they held
         self.capacity: dict[int, int] = {}
         self.counts: Counter[str] = Counter()
         self.hosts, self.begin, self.stop = 0, inf, -inf
@@ -306,6 +307,9 @@ class Reader:
         for nodes, ids in [*by_keepers.items(), *(short or {}).items()]:
             groups = set(map(group_of, ids)) if nodes else ()
             self.history._groups_listed += ((began, group, nodes) for group in groups)
+
+    def on_open(self, at: float, began: float, ids: list[str]) -> None:
+        self.history.open_tickets.append((began + self.correction_s, self.host, ids))
 
     def on_join(self, at: float, id: str) -> None:
         if id in self.history.workers:

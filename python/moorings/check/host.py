@@ -124,6 +124,7 @@ class Host:
             began = log.stamp()
             if listing := self.list_values():
                 log("listed", began, *summarise(listing["values"]))
+                log("open", began, held_by_open_tickets(listing["values"]))
             while moment < self.clock.now():
                 moment += self.plan.hosts * gap_s
 
@@ -165,3 +166,7 @@ def summarise(listed: list[dict]) -> tuple[Keepers, dict[str, str], Keepers]:
         by_keepers.setdefault(keepers, []).append(value["id"])
         worker_of.update({h["host"]: h["id"] for h in value["holders"] if h["kind"] == "worker"})
     return by_keepers, worker_of, short_of_a_copy
+
+
+def held_by_open_tickets(listed: list[dict]) -> list[str]:
+    return [v["id"] for v in listed if any(h["kind"] == "open_ticket" for h in v["holders"])]

@@ -85,7 +85,8 @@ class Judge:
                 text = f"doubled: {value.ended} handles of {value.key} came of {value.crowd}"
                 self.broken("messages", value.born, text)
         reclaiming = Reclaiming(self.history, self.causes, self.verdict.counts)
-        for at, text in [*reclaiming.late_in_listings(), *reclaiming.too_much_memory()]:
+        late = [*reclaiming.late_in_listings(), *reclaiming.revived_tickets()]
+        for at, text in [*late, *reclaiming.too_much_memory()]:
             self.broken("5", at, text)
         if len(self.history.by_id) != sum(bool(v.id) for v in self.history.values.values()):
             self.broken("2", self.history.begin, "two values have the same id")

@@ -24,6 +24,7 @@ RELAY_STUCK_S = 90  # the longest that a relay can wait for a worker that then t
 BACKLOG_S = 10  # for a worker to catch up with its messages
 GO_ROUND_AFTER_S = 0.1  # a put that has waited this long tries another backup too
 LET_GO_S = 1  # for a backup that was not needed to hear so, and to answer
+CLOCK_DOUBT_S = 0.1  # between machines, once their clocks are aligned
 
 Finding = tuple[float, str]
 
@@ -240,6 +241,22 @@ class Reclaiming:
                 f"still listed: {value.id} ({value.key}), {at - released:.1f} s after its last "
                 f"holder let go, and {at - deadline:.1f} s past its deadline",
             )
+
+    def revived_tickets(self) -> Iterator[Finding]:
+        """No fault excuses these. The load makes at most one ticket for a value."""
+        ended = {
+            ticket.key: min([ticket.cancelled, *ticket.loaded.values()])
+            for ticket in self.history.tickets.values()
+        }
+        doubt_s = CLOCK_DOUBT_S * (len(self.history.corrections) > 1)
+        for at, host, ids in sorted(self.history.open_tickets):
+            if self.recovering(host, at):
+                continue  # it may not know that others have taken its place
+            self.counts["open tickets listed"] += len(ids)
+            for value in filter(None, map(self.history.by_id.get, ids)):
+                if at > ended.get(value.key, inf) + doubt_s:
+                    since_s = at - ended.pop(value.key)
+                    yield at, f"ticket back: it held {value.id} {since_s:.1f} s after it had ended"
 
     def allowances(self, end: float) -> tuple[Timeline, dict[int, Timeline], dict[int, Timeline]]:
         """The bytes of values in the whole cluster and on each host, and the programs' own."""

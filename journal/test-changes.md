@@ -437,3 +437,10 @@ point of view no longer counts once those listings show another owner. No seed, 
 
 We then doctored that record. With either cut removed, or ended 6 s before the wait did, its load is a violation again. Moved to each of the 36 pairs of hosts, a cut used to excuse the load for 15 pairs, and now does for 9:
 the keepers, and the caller with anyone. Ten other records of three series keep every violation and every excuse.
+
+**A second reader agrees**, having read the change in full. It excuses only a cut between the group's listed keepers that covers both ends of the wait, and has cases that must still fail.
+
+## An ended ticket that holds its value again
+
+The judge had no excuse for three losses, but saw such a ticket only once its value was late, and any silent host puts that deadline off. With seed 93 a value was back for 36 s, and late for 3.8.
+The record now has the values that each listing shows under an open ticket. Once a load or a cancel has returned, no later listing may show one, whatever the faults. Only a host that is away, or has just returned, is not believed. This is only stricter.

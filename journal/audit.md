@@ -100,7 +100,7 @@ tests in `tests/test_audit*.py`, none of which is expected to fail. Other names 
 | three series, a probe | With no timeout, `cancel` and an addressed `dumps` never gave up on a silent host, and a load could overrun. | `dc18a79` |
 | three series | After three losses, an ended ticket said `ValueLost`, and not `HandleExpired`, although a keeper was back. | `4897b42` |
 | reading that fix | **Lost data** after three losses: [a new backup that lacked the bytes returned first](losing-both-keepers.md#keepers-that-never-heard-of-it). | `2a98439`, `afe53c6` |
-| random stories | `moorings ls` omits the open ticket of a lost container, which still holds the contents. | none: [documented](../docs/limits.md#memory) |
+| random stories | `moorings ls` omits the open ticket of a lost container, which still holds the contents. | it now lists it, as lost |
 | the check | Nothing: the judge was wrong about 69 late frees and an early expiry on separate machines, about contents that waited for a backup which their put had gone round, about a load whose node died, and about a slow listing. | `1330123`, `b7bdb08`, `c622749`, `acd5be4`, `8cd81be`, [all reviewed](test-changes.md) |
 
 ## The runs

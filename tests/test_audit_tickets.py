@@ -1,13 +1,14 @@
 """Open tickets and nested handles when hosts go and return, from the promises alone."""
 
 import contextlib
+import json
 import time
 
 import pytest
 
 import moorings
 from faults import REPAIRED_BY_SECONDS, Saved, await_pools_only, keepers, paused
-from support import MB, RECLAIM_SECONDS, SETTLE_SECONDS, await_empty, eventually
+from support import MB, RECLAIM_SECONDS, SETTLE_SECONDS, await_empty, command, eventually
 
 pytestmark = pytest.mark.slow
 
@@ -50,6 +51,41 @@ def test_a_container_that_only_an_open_ticket_holds_is_back_with_either_host(
             Saved(handle, saved.seed).check()
     await_empty(reader)
     await_pools_only(*rest, away[returning])
+
+
+def test_ls_shows_the_ticket_of_a_lost_container_and_cancelling_it_frees_the_contents(
+    start, connect
+):
+    cluster = start(6)
+    writer, *others = map(connect, cluster.nodes)
+    for other in others * 20:
+        far = Saved.put(other, MB).hand(other, writer)
+        with far.handle, writer.put([far.handle]) as container:
+            away = keepers(container, cluster)
+            if not set(keepers(far.handle, cluster)) & set(away):
+                writer.dumps(container)
+                break
+    node = next(node for node in cluster.nodes if node not in away)
+    observer = connect(node)
+
+    def listed(what):
+        return json.loads(command("ls", "--json", node=node).stdout)[what]
+
+    (before,) = listed("tickets")
+    time.sleep(SETTLE_SECONDS)
+    for lost in away:
+        lost.kill()
+    for lost in away:
+        command("expel", lost.id, node=node)
+    eventually(lambda: observer.stats()["lost"] == 1)
+    assert [value["id"] for value in listed("values")] == [far.handle.id]
+    assert [(t["id"], t["nbytes"]) for t in listed("tickets")] == [(before["id"], None)]
+    assert [before["id"], "lost"] == command("ls", node=node).stdout.splitlines()[-1].split()[:2]
+
+    eventually(lambda: observer.stats()["under_replicated"] == 0)
+    command("cancel", before["id"], node=node)
+    await_empty(observer)
+    assert listed("tickets") == []
 
 
 @pytest.mark.parametrize("saw", ["a handle", "a fetch", "an open ticket"])

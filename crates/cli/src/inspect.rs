@@ -119,7 +119,7 @@ pub fn list(target: &Target, limit: usize) -> Result<()> {
             writeln!(out, "\nTICKET\tSIZE\tFOR\tAGE")?;
         }
         for ticket in inventory.tickets {
-            let (size, age) = (ByteSize(ticket.nbytes), age(ticket.age_s));
+            let (size, age) = (size(ticket.nbytes), age(ticket.age_s));
             writeln!(out, "{}\t{size}\t{}\t{age}", ticket.id, loader_of(&ticket))?;
         }
         Ok(())

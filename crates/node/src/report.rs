@@ -126,7 +126,8 @@ pub struct Ticket {
     pub id: String,
     /// The worker that it waits for, or whose reusable ticket it is. Absent from an open ticket.
     pub worker: Option<String>,
-    pub nbytes: u64,
+    /// Absent from an open ticket whose value is lost.
+    pub nbytes: Option<u64>,
     pub age_s: f64,
 }
 

@@ -118,14 +118,16 @@ impl Survey<'_> {
         let held = node.held_tickets().map(|(id, index, handles, age)| Ticket {
             id: id.to_string(),
             worker: Some(WorkerId { node: node.id(), index }.to_string()),
-            nbytes: handles.iter().map(|handle| handle.size).sum(),
+            nbytes: Some(handles.iter().map(|handle| handle.size).sum()),
             age_s: age.as_secs_f64(),
         });
-        let open = node.values_with_open_tickets().filter_map(stored).flat_map(|listing| {
+        // A lost container's ticket still holds the contents, so it is shown too.
+        let in_tickets = node.values_with_open_tickets().filter_map(|value| node.listing(value));
+        let open = in_tickets.flat_map(|listing| {
             listing.open_tickets.into_iter().map(move |(id, age)| Ticket {
                 id: id.to_string(),
                 worker: None,
-                nbytes: listing.size.unwrap_or(0),
+                nbytes: listing.size,
                 age_s: age.as_secs_f64(),
             })
         });

@@ -203,7 +203,7 @@ impl Screen {
     fn tickets(&self) -> Table<'static> {
         let rows = self.snapshot.tickets.iter().map(|ticket| {
             let loader = loader_of(ticket).into();
-            Row::new([ticket.id.clone(), size(Some(ticket.nbytes)), age(ticket.age_s), loader])
+            Row::new([ticket.id.clone(), size(ticket.nbytes), age(ticket.age_s), loader])
         });
         let columns =
             [("TICKET", Length(18)), ("SIZE", Length(10)), ("AGE", Length(7)), ("FOR", Fill(1))];

@@ -310,7 +310,7 @@ One was left: `numpy.asarray(handle)`, with `fetch` forgotten, gives an array of
 
 These are known to fall short of a promise or a target, and are documented and not mended:
 
-- A killed node's memory [stays](../docs/limits.md#memory) while a worker there is paused, or only forked children are left. So, [rarely](paused-workers.md#what-stays), does the room of a fetch whose worker is paused.
+- A killed node's memory [stays](../docs/limits.md#memory) while a worker there is paused, or only forked children are left. So does the room of a fetch whose worker is paused, [if that has over 8,000 arrays](paused-workers.md#what-stays).
 - The [rare cases](../docs/protocol.md#what-is-not-promised) after both keepers are lost. Most need a third loss, but not all.
 - A put of 1 GB or more that loses its backup [takes over 1 s](long-puts.md), since it sends the whole value again.
 - Where nodes share a machine, a freed value [can stay](../docs/limits.md#memory) while the kernel has a packet of it.

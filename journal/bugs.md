@@ -299,7 +299,7 @@ an opening of the file that no child keeps, and each child gets a lock of its ow
 
 A paused worker still keeps everything until it resumes or dies. Only it and the dead node knew its pins. A lock for
 each pin would let the other workers free the rest, but costs every fetch two system calls on one list that the whole host
-shares. A table of pins in shared memory would do too, and was not built. Neither helps when the paused worker is the
+shares. A table in shared memory of where each pin lies would do too, and was not built. Neither helps when the paused worker is the
 only one: then no running process has the file.
 
 We looked at this again, and left it. A restarted node has no way to the old file but through a worker's `/proc`, which needs the right to debug that worker, and it

@@ -26,22 +26,27 @@ A writer that resumes looks at its standing before each piece of 4 MiB, so it br
 
 A draft's room is an array that the program can read, so it is asked for by another call, and treated like a fetch's.
 
-## A fetch: one number says which pins may be arrays
+## A fetch: a table says which pins may be arrays
 
 | option | |
 | --- | --- |
 | The worker sends a request when it takes a pin. | Exact, but each fetch would cost a request, and could have to wait for room in the ring before it may return. |
 | The node notes how far the worker has read its notices. | Too early: the heartbeat's thread, or any other, reads answers whose callers have not yet taken them. |
 | A table of pins in the session. | Exact only up to its size, and it needs its places handed out. |
-| **The highest pin taken, in the session.** | One atomic write and one read for each fetch. |
+| The highest pin taken, in the session. | One atomic write and one read for each fetch. Built first. It kept a pin that was not taken, if another thread had taken a later one. |
+| **That number for each of 8,192 slots.** | The same cost, and exact while each pin has a slot to itself. |
 
-Only the last was built. The worker raises the number and then looks whether it is expelled. The node expels and then reads the number. So either the node
+The worker raises the number and then looks whether it is expelled. The node expels and then reads the number. So either the node
 keeps the pin, or the fetch raises `Expelled` without touching a byte. `fetch_many` used to take each value as it came, and now takes them all at the end.
+
+We first turned a table down, since a mistake in handing out its places could turn an array into another value. That is so for a table of flags, but not for one of highest numbers:
+a pin's id names its slot, and whatever else shares that slot can only raise it. So a mistake, or a full table, costs memory and never an array.
+In the test, a `fetch_many` waits for its second value while another thread fetches. With one number, 606 MB was still there 21 s after the pause. Now it comes back.
 
 ## What stays
 
-- A pin that was not taken, if another thread of that worker had taken a later one. That is the price of one number.
+- A pin that was not taken, if the worker had over 8,191 at once, and another of its threads had taken a later one. The rest share one slot.
 - Room of up to 2 KiB, which shares its page.
 - Everything of a worker that wrote garbage, since its number may be garbage too.
 - What a child inherited, if the worker forked during the call.
-- A killed node's memory, [while a worker is paused](bugs.md#a-killed-nodes-memory-and-a-forked-child). The number does not say which of the earlier pins are still in use.
+- A killed node's memory, [while a worker is paused](bugs.md#a-killed-nodes-memory-and-a-forked-child). The table says neither where a pin lies nor whether it is still in use, and only the worker and the dead node have it.

@@ -1,5 +1,6 @@
 """A worker that is paused in a call, and expelled, keeps none of that call's memory."""
 
+import contextlib
 import time
 
 import pytest
@@ -84,3 +85,47 @@ def test_its_room_comes_back_and_it_harms_nobody_when_it_resumes(start, connect,
             held.pop().check()
         eventually(lambda: shared_bytes(host) <= WARM_POOL_BYTES + OWN_BYTES)
     await_pools_only(*cluster.nodes)
+
+
+OVERTAKEN = """
+    import sys, time, numpy as np, moorings
+    from concurrent.futures import ThreadPoolExecutor
+    worker = moorings.connect(sys.argv[1], name="caller")
+    own = worker.put(np.full(1 << 19, 7))
+    large, far = worker.recv().body
+    print(len(large.fetch()))
+    input()
+    fetching = ThreadPoolExecutor().submit(worker.fetch_many, [large, far])
+    time.sleep(1)
+    array = own.fetch()
+    print(fetching.running())
+    input()
+    print(type(fetching.exception()).__name__, set(array.tolist()))
+"""
+
+
+def test_so_does_the_room_of_a_fetch_that_another_thread_has_overtaken(start, connect):
+    """The call has the large value at once, and waits for the other, whose hosts are paused."""
+    cluster = start(2, memory=MEMORY, expel_after=EXPEL_AFTER_SECONDS)
+    writer, sources = connect(cluster.nodes[0]), [node.pid for node in cluster.nodes]
+    handles = [writer.put(noise(size)) for size in (SIZE, 30_000)]
+    host = cluster.add_node()
+    with script(OVERTAKEN, host.address) as caller, contextlib.ExitStack() as stack:
+        writer.send("caller", handles)
+        del handles
+        assert int(caller.stdout.readline()) == SIZE
+        with paused(*sources):
+            print(file=caller.stdin, flush=True)
+            assert caller.stdout.readline() == "True\n"
+            stack.enter_context(paused(caller.pid))
+        eventually(
+            lambda: shared_bytes(host) <= WARM_POOL_BYTES + OWN_BYTES,
+            EXPEL_AFTER_SECONDS + RECLAIM_SECONDS,
+            lambda: shared_bytes(host) // MB,
+        )
+        held = fill(connect(host))
+        stack.close()
+        print(file=caller.stdin, flush=True)
+        assert caller.stdout.readline() == "Expelled {7}\n"
+        while held:
+            held.pop().check()

@@ -12,7 +12,7 @@ use std::{
 };
 
 use moorings_ipc::{Delivery, Notice, Pin, frame};
-use moorings_shm::{Blob, Fence, NodeSession, Wake, socket, store::Prefix};
+use moorings_shm::{Blob, Fence, NodeSession, PinIds, Wake, socket, store::Prefix};
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 
@@ -49,7 +49,7 @@ pub struct Session {
     /// Absent once the worker has written garbage, and while its requests are being served.
     pub requests: Option<frame::Reader>,
     is_member: bool,
-    next_pin: u64,
+    pin_ids: PinIds,
     socket: UnixStream,
     pipes: Vec<OwnedFd>,
     notices: Backlog,
@@ -98,7 +98,7 @@ impl Session {
             writing: FxHashMap::default(),
             requests: Some(frame::Reader::default()),
             is_member: true,
-            next_pin: 0,
+            pin_ids: PinIds::default(),
             socket,
             pipes: Vec::new(),
             notices: Backlog::default(),
@@ -145,15 +145,17 @@ impl Session {
 
     /// Lends the worker part of a blob.
     pub fn pin(&mut self, blob: Arc<Blob>, start: u64, len: u64, purpose: PinUse) -> Pin {
-        self.next_pin += 1;
-        let pin = Pin { id: self.next_pin, offset: blob.offset() + start, len };
+        let pin = Pin { id: self.pin_ids.begin(), offset: blob.offset() + start, len };
         self.pins.insert(pin.id, (blob, purpose));
         pin
     }
 
     pub fn unpin(&mut self, pin: u64) {
         match self.pins.remove(&pin) {
-            Some((blob, _)) => _ = self.writing.remove(&place_of(&blob)),
+            Some((blob, _)) => {
+                self.writing.remove(&place_of(&blob));
+                self.pin_ids.end(pin);
+            }
             None => _ = self.fences.remove(&pin),
         }
     }
@@ -172,10 +174,9 @@ impl Session {
         if self.requests.is_none() {
             return;
         }
-        let last_taken = self.shared.last_pin_taken();
         self.writing.clear();
         self.pins.retain(|&pin, (blob, purpose)| match purpose {
-            PinUse::Array => pin <= last_taken,
+            PinUse::Array => pin <= self.shared.last_taken_in_slot_of(pin),
             PinUse::Put => blob.fence().map(|fence| self.fences.insert(pin, fence)).is_none(),
         });
     }

@@ -17,6 +17,7 @@ use std::{
 use crate::{
     Bellpull, Corrupt, RING_BYTES, Signal, Wake,
     mapping::{READ_WRITE, Shareable, Shared},
+    pins::PinsTaken,
     ring::Ring,
 };
 
@@ -32,10 +33,9 @@ struct Standing {
 #[repr(C)]
 struct Layout {
     standing: Standing,
-    /// The highest pin that the worker has begun to use. The rings' alignment gives it its own line.
-    last_pin_taken: AtomicU64,
     requests: Ring,
     to_worker: [Ring; 2],
+    pins_taken: PinsTaken,
 }
 
 const DELIVERIES: usize = 0;
@@ -160,9 +160,9 @@ impl NodeSession {
         self.shared.wake_worker();
     }
 
-    /// If this is read after [`expel`](Self::expel), the worker will never take a later pin.
-    pub fn last_pin_taken(&self) -> u64 {
-        self.shared.last_pin_taken.load(SeqCst)
+    /// If this is read after [`expel`](Self::expel), the worker will never take a later pin there.
+    pub fn last_taken_in_slot_of(&self, pin: u64) -> u64 {
+        self.shared.pins_taken.last_in_slot_of(pin)
     }
 }
 
@@ -203,7 +203,7 @@ impl WorkerSession {
     /// Whether the pin may be used. Each side writes before it reads, so either the node sees that
     /// it is taken, or the worker sees that it is expelled.
     pub fn take_pin(&self, pin: u64) -> bool {
-        self.shared.last_pin_taken.fetch_max(pin, SeqCst);
+        self.shared.pins_taken.add(pin);
         self.shared.standing.expelled.load(SeqCst) == 0
     }
 

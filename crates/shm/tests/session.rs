@@ -8,7 +8,8 @@ use std::{
 };
 
 use moorings_shm::{
-    Bellpull, Corrupt, Doorbell, NodeSession, RING_BYTES, Signal, Wake, WorkerEnds, WorkerSession,
+    Bellpull, Corrupt, Doorbell, NodeSession, PinIds, RING_BYTES, Signal, Wake, WorkerEnds,
+    WorkerSession,
 };
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
@@ -146,11 +147,33 @@ fn a_pin_that_the_node_finds_untaken_after_expelling_is_never_taken() {
     for round in 0..2000 {
         let (_bell, node, WorkerEnds { session, .. }, _file) = session();
         let taker = thread::spawn(move || (1..).take_while(|&pin| session.take_pin(pin)).count());
-        while node.last_pin_taken() < round % 7 {
+        while node.last_taken_in_slot_of(1) < round % 7 {
             thread::yield_now();
         }
         node.expel();
-        let seen = node.last_pin_taken();
+        let seen = node.last_taken_in_slot_of(1);
         assert!(taker.join().unwrap() as u64 <= seen);
+    }
+}
+
+/// The first case is exact. In the second there are more pins than slots.
+#[test]
+fn the_node_knows_which_pins_are_taken_in_whatever_order_and_errs_only_towards_keeping() {
+    for (at_once, is_exact) in [(8000, true), (20_000, false)] {
+        let (_bell, node, WorkerEnds { session, .. }, _file) = session();
+        let (mut ids, mut random, mut pins) = (PinIds::default(), noise(3), Vec::new());
+        for _ in 0..100_000 {
+            pins.push((ids.begin(), false));
+            let [taken, ended] = [(); 2].map(|()| random() as usize % pins.len());
+            pins[taken].1 = session.take_pin(pins[taken].0);
+            if pins.len() > at_once {
+                ids.end(pins.swap_remove(ended).0);
+            }
+        }
+        assert!(pins.iter().filter(|(_, is_taken)| !is_taken).count() > at_once / 4);
+        for (pin, is_taken) in pins {
+            let is_kept = pin <= node.last_taken_in_slot_of(pin);
+            assert!(is_kept == is_taken || (is_kept && !is_exact), "{pin:x} among {at_once}");
+        }
     }
 }

@@ -126,6 +126,11 @@ pub enum Message {
         value: ValueId,
         is_lost: bool,
     },
+    /// Nobody waits any more for the answer to this `Ask`.
+    Retract {
+        token: u64,
+        group: GroupId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -117,6 +117,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::HasStranded(list.iter().map(|n| value(*n)).collect()),
         Message::AskIfLost(value(n)),
         Message::IsLost { value: value(n), is_lost: true },
+        Message::Retract { token, group: value(n).group() },
     ];
     messages.get(kind % (messages.len() + 1)).cloned()
 }

@@ -178,7 +178,7 @@ impl Node {
                 + flow.throttled.len()
                 + peer.stranded.len()
         });
-        let records = self.ledgers.values().map(|ledger| ledger.records.len());
+        let records = self.ledgers.values().map(|l| l.records.len() + l.postponed.len());
         let tables = [
             self.calls.len(),
             self.holds.len(),

@@ -29,6 +29,14 @@ impl StrandedCopies {
     }
 }
 
+/// Tells apart the questions that one node has put to an owner, so that each waits there only once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) enum Question {
+    /// About a ticket. Tokens count up, so these are taken up in the order in which they came.
+    Token(u64),
+    IfLost(ValueId),
+}
+
 impl Node {
     /// Brings each owner up to date on which of its values have a stranded copy here.
     pub(super) fn announce_stranded(&mut self) {
@@ -78,7 +86,8 @@ impl Node {
         if !self.is_current(value.group(), view) {
             // The asker will ask again when it has the new view.
         } else if self.may_come_back(value) {
-            self.postpone(value.group(), from, view, Message::AskIfLost(value));
+            let key = (from, Question::IfLost(value));
+            self.postpone(value.group(), key, view, Message::AskIfLost(value));
         } else {
             self.tell(from, Message::IsLost { value, is_lost: !self.keeps(value) });
         }
@@ -98,14 +107,25 @@ impl Node {
         }
     }
 
-    pub(super) fn postpone(&mut self, group: GroupId, from: NodeId, view: u64, question: Message) {
-        self.ledgers.entry(group).and_modify(|l| l.postponed.push((from, view, question)));
+    pub(super) fn postpone(
+        &mut self,
+        group: GroupId,
+        key: (NodeId, Question),
+        view: u64,
+        message: Message,
+    ) {
+        self.ledgers.entry(group).and_modify(|l| _ = l.postponed.insert(key, (view, message)));
+    }
+
+    pub(super) fn on_retract(&mut self, from: NodeId, token: u64, group: GroupId) {
+        let key = (from, Question::Token(token));
+        self.ledgers.entry(group).and_modify(|ledger| _ = ledger.postponed.remove(&key));
     }
 
     /// Takes up the group's questions again. Those that still can't be answered go back.
     pub(super) fn answer_postponed(&mut self, group: GroupId) {
         let postponed = self.ledgers.get_mut(&group).map(|ledger| take(&mut ledger.postponed));
-        for (asker, view, question) in postponed.unwrap_or_default() {
+        for ((asker, _), (view, question)) in postponed.unwrap_or_default() {
             if self.peers.contains_key(&asker) {
                 self.handle(asker, view, question);
             }

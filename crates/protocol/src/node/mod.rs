@@ -330,6 +330,7 @@ impl Node {
             Message::Ask { token, handle, op, is_repeat } => {
                 self.on_ask(from, view, token, handle, op, is_repeat)
             }
+            Message::Retract { token, group } => self.on_retract(from, token, group),
             Message::Answer { token, fate } => self.on_answer(token, fate),
             Message::Mirror { token, value, op } => self.on_mirror(from, view, token, value, op),
             Message::Mirrored { token } => self.on_mirrored(from, token),

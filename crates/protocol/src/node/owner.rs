@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use super::{CallKey, Node, list::HolderList, tickets::OpenTicket, witness::Witness};
+use super::{
+    CallKey, Node, list::HolderList, lost::Question, tickets::OpenTicket, witness::Witness,
+};
 use crate::{
     Books, Flaw, Gap, GroupId, Holder, Message, NodeId, TicketId, ValueId,
     ahead::{read_ahead, run_at},
@@ -15,8 +17,8 @@ pub(super) struct Ledger {
     pub records: DenseTable<ValueId, Record>,
     /// This node has taken over as owner, and its lists are incomplete until everyone has reported.
     pub rebuilding: bool,
-    /// Questions that wait for those reports or for a copy that is coming back, each with its sender and its view.
-    pub postponed: Vec<(NodeId, u64, Message)>,
+    /// What waits for those reports or for a copy that is coming back, with its sender's view.
+    pub postponed: BTreeMap<(NodeId, Question), (u64, Message)>,
     /// This node has kept the group from the start, or has had its inventory, or knows of the gap.
     pub is_informed: bool,
     pub gap: Option<Gap>,

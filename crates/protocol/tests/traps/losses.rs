@@ -70,3 +70,39 @@ fn the_value_is_lost_after_all_if_that_host_goes_again() {
     k.come_to_rest();
     assert_eq!(k.result(a), Some(Err(Reason::ValueLost)));
 }
+
+#[test]
+fn questions_that_are_abandoned_while_a_host_is_silent_do_not_pile_up_at_the_owner() {
+    for question in ["fetch", "load open", "load reusable"] {
+        let (mut k, [o, b, maker, rest @ ..]) = cluster::<6>();
+        let v = k.put_for(o, maker);
+        rest.into_iter().for_each(|holder| k.send(maker, holder, v));
+        k.settle();
+        let [open, reusable] =
+            [TicketKind::Open, TicketKind::Reusable].map(|t| k.issue(maker, t, v));
+        [o, b].into_iter().for_each(|keeper| k.expel(keeper));
+        let owner = k.view().owner_of(v.value).unwrap();
+        let mut others = rest.into_iter().filter(|worker| worker.node != owner);
+        let [a, silent] = [(); 2].map(|()| others.next().unwrap());
+        k.settle_without(silent);
+        let ask = |k: &mut Cluster| {
+            let op = match question {
+                "fetch" => Op::Fetch(v),
+                "load open" => Op::Load(open.clone()),
+                _ => Op::Load(reusable.clone()),
+            };
+            k.begin(a, op);
+            k.settle_without(silent);
+            assert_eq!(k.result(a), None, "{question}");
+            k.node(owner).census().entries
+        };
+        let at_first = ask(&mut k);
+        for _ in 0..10 {
+            k.step(Step::Work(a, Op::Abandon(CallId(0))));
+            k.settle_without(silent);
+            assert_eq!(ask(&mut k), at_first, "{question}");
+        }
+        k.come_to_rest();
+        assert_eq!(k.result(a), Some(Err(Reason::ValueLost)), "{question}");
+    }
+}

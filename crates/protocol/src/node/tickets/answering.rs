@@ -4,7 +4,8 @@
 //! what the members' reports could change, and nearly every answer waits for the backups.
 
 use crate::{
-    Fate, Flaw, GroupId, Handle, Holder, Message, NodeId, TicketId, TicketOp, ValueId, node::Node,
+    Fate, Flaw, GroupId, Handle, Holder, Message, NodeId, TicketId, TicketOp, ValueId,
+    node::{Node, lost::Question},
 };
 
 /// Whether the owner has the value that a question is about.
@@ -38,10 +39,12 @@ impl Node {
         if (self.ledgers[&group].rebuilding && self.could_reports_change(group, presence, op))
             || (would_be_called_lost && self.may_come_back(value))
         {
-            return self.postpone(group, from, view, Message::Ask { token, handle, op, is_repeat });
-        }
-        if let TicketOp::Spend(id) = op {
-            self.forget_postponed_saves(group, id);
+            return self.postpone(
+                group,
+                (from, Question::Token(token)),
+                view,
+                Message::Ask { token, handle, op, is_repeat },
+            );
         }
         let answer = Message::Answer { token, fate };
         if self.can_answer_alone(group, fate, op) {
@@ -110,11 +113,5 @@ impl Node {
         self.joined_late(value.group())
             && !self.keeps(value)
             && self.record(value).is_some_and(|record| record.holders.keys().any(|e| e == entry))
-    }
-
-    /// Its maker has withdrawn the ticket, so it must not be saved after all.
-    fn forget_postponed_saves(&mut self, group: GroupId, id: TicketId) {
-        let saves_it = |question: &Message| matches!(question, Message::Ask { op: TicketOp::Save(saved, _), .. } if *saved == id);
-        self.ledgers.entry(group).and_modify(|l| l.postponed.retain(|(.., q)| !saves_it(q)));
     }
 }

@@ -175,7 +175,16 @@ impl Node {
 
     fn stop_asking(&mut self, key: CallKey, asks: &Asks) {
         self.calls.remove(&key);
-        self.asks.retain(|_, ask| ask.call != Some(key));
+        let unanswered = self.asks.iter().filter(|(_, ask)| ask.call == Some(key));
+        for (token, value) in unanswered.map(|(t, ask)| (*t, ask.handle.value)).collect::<Vec<_>>()
+        {
+            self.asks.remove(&token);
+            // The owner may have postponed it. A `Save` must not take effect after its withdrawal,
+            // and retries must not pile up.
+            if let Some(owner) = self.view.owner_of(value) {
+                self.tell(owner, Message::Retract { token, group: value.group() });
+            }
+        }
         if let Goal::MakeOpen(id) = asks.goal {
             self.withdraw(id, &asks.handles);
         }

@@ -3,7 +3,7 @@
 //! Each handle in a `Parcel` or in `Contents` is a handoff. Both ends number a link's
 //! handoffs by counting, so the numbers are not sent. Workers are named by their index on their node.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -249,16 +249,27 @@ pub enum Fate {
 pub struct Gap {
     /// The tickets that have ended since, which a keeper that returns must not bring back.
     pub ended: BTreeSet<TicketId>,
-    /// No keepers that were named after this view, and before the gap, made a ticket.
-    pub awaited_since: u64,
-    /// The latest `keepers_since` with which a keeper has returned.
-    pub returned_since: Option<u64>,
+    /// Nobody has brought back the tickets of any keepers that were named in these views. In order.
+    pub unknown: Vec<Range<u64>>,
 }
 
 impl Gap {
     /// Nothing is known of the tickets that were made until the keepers of this view were replaced.
-    pub(crate) fn until(awaited_since: u64) -> Self {
-        Self { ended: BTreeSet::new(), awaited_since, returned_since: None }
+    pub(crate) fn until(keepers_since: u64) -> Self {
+        let views = 0..keepers_since + 1;
+        Self { ended: BTreeSet::new(), unknown: vec![views] }
+    }
+
+    /// A keeper vouches for all keepers up to its own, but for those in its own gap. What is left is
+    /// the same in whichever order the offers come.
+    pub(crate) fn narrow(&mut self, offer: TicketOffer) {
+        let (ended, mut theirs) = offer.gap.map(|gap| (gap.ended, gap.unknown)).unwrap_or_default();
+        theirs.push(offer.keepers_since + 1..u64::MAX);
+        let overlaps = self.unknown.iter().flat_map(|ours| {
+            theirs.iter().map(|other| ours.start.max(other.start)..ours.end.min(other.end))
+        });
+        self.unknown = overlaps.filter(|views| !views.is_empty()).collect();
+        self.ended.extend(ended);
     }
 }
 

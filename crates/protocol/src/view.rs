@@ -238,7 +238,9 @@ impl View {
                 }
                 if group.keepers.len() >= self.copies() {
                     group.full_since = next.number;
-                    group.lineage.push(next.number, group.keepers.clone());
+                }
+                if before.keepers.len() >= self.copies() {
+                    group.lineage.push(before.keepers_since, before.keepers.clone());
                 }
                 group.predecessors_since.retain(|keeper, _| group.keepers.contains(keeper));
                 for newcomer in group.keepers.iter().filter(|k| !before.keepers.contains(k)) {

@@ -55,7 +55,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         |n: u64| Handle { value: value(n), size: n, nested: n & 1 > 0, carried: n & 2 > 0 };
     let (small, call, ttl) = (n as u32, CallId(n), Some(Duration::from_nanos(n)));
     let ticket = TicketId { maker: WorkerId { node: NodeId(small), index: small }, serial: n };
-    let gap = Some(Gap { ended: [ticket].into(), awaited_since: n, returned_since: Some(n) });
+    let gap = Some(Gap { ended: [ticket].into(), unknown: vec![0..1, 2..n] });
     let (token, op, group) = (n, TicketOp::Save(ticket, ttl), GroupId(small));
     let handles: Vec<_> = list.iter().map(|n| handle(*n)).collect();
     let parcel = |content| {

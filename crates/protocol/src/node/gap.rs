@@ -5,9 +5,9 @@
 //! gap from keepers that return, and from the witnesses of containers.
 //!
 //! An owner believes what it is told of a ticket only while it has a gap, and only if neither it nor
-//! the view has seen that ticket end. The gap closes when every member has reported, and a keeper has
-//! returned that no later keepers can have made a ticket without. An earlier one is believed too,
-//! unless the group has been settled since it left.
+//! the view has seen that ticket end. The gap closes when every member has reported, and those that
+//! have returned vouch for every set of keepers that may have made a ticket. A keeper is not believed
+//! if the group has been settled since it left.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -18,25 +18,10 @@ use crate::{Flaw, Gap, Group, GroupId, TicketId, TicketOffer, TicketOp, ValueId}
 const GAPS_AWAITED: usize = 64;
 
 impl Ledger {
-    /// A keeper that had a gap of its own vouches only for what came after that, and for what others
-    /// had brought back to it.
-    fn narrow_gap(&mut self, group: &Group, offer: TicketOffer) {
-        let Some(gap) = &mut self.gap else { return };
-        let Some(theirs) = offer.gap else {
-            return gap.returned_since = gap.returned_since.max(Some(offer.keepers_since));
-        };
-        gap.ended.extend(theirs.ended);
-        gap.returned_since = gap.returned_since.max(theirs.returned_since);
-        if !group.lineage.may_have_made_tickets(offer.keepers_since, gap.awaited_since) {
-            gap.awaited_since = gap.awaited_since.min(theirs.awaited_since);
-        }
-    }
-
     /// Returns whether it did. Until everyone has reported, a witness may still have more to tell.
     fn close_gap_if_filled(&mut self, group: &Group) -> bool {
         let is_filled = |gap: &mut Gap| {
-            let knows_all = |since| !group.lineage.may_have_made_tickets(since, gap.awaited_since);
-            gap.returned_since.is_some_and(knows_all)
+            !gap.unknown.iter().any(|views| group.lineage.may_have_made_tickets(views))
         };
         !self.rebuilding && self.gap.take_if(is_filled).is_some()
     }
@@ -64,7 +49,9 @@ impl Node {
         }
         self.restore_offered_tickets(&offer);
         self.ledgers.entry(id).and_modify(|ledger| {
-            ledger.narrow_gap(group, offer);
+            if let Some(gap) = &mut ledger.gap {
+                gap.narrow(offer);
+            }
             ledger.close_gap_if_filled(group);
         });
         self.send_inventory(id);

@@ -176,3 +176,18 @@ fn a_keeper_that_has_handed_a_ticket_to_a_lone_owner_no_longer_closes_a_gap() {
     assert_eq!(k.call(loader, Op::Load(ticket)), Ok(Outcome::Nothing));
     k.assert_last_holder(loader, v);
 }
+
+#[test]
+fn a_gap_closes_in_whichever_order_keepers_with_gaps_of_their_own_return() {
+    for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        let (mut k, [o, ..]) = cluster::<8>();
+        let (v, ticket) = only_in_ticket(&mut k, o);
+        let owners = [(); 3].map(|()| lose_both(&mut k, v)[0]);
+        order.into_iter().for_each(|turn| bring_back(&mut k, owners[turn]));
+        let loader = newest(&k);
+        k.begin(loader, Op::Load(ticket));
+        k.come_to_rest();
+        k.assert_last_holder(loader, v);
+        assert!(k.view().group_of(v.value).is_none(), "{order:?}");
+    }
+}

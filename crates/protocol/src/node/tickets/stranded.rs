@@ -51,7 +51,7 @@ impl Node {
     }
 
     /// Offers the tickets in this node's first view, ahead of the copies that they hold. It does so
-    /// again if the keepers change, or their lineage, since the offer may then close a gap.
+    /// again whenever the keepers change.
     pub(in crate::node) fn offer_tickets(&mut self, old: &View) {
         let view = self.view.clone();
         for mut stranded in take(&mut self.stranded_tickets) {
@@ -60,9 +60,8 @@ impl Node {
                 continue;
             }
             stranded.tickets.retain(|(_, id, _)| !group.spent.contains(id));
-            if old.groups.get(&stranded.group).is_none_or(|before| {
-                (before.keepers_since, &before.lineage) != (group.keepers_since, &group.lineage)
-            }) {
+            let before = old.groups.get(&stranded.group);
+            if before.is_none_or(|before| before.keepers_since != group.keepers_since) {
                 self.tell(group.owner(), Message::OfferTickets(stranded.offer(self.now)));
             }
             self.stranded_tickets.push(stranded);

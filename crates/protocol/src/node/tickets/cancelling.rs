@@ -32,8 +32,9 @@ impl Node {
         let values = self.values_in_open_ticket(id);
         values.iter().for_each(|value| self.end_open_ticket(*value, id));
         let was_witnessed = self.forget_witnessed_ticket(id);
+        let was_stranded = self.cancel_stranded_ticket(id);
         let was_held = self.drop_tickets_where(|_, ticket| ticket == id);
         self.settle();
-        !values.is_empty() || was_witnessed || was_held
+        !values.is_empty() || was_witnessed || was_stranded || was_held
     }
 }

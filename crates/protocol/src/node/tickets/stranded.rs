@@ -78,6 +78,12 @@ impl Node {
         }
     }
 
+    /// An operator has cancelled the ticket. Returns whether this node had brought it back.
+    pub(super) fn cancel_stranded_ticket(&mut self, id: TicketId) -> bool {
+        let tickets = self.stranded_tickets.iter_mut().map(|stranded| &mut stranded.tickets);
+        tickets.flat_map(|tickets| tickets.extract_if(.., |(_, own, _)| *own == id)).count() > 0
+    }
+
     /// The tickets of values that this node lacks come too, since another host may bring the bytes.
     fn strand_ledger(&self, group: GroupId, ledger: &Ledger) -> StrandedTickets {
         let (mut tickets, mut scattered) = (Vec::new(), BTreeSet::new());

@@ -152,10 +152,11 @@ def listed(at, by_keepers):
     return [at, "listed", at, by_keepers, {f"n{host}": f"w{host}" for host in range(5)}]
 
 
-def ticket_waits(kind="open", nested=False, keepers="n0 n1", began=40):
+def ticket_waits(kind="open", nested=False, keepers="n0 n1", began=40, read=False):
     """Put on host 0, whose backups are 1 and 2, for host 3. The load is on host 4."""
     to = ["w3"] if kind == "addressed" else None
     made = [[30, "make", INNER, []], [30, "make", KEY, [INNER] * nested], put(30)[1]]
+    made += [[30, "read", KEY, 30, None]] * read
     made += [[30, "ticket", "t", KEY, kind, to, None], [30, "issued", "t", True]]
     subject = {"id": "t", "key": KEY, "kind": kind, "turn": "first"}
     others = {"n0 n1": ["a"], "n0 n2": ["b"], "n1 n2": ["c"], "n2 n0": ["d"]}
@@ -169,6 +170,8 @@ def ticket_waits(kind="open", nested=False, keepers="n0 n1", began=40):
     [
         ({}, {0, 1}),
         ({"keepers": ""}, {0, 1, 2}),
+        ({"read": True}, {0, 1, 2}),
+        ({"kind": "addressed", "read": True}, {0, 1, 3}),
         ({"kind": "addressed", "nested": True}, {0, 1, 3}),
         ({"kind": "reusable", "nested": True}, {0, 1}),
         ({"nested": True}, {0, 1, 2, 3}),

@@ -325,7 +325,10 @@ class Causes:
         if not ticket.maker or nested and kind not in ("addressed", "reusable"):
             return set(range(self.history.hosts))  # it needs one more, which no listing names
         addressees = {self.history.workers[id].host for id in ticket.to or []}
-        return self.possible_keepers(key, failure.ended) | addressees
+        hosts = self.possible_keepers(key, failure.ended) | addressees
+        if ticket.saved_again:
+            hosts |= self.history.backups_at(ticket.maker.host, ticket.made)
+        return hosts
 
     def ticket_held_up(self, failure: Failure) -> bool:
         """A host that it needs was silent early in the wait, and one still was as it ended."""

@@ -15,6 +15,8 @@ from . import values
 from .clocks import Correction, align
 from .record import Fault
 
+CARRY_LIMIT_BYTES = 16 << 10  # the nodes' default
+
 
 @dataclass(eq=False)
 class Worker:
@@ -64,6 +66,7 @@ class Ticket:
     issued: float = inf
     ttl_s: float = inf
     refused: bool = False
+    saved_again: bool = False  # its value was carried, so it holds a copy under an unrecorded id
     cancelling: float = inf
     cancelled: float = inf
     loaded: dict[str, float] = field(default_factory=dict)
@@ -229,6 +232,13 @@ class History:
         before = [hosts for at, hosts in listed if at < began]
         return before[-1:] + [hosts for at, hosts in listed if began <= at <= ended]
 
+    def backups_at(self, owner: int, moment: float) -> set[int]:
+        """By the last listing of each of its groups before that moment."""
+        earlier = (
+            [hosts for at, hosts in listed if at < moment] for listed in self.groups.values()
+        )
+        return {host for each in earlier if each and each[-1][0] == owner for host in each[-1][1:]}
+
     def promised_counts(self) -> Iterator[tuple[Worker, str, int, float, bool]]:
         """Sender, receiver, how many messages had been sent, when, and whether it had flushed."""
         for worker in self.workers.values():
@@ -246,6 +256,7 @@ class Reader:
         self.history, self.correction = history, correction
         self.worker: Any = None
         self.last_second = 0
+        self.last_read = ""
         self.lives: list[Worker] = []
         self.keeping: dict[tuple[int, str], tuple[float, Worker]] = {}
 
@@ -360,7 +371,7 @@ class Reader:
             del self.worker.holds[key]
 
     def on_read(self, at: float, key: str, began: float, wrong: str | None) -> None:
-        self.worker.last_success = began + self.correction_s
+        self.worker.last_success, self.last_read = began + self.correction_s, key
         if wrong:
             self.odd("misread", at, key, wrong)
 
@@ -411,6 +422,8 @@ class Reader:
         ticket = self.history.tickets[id]
         ticket.key, ticket.kind, ticket.to, ticket.ttl_s = key, kind, to, ttl_s or inf
         ticket.maker, ticket.made = self.worker, at
+        small = values.words_in(key) * values.WORD_BYTES <= CARRY_LIMIT_BYTES
+        ticket.saved_again = small and key == self.last_read and not to
 
     def on_issued(self, at: float, id: str, worked: bool) -> None:
         self.history.tickets[id].issued = at

@@ -36,6 +36,9 @@ pub struct Budget {
     pub passes_over: u8,
     /// Owners finish drains and retire empty groups.
     pub tidying: bool,
+    /// Tickets are to outlive their makers: any worker may cancel one, and the operator sweeps up
+    /// only after the last expulsion and return.
+    pub lasting_tickets: bool,
 }
 
 /// The kind of ticket that workers make.
@@ -146,7 +149,8 @@ impl Exploration {
         handles.into_iter().for_each(|handle| self.uses_of(worker, handle, &mut ops));
         for facts in oracle.tickets.values().filter(|facts| facts.issued) {
             ops.extend((self.left.loads > 0).then(|| Op::Load(facts.ticket.clone())));
-            let may_cancel = self.left.cancels > 0 && facts.ticket.id.maker == worker;
+            let may_cancel = self.left.cancels > 0
+                && (facts.ticket.id.maker == worker || self.left.lasting_tickets);
             ops.extend(may_cancel.then(|| Op::Cancel(facts.ticket.clone())));
         }
         for (&(caller, call), op) in &oracle.calls {
@@ -222,7 +226,12 @@ impl Model for Exploration {
         if self.left.tidying && view.groups.values().any(|g| view.relieved_keepers(g).is_some()) {
             return Err("a drain never ends".into());
         }
-        self.cluster.check_at_rest()
+        let step = self.cluster.check_at_rest()?;
+        if self.left.tidying && step.is_none() {
+            self.cluster.check_view_is_tidy()?;
+        }
+        let is_early = self.left.lasting_tickets && self.left.expulsions + self.left.returns > 0;
+        Ok(step.filter(|step| !(is_early && matches!(step, Step::Sweep(_)))))
     }
 
     fn describe(&self, step: &Step) -> String {

@@ -101,7 +101,8 @@ impl Cluster {
     pub fn take(&mut self, step: &Step) -> Result<(), Violation> {
         match *step {
             Step::Work(worker, ref op) => {
-                let call = self.oracle.edit(|oracle| oracle.begin(worker, op));
+                let view = self.node(worker.node).view().number;
+                let call = self.oracle.edit(|oracle| oracle.begin(worker, view, op));
                 if !self.give(worker.node, &Input::Work(worker, call, op))? {
                     return Err(format!("{worker} was refused a proper call"));
                 }

@@ -38,6 +38,8 @@ enum Start {
     Bereaved { nodes: usize, lost: u32 },
     /// So many nodes with every group that a real cluster would have. Node 1 holds.
     Unpruned { nodes: usize, backups: bool },
+    /// Among so many nodes, two values each have an open ticket. The last node holds the second too.
+    Ticketed { nodes: usize, backups: bool },
 }
 
 const AT_OWNER: Start = Start::Held { nodes: 3, by: 1 };
@@ -55,6 +57,7 @@ impl Start {
                 k.step(Step::Expel(NodeId(lost)));
                 return k;
             }
+            Self::Ticketed { nodes, backups } => return ticketed(nodes, backups, settings),
             Self::Empty => return Cluster::lean(3, &[[1, 2], [1, 3]], settings),
             Self::Nest | Self::CarriedNest => Cluster::lean(3, &[[1, 2], [3, 2]], settings),
             Self::InOpenTicketOfTwo => Cluster::lean(2, &[[1, 2]], settings),
@@ -77,6 +80,7 @@ impl Start {
             Self::Held { by: 1, .. }
             | Self::Unpruned { .. }
             | Self::Empty
+            | Self::Ticketed { .. }
             | Self::Bereaved { .. } => {}
             Self::Held { by, .. } => k.pass(first, workers[by - 1], value),
             Self::HeldBesideNeighbour => {
@@ -116,6 +120,21 @@ impl Start {
         k.settle();
         k
     }
+}
+
+fn ticketed(nodes: usize, backups: bool, settings: Settings) -> Cluster {
+    let mut k = match backups {
+        true => Cluster::lean(nodes, &[[1, 2]], settings),
+        false => Cluster::new(nodes, Settings { backups, ..settings }),
+    };
+    let workers @ [first, ..] = k.workers::<5>();
+    let [alone, shared] = [(); 2].map(|()| k.put(first, &[]));
+    k.issue(first, TicketKind::Open, alone);
+    k.issue(first, TicketKind::Open, shared);
+    k.drop(first, alone);
+    k.pass(first, workers[nodes - 1], shared);
+    k.settle();
+    k
 }
 
 /// A model with its bounds, in words and as a search that can be given a flaw.
@@ -463,6 +482,44 @@ part!(everything_at_random {
         everything!(500_000, Start::NestInOpenTicket, Open),
         everything!(500_000, PAIR, Open),
         everything!(500_000, PAIR, Open, drains: 2),
+    ],
+});
+
+/// So many hosts are lost and all return, while open tickets are made and ended.
+macro_rules! losses {
+    ($count:expr, $start:expr, $losses:expr $(, $field:ident: $value:expr)*) => {
+        walks!($count, $start, expulsions: $losses, returns: $losses, issue: Issue::Open, issues: 2,
+            loads: 2, cancels: 1, sends: 2, fetches: 1, early_timers: 3, tidying: true,
+            lasting_tickets: true $(, $field: $value)*)
+    };
+}
+
+const fn ticketed_among(nodes: usize) -> Start {
+    Start::Ticketed { nodes, backups: true }
+}
+
+part!(keepers_lost_in_turn {
+    small: [
+        losses!(3_000, Start::Ticketed { nodes: 3, backups: false }, 4, drains: 1) => {
+            a_superseded_keeper_must_be_ignored: BelieveSuperseded;
+            a_group_must_not_settle_early: SettleEarly;
+            an_end_must_be_recorded: EndNotRecorded;
+        },
+    ],
+    large: [
+        losses!(4_000, ticketed_among(3), 6),
+        losses!(4_000, ticketed_among(4), 4),
+        losses!(2_000, ticketed_among(5), 6, passes_over: 2),
+        losses!(2_000, ticketed_among(4), 4, drains: 2, joins: 1),
+        losses!(2_000, Start::NestInOpenTicket, 4, joins: 1),
+    ],
+    largest: [
+        losses!(200_000, ticketed_among(3), 6),
+        losses!(200_000, ticketed_among(4), 4),
+        losses!(100_000, ticketed_among(5), 6, passes_over: 2),
+        losses!(100_000, ticketed_among(4), 4, drains: 2, joins: 1),
+        losses!(100_000, Start::Ticketed { nodes: 3, backups: false }, 4, drains: 1),
+        losses!(100_000, Start::NestInOpenTicket, 4, joins: 1),
     ],
 });
 

@@ -11,7 +11,8 @@ use rayon::prelude::*;
 
 fn is_caught(flaw: Flaw, promise: Promise) {
     let plots = matches!(flaw, Flaw::NoTicketWitness | Flaw::EndNotRecorded);
-    let options = Options { flaw: Some(flaw), plots, ..Options::default() };
+    let losses = matches!(flaw, Flaw::BelieveSuperseded | Flaw::SettleEarly);
+    let options = Options { flaw: Some(flaw), plots, losses, ..Options::default() };
     let breaks_it = |seed: &u64| trial::run(*seed, options).is_err_and(|v| v.promise == promise);
     let seed = (0..5000).par_bridge().find_any(breaks_it);
     let seed = seed.unwrap_or_else(|| panic!("no seed shows that {flaw:?} breaks {promise:?}"));
@@ -47,7 +48,9 @@ caught! {
     contents_not_held: ContentsNotHeld breaks NotFreedEarly;
     no_witness: NoWitness breaks NotFreedEarly;
     no_ticket_witness: NoTicketWitness breaks NotFreedEarly;
-    spend_alone: EndNotRecorded breaks Reclaimed;
+    spend_alone: EndNotRecorded breaks StaysEnded;
+    believe_superseded: BelieveSuperseded breaks StaysEnded;
+    settle_early: SettleEarly breaks NotFreedEarly;
     carried_without_bytes: CarriedWithoutBytes breaks NotFreedEarly;
     dead_worker_holds: DeadWorkerHolds breaks Reclaimed;
     forget_when_sent: ForgetWhenSent breaks OnceInOrder;

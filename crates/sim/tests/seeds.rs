@@ -30,12 +30,22 @@ fn plots_against_containers_and_open_tickets_break_no_promise() {
 }
 
 #[test]
+fn open_tickets_outlast_three_to_six_losses_and_stay_ended() {
+    let seeds = 500.max(125 * rayon::current_num_threads() as u64);
+    let losses = Options { actions: 1_000, losses: true, ..Options::default() };
+    let options = |seed| Options { ambush: seed % 4 == 1, ..losses };
+    let total = all_pass((0..seeds).map(|seed| (seed, options(seed))).collect());
+    assert!(total.plots > seeds / 2, "{total:?}");
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed_seeds.txt").lines().filter(|line| !line.starts_with('#'));
     let trials = lines.filter_map(|line| line.split_once(':')).flat_map(|(how, seeds)| {
         let actions = how.split(' ').next().unwrap().parse().unwrap();
         let (ambush, plots) = (how.contains("ambush"), how.contains("plots"));
-        let options = Options { actions, ambush, plots, ..Options::default() };
+        let losses = how.contains("losses");
+        let options = Options { actions, ambush, plots, losses, ..Options::default() };
         seeds.split_whitespace().map(move |seed| (seed.parse().unwrap(), options))
     });
     assert!(all_pass(trials.collect()).faults > 0);

@@ -1,8 +1,10 @@
 //! How calls end: with the right answer, or with an error that a fault explains.
 
-use moorings_protocol::{CallId, Handle, Outcome, Reason, TicketKind, Time, ValueId, WorkerId};
+use moorings_protocol::{
+    CallId, Handle, NodeId, Outcome, Reason, TicketKind, Time, ValueId, WorkerId,
+};
 
-use super::{Oracle, Verdict, ensure};
+use super::{Oracle, Verdict, ensure, values::keepers};
 use crate::cluster::{Cluster, Tag};
 
 #[derive(Debug)]
@@ -16,6 +18,9 @@ pub struct Call {
     began: Time,
     /// The number of its node's view then.
     began_in_view: u64,
+    /// How many nodes had been lost then, and which of its values some member surely had.
+    losses_before: usize,
+    within_reach: Vec<ValueId>,
 }
 
 /// Tickets are named by their index in [`Oracle::tickets`].
@@ -54,9 +59,48 @@ impl Oracle {
         }
         let (began, began_in_view) =
             (cluster.now, cluster.node(machine).map_or(0, |n| n.view().number));
-        let call =
-            Call { goal, handles, attempts: Vec::new(), abandoned: false, began, began_in_view };
+        let values = handles.iter().map(|handle| handle.value);
+        let within_reach =
+            values.filter(|value| self.is_within_reach(cluster, machine, &goal, *value)).collect();
+        let call = Call {
+            goal,
+            handles,
+            attempts: Vec::new(),
+            abandoned: false,
+            began,
+            began_in_view,
+            losses_before: self.lost.len(),
+            within_reach,
+        };
         self.workers.get_mut(&worker).map(|worker| worker.calls.insert(id, call));
+    }
+
+    /// Whether a value that was once lost is back on a member that this machine knows of. For the
+    /// load of an open ticket, that member must have the ticket too.
+    fn is_within_reach(&self, cluster: &Cluster, machine: usize, goal: &Goal, id: ValueId) -> bool {
+        let Some(view) = cluster.node(machine).map(|node| node.view()) else { return false };
+        let its_keepers = keepers(view, id);
+        if !self.values[&id].was_lost
+            || its_keepers.is_empty()
+            || its_keepers.iter().any(|keeper| self.is_lost(*keeper))
+        {
+            return false;
+        }
+        let mut on_owner = self.listing(cluster, id).is_some_and(|listing| listing.size.is_some());
+        let mut offering = self.offering(id);
+        if let Goal::Load(index) = goal {
+            let state = &self.tickets[*index];
+            if !self.is_unspent(state, cluster.now, 1) {
+                return false;
+            } else if state.ticket.kind == TicketKind::Open {
+                on_owner &= self.tickets_holding(cluster, id).contains(&state.ticket.id);
+                offering &= self.bearers(state, id);
+            }
+        }
+        let offers = |member: &NodeId| {
+            !self.is_lost(*member) && offering & 1 << cluster.registry.machine_of(*member) != 0
+        };
+        on_owner || view.members.keys().any(offers)
     }
 
     pub(super) fn on_done(
@@ -132,18 +176,21 @@ impl Oracle {
             }
             (Goal::Issue(index), Outcome::Nothing) => {
                 self.tickets[index].issued_at = is_live.then_some(cluster.now);
+                if let Some(node) = cluster.node(self.workers[&worker].machine) {
+                    self.note_made(cluster, node.view(), index);
+                }
             }
             (Goal::Load(index), Outcome::Nothing) => {
                 let state = &mut self.tickets[index];
                 match state.ticket.kind {
                     TicketKind::Addressed(_) => state.kept_for.retain(|other| *other != worker),
-                    TicketKind::Open => state.spent |= is_live,
+                    TicketKind::Open => self.note_spent(index, is_live),
                     TicketKind::Reusable => {}
                 }
                 self.on_loaded(&call.handles, call.began);
                 return Ok(call.handles);
             }
-            (Goal::Cancel(index), Outcome::Nothing) => self.tickets[index].spent |= is_live,
+            (Goal::Cancel(index), Outcome::Nothing) => self.note_spent(index, is_live),
             (goal, outcome) => {
                 ensure!(false, RightBytes, "{worker} got {outcome:?} for {goal:?}");
             }
@@ -151,11 +198,23 @@ impl Oracle {
         Ok(Vec::new())
     }
 
+    /// What a worker on an expelled node is told binds nobody.
+    fn note_spent(&mut self, index: usize, is_live: bool) {
+        self.tickets[index].spent |= is_live;
+        self.ended_tickets.extend(is_live.then_some(self.tickets[index].ticket.id));
+    }
+
     fn has_cause(&self, cluster: &Cluster, worker: WorkerId, call: &Call, why: Reason) -> bool {
         let Some(node) = cluster.node(self.workers[&worker].machine) else { return true };
         let is_lost = call.handles.iter().any(|handle| {
             let value = &self.values[&handle.value];
             !handle.carried && (value.was_lost || value.forfeit)
+        });
+        let may_be_missing = call.handles.iter().any(|handle| {
+            let value = &self.values[&handle.value];
+            let is_back =
+                call.within_reach.contains(&handle.value) && call.losses_before == self.lost.len();
+            !handle.carried && (value.was_lost || value.forfeit) && !is_back
         });
         match (&call.goal, why) {
             (Goal::Put { .. }, Reason::NoBackup) => {
@@ -169,14 +228,24 @@ impl Oracle {
             }
             (Goal::Put { .. }, Reason::Draining) => self.drained.contains(&worker.node),
             (_, Reason::Abandoned | Reason::BackupFull) => call.abandoned,
-            (Goal::Fetch | Goal::Issue(_), Reason::ValueLost) => is_lost,
+            (Goal::Fetch | Goal::Issue(_), Reason::ValueLost) => may_be_missing,
             (Goal::Flush(receivers, _), Reason::PeerGone) => {
                 receivers.iter().any(|receiver| self.is_lost(receiver.node))
             }
             // An owner that never knew a group's tickets can't tell that one had already ended.
             (Goal::Load(index), Reason::ValueLost) => {
-                let has_ended = !self.must_hold(&self.tickets[*index], cluster.now, 1);
-                is_lost || (has_ended && self.lost.len() > usize::from(cluster.settings.backups))
+                let state = &self.tickets[*index];
+                let has_ended = !self.is_unspent(state, cluster.now, 1);
+                let is_in_doubt =
+                    call.handles.iter().any(|h| self.may_stay_in_doubt(h.value.group()));
+                if self.is_healed && state.ticket.kind == TicketKind::Open {
+                    let is_known = !self.may_hold(state, cluster.now) && !is_in_doubt;
+                    if is_known || self.outlasts_losses(state, cluster.now, 1) {
+                        return false;
+                    }
+                }
+                may_be_missing
+                    || (has_ended && self.lost.len() > usize::from(cluster.settings.backups))
             }
             (Goal::Load(index), Reason::Expired) => {
                 let state = &self.tickets[*index];
@@ -189,9 +258,9 @@ impl Oracle {
                         && !self.stored.contains(&handle.value)
                 });
                 let is_forfeit = call.handles.iter().any(|h| self.values[&h.value].forfeit);
-                (is_lost && (is_given_up || (is_forfeit && !is_open)))
-                    || is_repeat
-                    || !self.must_hold(state, cluster.now, is_open.into())
+                let must_work = self.must_hold(state, cluster.now, is_open.into())
+                    || self.outlasts_losses(state, cluster.now, 1);
+                (is_lost && (is_given_up || (is_forfeit && !is_open))) || is_repeat || !must_work
             }
             (_, Reason::Behind) => node.view().number < cluster.registry.view.number,
             _ => false,

@@ -130,6 +130,7 @@ impl Oracle {
     pub(super) fn on_ended(&mut self, cluster: &Cluster, node: NodeId) -> Verdict {
         ensure!(self.is_lost(node), Cause, "{node} takes itself for expelled");
         self.workers.retain(|worker, _| worker.node != node);
+        self.history.ended.insert(node);
         self.note_stranded(cluster.registry.machine_of(node));
         self.last_expulsion = cluster.now;
         Ok(())
@@ -140,6 +141,7 @@ impl Oracle {
         let members = view.members.keys().filter(|m| cluster.registry.machine_of(**m) == machine);
         members.copied().chain(node).for_each(|node| self.lose(cluster, view, node));
         self.workers.retain(|_, worker| worker.machine != machine);
+        self.note_death(cluster, machine);
         self.lose_copies(machine, node);
     }
 

@@ -6,6 +6,7 @@
 mod calls;
 mod expulsions;
 mod roots;
+mod tickets;
 mod values;
 
 use std::{
@@ -13,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use moorings_protocol::{Event, GroupId, NodeId, Time, ValueId, WorkerId};
+use moorings_protocol::{Event, GroupId, NodeId, TicketId, Time, ValueId, WorkerId};
 use rustc_hash::FxHashMap;
 
 use crate::cluster::{Cluster, Notice};
@@ -36,6 +37,8 @@ pub enum Promise {
     SilentExpelled,
     /// 5: what nobody holds is reclaimed in time.
     Reclaimed,
+    /// An open ticket that has been loaded or cancelled never holds a value again.
+    StaysEnded,
     /// Messages arrive once and in order.
     OnceInOrder,
     /// Every error and every expulsion has a cause.
@@ -89,6 +92,11 @@ pub struct Oracle {
     stored: BTreeSet<ValueId>,
     /// Groups that were retired when their owner may have had too many gaps to wait for.
     given_up: BTreeSet<GroupId>,
+    history: tickets::History,
+    /// The open tickets whose load or cancel has returned.
+    ended_tickets: BTreeSet<TicketId>,
+    /// The faults are over for good, and every host is back and has had time.
+    is_healed: bool,
     /// Machines that have lost or drained a node. Cleaning up after that needs every member.
     disturbed: Machines,
     /// Those of them that the cluster has not yet had 15 healthy seconds to clean up after.
@@ -131,6 +139,8 @@ impl Oracle {
             Notice::ViewAfter(before) => {
                 self.on_view(cluster, &before)?;
                 self.review_the_lost(cluster);
+                self.note_keepers(cluster);
+                self.check_no_ticket_revives(cluster)?;
             }
             Notice::Ended(node) => self.on_ended(cluster, node)?,
             Notice::Crashed { machine, node } => self.on_crash(cluster, machine, node),
@@ -148,6 +158,7 @@ impl Oracle {
         });
         self.note_repairs(cluster, &cluster.registry.view);
         self.check_silent_are_expelled(cluster)?;
+        self.check_no_ticket_revives(cluster)?;
         self.check_reclaimed(cluster)
     }
 
@@ -160,6 +171,8 @@ impl Oracle {
             let is_owed = !letters.is_empty() && self.is_owed(*sender, *receiver);
             ensure!(!is_owed, OnceInOrder, "{sender} to {receiver}: {letters:?} never came");
         }
+        self.is_healed = true;
+        self.check_tickets_are_back(cluster)?;
         self.check_repaired(cluster)
     }
 

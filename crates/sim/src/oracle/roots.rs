@@ -8,7 +8,7 @@ use std::{
 use moorings_protocol::{CallId, Handle, Ticket, TicketKind, Time, ValueId, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Call, Oracle, Verdict, ensure};
+use super::{Call, Oracle, Verdict, ensure, tickets::Support};
 
 #[derive(Debug, Default)]
 pub struct Worker {
@@ -39,8 +39,8 @@ pub struct TicketState {
     pub spent: bool,
     /// Its maker was never given it, because the call failed.
     pub refused: bool,
-    /// A host that one of its values had reached has since come back from an expulsion.
-    pub outlived_a_return: bool,
+    /// For each of its values, once it has been made. Only if it is open and has no container.
+    pub support: Vec<Support>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -79,21 +79,22 @@ impl Oracle {
             TicketKind::Open => true,
             _ => state.kept_for.iter().any(|worker| self.is_live(*worker)),
         };
-        // A keeper that was expelled before two later ones can bring back a ticket that has ended.
-        let may_be_back = state.ticket.kind == TicketKind::Open
-            && state.outlived_a_return
-            && state.ticket.handles.iter().any(|handle| self.values[&handle.value].lost_thrice);
-        !expired && (may_be_back || (kept && !state.spent))
+        !expired && kept && !state.spent
     }
 
-    /// Whether the ticket must still work, if no more than `spenders` have begun to spend it.
+    /// Whether the ticket's keepers must have it now, or else the first of them to return.
     pub(super) fn must_hold(&self, state: &TicketState, now: Time, spenders: u32) -> bool {
         let was_lost = |handle: &Handle| self.values[&handle.value].lost_thrice;
+        self.is_unspent(state, now, spenders)
+            && !(state.ticket.kind == TicketKind::Open && state.ticket.handles.iter().any(was_lost))
+    }
+
+    /// Whether the ticket is surely in force, if no more than `spenders` have begun to spend it.
+    pub(super) fn is_unspent(&self, state: &TicketState, now: Time, spenders: u32) -> bool {
         self.may_hold(state, now)
             && state.issued_at.is_some()
             && state.spenders <= spenders
             && state.ttl.is_none_or(|ttl| now < state.asked_at + ttl)
-            && !(state.ticket.kind == TicketKind::Open && state.ticket.handles.iter().any(was_lost))
     }
 
     /// Whether mail between these two must arrive.

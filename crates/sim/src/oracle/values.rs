@@ -9,7 +9,7 @@ use crate::cluster::{Cluster, Tag};
 pub(super) struct Value {
     pub bytes: Tag,
     pub inner: Vec<Handle>,
-    copies: Machines,
+    pub copies: Machines,
     /// The copies that the system has said it relies on, by ending a put or reporting a repair.
     relied_on: Machines,
     /// The keeper that it has lost, until it has been repaired.
@@ -29,10 +29,14 @@ pub(super) struct Value {
     crashed_with: Vec<NodeId>,
     /// A full set of keepers that all had it at once, since a host last brought it back.
     taken_back_by: Vec<NodeId>,
+    /// The keepers that were lost with a copy while another was on offer. They may have answered.
+    lost_takers: Machines,
     /// The nodes that had been expelled before it was put, as far as its creator knew.
     gone_before: Vec<NodeId>,
     /// The copies that hosts have brought back from an expulsion.
     stranded: Machines,
+    /// Those of them that nobody can have taken over yet.
+    on_offer: Machines,
     /// Every machine that has kept it, held it, been sent it, or gone for a container's bytes.
     may_hold: Machines,
     /// Those, and every machine that a value around it has reached, or one in the same ticket.
@@ -123,8 +127,10 @@ impl Oracle {
             crashed_out: false,
             crashed_with: Vec::new(),
             taken_back_by: Vec::new(),
+            lost_takers: 0,
             gone_before: self.lost.iter().copied().filter(is_gone).collect(),
             stranded: 0,
+            on_offer: 0,
             may_hold: 0,
             touched: 0,
             containers: Vec::new(),
@@ -149,6 +155,7 @@ impl Oracle {
             value.excused_at = now;
         }
         value.copies |= 1 << machine;
+        value.on_offer = 0;
         let keepers = keepers(&cluster.registry.view, id);
         let on_keepers = value.copies & !value.stranded & machines(cluster, keepers);
         if value.stranded != 0
@@ -199,12 +206,15 @@ impl Oracle {
     pub(super) fn note_stranded(&mut self, machine: usize) {
         for value in self.values.values_mut().filter(|value| value.copies & 1 << machine != 0) {
             value.stranded |= 1 << machine;
+            value.on_offer |= value.relied_on & 1 << machine;
             value.taken_back_by.clear();
         }
-        for state in &mut self.tickets {
-            let reached = |handle: &Handle| self.values[&handle.value].touched & 1 << machine != 0;
-            state.outlived_a_return |= state.ticket.handles.iter().any(reached);
-        }
+    }
+
+    /// The hosts that have come back with a copy that is relied on, and that nobody has pulled.
+    pub(super) fn offering(&self, id: ValueId) -> Machines {
+        let value = &self.values[&id];
+        if value.freed || value.forfeit { 0 } else { value.on_offer & value.relied_on }
     }
 
     /// A keeper that a drain has relieved is no longer relied on, so the others must have the value.
@@ -277,7 +287,8 @@ impl Oracle {
         self.remove_copy(machine, id);
         let value = self.value(id);
         value.crashed_out = false;
-        value.relied_on |= if was_offered { value.copies & machines(cluster, heirs) } else { 0 };
+        let heirs = machines(cluster, heirs) | if was_relied_on { value.lost_takers } else { 0 };
+        value.relied_on |= if was_offered { value.copies & heirs } else { 0 };
         let left = value.relied_on | value.copies & on_keepers;
         let due = if value.exposed.is_some() { 1 } else { copies_due(cluster) };
         // The keepers may have called the offer unwanted, and crashed before a repair was noted.
@@ -290,7 +301,7 @@ impl Oracle {
             let is_held = self.trace(cluster.now, Certainty::Must).contains(&id);
             ensure!(!is_held, NotFreedEarly, "machine {machine} let go of {id}, which is held");
         }
-        Ok(())
+        if self.stored.contains(&id) { Ok(()) } else { self.check_no_ticket_needs(cluster.now, id) }
     }
 
     pub(super) fn lose_copies(&mut self, machine: usize, node: Option<NodeId>) {
@@ -310,6 +321,9 @@ impl Oracle {
                 value.owner_lost_at = Some(cluster.now);
             }
             if keepers(view, id).contains(&node) {
+                if value.stranded & !its_machine != 0 {
+                    value.lost_takers |= value.copies & its_machine;
+                }
                 self.lose_keeper(cluster, id, node);
             }
         }
@@ -341,11 +355,12 @@ impl Oracle {
             let listing = owner.filter(|owner| owner.view().group_of(*id) == view.group_of(*id));
             let listing = listing.and_then(|owner| owner.listing(*id));
             let is_saved = value.relied_on != 0 || value.was_lost;
-            if listing.is_some_and(|listing| listing.size.is_some() && !listing.under_replicated)
+            if let Some(listing) = listing.filter(|l| l.size.is_some() && !l.under_replicated)
                 && value.copies & on_keepers == on_keepers
                 && is_saved
             {
                 (value.exposed, value.relied_on) = (None, on_keepers);
+                self.note_tickets_repaired(&listing, on_keepers);
             }
         }
     }
@@ -413,6 +428,7 @@ impl Oracle {
         value.copies &= !(1 << machine);
         value.relied_on &= !(1 << machine);
         value.stranded &= !(1 << machine);
+        value.lost_takers &= if value.stranded == 0 { 0 } else { !(1 << machine) };
         if value.copies == 0 {
             // A host that was sent the container may still be its witness.
             let (inner, touched) = (value.inner.clone(), value.touched);
@@ -444,6 +460,15 @@ impl Oracle {
             let inside = value.inner.clone();
             self.value(id).lost_thrice = true;
             self.mark_within(inside, |value| &mut value.forfeit);
+        } else if value.witnesses == 0 {
+            // With nobody to be its witness, it relies on its contents having the same keepers.
+            let mut inside = value.inner.clone();
+            inside.retain(|handle| {
+                let inner = &self.values[&handle.value];
+                inner.was_lost
+                    && inner.exposed.is_some_and(|node| value.gone_before.contains(&node))
+            });
+            self.mark_within(inside, |value| &mut value.forfeit);
         }
     }
 
@@ -462,14 +487,14 @@ impl Oracle {
     }
 }
 
-fn copies_due(cluster: &Cluster) -> u32 {
+pub(super) fn copies_due(cluster: &Cluster) -> u32 {
     1 + u32::from(cluster.settings.backups)
 }
 
-fn keepers(view: &View, value: ValueId) -> &[NodeId] {
+pub(super) fn keepers(view: &View, value: ValueId) -> &[NodeId] {
     view.group_of(value).map_or(&[], |group| &group.keepers)
 }
 
-fn machines(cluster: &Cluster, nodes: &[NodeId]) -> Machines {
+pub(super) fn machines(cluster: &Cluster, nodes: &[NodeId]) -> Machines {
     nodes.iter().fold(0, |set, node| set | 1 << cluster.registry.machine_of(*node))
 }

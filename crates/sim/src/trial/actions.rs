@@ -311,7 +311,7 @@ impl Trial {
             spenders: 0,
             spent: false,
             refused: false,
-            outlived_a_return: false,
+            support: Vec::new(),
         });
         let goal = Goal::Issue(self.oracle.tickets.len() - 1);
         let call = self.begin(actor, goal, ticket.handles.clone());

@@ -95,10 +95,7 @@ impl Trial {
             }
             (Fault::Pause, _) => self.pause(machine, until),
             (Fault::Crash, _) if self.cluster.host(machine).is_some() => self.crash(machine, until),
-            (Fault::Full, _) => {
-                self.cluster.machines[machine].full_until = until;
-                self.calm_at = self.calm_at.max(until);
-            }
+            (Fault::Full, _) => self.fill(machine, until),
             (Fault::Leave, Some(node)) => self.expel(machine, node),
             (Fault::Expel, Some(_)) => {
                 let node = self.any_member();
@@ -131,6 +128,11 @@ impl Trial {
     pub(super) fn isolate(&mut self, side: &[usize], until: Time) {
         self.partition(side, true, true, until);
         side.iter().for_each(|machine| self.cut_from_registry(*machine, until));
+    }
+
+    pub(super) fn fill(&mut self, machine: usize, until: Time) {
+        self.cluster.machines[machine].full_until = until;
+        self.calm_at = self.calm_at.max(until);
     }
 
     pub(super) fn pause(&mut self, machine: usize, until: Time) {
@@ -214,7 +216,7 @@ impl Trial {
         }
     }
 
-    fn cut_from_registry(&mut self, machine: usize, until: Time) {
+    pub(super) fn cut_from_registry(&mut self, machine: usize, until: Time) {
         let cut_until = &mut self.cluster.machines[machine].cut_from_registry_until;
         *cut_until = until.max(*cut_until);
         self.note_trouble(Some(machine), until + Registry::TIMEOUT, true);

@@ -2,13 +2,14 @@
 
 mod actions;
 mod faults;
+mod losses;
 mod plots;
 mod shape;
 
 use std::{fmt, panic, time::Duration};
 
 use fastrand::Rng;
-use moorings_protocol::{Event, Flaw, Time, WorkerId};
+use moorings_protocol::{Event, Flaw, TicketKind, Time, WorkerId};
 
 use crate::{
     Promise, Violation,
@@ -23,6 +24,9 @@ const AUDIT_EVERY: Duration = Duration::from_millis(500);
 /// How many faults can lie in wait for a change of view.
 const AMBUSHES: u32 = 12;
 
+/// How many of the latest open tickets may be loaded once the cluster has healed.
+const TICKETS_READ: usize = 32;
+
 /// A seed replays only with the same options.
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Options {
@@ -35,6 +39,9 @@ pub struct Options {
     /// Add sequences of calls and faults that are aimed at containers and open tickets.
     #[arg(long)]
     pub plots: bool,
+    /// Add sequences that lose three to six of one group's keepers in turn.
+    #[arg(long)]
+    pub losses: bool,
     /// Has no effect in a release build.
     #[arg(skip)]
     pub flaw: Option<Flaw>,
@@ -45,7 +52,14 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { actions: 5_000, ambush: false, plots: false, flaw: None, trace: false }
+        Self {
+            actions: 5_000,
+            ambush: false,
+            plots: false,
+            losses: false,
+            flaw: None,
+            trace: false,
+        }
     }
 }
 
@@ -77,8 +91,9 @@ impl std::ops::AddAssign for Report {
 pub fn run(seed: u64, options: Options) -> Result<Report, Violation> {
     panic::catch_unwind(|| {
         let mut trial = Trial::new(seed, options);
-        let verdict =
-            trial.work(options.plots).and_then(|()| trial.heal()).and_then(|()| trial.let_go());
+        let verdict = (trial.work(options).and_then(|()| trial.heal()))
+            .and_then(|()| trial.read_tickets())
+            .and_then(|()| trial.let_go());
         let simulated = trial.cluster.now;
         verdict.map(|()| Report { simulated, ..trial.report }).map_err(|violation| Violation {
             detail: format!("at {simulated:.3?}, {}", violation.detail),
@@ -108,7 +123,10 @@ struct Trial {
 impl Trial {
     fn new(seed: u64, options: Options) -> Self {
         let mut rng = Rng::with_seed(seed);
-        let shape = Shape::draw(&mut rng, options.actions);
+        let mut shape = Shape::draw(&mut rng, options.actions);
+        if options.losses {
+            shape.suit_to_losses(&mut rng);
+        }
         let mut cluster = Cluster::new(rng.u64(..), shape.machines, shape.settings.clone());
         #[cfg(debug_assertions)]
         {
@@ -142,12 +160,16 @@ impl Trial {
         trial
     }
 
-    fn work(&mut self, has_plots: bool) -> Verdict {
+    fn work(&mut self, options: Options) -> Verdict {
         self.next_fault = self.shape.fault_gap.mul_f64(self.rng.f64());
-        while has_plots && self.cluster.now < self.shape.length {
+        while (options.plots || options.losses) && self.cluster.now < self.shape.length {
             let interval = crate::seconds_between(&mut self.rng, 1.0, 10.0);
             self.work_until(self.cluster.now + interval)?;
-            self.play_any_plot()?;
+            if options.losses && (!options.plots || self.rng.bool()) {
+                self.lose_keepers_in_turn()?;
+            } else {
+                self.play_any_plot()?;
+            }
         }
         self.work_until(self.shape.length)
     }
@@ -184,6 +206,36 @@ impl Trial {
         Ok(())
     }
 
+    /// Loads some of the open tickets, ended or not, and fetches what they give.
+    fn read_tickets(&mut self) -> Verdict {
+        let open = self.oracle.tickets.iter().enumerate().rev();
+        let open = open.filter(|(_, t)| t.ticket.kind == TicketKind::Open && t.issued_at.is_some());
+        let mut loads = Vec::new();
+        for index in open.map(|(index, _)| index).take(TICKETS_READ).collect::<Vec<_>>() {
+            // The others are left to be cancelled.
+            if let Some(actor) = self.any_worker().filter(|_| self.rng.bool()) {
+                self.load_ticket(actor, index)?;
+                loads.extend(self.oracle.tickets[index].ticket.handles.iter().map(|h| (actor, *h)));
+            }
+        }
+        self.wait_for_calls()?;
+        for (actor, handle) in loads {
+            if self.can_use(actor, handle) {
+                self.fetch(actor, handle)?;
+            }
+        }
+        self.wait_for_calls()
+    }
+
+    fn wait_for_calls(&mut self) -> Verdict {
+        let limit = self.cluster.now + RECLAIM_WITHIN;
+        while self.cluster.now < limit && self.oracle.workers.values().any(|w| !w.calls.is_empty())
+        {
+            self.run_until(self.cluster.now + AUDIT_EVERY)?;
+        }
+        self.oracle.check_healed(&self.cluster)
+    }
+
     /// Drops every handle and cancels every ticket, after which nothing may be left anywhere.
     fn let_go(&mut self) -> Verdict {
         let workers = self.oracle.workers.iter();
@@ -206,7 +258,8 @@ impl Trial {
         for (id, worker) in &self.oracle.workers {
             ensure!(worker.throttled.is_empty(), Progress, "{id} is still throttled");
         }
-        self.cluster.check_empty()
+        self.cluster.check_empty()?;
+        self.oracle.check_view_is_tidy(&self.cluster)
     }
 
     fn wait_for_calm(&mut self, last_action: Time) -> Verdict {

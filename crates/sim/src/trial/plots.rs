@@ -90,7 +90,11 @@ impl Trial {
     }
 
     /// Puts a value inside this many containers, and keeps only the outermost.
-    fn put_nest(&mut self, actor: Actor, depth: usize) -> Result<Option<Handle>, Violation> {
+    pub(super) fn put_nest(
+        &mut self,
+        actor: Actor,
+        depth: usize,
+    ) -> Result<Option<Handle>, Violation> {
         let mut outermost = None;
         for level in 0..=depth {
             let mut inner = Vec::from_iter(outermost);
@@ -119,7 +123,7 @@ impl Trial {
         self.pass(0.005, 2.0).map(|()| ticket)
     }
 
-    fn end_ticket(&mut self, ticket: usize) -> Verdict {
+    pub(super) fn end_ticket(&mut self, ticket: usize) -> Verdict {
         match self.worker_for(ticket) {
             Some(actor) if self.rng.bool() => self.cancel(actor, ticket),
             Some(actor) => self.load_ticket(actor, ticket),
@@ -172,7 +176,7 @@ impl Trial {
         back_at
     }
 
-    fn crash_for_a_while(&mut self, node: NodeId) -> Verdict {
+    pub(super) fn crash_for_a_while(&mut self, node: NodeId) -> Verdict {
         let machine = self.cluster.registry.machine_of(node);
         if self.cluster.host(machine).is_some() {
             let until = self.cluster.now + seconds_between(&mut self.rng, 0.05, 40.0);
@@ -181,19 +185,19 @@ impl Trial {
         self.judge()
     }
 
-    fn keepers_of(&self, value: ValueId) -> Vec<NodeId> {
+    pub(super) fn keepers_of(&self, value: ValueId) -> Vec<NodeId> {
         self.cluster.registry.view.group_of(value).map(|g| g.keepers.clone()).unwrap_or_default()
     }
 
-    fn can_use(&self, actor: Actor, handle: Handle) -> bool {
+    pub(super) fn can_use(&self, actor: Actor, handle: Handle) -> bool {
         self.can_act(actor) && self.oracle.workers[&actor.0].handles.contains(&handle)
     }
 
-    fn drop_if_able(&mut self, actor: Actor, handle: Handle) -> Verdict {
+    pub(super) fn drop_if_able(&mut self, actor: Actor, handle: Handle) -> Verdict {
         if self.can_use(actor, handle) { self.drop(actor, handle) } else { Ok(()) }
     }
 
-    fn pass(&mut self, least_s: f64, most_s: f64) -> Verdict {
+    pub(super) fn pass(&mut self, least_s: f64, most_s: f64) -> Verdict {
         let length = seconds_between(&mut self.rng, least_s, most_s);
         self.pass_until(self.cluster.now + length)
     }

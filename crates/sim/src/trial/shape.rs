@@ -55,6 +55,13 @@ impl Shape {
             large_bodies: if rng.u8(..20) == 0 { 0.005 } else { 0.0 },
         }
     }
+
+    /// Mostly few machines, so that the same ones keep a group again, and more often no backups.
+    pub fn suit_to_losses(&mut self, rng: &mut Rng) {
+        self.machines = if rng.u8(..4) > 0 { rng.usize(3..=5) } else { self.machines };
+        self.settings.backups &= rng.u8(..10) > 0;
+        self.length = self.length.min(Duration::from_secs(40));
+    }
 }
 
 pub fn pick<T: Copy>(rng: &mut Rng, weights: &[(T, f64)]) -> T {

@@ -3,6 +3,8 @@
 //! A handle in a message needs no check of its own. Freeing can't be undone, so if the value is
 //! freed early, the run in which the message then arrives finds a worker with a handle and no value.
 
+mod tickets;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use moorings_protocol::{
@@ -27,6 +29,10 @@ pub(crate) struct Oracle {
     values: BTreeMap<ValueId, ValueFacts>,
     /// The sender and the receiver of each undelivered message, sorted.
     mail: Vec<(WorkerId, WorkerId)>,
+    /// Those that have been expelled and have not returned.
+    hosts_away: usize,
+    /// The caller's view, for each load or making that began with a value back from its loss.
+    begun_in: BTreeMap<(WorkerId, CallId), u64>,
     /// How the last call of each worker ended. Only scripts keep these.
     pub results: Option<BTreeMap<WorkerId, Result<Outcome, Reason>>>,
 }
@@ -59,6 +65,10 @@ pub(crate) struct TicketFacts {
     pub issued: bool,
     has_ttl: bool,
     may_have_expired: bool,
+    /// It is open, and a load or a cancel of it has returned.
+    ended: bool,
+    /// If it is open and has no container: how many keepers had the bytes when it was made.
+    lives: usize,
     swept: bool,
     /// A host has returned since it was swept, and one of its values had lost both keepers.
     may_be_back: bool,
@@ -70,8 +80,8 @@ pub(crate) struct TicketFacts {
 }
 
 impl Oracle {
-    /// Notes what a worker is about to do, and gives it an id for the call.
-    pub fn begin(&mut self, worker: WorkerId, op: &Op) -> CallId {
+    /// Notes what a worker is about to do in its node's view, and gives it an id for the call.
+    pub fn begin(&mut self, worker: WorkerId, view: u64, op: &Op) -> CallId {
         let unused = (0..).map(CallId).find(|call| !self.calls.contains_key(&(worker, *call)));
         let call = unused.expect("there are ids enough");
         match op {
@@ -99,6 +109,8 @@ impl Oracle {
                     issued: false,
                     has_ttl: ttl.is_some(),
                     may_have_expired: false,
+                    ended: false,
+                    lives: 0,
                     swept: false,
                     may_be_back: false,
                     loaders: Vec::new(),
@@ -111,6 +123,11 @@ impl Oracle {
             Op::Cancel(ticket) => insert_sorted(&mut self.ticket(ticket.id).cancellers, worker),
             _ => {}
         }
+        if let Op::Issue(ticket, _) | Op::Load(ticket) = op
+            && ticket.handles.iter().any(|handle| self.is_known_to_be_back(handle, view))
+        {
+            self.begun_in.insert((worker, call), view);
+        }
         call
     }
 
@@ -118,6 +135,7 @@ impl Oracle {
         self.workers.retain(|worker| !is_gone(*worker));
         self.handles.retain(|(worker, _)| !is_gone(*worker));
         self.calls.retain(|(worker, _), _| !is_gone(*worker));
+        self.begun_in.retain(|(worker, _), _| !is_gone(*worker));
         self.mail.retain(|(_, receiver)| !is_gone(*receiver));
     }
 
@@ -131,6 +149,7 @@ impl Oracle {
     }
 
     pub fn note_return(&mut self, old: &Node, view: u64) {
+        self.hosts_away -= 1;
         // An operator can't cancel what no member has. After one loss, a member still has it.
         for facts in self.tickets.values_mut().filter(|facts| facts.swept) {
             let is_lost = |handle: &Handle| self.values[&handle.value].health > Health::Weakened;
@@ -147,6 +166,11 @@ impl Oracle {
 
     fn is_lost(&self, handle: &Handle) -> bool {
         self.values[&handle.value].health > Health::Weakened
+    }
+
+    fn is_known_to_be_back(&self, handle: &Handle, view: u64) -> bool {
+        let facts = &self.values[&handle.value];
+        facts.health == Health::Returned && facts.returned_in <= view
     }
 
     fn ticket(&mut self, id: TicketId) -> &mut TicketFacts {
@@ -198,7 +222,7 @@ impl Cluster {
                 format!("{value} is saved and held on {node}, and has only one copy")
             })?;
         }
-        Ok(())
+        self.check_no_ticket_revives()
     }
 
     /// Nothing hangs, nothing leaks, and every repair is done. Or there is first a step to take.
@@ -220,6 +244,7 @@ impl Cluster {
             })?;
         }
         self.check_repairs()?;
+        self.check_tickets_are_back()?;
         let lingering: Vec<&Ticket> = self
             .oracle
             .tickets
@@ -234,6 +259,7 @@ impl Cluster {
 
     /// Call it just before the node is expelled.
     pub(crate) fn note_loss(&mut self, lost: NodeId) {
+        self.oracle.edit(|oracle| oracle.hosts_away += 1);
         for (&value, facts) in &self.oracle.clone().values {
             let Some(group) = self.view().group_of(value) else { continue };
             let is_whole = self.view().backups && facts.health == Health::Saved;
@@ -290,6 +316,7 @@ impl Cluster {
                 }
                 self.oracle.edit(|oracle| {
                     oracle.calls.remove(&(worker, call));
+                    oracle.begun_in.remove(&(worker, call));
                     oracle.abandoned.remove(&(worker, call));
                     oracle.results.as_mut().map(|results| results.insert(worker, result.clone()));
                     if let (
@@ -341,12 +368,14 @@ impl Cluster {
                 ensure(is_right, || format!("{worker} fetches the wrong contents for {value}"))?;
                 self.oracle.edit(|oracle| oracle.give(worker, inner));
             }
-            (Op::Issue(ticket, _), _) => self.oracle.edit(|o| o.ticket(ticket.id).issued = true),
+            (Op::Issue(ticket, _), _) => self.note_made(worker, ticket),
             (Op::Load(ticket), _) => {
                 self.weaken_the_revived(&ticket.handles);
                 self.oracle.edit(|oracle| oracle.give(worker, &ticket.handles));
+                self.note_ended(worker, ticket);
             }
-            (Op::Cancel(_) | Op::FlushMail(_), _) => {}
+            (Op::Cancel(ticket), _) => self.note_ended(worker, ticket),
+            (Op::FlushMail(_), _) => {}
             _ => return Err(format!("{op:?} ends with {outcome:?}")),
         }
         Ok(())
@@ -399,13 +428,23 @@ impl Cluster {
             }
             (Op::FlushMail(to), Reason::PeerGone) => !self.is_member(to.node),
             (Op::Fetch(handle), Reason::ValueLost) => {
-                let facts = &self.oracle.values[&handle.value];
-                let is_known_to_be_back =
-                    facts.health == Health::Returned && facts.returned_in <= view.number;
-                !handle.carried && is_lost(handle) && !is_known_to_be_back
+                let is_back = self.oracle.is_known_to_be_back(handle, view.number);
+                !handle.carried && is_lost(handle) && !is_back
             }
             (Op::Issue(ticket, _) | Op::Load(ticket), Reason::ValueLost) => {
-                ticket.handles.iter().any(is_lost)
+                // An open ticket may have ended, or be unknown to the keeper that has returned.
+                let may_be_unknown = matches!(op, Op::Load(_))
+                    && (self.relying_on(&self.oracle.tickets[&ticket.id]).is_empty()
+                        || ticket.kind == TicketKind::Open && self.has_lost_more_than_keepers());
+                let begun_in = self.oracle.begun_in.get(&(worker, call));
+                let is_back =
+                    |handle| begun_in.is_some_and(|v| self.oracle.is_known_to_be_back(handle, *v));
+                ticket.handles.iter().any(|h| is_lost(h) && (may_be_unknown || !is_back(h)))
+            }
+            (Op::Load(ticket), Reason::Expired)
+                if self.outlasts_losses(&self.oracle.tickets[&ticket.id]) =>
+            {
+                false
             }
             (Op::Load(ticket), Reason::Expired) => {
                 let promised = self.promised();
@@ -473,6 +512,7 @@ impl Cluster {
         let is_ended =
             (facts.swept && !facts.may_be_back) || facts.has_ttl || got_through(&facts.cancellers);
         !is_ended
+            && !facts.ended
             && match kind {
                 TicketKind::Addressed(to) => {
                     to.iter().any(|worker| self.is_live(*worker) && !facts.loaders.contains(worker))

@@ -1,0 +1,102 @@
+//! Open tickets through any number of losses: one that has ended stays ended, and one that has not
+//! keeps its values unless the hosts that had them stay away.
+//!
+//! Which tickets hold a value is read from its owner's listing, as `moorings why` would show it.
+
+use moorings_protocol::{GroupId, NodeId, Ticket, TicketId, TicketKind, ValueId, WorkerId};
+
+use super::{TicketFacts, ensure};
+use crate::{Cluster, Violation};
+
+impl Cluster {
+    pub(super) fn note_made(&mut self, maker: WorkerId, ticket: &Ticket) {
+        let view = self.node(maker.node).view();
+        let copies = ticket.handles.iter().map(|handle| {
+            let keepers = view.group_of(handle.value).into_iter().flat_map(|g| &g.keepers);
+            let keeps = |keeper: &&NodeId| {
+                self.has_bytes(**keeper, handle.value)
+                    && !self.node(**keeper).spares().contains(&handle.value)
+            };
+            keepers.filter(keeps).count().clamp(1, 1 + usize::from(view.backups))
+        });
+        let is_plain = ticket.kind == TicketKind::Open && ticket.handles.iter().all(|h| !h.nested);
+        let lives = copies.min().filter(|_| is_plain && self.is_member(maker.node)).unwrap_or(0);
+        self.oracle.edit(|oracle| {
+            let facts = oracle.ticket(ticket.id);
+            (facts.issued, facts.lives) = (true, lives);
+        });
+    }
+
+    /// What a worker on an expelled node is told binds nobody.
+    pub(super) fn note_ended(&mut self, worker: WorkerId, ticket: &Ticket) {
+        if ticket.kind == TicketKind::Open && self.is_member(worker.node) {
+            self.oracle.edit(|oracle| {
+                let facts = oracle.ticket(ticket.id);
+                (facts.ended, facts.lives) = (true, 0);
+            });
+        }
+    }
+
+    /// Whether the ticket must work once enough hosts are back, however many have been away.
+    pub(super) fn outlasts_losses(&self, facts: &TicketFacts) -> bool {
+        facts.lives > 0 && !self.relying_on(facts).is_empty()
+    }
+
+    pub(super) fn check_no_ticket_revives(&self) -> Result<(), Violation> {
+        for Ticket { id, handles, .. } in
+            self.oracle.tickets.values().filter(|facts| facts.ended).map(|facts| &facts.ticket)
+        {
+            for value in handles.iter().map(|handle| handle.value) {
+                ensure(!self.holds(*id, value), || {
+                    format!("{id:?} has ended, and holds {value} again")
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// At rest, a host that is away is as good as dead.
+    pub(super) fn check_tickets_are_back(&self) -> Result<(), Violation> {
+        let is_due = |t: &&TicketFacts| self.outlasts_losses(t) && self.oracle.hosts_away < t.lives;
+        for Ticket { id, handles, .. } in
+            self.oracle.tickets.values().filter(is_due).map(|facts| &facts.ticket)
+        {
+            for value in handles.iter().map(|handle| handle.value) {
+                let mut keepers = self.view().group_of(value).into_iter().flat_map(|g| &g.keepers);
+                let is_back = self.holds(*id, value) && keepers.all(|k| self.has_bytes(*k, value));
+                ensure(is_back, || format!("{value} or its {id:?} never comes back"))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Once all hosts are back and nothing is stored, no trace of a loss may be left in the view.
+    /// A group that stayed there would go on calling its ended tickets lost.
+    pub(crate) fn check_view_is_tidy(&self) -> Result<(), Violation> {
+        if self.oracle.hosts_away > 0 || self.members().any(|m| m.node.census().entries > 0) {
+            return Ok(());
+        }
+        self.view().groups.iter().try_for_each(|(id, group)| {
+            let is_tidy = group.owner() == group.creator && group.spent.is_empty();
+            ensure(is_tidy || self.may_have_had_half_a_nest(*id), || {
+                format!("all are back, and the view keeps {id:?} for ever: {group:?}")
+            })
+        })
+    }
+
+    /// After three upsets, the last keeper to know the tickets may have had only part of one's nest.
+    fn may_have_had_half_a_nest(&self, group: GroupId) -> bool {
+        let open = self.oracle.tickets.values().filter(|t| t.ticket.kind == TicketKind::Open);
+        let mut handles = open.flat_map(|facts| &facts.ticket.handles);
+        self.has_lost_more_than_keepers() && handles.any(|h| h.nested && h.value.group() == group)
+    }
+
+    /// As the value's present owner has it, once that knows that it is the owner.
+    fn holds(&self, ticket: TicketId, value: ValueId) -> bool {
+        self.view().group_of(value).is_some_and(|group| {
+            let owner = self.node(group.owner());
+            let mut tickets = owner.listing(value).into_iter().flat_map(|l| l.open_tickets);
+            owner.view().number >= group.owner_since && tickets.any(|(id, _)| id == ticket)
+        })
+    }
+}

@@ -128,6 +128,7 @@ enum Timer {
     HeldTicket(u32, TicketId),
     OpenTicket(ValueId, TicketId),
     Offer,
+    StrandedTicket,
 }
 
 impl Node {
@@ -269,6 +270,7 @@ impl Node {
                 Timer::Hedge(key) => self.hedge_if_stuck(key),
                 Timer::HeldTicket(holder, ticket) => self.drop_ticket(holder, ticket),
                 Timer::OpenTicket(value, ticket) => self.end_open_ticket(value, ticket),
+                Timer::StrandedTicket => self.expire_stranded_tickets(),
                 Timer::Offer => self.offer_stranded(),
             }
             self.settle();

@@ -9,7 +9,7 @@ use std::{collections::BTreeSet, mem::take};
 use super::Deadline;
 use crate::{
     Gap, GroupId, Message, TicketId, TicketOffer, Time, ValueId, View,
-    node::{Node, owner::Ledger},
+    node::{Node, Timer, owner::Ledger},
 };
 
 /// A [`TicketOffer`] with deadlines, where that has the time that is left.
@@ -53,6 +53,9 @@ impl Node {
     /// Offers the tickets in this node's first view, ahead of the copies that they hold. It does so
     /// again whenever the keepers change.
     pub(in crate::node) fn offer_tickets(&mut self, old: &View) {
+        if self.stranded_tickets.is_empty() {
+            return;
+        }
         let view = self.view.clone();
         for mut stranded in take(&mut self.stranded_tickets) {
             let Some(group) = view.groups.get(&stranded.group) else { continue };
@@ -66,6 +69,18 @@ impl Node {
             }
             self.stranded_tickets.push(stranded);
         }
+        self.expire_stranded_tickets();
+    }
+
+    /// The group may never be settled, and no owner will say that these have ended.
+    pub(in crate::node) fn expire_stranded_tickets(&mut self) {
+        for stranded in &mut self.stranded_tickets {
+            stranded.tickets.retain(|(.., deadline)| !deadline.has_passed(self.now));
+        }
+        let tickets = self.stranded_tickets.iter().flat_map(|stranded| &stranded.tickets);
+        let next = tickets.filter_map(|(.., deadline)| deadline.time()).min();
+        self.timers.retain(|(_, timer)| *timer != Timer::StrandedTicket);
+        self.timers.extend(next.map(|at| (at, Timer::StrandedTicket)));
     }
 
     /// The value has been freed, or its keepers have it and its tickets. These could only mislead.

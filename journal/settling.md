@@ -40,3 +40,18 @@ The scripts are in `crates/protocol/tests/traps/settling.rs`.
 | A second reader | A witness heard of a ticket before the next owner did. Correcting it counted as an end, and the view recorded a live ticket as spent. | A correction concerns that witness alone. |
 | The same | A host that had handed its tickets to a lone owner, and forgotten them, could still close a later gap with what was left. | An offer that has forgotten a ticket closes none. |
 | The same | A group whose keepers both died is never settled, so cancels there use up the view's 16,384 records. | None. [It is a stated limit](../docs/protocol.md#what-is-not-promised). |
+
+## The same mistake with witnesses
+
+The audit then lost a *container's* ticket, in 1 of 8 runs, when its two keepers and its witness were all cut off. A keeper was back in time, and the contents were safe. The load said `HandleExpired`, which was false.
+
+This was one more precaution. A witness and the backup used to be told of a ticket's end at the same time. If only the witness heard, it let the contents go, and the backup could return with a ticket for an empty container.
+So a container's ticket was believed only if a witness was watching, or if the same two hosts had kept the whole nest, which took two walks over it to decide.
+
+| how | why not |
+| --- | --- |
+| Say `ValueLost` there | True, but the value would still have been thrown away. |
+| The witness remembers the ends that it has heard | Without bound, for a container that lives long. |
+| **Tell the witness last** | Chosen, and the only one built. Ending a container's ticket takes two round trips in turn, and not side by side. |
+
+The doubtful state can then not arise, and the rule and both walks are gone. Twice now, the way out was to put a step in order, and not to judge afterwards whom to trust.

@@ -282,6 +282,4 @@ pub struct TicketOffer {
     /// What that keeper itself may have lacked.
     pub gap: Option<Gap>,
     pub tickets: Vec<(ValueId, TicketId, Option<Duration>)>,
-    /// The containers whose contents had other keepers, and so may have been freed since.
-    pub scattered: BTreeSet<ValueId>,
 }

@@ -97,7 +97,6 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
             keepers_since: token,
             gap,
             tickets: handles.iter().map(|h| (h.value, ticket, ttl)).collect(),
-            scattered: handles.iter().map(|h| h.value).collect(),
         }),
         Message::Witness { value: value(n), inner: handles.clone() },
         Message::Watch { value: value(n), tickets: vec![(ticket, ttl)], has_stepped_in: true },

@@ -47,7 +47,9 @@ impl Node {
         if self.is_superseded(group, offer.keepers_since) {
             return;
         }
-        self.restore_offered_tickets(&offer);
+        if !self.settings.has(Flaw::NoTicketsBack) {
+            offer.tickets.iter().for_each(|&(value, id, ttl)| self.restore_ticket(value, id, ttl));
+        }
         self.ledgers.entry(id).and_modify(|ledger| {
             if let Some(gap) = &mut ledger.gap {
                 gap.narrow(offer);
@@ -61,16 +63,10 @@ impl Node {
         group.has_superseded(keepers_since) && !self.settings.has(Flaw::BelieveSuperseded)
     }
 
-    /// Believes a witness about one container, so that its contents wait for a keeper's return.
-    pub(super) fn restore_witnessed_tickets(
-        &mut self,
-        value: ValueId,
-        tickets: &[(TicketId, Option<Duration>)],
-    ) {
-        for &(id, ttl) in tickets {
-            if self.may_be_in_gap(value.group(), id) {
-                self.apply_ticket_op(value, TicketOp::Save(id, ttl));
-            }
+    /// Believes a returning keeper or a witness, unless the ticket is known to have ended.
+    pub(super) fn restore_ticket(&mut self, value: ValueId, id: TicketId, ttl: Option<Duration>) {
+        if self.may_be_in_gap(value.group(), id) {
+            self.apply_ticket_op(value, TicketOp::Save(id, ttl));
         }
     }
 
@@ -96,21 +92,6 @@ impl Node {
     /// Whether the ticket would hold the value if a keeper returned with it.
     pub(super) fn may_hold_again(&self, value: ValueId, id: TicketId) -> bool {
         self.may_be_in_gap(value.group(), id) || self.has_open_ticket(value, id)
-    }
-
-    fn restore_offered_tickets(&mut self, offer: &TicketOffer) {
-        if self.settings.has(Flaw::NoTicketsBack) {
-            return;
-        }
-        for &(value, id, ttl) in &offer.tickets {
-            // Only a witness can have kept alive contents that had other keepers. If none is
-            // watching, it may have heard that the ticket ended and let them go. Or it has yet to
-            // report, and will then restore the ticket itself.
-            let has_contents = !offer.scattered.contains(&value) || self.is_watched(value);
-            if has_contents && self.may_be_in_gap(offer.group, id) {
-                self.apply_ticket_op(value, TicketOp::Save(id, ttl));
-            }
-        }
     }
 
     /// The group has a gap, and neither the gap nor the view says that this ticket has ended.

@@ -8,6 +8,9 @@
 //! - for a container, the witnesses that know its tickets;
 //! - the view, if a ticket ends that a keeper may have taken with it when it left.
 //!
+//! A witness hears of an end last. It may then let the contents go, so no keeper that could be
+//! believed must still have the ticket.
+//!
 //! The view can't record ends for ever. So once the present keepers have every ticket and its value,
 //! the owner *settles* the group: the records go, and earlier keepers are no longer believed.
 //!
@@ -31,6 +34,8 @@ pub(super) struct Mirroring {
     subject: Subject,
     backups: Vec<NodeId>,
     witnesses: BTreeSet<NodeId>,
+    /// The witnesses have yet to be told that the ticket has ended.
+    is_withheld: bool,
     /// The view has yet to record the end of the ticket.
     awaits_view: bool,
     reply: Option<Reply>,
@@ -65,15 +70,18 @@ impl Subject {
         }
     }
 
+    fn erased(self) -> Option<(ValueId, TicketId)> {
+        match self {
+            Self::Ticket { value, op: TicketOp::Spend(id) } | Self::Correction { value, id } => {
+                Some((value, id))
+            }
+            _ => None,
+        }
+    }
+
     /// Whether somebody may still have this ticket until the mirroring is confirmed.
     fn may_erase(self, is_ticket: impl Fn(TicketId) -> bool) -> bool {
-        match self {
-            Self::Inventory => true,
-            Self::Ticket { op: TicketOp::Spend(id), .. } | Self::Correction { id, .. } => {
-                is_ticket(id)
-            }
-            Self::Ticket { .. } => false,
-        }
+        self == Self::Inventory || self.erased().is_some_and(|(_, id)| is_ticket(id))
     }
 }
 
@@ -103,6 +111,7 @@ impl Node {
             subject: Subject::Inventory,
             backups: self.backups_of(group),
             witnesses: BTreeSet::new(),
+            is_withheld: false,
             awaits_view: false,
             reply: None,
         };
@@ -119,7 +128,7 @@ impl Node {
     ) {
         let (token, group) = (self.new_token(), value.group());
         self.tell_backups(group, &Message::Mirror { token, value, op });
-        // The witnesses are told after a save, which may appoint one, and before an end, which may
+        // The witnesses are counted after a save, which may appoint one, and before an end, which may
         // free the value and dismiss them.
         if let TicketOp::Save(..) = op {
             self.apply_ticket_op(value, op);
@@ -127,32 +136,33 @@ impl Node {
             self.appoint_ticket_witness(value, maker);
         }
         let witnesses = self.witnesses_to_confirm(value, is_container, op);
-        for witness in &witnesses {
-            self.tell(*witness, Message::WitnessTicket { token: Some(token), value, op });
-        }
-        let mut awaits_view = false;
+        let (mut awaits_view, mut is_withheld) = (false, false);
         if let TicketOp::Spend(id) = op {
+            is_withheld = !witnesses.is_empty();
             awaits_view = self.must_record_end(value, id);
             self.awaits_view |= awaits_view;
             if is_container {
                 self.delay_free(value, id);
             }
             self.apply_ticket_op(value, op);
+        } else {
+            self.ask_witnesses(&witnesses, token, value, op);
         }
         let (subject, backups) = (Subject::Ticket { value, op }, self.backups_of(group));
-        let mirroring = Mirroring { group, subject, backups, witnesses, awaits_view, reply };
+        let mirroring =
+            Mirroring { group, subject, backups, witnesses, is_withheld, awaits_view, reply };
         self.await_confirmation(token, mirroring);
     }
 
     /// Has a witness forget a ticket. The view keeps any record of its end until the witness confirms.
     pub(super) fn mirror_correction(&mut self, witness: NodeId, value: ValueId, id: TicketId) {
-        let (token, op) = (self.new_token(), TicketOp::Spend(id));
-        self.tell(witness, Message::WitnessTicket { token: Some(token), value, op });
+        let token = self.new_token();
         let mirroring = Mirroring {
             group: value.group(),
             subject: Subject::Correction { value, id },
             backups: Vec::new(),
             witnesses: BTreeSet::from([witness]),
+            is_withheld: true,
             awaits_view: false,
             reply: None,
         };
@@ -296,13 +306,40 @@ impl Node {
             return;
         };
         let Subject::Ticket { value, op: TicketOp::Save(id, _) } = subject else { return };
-        let unasked: Vec<NodeId> =
+        let unasked: BTreeSet<NodeId> =
             self.ticket_witnesses(value).filter(|node| !witnesses.contains(node)).collect();
-        for &witness in &unasked {
-            let op = TicketOp::Prepare(id);
+        self.ask_witnesses(&unasked, token, value, TicketOp::Prepare(id));
+        self.mirrorings.entry(token).and_modify(|mirroring| mirroring.witnesses.extend(unasked));
+    }
+
+    fn ask_witnesses(
+        &mut self,
+        witnesses: &BTreeSet<NodeId>,
+        token: u64,
+        value: ValueId,
+        op: TicketOp,
+    ) {
+        for &witness in witnesses {
             self.tell(witness, Message::WitnessTicket { token: Some(token), value, op });
         }
-        self.mirrorings.entry(token).and_modify(|mirroring| mirroring.witnesses.extend(unasked));
+    }
+
+    /// Tells the witnesses of each end in this group that no keeper can undo any more.
+    fn release_withheld_ends(&mut self, group: GroupId) {
+        let in_group = || self.mirrorings.iter().filter(|(_, m)| m.group == group);
+        let can_be_undone =
+            |id| in_group().any(|(_, m)| !m.is_backed_up() && m.subject.may_erase(|own| own == id));
+        let withheld = in_group().filter(|(_, m)| m.is_withheld && m.is_backed_up());
+        let ends = withheld.filter_map(|(token, m)| Some((*token, m.subject.erased()?)));
+        for (token, (value, id)) in
+            ends.filter(|(_, (_, id))| !can_be_undone(*id)).collect::<Vec<_>>()
+        {
+            // A correction is void if the ticket's making has been repeated meanwhile.
+            let is_made = self.has_open_ticket(value, id);
+            let op = if is_made { TicketOp::Prepare(id) } else { TicketOp::Spend(id) };
+            self.mirrorings.entry(token).and_modify(|mirroring| mirroring.is_withheld = false);
+            self.ask_witnesses(&self.mirrorings[&token].witnesses.clone(), token, value, op);
+        }
     }
 
     fn await_confirmation(&mut self, token: u64, mirroring: Mirroring) {
@@ -316,8 +353,12 @@ impl Node {
         if !mirroring.is_backed_up() {
             return;
         }
-        let is_confirmed = mirroring.witnesses.is_empty();
-        for container in self.delayed_frees(mirroring) {
+        let (is_confirmed, delayed_frees) =
+            (mirroring.witnesses.is_empty(), self.delayed_frees(mirroring));
+        if mirroring.subject.may_erase(|_| true) {
+            self.release_withheld_ends(mirroring.group);
+        }
+        for container in delayed_frees {
             self.resume_free_if_backed_up(container);
         }
         if is_confirmed

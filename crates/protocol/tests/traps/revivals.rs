@@ -97,13 +97,13 @@ fn a_witness_does_not_bring_back_a_half_cancelled_ticket_without_the_contents() 
 }
 
 #[test]
-fn a_ticket_is_not_believed_because_the_contents_owner_had_just_been_named_its_backup() {
+fn a_container_comes_back_whole_though_the_contents_owner_had_just_been_named_its_backup() {
     for backup_of_contents in [2, 1] {
         let mut k = Cluster::lean(3, &[[1, 2], [3, backup_of_contents]], Settings::default());
         let [o, b, p] = k.workers();
         let (outer, inner) = nest(&mut k, o, p);
         let ticket = leave_in_ticket(&mut k, o, outer);
-        // The witness hears of the cancel, and the backup does not.
+        // The witness gets all that the owner sends after the cancel, and the backup nothing.
         k.begin(o, Op::Cancel(ticket.clone()));
         k.deliver(o, p);
         k.expel(o);
@@ -111,10 +111,10 @@ fn a_ticket_is_not_believed_because_the_contents_owner_had_just_been_named_its_b
         k.settle_with_slow_link(b, p);
         k.expel(b);
         catch_up(&mut k);
-        assert_eq!(k.copies(inner), []);
+        assert_eq!(k.copies(inner), [p.node]);
         bring_back(&mut k, b);
-        assert_eq!(k.call(p, Op::Load(ticket)), Err(Reason::Expired), "{backup_of_contents}");
-        k.assert_all_freed();
+        assert_eq!(k.call(p, Op::Load(ticket)), Ok(Outcome::Nothing), "{backup_of_contents}");
+        assert_whole(&mut k, p, &[outer, inner]);
     }
 }
 

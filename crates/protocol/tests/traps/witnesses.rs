@@ -217,7 +217,7 @@ fn a_dead_workers_ticket_does_not_wait_for_a_silent_witness() {
 }
 
 #[test]
-fn a_ticket_whose_end_only_the_witness_heard_does_not_bring_back_an_empty_container() {
+fn a_ticket_whose_end_the_backup_has_not_heard_does_not_bring_back_an_empty_container() {
     let (mut k, [o, b, p, _q, a]) = cluster();
     let (outer, inner) = nest(&mut k, o, p);
     let ticket = k.issue(o, TicketKind::Open, outer);
@@ -227,11 +227,33 @@ fn a_ticket_whose_end_only_the_witness_heard_does_not_bring_back_an_empty_contai
     k.settle_without(b);
     [o, b].into_iter().for_each(|keeper| k.expel(keeper));
     k.settle_without(b);
-    assert_eq!(k.copies(inner), []);
+    assert_eq!(k.copies(inner).len(), 2);
     k.step(Step::Return(b.node));
     k.come_to_rest();
-    assert_eq!(k.call(a, Op::Load(ticket)), Err(Reason::Expired));
-    k.assert_all_freed();
+    assert_eq!(k.call(a, Op::Load(ticket)), Ok(Outcome::Nothing));
+    assert_whole(&mut k, a, &[outer, inner]);
+}
+
+#[test]
+fn a_ticket_outlasts_its_witness_too_and_so_do_the_contents_if_a_keeper_is_back_in_time() {
+    for is_in_time in [true, false] {
+        let mut k = Cluster::lean(6, &[[1, 2], [4, 5]], Settings::default());
+        let [o, b, witness, p, _q, a] = k.workers();
+        let (outer, inner) = nest(&mut k, o, p);
+        let ticket = leave_in_ticket(&mut k, o, outer);
+        assert!(k.node(o.node).witnesses_of(outer.value).eq([witness.node]));
+        [o, b, witness].into_iter().for_each(|lost| k.expel(lost));
+        if !is_in_time {
+            catch_up(&mut k);
+        }
+        k.step(Step::Return(o.node));
+        catch_up(&mut k);
+        assert_eq!(k.call(a, Op::Load(ticket)), Ok(Outcome::Nothing));
+        assert_eq!(k.fetch(a, outer), Ok(vec![inner]));
+        assert_eq!(k.fetch(a, inner), if is_in_time { Ok(vec![]) } else { Err(Reason::ValueLost) });
+        [outer, inner].into_iter().for_each(|handle| k.drop(a, handle));
+        k.assert_all_freed();
+    }
 }
 
 #[test]

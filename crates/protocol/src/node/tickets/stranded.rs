@@ -4,7 +4,7 @@
 //! owner that the group has, and remembers them until the group is settled.
 //! [`crate::node::gap`] is the owner's side, and decides whether to believe them.
 
-use std::{collections::BTreeSet, mem::take};
+use std::mem::take;
 
 use super::Deadline;
 use crate::{
@@ -19,7 +19,6 @@ pub struct StrandedTickets {
     keepers_since: u64,
     gap: Option<Gap>,
     tickets: Vec<(ValueId, TicketId, Deadline)>,
-    scattered: BTreeSet<ValueId>,
 }
 
 impl StrandedTickets {
@@ -36,7 +35,6 @@ impl StrandedTickets {
             tickets: unexpired
                 .map(|&(value, id, deadline)| (value, id, deadline.ttl(now)))
                 .collect(),
-            scattered: self.scattered.clone(),
         }
     }
 }
@@ -101,49 +99,12 @@ impl Node {
 
     /// The tickets of values that this node lacks come too, since another host may bring the bytes.
     fn strand_ledger(&self, group: GroupId, ledger: &Ledger) -> StrandedTickets {
-        let (mut tickets, mut scattered) = (Vec::new(), BTreeSet::new());
+        let mut tickets = Vec::new();
         for value in ledger.records.keys_where(|_, record| !record.tickets.is_empty()) {
             let own = ledger.records[&value].tickets.iter();
             tickets.extend(own.map(|(id, ticket)| (value, *id, ticket.deadline)));
-            let is_container = self.copies.get(&value).is_some_and(|copy| copy.handle.nested);
-            scattered.extend((is_container && self.is_scattered(value)).then_some(value));
         }
-        // The ticket of half a nest may be refused, so another keeper's must still be awaited.
-        let is_missing =
-            |value: ValueId| !self.keeps(value) && self.ledgers.contains_key(&value.group());
-        let has_half_a_nest = scattered.iter().any(|value| self.any_in_nest(*value, is_missing));
         let keepers_since = self.view.groups[&group].keepers_since;
-        let gap =
-            if has_half_a_nest { Some(Gap::until(keepers_since)) } else { ledger.gap.clone() };
-        StrandedTickets { group, keepers_since, gap, tickets, scattered }
-    }
-
-    /// Whether anything inside a kept value, at any depth, has keepers other than the value's own.
-    fn is_scattered(&self, container: ValueId) -> bool {
-        // Until a new backup has confirmed the container's inventory, the same two names are not
-        // enough: it may have kept the contents for long, and never hear of the container. It must
-        // then also have come to both groups in the same view.
-        let has_newcomer = self.awaits_inventory(container.group());
-        let keepers_of = |value: ValueId| {
-            let group = &self.view.groups[&value.group()];
-            let newcomer = has_newcomer.then_some((group.keepers.last(), group.keepers_since));
-            (BTreeSet::from_iter(&group.keepers), newcomer)
-        };
-        self.any_in_nest(container, |v| !self.keeps(v) || keepers_of(v) != keepers_of(container))
-    }
-
-    /// Tests the container, and all that is inside it as far as this node keeps them.
-    fn any_in_nest(&self, container: ValueId, test: impl Fn(ValueId) -> bool) -> bool {
-        let (mut unopened, mut seen) = (vec![container], BTreeSet::new());
-        while let Some(value) = unopened.pop() {
-            if test(value) {
-                return true;
-            }
-            if self.keeps(value) {
-                let inner = self.copies[&value].inner.iter().flatten().map(|handle| handle.value);
-                unopened.extend(inner.filter(|value| seen.insert(*value)));
-            }
-        }
-        false
+        StrandedTickets { group, keepers_since, gap: ledger.gap.clone(), tickets }
     }
 }

@@ -54,7 +54,7 @@ impl Node {
         let record = ledger.records.get_or_insert_with(value, Record::of_absent_value);
         record.witnesses.entry(from).or_default().is_watching = true;
         if !tickets.is_empty() {
-            self.restore_witnessed_tickets(value, tickets);
+            tickets.iter().for_each(|&(id, ttl)| self.restore_ticket(value, id, ttl));
             self.correct_tickets(from, value, tickets);
         }
         if has_stepped_in && self.keeps(value) {

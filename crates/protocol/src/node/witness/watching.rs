@@ -110,8 +110,8 @@ impl Node {
     pub(super) fn watch(&mut self, value: ValueId) {
         let Some(owner) = self.view.owner_of(value) else { return self.stop_witnessing(value) };
         let Witnessed { ref tickets, has_stepped_in, .. } = self.witnessed[&value];
-        let unexpired = tickets.iter().filter(|(_, deadline)| !deadline.has_passed(self.now));
-        let tickets = unexpired.map(|(id, deadline)| (*id, deadline.ttl(self.now))).collect();
+        // Even those whose time is up. A keeper's deadline may be later, so the owner must end them.
+        let tickets = tickets.iter().map(|(id, deadline)| (*id, deadline.ttl(self.now))).collect();
         self.tell(owner, Message::Watch { value, tickets, has_stepped_in });
     }
 

@@ -10,8 +10,11 @@ PREFIX ?= $(HOME)/.local
 BIN := .venv/bin
 RELEASE := $(or $(CARGO_TARGET_DIR),target)/release
 PYTEST := $(BIN)/python -m pytest
+TEST_RUST := cargo test --workspace --exclude moorings-model --exclude moorings-sim --no-fail-fast
 # The tests mostly wait, so even a small machine can run several at once.
-JOBS := $(shell n=$$(nproc); echo $$((n < 4 ? 3 : n < 16 ? n : 16)))
+JOBS := $(shell n=$$(nproc); echo $$((n < 4 ? 3 : n < 24 ? n : 24)))
+# Neighbouring tests are alike in length, so they are dealt out one at a time.
+SIDE_BY_SIDE := -n $(JOBS) --dist load --maxschedchunk 1
 
 # Replaces a file by renaming, so that a program that is running from it is not disturbed.
 replace = cmp -s $(1) $(2) || { cp $(1) $(2).new && mv $(2).new $(2); }
@@ -21,7 +24,7 @@ require = $(BIN)/python -c 'import tomllib; \
 	$(BIN)/pip install --quiet --disable-pip-version-check -r $@.new && mv $@.new $@
 
 .PHONY: build compare demo test quick lint test-rust test-python test-heavy clean
-.PHONY: library header install
+.PHONY: library header install test-model test-sim test-package prepare
 .NOTPARALLEL:
 
 build: .venv/requirements.txt
@@ -54,12 +57,15 @@ demo: build
 compare: build .tools/peers/requirements.txt
 	.tools/peers/bin/python bench/compare/compare.py $(COMPARE)
 
-test: lint test-rust test-python test-heavy
+# First all that only computes, side by side. Then whatever has time limits, with nothing beside it.
+test:
+	echo test-model test-sim prepare | xargs -n 1 -P 3 $(MAKE) --no-print-directory
+	$(MAKE) --no-print-directory test-rust test-python test-heavy
 
 quick: lint .tools/etcd build library
-	cargo test --workspace --exclude moorings-model --exclude moorings-sim
+	$(TEST_RUST)
 	cargo run --profile test -p moorings-sim -- seeds --count 100
-	$(PYTEST) -n $(JOBS) --dist worksteal -m "not slow and not heavy"
+	$(PYTEST) $(SIDE_BY_SIDE) -m "not slow and not heavy"
 
 lint: .venv/requirements-test.txt
 	cargo fmt --all --check
@@ -68,16 +74,29 @@ lint: .venv/requirements-test.txt
 	$(BIN)/ruff check
 	$(BIN)/mypy
 
-test-rust: .tools/etcd
-	cargo test --workspace --no-fail-fast
+# They take every core that the builds leave.
+test-model test-sim: test-%:
+	cargo test -p moorings-$* --no-run
+	nice cargo test -p moorings-$* --no-fail-fast
 
-test-python test-heavy: build library .tools/etcd .venv/requirements-test.txt
+# Builds all that the later tests would. tests/test_check.py breaks the last on purpose.
+prepare: lint test-package
+	$(TEST_RUST) --no-run
+	cargo build --profile test -p moorings-cli
+
+test-rust: .tools/etcd
+	$(TEST_RUST)
+
+test-package test-python test-heavy: build library .tools/etcd .venv/requirements-test.txt
+
+test-package:
+	$(PYTEST) -m builds
 
 test-python:
-	$(PYTEST) -n $(JOBS) --dist worksteal -m "not heavy"
+	$(PYTEST) $(SIDE_BY_SIDE) -m "not heavy"
 
 test-heavy:
-	$(PYTEST) -m heavy
+	$(PYTEST) -m "heavy and not builds"
 
 # Without etcd, the tests that need it say that they were left out. With CI=true they fail.
 .tools/etcd:

@@ -90,6 +90,7 @@ def test_a_reader_that_has_gone_is_no_error(cluster):
 
 
 @pytest.mark.heavy
+@pytest.mark.builds
 @pytest.mark.timeout(1200)
 def test_pip_installs_the_package_and_the_native_command(tmp_path, monkeypatch):
     # Spares compiling every dependency again.

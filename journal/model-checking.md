@@ -69,17 +69,17 @@ and 2.4 GB, which was 313 s on 8 busy cores. We have not timed them on an idle m
 | | `AT_OWNER, sends: 2, expulsions: 2` | 1,456,251 |
 | | `AMONG_FOUR, sends: 2, expulsions: 1` | 14,295,109 |
 | | `AMONG_FOUR, sends: 1, expulsions: 2` | 7,624,815 |
-| addressed tickets | `AT_OWNER, issues: 1, loads: 1, cancels: 1, expulsions: 1` | 315,466 |
-| | `AT_THIRD, issues: 1, loads: 2, exits: 1` | 701,963 |
-| | `AT_OWNER, issues: 1, loads: 2, expulsions: 1` | 855,045 |
-| | `AT_THIRD, issues: 1, loads: 1, sends: 1, expulsions: 1` | 1,841,940 |
-| open and reusable tickets | `AT_OWNER, issue: Open, issues: 1, loads: 2, expulsions: 1` | 169,942 |
-| | `AT_THIRD, issue: Open, issues: 1, loads: 1, exits: 1, expulsions: 1` | 166,768 |
-| | `AT_OWNER, issue: OpenWithTtl, issues: 1, loads: 1, early_timers: 2, expulsions: 1` | 55,214 |
-| | `AT_THIRD, issue: Reusable, issues: 1, loads: 1, exits: 1, expulsions: 1` | 594,038 |
-| | `AT_THIRD, issue: Open, issues: 1, loads: 2, expulsions: 2` | 2,589,902 |
-| | `AT_THIRD, issue: Open, issues: 1, loads: 1, cancels: 1, expulsions: 1` | 183,092 |
-| | `AT_THIRD, issue: Reusable, issues: 1, loads: 2, cancels: 1, expulsions: 1` | 4,093,760 |
+| addressed tickets | `AT_OWNER, tickets: 1, loads: 1, cancels: 1, expulsions: 1` | 315,466 |
+| | `AT_THIRD, tickets: 1, loads: 2, exits: 1` | 701,963 |
+| | `AT_OWNER, tickets: 1, loads: 2, expulsions: 1` | 855,045 |
+| | `AT_THIRD, tickets: 1, loads: 1, sends: 1, expulsions: 1` | 1,841,940 |
+| open and reusable tickets | `AT_OWNER, ticket_kind: Open, tickets: 1, loads: 2, expulsions: 1` | 169,942 |
+| | `AT_THIRD, ticket_kind: Open, tickets: 1, loads: 1, exits: 1, expulsions: 1` | 166,768 |
+| | `AT_OWNER, ticket_kind: OpenWithTtl, tickets: 1, loads: 1, early_timers: 2, expulsions: 1` | 55,214 |
+| | `AT_THIRD, ticket_kind: Reusable, tickets: 1, loads: 1, exits: 1, expulsions: 1` | 594,038 |
+| | `AT_THIRD, ticket_kind: Open, tickets: 1, loads: 2, expulsions: 2` | 2,589,902 |
+| | `AT_THIRD, ticket_kind: Open, tickets: 1, loads: 1, cancels: 1, expulsions: 1` | 183,092 |
+| | `AT_THIRD, ticket_kind: Reusable, tickets: 1, loads: 2, cancels: 1, expulsions: 1` | 4,093,760 |
 | handles inside values | `AT_OWNER, puts: 1, sends: 1` | 12,036 |
 | | `Nest, fetches: 1, sends: 1` | 49,065 |
 | | `Nest, fetches: 1, expulsions: 1` | 38,017 |
@@ -92,7 +92,7 @@ and 2.4 GB, which was 313 s on 8 busy cores. We have not timed them on an idle m
 | | `AT_THIRD, fetches: 1, carries: 1, sends: 1, evictions: 1, exits: 1` | 45,111 |
 | | `AT_OWNER, carries: 1, sends: 2, expulsions: 1` | 566,865 |
 | | `AT_OWNER, carries: 1, sends: 1, puts: 1, expulsions: 1` | 2,175,561 |
-| | `AT_OWNER, carries: 1, issues: 1, loads: 2, expulsions: 1` | 2,233,174 |
+| | `AT_OWNER, carries: 1, tickets: 1, loads: 2, expulsions: 1` | 2,233,174 |
 | | `CarriedOnItsWay, fetches: 1, expulsions: 2` | 1,596,842 |
 | puts and backups | `Empty, puts: 1, early_timers: 1, full_stores: 1, abandons: 1, expulsions: 1` | 19,056 |
 | | `Empty, puts: 1, sends: 1, expulsions: 2` | 39,924 |
@@ -103,12 +103,12 @@ and 2.4 GB, which was 313 s on 8 busy cores. We have not timed them on an idle m
 | | `AT_THIRD, expulsions: 2, returns: 1, fetches: 1, early_timers: 1` | 3,221,215 |
 | | `AT_THIRD, expulsions: 2, returns: 1, tidying: true` | 1,607,759 |
 | | `AT_THIRD, expulsions: 2, returns: 2` | 3,434,487 |
-| | `AT_THIRD, expulsions: 2, returns: 1, issue: Open, issues: 1` | 2,331,205 |
+| | `AT_THIRD, expulsions: 2, returns: 1, ticket_kind: Open, tickets: 1` | 2,331,205 |
 | joins and drains | `AT_THIRD, drains: 1, tidying: true, expulsions: 1` | 285,873 |
 | | `Held { nodes: 2, by: 1 }, joins: 1, sends: 1, expulsions: 1` | 54,185 |
 | | `Unpruned { backups: false }, drains: 1, tidying: true, sends: 1, fetches: 1` | 19,431 |
 | | `AT_THIRD, drains: 1, tidying: true, sends: 1` | 1,932,367 |
-| | `AT_THIRD, drains: 1, tidying: true, issue: Open, issues: 1, loads: 1` | 4,401,145 |
+| | `AT_THIRD, drains: 1, tidying: true, ticket_kind: Open, tickets: 1, loads: 1` | 4,401,145 |
 | | `Empty, puts: 1, drains: 1, tidying: true` | 4,225,643 |
 | | `Held { nodes: 2, by: 1 }, joins: 1, drains: 1, tidying: true, expulsions: 1` | 764,764 |
 | | `AT_OWNER, joins: 1, sends: 1, expulsions: 1` | 5,372,104 |
@@ -135,8 +135,8 @@ nothing. They ran before the rule that refuses a load a container that a host ha
 | part | start and bounds | states | time |
 | --- | --- | ---: | ---: |
 | six rules | `AT_OWNER, sends: 3, expulsions: 2` | 45,773,605 | 63 s |
-| addressed tickets | `AT_THIRD, issues: 1, loads: 2, cancels: 1, expulsions: 1` | 5,799,004 | 13 s |
-| open and reusable tickets | `AT_OWNER, issue: Open, issues: 1, loads: 2, cancels: 1, exits: 1, expulsions: 1` | 10,122,839 | 26 s |
+| addressed tickets | `AT_THIRD, tickets: 1, loads: 2, cancels: 1, expulsions: 1` | 5,799,004 | 13 s |
+| open and reusable tickets | `AT_OWNER, ticket_kind: Open, tickets: 1, loads: 2, cancels: 1, exits: 1, expulsions: 1` | 10,122,839 | 26 s |
 | handles inside values | `Nest, fetches: 1, sends: 1, expulsions: 2` | 21,258,890 | 34 s |
 | carried handles | `AT_OWNER, carries: 1, sends: 2, fetches: 1, exits: 1, expulsions: 1` | 11,115,207 | 17 s |
 | puts and backups | `Empty, puts: 1, early_timers: 1, drains: 1, tidying: true` | 54,712,079 | 110 s |
@@ -149,7 +149,7 @@ Six ran again on 12 threads, after [the latest cures](bugs.md#what-a-second-read
 
 | start and bounds | states | time |
 | --- | ---: | ---: |
-| `AT_THIRD, issues: 1, loads: 2, cancels: 1, expulsions: 1` | 6,026,908 | 8 s |
+| `AT_THIRD, tickets: 1, loads: 2, cancels: 1, expulsions: 1` | 6,026,908 | 8 s |
 | `Nest, fetches: 1, sends: 1, expulsions: 2` | 25,296,543 | 43 s |
 | `AT_OWNER, carries: 1, sends: 2, fetches: 1, exits: 1, expulsions: 1` | 11,115,207 | 21 s |
 | `InOpenTicket, expulsions: 2, returns: 1, loads: 1` | 15,178,673 | 22 s |
@@ -197,7 +197,7 @@ All 23 do. The two flaws of the daemon are not the protocol's, and `moorings che
 ticket called expired. Reading found a fetch that hung, and a check with four nodes now catches that too if
 the fix is undone. A placement test found backups that never left their rack. None of these was an early free.
 
-One finding is not mended. The check `AT_THIRD, drains: 1, tidying: true, issue: Reusable, issues: 1,
+One finding is not mended. The check `AT_THIRD, drains: 1, tidying: true, ticket_kind: Reusable, tickets: 1,
 loads: 1` fails, and is not in the suite. A draining owner frees a value, and is relieved before one of its
 two backups hears. That one takes over, and a load of a *cancelled* ticket finds the value with one copy,
 until the inventory restores the second. Mending it would make loads wait for repairs, so

@@ -108,7 +108,7 @@ impl Worker {
         };
         if !handles.is_empty() {
             session
-                .start(|| Ok(Call::Issue { ticket: ticket.clone(), ttl: terms.ttl }))?
+                .start(|| Ok(Call::MakeTicket { ticket: ticket.clone(), ttl: terms.ttl }))?
                 .or_undo(Undo::Cancel(ticket.clone()))
                 .finish("a ticket to be saved", wait)?;
         }

@@ -153,7 +153,7 @@ pub enum Call {
     /// [`Notice::Bounced`] for those messages comes first.
     Flush(Vec<WorkerId>),
     /// Gives `Nothing` once the ticket holds its handles. The worker keeps its own.
-    Issue { ticket: Ticket, ttl: Option<Duration> },
+    MakeTicket { ticket: Ticket, ttl: Option<Duration> },
     /// Gives `Nothing` once the worker holds one of each of the ticket's handles.
     Load(Ticket),
     /// Gives `Nothing` once the ticket holds nothing.

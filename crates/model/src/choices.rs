@@ -20,8 +20,8 @@ pub struct Budget {
     pub puts: u8,
     pub abandons: u8,
     pub exits: u8,
-    pub issues: u8,
-    pub issue: Issue,
+    pub tickets: u8,
+    pub ticket_kind: Kind,
     pub loads: u8,
     pub cancels: u8,
     pub expulsions: u8,
@@ -43,7 +43,7 @@ pub struct Budget {
 
 /// The kind of ticket that workers make.
 #[derive(Clone, Copy, Debug, Default, Hash)]
-pub enum Issue {
+pub enum Kind {
     #[default]
     Addressed,
     Open,
@@ -67,7 +67,7 @@ impl Budget {
             Step::Work(_, Op::Put(_) | Op::Resave(_)) => &mut self.puts,
             Step::Work(_, Op::Abandon(_)) => &mut self.abandons,
             Step::Work(_, Op::Exit) => &mut self.exits,
-            Step::Work(_, Op::Issue(..)) => &mut self.issues,
+            Step::Work(_, Op::MakeTicket(..)) => &mut self.tickets,
             Step::Work(_, Op::Load(_)) => &mut self.loads,
             Step::Work(_, Op::Cancel(_)) => &mut self.cancels,
             Step::Expel(_) => &mut self.expulsions,
@@ -119,16 +119,16 @@ impl Exploration {
         if self.left.puts > 0 && self.can_put(worker) {
             ops.push(if handle.carried { Op::Resave(handle) } else { Op::Put(vec![handle]) });
         }
-        let issue = |kind, ttl| Op::Issue(self.cluster.ticket(worker, kind, handle), ttl);
-        match self.left.issue {
-            _ if self.left.issues == 0 => {}
-            Issue::Addressed => ops.extend(
-                self.addressees(worker).map(|to| issue(TicketKind::Addressed(vec![to]), None)),
+        let make = |kind, ttl| Op::MakeTicket(self.cluster.ticket(worker, kind, handle), ttl);
+        match self.left.ticket_kind {
+            _ if self.left.tickets == 0 => {}
+            Kind::Addressed => ops.extend(
+                self.addressees(worker).map(|to| make(TicketKind::Addressed(vec![to]), None)),
             ),
             _ if handle.carried => {}
-            Issue::Open => ops.push(issue(TicketKind::Open, None)),
-            Issue::OpenWithTtl => ops.push(issue(TicketKind::Open, Some(Duration::from_secs(1)))),
-            Issue::Reusable => ops.push(issue(TicketKind::Reusable, None)),
+            Kind::Open => ops.push(make(TicketKind::Open, None)),
+            Kind::OpenWithTtl => ops.push(make(TicketKind::Open, Some(Duration::from_secs(1)))),
+            Kind::Reusable => ops.push(make(TicketKind::Reusable, None)),
         }
     }
 
@@ -147,7 +147,7 @@ impl Exploration {
             ops.push(Op::Put(Vec::new()));
         }
         handles.into_iter().for_each(|handle| self.uses_of(worker, handle, &mut ops));
-        for facts in oracle.tickets.values().filter(|facts| facts.issued) {
+        for facts in oracle.tickets.values().filter(|facts| facts.is_made) {
             ops.extend((self.left.loads > 0).then(|| Op::Load(facts.ticket.clone())));
             let may_cancel = self.left.cancels > 0
                 && (facts.ticket.id.maker == worker || self.left.lasting_tickets);
@@ -155,7 +155,7 @@ impl Exploration {
         }
         for (&(caller, call), op) in &oracle.calls {
             let can_end = matches!(op, Op::Put(_) | Op::Resave(_) | Op::Fetch(_) | Op::Load(_))
-                || matches!(op, Op::Issue(ticket, _) if ticket.kind == TicketKind::Open);
+                || matches!(op, Op::MakeTicket(ticket, _) if ticket.kind == TicketKind::Open);
             if caller == worker && can_end {
                 ops.push(Op::Abandon(call));
             }

@@ -16,7 +16,7 @@ mod shared;
 mod station;
 mod walk;
 
-pub use choices::{Budget, Exploration, Issue};
+pub use choices::{Budget, Exploration, Kind};
 pub use cluster::{Cluster, Step};
 pub use leases::{LeaseFaults, Leases};
 pub use links::Links;

@@ -78,15 +78,15 @@ impl Cluster {
         self.drop(from, handle);
     }
 
-    /// A ticket with an id that no issued ticket has.
+    /// A ticket with an id that no earlier ticket has.
     pub fn ticket(&self, maker: WorkerId, kind: TicketKind, handle: Handle) -> Ticket {
         let id = TicketId { maker, serial: self.oracle.tickets.len() as u64 };
         Ticket { id, kind, handles: vec![handle] }
     }
 
-    pub fn issue(&mut self, maker: WorkerId, kind: TicketKind, handle: Handle) -> Ticket {
+    pub fn make_ticket(&mut self, maker: WorkerId, kind: TicketKind, handle: Handle) -> Ticket {
         let ticket = self.ticket(maker, kind, handle);
-        assert_eq!(self.call(maker, Op::Issue(ticket.clone(), None)), Ok(Outcome::Nothing));
+        assert_eq!(self.call(maker, Op::MakeTicket(ticket.clone(), None)), Ok(Outcome::Nothing));
         ticket
     }
 

@@ -122,8 +122,9 @@ impl Walk {
         }
         // Nothing can be freed early unless whoever hands it on lets go.
         if let Some(Step::Work(worker, op)) = self.steps.last()
-            && let Op::Send(_, handles) | Op::Put(handles) | Op::Issue(Ticket { handles, .. }, _) =
-                op
+            && let Op::Send(_, handles)
+            | Op::Put(handles)
+            | Op::MakeTicket(Ticket { handles, .. }, _) = op
             && rng.f64() < 0.7
         {
             let drop = handles.first().map(|handle| Step::Work(*worker, Op::Drop(*handle)));

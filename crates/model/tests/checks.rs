@@ -6,8 +6,8 @@
 use std::{io::Write, sync::Mutex};
 
 use moorings_model::{
-    Budget, Cluster, Exploration, Issue, LeaseFaults, Leases, Links, Report, Step, search,
-    settings, wander,
+    Budget, Cluster, Exploration, Kind, LeaseFaults, Leases, Links, Report, Step, search, settings,
+    wander,
 };
 use moorings_protocol::{Flaw, NodeId, Settings, TicketKind};
 
@@ -88,11 +88,11 @@ impl Start {
                 k.pass(first, third, value);
             }
             Self::InOpenTicket | Self::InOpenTicketOfTwo | Self::NestInOpenTicket => {
-                k.issue(first, TicketKind::Open, value);
+                k.make_ticket(first, TicketKind::Open, value);
                 k.drop(first, value);
             }
             Self::GrowingPair { joins, drains } => {
-                k.issue(first, TicketKind::Open, value);
+                k.make_ticket(first, TicketKind::Open, value);
                 k.drop(first, value);
                 k.settle();
                 (0..joins).for_each(|_| k.step(Step::Join));
@@ -129,8 +129,8 @@ fn ticketed(nodes: usize, backups: bool, settings: Settings) -> Cluster {
     };
     let workers @ [first, ..] = k.workers::<5>();
     let [alone, shared] = [(); 2].map(|()| k.put(first, &[]));
-    k.issue(first, TicketKind::Open, alone);
-    k.issue(first, TicketKind::Open, shared);
+    k.make_ticket(first, TicketKind::Open, alone);
+    k.make_ticket(first, TicketKind::Open, shared);
     k.drop(first, alone);
     k.pass(first, workers[nodes - 1], shared);
     k.settle();
@@ -269,34 +269,38 @@ part!(six_rules {
 
 part!(addressed_tickets {
     small: [
-        nodes!(AT_OWNER, issues: 1, loads: 1, cancels: 1, expulsions: 1),
-        nodes!(AT_THIRD, issues: 1, loads: 2, exits: 1),
+        nodes!(AT_OWNER, tickets: 1, loads: 1, cancels: 1, expulsions: 1),
+        nodes!(AT_THIRD, tickets: 1, loads: 2, exits: 1),
     ],
     large: [
-        nodes!(AT_OWNER, issues: 1, loads: 2, expulsions: 1),
-        nodes!(AT_THIRD, issues: 1, loads: 1, sends: 1, expulsions: 1),
+        nodes!(AT_OWNER, tickets: 1, loads: 2, expulsions: 1),
+        nodes!(AT_THIRD, tickets: 1, loads: 1, sends: 1, expulsions: 1),
     ],
-    largest: [nodes!(AT_THIRD, issues: 1, loads: 2, cancels: 1, expulsions: 1)],
+    largest: [nodes!(AT_THIRD, tickets: 1, loads: 2, cancels: 1, expulsions: 1)],
 });
 
 part!(open_and_reusable_tickets {
     small: [
-        nodes!(AT_OWNER, issue: Issue::Open, issues: 1, loads: 2, expulsions: 1) => {
+        nodes!(AT_OWNER, ticket_kind: Kind::Open, tickets: 1, loads: 2, expulsions: 1) => {
             a_ticket_must_reach_the_backup: TicketWithoutBackup;
             a_loader_must_be_listed_first: SpendBeforeListed;
         },
-        nodes!(AT_THIRD, issue: Issue::Open, issues: 1, loads: 1, exits: 1, expulsions: 1),
+        nodes!(AT_THIRD, ticket_kind: Kind::Open, tickets: 1, loads: 1, exits: 1, expulsions: 1),
         nodes!(Start::InOpenTicket, loads: 2, abandons: 1, expulsions: 1),
-        nodes!(AT_THIRD, issue: Issue::Open, issues: 1, abandons: 1, expulsions: 1),
-        nodes!(AT_OWNER, issue: Issue::OpenWithTtl, issues: 1, loads: 1, early_timers: 2, expulsions: 1),
-        nodes!(AT_THIRD, issue: Issue::Reusable, issues: 1, loads: 1, exits: 1, expulsions: 1),
+        nodes!(AT_THIRD, ticket_kind: Kind::Open, tickets: 1, abandons: 1, expulsions: 1),
+        nodes!(AT_OWNER, ticket_kind: Kind::OpenWithTtl, tickets: 1, loads: 1, early_timers: 2,
+            expulsions: 1),
+        nodes!(AT_THIRD, ticket_kind: Kind::Reusable, tickets: 1, loads: 1, exits: 1, expulsions: 1),
     ],
     large: [
-        nodes!(AT_THIRD, issue: Issue::Open, issues: 1, loads: 2, expulsions: 2),
-        nodes!(AT_THIRD, issue: Issue::Open, issues: 1, loads: 1, cancels: 1, expulsions: 1),
-        nodes!(AT_THIRD, issue: Issue::Reusable, issues: 1, loads: 2, cancels: 1, expulsions: 1),
+        nodes!(AT_THIRD, ticket_kind: Kind::Open, tickets: 1, loads: 2, expulsions: 2),
+        nodes!(AT_THIRD, ticket_kind: Kind::Open, tickets: 1, loads: 1, cancels: 1, expulsions: 1),
+        nodes!(AT_THIRD, ticket_kind: Kind::Reusable, tickets: 1, loads: 2, cancels: 1, expulsions: 1),
     ],
-    largest: [nodes!(AT_OWNER, issue: Issue::Open, issues: 1, loads: 2, cancels: 1, exits: 1, expulsions: 1)],
+    largest: [
+        nodes!(AT_OWNER, ticket_kind: Kind::Open, tickets: 1, loads: 2, cancels: 1, exits: 1,
+            expulsions: 1),
+    ],
 });
 
 part!(handles_inside_values {
@@ -327,7 +331,7 @@ part!(carried_handles {
     large: [
         nodes!(AT_OWNER, carries: 1, sends: 2, expulsions: 1),
         nodes!(AT_OWNER, carries: 1, sends: 1, puts: 1, expulsions: 1),
-        nodes!(AT_OWNER, carries: 1, issues: 1, loads: 2, expulsions: 1),
+        nodes!(AT_OWNER, carries: 1, tickets: 1, loads: 2, expulsions: 1),
         nodes!(Start::CarriedOnItsWay, fetches: 1, expulsions: 2),
     ],
     largest: [nodes!(AT_OWNER, carries: 1, sends: 2, fetches: 1, exits: 1, expulsions: 1)],
@@ -376,7 +380,7 @@ part!(both_keepers_cut_off {
         nodes!(AT_THIRD, expulsions: 2, returns: 1, tidying: true),
         nodes!(AT_THIRD, expulsions: 2, returns: 2),
         nodes!(Start::NestInOpenTicket, expulsions: 2, cancels: 1),
-        nodes!(AT_THIRD, expulsions: 2, returns: 1, issue: Issue::Open, issues: 1),
+        nodes!(AT_THIRD, expulsions: 2, returns: 1, ticket_kind: Kind::Open, tickets: 1),
     ],
     largest: [nodes!(Start::InOpenTicket, expulsions: 2, returns: 1, loads: 1), nodes!(Start::Nest, expulsions: 2, returns: 1)],
 });
@@ -391,7 +395,7 @@ part!(joins_and_drains {
     ],
     large: [
         nodes!(AT_THIRD, drains: 1, tidying: true, sends: 1),
-        nodes!(AT_THIRD, drains: 1, tidying: true, issue: Issue::Open, issues: 1, loads: 1),
+        nodes!(AT_THIRD, drains: 1, tidying: true, ticket_kind: Kind::Open, tickets: 1, loads: 1),
         nodes!(Start::Empty, puts: 1, drains: 1, tidying: true),
         nodes!(Start::Held { nodes: 2, by: 1 }, joins: 1, drains: 1, tidying: true, expulsions: 1),
         nodes!(AT_OWNER, joins: 1, sends: 1, expulsions: 1),
@@ -445,8 +449,8 @@ part!(a_pair_that_grows {
 
 /// Everything at once, with two hosts lost unless the bounds go on to say otherwise.
 macro_rules! everything {
-    ($count:expr, $start:expr, $issue:ident $(, $field:ident: $value:expr)*) => {
-        walks!($count, $start, issue: Issue::$issue, issues: 2, loads: 3, cancels: 1, sends: 4,
+    ($count:expr, $start:expr, $make:ident $(, $field:ident: $value:expr)*) => {
+        walks!($count, $start, ticket_kind: Kind::$make, tickets: 2, loads: 3, cancels: 1, sends: 4,
             fetches: 3, carries: 2, puts: 2, abandons: 1, exits: 1, evictions: 1, full_stores: 1,
             early_timers: 2, joins: 2, drains: 1, tidying: true, expulsions: 2, returns: 2
             $(, $field: $value)*)
@@ -488,7 +492,7 @@ part!(everything_at_random {
 /// So many hosts are lost and all return, while open tickets are made and ended.
 macro_rules! losses {
     ($count:expr, $start:expr, $losses:expr $(, $field:ident: $value:expr)*) => {
-        walks!($count, $start, expulsions: $losses, returns: $losses, issue: Issue::Open, issues: 2,
+        walks!($count, $start, expulsions: $losses, returns: $losses, ticket_kind: Kind::Open, tickets: 2,
             loads: 2, cancels: 1, sends: 2, fetches: 1, early_timers: 3, tidying: true,
             lasting_tickets: true $(, $field: $value)*)
     };

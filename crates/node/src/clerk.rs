@@ -87,8 +87,8 @@ impl Clerk<'_> {
                 node.flush_mail(worker, id, &receivers)?;
                 Waiting::Peers(None)
             }
-            Call::Issue { ref ticket, ttl } => {
-                node.issue(worker, id, ticket.clone(), ttl)?;
+            Call::MakeTicket { ref ticket, ttl } => {
+                node.make_ticket(worker, id, ticket.clone(), ttl)?;
                 self.workers.tally.handoffs += ticket.handles.len() as u64;
                 Waiting::Peers(Some(call))
             }

@@ -67,7 +67,7 @@ pub fn explain(reason: Reason, waiting: &Waiting) -> Failure {
             "the value did not arrive in time; try again, and look for silent or full hosts with \
              `moorings status`",
         ),
-        (Reason::Abandoned, Waiting::Peers(Some(Call::Issue { .. }))) => (
+        (Reason::Abandoned, Waiting::Peers(Some(Call::MakeTicket { .. }))) => (
             Kind::Timeout,
             "timed out waiting for a ticket to be saved; try again, and look for silent hosts \
              with `moorings status`",

@@ -257,7 +257,7 @@ fn in_a_request_that_names_the_handle_of_another_worker() {
             5 => call(Call::Fetch { handle, range: Some((0, 1)) }),
             _ => {
                 let ticket = Ticket { id, kind: TicketKind::Reusable, handles };
-                call(Call::Issue { ticket, ttl: None })
+                call(Call::MakeTicket { ticket, ttl: None })
             }
         };
         let mut bytes = Vec::new();

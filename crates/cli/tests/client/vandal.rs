@@ -183,7 +183,7 @@ impl Vandal {
             (9 | 10, _) => {
                 let ticket = self.ticket(random, others);
                 self.tickets.push(ticket.clone());
-                Call::Issue {
+                Call::MakeTicket {
                     ticket,
                     ttl: random.bool().then(|| Duration::from_secs(number(random))),
                 }

@@ -62,7 +62,7 @@ enum Health {
 #[derive(Clone, Hash)]
 pub(crate) struct TicketFacts {
     pub ticket: Ticket,
-    pub issued: bool,
+    pub is_made: bool,
     has_ttl: bool,
     may_have_expired: bool,
     /// It is open, and a load or a cancel of it has returned.
@@ -103,10 +103,10 @@ impl Oracle {
             _ => _ = self.calls.insert((worker, call), op.clone()),
         }
         match op {
-            Op::Issue(ticket, ttl) => {
+            Op::MakeTicket(ticket, ttl) => {
                 let facts = TicketFacts {
                     ticket: ticket.clone(),
-                    issued: false,
+                    is_made: false,
                     has_ttl: ttl.is_some(),
                     may_have_expired: false,
                     ended: false,
@@ -123,7 +123,7 @@ impl Oracle {
             Op::Cancel(ticket) => insert_sorted(&mut self.ticket(ticket.id).cancellers, worker),
             _ => {}
         }
-        if let Op::Issue(ticket, _) | Op::Load(ticket) = op
+        if let Op::MakeTicket(ticket, _) | Op::Load(ticket) = op
             && ticket.handles.iter().any(|handle| self.is_known_to_be_back(handle, view))
         {
             self.begun_in.insert((worker, call), view);
@@ -174,7 +174,7 @@ impl Oracle {
     }
 
     fn ticket(&mut self, id: TicketId) -> &mut TicketFacts {
-        self.tickets.get_mut(&id).expect("a ticket is issued before it is used")
+        self.tickets.get_mut(&id).expect("a ticket is made before it is used")
     }
 
     fn give(&mut self, worker: WorkerId, handles: &[Handle]) {
@@ -368,7 +368,7 @@ impl Cluster {
                 ensure(is_right, || format!("{worker} fetches the wrong contents for {value}"))?;
                 self.oracle.edit(|oracle| oracle.give(worker, inner));
             }
-            (Op::Issue(ticket, _), _) => self.note_made(worker, ticket),
+            (Op::MakeTicket(ticket, _), _) => self.note_made(worker, ticket),
             (Op::Load(ticket), _) => {
                 self.weaken_the_revived(&ticket.handles);
                 self.oracle.edit(|oracle| oracle.give(worker, &ticket.handles));
@@ -419,7 +419,7 @@ impl Cluster {
             _ if !self.is_member(worker.node) => true,
             (_, Reason::Behind) => view.number < self.view().number,
             (Op::Put(_) | Op::Resave(_), Reason::NoBackup) => staying() < 2,
-            (Op::Issue(ticket, _), Reason::NoBackup) => {
+            (Op::MakeTicket(ticket, _), Reason::NoBackup) => {
                 ticket.kind == TicketKind::Open && view.backups && staying() < 2
             }
             (Op::Put(_) | Op::Resave(_), Reason::Draining) => view.members[&worker.node].draining,
@@ -431,7 +431,7 @@ impl Cluster {
                 let is_back = self.oracle.is_known_to_be_back(handle, view.number);
                 !handle.carried && is_lost(handle) && !is_back
             }
-            (Op::Issue(ticket, _) | Op::Load(ticket), Reason::ValueLost) => {
+            (Op::MakeTicket(ticket, _) | Op::Load(ticket), Reason::ValueLost) => {
                 // An open ticket may have ended, or be unknown to the keeper that has returned.
                 let may_be_unknown = matches!(op, Op::Load(_))
                     && (self.relying_on(&self.oracle.tickets[&ticket.id]).is_empty()
@@ -482,7 +482,7 @@ impl Cluster {
 
     /// The hosts for whose sake the ticket must keep its handles alive.
     fn relying_on(&self, facts: &TicketFacts) -> Vec<NodeId> {
-        if !facts.issued || facts.swept || facts.may_have_expired || !facts.cancellers.is_empty() {
+        if !facts.is_made || facts.swept || facts.may_have_expired || !facts.cancellers.is_empty() {
             return Vec::new();
         }
         let Ticket { id, kind, .. } = &facts.ticket;
@@ -524,7 +524,7 @@ impl Cluster {
                     if facts.ticket.handles.iter().any(|handle| self.oracle.is_lost(handle)) {
                         facts.vanished.iter().for_each(|worker| remove_one(&mut loaders, worker));
                     }
-                    (facts.issued || !self.is_member(id.maker.node)) && !got_through(&loaders)
+                    (facts.is_made || !self.is_member(id.maker.node)) && !got_through(&loaders)
                 }
             }
     }

@@ -23,7 +23,7 @@ impl Cluster {
         let lives = copies.min().filter(|_| is_plain && self.is_member(maker.node)).unwrap_or(0);
         self.oracle.edit(|oracle| {
             let facts = oracle.ticket(ticket.id);
-            (facts.issued, facts.lives) = (true, lives);
+            (facts.is_made, facts.lives) = (true, lives);
         });
     }
 

@@ -115,7 +115,7 @@ fn a_send_that_fails_halfway_holds_nothing() {
 fn a_worker_that_dies_while_pickling_leaves_no_ticket() {
     let (mut k, [o, _b, a]) = cluster();
     let v = k.put_for(o, a);
-    k.begin(a, Op::Issue(k.ticket(a, TicketKind::Open, v), None));
+    k.begin(a, Op::MakeTicket(k.ticket(a, TicketKind::Open, v), None));
     k.begin(a, Op::Exit);
     k.assert_all_freed();
 }
@@ -125,7 +125,7 @@ fn a_send_on_the_users_own_channel_is_cancelled() {
     let (mut k, [o, _b, a, c]) = cluster();
     for kind in [TicketKind::Addressed(vec![c]), TicketKind::Open, TicketKind::Reusable] {
         let v = k.put_for(o, a);
-        let ticket = k.issue(a, kind, v);
+        let ticket = k.make_ticket(a, kind, v);
         k.drop(a, v);
         assert_eq!(k.call(a, Op::Cancel(ticket.clone())), Ok(Outcome::Nothing));
         k.assert_all_freed();

@@ -45,7 +45,7 @@ fn the_old_owner_cannot_free_from_its_stale_list() {
 fn the_old_owner_cannot_say_that_a_valid_ticket_has_expired() {
     let (mut k, [o, b, a, c, _d]) = cluster();
     let v = k.put_for(o, a);
-    let first = k.issue(a, TicketKind::Reusable, v);
+    let first = k.make_ticket(a, TicketKind::Reusable, v);
     // Only B and its new backup know that it has taken over. It loads the handle, and makes a ticket.
     k.expel(o);
     k.install(b);
@@ -56,7 +56,7 @@ fn the_old_owner_cannot_say_that_a_valid_ticket_has_expired() {
     k.deliver(b, backup);
     k.deliver(backup, b);
     let second = k.ticket(b, TicketKind::Reusable, v);
-    k.begin(b, Op::Issue(second.clone(), None));
+    k.begin(b, Op::MakeTicket(second.clone(), None));
     // A lets go, so the old owner frees its copy, and then A asks it about B's ticket.
     k.drop(a, v);
     k.begin(a, Op::Cancel(first));
@@ -109,7 +109,7 @@ fn a_late_load_does_not_find_a_freed_container_that_a_host_brings_back() {
     k.settle();
     let v = k.put(o, &[leaf]);
     assert!(k.has_bytes(b.node, v.value) && !k.has_bytes(b.node, leaf.value));
-    let ticket = k.issue(o, TicketKind::Open, v);
+    let ticket = k.make_ticket(o, TicketKind::Open, v);
     k.call(o, Op::Cancel(ticket.clone())).unwrap();
     k.expel(b);
     k.drop(o, leaf);
@@ -162,7 +162,7 @@ fn a_value_is_short_of_a_backup_until_the_one_that_would_take_over_has_it() {
 fn a_load_waits_until_the_backup_has_stopped_obeying_a_drained_owner() {
     let (mut k, [o, b, c]) = cluster();
     let v = k.put(o, &[]);
-    let ticket = k.issue(o, TicketKind::Reusable, v);
+    let ticket = k.make_ticket(o, TicketKind::Reusable, v);
     k.drop(o, v);
     k.step(Step::Drain(o.node));
     k.settle();

@@ -45,7 +45,7 @@ fn such_a_load_does_not_spend_the_tickets_other_values() {
     let (mut k, [o, b, a, _c, d]) = cluster();
     let (lost, spared) = (k.put_for(o, a), k.put_for(d, a));
     let ticket = Ticket { handles: vec![lost, spared], ..k.ticket(a, TicketKind::Open, lost) };
-    k.call(a, Op::Issue(ticket.clone(), None)).unwrap();
+    k.call(a, Op::MakeTicket(ticket.clone(), None)).unwrap();
     [lost, spared].into_iter().for_each(|handle| k.drop(a, handle));
     cut_off(&mut k, [o, b]);
     assert_eq!(k.call(a, Op::Load(ticket.clone())), Err(Reason::ValueLost));
@@ -142,9 +142,9 @@ fn a_lone_host_makes_no_open_ticket_since_its_old_backup_would_not_know_it() {
     k.expel(b);
     k.settle();
     let ticket = k.ticket(o, TicketKind::Open, v);
-    assert_eq!(k.call(o, Op::Issue(ticket, None)), Err(Reason::NoBackup));
+    assert_eq!(k.call(o, Op::MakeTicket(ticket, None)), Err(Reason::NoBackup));
     bring_back(&mut k, b);
-    k.issue(o, TicketKind::Open, v);
+    k.make_ticket(o, TicketKind::Open, v);
 }
 
 #[test]
@@ -271,7 +271,7 @@ fn a_ticket_that_only_a_backup_without_the_bytes_knows_holds_them_when_they_retu
     let all_but_pulls = |step: &Step| !matches!(step, Step::Pull { .. });
     k.settle_only(all_but_pulls);
     let ticket = k.ticket(holder, TicketKind::Open, v);
-    k.begin(holder, Op::Issue(ticket.clone(), None));
+    k.begin(holder, Op::MakeTicket(ticket.clone(), None));
     k.settle_only(all_but_pulls);
     k.drop(holder, v);
     let [_dead, without] = [(); 2].map(|()| expel_owner(&mut k, v));

@@ -44,7 +44,7 @@ fn so_does_the_making_of_one_and_it_is_not_saved_once_it_has_been_abandoned() {
         let v = k.put_for(o, a);
         return_before_the_second_loss(&mut k, o, b);
         let ticket = k.ticket(a, TicketKind::Open, v);
-        k.begin(a, Op::Issue(ticket.clone(), None));
+        k.begin(a, Op::MakeTicket(ticket.clone(), None));
         k.settle_without(b);
         if abandons {
             k.step(Step::Work(a, Op::Abandon(CallId(0))));
@@ -79,7 +79,7 @@ fn questions_that_are_abandoned_while_a_host_is_silent_do_not_pile_up_at_the_own
         rest.into_iter().for_each(|holder| k.send(maker, holder, v));
         k.settle();
         let [open, reusable] =
-            [TicketKind::Open, TicketKind::Reusable].map(|t| k.issue(maker, t, v));
+            [TicketKind::Open, TicketKind::Reusable].map(|t| k.make_ticket(maker, t, v));
         [o, b].into_iter().for_each(|keeper| k.expel(keeper));
         let owner = k.view().owner_of(v.value).unwrap();
         let mut others = rest.into_iter().filter(|worker| worker.node != owner);

@@ -74,7 +74,7 @@ fn cancel_on_record(k: &mut Cluster, worker: WorkerId, ticket: &Ticket) {
 
 /// Makes an open ticket, and drops the worker's handle.
 fn leave_in_ticket(k: &mut Cluster, worker: WorkerId, handle: Handle) -> Ticket {
-    let ticket = k.issue(worker, TicketKind::Open, handle);
+    let ticket = k.make_ticket(worker, TicketKind::Open, handle);
     k.drop(worker, handle);
     k.settle();
     ticket

@@ -80,7 +80,7 @@ fn one_that_answers_too_late_is_heard_again_if_another_view_comes_first() {
 fn one_that_is_named_again_does_not_trust_its_first_inventory() {
     let (mut k, [o, _b, _s, c, a]) = lean_cluster();
     let v = k.put(o, &[]);
-    let ticket = k.issue(o, TicketKind::Open, v);
+    let ticket = k.make_ticket(o, TicketKind::Open, v);
     let silent = name_an_unheard_backup(&mut k, v);
     pass_over(&mut k, o);
     k.begin(o, Op::Cancel(ticket));
@@ -103,7 +103,7 @@ fn one_that_was_briefed_on_a_container_must_hear_that_its_ticket_has_ended() {
     let (outer, _) = nest(&mut k, o, o);
     k.pass(o, c, outer);
     k.settle();
-    let ticket = k.issue(c, TicketKind::Open, outer);
+    let ticket = k.make_ticket(c, TicketKind::Open, outer);
     let silent = name_an_unheard_backup(&mut k, outer);
     pass_over(&mut k, o);
     k.begin(c, Op::Cancel(ticket));

@@ -6,7 +6,7 @@ use super::*;
 /// The worker's node is expelled while only its reusable ticket holds the value, which is then freed.
 /// Returns the ticket, and a worker on the host that has come back and has yet to offer its copy.
 fn return_with_freed(k: &mut Cluster, o: WorkerId, handle: Handle) -> (Ticket, WorkerId) {
-    let ticket = k.issue(o, TicketKind::Reusable, handle);
+    let ticket = k.make_ticket(o, TicketKind::Reusable, handle);
     k.drop(o, handle);
     k.expel(o);
     k.settle();
@@ -64,9 +64,9 @@ fn nor_a_carried_container_from_the_returning_hosts_own_copy() {
     let carried = Handle { carried: true, ..outer };
     k.fetch(o, outer).unwrap();
     k.drop(o, inner);
-    let ticket = k.issue(o, TicketKind::Reusable, outer);
+    let ticket = k.make_ticket(o, TicketKind::Reusable, outer);
     k.carry(o, outer);
-    let addressed = k.issue(o, TicketKind::Addressed(vec![o]), carried);
+    let addressed = k.make_ticket(o, TicketKind::Addressed(vec![o]), carried);
     k.expel(o);
     k.settle();
     assert_eq!(k.copies(inner), []);
@@ -134,7 +134,7 @@ fn a_new_reusable_ticket_for_a_value_that_came_back_loads_at_once() {
     let (v, c) = (lost_and_found(&mut k, [o, b], a), newest(&k));
     let ticket = k.ticket(a, TicketKind::Reusable, v);
     let no_window_ends = |step: &Step| !matches!(step, Step::Flush(..));
-    k.begin(a, Op::Issue(ticket.clone(), None));
+    k.begin(a, Op::MakeTicket(ticket.clone(), None));
     k.settle_only(no_window_ends);
     k.begin(c, Op::Load(ticket));
     k.settle_only(no_window_ends);
@@ -145,7 +145,7 @@ fn a_new_reusable_ticket_for_a_value_that_came_back_loads_at_once() {
 fn a_new_owner_puts_off_its_answer_until_the_tickets_maker_has_reported() {
     let (mut k, [o, b, _p, a, _q, _r]) = cluster();
     let (v, c) = (lost_and_found(&mut k, [o, b], a), newest(&k));
-    let ticket = k.issue(a, TicketKind::Reusable, v);
+    let ticket = k.make_ticket(a, TicketKind::Reusable, v);
     k.step(Step::Expel(k.view().owner_of(v.value).unwrap()));
     k.settle_without(a);
     k.begin(c, Op::Load(ticket));
@@ -159,7 +159,7 @@ fn a_new_owner_puts_off_its_answer_until_the_tickets_maker_has_reported() {
 fn a_reusable_ticket_whose_value_is_lost_has_not_expired() {
     let (mut k, [o, b, _p, _q, c, a]) = cluster();
     let v = k.put_for(o, a);
-    let ticket = k.issue(a, TicketKind::Reusable, v);
+    let ticket = k.make_ticket(a, TicketKind::Reusable, v);
     cut_off(&mut k, [o, b]);
     assert_eq!(k.call(c, Op::Load(ticket.clone())), Err(Reason::ValueLost));
     bring_back(&mut k, b);
@@ -170,7 +170,7 @@ fn a_reusable_ticket_whose_value_is_lost_has_not_expired() {
 fn an_operators_cancel_frees_no_contents_before_the_new_backup_has_heard() {
     let (mut k, [o, b]) = cluster();
     let (outer, inner) = nest(&mut k, o, b);
-    let ticket = k.issue(o, TicketKind::Open, outer);
+    let ticket = k.make_ticket(o, TicketKind::Open, outer);
     k.drop(o, outer);
     k.step(Step::Join);
     let [_, _, a] = k.workers();
@@ -208,7 +208,7 @@ fn the_entry_of_a_ticket_that_has_ended_does_not_vouch_for_a_freed_container() {
     k.come_to_rest();
     // The addressee's add is slow, and the ticket ends before it arrives.
     let ticket = k.ticket(maker, TicketKind::Addressed(vec![a]), outer);
-    k.begin(maker, Op::Issue(ticket.clone(), None));
+    k.begin(maker, Op::MakeTicket(ticket.clone(), None));
     k.settle_with_slow_link(a, o);
     k.drop(maker, outer);
     k.begin(maker, Op::Cancel(ticket.clone()));

@@ -85,7 +85,7 @@ fn one_that_the_last_owner_had_begun_to_make_is_not_such_a_ticket() {
     let holder = newest(&k);
     let v = k.put_for(o, holder);
     let ticket = k.ticket(holder, TicketKind::Open, v);
-    k.begin(holder, Op::Issue(ticket.clone(), None));
+    k.begin(holder, Op::MakeTicket(ticket.clone(), None));
     k.deliver(holder, o);
     expel_owner(&mut k, v);
     k.settle_without(o);
@@ -141,7 +141,7 @@ fn a_ticket_that_a_witness_heard_of_before_the_next_owner_is_not_recorded_as_end
     let (outer, _) = nest(&mut k, o, o);
     k.pass(o, maker, outer);
     k.settle();
-    k.begin(maker, Op::Issue(k.ticket(maker, TicketKind::Open, outer), None));
+    k.begin(maker, Op::MakeTicket(k.ticket(maker, TicketKind::Open, outer), None));
     k.deliver(maker, o);
     k.deliver(o, maker);
     k.expel(o);

@@ -7,7 +7,7 @@ fn the_same_bytes_are_loaded_twice_while_the_value_lives() {
     let (mut k, [o, _b, a, c]) = cluster();
     for kind in [TicketKind::Addressed(vec![a]), TicketKind::Open] {
         let v = k.put(o, &[]);
-        let ticket = k.issue(o, kind, v);
+        let ticket = k.make_ticket(o, kind, v);
         k.drop(o, v);
         assert_eq!(k.call(a, Op::Load(ticket.clone())), Ok(Outcome::Nothing));
         // The second load gets a handle of its own, and does not share the first's.
@@ -22,7 +22,7 @@ fn the_same_bytes_are_loaded_again_after_the_value_is_freed() {
     let (mut k, [o, _b, a]) = cluster();
     for kind in [TicketKind::Addressed(vec![a]), TicketKind::Open] {
         let v = k.put(o, &[]);
-        let ticket = k.issue(o, kind, v);
+        let ticket = k.make_ticket(o, kind, v);
         k.drop(o, v);
         assert_eq!(k.call(a, Op::Load(ticket.clone())), Ok(Outcome::Nothing));
         k.assert_last_holder(a, v);
@@ -35,7 +35,7 @@ fn the_same_bytes_are_loaded_again_after_the_value_is_freed() {
 fn an_addressees_first_load_needs_no_network() {
     let (mut k, [o, _b, a]) = cluster();
     let v = k.put(o, &[]);
-    let ticket = k.issue(o, TicketKind::Addressed(vec![a]), v);
+    let ticket = k.make_ticket(o, TicketKind::Addressed(vec![a]), v);
     k.drop(o, v);
     k.begin(a, Op::Load(ticket));
     assert_eq!((k.result(a), k.messages_in_flight()), (Some(Ok(Outcome::Nothing)), 0));
@@ -46,7 +46,7 @@ fn an_addressees_first_load_needs_no_network() {
 fn a_forgotten_pickle_can_be_seen_and_cancelled_even_after_a_failover() {
     let (mut k, [o, b, a]) = cluster();
     let v = k.put_for(o, a);
-    let ticket = k.issue(a, TicketKind::Open, v);
+    let ticket = k.make_ticket(a, TicketKind::Open, v);
     k.begin(a, Op::Exit);
     k.expel(o);
     k.come_to_rest();
@@ -61,7 +61,7 @@ fn a_forgotten_pickle_with_a_time_limit_lets_go() {
     let (mut k, [o, _b, a]) = cluster();
     let v = k.put_for(o, a);
     let ticket = k.ticket(a, TicketKind::Open, v);
-    k.call(a, Op::Issue(ticket, Some(Duration::from_secs(5)))).unwrap();
+    k.call(a, Op::MakeTicket(ticket, Some(Duration::from_secs(5)))).unwrap();
     k.drop(a, v);
     k.settle();
     assert_eq!(k.copies(v).len(), 2);
@@ -73,7 +73,7 @@ fn a_load_that_gives_up_on_a_silent_keeper_spends_nothing() {
     for keeper in 0..2 {
         let (mut k, [o, b, a]) = cluster();
         let v = k.put(o, &[]);
-        let ticket = k.issue(o, TicketKind::Open, v);
+        let ticket = k.make_ticket(o, TicketKind::Open, v);
         k.drop(o, v);
         k.begin(a, Op::Load(ticket.clone()));
         k.settle_without([o, b][keeper]);

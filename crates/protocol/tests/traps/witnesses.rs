@@ -71,7 +71,7 @@ fn a_witness_stays_one_after_it_has_passed_the_container_on() {
 fn a_loader_becomes_a_witness() {
     let (mut k, [o, _b, p, _q, a]) = cluster();
     let (outer, inner) = nest(&mut k, o, p);
-    let ticket = k.issue(o, TicketKind::Open, outer);
+    let ticket = k.make_ticket(o, TicketKind::Open, outer);
     k.call(a, Op::Load(ticket)).unwrap();
     let backup = cut_off_keepers(&mut k, outer);
     k.step(Step::Return(backup));
@@ -157,7 +157,7 @@ fn a_witness_steps_back_once_the_new_owner_has_the_container() {
 fn a_container_that_only_an_open_ticket_holds_comes_back_whole() {
     let (mut k, [o, _b, p, _q, a]) = cluster();
     let (outer, inner) = nest(&mut k, o, p);
-    let ticket = k.issue(o, TicketKind::Open, outer);
+    let ticket = k.make_ticket(o, TicketKind::Open, outer);
     k.drop(o, outer);
     k.settle();
     let backup = cut_off_keepers(&mut k, outer);
@@ -173,7 +173,7 @@ fn cancelling_that_ticket_frees_the_contents_though_no_keeper_returns() {
     for is_before in [true, false] {
         let (mut k, [o, _b, p, _q, a]) = cluster();
         let (outer, _) = nest(&mut k, o, p);
-        let ticket = k.issue(o, TicketKind::Open, outer);
+        let ticket = k.make_ticket(o, TicketKind::Open, outer);
         if is_before {
             k.call(o, Op::Cancel(ticket.clone())).unwrap();
         }
@@ -190,7 +190,7 @@ fn a_ticket_whose_witness_leaves_while_it_is_being_made_waits_for_the_next() {
     let mut k = Cluster::lean(4, &[[1, 2]], Settings::default());
     let [o, _b, first, next] = k.workers();
     let (outer, _) = nest(&mut k, o, o);
-    k.begin(o, Op::Issue(k.ticket(o, TicketKind::Open, outer), None));
+    k.begin(o, Op::MakeTicket(k.ticket(o, TicketKind::Open, outer), None));
     k.settle_without(first);
     assert_eq!(k.result(o), None);
     k.expel(first);
@@ -206,7 +206,7 @@ fn a_dead_workers_ticket_does_not_wait_for_a_silent_witness() {
     let (mut k, [o, b, a]) = cluster();
     let inner = k.put(o, &[]);
     let outer = k.put(o, &[inner]);
-    k.begin(o, Op::Issue(k.ticket(o, TicketKind::Open, outer), None));
+    k.begin(o, Op::MakeTicket(k.ticket(o, TicketKind::Open, outer), None));
     let silent = if k.copies(outer).contains(&a.node) { b } else { a };
     k.settle_without(silent);
     assert_eq!(k.result(o), None);
@@ -220,7 +220,7 @@ fn a_dead_workers_ticket_does_not_wait_for_a_silent_witness() {
 fn a_ticket_whose_end_the_backup_has_not_heard_does_not_bring_back_an_empty_container() {
     let (mut k, [o, b, p, _q, a]) = cluster();
     let (outer, inner) = nest(&mut k, o, p);
-    let ticket = k.issue(o, TicketKind::Open, outer);
+    let ticket = k.make_ticket(o, TicketKind::Open, outer);
     k.drop(o, outer);
     k.settle();
     k.begin(o, Op::Cancel(ticket.clone()));
@@ -260,7 +260,7 @@ fn a_ticket_outlasts_its_witness_too_and_so_do_the_contents_if_a_keeper_is_back_
 fn a_keeper_that_returns_before_the_witness_has_reported_does_not_lose_the_ticket() {
     let (mut k, [o, b, p, _q, a]) = cluster();
     let (outer, inner) = nest(&mut k, o, p);
-    let ticket = k.issue(o, TicketKind::Open, outer);
+    let ticket = k.make_ticket(o, TicketKind::Open, outer);
     k.drop(o, outer);
     k.settle();
     [o, b].into_iter().for_each(|keeper| k.expel(keeper));
@@ -283,7 +283,7 @@ fn with_no_third_host_a_new_backup_is_the_witness_until_it_has_its_copy() {
     let lacks_outer =
         |step: &Step| !matches!(step, Step::Pull { value, .. } if *value == outer.value);
     k.settle_only(lacks_outer);
-    k.begin(o, Op::Issue(k.ticket(o, TicketKind::Open, outer), None));
+    k.begin(o, Op::MakeTicket(k.ticket(o, TicketKind::Open, outer), None));
     k.settle_only(lacks_outer);
     assert_eq!(k.result(o), Some(Ok(Outcome::Nothing)));
     k.expel(o);
@@ -323,7 +323,7 @@ fn with_backups_off_a_slow_witness_does_not_bring_back_a_cancelled_ticket() {
     let (outer, inner) = nest(&mut k, o, a);
     k.pass(o, witness, outer);
     k.settle();
-    let ticket = k.issue(witness, TicketKind::Open, outer);
+    let ticket = k.make_ticket(witness, TicketKind::Open, outer);
     k.drop(witness, outer);
     k.settle();
     k.expel(o);
@@ -344,7 +344,7 @@ fn with_backups_off_a_slow_witness_does_not_bring_back_a_cancelled_ticket() {
 /// The owner has freed a container for a cancel, which waits because the witness has not heard.
 fn cancel_behind_witness(k: &mut Cluster, o: WorkerId, witness: WorkerId) -> Ticket {
     let (outer, _) = nest(k, o, witness);
-    let ticket = k.issue(o, TicketKind::Open, outer);
+    let ticket = k.make_ticket(o, TicketKind::Open, outer);
     k.drop(o, outer);
     k.settle();
     k.begin(o, Op::Cancel(ticket.clone()));
@@ -408,11 +408,11 @@ fn a_freed_container_that_comes_back_does_not_revive_its_contents() {
 fn lose_both_during_a_drain(owner_returns: bool, keeps_group: bool) {
     let (mut k, [o, b]) = cluster();
     let (outer, inner) = nest(&mut k, o, b);
-    let ticket = k.issue(o, TicketKind::Open, outer);
+    let ticket = k.make_ticket(o, TicketKind::Open, outer);
     k.drop(o, outer);
     let neighbour = keeps_group.then(|| {
         let neighbour = k.put(b, &[]);
-        k.issue(b, TicketKind::Open, neighbour)
+        k.make_ticket(b, TicketKind::Open, neighbour)
     });
     k.step(Step::Drain(o.node));
     k.settle();
@@ -449,7 +449,7 @@ fn so_do_those_of_a_container_inside_it_that_the_newcomer_has_yet_to_pull() {
     k.pass(b, o, middle);
     k.settle();
     let outer = k.put(o, &[middle]);
-    let ticket = k.issue(o, TicketKind::Open, outer);
+    let ticket = k.make_ticket(o, TicketKind::Open, outer);
     [middle, outer].into_iter().for_each(|handle| k.drop(o, handle));
     k.step(Step::Drain(o.node));
     k.settle();
@@ -477,7 +477,7 @@ fn a_ticket_that_was_given_up_does_not_wait_for_its_witness_to_be_freed() {
     let (mut k, [o, _b, witness, p]) = cluster();
     let (outer, _) = nest(&mut k, o, p);
     let ticket = k.ticket(o, TicketKind::Open, outer);
-    k.begin(o, Op::Issue(ticket, None));
+    k.begin(o, Op::MakeTicket(ticket, None));
     k.settle_without(witness);
     assert_eq!(k.result(o), None);
     k.begin(o, Op::Abandon(CallId(0)));

@@ -34,7 +34,7 @@ pub enum Goal {
     Fetch,
     /// Covers the messages to these workers up to this number.
     Flush(Vec<WorkerId>, u64),
-    Issue(usize),
+    MakeTicket(usize),
     Load(usize),
     Cancel(usize),
 }
@@ -52,7 +52,7 @@ impl Oracle {
         self.note_touched(&handles, machine);
         match goal {
             Goal::Fetch => self.note_copying(handles[0].value, 1 << machine),
-            Goal::Issue(_) => self.note_bundled(&handles),
+            Goal::MakeTicket(_) => self.note_bundled(&handles),
             Goal::Load(index) if self.tickets[index].ticket.kind != TicketKind::Open => {}
             Goal::Load(index) | Goal::Cancel(index) => self.tickets[index].spenders += 1,
             _ => {}
@@ -121,7 +121,7 @@ impl Oracle {
                 let caused =
                     self.is_lost(worker.node) || self.has_cause(cluster, worker, &call, reason);
                 ensure!(caused, Cause, "{worker} got {reason:?} for {call:?}");
-                if let Goal::Issue(index) = call.goal {
+                if let Goal::MakeTicket(index) = call.goal {
                     self.tickets[index].refused = true;
                     self.tickets[index].spent |= reason == Reason::Behind;
                 }
@@ -174,8 +174,8 @@ impl Oracle {
                     ensure!(arrived, OnceInOrder, "{worker} flushed, and {to} lacks {next:?}");
                 }
             }
-            (Goal::Issue(index), Outcome::Nothing) => {
-                self.tickets[index].issued_at = is_live.then_some(cluster.now);
+            (Goal::MakeTicket(index), Outcome::Nothing) => {
+                self.tickets[index].made_at = is_live.then_some(cluster.now);
                 if let Some(node) = cluster.node(self.workers[&worker].machine) {
                     self.note_made(cluster, node.view(), index);
                 }
@@ -221,14 +221,14 @@ impl Oracle {
                 let mut members = node.view().members.keys();
                 members.all(|member| *member == worker.node || self.drained.contains(member))
             }
-            (Goal::Issue(index), Reason::NoBackup) => {
+            (Goal::MakeTicket(index), Reason::NoBackup) => {
                 self.tickets[*index].ticket.kind == TicketKind::Open
                     && cluster.settings.backups
                     && self.last_lone_view >= call.began_in_view
             }
             (Goal::Put { .. }, Reason::Draining) => self.drained.contains(&worker.node),
             (_, Reason::Abandoned | Reason::BackupFull) => call.abandoned,
-            (Goal::Fetch | Goal::Issue(_), Reason::ValueLost) => may_be_missing,
+            (Goal::Fetch | Goal::MakeTicket(_), Reason::ValueLost) => may_be_missing,
             (Goal::Flush(receivers, _), Reason::PeerGone) => {
                 receivers.iter().any(|receiver| self.is_lost(receiver.node))
             }

@@ -30,7 +30,7 @@ pub struct TicketState {
     pub ticket: Ticket,
     pub ttl: Option<Duration>,
     pub asked_at: Time,
-    pub issued_at: Option<Time>,
+    pub made_at: Option<Time>,
     /// For an addressed or reusable ticket, the workers for whom it is still kept.
     pub kept_for: Vec<WorkerId>,
     /// How many cancellations, or loads of an open ticket, have begun...
@@ -69,11 +69,11 @@ impl Oracle {
 
     /// Whether the ticket could still be holding something.
     pub fn may_hold(&self, state: &TicketState, now: Time) -> bool {
-        let expired = state.issued_at.zip(state.ttl).is_some_and(|(at, ttl)| at + ttl <= now);
+        let expired = state.made_at.zip(state.ttl).is_some_and(|(at, ttl)| at + ttl <= now);
         let maker = state.ticket.id.maker;
         let kept = match state.ticket.kind {
             // The maker's node withdraws a ticket that nobody got, if it lives to do so.
-            TicketKind::Open if state.issued_at.is_none() => {
+            TicketKind::Open if state.made_at.is_none() => {
                 self.is_lost(maker.node) || (self.is_live(maker) && !state.refused)
             }
             TicketKind::Open => true,
@@ -92,7 +92,7 @@ impl Oracle {
     /// Whether the ticket is surely in force, if no more than `spenders` have begun to spend it.
     pub(super) fn is_unspent(&self, state: &TicketState, now: Time, spenders: u32) -> bool {
         self.may_hold(state, now)
-            && state.issued_at.is_some()
+            && state.made_at.is_some()
             && state.spenders <= spenders
             && state.ttl.is_none_or(|ttl| now < state.asked_at + ttl)
     }

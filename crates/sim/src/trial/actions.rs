@@ -27,9 +27,9 @@ pub enum Action {
     Evict,
     Flush,
     Abandon,
-    IssueAddressed,
-    IssueOpen,
-    IssueReusable,
+    MakeAddressed,
+    MakeOpen,
+    MakeReusable,
     Load,
     Cancel,
 }
@@ -51,9 +51,9 @@ impl Action {
         (Self::Evict, 0.5),
         (Self::Flush, 0.5),
         (Self::Abandon, 2.0),
-        (Self::IssueAddressed, 1.0),
-        (Self::IssueOpen, 1.0),
-        (Self::IssueReusable, 0.3),
+        (Self::MakeAddressed, 1.0),
+        (Self::MakeOpen, 1.0),
+        (Self::MakeReusable, 0.3),
         (Self::Load, 3.0),
         (Self::Cancel, 1.0),
     ];
@@ -65,7 +65,7 @@ pub type Actor = (WorkerId, usize);
 /// More open calls than this, and a worker makes no new ones.
 const CALL_LIMIT: usize = 8;
 
-/// More unspent tickets than this, and nobody issues another.
+/// More unspent tickets than this, and nobody makes another.
 const TICKET_LIMIT: usize = 24;
 
 impl Trial {
@@ -155,12 +155,12 @@ impl Trial {
                 let call = self.begin(actor, Goal::Flush(to.clone(), self.serial), Vec::new());
                 self.call(actor, |node| node.flush_mail(id, call, &to))
             }
-            Action::IssueAddressed => {
+            Action::MakeAddressed => {
                 let to: Vec<_> = (0..2).filter_map(|_| Some(self.any_receiver(actor)?.0)).collect();
-                self.issue(actor, TicketKind::Addressed(to.clone()), to)
+                self.make_ticket(actor, TicketKind::Addressed(to.clone()), to)
             }
-            Action::IssueOpen => self.issue(actor, TicketKind::Open, Vec::new()),
-            Action::IssueReusable => self.issue(actor, TicketKind::Reusable, vec![id]),
+            Action::MakeOpen => self.make_ticket(actor, TicketKind::Open, Vec::new()),
+            Action::MakeReusable => self.make_ticket(actor, TicketKind::Reusable, vec![id]),
             Action::Load => self.load(actor),
             Action::Cancel => self.any_ticket(|_| true).map_or(Ok(()), |t| self.cancel(actor, t)),
             Action::Put => self.put(actor, Vec::new()),
@@ -270,7 +270,7 @@ impl Trial {
         self.call(actor, |node| node.send(id, to.0, handles, body)).map(|()| true)
     }
 
-    fn issue(
+    fn make_ticket(
         &mut self,
         actor @ (id, _): Actor,
         kind: TicketKind,
@@ -286,12 +286,12 @@ impl Trial {
             self.oracle.note_touched(&handles, self.cluster.registry.machine_of(worker.node));
         }
         let first = handles[0];
-        self.issue_for(actor, kind, handles, kept_for)?;
+        self.make_ticket_for(actor, kind, handles, kept_for)?;
         // Often the ticket is then all that holds them.
         if self.rng.bool() { self.drop(actor, first) } else { Ok(()) }
     }
 
-    pub(super) fn issue_for(
+    pub(super) fn make_ticket_for(
         &mut self,
         actor @ (id, _): Actor,
         kind: TicketKind,
@@ -301,21 +301,21 @@ impl Trial {
         let ticket =
             Ticket { id: TicketId { maker: id, serial: self.next_serial() }, kind, handles };
         let ttl = (self.rng.u8(..3) == 0).then(|| seconds_between(&mut self.rng, 0.01, 8.0));
-        self.log(format_args!("{id} issues {ticket:?} for {ttl:?}"));
+        self.log(format_args!("{id} makes {ticket:?} for {ttl:?}"));
         self.oracle.tickets.push(TicketState {
             ticket: ticket.clone(),
             ttl,
             asked_at: self.cluster.now,
-            issued_at: None,
+            made_at: None,
             kept_for,
             spenders: 0,
             spent: false,
             refused: false,
             support: Vec::new(),
         });
-        let goal = Goal::Issue(self.oracle.tickets.len() - 1);
+        let goal = Goal::MakeTicket(self.oracle.tickets.len() - 1);
         let call = self.begin(actor, goal, ticket.handles.clone());
-        self.call(actor, |node| node.issue(id, call, ticket, ttl))
+        self.call(actor, |node| node.make_ticket(id, call, ticket, ttl))
     }
 
     fn load(&mut self, actor @ (id, _): Actor) -> Verdict {
@@ -336,7 +336,7 @@ impl Trial {
     fn any_ticket(&mut self, suits: impl Fn(&Ticket) -> bool) -> Option<usize> {
         let (now, spent_will_do) = (self.cluster.now, self.rng.u8(..4) == 0);
         let found: Vec<usize> = (self.oracle.tickets.iter().enumerate().rev())
-            .filter(|(_, state)| state.issued_at.is_some() && suits(&state.ticket))
+            .filter(|(_, state)| state.made_at.is_some() && suits(&state.ticket))
             .filter(|(_, state)| spent_will_do || self.oracle.may_hold(state, now))
             .map(|(index, _)| index)
             .take(TICKET_LIMIT)

@@ -65,7 +65,7 @@ impl Trial {
             if self.rng.bool() {
                 self.send(actor, vec![handle])?;
             }
-            self.make_ticket(&mut stakes, actor, handle)?;
+            self.stake_ticket(&mut stakes, actor, handle)?;
         }
         self.pass(0.005, 1.0).map(|()| stakes)
     }
@@ -155,7 +155,7 @@ impl Trial {
             holders.iter().for_each(|actor| self.read_mail(*actor));
             holders.retain(|actor| self.can_use(*actor, handle));
             match (self.rng.u8(..6), self.rng.choice(holders)) {
-                (0..=2, Some(holder)) => self.make_ticket(stakes, holder, handle)?,
+                (0..=2, Some(holder)) => self.stake_ticket(stakes, holder, handle)?,
                 (3, Some(holder)) => self.drop(holder, handle)?,
                 (4, Some(holder)) => self.fetch(holder, handle)?,
                 (0 | 1, None) => {}
@@ -170,9 +170,9 @@ impl Trial {
     }
 
     /// Mostly the ticket is then all that the maker has of it.
-    fn make_ticket(&mut self, stakes: &mut Stakes, maker: Actor, handle: Handle) -> Verdict {
+    fn stake_ticket(&mut self, stakes: &mut Stakes, maker: Actor, handle: Handle) -> Verdict {
         stakes.tickets.push(self.oracle.tickets.len());
-        self.issue_for(maker, TicketKind::Open, vec![handle], Vec::new())?;
+        self.make_ticket_for(maker, TicketKind::Open, vec![handle], Vec::new())?;
         if self.rng.u8(..4) > 0 { self.drop_if_able(maker, handle) } else { Ok(()) }
     }
 }

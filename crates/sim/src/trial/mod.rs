@@ -209,7 +209,7 @@ impl Trial {
     /// Loads some of the open tickets, ended or not, and fetches what they give.
     fn read_tickets(&mut self) -> Verdict {
         let open = self.oracle.tickets.iter().enumerate().rev();
-        let open = open.filter(|(_, t)| t.ticket.kind == TicketKind::Open && t.issued_at.is_some());
+        let open = open.filter(|(_, t)| t.ticket.kind == TicketKind::Open && t.made_at.is_some());
         let mut loads = Vec::new();
         for index in open.map(|(index, _)| index).take(TICKETS_READ).collect::<Vec<_>>() {
             // The others are left to be cancelled.

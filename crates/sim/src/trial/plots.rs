@@ -118,7 +118,7 @@ impl Trial {
 
     fn leave_in_open_ticket(&mut self, actor: Actor, handle: Handle) -> Result<usize, Violation> {
         let ticket = self.oracle.tickets.len();
-        self.issue_for(actor, TicketKind::Open, vec![handle], Vec::new())?;
+        self.make_ticket_for(actor, TicketKind::Open, vec![handle], Vec::new())?;
         self.drop(actor, handle)?;
         self.pass(0.005, 2.0).map(|()| ticket)
     }
@@ -149,7 +149,7 @@ impl Trial {
 
     /// One on a member that can be reached, if the ticket has been given out.
     fn worker_for(&mut self, ticket: usize) -> Option<Actor> {
-        self.oracle.tickets[ticket].issued_at?;
+        self.oracle.tickets[ticket].made_at?;
         let workers = self.oracle.workers.iter().map(|(id, worker)| (*id, worker.machine));
         let able = workers.filter(|actor| self.can_act(*actor) && self.oracle.is_live(actor.0));
         let able: Vec<Actor> = able.collect();

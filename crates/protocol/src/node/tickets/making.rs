@@ -14,7 +14,7 @@ use crate::{
 
 impl Node {
     /// Makes a ticket, and ends once it holds its handles. The worker keeps its own.
-    pub fn issue(
+    pub fn make_ticket(
         &mut self,
         worker: WorkerId,
         call: CallId,

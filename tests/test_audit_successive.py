@@ -97,3 +97,33 @@ def test_only_the_tickets_that_had_not_ended_come_back(start, connect, first, si
     for _, ticket in ended:
         with pytest.raises(moorings.HandleExpired):
             reader.loads(ticket, timeout=10)
+
+
+@pytest.mark.parametrize("half", [0, 1])
+def test_a_containers_ticket_comes_back_although_its_third_host_was_cut_off_too(
+    start, connect, half
+):
+    """No listing names that host, so half of the others go. Only the contents may be lost."""
+    cluster = start(6, carry_limit=1)
+    writer = connect(cluster.nodes[0])
+    with contextlib.ExitStack() as stack:
+        hosts = Absences(cluster, stack)
+        for other in map(connect, cluster.nodes[1:] * 3):
+            saved = Saved.put(other, MB // 8).hand(other, writer)
+            with saved.handle, writer.put([saved.handle]) as container:
+                both = hosts.keepers(container.id)
+                if set(both) != set(hosts.keepers(saved.handle.id)):
+                    ticket = writer.dumps(container)
+                    break
+        time.sleep(SETTLE_SECONDS)
+        others = sorted(set(cluster.nodes) - set(both), key=lambda node: node.id)
+        hosts.cut_off(*both, *others[half::2])
+        time.sleep(SETTLE_SECONDS)
+        while hosts.away:
+            hosts.bring_back_the_first()
+    reader = connect(hosts.up[0])
+    with reader.loads(ticket, timeout=10) as container:
+        (inner,) = container.fetch(timeout=10)
+    with inner, contextlib.suppress(moorings.ValueLost):
+        Saved(inner, saved.seed).check()
+    await_empty(reader)

@@ -224,9 +224,10 @@ impl View {
     pub fn after(&self, changes: impl IntoIterator<Item = Change>) -> View {
         let mut next = self.clone();
         next.number += 1;
-        for change in changes {
-            next.apply(change);
-        }
+        // A host can return in the very view that expels it, and so adds its sets to the lineages.
+        let (returns, others): (Vec<_>, Vec<_>) =
+            changes.into_iter().partition(|change| matches!(change, Change::Return { .. }));
+        others.into_iter().for_each(|change| next.apply(change));
         next.place_groups(self);
         (self.next_node..next.next_node).for_each(|joined| next.reach_across_racks(NodeId(joined)));
         for (id, group) in &mut next.groups {
@@ -252,6 +253,7 @@ impl View {
                 next.barrier = next.number;
             }
         }
+        returns.into_iter().for_each(|change| next.apply(change));
         next
     }
 

@@ -62,13 +62,16 @@ impl Node {
 
     /// For an owner: whether it lacks the value, and it is too soon to say that every member does.
     pub(super) fn may_come_back(&self, value: ValueId) -> bool {
-        // One of the group's first keepers has had every value that was ever saved in it.
-        let may_be_unheard =
-            |reported| reported < self.view.barrier && self.joined_late(value.group());
+        let is_heard_of = || self.peers.values().any(|peer| peer.stranded.heard.contains(&value));
         !self.keeps(value)
-            && (self.peers.values())
-                .any(|peer| peer.stranded.heard.contains(&value) || may_be_unheard(peer.reported))
+            && (self.may_hear_from_a_keeper(value.group()) || is_heard_of())
             && !self.settings.has(Flaw::LostTooSoon)
+    }
+
+    /// Whether a member that has yet to report may have brought back a value or a ticket of the group.
+    pub(super) fn may_hear_from_a_keeper(&self, group: GroupId) -> bool {
+        // One of the group's first keepers has had everything that was ever saved in it.
+        self.joined_late(group) && self.peers.values().any(|peer| peer.reported < self.view.barrier)
     }
 
     /// The owner lacks a value, or there is no owner any more.

@@ -38,6 +38,7 @@ impl Node {
         let would_be_called_lost = fate == Fate::Lost || matches!(op, TicketOp::Save(..));
         if (self.ledgers[&group].rebuilding && self.could_reports_change(group, presence, op))
             || (would_be_called_lost && self.may_come_back(value))
+            || (fate == Fate::Lost && self.keeps(value) && self.may_hear_from_a_keeper(group))
         {
             return self.postpone(
                 group,

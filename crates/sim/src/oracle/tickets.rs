@@ -3,7 +3,7 @@
 //!
 //! Which tickets hold a value is read from its owner's listing, as `moorings why` would show it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use moorings_protocol::{GroupId, Listing, NodeId, TicketId, TicketKind, Time, ValueId, View};
 
@@ -12,6 +12,9 @@ use super::{
     values::{copies_due, keepers, machines},
 };
 use crate::cluster::Cluster;
+
+/// A gap must close if its group has had no more sets of keepers than this since it was settled.
+const SETS_REMEMBERED: usize = 16;
 
 /// What one value of an open ticket rests on.
 #[derive(Clone, Copy, Debug)]
@@ -28,8 +31,10 @@ pub struct Support {
 pub(super) struct History {
     /// The present keepers, and those that were expelled as keepers.
     keepers: BTreeSet<(GroupId, NodeId)>,
-    /// The groups of which one of those has died.
-    bereaved: BTreeSet<GroupId>,
+    /// How many sets of keepers each group has had since it was last settled, and the latest.
+    successions: BTreeMap<GroupId, (usize, u64)>,
+    /// The groups of which one of those has died, or that have had too many sets.
+    past_recall: BTreeSet<GroupId>,
     /// The nodes whose hosts have lived to hear of their expulsion, and so can speak for them.
     pub ended: BTreeSet<NodeId>,
 }
@@ -43,13 +48,15 @@ impl Oracle {
         }
         let support = ticket.handles.iter().map(|handle| {
             let (value, keepers) = (handle.value, keepers(view, handle.value));
-            let has_bytes = |keeper: &&NodeId| {
-                let node = cluster.node(cluster.registry.machine_of(**keeper));
-                node.is_some_and(|node| {
-                    node.id() == **keeper && node.has_copy(value) && !node.spares().contains(&value)
-                })
-            };
-            let lives = copies_due(cluster).min(keepers.iter().filter(has_bytes).count() as u32);
+            let running = keepers.iter().filter_map(|keeper| {
+                let node = cluster.node(cluster.registry.machine_of(*keeper));
+                node.filter(|node| node.id() == *keeper)
+            });
+            // A drain may be about to leave it to the others, on the word of one that has since died.
+            let is_draining = keepers.len() as u32 > copies_due(cluster);
+            let gone = if is_draining { keepers.len() - running.clone().count() } else { 0 };
+            let copies = running.filter(|n| n.has_copy(value) && !n.spares().contains(&value));
+            let lives = copies_due(cluster).min(copies.count() as u32).saturating_sub(gone as u32);
             Support { value, bearers: machines(cluster, keepers), lives }
         });
         self.tickets[index].support = support.collect();
@@ -75,6 +82,10 @@ impl Oracle {
         self.history.keepers.retain(|keeper| !is_let_go(keeper));
         for (id, group) in &view.groups {
             self.history.keepers.extend(group.keepers.iter().map(|keeper| (*id, *keeper)));
+            let (sets, latest) = self.history.successions.entry(*id).or_default();
+            let is_new = std::mem::replace(latest, group.keepers_since) != group.keepers_since;
+            *sets = if group.is_unsettled() { *sets + usize::from(is_new) } else { 0 };
+            self.history.past_recall.extend((*sets > SETS_REMEMBERED).then_some(*id));
         }
         for support in self.tickets.iter_mut().flat_map(|state| &mut state.support) {
             if view.members.is_empty() || self.given_up.contains(&support.value.group()) {
@@ -85,9 +96,9 @@ impl Oracle {
 
     /// Call it while the machine is still known to have its copies.
     pub(super) fn note_death(&mut self, cluster: &Cluster, machine: usize) {
-        let History { keepers, bereaved, .. } = &mut self.history;
+        let History { keepers, past_recall, .. } = &mut self.history;
         let here = keepers.iter().filter(|(_, node)| cluster.registry.machine_of(*node) == machine);
-        bereaved.extend(here.map(|(group, _)| group));
+        past_recall.extend(here.map(|(group, _)| group));
         for support in self.tickets.iter_mut().flat_map(|state| &mut state.support) {
             if self.values[&support.value].copies & 1 << machine != 0 {
                 support.lives = support.lives.saturating_sub(1);
@@ -103,7 +114,7 @@ impl Oracle {
         };
         let open = self.tickets.iter().filter(|state| state.ticket.kind == TicketKind::Open);
         let mut handles = open.flat_map(|state| &state.ticket.handles);
-        self.history.bereaved.contains(&group)
+        self.history.past_recall.contains(&group)
             || self.history.keepers.iter().any(is_unaccounted_for)
             || handles.any(|handle| {
                 let is_container_here = handle.nested && handle.value.group() == group;

@@ -214,3 +214,14 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_return_counts_the_same_in_the_view_that_expels_the_node_as_in_the_next() {
+    let empty = View::empty(ClusterId(1), &Settings::default());
+    let view = empty.after((1..=4).map(|n| Change::Join(profile(n))));
+    let (expel, back) =
+        (Change::Expel(NodeId(1)), Change::Return { node: NodeId(1), last_view: 0 });
+    let (at_once, expelled) = (view.after([expel.clone(), back.clone()]), view.after([expel]));
+    assert_ne!(at_once.groups, expelled.groups);
+    assert_eq!(at_once.groups, expelled.after([back]).groups);
+}

@@ -191,3 +191,24 @@ fn a_gap_closes_in_whichever_order_keepers_with_gaps_of_their_own_return() {
         assert!(k.view().group_of(v.value).is_none(), "{order:?}");
     }
 }
+
+#[test]
+fn a_load_waits_for_a_member_that_has_the_ticket_although_another_has_brought_the_bytes() {
+    let (mut k, [o, ..]) = cluster::<8>();
+    let (v, ticket) = only_in_ticket(&mut k, o);
+    expel_owner(&mut k, v);
+    catch_up(&mut k);
+    let [second, _third] = lose_both(&mut k, v);
+    let [superseded, slow] = [o, second].map(|keeper| {
+        k.step(Step::Return(keeper.node));
+        newest(&k)
+    });
+    let owner = WorkerId { node: k.view().owner_of(v.value).unwrap(), index: 1 };
+    k.settle_with_slow_link(slow, owner);
+    k.begin(owner, Op::Load(ticket));
+    k.step(Step::Timer(superseded.node));
+    k.settle_with_slow_link(slow, owner);
+    assert!(k.copies(v).contains(&owner.node));
+    assert_eq!(k.result(owner), None);
+    k.assert_last_holder(owner, v);
+}

@@ -55,3 +55,6 @@ So a container's ticket was believed only if a witness was watching, or if the s
 | **Tell the witness last** | Chosen, and the only one built. Ending a container's ticket takes two round trips in turn, and not side by side. |
 
 The doubtful state can then not arise, and the rule and both walks are gone. Twice now, the way out was to put a step in order, and not to judge afterwards whom to trust.
+
+Its second reader found that an operator's cancel still reached the witness first, that a node which is both backup and witness could confirm as one and be counted as the other, and that releasing 2,000 ends
+took cubic time. All three are mended. One window is left: when a drain makes the witness a keeper, the drain does not wait until the next witness has heard.

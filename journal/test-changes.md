@@ -455,3 +455,8 @@ Such a ticket may now wait for the backups that its maker's host had then, if th
 The record was judged again, not run again. With that cut removed, the cancel is a violation again. Our first try, which took any backup within a minute, failed that test.
 
 **A second reader agrees.**
+
+## Two scripts in which only the witness heard of a cancel
+
+[That can no longer happen](settling.md#the-same-mistake-with-witnesses). They expected the contents to be freed and the ticket to have expired. With the same faults, they now expect the contents to stay, and the container to come back whole.
+The second reader found both as strict: each demands one exact outcome, and ends with everything freed.

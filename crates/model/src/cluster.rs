@@ -146,6 +146,11 @@ impl Cluster {
         self.deliver_to_deaf_ears()
     }
 
+    /// An operator's cancel reaches this node alone, and so is not confirmed.
+    pub fn cancel_on(&mut self, node: NodeId, ticket: TicketId) {
+        self.give(node, &Input::CancelHere(ticket)).expect("no promise is broken");
+    }
+
     /// Every step that the network, the nodes and the registry could take now.
     pub fn owed_steps(&self) -> Vec<Step> {
         let mut steps: Vec<Step> =

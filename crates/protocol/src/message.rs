@@ -102,11 +102,15 @@ pub enum Message {
     },
     /// The owner has the container, so its witness need not hold the contents.
     StepBack(ValueId),
-    /// Like `Mirror`, to a witness. Answered by `Mirrored` if it has a token.
+    /// Like `Mirror`, to a witness. Answered by `Witnessed` if it has a token.
     WitnessTicket {
         token: Option<u64>,
         value: ValueId,
         op: TicketOp,
+    },
+    /// Not `Mirrored`, since a witness may be a backup too, and confirm the same token as that.
+    Witnessed {
+        token: u64,
     },
     Dismiss(ValueId),
     /// From a container's old keeper to a new one, after `Witness`: these are its open tickets.

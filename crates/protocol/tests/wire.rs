@@ -103,6 +103,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::StepBack(value(n)),
         Message::Briefing { value: value(n), tickets: vec![(ticket, ttl)] },
         Message::WitnessTicket { token: Some(token), value: value(n), op: TicketOp::Spend(ticket) },
+        Message::Witnessed { token },
         Message::Dismiss(value(n)),
         Message::Unwanted(list.iter().map(|n| value(*n)).collect()),
         Message::AskContents(value(n)),

@@ -26,7 +26,7 @@ use crate::{
 
 const MAGIC: [u8; 8] = *b"moorings";
 /// Covers all that nodes say to each other, on links too.
-const VERSION: u16 = 11;
+const VERSION: u16 = 12;
 const TIME_LIMIT: Duration = Duration::from_secs(3);
 const COMPLAINT_GAP: Duration = Duration::from_secs(10);
 

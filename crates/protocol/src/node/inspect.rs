@@ -190,6 +190,7 @@ impl Node {
             self.stranded_tickets.iter().map(StrandedTickets::len).sum(),
             self.asks.len(),
             self.mirrorings.len(),
+            self.withheld.len(),
             self.probations.len(),
             self.timers.len(),
         ];

@@ -16,7 +16,7 @@
 //!
 //! An inventory is mirrored in the same way, to the backups alone.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, mem::take};
 
 use super::{
     Node,
@@ -34,8 +34,6 @@ pub(super) struct Mirroring {
     subject: Subject,
     backups: Vec<NodeId>,
     witnesses: BTreeSet<NodeId>,
-    /// The witnesses have yet to be told that the ticket has ended.
-    is_withheld: bool,
     /// The view has yet to record the end of the ticket.
     awaits_view: bool,
     reply: Option<Reply>,
@@ -111,7 +109,6 @@ impl Node {
             subject: Subject::Inventory,
             backups: self.backups_of(group),
             witnesses: BTreeSet::new(),
-            is_withheld: false,
             awaits_view: false,
             reply: None,
         };
@@ -136,9 +133,9 @@ impl Node {
             self.appoint_ticket_witness(value, maker);
         }
         let witnesses = self.witnesses_to_confirm(value, is_container, op);
-        let (mut awaits_view, mut is_withheld) = (false, false);
+        let mut awaits_view = false;
         if let TicketOp::Spend(id) = op {
-            is_withheld = !witnesses.is_empty();
+            self.withheld.extend((!witnesses.is_empty()).then_some(token));
             awaits_view = self.must_record_end(value, id);
             self.awaits_view |= awaits_view;
             if is_container {
@@ -149,20 +146,19 @@ impl Node {
             self.ask_witnesses(&witnesses, token, value, op);
         }
         let (subject, backups) = (Subject::Ticket { value, op }, self.backups_of(group));
-        let mirroring =
-            Mirroring { group, subject, backups, witnesses, is_withheld, awaits_view, reply };
+        let mirroring = Mirroring { group, subject, backups, witnesses, awaits_view, reply };
         self.await_confirmation(token, mirroring);
     }
 
     /// Has a witness forget a ticket. The view keeps any record of its end until the witness confirms.
     pub(super) fn mirror_correction(&mut self, witness: NodeId, value: ValueId, id: TicketId) {
         let token = self.new_token();
+        self.withheld.insert(token);
         let mirroring = Mirroring {
             group: value.group(),
             subject: Subject::Correction { value, id },
             backups: Vec::new(),
             witnesses: BTreeSet::from([witness]),
-            is_withheld: true,
             awaits_view: false,
             reply: None,
         };
@@ -184,17 +180,20 @@ impl Node {
         }
     }
 
-    /// A node that is both a backup and a witness confirms twice, and as a backup first.
     pub(super) fn on_mirrored(&mut self, from: NodeId, token: u64) {
         let Some(mirroring) = self.mirrorings.get_mut(&token) else { return };
-        match mirroring.backups.iter().position(|backup| *backup == from) {
-            Some(index) => {
-                mirroring.backups.remove(index);
-                self.probations.remove(&mirroring.group);
-            }
-            None => _ = mirroring.witnesses.remove(&from),
+        if let Some(index) = mirroring.backups.iter().position(|backup| *backup == from) {
+            mirroring.backups.remove(index);
+            self.probations.remove(&mirroring.group);
+            self.advance_mirroring(token);
+            self.release_withheld_ends();
         }
-        self.advance_mirroring(token);
+    }
+
+    pub(super) fn on_witnessed(&mut self, from: NodeId, token: u64) {
+        if self.mirrorings.get_mut(&token).is_some_and(|m| m.witnesses.remove(&from)) {
+            self.advance_mirroring(token);
+        }
     }
 
     /// These groups have new keepers. An inventory will tell the backups everything, and each asker
@@ -231,6 +230,7 @@ impl Node {
             self.await_replacement_witnesses(token);
             self.advance_mirroring(token);
         }
+        self.release_withheld_ends();
     }
 
     /// Whether all who could outlive this node know that the ticket has ended, if it has. Any
@@ -324,27 +324,36 @@ impl Node {
         }
     }
 
-    /// Tells the witnesses of each end in this group that no keeper can undo any more.
-    fn release_withheld_ends(&mut self, group: GroupId) {
-        let in_group = || self.mirrorings.iter().filter(|(_, m)| m.group == group);
-        let can_be_undone =
-            |id| in_group().any(|(_, m)| !m.is_backed_up() && m.subject.may_erase(|own| own == id));
-        let withheld = in_group().filter(|(_, m)| m.is_withheld && m.is_backed_up());
-        let ends = withheld.filter_map(|(token, m)| Some((*token, m.subject.erased()?)));
-        for (token, (value, id)) in
-            ends.filter(|(_, (_, id))| !can_be_undone(*id)).collect::<Vec<_>>()
-        {
+    /// Tells the witnesses of each end that no keeper can undo any more.
+    fn release_withheld_ends(&mut self) {
+        if self.withheld.is_empty() {
+            return;
+        }
+        let unsure = self.mirrorings.values().filter(|m| !m.is_backed_up());
+        let unsure = unsure.filter(|m| m.subject.may_erase(|_| true));
+        // An inventory has no one ticket, and stands for all those of its group.
+        let unsure: BTreeSet<_> = unsure.map(|m| (m.group, m.subject.erased())).collect();
+        for token in take(&mut self.withheld) {
+            let Some(mirroring) = self.mirrorings.get(&token) else { continue };
+            let Some(end @ (value, id)) = mirroring.subject.erased() else { continue };
+            if [None, Some(end)].iter().any(|end| unsure.contains(&(mirroring.group, *end))) {
+                self.withheld.insert(token);
+                continue;
+            }
             // A correction is void if the ticket's making has been repeated meanwhile.
             let is_made = self.has_open_ticket(value, id);
             let op = if is_made { TicketOp::Prepare(id) } else { TicketOp::Spend(id) };
-            self.mirrorings.entry(token).and_modify(|mirroring| mirroring.is_withheld = false);
-            self.ask_witnesses(&self.mirrorings[&token].witnesses.clone(), token, value, op);
+            self.ask_witnesses(&mirroring.witnesses.clone(), token, value, op);
         }
     }
 
     fn await_confirmation(&mut self, token: u64, mirroring: Mirroring) {
+        let is_for_witnesses_alone = mirroring.is_backed_up() && self.withheld.contains(&token);
         self.mirrorings.insert(token, mirroring);
         self.advance_mirroring(token);
+        if is_for_witnesses_alone {
+            self.release_withheld_ends();
+        }
     }
 
     /// A free waits only until the mirroring is backed up. The reply waits for the witnesses too.
@@ -353,12 +362,8 @@ impl Node {
         if !mirroring.is_backed_up() {
             return;
         }
-        let (is_confirmed, delayed_frees) =
-            (mirroring.witnesses.is_empty(), self.delayed_frees(mirroring));
-        if mirroring.subject.may_erase(|_| true) {
-            self.release_withheld_ends(mirroring.group);
-        }
-        for container in delayed_frees {
+        let is_confirmed = mirroring.witnesses.is_empty();
+        for container in self.delayed_frees(mirroring) {
             self.resume_free_if_backed_up(container);
         }
         if is_confirmed

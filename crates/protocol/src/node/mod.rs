@@ -78,6 +78,8 @@ pub struct Node {
     returned_containers: BTreeSet<ValueId>,
     asks: BTreeMap<u64, tickets::Ask>,
     mirrorings: BTreeMap<u64, mirror::Mirroring>,
+    /// The mirrorings whose witnesses have yet to be told that a ticket has ended.
+    withheld: BTreeSet<u64>,
     timers: BTreeSet<(Time, Timer)>,
     next_offer: Option<Time>,
 
@@ -159,6 +161,7 @@ impl Node {
             returned_containers: BTreeSet::new(),
             asks: BTreeMap::new(),
             mirrorings: BTreeMap::new(),
+            withheld: BTreeSet::new(),
             timers: BTreeSet::new(),
             next_offer: None,
             next_worker: (random >> 44) as u32,
@@ -328,6 +331,7 @@ impl Node {
             Message::WitnessTicket { token, value, op } => {
                 self.on_witness_ticket(from, token, value, op);
             }
+            Message::Witnessed { token } => self.on_witnessed(from, token),
             Message::Dismiss(value) => self.on_dismiss(from, value),
             Message::Ask { token, handle, op, is_repeat } => {
                 self.on_ask(from, view, token, handle, op, is_repeat)

@@ -235,6 +235,20 @@ fn a_ticket_whose_end_the_backup_has_not_heard_does_not_bring_back_an_empty_cont
 }
 
 #[test]
+fn nor_does_one_whose_cancel_by_an_operator_reached_only_the_witness() {
+    let (mut k, [o, b, p, _q, a]) = cluster();
+    let (outer, inner) = nest(&mut k, o, p);
+    let ticket = leave_in_ticket(&mut k, o, outer);
+    let witness = k.node(o.node).witnesses_of(outer.value).next().unwrap();
+    k.cancel_on(witness, ticket.id);
+    [o, b].into_iter().for_each(|keeper| k.expel(keeper));
+    catch_up(&mut k);
+    bring_back(&mut k, b);
+    assert_eq!(k.call(a, Op::Load(ticket)), Ok(Outcome::Nothing));
+    assert_whole(&mut k, a, &[outer, inner]);
+}
+
+#[test]
 fn a_ticket_outlasts_its_witness_too_and_so_do_the_contents_if_a_keeper_is_back_in_time() {
     for is_in_time in [true, false] {
         let mut k = Cluster::lean(6, &[[1, 2], [4, 5]], Settings::default());

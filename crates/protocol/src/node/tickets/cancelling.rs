@@ -31,10 +31,11 @@ impl Node {
     pub fn cancel_here(&mut self, id: TicketId) -> bool {
         let values = self.values_in_open_ticket(id);
         values.iter().for_each(|value| self.end_open_ticket(*value, id));
-        let was_witnessed = self.forget_witnessed_ticket(id);
+        // A witness must be the last to forget it, so that is left to the owner.
+        let is_witnessed = self.witnesses_ticket(id);
         let was_stranded = self.cancel_stranded_ticket(id);
         let was_held = self.drop_tickets_where(|_, ticket| ticket == id);
         self.settle();
-        !values.is_empty() || was_witnessed || was_stranded || was_held
+        !values.is_empty() || is_witnessed || was_stranded || was_held
     }
 }

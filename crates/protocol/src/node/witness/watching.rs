@@ -73,7 +73,7 @@ impl Node {
             }
         }
         if let Some(token) = token {
-            self.tell(from, Message::Mirrored { token });
+            self.tell(from, Message::Witnessed { token });
         }
     }
 
@@ -96,13 +96,8 @@ impl Node {
         }
     }
 
-    /// Returns whether this node knew the ticket, for any container.
-    pub(in crate::node) fn forget_witnessed_ticket(&mut self, id: TicketId) -> bool {
-        let mut was_known = false;
-        for witnessed in self.witnessed.values_mut() {
-            was_known |= witnessed.tickets.remove(&id).is_some();
-        }
-        was_known
+    pub(in crate::node) fn witnesses_ticket(&self, id: TicketId) -> bool {
+        self.witnessed.values().any(|witnessed| witnessed.tickets.contains_key(&id))
     }
 
     /// Makes this witness known to the present owner, which will say when the container is freed.

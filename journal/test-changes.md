@@ -460,3 +460,18 @@ The record was judged again, not run again. With that cut removed, the cancel is
 
 [That can no longer happen](settling.md#the-same-mistake-with-witnesses). They expected the contents to be freed and the ticket to have expired. With the same faults, they now expect the contents to stay, and the container to come back whole.
 The second reader found both as strict: each demands one exact outcome, and ends with everything freed.
+
+## A proxy that counted strangers (`crates/transport/tests/sockets/proxy.rs`)
+
+Once in 1,500 runs on starved cores, `a_value_that_came_ahead_travels_once_and_from_the_source_that_sent_it` counted 7 connections where it expects one. Other suites were running on that machine.
+A proxy took any free port of 127.0.0.1, and that can be the port of a node that another test has killed, whose peers go on dialing it.
+
+To stage that, we killed 37 of 40 nodes, and left three dialing them. Of 50,000 requests for any port, 242 got one of theirs. With 96 copies on one core, the test then counted 10 to 13 connections in 7 runs of 1,500.
+With no such nodes it did so in none of 3,000, at 16 copies on two cores. Proxies now listen on 127.255.0.1, and beside the same nodes none of 1,500 did. No assertion or limit changed.
+
+Two tests still fail on cores that are starved so badly, and are left as they are:
+
+- That test failed once in those 1,500 because the second source was asked. A pull is meant to do that after 20 ms of silence, and the test assumes that the first is quicker.
+- `a_source_that_falls_silent_at_any_point_is_passed_over` overruns its one second, as [above](#a-source-that-falls-silent-cratestransporttestssocketspullsrs).
+
+**Read by someone who did not write it.** Only the address changed. Accepted.

@@ -13,6 +13,10 @@ use std::{
 
 use moorings_transport::Peer;
 
+/// Tests count a proxy's connections. On 127.0.0.1 it could be given the port of a host that another
+/// test has just stopped, and whose peers still dial it.
+const ADDRESS: &str = "127.255.0.1";
+
 /// Places count one direction's bytes over all connections, so each fault strikes once.
 #[derive(Default)]
 pub struct Lane {
@@ -37,7 +41,7 @@ pub struct Proxy {
 
 impl Proxy {
     pub fn new(target: Peer, requests: Lane, replies: Lane) -> Self {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let listener = TcpListener::bind((ADDRESS, 0)).unwrap();
         let peer = Peer { node: target.node, address: listener.local_addr().unwrap().to_string() };
         let (requests, replies) = (Arc::new(requests), Arc::new(replies));
         let connections = Arc::new(AtomicUsize::new(0));

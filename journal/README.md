@@ -53,6 +53,7 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [The audit](audit.md): every promise, what checks it, what that found, a trial as a new user, and what is still unchecked.
 - [Garbage](garbage.md): attacking real nodes while honest workers carry on.
 - [Changes to tests](test-changes.md): whether each is as strict as before.
+- [The order of the tests](test-schedule.md): what `make test` runs side by side, and what it keeps apart.
 - [Bugs](bugs.md): each one, with the run that showed it.
 - [Measuring](measuring.md): making a load that does not flatter.
 - [The baseline](baseline.md): the figures of the first build that worked.

@@ -1,15 +1,16 @@
 # The audit
 
-Seven auditors, one after the other, wrote none of Moorings. They worked from the requirements, the documents, the tests, `moorings check` and what it recorded,
+Eight auditors, one after the other, wrote none of Moorings. They worked from the requirements, the documents, the tests, `moorings check` and what it recorded,
 and only the sixth read any of the code: one fix. The method was to list each promise, find what checks it, and probe the rest with real processes and,
 unless we say otherwise, the real limits of 30 s and 15 s.
 
 | run | commit | verdict |
 | --- | --- | --- |
-| [12 minutes near the full load on 60 separate machines](#sixty-machines), with a three-member etcd | `afe53c6`, which has the last fix | Clean. |
+| [12 minutes near the full load on 60 separate machines](#sixty-machines), with a three-member etcd | `afe53c6` | Clean. |
 | [Three series of faults at once](#three-series-of-faults-at-once), with the seed that had been red | `afe53c6` | Clean. |
-| The same with a harsher mix, in which up to five hosts of nine are lost in about a minute | `afe53c6` | **[Broken in two runs of eight](#verdicts-of-broken-that-stand)**, both within the documented limits: two loads timed out, and a spent ticket held its value again. |
-| [30 minutes near the full load](#the-30-minutes), on one machine | `d6a9e72` | Clean. **Only 5 minutes were repeated**, also clean, after the last fixes, which concern tickets after three losses. |
+| The same with a harsher mix, in which up to five hosts of nine are lost in about a minute | `46b13f8` | Clean in 16 runs of 16. [Two of eight were broken](#verdicts-of-broken) on `afe53c6`, and two on `5160669`: each time one by the system's fault, and one by the judge's. |
+| [One keeper after another is cut off](#one-keeper-after-another), in random stories | `46b13f8` | No ticket came back or was lost. A container's contents can be, as documented. |
+| [30 minutes near the full load](#the-30-minutes), on one machine | `d6a9e72` | Clean. **Only 5 minutes were repeated**, also clean, on `afe53c6`. Like the first two rows, that was before [groups were settled](settling.md). |
 
 None of these saw a wrong byte. Every round of checking has found a bug that the one before had missed, and [some things remain unchecked](#what-remains-unchecked).
 
@@ -41,6 +42,7 @@ tests in `tests/test_audit*.py`, none of which is expected to fail. Other names 
 | **3. Nothing is freed while it is held or in flight** | The check: relays, nests and tickets under `delay`, `partial` and `one-way`. `test_processes`: unread for 45 s. |
 | Messages come once and in order; `flush` means arrived | The check numbers them all. Probe: flushed, and read after their sender's host is expelled. |
 | Each kind of ticket, `cancel` and `ttl` | The check and `test_tickets`. Probes: after the maker's host has died; ended on the last host; after both keepers are replaced. |
+| After any number of losses, an ended ticket stays ended, and an unspent one is back once the hosts are | The check, in every listing. Probes: three and four keepers in turn; a container's witness too. [Stories](#one-keeper-after-another). |
 | A ticket that `moorings cancel` has ended stays ended; an entry never comes after its free | The protocol's tests. Stories of cancels during failovers. |
 | A ticket waits only for the hosts that it depends on | The check. Probe: every other host silent in turn. |
 | A load that timed out can be tried again | The check retries its loads. Probe: with either keeper silent. The client's tests: a load that goes through too late. |
@@ -100,8 +102,10 @@ tests in `tests/test_audit*.py`, none of which is expected to fail. Other names 
 | three series, a probe | With no timeout, `cancel` and an addressed `dumps` never gave up on a silent host, and a load could overrun. | `dc18a79` |
 | three series | After three losses, an ended ticket said `ValueLost`, and not `HandleExpired`, although a keeper was back. | `4897b42` |
 | reading that fix | **Lost data** after three losses: [a new backup that lacked the bytes returned first](losing-both-keepers.md#keepers-that-never-heard-of-it). | `2a98439`, `afe53c6` |
+| three series | After three losses, a spent ticket held its value again. | `f5f2dfb` |
+| three series | **Lost data** after three hosts were cut off: the unspent ticket of a container raised `HandleExpired`, although a member had the bytes. | `46b13f8` |
 | random stories | `moorings ls` omits the open ticket of a lost container, which still holds the contents. | it now lists it, as lost |
-| the check | Nothing: the judge was wrong about 69 late frees and an early expiry on separate machines, about contents that waited for a backup which their put had gone round, about a load whose node died, and about a slow listing. | `1330123`, `b7bdb08`, `c622749`, `acd5be4`, `8cd81be`, [all reviewed](test-changes.md) |
+| the check | Nothing: the judge was wrong about 69 late frees and an early expiry on separate machines, about contents that waited for a backup which their put had gone round, about a load whose node died, about a slow listing, about new keepers that were cut off from each other, and about a carried value's ticket. | `1330123`, `b7bdb08`, `c622749`, `acd5be4`, `8cd81be`, [all reviewed](test-changes.md) |
 
 ## The runs
 
@@ -232,21 +236,63 @@ The first red run's options had not been kept, so we found them again from its c
 | the same, harsher | 91 to 94 | **92 and 93 broken**: [ended tickets said `ValueLost`](losing-both-keepers.md#keepers-that-never-heard-of-it) for up to 96 s after a keeper's return. |
 | `afe53c6`, with that mended | 51, 52 | Clean. |
 | the same, harsher | 91 to 98 | **91 and 93 broken**, as below. |
+| `5160669`, which settles groups, harsher | 91 to 98 | **92 and 95 broken**, as below. |
+| `46b13f8`, with 95's cause mended, harsher | 91 to 98, 101 to 108 | Clean. |
 
-All from `b552ade` on ran on machines of 8 cores, beside other probes. Seed 52 was kept to six of them, as when it was red. [The verdicts](../bench/results/machines/afe53c6-probes.txt) are kept.
+The harsher mix's options are `--hosts 9 --workers 27 --seconds 330 --faults restart,isolate-long,isolate-long,partial,crash,leave`. A seed fixes the faults and not the load, so a clean run does not show that its bug is gone: 93 also passed once with no fix.
+The last two rows shared a busy machine of 32 cores, and [their verdicts](../bench/results/one-machine/46b13f8-probes.txt) are kept. Those from `b552ade` to `afe53c6` ran on machines of 8 cores, beside other probes. Seed 52 was kept to six of them, as when it was red. [The verdicts](../bench/results/machines/afe53c6-probes.txt) are kept.
 
 The first two fixes were also attacked with 904 random stories on 4 to 7 nodes, 192 of them on `afe53c6`. One or two hosts are frozen as another is lost, and most wake at about the moment when they would be passed over,
 while puts go on and tickets end. Then a host is killed or drained, or two are expelled and return, or one returns before the other is expelled. Every value and live ticket that the promises cover had to be right, and the store had to empty.
 None failed. An earlier version had forgotten to cancel the tickets of lost containers, and so found that `moorings ls` omits them. Before the second fix, six of the eight stories in which one keeper returns first, and stays, did.
 
-#### Verdicts of broken, that stand
+#### Verdicts of broken
 
-We changed neither the system nor the judge for these.
-
-- **Seed 91: two loads of ended tickets timed out**, and raised `HandleExpired` at the next try. Each value had failed over, and the record shows that its two new keepers were cut off from each other throughout the wait.
-  [A ticket may wait for that](../docs/limits.md#waiting). The judge looks for silence only from the caller's host and the first owner's, so it found no cause.
+- **Seed 91: two loads of ended tickets timed out** while their values' two new keepers were cut off from each other. [A ticket may wait for that](../docs/limits.md#waiting), and [the judge was mended](test-changes.md#two-new-keepers-that-were-cut-off-from-each-other).
 - **Seed 93: a value that had been freed was listed again.** Its owner was cut off and expelled, and its ticket was then spent. The other keeper and a third host were killed just before the owner returned with that ticket.
-  The value then stayed until its new keepers were cut off too, 19 s later. This is [a known miss of promise 5](../docs/promises.md#5-memory-comes-back-within-15-s-of-the-last-drop-or-expulsion) after three losses, here seen on real nodes.
+  [Settling](settling.md) mends that, and the judge [now sees it at once](test-changes.md#an-ended-ticket-that-holds-its-value-again).
+- **Seed 92: a cancel timed out** while the backup of a copy that the judge did not know was cut off. [The judge was mended](test-changes.md#the-ticket-of-a-carried-value).
+- **Seed 95: the first load of a pickled container raised `HandleExpired`.** Its two keepers and a third host were cut off within 20 s, and one keeper was back before the other was expelled. We infer that the third was its witness.
+  That was a documented limit, but the error was false and a member had the bytes, so we did not excuse it. Such a ticket now comes back.
+
+### One keeper after another
+
+The check seldom hits three keepers of one group, so these stories aim at them. On 5 to 8 real nodes, the present keepers of one group are frozen and expelled, singly or together, and come back in any order, for 4 to 10 steps.
+Between the steps tickets are made, loaded and cancelled. Some stories have nests, tickets for two values, drains or deaths. In three of four an operator expels, and otherwise expulsion takes 3 s.
+From the third row on, four threads also end tickets *during* the faults, some tickets have a `ttl`, and etcd may be frozen just after a failover.
+
+An ended ticket must never be listed again. If no host died, every other must load, and ended ones must raise `HandleExpired`. The store must empty.
+
+| commit | backups | stories | result |
+| --- | --- | --- | --- |
+| `6c28f01` | on | 26 | **11 revived a ticket**, and in one an ended ticket said `ValueLost`. |
+| `f5f2dfb`, which settles groups | on | 56 | Clean. Four more here and four above were void, since two runs shared a folder of logs. |
+| `5160669` | on | 96 | Clean, but containers were excused. |
+| the same | off | 40 | **In 10, ended tickets said `ValueLost`** after every host was back. |
+| `7ff14d1`, with no excuse for a container's own ticket | on | 60 | **4 broken**: a container's ticket was lost, or gave the wrong error. |
+| the same | off | 40 | **One said `ValueLost`** in that way. We did not find why, and nine replays on the next commit passed. |
+| `46b13f8` | on | 120 | Clean. Of 61 with nests and no death, 4 lost some contents, which [is not promised](../docs/protocol.md#what-is-not-promised). |
+| the same | off | 128 | Clean. |
+| `4acb36b`, after more changes to the protocol | on, and off | 100, and 50 | Clean. |
+
+`tests/test_audit_successive.py` has short ones. Those of three and four keepers failed in 4 cases of 4 on `6c28f01`, and that of a witness in 3 runs of 4 on `7ff14d1`.
+
+**What it costs.** While a value was lost, cancelling its old tickets took a view each: 13 ms at first, or 0.7 ms each from 32 threads. etcd keeps every view whole, so it grew to 580 MB of its 2 GB over 16,384 of them
+from one thread. Other tickets waited at most 0.25 s. After an ordinary failover the slowest load took 15 ms. With etcd frozen at once, such loads timed out, and then worked. With it frozen 4 s later, they did not wait.
+
+#### Other things that no run had recorded
+
+Each is the check with its plan or its load changed, for 300 or 330 s.
+
+| what | commit | runs | verdict |
+| --- | --- | --- | --- |
+| Mostly open tickets, and three hosts are lost just before one or two others return | `6c28f01` | 1 | **Broken**: a ticket came back, and kept a nest for over three minutes. |
+| the same, and with other seeds | `5160669`, `46b13f8` | 5 | Clean. |
+| Mostly open tickets, and up to four hosts of nine cut off in turn | `6c28f01` | 1 | Clean, so it is a poor probe for that bug. |
+| The registry is lost for up to 22 s, just after each failover | `5160669` | 2 | Clean. No wait needed an excuse for the registry, and the judge has none. |
+| Messages with bodies of 30 to 600 kB, each verified, once with three series | `6c28f01`, `5160669` | 2 | Clean, with 11,352 such bodies. |
+| Stores of 48 MB at three times the puts, with three series | `5160669` | 1 | Clean, with six `StoreFull`. |
+| Drains among three series | `7ff14d1` | 2 | Clean. A first try stopped by the probe's own mistake. |
 
 ### Small clusters, at random
 
@@ -301,9 +347,10 @@ One was left: `numpy.asarray(handle)`, with `fetch` forgotten, gives an array of
 
 - **On separate machines:** a small MTU, lost packets, and values over 100 MB under faults. The run on 60 had no destroyed machine, clock jump or flipped bit.
 - **Values over 1 GB under load and faults** were not repeated on the last commit. The suite and the check stop at 32 MB under load.
-- **Three or more host faults that overlap.** Real nodes have had about four hours of them, nearly all at a small load, and [not all runs are clean](#verdicts-of-broken-that-stand). Nearly every
+- **Three or more host faults that overlap.** Real nodes have had about seven hours of them, nearly all at a small load, and [many runs were not clean](#verdicts-of-broken). Nearly every
   campaign found a new way to fail among nests, open tickets and two or more losses, so there may well be more.
-- **The last fix for lost data** has its own tests. No probe from outside was aimed at it.
+- **A ticket that saved a carried value again** holds an id that the record lacks, so the judge would not see it come back.
+- **A revival after the view has 16,384 records**, which is not promised against, was not staged.
 - **C and Fortran** when both of a value's hosts are lost, and their open tickets under faults.
 - **The judge is lenient in known places.** Any silent host excuses the wait of a container's open ticket, and the late free of a value that was relayed, in the crowd, never listed, or on a host that had had a fault.
   [The promises](../docs/promises.md#what-the-check-cant-see) say what else it can't see.

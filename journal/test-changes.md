@@ -442,7 +442,7 @@ the keepers, and the caller with anyone. Ten other records of three series keep 
 
 ## An ended ticket that holds its value again
 
-The judge had no excuse for three losses, but saw such a ticket only once its value was late, and any silent host puts that deadline off. With seed 93 a value was back for 36 s, and late for 3.8.
+The judge had no excuse for three losses, but saw such a ticket only once its value was late, and any silent host puts that deadline off. With seed 93 a value was back for at least 18 s, and late for 3.8.
 The record now has the values that each listing shows under an open ticket. Once a load or a cancel has returned, no later listing may show one, whatever the faults. Only a host that is away, or has just returned, is not believed. This is only stricter.
 
 ## The ticket of a carried value

@@ -67,7 +67,7 @@ pub(crate) struct TicketFacts {
     may_have_expired: bool,
     /// It is open, and a load or a cancel of it has returned.
     ended: bool,
-    /// If it is open and has no container: how many keepers had the bytes when it was made.
+    /// If it is open: how many keepers had the bytes when it was made.
     lives: usize,
     swept: bool,
     /// A host has returned since it was swept, and one of its values had lost both keepers.

@@ -3,7 +3,7 @@
 //!
 //! Which tickets hold a value is read from its owner's listing, as `moorings why` would show it.
 
-use moorings_protocol::{GroupId, NodeId, Ticket, TicketId, TicketKind, ValueId, WorkerId};
+use moorings_protocol::{NodeId, Ticket, TicketId, TicketKind, ValueId, WorkerId};
 
 use super::{TicketFacts, ensure};
 use crate::{Cluster, Violation};
@@ -19,8 +19,8 @@ impl Cluster {
             };
             keepers.filter(keeps).count().clamp(1, 1 + usize::from(view.backups))
         });
-        let is_plain = ticket.kind == TicketKind::Open && ticket.handles.iter().all(|h| !h.nested);
-        let lives = copies.min().filter(|_| is_plain && self.is_member(maker.node)).unwrap_or(0);
+        let is_open = ticket.kind == TicketKind::Open;
+        let lives = copies.min().filter(|_| is_open && self.is_member(maker.node)).unwrap_or(0);
         self.oracle.edit(|oracle| {
             let facts = oracle.ticket(ticket.id);
             (facts.is_made, facts.lives) = (true, lives);
@@ -78,17 +78,10 @@ impl Cluster {
         }
         self.view().groups.iter().try_for_each(|(id, group)| {
             let is_tidy = group.owner() == group.creator && group.spent.is_empty();
-            ensure(is_tidy || self.may_have_had_half_a_nest(*id), || {
+            ensure(is_tidy, || {
                 format!("all are back, and the view keeps {id:?} for ever: {group:?}")
             })
         })
-    }
-
-    /// After three upsets, the last keeper to know the tickets may have had only part of one's nest.
-    fn may_have_had_half_a_nest(&self, group: GroupId) -> bool {
-        let open = self.oracle.tickets.values().filter(|t| t.ticket.kind == TicketKind::Open);
-        let mut handles = open.flat_map(|facts| &facts.ticket.handles);
-        self.has_lost_more_than_keepers() && handles.any(|h| h.nested && h.value.group() == group)
     }
 
     /// As the value's present owner has it, once that knows that it is the owner.

@@ -39,7 +39,7 @@ pub struct TicketState {
     pub spent: bool,
     /// Its maker was never given it, because the call failed.
     pub refused: bool,
-    /// For each of its values, once it has been made. Only if it is open and has no container.
+    /// For each of its values, once it has been made. Only if it is open.
     pub support: Vec<Support>,
 }
 

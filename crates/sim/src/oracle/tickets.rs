@@ -43,7 +43,7 @@ impl Oracle {
     /// The making of a ticket has returned to a worker whose node has this view.
     pub(super) fn note_made(&mut self, cluster: &Cluster, view: &View, index: usize) {
         let ticket = &self.tickets[index].ticket;
-        if ticket.kind != TicketKind::Open || ticket.handles.iter().any(|handle| handle.nested) {
+        if ticket.kind != TicketKind::Open {
             return;
         }
         let support = ticket.handles.iter().map(|handle| {
@@ -107,19 +107,13 @@ impl Oracle {
     }
 
     /// Whether the group's owner may never learn which tickets it had. A keeper has died, or was
-    /// expelled before it heard that it had joined, or after three upsets had only part of a nest.
+    /// expelled before it heard that it had joined.
     pub(super) fn may_stay_in_doubt(&self, group: GroupId) -> bool {
         let is_unaccounted_for = |(id, node): &(GroupId, NodeId)| {
             *id == group && self.is_lost(*node) && !self.history.ended.contains(node)
         };
-        let open = self.tickets.iter().filter(|state| state.ticket.kind == TicketKind::Open);
-        let mut handles = open.flat_map(|state| &state.ticket.handles);
         self.history.past_recall.contains(&group)
             || self.history.keepers.iter().any(is_unaccounted_for)
-            || handles.any(|handle| {
-                let is_container_here = handle.nested && handle.value.group() == group;
-                is_container_here && self.values[&handle.value].lost_thrice
-            })
     }
 
     /// Whether the ticket must work once every host is back, however many have been away.

@@ -352,7 +352,8 @@ impl Oracle {
                 continue;
             }
             let owner = cluster.node(cluster.registry.machine_of(keepers[0]));
-            let listing = owner.filter(|owner| owner.view().group_of(*id) == view.group_of(*id));
+            let keepers_since = |view: &View| view.group_of(*id).map(|group| group.keepers_since);
+            let listing = owner.filter(|owner| keepers_since(owner.view()) == keepers_since(view));
             let listing = listing.and_then(|owner| owner.listing(*id));
             let is_saved = value.relied_on != 0 || value.was_lost;
             if let Some(listing) = listing.filter(|l| l.size.is_some() && !l.under_replicated)

@@ -70,7 +70,8 @@ pub(crate) struct TicketFacts {
     /// If it is open: how many keepers had the bytes when it was made.
     lives: usize,
     swept: bool,
-    /// A host has returned since it was swept, and one of its values had lost both keepers.
+    /// It needs another sweep. A host has returned since the last, and one of its values had lost
+    /// both keepers. Or the operator's command is still asking.
     may_be_back: bool,
     /// Those that have begun to load it, and to cancel it.
     loaders: Vec<WorkerId>,
@@ -260,6 +261,7 @@ impl Cluster {
     /// Call it just before the node is expelled.
     pub(crate) fn note_loss(&mut self, lost: NodeId) {
         self.oracle.edit(|oracle| oracle.hosts_away += 1);
+        self.note_unfinished_sweeps(lost);
         for (&value, facts) in &self.oracle.clone().values {
             let Some(group) = self.view().group_of(value) else { continue };
             let is_whole = self.view().backups && facts.health == Health::Saved;

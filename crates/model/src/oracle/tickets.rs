@@ -37,6 +37,17 @@ impl Cluster {
         }
     }
 
+    /// An operator asks again until every node has confirmed the end. A container's witness hears
+    /// last, so it may still have the ticket if this node is lost before that.
+    pub(super) fn note_unfinished_sweeps(&mut self, lost: NodeId) {
+        for (&id, facts) in &self.oracle.clone().tickets {
+            let is_witnessed = facts.ticket.handles.iter().any(|handle| handle.nested);
+            if facts.swept && is_witnessed && !self.node(lost).has_confirmed_end_of(id) {
+                self.oracle.edit(|oracle| oracle.ticket(id).may_be_back = true);
+            }
+        }
+    }
+
     /// Whether the ticket must work once enough hosts are back, however many have been away.
     pub(super) fn outlasts_losses(&self, facts: &TicketFacts) -> bool {
         facts.lives > 0 && !self.relying_on(facts).is_empty()

@@ -73,8 +73,8 @@ since it could later revive the ticket.
 
 ## How it is checked
 
-Both oracles used to excuse all the contents and open tickets of a lost value. They now do so only
-after a third host has been lost or drained. With a rule left out (`NoWitness`, `NoTicketWitness`,
+Both oracles used to excuse all the contents and open tickets of a lost value. They now excuse the contents only
+after a third host has been lost or drained, and the tickets [only after deaths](#checking-any-number-of-losses). With a rule left out (`NoWitness`, `NoTicketWitness`,
 `NoTicketsBack`, `EndNotRecorded`), the model check reports the loss or the leak. The scripts are the modules
 `witnesses` and `gaps` in `crates/protocol/tests/traps/`.
 
@@ -116,5 +116,41 @@ The view had named a third host beside it, which was lost too. The gap waited fo
 Closing a gap too soon would lose live tickets, which is worse than the error. So one test has the middle keepers make a ticket, and fails if the lineage is simply cleared.
 
 A second reader of this change found **an older bug that lost data**. A new backup has the inventory before it has the bytes, and brought back only the tickets of the values that it had. If it returned first, it closed the gap.
-The keeper with the bytes was then not believed, and discarded the only copy. That takes three losses, where both oracles stop looking. The first fix kept such a backup from closing the gap. The next reader showed that this missed a backup with a container
+The keeper with the bytes was then not believed, and discarded the only copy. That takes three losses, where both oracles then stopped looking. The first fix kept such a backup from closing the gap. The next reader showed that this missed a backup with a container
 and not its contents, and left gaps open for good. Now it brings back those tickets too, and only half a nest keeps the gap open. Each reading of this code has found a case with one loss more, and we expect that others remain.
+
+## Checking any number of losses
+
+Those bugs were found by reading because both oracles excused every open ticket after a third loss. They now demand three things of any history, written from the promises and not from [the rules](settling.md):
+
+| demand | how it is judged | excused only if |
+| --- | --- | --- |
+| An ended ticket stays ended. | Once a load or a cancel has returned, no owner lists the ticket. | An operator cancelled it while no member had it. |
+| A live ticket keeps its value. | Its last copy never goes, and no load calls it expired. Once all are back it is listed, loads and fetches. | As many hosts have died with the bytes as there were keepers with them, when it was made or last repaired. Or its group was given up. |
+| Doubt ends. | Once all are back, an ended ticket is not called lost, and the view and every table empty. | A keeper died or never heard that it had joined, or the group had over 16 sets of keepers without settling. |
+
+A container's own ticket and bytes count, and its contents do not. A load or a making may also no longer raise `ValueLost` if it began when a member had what it needs, and no host was lost meanwhile.
+
+`--losses` adds a plot that sends three to six of one group's keepers away, each for a time of its own, just after a view or a return, with tickets made and ended in between. Some seeds add drains, deaths, full stores or no backups.
+The model's `keepers_lost_in_turn` takes random walks with up to six losses. We tried no exhaustive search of three, since two losses and one return already reach 16 million states.
+
+| code | seeds that failed | revived | lost | doubt | walks that failed, of 17,000 |
+| --- | --- | --- | --- | --- | --- |
+| `6c28f01`, before settling | 613 of 3,000 | 210 | 203 | 200 | 1,270 |
+| the first settling | 629 of 8,000 | 0 | 1 | 627 | 124 |
+| `5143a7e`, once containers were judged too | 46 of 3,000 | 0 | 24 | 22 | 31 |
+| `4acb36b`, with all the fixes | 0 of 46,000 | 0 | 0 | 0 | 0 |
+
+One more of the 629 was the oracle's own fault. The lost ticket there (seed 6119) and the third row were bugs that a reader and the audit had found minutes before. These were new, and none lost data:
+
+| what was wrong | the fix |
+| --- | --- |
+| A gap was one number that each offer could lower. An offer that came before a later keeper's was wasted, and the gap stayed open. | A gap is a list of ranges of views, which offers intersect, so their order can't matter. |
+| A group whose first keepers never heard of it waited for them for ever. | A set enters the lineage when it is replaced, so the first can be struck too. |
+| **A wrong guess** in that fix: that a host returns only after the view that expels it. It can do both in one (seed 113724). | Returns are applied last. |
+| Each loss and each return can add a set, and the lineage kept only six. | It has 16, which 1 seed in 30,000 of the harshest mix outgrew. |
+| In a group that never settles, a returned keeper kept a ticket past its time limit, or past an operator's cancel. | Both now end it. |
+| An old keeper brought back the bytes, and a load raised `ValueLost` without waiting for the member that had the ticket. | The load waits for every report. |
+
+We left one case. A host that is expelled before it hears that it has joined can't say so later, since it never learnt its id. The lineage could keep each keeper's token in place of its id, at eight bytes or more each in a view that
+is read every second. It was 4 seeds in 8,000, and its effect is that of two deaths, but without the loss.

@@ -475,3 +475,23 @@ Two tests still fail on cores that are starved so badly, and are left as they ar
 - `a_source_that_falls_silent_at_any_point_is_passed_over` overruns its one second, as [above](#a-source-that-falls-silent-cratestransporttestssocketspullsrs).
 
 **Read by someone who did not write it.** Only the address changed. Accepted.
+
+## The oracles, as they learnt to judge [any number of losses](losing-both-keepers.md#checking-any-number-of-losses)
+
+The new checks and the plot `--losses` failed in these seeds through no fault of the protocol. No seed, timing or workload was changed for them, and all stay in `failed_seeds.txt`.
+
+| seeds | what happened | the change |
+| --- | --- | --- |
+| 3503, 5346, 6100, 7347, 119056 | A gap stayed open: a keeper never heard that it had joined, or the lineage was outgrown. | **Narrower than first written**, and both are now stated limits. The old oracle excused every open gap. |
+| 1064 | A ticket counted as ended when a load of it had only begun. | It must have surely ended. |
+| 117819 | A drain ended on the word of a keeper that had died, and the other died too. | That first death counts. |
+| 47700 | An offered copy was discarded on the word of keepers that had taken it, and had just been replaced. | An older check. Their copies are relied on instead, and must last. |
+| 207576 | Both new keepers died after a repair. The oracle had missed that repair, since the owner had not yet seen the view that settled the group. | An older check. It compares only which keepers the owner knows of, and so notes more repairs. |
+| 7898 | With backups off, a lone host put a value that was already lost into a container, and was lost too. | **An older check, now wider**: a container that never had a witness does not keep contents that were lost before it was put. This is now a stated limit. |
+
+The simulator must now catch `EndNotRecorded` as a revival, where it used to wait for the leak.
+
+The model's operator used to ask each node once. A real one asks until all have confirmed, which matters now that a witness hears last: three checks saw a leak when both keepers were lost in between.
+The model now asks again in that case alone, and must then find everything freed.
+
+These changes have yet to have a second reader.

@@ -51,6 +51,19 @@ In this load a node holds nearly every value at once, in tables several times th
 At full size, in turn and with other work on the machine, the last build (`9ca349a`) did 2.78, 2.47 and 2.09 million
 a second, and the baseline 2.54 and 1.65 between them. With all 32 cores taken, it did 1.4 to 2.1.
 
+## What is left
+
+On the Intel machine the relay does 1.8 to 3.0 million a second from one run to the next, and [so did an earlier commit](exchange-latency.md#was-it-the-machine-or-a-regression). Each node's thread is then 92 to 95% busy, and about a quarter of that
+is still in finding table entries. We tried three settings, with the builds running at the same time on 3 nodes each, on a crowded machine:
+
+| µs of node CPU a handoff | as it is | changed | why it was not kept |
+| --- | --- | --- | --- |
+| huge pages for the heap | 6.91, 4.56, 3.73, 3.07, 3.29 | 7.35, 4.34, 3.53, 2.85, 3.12 | About 5%. A node's heap at full load is 5 MB, and would grow in steps of 2. |
+| larger allocator caches, and slower decay | the same | 8.60, 4.30, 3.73, 3.00, 3.07 | Less, and it would undo what [keeps the memory flat](bookkeeping-memory.md#leaving-glibc). |
+| the whole program optimised as one unit | 5.44, 5.68, 3.12, 3.86, 3.01, 3.38 | 4.91, 4.57, 3.12, 3.68, 3.00, 3.49 | Level in the three quickest rounds, and the build took 3 minutes. |
+
+None would make 2 million sure on that machine. That would take a second thread in each node, and with it locks around the protocol.
+
 ## At full load it matters little
 
 There a node spends about 40 µs for each handoff, and 55% of its time is the kernel's work for its loop, mostly waking and being woken.

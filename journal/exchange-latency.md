@@ -174,6 +174,33 @@ a second within one run on a shared Intel machine. Each cell is the p50 and the 
 Spinning wins while there are cores to spare, and **loses when there are none**. A worker that puts often soon stops spinning there, but each of the benchmark's workers puts too seldom to learn it.
 We left it. Stolen time and the neighbours on this machine moved these figures far more than any row did.
 
+## Was it the machine, or a regression?
+
+`0e3157e` had a p99 of 5.4 ms on a quiet AMD machine, and `afe53c6` had 14 to 17 on an Intel one. So we ran the two in turn on the Intel one, for 60 s each. **It is the machine.**
+
+| | `0e3157e` | `afe53c6` |
+| --- | --- | --- |
+| direct p50, ms | 3.69, 2.93, 3.76 | 3.10, 3.36, 3.45 |
+| p99 | 12.2, 9.0, 15.3 | 10.1, 10.8, 11.6 |
+| loaded floor's p99 | 6.4, 4.6, 7.8 | 5.3, 5.4, 5.9 |
+| native relay, million handoffs/s | 2.11, 2.93, 1.87, 1.76, 1.95 | 2.44, 1.85, 1.93, 2.08, 2.04 |
+
+## The scheduler
+
+If the tail were nodes waiting for a core, giving them priority should shorten it. We had also noticed that Linux schedules each session as a group, and that the benchmark's 60 nodes are one session and its workers another.
+Each row was set from outside on a throwaway build, in two rounds of 20 s on the Intel machine:
+
+| | p50, ms | p99 | loaded floor's p99 | cores busy |
+| --- | --- | --- | --- | --- |
+| **as it is** | 4.4, 3.2 | 15.7, 11.2 | 7.7, 5.0 | 22.8, 20.9 |
+| nodes in the workers' session | 3.9, 3.7 | 13.0, 13.7 | 7.0, 7.7 | 21.6, 21.3 |
+| each node's loop at nice −10 | 4.2, 2.9 | 15.3, 8.7 | 9.3, 4.8 | 22.0, 18.0 |
+| both | 3.7, 4.4 | 15.7, 25.6 | 8.1, 16.0 | 22.3, 23.3 |
+| each node's loop in real time (`SCHED_FIFO`) | 6.4, 6.0 | 33, 40 | 24, 21 | 25.6, 25.2 |
+
+**The guess was wrong, and none is kept.** Real time was much worse: the nodes used a quarter more CPU, we think because one that runs the instant it is woken has less to batch.
+What the p99 does follow is the last column. The same load cost from 18 to 23 cores within ten minutes, with hardly any time stolen, so the virtual cores' own speed seems to wander.
+
 ## Not built
 
 - **Smoothing fan-out.** Each new value of the load goes to 100 workers at once, and we think that those bursts make

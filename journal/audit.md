@@ -327,6 +327,7 @@ The memory came back in time in all 14 cases with large values. One failed at fi
 On `a10a458`, an ordinary user with an empty home, no caches and Debian's Python followed the README on 8 cores. `make demo` took 68 s and
 `pip install .` 80 s, and the first example and [Five minutes](../docs/start.md) ran as written. `make test` passed in 18 minutes and 7.2 GB,
 leaving out two tests that need root. The machine already had Rust, and the system packages of `.ci/run`.
+All but `make test` and that page was repeated on `015a1f0`, which builds jemalloc: `make demo` took 133 s on 8 busy cores, and both the first example and `pip install .` worked.
 
 Then came about 80 mistakes, in Python and on the command line. No node, a wrong address, a name in use, a dropped handle, a fork, a full store
 and a missing secret each said what to do. These did not, and `58106d6` mends them:

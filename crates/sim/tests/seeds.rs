@@ -48,6 +48,10 @@ fn every_seed_that_ever_failed_passes() {
         let options = Options { actions, ambush, plots, losses, ..Options::default() };
         seeds.split_whitespace().map(move |seed| (seed.parse().unwrap(), options))
     });
+    // The older seeds failed with the plain ending, and the newer ones with the other.
+    let trials = trials.flat_map(|(seed, options)| {
+        [false, true].map(|plain_ending| (seed, Options { plain_ending, ..options }))
+    });
     assert!(all_pass(trials.collect()).faults > 0);
 }
 

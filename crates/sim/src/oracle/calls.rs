@@ -164,7 +164,7 @@ impl Oracle {
                 let written = &self.values[&call.handles[0].value];
                 let right = found == Some(written.bytes) && inner == written.inner;
                 ensure!(right, RightBytes, "{worker} read {found:?} and {inner:?} in {value}");
-                self.on_unpacked(cluster, &inner);
+                self.on_unpacked(cluster, call.handles[0].value);
                 return Ok(inner);
             }
             (Goal::Flush(receivers, last), Outcome::Nothing) => {

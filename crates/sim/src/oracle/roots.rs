@@ -8,7 +8,7 @@ use std::{
 use moorings_protocol::{CallId, Handle, Ticket, TicketKind, Time, ValueId, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Call, Oracle, Verdict, ensure, tickets::Support};
+use super::{Call, Oracle, Verdict, ensure, tickets::Support, values::Value};
 
 #[derive(Debug, Default)]
 pub struct Worker {
@@ -146,8 +146,10 @@ impl Oracle {
             if may || !handle.carried {
                 reached.insert(handle.value);
             }
-            if handle.nested && opened.insert(handle.value) {
-                handles.extend(&self.values[&handle.value].inner);
+            if handle.nested && opened.insert((handle.value, handle.carried)) {
+                let Value { inner, unguarded, .. } = &self.values[&handle.value];
+                let is_kept = |h: &&Handle| may || handle.carried || !unguarded.contains(&h.value);
+                handles.extend(inner.iter().filter(is_kept));
             }
         }
         reached

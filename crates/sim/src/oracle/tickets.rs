@@ -5,7 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use moorings_protocol::{GroupId, Listing, NodeId, TicketId, TicketKind, Time, ValueId, View};
+use moorings_protocol::{
+    Group, GroupId, Listing, NodeId, TicketId, TicketKind, Time, ValueId, View,
+};
 
 use super::{
     Machines, Oracle, TicketState, Verdict, ensure,
@@ -29,11 +31,11 @@ pub struct Support {
 /// Who has kept each group.
 #[derive(Default)]
 pub(super) struct History {
-    /// The present keepers, and those that were expelled as keepers.
+    /// The present keepers, and those that were expelled as keepers since the group was settled.
     keepers: BTreeSet<(GroupId, NodeId)>,
     /// How many sets of keepers each group has had since it was last settled, and the latest.
     successions: BTreeMap<GroupId, (usize, u64)>,
-    /// The groups of which one of those has died, or that have had too many sets.
+    /// The groups of which one of those has died, or that have had too many sets, until settled.
     past_recall: BTreeSet<GroupId>,
     /// The nodes whose hosts have lived to hear of their expulsion, and so can speak for them.
     pub ended: BTreeSet<NodeId>,
@@ -77,7 +79,8 @@ impl Oracle {
         let view = &cluster.registry.view;
         let is_let_go = |(id, node): &(GroupId, NodeId)| {
             let group = view.groups.get(id);
-            group.is_none_or(|g| view.members.contains_key(node) && !g.keepers.contains(node))
+            let has_left = |g: &Group| view.members.contains_key(node) || !g.is_unsettled();
+            group.is_none_or(|g| has_left(g) && !g.keepers.contains(node))
         };
         self.history.keepers.retain(|keeper| !is_let_go(keeper));
         for (id, group) in &view.groups {
@@ -86,6 +89,9 @@ impl Oracle {
             let is_new = std::mem::replace(latest, group.keepers_since) != group.keepers_since;
             *sets = if group.is_unsettled() { *sets + usize::from(is_new) } else { 0 };
             self.history.past_recall.extend((*sets > SETS_REMEMBERED).then_some(*id));
+            if !group.is_unsettled() && !group.keepers.iter().any(|node| self.is_lost(*node)) {
+                self.history.past_recall.remove(id);
+            }
         }
         for support in self.tickets.iter_mut().flat_map(|state| &mut state.support) {
             if view.members.is_empty() || self.given_up.contains(&support.value.group()) {

@@ -18,6 +18,10 @@ pub(super) struct Value {
     pub was_lost: bool,
     /// It was inside such a value, which may have had no witness left.
     pub forfeit: bool,
+    /// The values inside it that were already lost when it was put, if a lone host put it.
+    lost_at_lone_put: Vec<ValueId>,
+    /// Those of them that it no longer keeps, since it was lost too and never had a witness.
+    pub unguarded: Vec<ValueId>,
     /// It was lost, and so was one more host that it had reached, or the cluster's last member.
     pub lost_thrice: bool,
     freed: bool,
@@ -113,6 +117,9 @@ impl Oracle {
         let keepers = cluster.node(machine).map_or(&[][..], |node| keepers(node.view(), id));
         let lost: Vec<NodeId> = keepers.iter().copied().filter(|k| self.is_lost(*k)).collect();
         let is_gone = |n: &NodeId| cluster.node(machine).is_some_and(|o| o.view().has_expelled(*n));
+        let is_lone = cluster.node(machine).is_some_and(|node| node.view().members.len() == 1);
+        let inside = inner.iter().map(|handle| handle.value);
+        let lost_at_lone_put = inside.filter(|id| is_lone && self.values[id].was_lost).collect();
         let value = Value {
             bytes,
             inner,
@@ -121,6 +128,8 @@ impl Oracle {
             exposed: None,
             was_lost: false,
             forfeit: false,
+            lost_at_lone_put,
+            unguarded: Vec::new(),
             lost_thrice: false,
             freed: false,
             owner_lost_at: None,
@@ -192,13 +201,18 @@ impl Oracle {
 
     /// A host can bring back a freed container together with its contents. Those must then be on
     /// their keepers or on offer to them, and every such copy is relied on.
-    pub(super) fn on_unpacked(&mut self, cluster: &Cluster, inner: &[Handle]) {
-        for handle in inner {
+    /// Unguarded contents may be gone instead, if they were freed while nothing else held them.
+    pub(super) fn on_unpacked(&mut self, cluster: &Cluster, container: ValueId) {
+        let Value { inner, unguarded, .. } = &self.values[&container];
+        let unguarded = unguarded.clone();
+        for handle in inner.clone() {
             let on_keepers = machines(cluster, keepers(&cluster.registry.view, handle.value));
             let value = self.value(handle.value);
             let revived = value.copies & (on_keepers | value.stranded);
             if value.freed && value.exposed.is_some() && revived != 0 {
                 (value.freed, value.relied_on) = (false, revived);
+            } else if value.freed && unguarded.contains(&handle.value) {
+                self.mark_within(vec![handle], |value| &mut value.forfeit);
             }
         }
     }
@@ -463,13 +477,13 @@ impl Oracle {
             self.mark_within(inside, |value| &mut value.forfeit);
         } else if value.witnesses == 0 {
             // With nobody to be its witness, it relies on its contents having the same keepers.
-            let mut inside = value.inner.clone();
-            inside.retain(|handle| {
-                let inner = &self.values[&handle.value];
-                inner.was_lost
-                    && inner.exposed.is_some_and(|node| value.gone_before.contains(&node))
-            });
-            self.mark_within(inside, |value| &mut value.forfeit);
+            let (unguarded, others): (Vec<_>, _) =
+                value.lost_at_lone_put.iter().partition(|inner| {
+                    self.values[inner].exposed.is_some_and(|node| value.gone_before.contains(&node))
+                });
+            let value = self.value(id);
+            value.lost_at_lone_put = others;
+            value.unguarded.extend(unguarded);
         }
     }
 

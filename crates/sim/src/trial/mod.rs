@@ -42,6 +42,9 @@ pub struct Options {
     /// Add sequences that lose three to six of one group's keepers in turn.
     #[arg(long)]
     pub losses: bool,
+    /// End without loading open tickets first, as trials did when the older failed seeds were found.
+    #[arg(long)]
+    pub plain_ending: bool,
     /// Has no effect in a release build.
     #[arg(skip)]
     pub flaw: Option<Flaw>,
@@ -57,6 +60,7 @@ impl Default for Options {
             ambush: false,
             plots: false,
             losses: false,
+            plain_ending: false,
             flaw: None,
             trace: false,
         }
@@ -92,7 +96,7 @@ pub fn run(seed: u64, options: Options) -> Result<Report, Violation> {
     panic::catch_unwind(|| {
         let mut trial = Trial::new(seed, options);
         let verdict = (trial.work(options).and_then(|()| trial.heal()))
-            .and_then(|()| trial.read_tickets())
+            .and_then(|()| if options.plain_ending { Ok(()) } else { trial.read_tickets() })
             .and_then(|()| trial.let_go());
         let simulated = trial.cluster.now;
         verdict.map(|()| Report { simulated, ..trial.report }).map_err(|violation| Violation {

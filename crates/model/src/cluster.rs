@@ -143,6 +143,7 @@ impl Cluster {
             }
         }
         self.forfeit_the_unwitnessed();
+        self.note_confirmed_sweeps();
         self.deliver_to_deaf_ears()
     }
 

@@ -70,6 +70,8 @@ pub(crate) struct TicketFacts {
     /// If it is open: how many keepers had the bytes when it was made.
     lives: usize,
     swept: bool,
+    /// It has a container, and the members have not yet all confirmed its latest sweep.
+    awaits_confirmation: bool,
     /// It needs another sweep. A host has returned since the last, and one of its values had lost
     /// both keepers. Or the operator's command is still asking.
     may_be_back: bool,
@@ -113,6 +115,7 @@ impl Oracle {
                     ended: false,
                     lives: 0,
                     swept: false,
+                    awaits_confirmation: false,
                     may_be_back: false,
                     loaders: Vec::new(),
                     cancellers: Vec::new(),
@@ -147,6 +150,7 @@ impl Oracle {
     pub fn note_sweep(&mut self, id: TicketId) {
         let facts = self.ticket(id);
         (facts.swept, facts.may_be_back) = (true, false);
+        facts.awaits_confirmation = facts.ticket.handles.iter().any(|handle| handle.nested);
     }
 
     pub fn note_return(&mut self, old: &Node, view: u64) {

@@ -41,9 +41,18 @@ impl Cluster {
     /// last, so it may still have the ticket if this node is lost before that.
     pub(super) fn note_unfinished_sweeps(&mut self, lost: NodeId) {
         for (&id, facts) in &self.oracle.clone().tickets {
-            let is_witnessed = facts.ticket.handles.iter().any(|handle| handle.nested);
-            if facts.swept && is_witnessed && !self.node(lost).has_confirmed_end_of(id) {
+            if facts.awaits_confirmation && !self.node(lost).has_confirmed_end_of(id) {
                 self.oracle.edit(|oracle| oracle.ticket(id).may_be_back = true);
+            }
+        }
+    }
+
+    /// Once all have confirmed, the operator's command has returned, and nobody asks again.
+    pub(crate) fn note_confirmed_sweeps(&mut self) {
+        for (&id, facts) in &self.oracle.clone().tickets {
+            if facts.awaits_confirmation && self.members().all(|m| m.node.has_confirmed_end_of(id))
+            {
+                self.oracle.edit(|oracle| oracle.ticket(id).awaits_confirmation = false);
             }
         }
     }

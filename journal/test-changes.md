@@ -478,7 +478,7 @@ Two tests still fail on cores that are starved so badly, and are left as they ar
 
 ## The oracles, as they learnt to judge [any number of losses](losing-both-keepers.md#checking-any-number-of-losses)
 
-The new checks and the plot `--losses` failed in these seeds through no fault of the protocol. No seed, timing or workload was changed for them, and all stay in `failed_seeds.txt`.
+The new checks and the plot `--losses` failed in these seeds. The first row and the last are real limits of the protocol, which the documents now state. In the others the oracle was wrong. No seed, timing or workload was changed for them, and all stay in `failed_seeds.txt`.
 
 | seeds | what happened | the change |
 | --- | --- | --- |
@@ -487,11 +487,21 @@ The new checks and the plot `--losses` failed in these seeds through no fault of
 | 117819 | A drain ended on the word of a keeper that had died, and the other died too. | That first death counts. |
 | 47700 | An offered copy was discarded on the word of keepers that had taken it, and had just been replaced. | An older check. Their copies are relied on instead, and must last. |
 | 207576 | Both new keepers died after a repair. The oracle had missed that repair, since the owner had not yet seen the view that settled the group. | An older check. It compares only which keepers the owner knows of, and so notes more repairs. |
-| 7898 | With backups off, a lone host put a value that was already lost into a container, and was lost too. | **An older check, now wider**: a container that never had a witness does not keep contents that were lost before it was put. This is now a stated limit. |
+| 7898 | With backups off, a lone host put a value that was already lost into a container, and was lost too. | **An older check, now wider. The test was right, and this is [a limit of the protocol](../docs/limits.md)** that we have stated and not fixed: such a container does not keep those contents. |
 
 The simulator must now catch `EndNotRecorded` as a revival, where it used to wait for the leak.
 
 The model's operator used to ask each node once. A real one asks until all have confirmed, which matters now that a witness hears last: three checks saw a leak when both keepers were lost in between.
-The model now asks again in that case alone, and must then find everything freed.
+The model now asks again if any node is lost with the cancel of a container's ticket unconfirmed, and must then find everything freed. That is wider than the case that failed: one loss is enough.
 
-These changes have yet to have a second reader.
+**A second reader** found the changes for 47700, 1064 and 207576 sound, and agreed that the test of the operator was wrong. The change for 117819 is slightly wide, but to a new check, and is left.
+Four things were too wide, and are now narrower:
+
+| the reader found | now |
+| --- | --- |
+| The excuse for 7898 covered contents that were only weakened at the put, containers that merely never left their keepers, and direct holders of the contents. | The oracle records at the put that the contents were lost and that the host was alone, and requires both. Only that container stops holding them, so a free under any other holder fails. |
+| After a confirmed cancel, a later inventory could look like an unconfirmed one, earn another sweep, and hide a revival. | The model remembers that all have confirmed. After that, a loss earns no sweep. |
+| Every trial now ends by loading tickets, which draws random numbers, so the older failed seeds no longer ended as they had. | Every failed seed runs with both endings (`--plain-ending` is the old one). |
+| A keeper's death, or too many sets of keepers, excused its group's gaps for ever. | That ends once the group is settled on live keepers. |
+
+Nobody else has read these four narrowings.

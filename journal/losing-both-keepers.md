@@ -154,3 +154,13 @@ One more of the 629 was the oracle's own fault. The lost ticket there (seed 6119
 
 We left one case. A host that is expelled before it hears that it has joined can't say so later, since it never learnt its id. The lineage could keep each keeper's token in place of its id, at eight bytes or more each in a view that
 is read every second. It was 4 seeds in 8,000, and its effect is that of two deaths, but without the loss.
+
+## A copy that came back to a silent owner
+
+[The audit](audit.md) saw a fetch time out on a healthy host, 7 s after the value's backup had returned with it. The owner had been cut off too, and was not yet expelled. A returned copy was offered only to the owner, so nobody else knew of it for up to 30 s.
+
+| how | why not |
+| --- | --- |
+| Call it a limit | It costs only time, and both keepers had been lost. But a member had the bytes. |
+| Name every returned copy to every member | Nearly every return finds its copies unwanted within a round trip, and would first tell all hosts of them all. |
+| **Name them to everyone once an offer has gone unanswered for 500 ms** | Chosen, and the only one built. It needs no new message. A container is named only when its contents are listed, which is the rule for the host's own workers too. |

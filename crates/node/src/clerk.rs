@@ -330,18 +330,18 @@ impl Clerk<'_> {
         if let Some(blob) = self.copies.blob(value) {
             return self.lend(key, blob, part, Vec::new());
         }
-        let keepers = self.host.node().map(|node| node.keepers_to_ask(value)).unwrap_or_default();
-        if keepers.is_empty() {
+        let hosts = self.host.node().map(|node| node.hosts_to_ask(value)).unwrap_or_default();
+        if hosts.is_empty() {
             return self.on_part_lacking(key);
         }
-        let peers = peers::among(&keepers, self.host);
+        let peers = peers::among(&hosts, self.host);
         if let Some(Waiting::Part { pull: Some((pull, sources)), .. }) = self.calls.waiting(key) {
-            if *sources != keepers {
-                *sources = keepers;
+            if *sources != hosts {
+                *sources = hosts;
                 pull.set_sources(peers);
             }
         } else if let Some(pull) = self.copies.pull_part(value, part, peers) {
-            self.calls.set_pull(key, pull, keepers);
+            self.calls.set_pull(key, pull, hosts);
         }
     }
 

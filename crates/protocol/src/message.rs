@@ -122,7 +122,7 @@ pub enum Message {
     /// Backup to owner, again and again: the pull of a long put is going well.
     Pulling,
 
-    /// From a host that has returned to an owner: all the copies that it has of that owner's values.
+    /// From a host that has returned: all its copies of the receiver's values, and of silent owners'.
     HasStranded(BTreeSet<ValueId>),
     /// To an owner that lacks the value. Answered by `IsLost`, once it has it or knows that nobody does.
     AskIfLost(ValueId),

@@ -196,6 +196,10 @@ impl Node {
         if !offers.is_empty() || !held_back.is_empty() {
             self.offer_at(self.now + OFFER_EVERY);
         }
+        for peer in self.peers.values_mut() {
+            peer.stranded.is_offer_overdue = peer.open_offer.is_some();
+        }
+        self.announce_stranded();
         for (owner, handles) in offers {
             if let Some(peer) = self.peers.get_mut(&owner).filter(|p| p.open_offer.is_none()) {
                 peer.open_offer =
@@ -228,7 +232,10 @@ impl Node {
     }
 
     pub(super) fn on_unwanted(&mut self, from: NodeId, values: Vec<ValueId>) {
-        let containers = self.peers.get_mut(&from).and_then(|peer| peer.open_offer.take());
+        let containers = self.peers.get_mut(&from).and_then(|peer| {
+            peer.stranded.is_offer_overdue = false;
+            peer.open_offer.take()
+        });
         for container in containers.unwrap_or_default() {
             if self.copies.get_mut(&container).is_some_and(|copy| take(&mut copy.is_in_doubt)) {
                 self.offer_at(self.now);

@@ -112,7 +112,7 @@ impl Node {
     }
 
     /// The nodes to ask for a listed value that is not on this host. With none, it may be lost.
-    pub fn keepers_to_ask(&self, value: ValueId) -> Vec<NodeId> {
+    pub fn hosts_to_ask(&self, value: ValueId) -> Vec<NodeId> {
         match self.view.group_of(value) {
             Some(group) if group.owner() != self.me => {
                 let mut keepers: Vec<NodeId> =
@@ -121,6 +121,7 @@ impl Node {
                 if !group.keepers.contains(&self.me) && self.me.0 % 2 == 1 && keepers.len() > 1 {
                     keepers.swap(0, 1);
                 }
+                keepers.extend(self.returned_with(value).filter(|n| !group.keepers.contains(n)));
                 keepers
             }
             _ => Vec::new(),
@@ -276,8 +277,8 @@ impl Node {
         let mut sources: Vec<NodeId> =
             givers.into_iter().filter(|node| self.peers.contains_key(node)).collect();
         if copy.kept || !copy.fetches.is_empty() {
-            let keepers = self.keepers_to_ask(value).into_iter().filter(|k| !sources.contains(k));
-            sources.extend(keepers.collect::<Vec<_>>());
+            let others = self.hosts_to_ask(value).into_iter().filter(|n| !sources.contains(n));
+            sources.extend(others.collect::<Vec<_>>());
         }
         if sources.is_empty() {
             return self.give_up(value);

@@ -5,6 +5,8 @@
 //! owner which of its values it has, ahead of its report, and a fetch that finds the owner lacking
 //! asks it whether the value is lost. The owner answers once it has the value, or once every member has
 //! reported and none has it.
+//!
+//! A silent owner takes no copy back. The host then tells everyone of those, so that fetches can use them.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,10 +19,12 @@ use crate::{Flaw, GroupId, Message, NodeId, ValueId};
 /// The copies that came back from an expulsion, between this node and one peer.
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct StrandedCopies {
-    /// Those here that the peer owns, as it was last told.
+    /// Those here that the peer owns or may want to fetch, as it was last told.
     told: BTreeSet<ValueId>,
-    /// Those there that this node owns.
+    /// The same of those there.
     heard: BTreeSet<ValueId>,
+    /// The peer has not answered an offer by the time that the next was due.
+    pub is_offer_overdue: bool,
 }
 
 impl StrandedCopies {
@@ -38,16 +42,19 @@ pub(super) enum Question {
 }
 
 impl Node {
-    /// Brings each owner up to date on which of its values have a stranded copy here.
+    /// Brings each peer up to date on which values that concern it have a stranded copy here.
     pub(super) fn announce_stranded(&mut self) {
         let mut by_owner: BTreeMap<NodeId, BTreeSet<ValueId>> = BTreeMap::new();
+        let mut for_all = BTreeSet::new();
         for value in self.copies.keys_where(|_, copy| copy.stranded) {
             if let Some(owner) = self.view.owner_of(value) {
                 by_owner.entry(owner).or_default().insert(value);
+                let is_silent = self.peers.get(&owner).is_some_and(|p| p.stranded.is_offer_overdue);
+                for_all.extend((is_silent && self.has_copy(value)).then_some(value));
             }
         }
         for owner in self.peers.keys().copied().collect::<Vec<_>>() {
-            let values = by_owner.remove(&owner).unwrap_or_default();
+            let values = &by_owner.remove(&owner).unwrap_or_default() | &for_all;
             if let Some(peer) = self.peers.get_mut(&owner).filter(|p| p.stranded.told != values) {
                 peer.stranded.told = values.clone();
                 self.tell(owner, Message::HasStranded(values));
@@ -56,13 +63,25 @@ impl Node {
     }
 
     pub(super) fn on_has_stranded(&mut self, from: NodeId, values: BTreeSet<ValueId>) {
+        let is_sought = |value: &&ValueId| {
+            !self.owns(value.group())
+                && self.copies.get(value).is_some_and(|c| c.is_sought_by_a_fetch())
+        };
+        let sought: Vec<ValueId> = values.iter().filter(is_sought).copied().collect();
+        self.copies_to_review.extend(sought);
         self.peers.entry(from).and_modify(|peer| peer.stranded.heard = values);
         self.answer_all_postponed();
     }
 
+    /// The hosts that have said that they brought the value back.
+    pub(super) fn returned_with(&self, value: ValueId) -> impl Iterator<Item = NodeId> {
+        let peers = self.peers.iter().filter(move |(_, peer)| peer.stranded.heard.contains(&value));
+        peers.map(|(node, _)| *node)
+    }
+
     /// For an owner: whether it lacks the value, and it is too soon to say that every member does.
     pub(super) fn may_come_back(&self, value: ValueId) -> bool {
-        let is_heard_of = || self.peers.values().any(|peer| peer.stranded.heard.contains(&value));
+        let is_heard_of = || self.returned_with(value).next().is_some();
         !self.keeps(value)
             && (self.may_hear_from_a_keeper(value.group()) || is_heard_of())
             && !self.settings.has(Flaw::LostTooSoon)

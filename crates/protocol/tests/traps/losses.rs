@@ -106,3 +106,24 @@ fn questions_that_are_abandoned_while_a_host_is_silent_do_not_pile_up_at_the_own
         assert_eq!(k.result(a), Some(Err(Reason::ValueLost)), "{question}");
     }
 }
+
+#[test]
+fn a_fetch_uses_the_copy_that_has_come_back_while_the_owner_is_still_silent() {
+    let (mut k, [o, b, _c, p, a]) = cluster();
+    let (outer, inner) = nest(&mut k, o, p);
+    k.pass(o, a, outer);
+    k.settle();
+    k.step(Step::Expel(b.node));
+    k.step(Step::Return(b.node));
+    let back = newest(&k);
+    k.begin(a, Op::Fetch(outer));
+    for _ in 0..2 {
+        k.settle_without(o);
+        assert_eq!(k.result(a), None);
+        k.step(Step::Timer(back.node));
+    }
+    k.settle_without(o);
+    assert!(matches!(k.result(a), Some(Ok(_))));
+    k.drop(a, outer);
+    k.assert_last_holder(a, inner);
+}

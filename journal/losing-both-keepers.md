@@ -164,3 +164,5 @@ is read every second. It was 4 seeds in 8,000, and its effect is that of two dea
 | Call it a limit | It costs only time, and both keepers had been lost. But a member had the bytes. |
 | Name every returned copy to every member | Nearly every return finds its copies unwanted within a round trip, and would first tell all hosts of them all. |
 | **Name them to everyone once an offer has gone unanswered for 500 ms** | Chosen, and the only one built. It needs no new message. A container is named only when its contents are listed, which is the rule for the host's own workers too. |
+
+Our first version called an offer overdue whenever the timer next fired. Its second reader saw that an answer about a container fires it at once, so that every healthy return would have been a storm.

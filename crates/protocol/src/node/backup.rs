@@ -196,12 +196,10 @@ impl Node {
         if !offers.is_empty() || !held_back.is_empty() {
             self.offer_at(self.now + OFFER_EVERY);
         }
-        for peer in self.peers.values_mut() {
-            peer.stranded.is_offer_overdue = peer.open_offer.is_some();
-        }
         self.announce_stranded();
         for (owner, handles) in offers {
             if let Some(peer) = self.peers.get_mut(&owner).filter(|p| p.open_offer.is_none()) {
+                peer.stranded.answer_due = Some(self.now + OFFER_EVERY);
                 peer.open_offer =
                     Some(handles.iter().filter(|h| h.nested).map(|h| h.value).collect());
                 self.tell(owner, Message::Offer(handles));
@@ -233,7 +231,7 @@ impl Node {
 
     pub(super) fn on_unwanted(&mut self, from: NodeId, values: Vec<ValueId>) {
         let containers = self.peers.get_mut(&from).and_then(|peer| {
-            peer.stranded.is_offer_overdue = false;
+            peer.stranded.answer_due = None;
             peer.open_offer.take()
         });
         for container in containers.unwrap_or_default() {

@@ -217,7 +217,10 @@ impl Node {
     }
 
     pub(super) fn on_ask_contents(&mut self, from: NodeId, value: ValueId) {
-        let inner = self.copies.get(&value).and_then(|copy| copy.inner.clone());
+        // Contents that are not yet listed here are safe only with a keeper, for whom a witness waits.
+        let is_keeper = self.view.group_of(value).is_some_and(|g| g.keepers.contains(&from));
+        let may_have = is_keeper || !self.returned_containers.contains(&value);
+        let inner = self.copies.get(&value).filter(|_| may_have).and_then(|c| c.inner.clone());
         self.hand_off(from, inner.as_deref().unwrap_or_default(), Holder::Contained);
         self.tell(from, Message::Contents { value, inner });
     }

@@ -14,7 +14,7 @@ use std::{
 };
 
 use super::{Node, Reason};
-use crate::{Flaw, GroupId, Message, NodeId, ValueId};
+use crate::{Flaw, GroupId, Message, NodeId, Time, ValueId};
 
 /// The copies that came back from an expulsion, between this node and one peer.
 #[derive(Clone, Debug, Default, Hash)]
@@ -23,8 +23,8 @@ pub(super) struct StrandedCopies {
     told: BTreeSet<ValueId>,
     /// The same of those there.
     heard: BTreeSet<ValueId>,
-    /// The peer has not answered an offer by the time that the next was due.
-    pub is_offer_overdue: bool,
+    /// When the peer will seem silent, unless it has answered the open offer.
+    pub answer_due: Option<Time>,
 }
 
 impl StrandedCopies {
@@ -49,7 +49,8 @@ impl Node {
         for value in self.copies.keys_where(|_, copy| copy.stranded) {
             if let Some(owner) = self.view.owner_of(value) {
                 by_owner.entry(owner).or_default().insert(value);
-                let is_silent = self.peers.get(&owner).is_some_and(|p| p.stranded.is_offer_overdue);
+                let answer_due = self.peers.get(&owner).and_then(|peer| peer.stranded.answer_due);
+                let is_silent = answer_due.is_some_and(|at| at <= self.now);
                 for_all.extend((is_silent && self.has_copy(value)).then_some(value));
             }
         }

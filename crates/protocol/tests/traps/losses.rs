@@ -127,3 +127,25 @@ fn a_fetch_uses_the_copy_that_has_come_back_while_the_owner_is_still_silent() {
     k.drop(a, outer);
     k.assert_last_holder(a, inner);
 }
+
+#[test]
+fn an_offer_that_is_only_on_its_way_is_not_named_to_everyone() {
+    let mut k = Cluster::lean(4, &[[1, 2], [3, 1]], Settings::default());
+    let [o, _b, p, bystander] = k.workers();
+    let (outer, _) = nest(&mut k, o, o);
+    k.pass(o, p, outer);
+    k.put(p, &[]);
+    k.expel(o);
+    catch_up(&mut k);
+    k.step(Step::Return(o.node));
+    let back = newest(&k);
+    k.settle();
+    // The answer about the container sets the timer again at once, while the other is outstanding.
+    k.step(Step::Timer(back.node));
+    k.settle_with_slow_link(back, p);
+    for is_overdue in [false, true] {
+        k.step(Step::Timer(back.node));
+        let is_told = k.owed_steps().contains(&Step::Deliver(back.node, bystander.node));
+        assert_eq!(is_told, is_overdue);
+    }
+}

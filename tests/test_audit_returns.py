@@ -42,6 +42,26 @@ def test_a_value_is_never_called_lost_while_a_member_has_it(start, connect, retu
     await_empty(reader)
 
 
+@pytest.mark.parametrize("returning", [0, 1], ids=["owner", "backup"])
+def test_a_returned_copy_is_fetched_while_the_other_keeper_is_silent(start, connect, returning):
+    cluster = start(6)
+    writer = connect(cluster.nodes[0])
+    saved = Saved.put(writer, MB)
+    hosts = keepers(saved.handle, cluster)
+    back, last = hosts[returning], hosts[1 - returning]
+    well = next(node for node in reversed(cluster.nodes) if node not in hosts)
+    reader = connect(well)
+    saved = saved.hand(writer, reader)
+    time.sleep(SETTLE_SECONDS)
+    with paused(last.pid):
+        with paused(back.pid):
+            command("expel", back.id, node=well)
+        eventually(lambda: rejoined(reader, cluster))
+        with saved.handle:
+            saved.check()
+    await_empty(reader)
+
+
 @pytest.mark.parametrize("first", [1, 2], ids=["keeper first", "third host first"])
 @pytest.mark.parametrize("third", range(4))
 def test_ended_tickets_have_expired_once_a_keeper_is_back_although_a_third_host_was_lost(

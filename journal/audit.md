@@ -1,16 +1,15 @@
 # The audit
 
-Eight auditors, one after the other, wrote none of Moorings. They worked from the requirements, the documents, the tests, `moorings check` and what it recorded,
+Nine auditors, one after the other, wrote none of Moorings. They worked from the requirements, the documents, the tests, `moorings check` and what it recorded,
 and only the sixth read any of the code: one fix. The method was to list each promise, find what checks it, and probe the rest with real processes and,
 unless we say otherwise, the real limits of 30 s and 15 s.
 
 | run | commit | verdict |
 | --- | --- | --- |
-| [12 minutes near the full load on 60 separate machines](#sixty-machines), with a three-member etcd | `afe53c6` | Clean. |
-| [Three series of faults at once](#three-series-of-faults-at-once), with the seed that had been red | `afe53c6` | Clean. |
-| The same with a harsher mix, in which up to five hosts of nine are lost in about a minute | `46b13f8` | Clean in 16 runs of 16. [Two of eight were broken](#verdicts-of-broken) on `afe53c6`, and two on `5160669`: each time one by the system's fault, and one by the judge's. |
-| [One keeper after another is cut off](#one-keeper-after-another), in random stories | `46b13f8` | No ticket came back or was lost. A container's contents can be, as documented. |
-| [30 minutes near the full load](#the-30-minutes), on one machine | `d6a9e72` | Clean. **Only 5 minutes were repeated**, also clean, on `afe53c6`. Like the first two rows, that was before [groups were settled](settling.md). |
+| [30 minutes near the full load](#the-30-minutes), on one machine | `8f04e34` | Clean, but **on the file registry, by our mistake**, so without long cuts or faults of the registry. With those, it was last run on `d6a9e72`. |
+| [12 minutes of that on 60 separate machines](#sixty-machines), with a three-member etcd | `8f04e34` | Clean. |
+| [Three series of faults at once](#three-series-of-faults-at-once), in a harsher mix that loses up to five hosts of nine in about a minute | `8f04e34` | **[Three runs of 16 were broken](#the-verdicts-that-stand), and those verdicts stand.** In two, a load waited. In one, a nested value was lost after three hosts were. Each fits a documented limit. |
+| [One keeper after another is cut off](#one-keeper-after-another), in random stories | `8f04e34` | No ticket came back or was lost. A container's contents can be, as documented. |
 
 None of these saw a wrong byte. Every round of checking has found a bug that the one before had missed, and [some things remain unchecked](#what-remains-unchecked).
 
@@ -31,6 +30,7 @@ tests in `tests/test_audit*.py`, none of which is expected to fail. Other names 
 | A small cluster may grow and be drained | Probes: two hosts and one or two joiners, with nests in open tickets; a drain that lacks a host, or room. |
 | Both copies lost is an error, and no hang | The check: `lose-two`. Probe: every way to fetch or load, with no timeout. |
 | A value is back once either expelled host is, with its contents and open tickets | The check: `isolate-two`. Probes: owner or backup returns; a worker or only a pickle holds it, or its container. |
+| A copy that has come back is fetched, although the other keeper is still silent | Probe: owner or backup returns. A container [may still wait](#the-verdicts-that-stand). |
 | `ValueLost` means that no member has a copy | Probes: one keeper is back before the other is expelled; ended tickets after three losses. Three series, and random stories. |
 | **2. The bytes that were written, or an error** | The check compares every word, also under `corrupt`. `test_values`. |
 | Values of 2 GB too | [By hand](#probes-made-by-hand), and [in streams](#streams-and-large-values) under load and faults. `test_scale`. |
@@ -45,6 +45,8 @@ tests in `tests/test_audit*.py`, none of which is expected to fail. Other names 
 | After any number of losses, an ended ticket stays ended, and an unspent one is back once the hosts are | The check, in every listing. Probes: three and four keepers in turn; a container's witness too. [Stories](#one-keeper-after-another). |
 | A ticket that `moorings cancel` has ended stays ended; an entry never comes after its free | The protocol's tests. Stories of cancels during failovers. |
 | A ticket waits only for the hosts that it depends on | The check. Probe: every other host silent in turn. |
+| After a keeper has left, only earlier tickets need the registry, and only until the group is settled | [By hand](#one-keeper-after-another), with etcd frozen. |
+| `moorings ls` shows the open ticket of a lost container | Probe: both its hosts are killed. |
 | A load that timed out can be tried again | The check retries its loads. Probe: with either keeper silent. The client's tests: a load that goes through too late. |
 | **4. Expelled after 30 s, for good** | The check: `pause-29`, `pause-33`, `busy`, `pause-host-*`, `isolate-long`. Probe: the first instant after 33 s, for carried, cached, own and remote handles. |
 | A dead node's workers get `Expelled` | The check. Probe: calls that were already waiting. |
@@ -53,7 +55,7 @@ tests in `tests/test_audit*.py`, none of which is expected to fail. Other names 
 | An emptied or restored registry is refused | Probes: files and etcd, in three states each. |
 | **5. Memory is back in 15 s, as the system counts it** | The check: listings and `/proc`, under load and idle. Probes: a dead node whose workers and their children live on. |
 | A silent host delays only what it keeps or may hold | The check. Probes: a host that once saw a value's container. |
-| An expelled worker that is still paused loses the room of its unfinished calls | `test_paused_workers`. Stories with threads, drafts and forks. |
+| An expelled worker that is still paused loses the room of its unfinished calls | `test_paused_workers`, also for a fetch that another thread overtook. Stories with threads, drafts and forks. The audit did not try the limit of 8,000 arrays. |
 | Fetching and sending ahead change no answer, and a wrong guess is freed | The check, up to 1 MB, without counting them. Streams. Probe: unread bytes whose sender dies or whose receiver is expelled. Their limits, and a guess beside a live value: the Rust tests. |
 | Room goes to the oldest put that fits; idle connections close | The client's and the transport's tests. The audit did not repeat these. |
 | A wait with no timeout ends when [the reference](../docs/api.md) says, and answers Ctrl-C | The check leaves the timeout off some calls. `test_waits`, `test_limits`, `test_processes`. |
@@ -104,6 +106,7 @@ tests in `tests/test_audit*.py`, none of which is expected to fail. Other names 
 | reading that fix | **Lost data** after three losses: [a new backup that lacked the bytes returned first](losing-both-keepers.md#keepers-that-never-heard-of-it). | `2a98439`, `afe53c6` |
 | three series | After three losses, a spent ticket held its value again. | `f5f2dfb` |
 | three series | **Lost data** after three hosts were cut off: the unspent ticket of a container raised `HandleExpired`, although a member had the bytes. | `46b13f8` |
+| three series | A fetch waited for a silent owner's expulsion, although the other keeper was back with the value. | `99a24c7`, `8f04e34` |
 | random stories | `moorings ls` omits the open ticket of a lost container, which still holds the contents. | it now lists it, as lost |
 | the check | Nothing: the judge was wrong about 69 late frees and an early expiry on separate machines, about contents that waited for a backup which their put had gone round, about a load whose node died, about a slow listing, about new keepers that were cut off from each other, and about a carried value's ticket. | `1330123`, `b7bdb08`, `c622749`, `acd5be4`, `8cd81be`, [all reviewed](test-changes.md) |
 
@@ -130,11 +133,17 @@ moorings check --seed 1 --hosts 60 --workers 1000 --seconds 1800 --puts 460 --ha
 | `cc93c54`, for only 5 minutes, with `--seed 77413` | 63 million | 2.96 million | 294,957 | 182,961 | [clean](../bench/results/one-machine/cc93c54-check-verdict.txt) |
 | `d6a9e72`, with `--seed 50917` | 373 million | 2.98 million | 1.65 million | 183,500 | [clean](../bench/results/one-machine/d6a9e72-check-verdict.txt) |
 | `afe53c6`, for only 5 minutes, with `--seed 61043` | 59 million | 2.70 million | 284,147 | 171,560 | [clean](../bench/results/one-machine/afe53c6-check-verdict.txt) |
+| `3337214` | | | | | stopped after 3 minutes and never judged, since a fix was coming |
+| `8f04e34`, with `--seed 53698`, on the file registry | 407 million | 3.03 million | 1.76 million | 186,208 | [clean](../bench/results/one-machine/8f04e34-check-verdict.txt) |
 
 The late values had waited for a silent [witness](losing-both-keepers.md#the-second-design-a-witness-that-holds-nothing), which now holds
-nothing. Every run but the last three had the same seed. The judge has [become stricter](test-changes.md#the-checks-judge-made-stricter-by-a-third-auditor) since the first, and
+nothing. The runs before `cd2211b` had the same seed. The judge has [become stricter](test-changes.md#the-checks-judge-made-stricter-by-a-third-auditor) since the first, and
 more lenient in [one case](test-changes.md#contents-that-waited-for-a-backup-which-their-put-had-gone-round) and then [another](test-changes.md#a-load-whose-node-died). Of the 200,000 forwards a second that were offered, the median second on `d6a9e72` had 92%.
 With the relays and other messages it averaged 207,000. That run had 509 expulsions and 1,351 flipped bits, and shared its machine for a few minutes with small probes and another record's judge.
+
+We had not installed etcd for the run on `8f04e34`, and overlooked the check's warning. So it lacked `isolate-long`, `isolate-two`, `registry-outage` and `registry-for-one`, and there was no time to repeat it.
+The [60 machines](#sixty-machines) had long cuts and lost etcd on that commit. This run had 561 expulsions and 2,822 flipped bits, and shared its machine for a few minutes with two other records' judges.
+By a separate script, every expulsion and every failed fetch, put or connect met a fault of its own worker or host, and nothing raised `ValueLost`.
 
 ### The one late free
 
@@ -163,9 +172,16 @@ The 20 `ValueLost` on `1ced004`, the 307 on `30f5ce4` and the 15 on `3b8653e` we
 
 ### Sixty machines
 
-On `afe53c6`, 60 machines of two cores were offered the load of the 30 minutes for 720 s, with seed 60417, and [every promise held](../bench/results/machines/afe53c6-check-60-verdict.txt).
-There were 684,744 puts, 154 million messages and 191 expulsions. The median second had 2.94 million handles and 180,018 forwards, which is 90% of what was offered.
-The same run on `d6a9e72`, on other machines, [was clean too](../bench/results/machines/d6a9e72-check-60-verdict.txt). Besides the workers' own faults, they met [these](../bench/results/machines/afe53c6-check-60-faults.toml):
+Sixty machines of two cores were offered the load of the 30 minutes for 720 s. Each run had other machines, and the median second had 90 or 91% of the forwards that were offered.
+
+| commit | seed | puts | messages | expulsions | live handles | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| `d6a9e72` | 60417 | 683,419 | 153 million | 191 | 2.93 million | [clean](../bench/results/machines/d6a9e72-check-60-verdict.txt) |
+| `afe53c6` | 60417 | 684,744 | 154 million | 191 | 2.94 million | [clean](../bench/results/machines/afe53c6-check-60-verdict.txt) |
+| `3337214` | 70749 | 685,183 | 154 million | 188 | 2.96 million | [clean](../bench/results/machines/3337214-check-60-verdict.txt) |
+| `8f04e34` | 70749 | 688,642 | 155 million | 188 | 2.97 million | [clean](../bench/results/machines/8f04e34-check-60-verdict.txt) |
+
+Besides the workers' own faults, they met [these](../bench/results/machines/8f04e34-check-60-faults.toml):
 
 | fault | how long |
 | --- | --- |
@@ -177,8 +193,8 @@ The same run on `d6a9e72`, on other machines, [was clean too](../bench/results/m
 | etcd's leader killed; power lost on all three members | 11 s; 43 s |
 | one drained, and stopped as another is killed | 8 s |
 
-We matched the errors to the faults without the judge too. No put or connect failed on a healthy host. All 1,063 `ValueLost` were of values put on the two or the six, from their expulsion until their return.
-Healthy hosts had 242 fetches time out: 227 earlier in those two cuts, and 15 of values put on one of the four, while they were cut off just after another machine's death.
+On `8f04e34` we matched the errors to the faults without the judge too. No put or connect failed on a healthy host. All 695 `ValueLost` came between the expulsion of the two or the six and their return.
+They were of values put on those hosts, or of five that the drain had moved there. Healthy hosts had 106 fetches time out: 99 earlier in those two cuts, and 7 of values put on one of the four, while they were cut off just after another machine's death.
 
 ### Separate machines, and the simulator
 
@@ -238,9 +254,12 @@ The first red run's options had not been kept, so we found them again from its c
 | the same, harsher | 91 to 98 | **91 and 93 broken**, as below. |
 | `5160669`, which settles groups, harsher | 91 to 98 | **92 and 95 broken**, as below. |
 | `46b13f8`, with 95's cause mended, harsher | 91 to 98, 101 to 108 | Clean. |
+| `3337214`, harsher | 201 to 208 | **205 broken**, as below. |
+| `8f04e34`, with that mended, harsher | 201 to 216 | **201, 202 and 206 broken**, and [not mended](#the-verdicts-that-stand). |
 
 The harsher mix's options are `--hosts 9 --workers 27 --seconds 330 --faults restart,isolate-long,isolate-long,partial,crash,leave`. A seed fixes the faults and not the load, so a clean run does not show that its bug is gone: 93 also passed once with no fix.
-The last two rows shared a busy machine of 32 cores, and [their verdicts](../bench/results/one-machine/46b13f8-probes.txt) are kept. Those from `b552ade` to `afe53c6` ran on machines of 8 cores, beside other probes. Seed 52 was kept to six of them, as when it was red. [The verdicts](../bench/results/machines/afe53c6-probes.txt) are kept.
+The rows of `5160669` and `46b13f8` shared a busy machine of 32 cores, and [their verdicts](../bench/results/one-machine/46b13f8-probes.txt) are kept. Those from `b552ade` to `afe53c6` ran on machines of 8 cores, beside other probes. Seed 52 was kept to six of them, as when it was red. [The verdicts](../bench/results/machines/afe53c6-probes.txt) are kept.
+The last two rows ran on etcd, two to a machine of 8 cores, and [so are theirs](../bench/results/machines/8f04e34-probes.txt).
 
 The first two fixes were also attacked with 904 random stories on 4 to 7 nodes, 192 of them on `afe53c6`. One or two hosts are frozen as another is lost, and most wake at about the moment when they would be passed over,
 while puts go on and tickets end. Then a host is killed or drained, or two are expelled and return, or one returns before the other is expelled. Every value and live ticket that the promises cover had to be right, and the store had to empty.
@@ -254,6 +273,21 @@ None failed. An earlier version had forgotten to cancel the tickets of lost cont
 - **Seed 92: a cancel timed out** while the backup of a copy that the judge did not know was cut off. [The judge was mended](test-changes.md#the-ticket-of-a-carried-value).
 - **Seed 95: the first load of a pickled container raised `HandleExpired`.** Its two keepers and a third host were cut off within 20 s, and one keeper was back before the other was expelled. We infer that the third was its witness.
   That was a documented limit, but the error was false and a member had the bytes, so we did not excuse it. Such a ticket now comes back.
+- **Seed 205: a fetch timed out.** The value's backup had been expelled, and had returned with it 7 s earlier. Its owner was cut off and still a member, and [only that owner was told](losing-both-keepers.md#a-copy-that-came-back-to-a-silent-owner).
+  Staged on six nodes, the fetch waited for the expulsion in 8 tries of 8, on `afe53c6` too. On `8f04e34` it waited in none of 8.
+
+#### The verdicts that stand
+
+These three are of `8f04e34`. Each fits [a limit](../docs/limits.md) that was already written, and for which the judge has no excuse. We changed neither the system nor the judge, and repeated no run.
+
+- **Seed 201: the load of a cancelled ticket timed out.** Its value had been freed, and its owner had just been replaced. The new owner was cut off from one host that was no keeper, so the failover could not end. After that cut the load raised `HandleExpired`.
+- **Seed 202: the load of a container's open ticket timed out.** Its new owner was cut off from one other host, which we take for its witness. The load went through 50 ms after that cut ended.
+  Here and above, the judge looks for silence only from the caller and the first owner, and between the keepers.
+- **Seed 206: a nested value was lost.** A healthy worker held a container, with a container inside, with the value inside that. Within 8 s, the host that owned all three was killed and both their backups were cut off.
+  The value's backup returned 7 s before the inner container's. Both containers were then read, and the value raised `ValueLost`. That is [not promised](../docs/protocol.md#what-is-not-promised) if the inner container's witness was lost as well, which the record can't show.
+  Staged in that order on seven nodes, the value was lost in 2 tries of 46, and in 1 of 14 on `afe53c6`. We asked `moorings why` in 32 of them: a fourth host held the value in all that kept it, and nobody did in the one that lost it.
+
+Seed 205's fix also leaves a wait. A container that has come back is not fetched while the owner of its contents is silent too, as we saw in 2 tries of 2.
 
 ### One keeper after another
 
@@ -274,11 +308,13 @@ An ended ticket must never be listed again. If no host died, every other must lo
 | `46b13f8` | on | 120 | Clean. Of 61 with nests and no death, 4 lost some contents, which [is not promised](../docs/protocol.md#what-is-not-promised). |
 | the same | off | 128 | Clean. |
 | `4acb36b`, after more changes to the protocol | on, and off | 100, and 50 | Clean. |
+| `8f04e34` | on | 96 | Clean. |
 
 `tests/test_audit_successive.py` has short ones. Those of three and four keepers failed in 4 cases of 4 on `6c28f01`, and that of a witness in 3 runs of 4 on `7ff14d1`.
 
 **What it costs.** While a value was lost, cancelling its old tickets took a view each: 13 ms at first, or 0.7 ms each from 32 threads. etcd keeps every view whole, so it grew to 580 MB of its 2 GB over 16,384 of them
 from one thread. Other tickets waited at most 0.25 s. After an ordinary failover the slowest load took 15 ms. With etcd frozen at once, such loads timed out, and then worked. With it frozen 4 s later, they did not wait.
+We tried that 30 times more, on `3337214` and `8f04e34`, and also made tickets after the failover. All of those that were made loaded with etcd still frozen. In four tries some could not be made, we presume because the new view had not reached every node.
 
 #### Other things that no run had recorded
 
@@ -346,13 +382,16 @@ One was left: `numpy.asarray(handle)`, with `fetch` forgotten, gives an array of
 
 ## What remains unchecked
 
+- **The 30 minutes with etcd** were not repeated after groups were [settled](settling.md).
 - **On separate machines:** a small MTU, lost packets, and values over 100 MB under faults. The run on 60 had no destroyed machine, clock jump or flipped bit.
 - **Values over 1 GB under load and faults** were not repeated on the last commit. The suite and the check stop at 32 MB under load.
-- **Three or more host faults that overlap.** Real nodes have had about seven hours of them, nearly all at a small load, and [many runs were not clean](#verdicts-of-broken). Nearly every
+- **Three or more host faults that overlap.** Real nodes have had about nine hours of them, nearly all at a small load, and [many runs were not clean](#verdicts-of-broken). Nearly every
   campaign found a new way to fail among nests, open tickets and two or more losses, so there may well be more.
 - **A ticket that saved a carried value again** holds an id that the record lacks, so the judge would not see it come back.
+- **A lone host's container** of a value that was already lost, which is not promised for, was not staged.
 - **A revival after the view has 16,384 records**, which is not promised against, was not staged.
 - **C and Fortran** when both of a value's hosts are lost, and their open tickets under faults.
+- **The judge is stricter than the documents** in [three places](#the-verdicts-that-stand), so a run with overlapping faults can be broken by a known limit.
 - **The judge is lenient in known places.** Any silent host excuses the wait of a container's open ticket, and the late free of a value that was relayed, in the crowd, never listed, or on a host that had had a fault.
   [The promises](../docs/promises.md#what-the-check-cant-see) say what else it can't see.
 

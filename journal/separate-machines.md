@@ -14,7 +14,7 @@ Each machine has two cores and carries a sixtieth of the full load.
 | its 1 MB exchange, p99 | 49.5 ms: 1.32 × the loaded floor, and 1.62 × the idle one | 2 × loaded, 3 × idle |
 | its node memory | 97.8 bytes a handle at the end; **0.7 more than at minute 10** | 128, and flat |
 | its node CPU; last drop to free at p99 | 0.166 of a core; 0.81 s | 0.2; 2 s |
-| [faults on 60 machines](audit.md#sixty-machines), at that load, on `d6a9e72` and `afe53c6` | every promise held | all |
+| [faults on 60 machines](audit.md#sixty-machines), at that load, on four commits up to `8f04e34` | every promise held | all |
 | [faults](#faults) on 8 machines, at that load | every promise held; two runs before, `3b8653e` **freed five values late** | all |
 | [a machine lost at peak](#losing-a-machine-at-peak), of 24, once | the worst surviving wait was 419 ms | 1 s |
 | [256 MB to 23 machines](#large-values-on-24-machines) | 1.43, 1.28, 1.15 × one transfer | 3 × |

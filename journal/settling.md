@@ -58,3 +58,9 @@ The doubtful state can then not arise, and the rule and both walks are gone. Twi
 
 Its second reader found that an operator's cancel still reached the witness first, that a node which is both backup and witness could confirm as one and be counted as the other, and that releasing 2,000 ends
 took cubic time. All three are mended. One window is left: when a drain makes the witness a keeper, the drain does not wait until the next witness has heard.
+
+## What is still lost
+
+A container's *contents* depend on three hosts: its two keepers and one witness. [The last audit](audit.md#the-verdicts-that-stand) lost a value two containers deep, under a healthy holder, when three hosts of nine went within 8 s.
+A second witness would only move that to four. For a nest that a worker holds, the exact cure is that every holder's node witnesses the whole nest, so that the knowledge lasts as long as the handle. We [turned that down](losing-both-keepers.md#contents)
+for its cost on each handoff. It could be paid once for each node and nest instead. That has not been built or measured.

@@ -504,4 +504,4 @@ Four things were too wide, and are now narrower:
 | Every trial now ends by loading tickets, which draws random numbers, so the older failed seeds no longer ended as they had. | Every failed seed runs with both endings (`--plain-ending` is the old one). |
 | A keeper's death, or too many sets of keepers, excused its group's gaps for ever. | That ends once the group is settled on live keepers. |
 
-Nobody else has read these four narrowings.
+A third person read these four narrowings, and found that each excuses less than before. No planted flaw shows that they catch more.

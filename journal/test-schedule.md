@@ -33,3 +33,5 @@ We replayed one run's times through each way of dealing them out:
 
 That run itself took 330 s, with 16 processes stealing on 8 cores of a busy machine. Then 24 took 215 s one at a time, on 12 cores of a busier one, and all passed.
 There is still at most one process for each core, from four cores up. Putting the slow tests first gained too little for its code.
+
+The whole of `.ci/run` then took 17.5 minutes on `3337214`, from a clean clone with some other work beside it. It had taken 23.

@@ -13,7 +13,7 @@ MARKS = {
 }
 P99 = 3  # Its place in a wait.
 
-lines = (RESULTS / "l-headline.jsonl").read_text()
+lines = (RESULTS / "n-headline.jsonl").read_text()
 runs = sorted(map(json.loads, lines.splitlines()), key=lambda r: r["commit"] != "1f32ede")
 figure = Figure(figsize=(8, 2.8), layout="constrained")
 axes = figure.subplots()

@@ -142,6 +142,7 @@ more lenient in [one case](test-changes.md#contents-that-waited-for-a-backup-whi
 With the relays and other messages it averaged 207,000. That run had 509 expulsions and 1,351 flipped bits, and shared its machine for a few minutes with small probes and another record's judge.
 
 We had not installed etcd for the run on `8f04e34`, and overlooked the check's warning. So it lacked `isolate-long`, `isolate-two`, `registry-outage` and `registry-for-one`, and there was no time to repeat it.
+An author then ran those four, and crashes, for 330 s on etcd with seed 61405, and that [was clean](../bench/results/one-machine/8f04e34-etcd-check-verdict.txt), at 84% of the forwards offered.
 The [60 machines](#sixty-machines) had long cuts and lost etcd on that commit. This run had 561 expulsions and 2,822 flipped bits, and shared its machine for a few minutes with two other records' judges.
 By a separate script, every expulsion and every failed fetch, put or connect met a fault of its own worker or host, and nothing raised `ValueLost`.
 

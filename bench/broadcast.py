@@ -82,6 +82,7 @@ def main() -> None:
     shell("mount -t tmpfs none /run; ip link add switch up type bridge")
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
+        (folder / "secret").touch(0o600)
         (folder / "secret").write_text(os.urandom(16).hex())
         nodes = [start_node(host, options, folder) for host in range(options.hosts + 1)]
         workers = [moorings.connect(f"{folder}/{host}.sock") for host in range(len(nodes))]

@@ -1,4 +1,5 @@
 import contextlib
+import os
 import subprocess
 import urllib.request
 import uuid
@@ -11,6 +12,12 @@ pytest.register_assert_rewrite("support", "toolchain")
 
 from support import ROOT, etcd_command, eventually, free_port  # noqa: E402
 from toolchain import Toolchain  # noqa: E402
+
+
+@pytest.fixture(scope="session", autouse=True)
+def settings_folder(tmp_path_factory):
+    """Nodes that are given no secret make one here, and not in the user's home."""
+    os.environ["XDG_CONFIG_HOME"] = str(tmp_path_factory.mktemp("settings"))
 
 
 @pytest.fixture(scope="session")

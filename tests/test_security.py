@@ -26,6 +26,7 @@ def exchange_works(connect, first, second):
 def test_a_node_does_not_listen_beyond_loopback_without_a_good_secret(tmp_path, listen, secret):
     words = ["node", "--listen", listen, "--registry", f"file://{tmp_path}/registry"]
     if secret is not None:
+        (tmp_path / "secret").touch(0o600)
         (tmp_path / "secret").write_text(secret)
         words += ["--secret-file", tmp_path / "secret"]
     done = command(*words, "--socket", tmp_path / "socket", check=False)
@@ -39,6 +40,7 @@ def test_a_node_with_the_wrong_secret_gets_nothing(start, connect, tmp_path, sec
     member = connect(cluster.nodes[0])
     with member.put(noise(MB)) as handle:
         ticket = member.dumps(handle)
+    (tmp_path / "secret").touch(0o600)
     (tmp_path / "secret").write_text(secret or "")
     with pytest.raises(moorings.Refused, match="--secret-file"):
         cluster.add_node(secret_file=secret and tmp_path / "secret")
@@ -46,6 +48,29 @@ def test_a_node_with_the_wrong_secret_gets_nothing(start, connect, tmp_path, sec
     stats = member.stats()
     assert set(stats["hosts"]) == {node.id for node in cluster.nodes}
     assert member.loads(ticket).nbytes == MB and exchange_works(connect, *cluster.nodes)
+
+
+@pytest.mark.parametrize("mode", [0o640, 0o604, 0o620])
+def test_a_secret_file_that_is_open_to_others_is_refused(start, tmp_path, mode):
+    (secret := tmp_path / "secret").write_text(os.urandom(32).hex())
+    secret.chmod(mode)
+    with pytest.raises(moorings.Refused, match="open to other users.*chmod 600"):
+        start(1, secret_file=secret)
+
+
+def test_clusters_on_a_given_registry_share_the_users_own_secret(
+    start, connect, tmp_path, monkeypatch
+):
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path / "mine"))
+    registry = f"file://{tmp_path}/registry"
+    first, second = start(4, registry=registry), start(1, registry=registry)
+    assert first.secret_file == second.secret_file == tmp_path / "mine/moorings/secret"
+    assert first.secret_file.stat().st_mode & 0o77 == 0
+    assert exchange_works(connect, second.nodes[0], first.nodes[0])
+
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path / "theirs"))
+    with pytest.raises(moorings.Refused, match="another secret"):
+        start(1, registry=registry)
 
 
 def as_another_user(attempt):

@@ -104,7 +104,7 @@ class LocalNode:
             raise Refused(self._explain("could not start"))
         joined = json.loads(line)
         self.id, self.listen, self.pid = str(joined["node"]), joined["listen"], joined["pid"]
-        self.page = joined["page"]
+        self.page, self._secret_file = joined["page"], Path(joined["secret_file"])
 
     def _explain(self, what: str) -> str:
         return f"the node on {self.host} {what}. It said:\n{self.log.read_text()[-2000:]}"
@@ -120,7 +120,8 @@ class LocalCluster:
 
     `memory` is bytes for each host. By default the hosts share half of the machine's memory, and
     use only what their values need. `registry` is a URL such as `etcd://127.0.0.1:2379`; the
-    default is a temporary directory. Logs are kept only if `log_directory` is given.
+    default is a temporary directory. Logs are kept only if `log_directory` is given. The secret is
+    `secret_file`, or a new one, or with a `registry` the one in `~/.config/moorings/secret`.
 
     The other settings are the flags of `moorings node`, such as `expel_after=30` (seconds),
     `carry_limit` (bytes), `window` (seconds) and `backups=False`. With `http=True` or a port, the
@@ -132,8 +133,8 @@ class LocalCluster:
 
     nodes: list[LocalNode]
     registry: str
-    secret_file: str | os.PathLike[str] | None
-    """What another node needs in order to join. None is made up if `registry` is given."""
+    secret_file: Path
+    """What another node needs in order to join."""
     directory: Path
     """Where the sockets are, until the cluster stops."""
 
@@ -155,11 +156,11 @@ class LocalCluster:
         self.directory = Path(tempfile.mkdtemp(prefix="moorings-", dir=parent))
         self._log_directory = Path(log_directory or self.directory)
         self.registry = registry or f"file://{self.directory}/registry"
-        if not registry and "secret_file" not in settings:
-            # Loopback is open to everyone who shares the machine, and workers unpickle messages.
+        # A given registry may outlive the cluster, so then the nodes use the user's lasting secret.
+        if not registry and not settings.get("secret_file"):
             self._settings["secret_file"] = secret = self.directory / "secret"
+            secret.touch(0o600)
             secret.write_text(os.urandom(32).hex())
-        self.secret_file = self._settings.get("secret_file")
         # A registry that outlives the cluster should hear that the nodes have left.
         self._start_supervisor(grace_seconds=5 if registry else 0)
         atexit.register(self.close)
@@ -167,6 +168,7 @@ class LocalCluster:
             self._log_directory.mkdir(parents=True, exist_ok=True)
             page = {"http": self._settings.pop("http", None)}
             self._add_nodes([self._settings | page] + [self._settings] * (hosts - 1))
+            self.secret_file = self.nodes[0]._secret_file
         except BaseException:
             self.close()
             raise

@@ -18,7 +18,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--json", action="store_true", help="print the nodes as one line of JSON")
     add("--memory", metavar="SIZE", help="for each node (default: they share half the machine's)")
     add("--registry", metavar="URL", help="default: a temporary directory")
-    add("--secret-file", metavar="FILE", default=argparse.SUPPRESS, help="default: a new secret")
+    add("--secret-file", metavar="FILE", help="default: a new one, or with --registry your own")
     add_options(add)
     return parser.parse_args()
 

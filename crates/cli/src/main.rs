@@ -3,6 +3,7 @@
 mod inspect;
 mod memory;
 mod node;
+mod secret;
 mod watch;
 mod words;
 

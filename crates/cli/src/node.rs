@@ -1,12 +1,11 @@
 //! `moorings node`
 
 use std::{
-    fs,
     io::{self, IsTerminal, Write},
-    net::ToSocketAddrs,
+    net::{SocketAddr, ToSocketAddrs},
     num::NonZeroU64,
     panic,
-    path::PathBuf,
+    path::{Path, PathBuf},
     process, thread,
     time::Duration,
 };
@@ -23,13 +22,11 @@ use signal_hook::{
 };
 use tracing_subscriber::EnvFilter;
 
-use crate::{memory, watch::http};
-
-const SHORTEST_SECRET_BYTES: usize = 16;
+use crate::{memory, secret, watch::http};
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// Where other nodes connect. Port 0 picks a port. Anywhere but loopback needs a secret.
+    /// Where other nodes connect. Port 0 picks a port. Anywhere but loopback needs --secret-file.
     #[arg(long, value_name = "HOST:PORT")]
     listen: String,
     /// file:///DIR, or etcd://HOST:PORT,HOST:PORT,...
@@ -47,7 +44,8 @@ pub struct Options {
     /// How many nodes on this machine share that default.
     #[arg(long, default_value = "1", hide = true)]
     nodes_here: NonZeroU64,
-    /// A file with the same secret on every host.
+    /// A file with the same secret on every host, which only you can read [default, on loopback:
+    /// ~/.config/moorings/secret, which is made if need be]
     #[arg(long, value_name = "FILE")]
     secret_file: Option<PathBuf>,
     /// How long a worker or a host may be silent. The same on every host.
@@ -119,13 +117,15 @@ pub fn run(options: Options) -> Result<()> {
 
     let (socket, exit_with_stdin) = (options.socket.clone(), options.exit_with_stdin);
     let page = options.http.as_deref().map(|at| http::serve(at, socket.clone())).transpose()?;
-    let daemon = Daemon::start(options.into_config()?)?;
+    let secret_file = options.secret_file()?;
+    let daemon = Daemon::start(options.into_config(&secret_file)?)?;
     stop_when_asked(daemon.stopper(), exit_with_stdin)?;
     let listen = daemon.listening_on();
     Ok(daemon.run(move |node| {
         let node = node.to_string();
         let ready = serde_json::json!({
             "node": node, "listen": listen, "socket": socket, "pid": process::id(), "page": page,
+            "secret_file": secret_file.to_string_lossy(),
         });
         _ = writeln!(io::stdout(), "{ready}");
     })?)
@@ -165,13 +165,30 @@ fn stop_when_asked(stopper: Stopper, exit_with_stdin: bool) -> Result<()> {
 }
 
 impl Options {
-    fn into_config(self) -> Result<Config> {
+    fn listen(&self) -> Result<SocketAddr> {
+        (self.listen.to_socket_addrs().ok().and_then(|mut found| found.next())).with_context(|| {
+            format!("--listen {}: give HOST:PORT, such as 127.0.0.1:7400", self.listen)
+        })
+    }
+
+    fn secret_file(&self) -> Result<PathBuf> {
+        if let Some(path) = &self.secret_file {
+            return Ok(path.clone());
+        }
+        // Each host would make up a secret of its own.
+        ensure!(
+            self.listen()?.ip().to_canonical().is_loopback(),
+            "refusing to listen on {} without a secret: give every node the same --secret-file, \
+             or listen on 127.0.0.1",
+            self.listen
+        );
+        secret::users_own()
+    }
+
+    fn into_config(self, secret_file: &Path) -> Result<Config> {
         ensure!(self.expel_after.as_secs_f64() >= 0.5, "--expel-after must be at least 0.5 s");
         ensure!(self.window.as_secs() < 2, "--window must be under 2 s, or memory comes back late");
-        let listen = (self.listen.to_socket_addrs().ok().and_then(|mut found| found.next()))
-            .with_context(|| {
-                format!("--listen {}: give HOST:PORT, such as 127.0.0.1:7400", self.listen)
-            })?;
+        let listen = self.listen()?;
         let has_port =
             |address: &str| address.rsplit_once(':').is_some_and(|a| a.1.parse::<u16>().is_ok());
         ensure!(self.advertise.as_deref().is_none_or(has_port), "--advertise needs HOST:PORT");
@@ -180,7 +197,7 @@ impl Options {
         Ok(Config {
             listen,
             advertise: self.advertise,
-            secret: self.secret_file.map(read_secret).transpose()?,
+            secret: secret::read(secret_file)?,
             registry: Registry::open(&self.registry, tls)?,
             socket: self.socket,
             memory_bytes: self
@@ -200,14 +217,4 @@ impl Options {
             },
         })
     }
-}
-
-fn read_secret(path: PathBuf) -> Result<Vec<u8>> {
-    let bytes = fs::read(&path).with_context(|| format!("--secret-file {}", path.display()))?;
-    let secret = bytes.trim_ascii().to_vec();
-    ensure!(
-        secret.len() >= SHORTEST_SECRET_BYTES,
-        "the secret is too short; make one with `head -c 32 /dev/urandom | base64 > FILE`"
-    );
-    Ok(secret)
 }

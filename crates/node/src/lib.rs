@@ -42,7 +42,8 @@ pub struct Config {
     pub listen: SocketAddr,
     /// The `host:port` at which peers reach this node, if it is not the one that it listens on.
     pub advertise: Option<String>,
-    pub secret: Option<Vec<u8>>,
+    /// What every node of the cluster knows, and nobody else.
+    pub secret: Vec<u8>,
     pub registry: Registry,
     /// Where workers connect.
     pub socket: PathBuf,

@@ -29,7 +29,7 @@ type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
 pub fn start(config: &Config, inbox: Inbox) -> io::Result<mpsc::Sender<RegistryRequest>> {
     let (requests, pending) = mpsc::channel();
-    let fingerprint = moorings_transport::fingerprint(config.secret.as_deref().unwrap_or_default());
+    let fingerprint = moorings_transport::fingerprint(&config.secret);
     let mut reader =
         Reader { registry: config.registry.clone(), unchecked: Some(fingerprint), last_view: None };
     thread::Builder::new().name("registry".into()).spawn(move || {

@@ -2,7 +2,7 @@
 //!
 //! Both sides send a greeting with a fresh nonce. The dialer then makes its claim, signed over both
 //! nonces, and the acceptor gives a signed verdict. The dialer signs first, so a stranger who
-//! connects learns nothing to guess the secret from. Without a secret, the key is empty.
+//! connects learns nothing to guess the secret from.
 
 use std::{
     collections::HashMap,

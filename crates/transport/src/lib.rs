@@ -50,8 +50,8 @@ use crate::{
 pub struct Config {
     /// Port 0 picks a port. Outgoing connections come from this IP address too.
     pub listen: SocketAddr,
-    /// What nodes prove to each other. Needed to listen beyond loopback.
-    pub secret: Option<Vec<u8>>,
+    /// What nodes prove to each other.
+    pub secret: Vec<u8>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -102,7 +102,6 @@ pub struct Transport {
 /// What the transport's tasks have in common.
 struct Shared {
     local_addr: SocketAddr,
-    /// Empty if there is none.
     secret: Vec<u8>,
     /// Runs short transfers. One thread, because a second costs wake-ups.
     short_runtime: runtime::Handle,
@@ -148,15 +147,6 @@ impl Transport {
         config: Config,
         on_event: impl Fn(Event) + Send + Sync + 'static,
     ) -> io::Result<Self> {
-        let secret = config.secret.unwrap_or_default();
-        if secret.is_empty() && !config.listen.ip().to_canonical().is_loopback() {
-            let problem = format!(
-                "refusing to listen on {} without a secret: give every node the same \
-                 --secret-file, or listen on 127.0.0.1",
-                config.listen
-            );
-            return Err(io::Error::new(io::ErrorKind::InvalidInput, problem));
-        }
         let (short, long) = (Threads::start("transport", 1)?, Threads::start("transport-long", 2)?);
         let listener = {
             let _context = long.handle.enter();
@@ -164,7 +154,7 @@ impl Transport {
         };
         let shared = Arc::new(Shared {
             local_addr: listener.local_addr()?,
-            secret,
+            secret: config.secret,
             short_runtime: short.handle.clone(),
             long_runtime: long.handle.clone(),
             on_event: Box::new(on_event),

@@ -28,6 +28,7 @@ HOST = socket.gethostname()
 @contextlib.contextmanager
 def node(directory: Path, secret: str, flags: list[str], logs: str | None) -> Iterator[IO[bytes]]:
     """Gives the node's output."""
+    (directory / "secret").touch(0o600)
     (directory / "secret").write_text(secret)
     words = [executable(), "node", "--exit-with-stdin", f"--socket={directory}/node.sock", *flags]
     words += [f"--registry=unix://{directory}/registry.sock", f"--secret-file={directory}/secret"]

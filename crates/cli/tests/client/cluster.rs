@@ -52,6 +52,8 @@ impl Cluster {
                     .flat_map(|&(name, value)| [name, value])
                     .filter(|word| !word.is_empty()),
             )
+            // Where the nodes make up their secret.
+            .env("XDG_CONFIG_HOME", self.directory.path())
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .spawn()

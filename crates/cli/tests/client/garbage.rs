@@ -157,7 +157,7 @@ fn on_the_port() {
 fn inside_an_authenticated_link() {
     withstands(|target, random| {
         let (events, arrivals) = mpsc::channel();
-        let config = Config { listen: ([127, 0, 0, 1], 0).into(), secret: Some(SECRET.into()) };
+        let config = Config { listen: ([127, 0, 0, 1], 0).into(), secret: SECRET.into() };
         let impostor = Transport::start(config, move |event| _ = events.send(event)).unwrap();
         let victim = target.nodes[random.usize(..HOSTS)].clone();
         // Sometimes the victim itself, and sometimes a node that has never been.

@@ -6,7 +6,7 @@ use std::{
 };
 
 use moorings_protocol::{ClusterId, NodeId};
-use moorings_transport::{Config, Event, Peer, Transport};
+use moorings_transport::{Event, Peer};
 use proptest::prelude::*;
 
 use crate::{
@@ -66,7 +66,8 @@ fn impostor(node: NodeId) -> (TcpListener, Peer) {
 
 #[test]
 fn a_link_is_a_clean_socket_from_the_listening_address() {
-    let (a, b) = (Host::start(u32::MAX, "127.0.0.7:0", None), Host::start(2, "127.0.0.8:0", None));
+    let (a, b) =
+        (Host::start(u32::MAX, "127.0.0.7:0", SECRET), Host::start(2, "127.0.0.8:0", SECRET));
     a.transport.dial_link(b.peer());
     let mut accepted = expect_link(&b, &a, false);
     accepted.write_all(b"hello").unwrap();
@@ -82,7 +83,7 @@ fn a_link_is_a_clean_socket_from_the_listening_address() {
 #[test]
 fn only_the_right_secret_cluster_and_node_get_a_link() {
     let host = Host::new(1);
-    for secret in [None, Some(&b"the tide is in"[..])] {
+    for secret in [&b""[..], b"the tide is in"] {
         let stranger = Host::start(2, "127.0.0.1:0", secret);
         expect_refusal(&stranger, host.peer());
         expect_refusal(&host, stranger.peer());
@@ -140,22 +141,13 @@ fn a_recorded_handshake_is_worthless() {
 }
 
 #[test]
-fn listening_beyond_loopback_needs_a_secret() {
-    for secret in [None, Some(Vec::new())] {
-        let config = Config { listen: "0.0.0.0:0".parse().unwrap(), secret };
-        let error = Transport::start(config, drop).err().unwrap();
-        assert!(error.to_string().contains("--secret-file"));
-    }
-}
-
-#[test]
 fn a_restarted_node_gets_its_port_back() {
-    let (a, b) = (Host::new(1), Host::start(2, "127.0.0.9:0", Some(SECRET)));
+    let (a, b) = (Host::new(1), Host::start(2, "127.0.0.9:0", SECRET));
     a.transport.dial_link(b.peer());
     let _links = (expect_link(&a, &b, true), expect_link(&b, &a, false));
     let address = b.peer().address;
     drop(b);
-    Host::start(3, &address, None);
+    Host::start(3, &address, SECRET);
 }
 
 #[test]

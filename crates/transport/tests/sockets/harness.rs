@@ -22,12 +22,12 @@ pub struct Host {
 
 impl Host {
     pub fn new(id: u32) -> Self {
-        Self::start(id, "127.0.0.1:0", Some(SECRET))
+        Self::start(id, "127.0.0.1:0", SECRET)
     }
 
-    pub fn start(id: u32, listen: &str, secret: Option<&[u8]>) -> Self {
+    pub fn start(id: u32, listen: &str, secret: &[u8]) -> Self {
         let (sender, events) = mpsc::channel();
-        let config = Config { listen: listen.parse().unwrap(), secret: secret.map(Vec::from) };
+        let config = Config { listen: listen.parse().unwrap(), secret: secret.into() };
         let transport = Transport::start(config, move |event| drop(sender.send(event))).unwrap();
         transport.set_identity(Some((CLUSTER, NodeId(id))));
         Self { id: NodeId(id), transport, store: Store::new(1 << 30).unwrap(), events }

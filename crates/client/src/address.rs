@@ -1,7 +1,7 @@
 //! Finding a worker by its name or id.
 
 use moorings_ipc::{Address, Call, Outcome};
-use moorings_protocol::WorkerId;
+use moorings_types::WorkerId;
 
 use crate::{Error, ErrorKind, Result, Wait, Worker, error::nonsense, session::Peers};
 

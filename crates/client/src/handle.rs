@@ -6,7 +6,7 @@ use std::{
 };
 
 use moorings_ipc::{Call, Outcome, Request};
-use moorings_protocol::{self as protocol, ValueId};
+use moorings_types::{self as protocol, ValueId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 

@@ -11,8 +11,8 @@ use std::{
 };
 
 use moorings_ipc::{Call, Outcome, Pin, Request};
-use moorings_protocol as protocol;
 use moorings_shm::{Window, page_bytes, sums};
+use moorings_types as protocol;
 
 use crate::{
     Buffer, Error, ErrorKind, Handle, Result, Wait, Worker,

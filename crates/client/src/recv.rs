@@ -3,7 +3,7 @@
 use std::ops::Deref;
 
 use moorings_ipc::{Call, Delivery, Outcome};
-use moorings_protocol::WorkerId;
+use moorings_types::WorkerId;
 
 use crate::{
     Buffer, ErrorKind, Handle, Result, Wait, Worker,

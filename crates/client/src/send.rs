@@ -6,7 +6,7 @@
 use std::mem;
 
 use moorings_ipc::{Call, MAX_INLINE_BODY, Request};
-use moorings_protocol::{Handles, WorkerId};
+use moorings_types::{Handles, WorkerId};
 
 use crate::{
     Error, ErrorKind, Handle, Result, To, Wait, Worker,

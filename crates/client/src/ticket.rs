@@ -5,7 +5,7 @@
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use moorings_ipc::Call;
-use moorings_protocol::{ClusterId, Ticket, TicketId, TicketKind, WorkerId};
+use moorings_types::{ClusterId, Ticket, TicketId, TicketKind, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -177,7 +177,7 @@ impl Worker {
 
 #[cfg(test)]
 mod tests {
-    use moorings_protocol::NodeId;
+    use moorings_types::NodeId;
 
     use super::*;
 

@@ -8,7 +8,7 @@ use std::{
 };
 
 use moorings_ipc::{Call, Operation, Purpose, Welcome};
-use moorings_protocol::{ClusterId, WorkerId};
+use moorings_types::{ClusterId, WorkerId};
 
 use crate::{
     Result, Wait,

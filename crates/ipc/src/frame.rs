@@ -18,7 +18,7 @@ pub enum BadFrame {
 pub fn encode(message: &impl Serialize, out: &mut Vec<u8>) {
     let start = out.len();
     out.extend_from_slice(&[0; HEADER_BYTES]);
-    moorings_protocol::wire::append(message, out);
+    moorings_types::append(message, out);
     let len = u32::try_from(out.len() - start - HEADER_BYTES).unwrap_or(u32::MAX);
     out[start..start + HEADER_BYTES].copy_from_slice(&len.to_le_bytes());
 }

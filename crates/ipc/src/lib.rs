@@ -13,7 +13,7 @@ pub mod frame;
 
 use std::{path::PathBuf, time::Duration};
 
-use moorings_protocol::{CallId, ClusterId, Handle, Handles, Ticket, WorkerId};
+use moorings_types::{CallId, ClusterId, Handle, Handles, Ticket, WorkerId};
 use serde::{Deserialize, Serialize};
 
 /// Changes whenever anything in this crate, or the layout of a session, does.

@@ -9,7 +9,7 @@ use std::{
 use hashbrown::HashTable;
 use rustc_hash::FxBuildHasher;
 
-use crate::table::room_for;
+use crate::room_for;
 
 /// From this many entries on, the index is in parts, and growing it moves only one part's keys.
 const SPLIT_AT: usize = 4096;

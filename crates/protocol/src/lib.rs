@@ -13,12 +13,10 @@
 #![forbid(unsafe_code)]
 
 mod ahead;
-mod body;
 mod changed;
 mod dense;
 mod holds;
 mod host;
-mod ids;
 mod lineage;
 mod link;
 mod membership;
@@ -27,25 +25,22 @@ mod node;
 mod numbered;
 mod settings;
 mod silence;
-mod table;
 mod view;
 pub mod wire;
 
 pub use ahead::RUN;
-pub use body::{Body, Handles};
 pub use holds::Holder;
 pub use host::{Host, HostEvent, Traffic};
-pub use ids::*;
 pub use link::LinkError;
 pub use membership::{Lease, Mismatch, RegistryReply, RegistryRequest};
 pub use message::{Books, Content, Fate, Gap, Message, Parcel, TicketOffer, TicketOp};
+pub use moorings_types::*;
 pub use node::{
     Census, Event, LONG_PUT_BYTES, Listing, LocalHold, Misuse, Node, Outcome, Purpose, Reason,
     Stranded,
 };
 pub use settings::{Flaw, Settings};
 pub use silence::Silence;
-pub use table::Table;
 pub use view::{Change, Group, Member, Profile, View};
 
 /// A moment, as the time since any fixed origin on a clock that runs on while the host sleeps.

@@ -3,7 +3,7 @@
 //! The length has a check of its own so that a damaged one is noticed at once, and not after
 //! waiting for bytes that will never come.
 
-use postcard::ser_flavors::Flavor;
+use moorings_types::append;
 use serde::{Deserialize, Serialize};
 
 use crate::Message;
@@ -31,37 +31,6 @@ pub struct Malformed;
 
 fn length_check(length: &[u8]) -> [u8; 4] {
     crc32fast::hash(length).to_le_bytes()
-}
-
-/// Appends anything in postcard's form.
-pub fn append(data: &impl Serialize, out: &mut Vec<u8>) {
-    postcard::serialize_with_flavor(data, Appender(out)).expect("a vector takes every write");
-}
-
-struct Appender<'a>(&'a mut Vec<u8>);
-
-impl Flavor for Appender<'_> {
-    type Output = ();
-
-    #[inline]
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.0.push(byte);
-        Ok(())
-    }
-
-    /// Nearly all that comes is a number of a few bytes, which is not worth a call to `memcpy`.
-    #[inline]
-    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        match bytes.len() {
-            ..=8 => bytes.iter().for_each(|byte| self.0.push(*byte)),
-            _ => self.0.extend_from_slice(bytes),
-        }
-        Ok(())
-    }
-
-    fn finalize(self) -> postcard::Result<()> {
-        Ok(())
-    }
 }
 
 /// Appends the frame to `out`.

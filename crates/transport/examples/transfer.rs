@@ -12,9 +12,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use moorings_protocol::{ClusterId, GroupId, NodeId, ValueId};
 use moorings_shm::{Blob, BlobMut, Room, Store};
 use moorings_transport::{Config, Event, Peer, Pull, Transport};
+use moorings_types::{ClusterId, GroupId, NodeId, ValueId};
 use rustix::process::{Pid, Signal, kill_process};
 
 const MB: u64 = 1_000_000;

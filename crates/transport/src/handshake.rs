@@ -13,7 +13,7 @@ use std::{
 };
 
 use hmac::{Hmac, Mac};
-use moorings_protocol::{ClusterId, NodeId};
+use moorings_types::{ClusterId, NodeId};
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
 use tokio::{net::TcpStream, time::timeout};

@@ -29,8 +29,8 @@ use std::{
     time::Duration,
 };
 
-use moorings_protocol::{ClusterId, NodeId, Table, ValueId};
 use moorings_shm::store::{Blob, BlobMut, Prefix};
+use moorings_types::{ClusterId, NodeId, Table, ValueId};
 use tokio::{
     runtime::{self, Runtime},
     sync::watch,

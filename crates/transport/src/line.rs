@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use moorings_protocol::{NodeId, ValueId};
+use moorings_types::{NodeId, ValueId};
 
 use crate::{PullId, lock, wire::CHUNK_BYTES};
 

@@ -7,8 +7,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use moorings_protocol::{ClusterId, NodeId, ValueId};
 use moorings_shm::Blob;
+use moorings_types::{ClusterId, NodeId, ValueId};
 use serde::{Deserialize, Serialize};
 use tokio::{
     net::TcpStream,

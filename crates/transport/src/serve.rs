@@ -7,8 +7,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use moorings_protocol::{NodeId, ValueId};
 use moorings_shm::{Blob, store::Prefix, sums};
+use moorings_types::{NodeId, ValueId};
 use rustix::net::SendFlags;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, Interest},

@@ -6,8 +6,8 @@
 use std::io;
 
 use crc_fast::CrcAlgorithm;
-use moorings_protocol::{NodeId, ValueId};
 pub use moorings_shm::sums::CHUNK_BYTES;
+use moorings_types::{NodeId, ValueId};
 use rustix::net::RecvFlags;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{

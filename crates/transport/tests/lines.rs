@@ -17,9 +17,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use moorings_protocol::ValueId;
 use moorings_shm::Room;
 use moorings_transport::{Event, Pull};
+use moorings_types::ValueId;
 
 use crate::{
     harness::*,

@@ -3,7 +3,7 @@
 use std::{mem, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use moorings_ipc::{Call, Outcome, Request};
-use moorings_protocol::{self as protocol, CallId, Ticket, TicketId};
+use moorings_types::{self as protocol, CallId, Ticket, TicketId};
 
 use super::{
     Session, Step,

@@ -1,8 +1,8 @@
 //! Messages that the node has delivered, and nobody has yet received.
 
 use moorings_ipc::frame;
-use moorings_protocol::{self as protocol, CallId, WorkerId};
 use moorings_shm::Inlet;
+use moorings_types::{self as protocol, CallId, WorkerId};
 
 use crate::Error;
 

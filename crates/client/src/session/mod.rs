@@ -27,8 +27,8 @@ use std::{
 };
 
 use moorings_ipc::{Call, Request, Welcome};
-use moorings_protocol::{self as protocol, CallId};
 use moorings_shm::{Arena, Bellpull, Connection, Signal, WorkerSession, boottime, fork};
+use moorings_types::{self as protocol, CallId};
 
 pub(crate) use self::{
     background::Completer,

@@ -3,8 +3,8 @@
 use std::{collections::VecDeque, mem::take};
 
 use moorings_ipc::{Call, Notice, Outcome, Request, frame};
-use moorings_protocol::{CallId, Handle, Ticket, TicketId, TicketKind, WorkerId};
 use moorings_shm::Inlet;
+use moorings_types::{CallId, Handle, Ticket, TicketId, TicketKind, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Session, Undo};

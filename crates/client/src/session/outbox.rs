@@ -1,8 +1,8 @@
 //! Requests on their way to the node, in order, without ever blocking.
 
 use moorings_ipc::{LEAST_SLACK_MS, MAX_FRAME, Request, frame};
-use moorings_protocol::WorkerId;
 use moorings_shm::{Outlet, RING_BYTES};
+use moorings_types::WorkerId;
 use rustc_hash::FxHashMap;
 
 use crate::{Result, error::refused};

@@ -31,8 +31,8 @@ pub use inspect::{Census, Listing, LocalHold};
 pub use put::LONG_PUT_BYTES;
 
 use crate::{
-    CallId, Flaw, GroupId, Handle, Holder, Message, NodeId, Parcel, Settings, TicketId, Time,
-    ValueId, View, WorkerId, dense::DenseTable, holds::Grip, table::Table,
+    CallId, Flaw, GroupId, Handle, Holder, Message, NodeId, Parcel, Settings, Table, TicketId,
+    Time, ValueId, View, WorkerId, dense::DenseTable, holds::Grip,
 };
 
 /// The room that a queue keeps once a burst has passed.

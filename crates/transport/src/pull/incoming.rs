@@ -3,8 +3,8 @@
 use std::io::{self, IoSliceMut};
 
 use crc_fast::Digest;
-use moorings_protocol::{NodeId, ValueId};
 use moorings_shm::{store::Filling, sums};
+use moorings_types::{NodeId, ValueId};
 use tokio::{
     io::{AsyncReadExt, Interest},
     time::Instant,

@@ -13,8 +13,8 @@ use std::{
 };
 
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use moorings_protocol::{NodeId, ValueId};
 use moorings_shm::store::{BlobMut, Filling, Prefaulter, Prefix};
+use moorings_types::{NodeId, ValueId};
 use serde::{Deserialize, Serialize};
 use tokio::{
     runtime,

@@ -7,8 +7,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use moorings_protocol::ValueId;
 use moorings_transport::Event;
+use moorings_types::ValueId;
 
 use crate::{
     harness::*,

@@ -5,8 +5,8 @@ use std::{
     time::Duration,
 };
 
-use moorings_protocol::{ClusterId, NodeId};
 use moorings_transport::{Event, Peer};
+use moorings_types::{ClusterId, NodeId};
 use proptest::prelude::*;
 
 use crate::{

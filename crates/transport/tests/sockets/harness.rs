@@ -4,9 +4,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use moorings_protocol::{ClusterId, GroupId, NodeId, ValueId};
 use moorings_shm::{Room, Store};
 use moorings_transport::{Config, Event, Peer, Pull, Transport};
+use moorings_types::{ClusterId, GroupId, NodeId, ValueId};
 
 pub const CLUSTER: ClusterId = ClusterId(u64::MAX);
 pub const SECRET: &[u8] = b"the tide is out";

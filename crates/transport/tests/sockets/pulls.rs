@@ -5,9 +5,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use moorings_protocol::NodeId;
 use moorings_shm::{Room, sums};
 use moorings_transport::{Event, Peer};
+use moorings_types::NodeId;
 use tokio::sync::watch;
 
 use crate::{
@@ -19,7 +19,7 @@ use crate::{
 const PROMPT: Duration = Duration::from_secs(1);
 
 /// A puller, and two sources that both have the value.
-fn three_hosts(len: usize) -> ([Host; 3], moorings_protocol::ValueId, Vec<u8>) {
+fn three_hosts(len: usize) -> ([Host; 3], moorings_types::ValueId, Vec<u8>) {
     let (id, bytes) = value(1, len);
     let hosts = [1, 2, 3].map(Host::new);
     hosts[1..].iter().for_each(|host| host.publish(id, &bytes));

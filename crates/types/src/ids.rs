@@ -54,14 +54,17 @@ id! {
 impl ValueId {
     const SERIAL_BITS: u32 = 40;
 
+    #[inline]
     pub fn new(group: GroupId, serial: u64) -> Self {
         Self(u64::from(group.0) << Self::SERIAL_BITS | serial & ((1 << Self::SERIAL_BITS) - 1))
     }
 
+    #[inline]
     pub fn group(self) -> GroupId {
         GroupId((self.0 >> Self::SERIAL_BITS) as u32)
     }
 
+    #[inline]
     pub fn serial(self) -> u64 {
         self.0 & ((1 << Self::SERIAL_BITS) - 1)
     }
@@ -69,12 +72,14 @@ impl ValueId {
 
 // Two small varints are shorter on the wire than one large one.
 impl From<(GroupId, u64)> for ValueId {
+    #[inline]
     fn from((group, serial): (GroupId, u64)) -> Self {
         Self::new(group, serial)
     }
 }
 
 impl From<ValueId> for (GroupId, u64) {
+    #[inline]
     fn from(value: ValueId) -> Self {
         (value.group(), value.serial())
     }

@@ -18,7 +18,7 @@ pub struct Table<K, V>(FxHashMap<K, V>);
 ///
 /// Removals leave tombstones, which use up room too. Left to itself, a table that is over half full
 /// would then double, which can come hours after its load has settled.
-pub(crate) fn room_for(len: usize) -> usize {
+pub fn room_for(len: usize) -> usize {
     len + len / 3 + 1
 }
 

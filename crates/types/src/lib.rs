@@ -1,0 +1,15 @@
+//! The ids and plain containers that every other crate shares.
+//!
+//! There are no rules here, so a worker and the transport can use these without the protocol.
+
+#![forbid(unsafe_code)]
+
+mod body;
+mod encoding;
+mod ids;
+mod table;
+
+pub use body::{Body, Handles};
+pub use encoding::append;
+pub use ids::*;
+pub use table::{Table, room_for};

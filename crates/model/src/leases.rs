@@ -5,9 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use moorings_protocol::{
-    Flaw, Lease, Mismatch, NodeId, RegistryReply, RegistryRequest, Time, View,
-};
+use moorings_protocol::{Flaw, Lease, NodeId, RegistryReply, RegistryRequest, Time, View};
 
 use crate::{Model, Station, Store, Violation, settings, shared::Shared};
 
@@ -327,6 +325,9 @@ impl Model for Leases {
             if let Some(why) = station.mismatch {
                 return Err(format!("a host stops for no cause: {why:?}"));
             }
+            if let Some(why) = station.host.stall() {
+                return Err(format!("a host stalls for no cause: {why:?}"));
+            }
             if let Some(id) = station.id().filter(|_| station.lease_until > self.now())
                 && !self.store.is_in_good_standing(id)
             {
@@ -340,7 +341,7 @@ impl Model for Leases {
         for (index, client) in self.clients.iter().enumerate().filter(|(_, c)| !c.troubled) {
             let station = &client.station;
             let has_renewed = station.lease_until == self.now() + settings(None).expel_after;
-            if !has_renewed && station.mismatch != Some(Mismatch::WentBack) {
+            if !has_renewed && station.host.stall().is_none() {
                 return Err(format!("host {index} is healthy, and has no new lease"));
             }
         }

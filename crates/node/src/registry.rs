@@ -8,7 +8,7 @@ use std::{
     thread,
 };
 
-use moorings_protocol::{RegistryReply, RegistryRequest, View};
+use moorings_protocol::{RegistryReply, RegistryRequest, Stall, View};
 use moorings_registry::Registry;
 use serde::Serialize;
 use tracing::{info, warn};
@@ -53,6 +53,14 @@ pub fn start(config: &Config, inbox: Inbox) -> io::Result<mpsc::Sender<RegistryR
         }
     })?;
     Ok(requests)
+}
+
+pub fn log_stall(before: Option<Stall>, now: Option<Stall>) {
+    match now {
+        _ if now == before => {}
+        Some(why) => warn!("stalled: {why}; nothing is lost, and `moorings restore` mends it"),
+        None => info!("the registry has caught up with this node"),
+    }
 }
 
 struct Reader {

@@ -11,7 +11,7 @@ use std::{
 
 use crate::{
     Change, ClusterId, Event, Flaw, LinkError, Message, Mismatch, Node, NodeId, Profile,
-    RegistryReply, RegistryRequest, Settings, Stranded, Time, View,
+    RegistryReply, RegistryRequest, Seen, Settings, Stall, Stranded, Time, View,
     link::Link,
     membership::{Finding, Membership},
     node::QUEUE_KEPT,
@@ -107,6 +107,15 @@ impl Host {
     /// Peers that have missed several renewals, and for how long.
     pub fn silent_peers(&self) -> impl Iterator<Item = (NodeId, Duration)> {
         self.membership.silence.silent()
+    }
+
+    /// Why the host does not believe the registry, while it does not.
+    pub fn stall(&self) -> Option<Stall> {
+        self.membership.stall()
+    }
+
+    pub fn seen(&self) -> Seen {
+        self.membership.seen()
     }
 
     /// Asks for a drain or an expulsion. A host that expels itself leaves, and does not come back.
@@ -316,6 +325,7 @@ impl Host {
             Some((_, Message::AskView)) => self.transmit(from, 0, Some(Message::View(own.clone()))),
             // Only the registry can tell a node that it has been expelled.
             Some((_, Message::View(view))) if was_asked && view.members.contains_key(&me) => {
+                self.membership.note(&view);
                 self.install(me, &view)
             }
             _ => {}

@@ -32,7 +32,7 @@ pub use ahead::RUN;
 pub use holds::Holder;
 pub use host::{Host, HostEvent, Traffic};
 pub use link::LinkError;
-pub use membership::{Lease, Mismatch, RegistryReply, RegistryRequest};
+pub use membership::{Lease, Mismatch, RegistryReply, RegistryRequest, Seen, Stall};
 pub use message::{Books, Content, Fate, Gap, Message, Parcel, TicketOffer, TicketOp};
 pub use moorings_types::*;
 pub use node::{

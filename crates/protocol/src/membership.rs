@@ -2,6 +2,9 @@
 //!
 //! Each beat a node runs one round: it reads the view and every lease, renews its own lease, marks
 //! the leases of those that are overdue, and proposes the next view if one is called for.
+//!
+//! What a node has seen never goes back. A read that shows anything older counts as no answer, so
+//! the node writes nothing, keeps all that it has, and goes on when the registry has caught up.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -12,7 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Change, ClusterId, Flaw, NodeId, Profile, Settings, Silence, Time, View};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// A member's lease only ever grows, in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lease {
     Renewed(u64),
     /// Written over a lease that had stood still. Its node can never renew again.
@@ -49,15 +53,33 @@ pub enum RegistryReply {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum Mismatch {
     #[error(
-        "the registry was emptied or restored from old data, so it can't be trusted; stop every \
-         node, and start them again on an empty registry"
-    )]
-    WentBack,
-    #[error(
         "the cluster was founded with another --expel-after or --no-backups; give every node the \
          same, or use an empty registry"
     )]
     Settings,
+}
+
+/// Why a node does not believe the registry, and waits as it would for one that is down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+pub enum Stall {
+    #[error("the registry's view is gone, or older than this node has seen")]
+    OldView,
+    #[error("the registry's lease for {0} is gone, or older than this node has seen")]
+    OldLease(NodeId),
+    #[error("the registry holds the view of another cluster")]
+    OtherCluster,
+    /// A later view might follow from either, so only an operator can end this one.
+    #[error("the registry has shown two different views with the number {0}")]
+    TwoViews(u64),
+}
+
+/// The least that the registry must hold for a node to believe it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seen {
+    pub view: Arc<View>,
+    pub leases: BTreeMap<NodeId, Lease>,
+    /// The node has also been shown another view with this one's number.
+    pub is_disputed: bool,
 }
 
 /// What a round has shown.
@@ -77,13 +99,15 @@ pub(crate) struct Membership {
     me: Option<NodeId>,
     /// What the next join says of the last membership.
     pub farewell: Option<Change>,
+    /// From the last read that was believed, with this node's own renewal since.
     leases: BTreeMap<NodeId, Lease>,
     /// The last renewal known to have been written.
     renewals: u64,
     /// The last renewal asked for. None is asked for twice, since one that had no answer may yet land.
     attempted: u64,
-    /// The last read showed this node as a member with too old a lease.
-    doubted: bool,
+    /// What was wrong with the last read. It becomes the stall if the next read agrees.
+    doubt: Option<Stall>,
+    stall: Option<Stall>,
     stopped: bool,
     pub silence: Silence<NodeId>,
     round_began: Time,
@@ -103,7 +127,8 @@ impl Membership {
             leases: BTreeMap::new(),
             renewals: 0,
             attempted: 0,
-            doubted: false,
+            doubt: None,
+            stall: None,
             stopped: false,
             silence: Silence::new(settings),
             round_began: Time::ZERO,
@@ -120,6 +145,22 @@ impl Membership {
 
     pub fn stop(&mut self) {
         self.stopped = true;
+    }
+
+    pub fn stall(&self) -> Option<Stall> {
+        self.stall
+    }
+
+    pub fn seen(&self) -> Seen {
+        let leases = self.leases.clone().into_iter().chain(self.awaited_lease()).collect();
+        Seen { view: self.view.clone(), leases, is_disputed: self.is_disputed() }
+    }
+
+    /// A view that came from a peer has been seen too.
+    pub fn note(&mut self, view: &Arc<View>) {
+        if view.number > self.view.number && !self.is_disputed() {
+            self.view = view.clone();
+        }
     }
 
     pub fn next_request_at(&self) -> Option<Time> {
@@ -141,16 +182,21 @@ impl Membership {
     pub fn handle_reply(&mut self, now: Time, reply: RegistryReply) -> Option<Finding> {
         match (self.in_flight.take()?, reply) {
             (RegistryRequest::Read, RegistryReply::Read { view, leases }) => {
-                self.leases = leases;
+                if let Some(doubt) = self.find_fault(view.as_ref(), &leases) {
+                    self.disbelieve(now, doubt);
+                    return None;
+                }
+                (self.leases, self.doubt, self.stall) = (leases, None, None);
                 self.examine(now, view).unwrap_or_else(|mismatch| {
                     self.stop();
                     Some(Finding::Mismatch(mismatch))
                 })
             }
             (
-                RegistryRequest::SwapLease { to: Some(Lease::Renewed(count)), .. },
+                RegistryRequest::SwapLease { node, to: Some(Lease::Renewed(count)), .. },
                 RegistryReply::Swapped(true),
             ) => {
+                self.leases.insert(node, Lease::Renewed(count));
                 if std::mem::replace(&mut self.renewals, count) == 0 {
                     // The lease may have been cleared away after an expulsion and written afresh,
                     // so the first renewal proves nothing until a later read shows us as a member.
@@ -164,11 +210,7 @@ impl Membership {
                 None
             }
             _ => {
-                self.planned.clear();
-                self.next_round = now + self.settings.beat() / 4;
-                if !self.settings.has(Flaw::CountOwnPause) {
-                    self.silence.excuse();
-                }
+                self.back_off(now);
                 None
             }
         }
@@ -185,6 +227,62 @@ impl Membership {
         }
     }
 
+    fn back_off(&mut self, now: Time) {
+        self.planned.clear();
+        self.next_round = now + self.settings.beat() / 4;
+        if !self.settings.has(Flaw::CountOwnPause) {
+            self.silence.excuse();
+        }
+    }
+
+    /// Compares a read with what this node has seen.
+    fn find_fault(
+        &self,
+        view: Option<&Arc<View>>,
+        leases: &BTreeMap<NodeId, Lease>,
+    ) -> Option<Stall> {
+        let seen = &self.view;
+        let Some(view) = view else { return (seen.number > 0).then_some(Stall::OldView) };
+        let is_old = |node: &&NodeId| leases.get(node) < self.leases.get(node);
+        if seen.number == 0 {
+            None
+        } else if view.cluster != seen.cluster {
+            Some(Stall::OtherCluster)
+        } else if view.number < seen.number {
+            Some(Stall::OldView)
+        } else if view.number == seen.number && view != seen {
+            Some(Stall::TwoViews(view.number))
+        } else if self.awaited_lease().is_some_and(|(me, lease)| leases.get(&me) != Some(&lease)) {
+            self.stall
+        } else {
+            view.members.keys().find(is_old).map(|node| Stall::OldLease(*node))
+        }
+    }
+
+    fn is_disputed(&self) -> bool {
+        matches!(self.stall, Some(Stall::TwoViews(_)))
+    }
+
+    /// What ends a dispute: a renewal that this node never asked for, so only an operator writes it.
+    fn awaited_lease(&self) -> Option<(NodeId, Lease)> {
+        self.me.filter(|_| self.is_disputed()).map(|me| (me, Lease::Renewed(self.attempted + 1)))
+    }
+
+    fn disbelieve(&mut self, now: Time, doubt: Stall) {
+        let before = self.doubt.replace(doubt);
+        let is_certain = before == Some(doubt) || matches!(doubt, Stall::TwoViews(_));
+        if is_certain && !self.is_disputed() {
+            self.stall = Some(doubt);
+        }
+        if before.is_none() {
+            // A member may have been expelled, and its lease cleared away, between the two halves
+            // of the read. The next will tell.
+            self.hurry();
+        } else {
+            self.back_off(now);
+        }
+    }
+
     fn examine(&mut self, now: Time, view: Option<Arc<View>>) -> Result<Option<Finding>, Mismatch> {
         self.accept(view)?;
         let me = (self.view.members.iter())
@@ -196,13 +294,6 @@ impl Membership {
         };
 
         let renewals = if let Some(Lease::Renewed(count)) = lease { count } else { 0 };
-        if renewals < self.renewals {
-            // We may have been expelled between the two halves of the read. The next will tell.
-            self.hurry();
-            let doubted = std::mem::replace(&mut self.doubted, true);
-            return if doubted { Err(Mismatch::WentBack) } else { Ok(None) };
-        }
-        self.doubted = false;
         self.me = Some(me);
         self.attempted = self.attempted.max(renewals) + 1;
         let to = Some(Lease::Renewed(self.attempted));
@@ -212,14 +303,7 @@ impl Membership {
     }
 
     fn accept(&mut self, view: Option<Arc<View>>) -> Result<(), Mismatch> {
-        let founding = self.view.number == 0;
-        let Some(view) = view else {
-            return if founding { Ok(()) } else { Err(Mismatch::WentBack) };
-        };
-        let follows = view.cluster == self.view.cluster && view.number > self.view.number;
-        if !(founding || follows || view == self.view) {
-            return Err(Mismatch::WentBack);
-        }
+        let Some(view) = view else { return Ok(()) };
         if (view.expel_after, view.backups) != (self.settings.expel_after, self.settings.backups) {
             return Err(Mismatch::Settings);
         }
@@ -230,7 +314,7 @@ impl Membership {
     /// Asks to join, unless there is first an expulsion to tell of.
     fn join(&mut self) -> Option<Finding> {
         if self.me.take().is_some() {
-            (self.renewals, self.attempted, self.doubted) = (0, 0, false);
+            (self.renewals, self.attempted) = (0, 0);
             self.profile.token = self.profile.token.wrapping_add(1);
             self.hurry();
             return Some(Finding::Expelled);

@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, time::Duration};
 use moorings_model::{Station, Store};
 use moorings_protocol::{
     CallId, Change, Event, Handle, LinkError, Mismatch, NodeId, Outcome, RegistryReply, Settings,
-    Silence, Time, WorkerId, wire,
+    Silence, Stall, Time, WorkerId, wire,
 };
 
 const STEP: Duration = Duration::from_millis(25);
@@ -340,16 +340,54 @@ mod membership {
     }
 
     #[test]
-    fn a_registry_that_is_restored_or_emptied_is_refused() {
-        for emptied in [false, true] {
-            let mut hosts = Hosts::new(2);
-            let old = if emptied { Store::default() } else { hosts.store.clone() };
+    fn a_registry_that_goes_back_stalls_every_host_until_it_catches_up() {
+        for damage in ["emptied", "restored", "one lease deleted"] {
+            let mut hosts = Hosts::new(3);
+            let mut damaged = hosts.store.clone();
             hosts.run(seconds(3));
-            hosts.store = old.clone();
-            hosts.run(seconds(2));
-            assert!(hosts.all.iter().all(|host| host.mismatch == Some(Mismatch::WentBack)));
-            assert_eq!(hosts.store, old);
+            let latest = hosts.store.clone();
+            match damage {
+                "emptied" => damaged = Store::default(),
+                "restored" => {}
+                _ => {
+                    damaged = latest.clone();
+                    damaged.leases.remove(&node(1));
+                }
+            }
+            hosts.store = damaged.clone();
+            hosts.run(seconds(100));
+            assert_eq!(hosts.store, damaged, "{damage}");
+            for (index, station) in hosts.all.iter().enumerate() {
+                assert!(station.host.stall().is_some() && !hosts.has_lease(index), "{damage}");
+            }
+            hosts.store = latest;
+            hosts.run(seconds(1));
+            for (index, station) in hosts.all.iter().enumerate() {
+                assert!(hosts.has_lease(index) && station.expulsions == 0, "{damage}");
+            }
         }
+    }
+
+    #[test]
+    fn a_host_that_is_shown_two_views_of_one_number_waits_for_an_operator() {
+        let mut hosts = Hosts::new(2);
+        let before = hosts.store.view.clone().unwrap();
+        hosts.store.view = Some(before.after([]).into());
+        hosts.run(seconds(2));
+        let (genuine, rival) = (hosts.store.clone(), before.after([Change::Expel(node(1))]));
+        let later = rival.after([]);
+        let stall = Some(Stall::TwoViews(rival.number));
+        for view in [Some(rival.into()), Some(later.into()), None, genuine.view] {
+            hosts.store.view = view;
+            hosts.run(seconds(2));
+            assert!(hosts.all.iter().all(|s| s.host.stall() == stall && s.expulsions == 0));
+            assert_eq!(hosts.store.leases, genuine.leases);
+        }
+        for (index, station) in hosts.all.iter().enumerate() {
+            hosts.store.leases.insert(node(index), station.host.seen().leases[&node(index)]);
+        }
+        hosts.run(seconds(1));
+        assert!(hosts.all.iter().all(|station| station.host.stall().is_none()));
     }
 
     #[test]

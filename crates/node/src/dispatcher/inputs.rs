@@ -9,7 +9,7 @@ use tracing::warn;
 use super::Dispatcher;
 use crate::{
     inbox::{Answers, Input},
-    peers, report,
+    peers, registry, report,
     survey::{self, Question},
 };
 
@@ -92,7 +92,9 @@ impl Dispatcher {
     }
 
     fn on_registry_reply(&mut self, reply: RegistryReply) {
+        let stalled = self.host.stall();
         self.host.handle_registry(reply);
+        registry::log_stall(stalled, self.host.stall());
         let silent: Vec<NodeId> = self.host.silent_peers().map(|(node, _)| node).collect();
         self.act();
         let Some(node) = self.host.node_mut() else { return };

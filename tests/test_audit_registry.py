@@ -1,4 +1,4 @@
-"""The audit's probes of the registry: emptied, restored, leaderless and dead."""
+"""The audit's probes of the registry: restored, leaderless, full and dead."""
 
 import contextlib
 import json
@@ -6,7 +6,6 @@ import shutil
 import signal
 import time
 import urllib.request
-from pathlib import Path
 
 import pytest
 
@@ -21,49 +20,6 @@ from support import (
 )
 
 pytestmark = pytest.mark.slow
-
-
-@pytest.fixture(params=["file", "etcd"])
-def swappable(request, tmp_path):
-    """A registry's URL, its directory, and a context in which that directory may be changed."""
-    directory = tmp_path / "registry"
-    if request.param == "file":
-        yield f"file://{directory}", directory, lambda nodes: paused(*(n.pid for n in nodes))
-        return
-    with Etcd(directory, 1) as etcd:
-
-        @contextlib.contextmanager
-        def stopped(_):
-            etcd.kill()
-            yield
-            etcd.start()
-
-        yield etcd.url, directory, stopped
-
-
-@pytest.mark.parametrize("damage", ["emptied", "older-members", "older-leases"])
-def test_a_registry_that_goes_back_in_time_is_refused(swappable, start, connect, tmp_path, damage):
-    url, directory, stopped = swappable
-    cluster = start(3, registry=url)
-    a, b = connect(cluster.nodes[0]), connect(cluster.nodes[1])
-    saved = Saved.put(a, MB).hand(a, b)
-    array = saved.handle.fetch()
-    with stopped(cluster.nodes):
-        shutil.copytree(directory, tmp_path / "copy")
-    if damage == "older-members":
-        cluster.nodes[2].restart()
-    time.sleep(10)
-    with stopped(cluster.nodes):
-        shutil.rmtree(directory)
-        if damage == "emptied":
-            directory.mkdir(0o700)
-        else:
-            (tmp_path / "copy").rename(directory)
-    eventually(lambda: not any(node.running for node in cluster.nodes), EXPELLED_BY_SECONDS)
-    assert all("registry" in Path(node.log).read_text()[-500:] for node in cluster.nodes)
-    with pytest.raises(moorings.Expelled):
-        saved.handle.fetch(timeout=10)
-    assert saved.matches(array)
 
 
 @pytest.mark.parametrize("loss", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])

@@ -9,7 +9,9 @@ use std::{
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use moorings_client::{Operation, Wait, operate};
-use moorings_node::report::{self, Counts, Holding, HostStatus, Inventory, Status, Value, Why};
+use moorings_node::report::{
+    self, Counts, Holding, HostStatus, Inventory, Restored, Status, Value, Why,
+};
 use serde::de::DeserializeOwned;
 use tabwriter::TabWriter;
 
@@ -46,7 +48,8 @@ impl Target {
         operation: Operation,
         show: impl FnOnce(&mut dyn Write, T) -> Result<()>,
     ) -> Result<()> {
-        let timeout = (!matches!(operation, Operation::Drain)).then_some(ANSWER_WITHIN);
+        let may_be_long = matches!(operation, Operation::Drain | Operation::Restore { .. });
+        let timeout = (!may_be_long).then_some(ANSWER_WITHIN);
         let answer = operate(Some(&self.node.socket()), operation, Wait::new(timeout))?;
         let mut out = TabWriter::new(Vec::new());
         match self.json {
@@ -164,5 +167,14 @@ pub fn drain(target: &Target) -> Result<()> {
 pub fn expel(target: &Target, host: String) -> Result<()> {
     target.print(Operation::Expel { node: host.clone() }, |out, _: serde_json::Value| {
         Ok(writeln!(out, "expelled {host}")?)
+    })
+}
+
+pub fn restore(target: &Target, without: Vec<String>) -> Result<()> {
+    target.print(Operation::Restore { without }, |out, Restored { view, written, removed }| {
+        Ok(writeln!(
+            out,
+            "restored view {view}: wrote {written} records, removed {removed} forged"
+        )?)
     })
 }

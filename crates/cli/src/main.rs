@@ -64,6 +64,14 @@ enum Command {
         #[command(flatten)]
         target: Target,
     },
+    /// Mend a registry that was emptied, rolled back or tampered with, from what the nodes remember.
+    Restore {
+        /// Hosts that are known to be gone. They are expelled.
+        #[arg(long, value_name = "HOSTS", value_delimiter = ',')]
+        without: Vec<String>,
+        #[command(flatten)]
+        target: Target,
+    },
     /// Run a benchmark.
     Bench(InPython),
     /// Check every promise while workers, nodes and the network fail.
@@ -92,6 +100,7 @@ fn main() -> ExitCode {
         Command::Cancel { ticket, target } => inspect::cancel(&target, ticket),
         Command::Drain(target) => inspect::drain(&target),
         Command::Expel { host, target } => inspect::expel(&target, host),
+        Command::Restore { without, target } => inspect::restore(&target, without),
         Command::Up(_) => run_in_python("up"),
         Command::Run(_) => run_in_python("run"),
         Command::Demo(_) => run_in_python("demo"),

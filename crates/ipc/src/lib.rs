@@ -58,6 +58,7 @@ pub enum Operation {
     Cancel { ticket: String },
     Drain,
     Expel { node: String },
+    Restore { without: Vec<String> },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

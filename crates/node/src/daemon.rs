@@ -22,7 +22,7 @@ use crate::{
     inbox::{Inbox, Input},
     names::Names,
     poller::{Poller, Source},
-    registry,
+    registry::{self, Records},
 };
 
 const MOST_EVENTS: usize = 256;
@@ -69,9 +69,10 @@ impl Daemon {
         let random = || getrandom::u64().map_err(|error| io::Error::other(error.to_string()));
         let profile = Profile { address, rack: config.rack.clone(), token: random()? };
         let host = Host::new(config.settings.clone(), profile, ClusterId(random()?));
-        let names = Names::start(config.registry.clone(), inbox.clone())?;
-        let registry = registry::start(&config, inbox.clone())?;
-        let door = Door::open(&config, &store, &doorbell, inbox.clone())?;
+        let records = Records::new(&config);
+        let names = Names::start(records.clone(), inbox.clone())?;
+        let registry = registry::start(records.clone(), inbox.clone())?;
+        let door = Door::open(&config, records, &store, &doorbell, inbox.clone())?;
         let dispatcher =
             Dispatcher::new(&config, host, store, transport.clone(), registry, names, poller);
         Ok(Self { dispatcher, transport, poll, inbox, inputs, doorbell, door })

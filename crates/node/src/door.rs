@@ -20,7 +20,7 @@ use std::{
 
 use moorings_ipc::{Failure, FailureKind, Hello, Purpose, VERSION, Welcome, frame};
 use moorings_protocol::{ClusterId, Settings, WorkerId};
-use moorings_registry::{self as registry, Registry};
+use moorings_registry as registry;
 use moorings_shm::{Doorbell, Store, socket};
 use serde::Serialize;
 use tracing::warn;
@@ -30,6 +30,7 @@ use crate::{
     failures::{not_a_member, refused},
     inbox::{Inbox, Input},
     names, operations,
+    registry::Records,
 };
 
 const MAX_HELLO_BYTES: usize = 4096;
@@ -47,7 +48,7 @@ pub struct Door {
 
 struct Porter {
     inbox: Inbox,
-    registry: Registry,
+    records: Records,
     settings: Settings,
     carry_limit: u64,
     /// The arena and the doorbell, which every worker gets after its session.
@@ -57,6 +58,7 @@ struct Porter {
 impl Door {
     pub fn open(
         config: &Config,
+        records: Records,
         store: &Store,
         doorbell: &Doorbell,
         inbox: Inbox,
@@ -71,7 +73,7 @@ impl Door {
         let [bell, sleep] = doorbell.descriptors();
         let porter = Arc::new(Porter {
             inbox,
-            registry: config.registry.clone(),
+            records,
             settings: config.settings.clone(),
             carry_limit: config.carry_limit,
             descriptors: [
@@ -135,9 +137,11 @@ impl Porter {
             return refuse(stream, refused(message));
         }
         match postcard::from_bytes::<Hello>(&body).map_err(io::Error::other)?.purpose {
-            Purpose::Operate(operation) => {
-                stream.write_all(&framed(&operations::perform(&self.inbox, operation)))
-            }
+            Purpose::Operate(operation) => stream.write_all(&framed(&operations::perform(
+                &self.inbox,
+                &self.records,
+                operation,
+            ))),
             Purpose::Work { name } => match self.admit(&stream, name) {
                 Ok((cluster, worker, session)) => self.welcome(&stream, cluster, worker, &session),
                 Err(failure) => refuse(stream, failure),
@@ -173,7 +177,7 @@ impl Porter {
     fn claim(&self, name: &str, worker: WorkerId) -> Result<(), Failure> {
         let began = Instant::now();
         loop {
-            match self.try_to_claim(name, worker) {
+            match names::claim(&self.records, &self.inbox, name, worker) {
                 Ok(None) => return Ok(()),
                 Ok(Some(holder)) if began.elapsed() > NAME_FREED_WITHIN => {
                     return Err(refused(format!(
@@ -187,26 +191,6 @@ impl Porter {
                     return Err(Failure::new(FailureKind::Unavailable, message));
                 }
                 _ => thread::sleep(RETRY_INTERVAL),
-            }
-        }
-    }
-
-    /// Gives the worker that has the name, if it is another that may be alive.
-    fn try_to_claim(
-        &self,
-        name: &str,
-        worker: WorkerId,
-    ) -> Result<Option<WorkerId>, registry::Error> {
-        loop {
-            let holder = names::holder(&self.registry, name)?;
-            if holder == Some(worker) {
-                return Ok(None);
-            }
-            if holder.is_some_and(|holder| operations::may_be_alive(&self.inbox, holder)) {
-                return Ok(holder);
-            }
-            if names::swap(&self.registry, name, holder, Some(worker))? {
-                return Ok(None);
             }
         }
     }

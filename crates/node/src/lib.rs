@@ -27,6 +27,7 @@ mod preface;
 mod registry;
 mod repairs;
 pub mod report;
+mod restore;
 mod session;
 mod slack;
 mod survey;

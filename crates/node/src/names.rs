@@ -3,12 +3,17 @@
 use std::{collections::VecDeque, io, sync::mpsc, thread, time::Duration};
 
 use moorings_protocol::{Node, NodeId, Time, WorkerId};
-use moorings_registry::{Error, Registry};
+use moorings_registry::Error;
 use rustc_hash::{FxHashMap, FxHashSet};
+use tracing::warn;
 
-use crate::inbox::{Inbox, Input};
+use crate::{
+    inbox::{Inbox, Input},
+    operations,
+    registry::Records,
+};
 
-const FOLDER: &str = "names";
+pub const FOLDER: &str = "names";
 
 /// The registry may still name a worker that has gone, so this many are remembered. A message to
 /// one that has been forgotten bounces, and it is remembered again.
@@ -18,18 +23,39 @@ const GONE_REMEMBERED: usize = 16 << 10;
 const FIRST_RETRY: Duration = Duration::from_millis(10);
 const SLOWEST_RETRY: Duration = Duration::from_millis(250);
 
-pub fn holder(registry: &Registry, name: &str) -> Result<Option<WorkerId>, Error> {
-    Ok(registry.get(&format!("{FOLDER}/{name}"))?.and_then(|bytes| parse(&bytes)))
+pub fn holder(records: &Records, name: &str) -> Result<Option<WorkerId>, Error> {
+    Ok(records.own().get(&format!("{FOLDER}/{name}"))?.and_then(|bytes| parse(&bytes)))
 }
 
-pub fn swap(
-    registry: &Registry,
+/// Gives the worker that has the name, if it is another that may be alive.
+pub fn claim(
+    records: &Records,
+    inbox: &Inbox,
+    name: &str,
+    worker: WorkerId,
+) -> Result<Option<WorkerId>, Error> {
+    loop {
+        let holder = holder(records, name)?;
+        if holder == Some(worker) {
+            return Ok(None);
+        }
+        if holder.is_some_and(|holder| operations::may_be_alive(inbox, holder)) {
+            return Ok(holder);
+        }
+        if swap(records, name, holder, Some(worker))? {
+            return Ok(None);
+        }
+    }
+}
+
+fn swap(
+    records: &Records,
     name: &str,
     from: Option<WorkerId>,
     to: Option<WorkerId>,
 ) -> Result<bool, Error> {
     let [from, to] = [from, to].map(|worker| worker.map(|worker| worker.to_string().into_bytes()));
-    registry.swap(&format!("{FOLDER}/{name}"), from.as_deref(), to.as_deref())
+    records.own().swap(&format!("{FOLDER}/{name}"), from.as_deref(), to.as_deref())
 }
 
 fn parse(bytes: &[u8]) -> Option<WorkerId> {
@@ -56,18 +82,24 @@ pub struct Names {
 }
 
 impl Names {
-    pub fn start(registry: Registry, inbox: Inbox) -> io::Result<Self> {
+    pub fn start(records: Records, inbox: Inbox) -> io::Result<Self> {
         let (jobs, pending) = mpsc::channel();
+        let mut last_forgery = None;
         let work = move |job| match job {
             Job::LookUp(name) => {
-                let worker = holder(&registry, &name);
+                let worker = holder(&records, &name);
+                if let Err(error @ Error::Forged(_)) = &worker
+                    && last_forgery.replace(name.clone()).as_ref() != Some(&name)
+                {
+                    warn!("{error}");
+                }
                 inbox.send(Input::Name(name, worker));
             }
-            Job::Release(name, worker) => _ = swap(&registry, &name, Some(worker), None),
+            Job::Release(name, worker) => _ = swap(&records, &name, Some(worker), None),
             Job::ReleaseAllOn(node) => {
-                for (name, bytes) in registry.list(FOLDER).unwrap_or_default() {
+                for (name, bytes) in records.own().list(FOLDER).unwrap_or_default() {
                     if let worker @ Some(_) = parse(&bytes).filter(|worker| worker.node == node) {
-                        _ = swap(&registry, &name, worker, None);
+                        _ = swap(&records, &name, worker, None);
                     }
                 }
             }

@@ -10,7 +10,9 @@ use serde_json::json;
 use crate::{
     failures::{not_a_member, refused},
     inbox::{Inbox, Input},
-    report::{Counts, HolderKind, Holding, HostStatus, Inventory, Status, Value, Why},
+    registry::Records,
+    report::{Counts, HolderKind, Holding, HostStatus, Inventory, Restored, Status, Value, Why},
+    restore::Plan,
     survey::{Cancellation, Question},
 };
 
@@ -20,7 +22,7 @@ const CANCEL_POLLS: u32 = 100;
 type Result<T> = std::result::Result<T, Failure>;
 
 /// Gives the answer as JSON.
-pub fn perform(inbox: &Inbox, operation: Operation) -> Result<String> {
+pub fn perform(inbox: &Inbox, records: &Records, operation: Operation) -> Result<String> {
     fn text(answer: impl Serialize) -> String {
         serde_json::to_string(&answer).expect("reports are plain data")
     }
@@ -36,6 +38,7 @@ pub fn perform(inbox: &Inbox, operation: Operation) -> Result<String> {
         Operation::Expel { node } => {
             cluster.expel(cluster.parse(&node)?).map(|()| text(json!({ "expelled": node })))
         }
+        Operation::Restore { without } => cluster.restore(records, &without).map(text),
     }
 }
 
@@ -197,6 +200,17 @@ impl<'a> Cluster<'a> {
             return Err(refused(message));
         }
         self.order_and_wait(Change::Expel(node), |view| Ok(view.has_expelled(node)))
+    }
+
+    fn restore(&self, records: &Records, without: &[String]) -> Result<Restored> {
+        let without = without.iter().map(|node| self.parse(node)).collect::<Result<Vec<_>>>()?;
+        if without.contains(&self.me) {
+            return Err(refused(format!("{} is this host; ask one that is to stay", self.me)));
+        }
+        let nodes = self.view.members.keys().copied().filter(|node| !without.contains(node));
+        Plan::new(self.ask(nodes.collect(), Question::Recollect), &without)
+            .and_then(|plan| plan.carry_out(records, self.inbox))
+            .map_err(|error| refused(error.to_string()))
     }
 
     fn order_and_wait(

@@ -1,16 +1,19 @@
-//! Carries out the protocol's registry requests, on a thread of their own.
+//! What the cluster keeps in the registry, and the thread that carries out the protocol's requests.
+//!
+//! Every record is sealed with the secret. Clusters may share a secret and ids repeat between them,
+//! so leases and names are also sealed to their cluster. The view says itself whose it is.
 
 use std::{
     collections::BTreeMap,
     error::Error,
     io,
-    sync::{Arc, mpsc},
+    sync::{Arc, OnceLock, mpsc},
     thread,
 };
 
-use moorings_protocol::{RegistryReply, RegistryRequest, Stall, View};
-use moorings_registry::Registry;
-use serde::Serialize;
+use moorings_protocol::{ClusterId, NodeId, RegistryReply, RegistryRequest, Stall, View};
+use moorings_registry::{self as registry, Sealed};
+use serde::{Serialize, de::DeserializeOwned};
 use tracing::{info, warn};
 
 use crate::{
@@ -18,37 +21,72 @@ use crate::{
     inbox::{Inbox, Input},
 };
 
-const VIEW: &str = "view";
-const LEASES: &str = "leases";
-const FINGERPRINT: &str = "fingerprint";
+pub const VIEW: &str = "view";
+pub const LEASES: &str = "leases";
 
-const WRONG_SECRET: &str = "the cluster was founded with another secret; give every node the same \
-    --secret-file, or use an empty registry";
+const WRONG_SECRET: &str = "the registry's view was made with another secret, or is forged; give \
+    every node the same --secret-file, or use an empty registry";
 
-type Result<T> = std::result::Result<T, Box<dyn Error>>;
+pub type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
-pub fn start(config: &Config, inbox: Inbox) -> io::Result<mpsc::Sender<RegistryRequest>> {
+#[derive(Clone)]
+pub struct Records {
+    /// Has the view.
+    pub root: Sealed,
+    /// A node belongs for good to the first cluster that it finds.
+    own: Arc<OnceLock<Sealed>>,
+}
+
+impl Records {
+    pub fn new(config: &Config) -> Self {
+        Self { root: Sealed::new(config.registry.clone(), &config.secret), own: Arc::default() }
+    }
+
+    /// Has the leases and names of this node's cluster.
+    pub fn own(&self) -> &Sealed {
+        self.own.get().expect("only a member has a lease or workers, and it has read a view")
+    }
+
+    fn of(&self, cluster: ClusterId) -> Sealed {
+        self.root.within(&cluster.to_string())
+    }
+}
+
+pub fn lease_key(node: NodeId) -> String {
+    format!("{LEASES}/{node}")
+}
+
+pub fn get<T: DeserializeOwned>(sealed: &Sealed, key: &str) -> Result<Option<T>> {
+    sealed.get(key)?.map(|bytes| decode(&bytes)).transpose()
+}
+
+pub fn swap<T: Serialize>(
+    sealed: &Sealed,
+    key: &str,
+    from: Option<T>,
+    to: Option<T>,
+) -> Result<bool> {
+    let encode = |value: Option<T>| value.map(|value| postcard::to_stdvec(&value)).transpose();
+    Ok(sealed.swap(key, encode(from)?.as_deref(), encode(to)?.as_deref())?)
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let unreadable = "the registry holds a record that this version can't read";
+    Ok(postcard::from_bytes(bytes).map_err(|_| unreadable)?)
+}
+
+pub fn start(records: Records, inbox: Inbox) -> io::Result<mpsc::Sender<RegistryRequest>> {
     let (requests, pending) = mpsc::channel();
-    let fingerprint = moorings_transport::fingerprint(&config.secret);
-    let mut reader =
-        Reader { registry: config.registry.clone(), unchecked: Some(fingerprint), last_view: None };
+    let (mut reader, mut health) = (Reader { records, last_view: None }, Health::default());
     thread::Builder::new().name("registry".into()).spawn(move || {
-        let (mut reads_fail, mut writes_fail) = (false, false);
         for request in pending {
             let is_read = matches!(request, RegistryRequest::Read);
-            let reply = match reader.has_the_right_secret() {
-                Ok(true) => reader.carry_out(request),
-                Ok(false) => return inbox.send(Input::Fail(WRONG_SECRET)),
-                Err(error) => Err(error),
-            };
-            // A registry that is full can still be read, and has not recovered by that.
-            let was_failing = reads_fail || writes_fail;
-            *(if is_read { &mut reads_fail } else { &mut writes_fail }) = reply.is_err();
-            match (&reply, was_failing, reads_fail || writes_fail) {
-                (Err(error), false, _) => warn!("{error}; trying again"),
-                (_, true, false) => info!("the registry answers again"),
-                _ => {}
+            let reply = reader.carry_out(request);
+            if reader.last_view.is_none() && is_forged(&reply) {
+                // This node has nothing to lose yet, and the likely cause is its own secret.
+                return inbox.send(Input::Fail(WRONG_SECRET));
             }
+            health.log_change(is_read, &reply);
             inbox.send(Input::Registry(reply.unwrap_or(RegistryReply::Failed)));
         }
     })?;
@@ -58,68 +96,77 @@ pub fn start(config: &Config, inbox: Inbox) -> io::Result<mpsc::Sender<RegistryR
 pub fn log_stall(before: Option<Stall>, now: Option<Stall>) {
     match now {
         _ if now == before => {}
-        Some(why) => warn!("stalled: {why}; nothing is lost, and `moorings restore` mends it"),
+        Some(why) => warn!("stalled: {why}; this node keeps its values; run `moorings restore`"),
         None => info!("the registry has caught up with this node"),
     }
 }
 
+fn is_forged(reply: &Result<RegistryReply>) -> bool {
+    let error = reply.as_ref().err().and_then(|error| error.downcast_ref());
+    matches!(error, Some(registry::Error::Forged(_)))
+}
+
+#[derive(Default)]
+struct Health {
+    reads_fail: bool,
+    /// A registry that is full can still be read, and has not recovered by that.
+    writes_fail: bool,
+    has_forgery: bool,
+}
+
+impl Health {
+    fn log_change(&mut self, is_read: bool, reply: &Result<RegistryReply>) {
+        let was_failing = self.reads_fail || self.writes_fail;
+        *(if is_read { &mut self.reads_fail } else { &mut self.writes_fail }) = reply.is_err();
+        let had_forgery = std::mem::replace(&mut self.has_forgery, is_forged(reply));
+        match reply {
+            Err(error) if self.has_forgery && !had_forgery => warn!("stalled: {error}"),
+            Err(error) if !was_failing => warn!("{error}; trying again"),
+            Ok(_) if was_failing && !self.reads_fail && !self.writes_fail => {
+                info!("the registry answers again")
+            }
+            _ => {}
+        }
+    }
+}
+
 struct Reader {
-    registry: Registry,
-    /// The fingerprint of this node's secret, until it is known to be the cluster's.
-    unchecked: Option<Vec<u8>>,
+    records: Records,
     /// The view is read every beat and seldom changes, so it is decoded only when it has.
     last_view: Option<(Vec<u8>, Arc<View>)>,
 }
 
 impl Reader {
-    /// A node with the wrong secret must not join. It would renew its lease, and so never be
-    /// expelled, while the others waited for its backups and its reports.
-    fn has_the_right_secret(&mut self) -> Result<bool> {
-        if let Some(ours) = &self.unchecked
-            && !self.registry.swap(FINGERPRINT, None, Some(ours))?
-            && self.registry.get(FINGERPRINT)?.as_ref() != Some(ours)
-        {
-            return Ok(false);
-        }
-        self.unchecked = None;
-        Ok(true)
-    }
-
     fn carry_out(&mut self, request: RegistryRequest) -> Result<RegistryReply> {
         match request {
-            RegistryRequest::Read => {
-                let view = self.read_view()?;
-                let mut leases = BTreeMap::new();
-                for (node, lease) in self.registry.list(LEASES)? {
-                    leases.insert(node.parse()?, postcard::from_bytes(&lease)?);
-                }
-                Ok(RegistryReply::Read { view, leases })
-            }
+            RegistryRequest::Read => self.read(),
             RegistryRequest::SwapLease { node, from, to } => {
-                self.swap(&format!("{LEASES}/{node}"), from, to)
+                swap(self.records.own(), &lease_key(node), from, to).map(RegistryReply::Swapped)
             }
-            RegistryRequest::SwapView { from, to } => self.swap(VIEW, from, Some(to)),
+            RegistryRequest::SwapView { from, to } => {
+                swap(&self.records.root, VIEW, from, Some(to)).map(RegistryReply::Swapped)
+            }
         }
+    }
+
+    fn read(&mut self) -> Result<RegistryReply> {
+        let (view, mut leases) = (self.read_view()?, BTreeMap::new());
+        if let Some(view) = &view {
+            let cluster = self.records.of(view.cluster);
+            for (node, lease) in cluster.list(LEASES)? {
+                leases.insert(node.parse()?, decode(&lease)?);
+            }
+            self.records.own.get_or_init(|| cluster);
+        }
+        Ok(RegistryReply::Read { view, leases })
     }
 
     fn read_view(&mut self) -> Result<Option<Arc<View>>> {
-        let Some(bytes) = self.registry.get(VIEW)? else { return Ok(None) };
+        let Some(bytes) = self.records.root.get(VIEW)? else { return Ok(None) };
         if self.last_view.as_ref().is_none_or(|(last, _)| *last != bytes) {
-            let view = postcard::from_bytes(&bytes)
-                .map_err(|_| "the registry holds a view that this version can't read")?;
+            let view = decode(&bytes)?;
             self.last_view = Some((bytes, view));
         }
         Ok(self.last_view.as_ref().map(|(_, view)| view.clone()))
-    }
-
-    fn swap<T: Serialize>(
-        &self,
-        key: &str,
-        from: Option<T>,
-        to: Option<T>,
-    ) -> Result<RegistryReply> {
-        let encode = |value: Option<T>| value.map(|value| postcard::to_stdvec(&value)).transpose();
-        let swapped = self.registry.swap(key, encode(from)?.as_deref(), encode(to)?.as_deref())?;
-        Ok(RegistryReply::Swapped(swapped))
     }
 }

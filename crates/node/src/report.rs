@@ -162,3 +162,12 @@ pub fn advice_when_outnumbered(silent: &[impl AsRef<str>], members: usize) -> Op
         )
     })
 }
+
+/// What `moorings restore` did, in records of the registry.
+#[derive(Serialize, Deserialize)]
+pub struct Restored {
+    pub view: u64,
+    pub written: usize,
+    /// Those that were forged.
+    pub removed: usize,
+}

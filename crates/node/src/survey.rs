@@ -13,6 +13,7 @@ use crate::{
     report::{
         Counts, HolderKind, Holding, HostStatus, Inventory, SilentWorker, Ticket, Value, holder_id,
     },
+    restore::Recollection,
     workers::Workers,
 };
 
@@ -34,6 +35,8 @@ pub enum Question {
     Cancel(TicketId),
     /// `bool`
     IsAlive(WorkerId),
+    /// `Recollection`
+    Recollect,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -65,6 +68,9 @@ pub fn answer(
             serde_json::to_vec(&Cancellation { was_here, is_confirmed })
         }
         Question::IsAlive(worker) => serde_json::to_vec(&node.has_worker(worker)),
+        Question::Recollect => {
+            serde_json::to_vec(&Recollection::new(&host.seen(), workers.names()))
+        }
     }
     .ok()
 }

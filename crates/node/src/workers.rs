@@ -110,6 +110,11 @@ impl Workers {
         self.sessions.get(&worker)?.name.clone()
     }
 
+    pub fn names(&self) -> Vec<(String, WorkerId)> {
+        let members = self.sessions.iter().filter(|(_, session)| session.is_member());
+        members.filter_map(|(worker, session)| Some((session.name.clone()?, *worker))).collect()
+    }
+
     /// Returns whether it was a member.
     pub fn end_membership(&mut self, worker: WorkerId) -> bool {
         self.member(worker).map(Session::end_membership).is_some()

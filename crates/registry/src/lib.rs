@@ -3,14 +3,19 @@
 //! A key is `WORD` or `WORD/NAME`. A word is made of lower-case ASCII letters, and a name is any
 //! text of up to [`MAX_NAME_BYTES`], with or without slashes and dots. Every call blocks, for about
 //! two seconds at most. There is no watch: callers poll.
+//!
+//! A [`Registry`] believes whatever it finds. [`Sealed`] believes only those who have the secret.
 
 mod etcd;
 mod file;
+mod sealed;
 mod served;
 
 use std::fmt;
 use std::path::PathBuf;
 use std::sync::Arc;
+
+pub use sealed::Sealed;
 
 /// The longest name in a key. It leaves room for a suffix within a file name's 255 bytes.
 pub const MAX_NAME_BYTES: usize = 240;
@@ -34,6 +39,11 @@ pub enum Error {
     /// No answer came. A swap that ends so may have been applied, or may yet be.
     #[error("the registry is unavailable: {0}")]
     Unavailable(String),
+    /// The record at this key does not have the seal that it should.
+    #[error(
+        "the registry's record {0:?} is forged, or another cluster's; `moorings restore` removes it"
+    )]
+    Forged(String),
 }
 
 /// A way to the registry. Clones share their connections.
@@ -44,6 +54,11 @@ trait Backend: fmt::Debug + Send + Sync {
     fn get(&self, key: Key) -> Result<Option<Vec<u8>>, Error>;
     fn list(&self, folder: &str) -> Result<Vec<(String, Vec<u8>)>, Error>;
     fn swap(&self, key: Key, expected: Option<&[u8]>, new: Option<&[u8]>) -> Result<bool, Error>;
+
+    /// What keeps these keys apart from others in the same place.
+    fn prefix(&self) -> &str {
+        ""
+    }
 }
 
 impl Registry {

@@ -182,12 +182,6 @@ async fn greet(stream: &mut TcpStream) -> Result<(Nonce, Nonce), Failure> {
     }
 }
 
-/// Tells one secret from another. It is no help in a handshake, whose signed text is longer.
-pub fn fingerprint(secret: &[u8]) -> Vec<u8> {
-    let mac = Hmac::<Sha256>::new_from_slice(secret).expect("HMAC takes a key of any length");
-    mac.chain_update(MAGIC).finalize().into_bytes()[..8].to_vec()
-}
-
 /// What both sides sign. The acceptor adds its verdict, so neither signature can pass as the other.
 struct Transcript<'a> {
     secret: &'a [u8],

@@ -36,15 +36,14 @@ use tokio::{
     sync::watch,
 };
 
-pub use crate::{
-    handshake::fingerprint,
-    pull::{Pull, PullId},
-    question::Answerer,
-};
 use crate::{
     handshake::{Complaints, Purpose},
     line::{LEAST_PASSED_ON_BYTES, Lines},
     peers::{Lane, Membership},
+};
+pub use crate::{
+    pull::{Pull, PullId},
+    question::Answerer,
 };
 
 pub struct Config {

@@ -83,4 +83,8 @@ impl Backend for Etcd {
         let (expected, new) = (expected.map(<[u8]>::to_vec), new.map(<[u8]>::to_vec));
         self.wait(self.members.clone().swap(self.full_key(key), expected, new))
     }
+
+    fn prefix(&self) -> &str {
+        &self.members.location.prefix
+    }
 }

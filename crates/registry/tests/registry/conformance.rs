@@ -1,7 +1,7 @@
 use std::sync::Barrier;
 use std::thread;
 
-use moorings_registry::{Error, MAX_NAME_BYTES, Registry};
+use moorings_registry::{Error, MAX_NAME_BYTES, Registry, Sealed};
 
 pub fn swap_compares_values(url: &str) {
     let registry = Registry::open(url, None).unwrap();
@@ -101,4 +101,27 @@ pub fn one_of_many_claims_wins(url: &str) {
         assert_eq!(everyone_swaps(Some(b"a"), Some(b"b")), 1);
         assert_eq!(everyone_swaps(Some(b"b"), None), 1);
     }
+}
+
+pub fn a_sealed_record_is_believed_only_whole_and_where_it_was_made(url: &str) {
+    let raw = Registry::open(url, None).unwrap();
+    let sealed = Sealed::new(raw.clone(), b"the secret").within("here");
+    assert!(sealed.swap("names/a", None, Some(b"bc")).unwrap());
+    let record = raw.get("names/a").unwrap().unwrap();
+    let is_forged = |found| matches!(found, Err(Error::Forged(_)));
+
+    assert!(is_forged(Sealed::new(raw.clone(), b"a guess").within("here").get("names/a")));
+    assert!(is_forged(Sealed::new(raw.clone(), b"the secret").within("there").get("names/a")));
+    let flipped = |at: usize| [&record[..at], &[record[at] ^ 1], &record[at + 1..]].concat();
+    let altered = (0..record.len()).flat_map(|at| [flipped(at), record[..at].to_vec()]);
+    let moved = [("names/b", record.clone()), ("names/ab", record[1..].to_vec())];
+    assert!(sealed.swap("names/a", Some(b"bc"), None).unwrap());
+    assert!(sealed.swap("names/kept", None, Some(b"")).unwrap());
+    for (key, forgery) in altered.map(|forgery| ("names/a", forgery)).chain(moved) {
+        assert!(raw.swap(key, None, Some(&forgery)).unwrap());
+        assert!(is_forged(sealed.get(key)) && sealed.list("names").is_err());
+        assert!(!sealed.swap(key, None, Some(b"new")).unwrap());
+        assert_eq!(sealed.remove_forgeries_in("names").unwrap(), 1);
+    }
+    assert_eq!(sealed.list("names").unwrap(), [("kept".to_owned(), Vec::new())]);
 }

@@ -30,6 +30,7 @@ on_both_backends!(
     conformance::large_values_and_folders_come_back_whole,
     conformance::list_misses_no_key_that_is_being_rewritten,
     conformance::one_of_many_claims_wins,
+    conformance::a_sealed_record_is_believed_only_whole_and_where_it_was_made,
     racing::paused_and_killed_writers_neither_block_nor_corrupt,
 );
 

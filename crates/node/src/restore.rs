@@ -1,0 +1,163 @@
+//! `moorings restore`: writes back to the registry the newest of all that the members have seen.
+//!
+//! Every member of the newest view must answer, since one that is silent may have acted on a newer
+//! one. Nothing that is written is news, so the nodes need not be told: each goes on when it finds
+//! that the registry has caught up with it. On a sound registry it changes nothing.
+
+use std::collections::BTreeMap;
+
+use moorings_protocol::{Lease, NodeId, Seen, View, WorkerId};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    inbox::Inbox,
+    names,
+    registry::{self, LEASES, Records, Result, VIEW},
+    report::Restored,
+};
+
+/// What one member knows that the registry should hold.
+#[derive(Serialize, Deserialize)]
+pub struct Recollection {
+    /// A [`Seen`] in postcard, since JSON would limit what a view may contain.
+    seen: Vec<u8>,
+    names: Vec<(String, WorkerId)>,
+}
+
+impl Recollection {
+    pub fn new(seen: &Seen, names: Vec<(String, WorkerId)>) -> Self {
+        Self { seen: postcard::to_stdvec(seen).expect("a view is plain data"), names }
+    }
+}
+
+/// What the members agree on.
+pub struct Plan {
+    newest: Seen,
+    names: Vec<(String, WorkerId)>,
+    /// Members that the operator says are gone.
+    left_out: Vec<NodeId>,
+}
+
+impl Plan {
+    /// Takes the answers of all the members that this host knows, apart from `without`.
+    pub fn new(answers: Vec<(NodeId, Option<Recollection>)>, without: &[NodeId]) -> Result<Self> {
+        let (mut seen, mut silent, mut names) = (BTreeMap::new(), Vec::new(), Vec::new());
+        for (node, answer) in answers {
+            match answer {
+                Some(answer) => {
+                    seen.insert(node, postcard::from_bytes::<Seen>(&answer.seen)?);
+                    names.extend(answer.names);
+                }
+                None => silent.push(node),
+            }
+        }
+        let (ahead, newest) = newest_of(&seen)?;
+        let members = &newest.view.members;
+        silent.retain(|node| members.contains_key(node));
+        if !silent.is_empty() {
+            let hosts = listed(&silent);
+            return Err(format!(
+                "{hosts} did not answer, and may have seen a newer view; try again, or add \
+                 `--without {hosts}` for hosts that you know are gone"
+            )
+            .into());
+        }
+        if members.keys().any(|node| !seen.contains_key(node) && !without.contains(node)) {
+            return Err(format!("{ahead} knows members that this host does not; ask it").into());
+        }
+        names.retain(|(_, worker)| members.contains_key(&worker.node));
+        let left_out = without.iter().copied().filter(|node| members.contains_key(node)).collect();
+        Ok(Self { newest, names, left_out })
+    }
+
+    /// The order matters. No view may be proposed that keeps a host that was left out, and no node
+    /// may find its lease, and so go on, beside an older view.
+    pub fn carry_out(self, records: &Records, inbox: &Inbox) -> Result<Restored> {
+        let own = records.own();
+        let mut removed = records.root.remove_forgery(VIEW)?;
+        let found = registry::get::<View>(&records.root, VIEW)?;
+        if let Some(other) = found.as_ref().filter(|v| v.cluster != self.newest.view.cluster) {
+            return Err(format!(
+                "the registry now holds cluster {}; stop its nodes, empty the registry, and try again",
+                other.cluster
+            )
+            .into());
+        }
+        removed += own.remove_forgeries_in(LEASES)? + own.remove_forgeries_in(names::FOLDER)?;
+
+        let mut written = 0;
+        for &node in &self.left_out {
+            written += raise_lease(records, node, Lease::Expelled)?;
+        }
+        written += self.write_view(records, found)?;
+        for (&node, &lease) in &self.newest.leases {
+            written += raise_lease(records, node, lease)?;
+        }
+        for (name, worker) in self.names {
+            if names::holder(records, &name)? != Some(worker) {
+                written += usize::from(names::claim(records, inbox, &name, worker)?.is_none());
+            }
+        }
+        Ok(Restored { view: self.newest.view.number, written, removed })
+    }
+
+    fn write_view(&self, records: &Records, found: Option<View>) -> Result<usize> {
+        let newest = &*self.newest.view;
+        let is_later = |found: &View| found.number > newest.number && !self.newest.is_disputed;
+        if found.as_ref().is_some_and(|found| found == newest || is_later(found)) {
+            return Ok(0);
+        }
+        match registry::swap(&records.root, VIEW, found.as_ref(), Some(newest))? {
+            true => Ok(1),
+            false => Err("the registry's view changed meanwhile; try again".into()),
+        }
+    }
+}
+
+/// Also says who has the newest view. Fails if the views can't all be of one history.
+fn newest_of(answers: &BTreeMap<NodeId, Seen>) -> Result<(NodeId, Seen)> {
+    let conflicts = |one: &Seen, other: &Seen| match one.view.number == other.view.number {
+        true => one.view != other.view,
+        false => one.is_disputed && one.view.number < other.view.number,
+    };
+    let ahead = answers.iter().max_by_key(|(_, seen)| seen.view.number);
+    let (&ahead, newest) = ahead.ok_or("no host answered; try again")?;
+    let mut newest = Seen { leases: BTreeMap::new(), ..newest.clone() };
+    for (node, seen) in answers {
+        let rivals = answers.iter().filter(|(_, other)| conflicts(seen, other));
+        let rivals = Vec::from_iter(rivals.map(|(rival, _)| *rival));
+        if !rivals.is_empty() {
+            return Err(format!(
+                "the view of {node} conflicts with that of {}; stop the nodes of one side, and \
+                 name them in --without",
+                listed(&rivals)
+            )
+            .into());
+        }
+        newest.is_disputed |= seen.is_disputed;
+        for (&holder, &lease) in &seen.leases {
+            let highest = newest.leases.entry(holder).or_insert(lease);
+            *highest = lease.max(*highest);
+        }
+    }
+    newest.leases.retain(|node, _| newest.view.members.contains_key(node));
+    Ok((ahead, newest))
+}
+
+fn listed(nodes: &[NodeId]) -> String {
+    Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(",")
+}
+
+/// Says how many records it wrote.
+fn raise_lease(records: &Records, node: NodeId, to: Lease) -> Result<usize> {
+    let key = registry::lease_key(node);
+    loop {
+        let found = registry::get(records.own(), &key)?;
+        if found >= Some(to) {
+            return Ok(0);
+        }
+        if registry::swap(records.own(), &key, found, Some(to))? {
+            return Ok(1);
+        }
+    }
+}

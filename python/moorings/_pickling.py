@@ -14,15 +14,22 @@ class Pickler(pickle.Pickler):
     __slots__ = ("persistent_id",)
 
 
+def array_type() -> Any:
+    """NumPy's `ndarray`, or None until it has one: no value can be an array before then.
+
+    This imports nothing, and allows for another thread being half way through importing NumPy.
+    """
+    return getattr(sys.modules.get("numpy"), "ndarray", None)
+
+
 class ValuePickler(Pickler):
     """Also keeps strided arrays and times out of band. NumPy would copy them on every load."""
 
     def reducer_override(self, value: Any) -> Any:
-        numpy = sys.modules.get("numpy")
-        if not numpy or type(value) is not numpy.ndarray or value.dtype.hasobject:
+        if type(value) is not array_type() or value.dtype.hasobject:
             return NotImplemented
         if value.dtype.kind in "mM":
-            return numpy.ndarray.view, (value.view("i8"), value.dtype)
+            return type(value).view, (value.view("i8"), value.dtype)
         return NotImplemented if value.flags.forc else value.copy().__reduce_ex__(5)
 
 

@@ -13,7 +13,6 @@ import functools
 import math
 import pickle
 import struct
-import sys
 import time
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
@@ -72,10 +71,10 @@ def pack(value: Any) -> tuple[list[Any], list[Handle], bytes]:
         return [value], [], b""
     if type(value) is memoryview:
         return [value.cast("B") if value.c_contiguous and value.nbytes else bytes(value)], [], b""
-    # If nobody has imported NumPy, this is no array.
-    numpy = sys.modules.get("numpy")
-    if not numpy or not isinstance(value, numpy.ndarray):
+    if not isinstance(value, _pickling.array_type() or ()):
         return *pack_pickle(value), _native.describe_pickle()
+    import numpy
+
     if type(value) not in (numpy.ndarray, numpy.memmap) or value.dtype.hasobject:
         meta = _native.describe_pickle() + pickle.dumps((value.shape, value.dtype), 5)
         return *pack_pickle(value), meta

@@ -322,7 +322,7 @@ def test_the_other_ways_in_and_out(client, a, tmp_path):
     # Dask keeps a task for ever if it finishes before the scheduler hears of `fire_and_forget`.
     go = Event()
     fire_and_forget(client.submit(report, go, make(4)))
-    objects = client.submit(lambda: np.array([pass_on(make(5)), None]))
+    objects = client.submit(lambda: np.array([pass_on(make(5)), None], dtype=object))
     time.sleep(SETTLE_SECONDS)
     go.set()
     assert all(client.gather(client.map(is_right, scattered, [1, 2])))

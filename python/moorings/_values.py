@@ -124,6 +124,25 @@ def array_on(buffer: Any, shape: tuple[int, ...], dtype: Any, order: Any) -> NDA
     return numpy.ndarray(shape, dtype, buffer, 0, None, order)
 
 
+def as_array(handle: Handle, meta: bytes, dtype: Any, copy: bool | None) -> NDArray[Any]:
+    import numpy
+
+    if dtype is not None and numpy.dtype(dtype).kind == "O":
+        # NumPy asks each element of `array(handles, dtype=object)`, and keeps those of no shape.
+        element = numpy.empty((), object)
+        element[()] = handle
+        return element
+    if layout(meta).shape is None:
+        way = "handle.fetch()" if meta else "numpy.frombuffer(handle.fetch(), dtype)"
+        raise Refused(
+            f"{handle.id} is not an array, so NumPy can't take its handle; use {way} for the "
+            "value, or dtype=object for an array of handles"
+        )
+    if copy is None:
+        return numpy.asanyarray(handle.fetch(), dtype)
+    return numpy.array(handle.fetch(), dtype, copy=copy, subok=True)
+
+
 def fetch_rows(
     handle: Handle, meta: bytes, start: int | None, stop: int | None, timeout: float | None
 ) -> Any:

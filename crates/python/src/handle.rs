@@ -91,6 +91,16 @@ impl Handle {
         values(this.py())?.call_method1("fetch_rows", (this, meta, start, stop, timeout))
     }
 
+    /// The fetched array, for `numpy.asarray`, `numpy.save` and the like.
+    #[pyo3(signature = (dtype=None, copy=None))]
+    fn __array__<'py>(
+        this: &Bound<'py, Self>,
+        dtype: Option<Bound<'py, PyAny>>,
+        copy: Option<bool>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        values(this.py())?.call_method1("as_array", (this, this.get().0.meta(), dtype, copy))
+    }
+
     fn _fetch_bytes(
         &self,
         py: Python,

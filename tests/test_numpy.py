@@ -1,0 +1,90 @@
+"""NumPy takes a handle for its array, and a put does not mind NumPy being half imported."""
+
+import json
+
+import numpy as np
+import pytest
+
+import moorings
+from support import await_empty, command, script
+
+GRID = np.arange(60.0).reshape(3, 20)
+
+
+def tickets(cluster):
+    return json.loads(command("ls", "--json", node=cluster.nodes[0]).stdout)["tickets"]
+
+
+@pytest.mark.parametrize(
+    "array", [GRID, np.asfortranarray(GRID), np.array(2.5)], ids=["C", "F", "0d"]
+)
+def test_asarray_is_the_fetched_array_with_no_copy(a, array):
+    handle = a.put(array)
+    for taken in (np.asarray(handle), np.asarray(handle, float)):
+        assert np.array_equal(taken, array) and not taken.flags.writeable
+        assert np.shares_memory(taken, handle.fetch())
+
+
+def test_a_copy_or_another_dtype_is_the_programs_own(a):
+    handle = a.put(GRID)
+    for own in (np.array(handle), np.asarray(handle, "f4")):
+        assert np.array_equal(own, GRID) and own.flags.writeable
+        assert not np.shares_memory(own, handle.fetch())
+
+
+def test_saving_handles_saves_their_data_and_leaves_no_ticket(cluster, a, tmp_path):
+    with a.put(GRID) as one, a.put(-GRID) as other:
+        np.save(tmp_path / "one.npy", one)
+        np.save(tmp_path / "list.npy", [one, other])
+        np.savez(tmp_path / "named.npz", one, other=other)
+    assert tickets(cluster) == []
+    await_empty(a)
+    assert np.array_equal(np.load(tmp_path / "one.npy"), GRID)
+    assert np.array_equal(np.load(tmp_path / "list.npy"), [GRID, -GRID])
+    with np.load(tmp_path / "named.npz") as named:
+        assert np.array_equal(named["arr_0"], GRID) and np.array_equal(named["other"], -GRID)
+
+
+@pytest.mark.parametrize("value, advice", [(b"tide", "frombuffer"), ({"sst": GRID}, "fetch")])
+@pytest.mark.parametrize("save", [np.save, np.savez])
+def test_saving_a_handle_to_anything_else_is_refused(cluster, a, tmp_path, save, value, advice):
+    with a.put(value) as handle:
+        for argument in (handle, [handle, handle]):
+            with pytest.raises(moorings.Refused, match=f"not an array.*{advice}"):
+                save(tmp_path / "file", argument)
+    assert tickets(cluster) == []
+
+
+def test_a_dropped_handle_is_no_array(a):
+    with a.put(GRID) as handle:
+        pass
+    with pytest.raises(moorings.HandleDropped):
+        np.asarray(handle)
+
+
+def test_an_array_of_objects_keeps_handles_as_they_are(a):
+    handles = [a.put(GRID), a.put(b"tide"), None]
+    objects = np.array(handles, dtype=object)
+    assert objects.shape == (3,) and all(x is y for x, y in zip(objects, handles, strict=True))
+
+
+def test_an_object_can_be_put_while_another_thread_is_importing_numpy(cluster):
+    program = """
+        import fractions, sys, threading, moorings
+
+        begun = threading.Event()
+
+        def hold_numpy(event, arguments):
+            if event == "import" and arguments[0].startswith("numpy."):
+                begun.set()
+                threading.Event().wait()
+
+        worker = moorings.connect(sys.argv[1])
+        sys.addaudithook(hold_numpy)
+        threading.Thread(target=__import__, args=["numpy"], daemon=True).start()
+        begun.wait()
+        assert not hasattr(sys.modules["numpy"], "ndarray")
+        print(worker.put([fractions.Fraction(1, 3)]).fetch()[0])
+    """
+    with script(program, cluster.nodes[0].address) as child:
+        assert child.stdout.readline() == "1/3\n"

@@ -43,10 +43,25 @@ def test_why_names_each_holder_with_its_host_and_age(cluster, connect, a, flags)
     eventually(lambda: holder.id not in why())
 
 
+def test_why_calls_no_id_freed_that_is_cut_short_or_was_never_made(cluster, a):
+    def why(id):
+        return command("why", id, node=cluster.nodes[2], check=False)
+
+    handle = a.put(noise(MB))
+    id = handle.id.split("-")[1]
+    for length in range(1, len(id)):
+        done = why(id[:length])
+        assert done.returncode != 0 and "expected a whole id" in done.stderr
+    group, serial = id.split(".")
+    for unmade in (f"{group}.{int(serial) + 1:012}", f"v9999.{serial}"):
+        assert "or there never was one" in why(unmade).stdout
+    assert a.id in why(id).stdout
+
+
 def test_a_missing_node_or_a_bad_value_is_explained(cluster, tmp_path):
     for words, advice in [
         (["status", "--node", tmp_path / "none.sock"], "moorings up"),
-        (["why", "nonsense", "--node", cluster.nodes[0].address], "v12.345"),
+        (["why", "nonsense", "--node", cluster.nodes[0].address], "v12.345678901234"),
     ]:
         done = command(*words, check=False)
         assert done.returncode != 0 and advice in done.stderr

@@ -150,38 +150,60 @@ def test_up_serves_the_page():
             up.terminate()
 
 
-def test_top_follows_the_cluster_in_a_terminal(cluster, connect, a, tmp_path_factory):
-    def tmux(*words):
-        done = subprocess.run(["tmux", "-u", "-S", server, *words], capture_output=True, text=True)
-        return done.stdout
+class Terminal:
+    """`moorings top`, in tmux."""
 
-    def await_screen(pattern):
-        eventually(lambda: re.search(pattern, screen()), 20, screen)
+    def __init__(self, server):
+        self.server = server
 
-    def screen():
-        return tmux("capture-pane", "-p")
+    def tmux(self, *words):
+        words = ["tmux", "-u", "-S", self.server, *words]
+        return subprocess.run(words, capture_output=True, text=True).stdout
 
+    def screen(self):
+        return self.tmux("capture-pane", "-p")
+
+    def await_screen(self, pattern):
+        eventually(lambda: re.search(pattern, self.screen()), 20, self.screen)
+
+    def resize(self, columns, rows):
+        self.tmux("resize-window", "-x", str(columns), "-y", str(rows))
+
+
+@pytest.fixture
+def top(cluster, tmp_path_factory):
     if not shutil.which("tmux"):
         leave_out("needs tmux: see the packages in .ci/run")
-    server = tmp_path_factory.mktemp("t") / "tmux"
-    top = f"{MOORINGS} top --node {cluster.nodes[2].address}; echo ended with $?; sleep 60"
-    tmux("new-session", "-d", "-x", "100", "-y", "30", "sh", "-c", top)
-    try:
-        await_screen("3 hosts, 1 workers, 0 values")
-        hostile = connect(cluster.nodes[1], "sly\x1b[2J\x1b]2;taken\x07fox")
-        handles, line = [a.put(noise(9 * MB)), hostile.put(noise(MB))], sys._getframe().f_lineno
-        await_screen(rf"9\.0 MiB .* test_watching\.py:{line} +a\n.*1\.0 MiB .* sly.*fox")
-        tmux("send-keys", "Down")
-        await_screen(f"Holders of {handles[1].id.split('-')[1]} ")
-        assert "taken" not in tmux("display-message", "-p", "#{pane_title}")
-        tmux("resize-window", "-x", "20", "-y", "4")
-        tmux("resize-window", "-x", "100", "-y", "30")
-        cluster.nodes[2].kill()
-        await_screen("Out of date")
-        tmux("send-keys", "q")
-        await_screen("ended with 0")
-    finally:
-        tmux("kill-server")
+    terminal = Terminal(tmp_path_factory.mktemp("t") / "tmux")
+    line = f"{MOORINGS} top --node {cluster.nodes[2].address}; echo ended with $?; sleep 60"
+    terminal.tmux("new-session", "-d", "-x", "100", "-y", "30", "sh", "-c", line)
+    yield terminal
+    terminal.tmux("kill-server")
+
+
+def test_top_follows_the_cluster_in_a_terminal(cluster, connect, a, top):
+    top.await_screen("3 hosts, 1 workers, 0 values")
+    hostile = connect(cluster.nodes[1], "sly\x1b[2J\x1b]2;taken\x07fox")
+    handles, line = [a.put(noise(9 * MB)), hostile.put(noise(MB))], sys._getframe().f_lineno
+    top.await_screen(rf"9\.0 MiB .* test_watching\.py:{line} +a\n.*1\.0 MiB .* sly.*fox")
+    top.tmux("send-keys", "Down")
+    top.await_screen(f"Holders of {handles[1].id.split('-')[1]} ")
+    assert "taken" not in top.tmux("display-message", "-p", "#{pane_title}")
+    top.resize(20, 4)
+    top.resize(100, 30)
+    cluster.nodes[2].kill()
+    top.await_screen("Out of date")
+    top.tmux("send-keys", "q")
+    top.await_screen("ended with 0")
+
+
+@pytest.mark.parametrize("columns", [100, 80, 36])
+def test_top_shows_whole_ids(a, top, columns):
+    top.resize(columns, 40)
+    inner = a.put(noise(9 * MB))
+    handles = [inner, a.put(noise(2 * MB)), a.put([inner])]
+    first, second, outer = (re.escape(handle.id.split("-")[1]) for handle in handles)
+    top.await_screen(rf"(?ms)^{first} .*^{second} .*^{outer} .*^value +{outer}\b")
 
 
 @pytest.mark.parametrize("host", [0, 1], ids=["on its host", "on another host"])

@@ -132,7 +132,10 @@ pub fn list(target: &Target, limit: usize) -> Result<()> {
 pub fn why(target: &Target, value: String) -> Result<()> {
     target.print(Operation::Why { value }, |out, why: Why| {
         let Some(value) = why.value else {
-            return Ok(writeln!(out, "{} is not stored: its owner has freed it", why.id)?);
+            // Nothing is remembered of a freed value, so the two can't be told apart.
+            let either = "either it has been freed, or there never was one";
+            writeln!(out, "no stored value has the id {}: {either}", why.id)?;
+            return Ok(writeln!(out, "`moorings ls` lists the stored values")?);
         };
         let site = value.site.map(|site| format!(", put at {site}")).unwrap_or_default();
         writeln!(out, "{}: {}, owned by {}{site}\n", value.id, size(value.nbytes), value.owner)?;

@@ -134,7 +134,8 @@ pub struct Ticket {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Why {
     pub id: String,
-    /// False once its owner has freed it, although handles may still carry it.
+    /// False if there never was such a value, or once its owner has freed it, although handles may
+    /// still carry it.
     pub stored: bool,
     pub value: Option<Value>,
 }

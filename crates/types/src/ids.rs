@@ -103,9 +103,10 @@ impl fmt::Display for WorkerId {
     }
 }
 
+/// The serial is padded, so that an id which has been cut short is not another value's.
 impl fmt::Display for ValueId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "v{}.{}", self.group().0, self.serial())
+        write!(f, "v{}.{:012}", self.group().0, self.serial())
     }
 }
 
@@ -117,7 +118,7 @@ impl fmt::Display for TicketId {
 
 /// The text is not an id of the kind that was asked for.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("expected an id such as {0}")]
+#[error("expected a whole id, such as {0}")]
 pub struct ParseIdError(&'static str);
 
 /// Reads the numbers of an id that has the same letter and shape as `example`.
@@ -155,8 +156,9 @@ impl FromStr for ValueId {
     type Err = ParseIdError;
 
     fn from_str(text: &str) -> Result<Self, ParseIdError> {
-        let [group, serial] = numbers(text, "v12.345")?;
-        exactly(Self::new(GroupId(group as u32), serial), text, "v12.345")
+        const EXAMPLE: &str = "v12.345678901234";
+        let [group, serial] = numbers(text, EXAMPLE)?;
+        exactly(Self::new(GroupId(group as u32), serial), text, EXAMPLE)
     }
 }
 

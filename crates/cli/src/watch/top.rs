@@ -21,7 +21,7 @@ use ratatui::{
         Layout, Rect,
     },
     style::{Style, Stylize},
-    text::{Line, Text},
+    text::{Line, Span, Text},
     widgets::{Block, Borders, Row, Table, TableState},
 };
 
@@ -124,12 +124,12 @@ impl Screen {
                 Length(1),
             ]));
         frame.render_widget(heading, top);
-        frame.render_widget(self.hosts(), hosts);
+        frame.render_widget(self.hosts(hosts), hosts);
         self.draw_values(frame, largest);
         if let Some(value) = values.get(self.chosen) {
-            frame.render_widget(holders_of(value), holders);
+            frame.render_widget(holders_of(value, holders), holders);
         }
-        frame.render_widget(self.tickets(), oldest);
+        frame.render_widget(self.tickets(oldest), oldest);
         frame.render_widget("↑↓ choose a value   q quit".dim(), keys);
     }
 
@@ -145,7 +145,7 @@ impl Screen {
         [title].into_iter().chain(failure.chain(warnings).take(MOST_WARNINGS)).collect()
     }
 
-    fn hosts(&self) -> Table<'static> {
+    fn hosts(&self, area: Rect) -> Table<'static> {
         let mut hosts: Vec<_> = self.snapshot.status.hosts.iter().collect();
         // Not all may fit, so the ones that matter come first.
         hosts.sort_by_key(|(id, host)| {
@@ -155,12 +155,12 @@ impl Screen {
             let (counts, mut cells) = (&host.counts, vec![id.clone(), host.address.clone()]);
             if !host.reachable {
                 cells.push("silent".into());
-                return Row::new(cells).red();
+                return cells.into_iter().map(Stylize::red).collect();
             }
             cells.push(format!("{} {}%", ByteSize(counts.used_bytes), percent_used(host)));
             cells.extend([counts.workers, counts.values].map(|count| count.to_string()));
             cells.push(self.history[id].iter().collect());
-            Row::new(cells)
+            cells.into_iter().map(Span::from).collect::<Vec<_>>()
         });
         let columns = [
             ("HOST", Length(4)),
@@ -170,21 +170,21 @@ impl Screen {
             ("VALUES", Length(7)),
             (HISTORY_HEADING, Length(HISTORY_SAMPLES as u16)),
         ];
-        table("Hosts, fullest first".into(), columns, rows)
+        table("Hosts, fullest first".into(), columns, rows, area)
     }
 
     fn draw_values(&self, frame: &mut Frame, area: Rect) {
         let rows = self.snapshot.values.iter().map(|value| {
             let backups = if value.under_replicated { "!".into() } else { value.backups.join(" ") };
             let site = value.site.as_deref().unwrap_or_default();
-            Row::new([
+            [
                 short(&value.id).into(),
                 size(value.nbytes),
                 format!("{} {backups}", value.owner),
                 value.age_s.map(age).unwrap_or_default(),
                 site.rsplit('/').next().unwrap_or(site).into(),
                 value.holders.iter().map(called).collect::<Vec<_>>().join(", "),
-            ])
+            ]
         });
         let columns = [
             ("VALUE", Length(12)),
@@ -194,28 +194,28 @@ impl Screen {
             ("PUT AT", Fill(1)),
             ("HELD BY", Fill(1)),
         ];
-        let table = table("Largest values".into(), columns, rows);
+        let table = table("Largest values".into(), columns, rows, area);
         let mut state = TableState::new().with_selected(self.chosen);
         let table = table.row_highlight_style(Style::new().reversed());
         frame.render_stateful_widget(table, area, &mut state);
     }
 
-    fn tickets(&self) -> Table<'static> {
+    fn tickets(&self, area: Rect) -> Table<'static> {
         let rows = self.snapshot.tickets.iter().map(|ticket| {
             let loader = loader_of(ticket).into();
-            Row::new([ticket.id.clone(), size(ticket.nbytes), age(ticket.age_s), loader])
+            [ticket.id.clone(), size(ticket.nbytes), age(ticket.age_s), loader]
         });
         let columns =
             [("TICKET", Length(18)), ("SIZE", Length(10)), ("AGE", Length(7)), ("FOR", Fill(1))];
-        table("Oldest tickets (moorings cancel TICKET)".into(), columns, rows)
+        table("Oldest tickets (moorings cancel TICKET)".into(), columns, rows, area)
     }
 }
 
-fn holders_of(value: &Value) -> Table<'static> {
+fn holders_of(value: &Value, area: Rect) -> Table<'static> {
     let rows = value.holders.iter().map(|holder| {
         let (kind, host) = (kind_of_holder(holder.kind).into(), holder.host.clone());
         let name = holder.name.clone().unwrap_or_default();
-        Row::new([kind, short(&holder.id).into(), host, age(holder.age_s), name])
+        [kind, short(&holder.id).into(), host, age(holder.age_s), name]
     });
     let columns = [
         ("KIND", Length(13)),
@@ -225,7 +225,12 @@ fn holders_of(value: &Value) -> Table<'static> {
         ("NAME", Fill(1)),
     ];
     let site = value.site.as_ref().map(|site| format!(", put at {site}")).unwrap_or_default();
-    table(format!("Holders of {} ({}){site}", short(&value.id), value.holder_count), columns, rows)
+    table(
+        format!("Holders of {} ({}){site}", short(&value.id), value.holder_count),
+        columns,
+        rows,
+        area,
+    )
 }
 
 fn warnings(status: &Status) -> Vec<String> {
@@ -249,14 +254,31 @@ fn warnings(status: &Status) -> Vec<String> {
     warnings.into_iter().flatten().collect()
 }
 
+/// Part of an id or a number would pass for another. So a column of some `Length` grows to fit its
+/// cells, and is left out, with those after it, if the area is too narrow for that.
 fn table<const N: usize>(
     title: String,
-    columns: [(&'static str, Constraint); N],
-    rows: impl Iterator<Item = Row<'static>>,
+    mut columns: [(&'static str, Constraint); N],
+    rows: impl Iterator<Item: IntoIterator<Item: Into<Span<'static>>>>,
+    area: Rect,
 ) -> Table<'static> {
+    let rows: Vec<Vec<Span>> = rows.map(|row| row.into_iter().map(Into::into).collect()).collect();
+    let (mut shown, mut used) = (0, 0);
+    for (index, (_, constraint)) in columns.iter_mut().enumerate() {
+        if let Length(width) = constraint {
+            let cells = rows.iter().filter_map(|row| row.get(index));
+            *width = cells.map(|cell| cell.width() as u16).fold(*width, u16::max);
+            used += *width;
+        }
+        if used > area.width {
+            break;
+        }
+        (shown, used) = (shown + 1, used + 1);
+    }
+    let (names, widths): (Vec<_>, Vec<_>) = columns.into_iter().take(shown).unzip();
     let block = Block::new().borders(Borders::TOP).title(format!("{title} ").cyan().bold());
-    let header = Row::new(columns.map(|(name, _)| name)).dim();
-    Table::new(rows, columns.map(|(_, width)| width)).header(header).block(block)
+    let rows = rows.into_iter().map(|row| row.into_iter().take(shown).collect::<Row>());
+    Table::new(rows, widths).header(Row::new(names).dim()).block(block)
 }
 
 fn called(holder: &Holding) -> String {

@@ -190,7 +190,7 @@ fn on_the_socket() {
         let (a, b) = (random.u64(..) >> random.u8(..64), random.u64(..) >> random.u8(..64));
         let purpose = match random.u8(..7) {
             0 => Purpose::Operate(Operation::Why { value: text }),
-            1 => Purpose::Operate(Operation::Why { value: format!("v{a}.{b}") }),
+            1 => Purpose::Operate(Operation::Why { value: format!("v{a}.{b:012}") }),
             2 => Purpose::Operate(Operation::Cancel { ticket: format!("t{a}.{b}.{a}") }),
             3 => Purpose::Operate(Operation::List { limit: a as usize }),
             _ => Purpose::Work { name: Some(text) },

@@ -5,10 +5,7 @@ use std::{mem, sync::atomic::Ordering::Relaxed, time::Duration};
 use moorings_ipc::{Call, Outcome, Request};
 use moorings_types::{self as protocol, CallId, Ticket, TicketId};
 
-use super::{
-    Session, Step,
-    spin::{SPUN_BYTES, spin_until},
-};
+use super::{Session, Step, spin::spin_until};
 use crate::{Error, ErrorKind, Result, Wait, wait::GRACE};
 
 /// What to do, beyond dropping what the answer itself brings, if a call succeeds too late.
@@ -97,9 +94,7 @@ impl Pending<'_> {
 
     /// Stays awake for a moment, if a call about so many bytes is likely to be answered in that.
     pub fn spin(self, bytes: u64) -> Self {
-        if SPUN_BYTES.contains(&bytes) {
-            spin_until(|| self.session.notices().answers.contains_key(&self.id));
-        }
+        spin_until(bytes, || self.session.notices().answers.contains_key(&self.id));
         self
     }
 

@@ -3,7 +3,6 @@
 //! The caller can do nothing else meanwhile, and would lose its core's cache by sleeping.
 
 use std::{
-    ops::RangeInclusive,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     thread,
     time::Duration,
@@ -11,16 +10,25 @@ use std::{
 
 use moorings_shm::boottime;
 
-/// Smaller values are too many to spin for, and larger ones take too long.
-pub(super) const SPUN_BYTES: RangeInclusive<u64> = 256 << 10..=4 << 20;
+/// Smaller values are too many to spin for.
+const LEAST_BYTES: u64 = 256 << 10;
+
+/// Larger ones take too long to move. But the node may have them already, and then answers in less
+/// time than it takes to wake a sleeper.
+const MOST_AWAITED_BYTES: u64 = 4 << 20;
+const BRIEF_SPIN: Duration = Duration::from_micros(200);
 
 const LONGEST_SPIN: Duration = Duration::from_millis(2);
 
 /// On a slow network or a crowded core a spin is wasted. So it then has at most 1% of the time.
 const PAUSE_PER_TIME_WASTED: u32 = 100;
 
-pub(super) fn spin_until(is_done: impl Fn() -> bool) {
+/// Spins for as long as suits a call about so many bytes, which may be not at all.
+pub(super) fn spin_until(bytes: u64, is_done: impl Fn() -> bool) {
     static PAUSED_UNTIL_MS: AtomicU64 = AtomicU64::new(0);
+    if bytes < LEAST_BYTES {
+        return;
+    }
     let began = boottime();
     while began.as_millis() as u64 >= PAUSED_UNTIL_MS.load(Relaxed) && !is_done() {
         // The node may need this very core.
@@ -29,6 +37,8 @@ pub(super) fn spin_until(is_done: impl Fn() -> bool) {
         if spent > LONGEST_SPIN {
             let until = began + spent.min(10 * LONGEST_SPIN) * PAUSE_PER_TIME_WASTED;
             PAUSED_UNTIL_MS.store(until.as_millis() as u64, Relaxed);
+        } else if spent > BRIEF_SPIN && bytes > MOST_AWAITED_BYTES {
+            return;
         }
     }
 }

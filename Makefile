@@ -11,10 +11,14 @@ BIN := .venv/bin
 RELEASE := $(or $(CARGO_TARGET_DIR),target)/release
 PYTEST := $(BIN)/python -m pytest
 TEST_RUST := cargo test --workspace --exclude moorings-model --exclude moorings-sim --no-fail-fast
-# The tests mostly wait, so even a small machine can run several at once.
-JOBS := $(shell n=$$(nproc); echo $$((n < 4 ? 3 : n < 24 ? n : 24)))
+# tests/conftest.py goes by the cores.
+JOBS := auto
 # Neighbouring tests are alike in length, so they are dealt out one at a time.
 SIDE_BY_SIDE := -n $(JOBS) --dist load --maxschedchunk 1
+# Whatever a run leaves out, for want of a tool, cores or memory, adds a line to this file.
+test: export LEFT_OUT := $(CURDIR)/.tools/left-out.txt
+report_left_out = echo "The simulator's seeds and the checker's load were sized by the cores."; \
+	if [ -s "$$LEFT_OUT" ]; then echo "Left out:"; sort -u "$$LEFT_OUT"; else echo "No test was left out."; fi
 
 # Replaces a file by renaming, so that a program that is running from it is not disturbed.
 replace = cmp -s $(1) $(2) || { cp $(1) $(2).new && mv $(2).new $(2); }
@@ -59,11 +63,12 @@ compare: build .tools/peers/requirements.txt
 
 # First all that only computes, side by side. Then whatever has time limits, with nothing beside it.
 test:
+	@mkdir -p .tools && : > "$$LEFT_OUT"
 	echo test-model test-sim prepare | xargs -n 1 -P 3 $(MAKE) --no-print-directory
 	$(MAKE) --no-print-directory test-rust test-python test-heavy
+	@$(report_left_out)
 
-quick: lint .tools/etcd build library
-	$(TEST_RUST)
+quick: lint build library test-rust
 	cargo run --profile test -p moorings-sim -- seeds --count 100
 	$(PYTEST) $(SIDE_BY_SIDE) -m "not slow and not heavy"
 
@@ -85,7 +90,9 @@ prepare: lint test-package
 	cargo build --profile test -p moorings-cli
 
 test-rust: .tools/etcd
-	$(TEST_RUST)
+	@if [ -e .tools/etcd ] || [ "$$CI" = true ]; then set -x; $(TEST_RUST); else \
+		$(TEST_RUST) -- --list etcd 2>/dev/null | sed -n 's/: test$$/: needs etcd/p' | tee -a $${LEFT_OUT:+"$$LEFT_OUT"}; \
+		set -x; $(TEST_RUST) -- --skip etcd; fi
 
 test-package test-python test-heavy: build library .tools/etcd .venv/requirements-test.txt
 

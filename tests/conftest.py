@@ -10,7 +10,7 @@ import moorings
 
 pytest.register_assert_rewrite("support", "toolchain")
 
-from support import ROOT, etcd_command, eventually, free_port  # noqa: E402
+from support import CORES, ROOT, etcd_command, eventually, free_port, note_left_out  # noqa: E402
 from toolchain import Toolchain  # noqa: E402
 
 
@@ -18,6 +18,17 @@ from toolchain import Toolchain  # noqa: E402
 def settings_folder(tmp_path_factory):
     """Nodes that are given no secret make one here, and not in the user's home."""
     os.environ["XDG_CONFIG_HOME"] = str(tmp_path_factory.mktemp("settings"))
+
+
+def pytest_xdist_auto_num_workers():
+    """The tests mostly wait, so even a small machine can run several at once."""
+    return min(max(CORES, 3), 24)
+
+
+def pytest_terminal_summary(terminalreporter, config):
+    if not hasattr(config, "workerinput"):
+        for report in terminalreporter.stats.get("skipped", []):
+            note_left_out(f"{report.nodeid}: {report.longrepr[2].removeprefix('Skipped: ')}")
 
 
 @pytest.fixture(scope="session")

@@ -18,12 +18,55 @@ import pytest
 ROOT = Path(__file__).parents[1]
 MOORINGS = Path(sys.executable).with_name("moorings")
 MB = 1 << 20
-CORES = len(os.sched_getaffinity(0))
 RECLAIM_SECONDS = 15
 # What a node may keep once it has been idle for 10 s.
 WARM_POOL_BYTES = 16 * MB
 # Long enough that a wrongly released value would have been freed.
 SETTLE_SECONDS = 1.5
+
+
+def control_groups(controller, membership=Path("/proc/self/cgroup"), root=Path("/sys/fs/cgroup")):
+    """The folders of this process's group and of those above it, in either version of cgroups."""
+    for line in membership.read_text().splitlines():
+        _, controllers, group = line.split(":", 2)
+        if not controllers or controller in controllers.split(","):
+            for level in (Path(group), *Path(group).parents):
+                yield root / controllers / level.relative_to("/")
+
+
+def limit_in(folder, *names):
+    """The positive numbers in those of the files that exist. No limit is written "max" or -1."""
+    words = " ".join((folder / n).read_text() for n in names if (folder / n).exists()).split()
+    return [int(word) for word in words if word.isdigit()]
+
+
+def available_cores(**where):
+    """A container's quota does not show in the cores that a process may run on."""
+    names = "cpu.max", "cpu.cfs_quota_us", "cpu.cfs_period_us"
+    limits = (limit_in(folder, *names) for folder in control_groups("cpu", **where))
+    quotas = [max(1, limit[0] // limit[1]) for limit in limits if len(limit) == 2]
+    return min([len(os.sched_getaffinity(0)), *quotas])
+
+
+def available_memory(**where):
+    folders = control_groups("memory", **where)
+    limits = [n for f in folders for n in limit_in(f, "memory.max", "memory.limit_in_bytes")]
+    return min([psutil.virtual_memory().available, *limits])
+
+
+CORES = available_cores()
+
+
+def note_left_out(what):
+    """Adds a line to the list that `make test` ends with."""
+    if path := os.environ.get("LEFT_OUT"):
+        with open(path, "a") as file:
+            print(what, file=file)
+
+
+def need_memory(nbytes):
+    if available_memory() < nbytes:
+        leave_out(f"needs {nbytes / 2**30:.0f} GiB of free memory")
 
 
 def leave_out(reason):

@@ -16,12 +16,12 @@ import pytest
 import moorings
 from moorings.check import plan
 from moorings.check.record import Clock
-from support import ROOT, etcd_program
+from support import ROOT, available_cores, etcd_program
 
 pytestmark = [pytest.mark.heavy, pytest.mark.timeout(900)]
 
 CHECK = [sys.executable, "-m", "moorings.check"]
-CORES = min(len(os.sched_getaffinity(0)), 16)
+CORES = min(available_cores(), 16)
 LOAD = ["--puts", str(8 + 2 * CORES), "--handoffs", str(50 * CORES)]
 WORKER_FAULTS = [*plan.WORKER_FAULTS, "join", "delay"]
 CLEAN_SECONDS = 180

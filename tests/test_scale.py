@@ -1,11 +1,11 @@
 """Many workers, and very large values."""
 
 import multiprocessing
-import statistics
-import time
+import os
+import re
+from pathlib import Path
 
 import numpy as np
-import psutil
 import pytest
 
 import moorings
@@ -13,10 +13,13 @@ from support import (
     CORES,
     MB,
     WARM_POOL_BYTES,
+    available_memory,
     await_empty,
     await_stats,
     eventually,
+    need_memory,
     noise,
+    note_left_out,
     script,
     shared_bytes,
 )
@@ -55,9 +58,10 @@ def exchange_with_neighbours(address, rank, ranks, everyone):
 
 
 def test_a_thousand_workers_on_sixty_nodes(start, connect):
-    ranks = min(1000, 64 * CORES, psutil.virtual_memory().available // (24 * MB))
+    ranks = min(1000, 64 * CORES, available_memory() // (24 * MB))
     nodes = start(max(ranks * 60 // 1000, 3), carry_limit=10_000).nodes
-    print(f"{ranks} workers on {len(nodes)} nodes")
+    if ranks < 1000:
+        note_left_out(f"1,000 workers on 60 nodes: ran {ranks} on {len(nodes)}, to fit the machine")
     observer = connect(nodes[0])
     before = [shared_bytes(node) for node in nodes]
 
@@ -92,14 +96,32 @@ def is_that_noise(array):
     return all(np.array_equal(block, noise(len(block), start)) for start, block in blocks)
 
 
-def fetch_seconds(handle):
-    start = time.perf_counter()
-    handle.fetch()
-    return time.perf_counter() - start
+def mappings(pid):
+    """Each one's addresses, its place in its file, and the bytes of it that were touched lately."""
+    pattern = r"(?ms)^(\w+)-(\w+) \S+ (\w+) \S+ (\d+) .*?^Referenced: +(\d+) kB"
+    for *places, inode, touched in re.findall(pattern, Path(f"/proc/{pid}/smaps").read_text()):
+        start, end, offset = (int(place, 16) for place in places)
+        yield range(start, end), (int(inode), offset), int(touched) << 10
+
+
+def place_of(pid, address):
+    """The file behind an address, and the offset in it. Private memory has file 0."""
+    for addresses, (inode, offset), _ in mappings(pid):
+        if address in addresses:
+            return inode, offset + address - addresses.start
+
+
+def bytes_touched_by(action, inode, *pids):
+    """What these processes read or write of a mapped file meanwhile, by the marks on its pages."""
+    for pid in pids:
+        Path(f"/proc/{pid}/clear_refs").write_text("1")
+    action()
+    return sum(touched for pid in pids for _, place, touched in mappings(pid) if place[0] == inode)
 
 
 def test_two_gigabytes_reach_a_third_host_whose_second_reader_makes_no_copy(start, connect):
     size = 2048 * MB
+    need_memory(5 * size)
     nodes = start(3, memory=3072 * MB).nodes
     writer = connect(nodes[0])
     before = [shared_bytes(node) for node in nodes]
@@ -111,8 +133,8 @@ def test_two_gigabytes_reach_a_third_host_whose_second_reader_makes_no_copy(star
 
     (third,) = (node for node in nodes if shared_bytes(node) < size)
     reader = connect(third)
-    writer.send(reader.id, [original, writer.put(noise(MB))])
-    handle, small = reader.recv(timeout=10).body
+    writer.send(reader.id, original)
+    handle = reader.recv(timeout=10).body
     fetched = handle.fetch()
     assert len(fetched) == size and is_that_noise(fetched)
 
@@ -122,25 +144,32 @@ def test_two_gigabytes_reach_a_third_host_whose_second_reader_makes_no_copy(star
         print(array.view("u8").sum())
         memory = psutil.Process().memory_info()
         print(memory.rss - memory.shared)
+        print(array.ctypes.data)
         input()
     """
     with script(program, third.address) as second:
         reader.send("second", handle)
         assert int(second.stdout.readline()) == checksum
         assert int(second.stdout.readline()) < 200 * MB
+        place = place_of(second.pid, int(second.stdout.readline()))
+        assert place == place_of(os.getpid(), fetched.ctypes.data)
+        assert place[0] in {inode for _, (inode, _), _ in mappings(third.pid)} - {0}
         assert size <= shared_bytes(third) < size + 200 * MB
 
-    times = [(fetch_seconds(handle), fetch_seconds(small)) for _ in range(200)]
-    large_seconds, small_seconds = map(statistics.median, zip(*times, strict=True))
-    assert large_seconds < 2 * small_seconds
+    # Neither the worker nor its node so much as reads the bytes. A read would show.
+    store = place[0], os.getpid(), third.pid
+    assert handle.fetch().ctypes.data == fetched.ctypes.data
+    assert bytes_touched_by(handle.fetch, *store) == 0
+    assert bytes_touched_by(fetched.max, *store) > size // 2
 
-    del original, handle, small, fetched
+    del original, handle, fetched
     await_empty(writer)
     await_memory(nodes, before)
 
 
 def test_a_value_over_four_gigabytes(start, connect):
     size = 4096 * MB + 12_345
+    need_memory(3 * size + 1024 * MB)
     nodes = start(3, memory=5120 * MB).nodes
     writer = connect(nodes[0])
     before = [shared_bytes(node) for node in nodes]

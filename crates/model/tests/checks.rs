@@ -199,6 +199,15 @@ fn pass(part: &str, checks: &[Check]) {
     }
 }
 
+/// Adds a line to the list that `make test` ends with.
+fn leave_out(part: &str, checks: &[Check]) {
+    if let Some(path) = std::env::var_os("LEFT_OUT").filter(|_| !checks.is_empty()) {
+        let line = format!("the larger model checks of {part}: they need 16 cores\n");
+        let mut list = std::fs::File::options().create(true).append(true).open(path).unwrap();
+        list.write_all(line.as_bytes()).unwrap();
+    }
+}
+
 /// One module for each part. A flaw must be caught by the very check that the real code passes.
 macro_rules! part {
     ($part:ident {
@@ -214,6 +223,8 @@ macro_rules! part {
                 pass(stringify!($part), &[$($small),+]);
                 if moorings_model::threads() >= 16 {
                     pass(stringify!($part), &[$($large),*]);
+                } else {
+                    leave_out(stringify!($part), &[$($large),*]);
                 }
             }
 

@@ -11,7 +11,9 @@ use crate::{
     failures::{not_a_member, refused},
     inbox::{Inbox, Input},
     registry::Records,
-    report::{Counts, HolderKind, Holding, HostStatus, Inventory, Restored, Status, Value, Why},
+    report::{
+        Counts, HolderKind, Holding, HostStatus, Inventory, Restored, Status, Ticket, Value, Why,
+    },
     restore::Plan,
     survey::{Cancellation, Question},
 };
@@ -115,8 +117,7 @@ impl<'a> Cluster<'a> {
         }
         all.values.sort_by_key(|value| Reverse(value.nbytes));
         all.values.truncate(limit);
-        all.tickets.sort_by(|a, b| b.age_s.total_cmp(&a.age_s));
-        all.tickets.truncate(limit);
+        all.tickets = Ticket::oldest(all.tickets, limit);
         all
     }
 

@@ -100,7 +100,7 @@ pub struct Value {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Holding {
     pub kind: HolderKind,
-    /// Of the worker, the ticket or the containing value.
+    /// Of the worker or the ticket.
     pub id: String,
     pub name: Option<String>,
     pub host: String,
@@ -126,9 +126,27 @@ pub struct Ticket {
     pub id: String,
     /// The worker that it waits for, or whose reusable ticket it is. Absent from an open ticket.
     pub worker: Option<String>,
-    /// Absent from an open ticket whose value is lost.
+    /// Of all the values that it holds. Absent from an open ticket whose values are lost.
     pub nbytes: Option<u64>,
     pub age_s: f64,
+}
+
+impl Ticket {
+    /// An open ticket is stored in parts, one with each of its values. This joins them.
+    pub(crate) fn oldest(mut parts: Vec<Self>, limit: usize) -> Vec<Self> {
+        parts.sort_by(|a, b| (&a.id, &a.worker).cmp(&(&b.id, &b.worker)));
+        parts.dedup_by(|part, whole| {
+            let is_same = (&part.id, &part.worker) == (&whole.id, &whole.worker);
+            if is_same {
+                whole.nbytes = whole.nbytes.into_iter().chain(part.nbytes).reduce(|a, b| a + b);
+                whole.age_s = whole.age_s.max(part.age_s);
+            }
+            is_same
+        });
+        parts.sort_by(|a, b| b.age_s.total_cmp(&a.age_s));
+        parts.truncate(limit);
+        parts
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -137,9 +137,7 @@ impl Survey<'_> {
                 age_s: age.as_secs_f64(),
             })
         });
-        let mut tickets: Vec<Ticket> = held.chain(open).collect();
-        tickets.sort_by(|a, b| b.age_s.total_cmp(&a.age_s));
-        tickets.truncate(limit);
+        let tickets = Ticket::oldest(held.chain(open).collect(), limit);
         let largest = node.largest_values(limit).into_iter().filter_map(stored);
         Inventory { values: largest.map(|l| self.describe(l, HOLDERS_SHOWN)).collect(), tickets }
     }

@@ -152,15 +152,18 @@ def listed(at, by_keepers):
     return [at, "listed", at, by_keepers, {f"n{host}": f"w{host}" for host in range(5)}]
 
 
-def ticket_waits(kind="open", nested=False, keepers="n0 n1", began=40, read=False):
+def ticket_waits(kind="open", inner_keepers=None, keepers="n0 n1", began=40, read=False):
     """Put on host 0, whose backups are 1 and 2, for host 3. The load is on host 4."""
     to = ["w3"] if kind == "addressed" else None
-    made = [[30, "make", INNER, []], [30, "make", KEY, [INNER] * nested], put(30)[1]]
+    inner = [INNER] if inner_keepers else []
+    made = [[30, "make", INNER, []], [30, "make", KEY, inner], put(30)[1]]
+    made += [[30, "saved", key, "v2", 30] for key in inner]
     made += [[30, "read", KEY, 30, None]] * read
     made += [[30, "ticket", "t", KEY, kind, to, None], [30, "issued", "t", True]]
     subject = {"id": "t", "key": KEY, "kind": kind, "turn": "first"}
     others = {"n0 n1": ["a"], "n0 n2": ["b"], "n1 n2": ["c"], "n2 n0": ["d"]}
     listings = [listed(5, others), listed(31, {keepers: ["v1"]})]
+    listings += [listed(31, {inner_keepers: ["v2"]})] if inner_keepers else []
     failure = [began + 10, "fail", "loads", subject, began, "Timeout", ""]
     return {0: made, 1: listings, 4: [failure]}
 
@@ -172,9 +175,11 @@ def ticket_waits(kind="open", nested=False, keepers="n0 n1", began=40, read=Fals
         ({"keepers": ""}, {0, 1, 2}),
         ({"read": True}, {0, 1, 2}),
         ({"kind": "addressed", "read": True}, {0, 1, 3}),
-        ({"kind": "addressed", "nested": True}, {0, 1, 3}),
-        ({"kind": "reusable", "nested": True}, {0, 1}),
-        ({"nested": True}, {0, 1, 2, 3}),
+        ({"kind": "addressed", "inner_keepers": "n0 n1"}, {0, 1, 3}),
+        ({"kind": "reusable", "inner_keepers": "n0 n1"}, {0, 1}),
+        ({"kind": "reusable", "inner_keepers": "n0 n2"}, {0, 1, 2}),
+        ({"inner_keepers": "n0 n1"}, {0, 1}),
+        ({"inner_keepers": "n0 n2"}, {0, 1, 2}),
     ],
 )
 def test_a_ticket_may_wait_only_for_a_host_that_it_needs(violations, ticket, excusing):
@@ -258,41 +263,21 @@ def test_a_listed_fault_with_no_end_is_over_once_a_worker_connects(violations, k
 
 
 @pytest.mark.parametrize(
-    ("took_s", "host", "start", "listed_at", "late"),
-    [
-        (0.6, 2, 30.5, 70, False),
-        (0.6, 2, 30.5, 76, True),
-        (0.05, 2, 30.02, 70, True),
-        (0.6, 3, 30.5, 70, True),
-        (0.6, 2, 29.5, 70, True),
-        (0.6, 2, 32, 70, True),
-    ],
-)
-def test_contents_may_wait_only_for_a_backup_that_their_containers_put_went_round(
-    violations, took_s, host, start, listed_at, late
-):
-    done = 30 + took_s
-    made = [[29, "make", INNER, []], [29, "saved", INNER, "v2", 29], [30, "make", KEY, [INNER]]]
-    made += [[done, "saved", KEY, "v1", 30], [done, "drop", INNER], [done, "drop", KEY]]
-    listings = [listed(5, {"n0 n1": ["a"], "n0 n2": ["b"]}), listed(31, {"n0 n1": ["v1", "v2"]})]
-    events = {0: made, 1: [*listings, listed(listed_at, {"n0 n1": ["v2"]})]}
-    pause = Fault("pause-host", start, start + 29, [host])
-    assert violations(events, [pause]) == ["still listed"] * late
-
-
-@pytest.mark.parametrize(
     ("fault", "late"),
     [
-        (Fault("cut", 30.5, 60, [2]), False),
-        (Fault("cut", 29.5, 60, [2]), True),
-        (Fault("cut", 29.5, 60, [2], one_way="out"), False),
-        (Fault("cut", 30.5, 60, [2], others=[3]), True),
-        (Fault("kill-node", 30.5, 60, [2]), False),
-        (Fault("kill-node", 29.5, 60, [2]), True),
+        (Fault("pause-host", 30.5, 59.5, [1]), False),
+        (Fault("pause-host", 30.5, 59.5, [2]), True),
+        (Fault("pause-host", 29.5, 58.5, [2]), True),
+        (Fault("pause-host", 30.5, 59.5, [3]), True),
+        (Fault("cut", 30.5, 60, [2]), True),
+        (Fault("cut", 29.5, 60, [2], one_way="out"), True),
+        (Fault("kill-node", 30.5, 60, [2]), True),
         (Fault("cut-registry", 30.5, 50, [2]), True),
     ],
 )
-def test_such_a_backup_must_have_heard_the_put_and_then_been_silent(violations, fault, late):
+def test_contents_may_not_wait_for_a_backup_that_their_containers_put_went_round(
+    violations, fault, late
+):
     made = [[29, "make", INNER, []], [29, "saved", INNER, "v2", 29], [30, "make", KEY, [INNER]]]
     made += [[30.6, "saved", KEY, "v1", 30], [30.6, "drop", INNER], [30.6, "drop", KEY]]
     listings = [listed(5, {"n0 n1": ["a"], "n0 n2": ["b"]}), listed(31, {"n0 n1": ["v1", "v2"]})]

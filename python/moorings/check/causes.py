@@ -317,27 +317,27 @@ class Causes:
         return destroyed and ticket.kind == "cancelled"
 
     def ticket_needs(self, failure: Failure) -> set[int]:
-        """The hosts that a ticket may wait for: its value's two, and its addressees'."""
-        key, kind = failure.subject["key"], failure.subject["kind"]
-        value = self.history.values.get(key)
+        """The hosts that a ticket may wait for: each of its values' two, and its addressees'."""
+        key = failure.subject["key"]
         ticket = self.history.tickets[failure.subject["id"]]
-        nested = not value or value.inner
-        if not ticket.maker or nested and kind not in ("addressed", "reusable"):
-            return set(range(self.history.hosts))  # it needs one more, which no listing names
-        addressees = {self.history.workers[id].host for id in ticket.to or []}
-        hosts = self.possible_keepers(key, failure.ended) | addressees
+        if not ticket.maker or key not in self.history.values:
+            return set(range(self.history.hosts))
+        hosts = {self.history.workers[id].host for id in ticket.to or []}
+        for held in self.history.nest(key):
+            hosts |= self.possible_keepers(held, failure.ended)
         if ticket.saved_again:
             hosts |= self.history.backups_at(ticket.maker.host, ticket.made)
         return hosts
 
     def ticket_held_up(self, failure: Failure) -> bool:
         """A host that it needs was silent early in the wait, and one still was as it ended."""
-        needed, key = self.ticket_needs(failure), failure.subject["key"]
-        keepers = self.history.keepers_between(key, failure.began, failure.ended)
-        # A ticket is saved, so it needs the value's keepers to reach each other too.
-        hosts = {failure.host, values.owner_of(key)}
-        if keepers and all(owner != values.owner_of(key) for owner, *_ in keepers):
-            hosts = {failure.host}
+        needed, hosts, keepers = self.ticket_needs(failure), {failure.host}, []
+        for key in self.history.nest(failure.subject["key"]):
+            pairs = self.history.keepers_between(key, failure.began, failure.ended)
+            keepers += pairs
+            # A ticket is saved, so it needs the value's keepers to reach each other too.
+            if not pairs or any(owner == values.owner_of(key) for owner, *_ in pairs):
+                hosts.add(values.owner_of(key))
         early = failure.began, min(failure.began + SETTLE_S, failure.ended)
         return all(
             any(needed & self.hidden(host, *span) for host in hosts)

@@ -225,6 +225,11 @@ class History:
             if all(node in host_of for node in nodes.split()):
                 self.groups[group].append((at, [host_of[node] for node in nodes.split()]))
 
+    def nest(self, key: str) -> list[str]:
+        """A value, and all that can be reached from it."""
+        inner = self.values[key].inner if key in self.values else None
+        return [key, *(deeper for each in inner or [] for deeper in self.nest(each))]
+
     def keepers_between(self, key: str, began: float, ended: float) -> list[list[int]]:
         """Those of the value's group, who answer for it even once it is freed or lost."""
         value = self.values.get(key)

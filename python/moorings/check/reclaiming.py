@@ -9,11 +9,10 @@ from math import inf
 import numpy
 
 from . import values
-from .causes import EXPELLED_BY_S, RECLAIM_S, SETTLE_S, WAITS, Causes, Trouble
+from .causes import EXPELLED_BY_S, RECLAIM_S, SETTLE_S, WAITS, Causes
 from .crowd import LIFE_S
 from .history import History, Ticket, Value, Worker
 from .load import RELAY_NOTE_S
-from .proxy import blocks
 from .worker import DRAFT_BYTES
 
 POOL_SHARE = 0.1
@@ -22,8 +21,6 @@ IDLE_AFTER_S = 10
 PAGE_BYTES = 4096
 RELAY_STUCK_S = 90  # the longest that a relay can wait for a worker that then turns out to be gone
 BACKLOG_S = 10  # for a worker to catch up with its messages
-GO_ROUND_AFTER_S = 0.1  # a put that has waited this long tries another backup too
-LET_GO_S = 1  # for a backup that was not needed to hear so, and to answer
 CLOCK_DOUBT_S = 0.1  # between machines, once their clocks are aligned
 
 Finding = tuple[float, str]
@@ -67,27 +64,9 @@ class Reclaiming:
             for key in outer.inner or []:
                 inner = history.values[key]
                 self.released[inner] = max(self.released[inner], self.released[outer])
+                # Whoever held the container held this too.
+                inner.hosts |= outer.hosts
                 self.deadline[inner] = max(self.deadline_of(inner), self.deadline[outer])
-                for trouble in self.backups_gone_round(outer):
-                    if trouble.start < self.deadline[inner]:
-                        limit = trouble.silent_until + RECLAIM_S
-                        self.deadline[inner] = max(self.deadline[inner], limit)
-
-    def backups_gone_round(self, container: Value) -> Iterator[Trouble]:
-        """A slow put tries other backups, and one may fall silent while it holds the contents."""
-        began, ended = container.born, min(container.saved, container.last_used)
-        if ended - began >= GO_ROUND_AFTER_S:
-            owner = values.owner_of(container.key)
-            for host in self.causes.backups_of({owner}, began, ended):
-                for trouble in self.causes.on_host[host]:
-                    fault = trouble.fault
-                    # One that could not hear the owner when the put began can't have got them.
-                    deaf = trouble.fatal or fault.kind == "pause-host" or blocks(fault, owner, host)
-                    if deaf and fault.start + fault.slack_s < began:
-                        continue
-                    in_time = trouble.start <= ended + LET_GO_S and began <= trouble.silent_until
-                    if in_time and trouble.hides_from(owner):
-                        yield trouble
 
     def depth(self, value: Value) -> int:
         inner = (self.history.values[key] for key in value.inner or [])
@@ -245,8 +224,9 @@ class Reclaiming:
     def revived_tickets(self) -> Iterator[Finding]:
         """No fault excuses these. The load makes at most one ticket for a value."""
         ended = {
-            ticket.key: min([ticket.cancelled, *ticket.loaded.values()])
+            key: min([ticket.cancelled, *ticket.loaded.values()])
             for ticket in self.history.tickets.values()
+            for key in self.history.nest(ticket.key)
         }
         doubt_s = CLOCK_DOUBT_S * (len(self.history.corrections) > 1)
         for at, host, ids in sorted(self.history.open_tickets):

@@ -100,10 +100,10 @@ def test_only_the_tickets_that_had_not_ended_come_back(start, connect, first, si
 
 
 @pytest.mark.parametrize("half", [0, 1])
-def test_a_containers_ticket_comes_back_although_its_third_host_was_cut_off_too(
+def test_a_containers_ticket_comes_back_whole_although_other_hosts_were_cut_off_too(
     start, connect, half
 ):
-    """No listing names that host, so half of the others go. Only the contents may be lost."""
+    """Half of the others go with its keepers. Those of its contents may be among them."""
     cluster = start(6, carry_limit=1)
     writer = connect(cluster.nodes[0])
     with contextlib.ExitStack() as stack:
@@ -124,6 +124,6 @@ def test_a_containers_ticket_comes_back_although_its_third_host_was_cut_off_too(
     reader = connect(hosts.up[0])
     with reader.loads(ticket, timeout=10) as container:
         (inner,) = container.fetch(timeout=10)
-    with inner, contextlib.suppress(moorings.ValueLost):
+    with inner:
         Saved(inner, saved.seed).check()
     await_empty(reader)

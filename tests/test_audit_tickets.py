@@ -72,15 +72,16 @@ def test_ls_shows_the_ticket_of_a_lost_container_and_cancelling_it_frees_the_con
         return json.loads(command("ls", "--json", node=node).stdout)[what]
 
     (before,) = listed("tickets")
+    assert before["nbytes"] == MB + container.nbytes
     time.sleep(SETTLE_SECONDS)
     for lost in away:
         lost.kill()
     for lost in away:
         command("expel", lost.id, node=node)
-    eventually(lambda: observer.stats()["lost"] == 1)
+    await_members(observer, 4)
     assert [value["id"] for value in listed("values")] == [far.handle.id]
-    assert [(t["id"], t["nbytes"]) for t in listed("tickets")] == [(before["id"], None)]
-    assert [before["id"], "lost"] == command("ls", node=node).stdout.splitlines()[-1].split()[:2]
+    assert [(t["id"], t["nbytes"]) for t in listed("tickets")] == [(before["id"], MB)]
+    assert before["id"] == command("ls", node=node).stdout.splitlines()[-1].split()[0]
 
     eventually(lambda: observer.stats()["under_replicated"] == 0)
     command("cancel", before["id"], node=node)
@@ -184,23 +185,17 @@ def test_a_load_that_timed_out_may_be_tried_again(start, connect, silent, addres
 
 
 @pytest.mark.parametrize(
-    ("kind", "nested", "hosts_more"),
-    [
-        ("open", False, 0),
-        ("open", True, 1),
-        ("addressed", True, 0),
-        ("reusable", True, 0),
-    ],
+    ("kind", "nested"), [("open", False), ("open", True), ("addressed", True), ("reusable", True)]
 )
-def test_a_ticket_waits_for_no_host_but_those_that_are_documented(
-    start, connect, kind, nested, hosts_more
-):
-    """Each host falls silent in turn, but for the value's two and the loader's."""
+def test_a_ticket_waits_for_no_host_but_those_that_are_documented(start, connect, kind, nested):
+    """Each host falls silent in turn, but for the loader's and the two of each value."""
     cluster = start(7, carry_limit=1)
     maker = connect(cluster.nodes[0])
-    handle = maker.put([maker.put(bytes(MB))] if nested else bytes(MB))
-    both = keepers(handle, cluster)
-    loaders_host, *bystanders = (node for node in cluster.nodes if node not in both)
+    inner = maker.put(bytes(MB))
+    handle = maker.put([inner]) if nested else inner
+    needed = keepers(handle, cluster) + (keepers(inner, cluster) if kind != "addressed" else [])
+    del inner
+    loaders_host, *bystanders = (node for node in cluster.nodes if node not in needed)
     loader = connect(loaders_host)
     terms = {"to": loader if kind == "addressed" else None, "reusable": kind == "reusable"}
     waited_for = []
@@ -213,4 +208,4 @@ def test_a_ticket_waits_for_no_host_but_those_that_are_documented(
             except moorings.Timeout:
                 waited_for.append(bystander.id)
         time.sleep(SETTLE_SECONDS)
-    assert len(waited_for) <= hosts_more
+    assert not waited_for

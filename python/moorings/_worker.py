@@ -65,7 +65,7 @@ class Worker(_native.Worker):
     def put(self, value: object, *, timeout: float | None = None) -> Handle:
         """Stores bytes, an array or any picklable object, and returns once two hosts have it.
 
-        Handles inside the value stay alive as long as it does. Arrays keep their dtype, their
+        Whoever holds the value holds the handles inside it too. Arrays keep their dtype, their
         shape, and C or Fortran order. Arrays of objects, and subclasses such as masked arrays,
         are pickled.
         """

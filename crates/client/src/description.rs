@@ -48,7 +48,7 @@ impl<'a> Description<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::handle::INLINE_META_BYTES;
+    use crate::label::INLINE_META_BYTES;
 
     #[test]
     fn a_typical_array_is_described_without_an_allocation_in_its_handle() {

@@ -26,7 +26,9 @@ pub struct Fetched {
 impl Handle {
     pub fn fetch(&self, wait: Wait) -> Result<Fetched> {
         self.worker().admit(&[self], wait)?;
-        self.receive_whole(self.start_fetch(None)?.spin(self.nbytes()).finish(WHAT, wait)?)
+        // First, because another thread may drop the container while it is on its way.
+        let inner = self.contents()?;
+        self.receive_whole(self.start_fetch(None)?.spin(self.nbytes()).finish(WHAT, wait)?, inner)
     }
 
     /// Moves only these bytes.
@@ -36,25 +38,23 @@ impl Handle {
             let nbytes = self.nbytes();
             return Err(refused(format!("bytes {range:?} are not within a value of {nbytes}")));
         }
-        match self.start_fetch(Some((range.start, range.end)))?.finish(WHAT, wait)? {
-            Outcome::Fetched { pin, .. } => {
-                Buffer::new(self.worker().session(), pin)?.truncate(range.end - range.start)
-            }
-            _ => Err(nonsense("the node's answer to a fetch")),
-        }
+        let outcome = self.start_fetch(Some((range.start, range.end)))?.finish(WHAT, wait)?;
+        self.receive(outcome)?.truncate(range.end - range.start)
     }
 
     fn start_fetch(&self, range: Option<(u64, u64)>) -> Result<Pending<'_>> {
         self.session().start(|| Ok(Call::Fetch { handle: self.held()?, range }))
     }
 
-    fn receive_whole(&self, outcome: Outcome) -> Result<Fetched> {
-        let Outcome::Fetched { pin, inner } = outcome else {
-            return Err(nonsense("the node's answer to a fetch"));
-        };
-        let buffer = Buffer::new(self.worker().session(), pin)?;
-        let labels = buffer.get(self.nbytes() as usize..).unwrap_or_default();
-        let (inner, _) = Handle::adopt_all(self.worker(), &inner, labels)?;
+    fn receive(&self, outcome: Outcome) -> Result<Buffer> {
+        match outcome {
+            Outcome::Pinned(pin) => Buffer::new(self.worker().session(), pin),
+            _ => Err(nonsense("the node's answer to a fetch")),
+        }
+    }
+
+    fn receive_whole(&self, outcome: Outcome, inner: Vec<Handle>) -> Result<Fetched> {
+        let buffer = self.receive(outcome)?;
         self.carry_if_small();
         Ok(Fetched { buffer: buffer.truncate(self.nbytes())?, inner })
     }
@@ -70,15 +70,17 @@ impl Worker {
         let mut overrun = wait.with_grace().start();
         loop {
             for handle in unstarted.by_ref().take(MAX_PARALLEL_FETCHES - started.len()) {
-                started.push_back((handle, handle.start_fetch(None)?));
+                started.push_back((handle, handle.contents()?, handle.start_fetch(None)?));
             }
-            let Some((handle, call)) = started.pop_front() else { break };
+            let Some((handle, inner, call)) = started.pop_front() else { break };
             // Each fetch may overrun the deadline a little, but not all of them in turn.
             overrun.next_sleep(WHAT)?;
-            answered.push((handle, call.until_answered(WHAT, wait)?));
+            answered.push((handle, inner, call.until_answered(WHAT, wait)?));
         }
         // Only now, so that a worker that is expelled while it waits has taken no pin.
         let answered = answered.into_iter();
-        answered.map(|(handle, call)| handle.receive_whole(call.finish(WHAT, wait)?)).collect()
+        answered
+            .map(|(handle, inner, call)| handle.receive_whole(call.finish(WHAT, wait)?, inner))
+            .collect()
     }
 }

@@ -1,4 +1,4 @@
-//! Handles, and the labels that travel with them.
+//! Handles, and how they are packed for a message or a ticket and unpacked again.
 
 use std::{
     fmt,
@@ -7,27 +7,26 @@ use std::{
 
 use moorings_ipc::{Call, Outcome, Request};
 use moorings_types::{self as protocol, ValueId};
-use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 use crate::{
     Description, Error, ErrorKind, Result, Wait, Worker,
     error::nonsense,
-    session::{End, LARGE_BYTES, Session},
+    label::{Label, Meta},
+    nest::{Graph, Nests, Packed},
+    session::{End, Session},
 };
 
-pub(crate) const INLINE_META_BYTES: usize = 16;
-
-/// Keeps one value alive, and its worker too. Dropping it lets go.
+/// Keeps one value alive, with all that it contains, and its worker too. Dropping it lets go.
 pub struct Handle {
     worker: Worker,
     value: ValueId,
     /// What users call the value, which differs once it has been carried and saved again.
     first_saved_as: ValueId,
     stored_bytes: u64,
-    meta: SmallVec<[u8; INLINE_META_BYTES]>,
-    trailer_bytes: u32,
-    nested: bool,
+    meta: Meta,
+    padding_bytes: u32,
+    /// Until it is dropped, this handle is a user of its contents in the worker's [`Nests`].
+    is_container: bool,
     // These change only under the outbox's lock.
     idle_since_ms: AtomicU32,
     carried: AtomicBool,
@@ -42,27 +41,17 @@ fn clock_ms() -> u32 {
     moorings_shm::boottime().as_millis() as u32
 }
 
-/// All of a handle that nodes don't need to know. It goes along in the body, ticket or value.
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Label<'a> {
-    pub first_saved_as: Option<ValueId>,
-    /// How much at the end of the value is ours: the labels of inner handles, or padding.
-    pub trailer_bytes: u32,
-    #[serde(with = "serde_bytes")]
-    pub meta: &'a [u8],
-}
-
 impl Handle {
     /// Takes charge of a handle that the node has given to `worker`.
     pub(crate) fn adopt(worker: &Worker, held: protocol::Handle, label: &Label) -> Self {
         Self {
             worker: worker.clone(),
             value: held.value,
-            first_saved_as: label.first_saved_as.unwrap_or(held.value),
+            first_saved_as: label.first_id(held.value),
             stored_bytes: held.size,
-            meta: SmallVec::from_slice(label.meta),
-            trailer_bytes: label.trailer_bytes,
-            nested: held.nested,
+            meta: Meta::from_slice(label.meta),
+            padding_bytes: label.padding_bytes,
+            is_container: false,
             idle_since_ms: AtomicU32::new(clock_ms()),
             carried: AtomicBool::new(held.carried),
             dropped: AtomicBool::new(false),
@@ -94,13 +83,89 @@ impl Handle {
         Ok((handles, bytes))
     }
 
+    /// The same for what [`pack_nests`] and [`labels_of`] wrote, one after the other.
+    pub(crate) fn adopt_with_nests<'a>(
+        worker: &Worker,
+        held: &[protocol::Handle],
+        bytes: &'a [u8],
+    ) -> Result<(Vec<Self>, &'a [u8])> {
+        let session = worker.session();
+        let Some((graph, outer, labels)) = Graph::read(held, bytes) else {
+            session.drop_all(held);
+            return Err(nonsense("what a container holds"));
+        };
+        let (mut handles, rest) = Self::adopt_all(worker, outer, labels)
+            .inspect_err(|_| session.drop_all(&held[outer.len()..]))?;
+        session.request(|outbox| {
+            outbox.change_nests(|nests, spare| {
+                nests.unpack(graph, spare, |nests| {
+                    handles.iter_mut().for_each(|handle| handle.share_nest(nests));
+                });
+            })
+        })?;
+        Ok((handles, rest))
+    }
+
+    /// Makes a new value's handle into a container's. None of `inner` may be carried.
+    pub(crate) fn containing(mut self, inner: Vec<Self>) -> Result<Self> {
+        if inner.is_empty() {
+            return Ok(self);
+        }
+        self.worker.session().request(|outbox| {
+            outbox.change_nests(|nests, spare| {
+                let held = inner.iter().map(|handle| (handle.as_held(), handle.label()));
+                nests.insert(self.first_saved_as, held, spare);
+                self.is_container = true;
+                // The nest has taken their place at the node.
+                for handle in &inner {
+                    handle.dropped.store(true, Relaxed);
+                    handle.release_nest(nests, spare);
+                }
+            })
+        })?;
+        Ok(self)
+    }
+
+    /// A new handle for each that the value was put with, in the same order.
+    pub(crate) fn contents(&self) -> Result<Vec<Self>> {
+        // Out here, because no handle may be dropped under the outbox's lock.
+        let mut inner = Vec::new();
+        if self.is_container {
+            self.session().request(|outbox| {
+                self.held()?;
+                let contents = outbox.nests.contents(self.first_saved_as);
+                inner.extend(contents.map(|(held, label)| Self::adopt(&self.worker, held, &label)));
+                inner.iter_mut().try_for_each(|handle| {
+                    handle.share_nest(&mut outbox.nests);
+                    outbox.push(&Request::Duplicate(handle.as_held()), false)
+                })
+            })?;
+        }
+        Ok(inner)
+    }
+
+    pub(crate) fn is_container(&self) -> bool {
+        self.is_container
+    }
+
+    /// For a handle that has just been made.
+    fn share_nest(&mut self, nests: &mut Nests) {
+        self.is_container = nests.share(self.first_saved_as);
+    }
+
+    fn release_nest(&self, nests: &mut Nests, spare: &mut Vec<protocol::Handle>) {
+        if self.is_container {
+            nests.release(self.first_saved_as, spare);
+        }
+    }
+
     /// The value's id, which is never reused.
     pub fn id(&self) -> String {
         self.session().qualify(self.first_saved_as)
     }
 
     pub fn nbytes(&self) -> u64 {
-        self.stored_bytes.saturating_sub(self.trailer_bytes.into())
+        self.stored_bytes.saturating_sub(self.padding_bytes.into())
     }
 
     /// What the value was put with.
@@ -134,7 +199,8 @@ impl Handle {
             if self.dropped.swap(true, Relaxed) {
                 return Ok(());
             }
-            outbox.push(&Request::Drop(self.as_held()), self.stored_bytes >= LARGE_BYTES)
+            outbox.let_go(self.as_held())?;
+            outbox.change_nests(|nests, spare| self.release_nest(nests, spare))
         });
     }
 
@@ -144,7 +210,11 @@ impl Handle {
         self.session().request(|outbox| {
             let held = self.held()?;
             outbox.push(&Request::Duplicate(held), false)?;
-            Ok(Self::adopt(&self.worker, held, &self.label()))
+            let mut copy = Self::adopt(&self.worker, held, &self.label());
+            if self.is_container {
+                copy.share_nest(&mut outbox.nests);
+            }
+            Ok(copy)
         })
     }
 
@@ -192,13 +262,13 @@ impl Handle {
     }
 
     fn as_held(&self) -> protocol::Handle {
-        let (size, nested, carried) = (self.stored_bytes, self.nested, self.is_carried());
-        protocol::Handle { value: self.value, size, nested, carried }
+        let (size, carried) = (self.stored_bytes, self.is_carried());
+        protocol::Handle { value: self.value, size, nested: false, carried }
     }
 
     fn label(&self) -> Label<'_> {
         let first_saved_as = Some(self.first_saved_as).filter(|&first| first != self.value);
-        Label { first_saved_as, trailer_bytes: self.trailer_bytes, meta: &self.meta }
+        Label { first_saved_as, padding_bytes: self.padding_bytes, meta: &self.meta }
     }
 
     pub(crate) fn write_label(&self, out: &mut Vec<u8>) {
@@ -249,7 +319,11 @@ impl Worker {
         for (call, handle) in resaving {
             let outcome = call.finish("a carried value to be saved again", wait)?;
             let label = Label { first_saved_as: Some(handle.first_saved_as), ..handle.label() };
-            *handle = Handle::from_outcome(self, outcome, &label)?;
+            let mut saved = Handle::from_outcome(self, outcome, &label)?;
+            if handle.is_container {
+                self.session().with_outbox(|outbox| saved.share_nest(&mut outbox.nests));
+            }
+            *handle = saved;
         }
         Ok(())
     }
@@ -258,6 +332,16 @@ impl Worker {
 /// Handles that no other thread can drop or carry in the middle of a call.
 pub(crate) fn private_copies(handles: &[&Handle]) -> Result<Vec<Handle>> {
     handles.iter().map(|handle| handle.duplicate()).collect()
+}
+
+/// The nests of those of `handles` that are containers. The result is good until one is dropped.
+pub(crate) fn pack_nests<'a>(handles: impl IntoIterator<Item = &'a Handle>) -> Result<Packed> {
+    let containers: Vec<_> = handles.into_iter().filter(|handle| handle.is_container).collect();
+    let Some(first) = containers.first() else { return Ok(Packed::default()) };
+    first.session().request(|outbox| {
+        containers.iter().try_for_each(|container| container.held().map(drop))?;
+        Ok(outbox.nests.pack(containers.iter().map(|container| container.first_saved_as)))
+    })
 }
 
 pub(crate) fn labels_of<'a>(handles: impl IntoIterator<Item = &'a Handle>) -> Vec<u8> {

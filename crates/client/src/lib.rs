@@ -26,6 +26,8 @@ mod description;
 mod error;
 mod fetch;
 mod handle;
+mod label;
+mod nest;
 pub mod plain;
 mod put;
 mod recv;

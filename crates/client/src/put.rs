@@ -12,12 +12,12 @@ use std::{
 
 use moorings_ipc::{Call, Outcome, Pin, Request};
 use moorings_shm::{Window, page_bytes, sums};
-use moorings_types as protocol;
 
 use crate::{
     Buffer, Error, ErrorKind, Handle, Result, Wait, Worker,
     error::{nonsense, refused},
-    handle::{Label, labels_of, private_copies},
+    handle::private_copies,
+    label::Label,
     session::Pending,
 };
 
@@ -38,7 +38,7 @@ const WHAT: &str = "a value to be saved";
 pub struct Value<'a> {
     /// The bytes, to be joined end to end.
     pub parts: &'a [&'a [u8]],
-    /// Handles that stay alive as long as the value does.
+    /// Whoever holds the value holds these too, and all that they contain.
     pub inner: &'a [&'a Handle],
     /// A few bytes that go wherever the handle goes: usually a [`Description`](crate::Description).
     pub meta: &'a [u8],
@@ -55,40 +55,19 @@ impl<'a> Value<'a> {
 /// Is told, in order, how many bytes from the start are in place. The last may come with the sums.
 type OnProgress<'a> = &'a (dyn Fn(usize, Vec<u64>) + Sync);
 
-/// A value that is ready to be copied in.
-struct Staged<'a> {
-    value: Value<'a>,
-    inner: Vec<Handle>,
-    trailer: Vec<u8>,
-}
-
-impl Staged<'_> {
-    fn len(&self) -> u64 {
-        total_len(self.value.parts) + self.trailer.len() as u64
-    }
-
-    fn held(&self) -> Result<Vec<protocol::Handle>> {
-        self.inner.iter().map(Handle::held).collect()
-    }
-
-    fn fill(&self, room: &Buffer, wait: Wait, on_progress: Option<OnProgress>) -> Result<()> {
-        copy_in(room, &[self.value.parts, &[&self.trailer]].concat(), wait, on_progress)
-    }
-}
-
 impl Worker {
     /// Returns once the owner and one backup host have the value.
     pub fn put(&self, value: Value, wait: Wait) -> Result<Handle> {
         let had_lease = self.session().has_lease();
-        let staged = self.stage(value, wait)?;
-        let (_room, saving) = if staged.len() < LEAST_BYTES_TO_START_EARLY {
-            let (room, call) = self.copy_first(&staged, wait)?;
+        let inner = self.hold_inner(value, wait)?;
+        let (_room, saving) = if total_len(value.parts) < LEAST_BYTES_TO_START_EARLY {
+            let (room, call) = self.copy_first(value, wait)?;
             (room, self.session().start(|| Ok(call))?)
         } else {
-            self.copy_while_saving(&staged, wait)?
+            self.copy_while_saving(value, wait)?
         };
         let outcome = await_saved(saving, had_lease, wait)?;
-        Handle::from_outcome(self, outcome, &new_label(staged.trailer.len() as u32, value.meta))
+        Handle::from_outcome(self, outcome, &new_label(0, value.meta))?.containing(inner)
     }
 
     /// Returns once the value has been copied; `wait` limits only that. If it returns `Ok`, `done`
@@ -99,14 +78,14 @@ impl Worker {
         wait: Wait,
         done: impl FnOnce(Result<Handle>) + Send + 'static,
     ) -> Result<()> {
-        let staged = self.stage(value, wait)?;
-        let (room, call) = self.copy_first(&staged, wait)?;
-        let (inner, trailer_bytes) = (staged.inner, staged.trailer.len() as u32);
+        let inner = self.hold_inner(value, wait)?;
+        let (room, call) = self.copy_first(value, wait)?;
         let (worker, meta) = (self.clone(), value.meta.to_vec());
         let complete = move |answer: Result<Outcome>| {
-            let label = new_label(trailer_bytes, &meta);
-            drop((room, inner));
-            done(answer.and_then(|outcome| Handle::from_outcome(&worker, outcome, &label)));
+            drop(room);
+            let label = new_label(0, &meta);
+            let saved = answer.and_then(|outcome| Handle::from_outcome(&worker, outcome, &label));
+            done(saved.and_then(|handle| handle.containing(inner)));
         };
         self.call_in_background(call, Box::new(complete))
     }
@@ -123,34 +102,31 @@ impl Worker {
         Ok(Draft { window, room, worker: self.clone(), len, sealed: AtomicBool::new(false) })
     }
 
-    fn stage<'a>(&self, value: Value<'a>, wait: Wait) -> Result<Staged<'a>> {
+    /// Handles for the new value's nest. A carried one would share this host's fate.
+    fn hold_inner(&self, value: Value, wait: Wait) -> Result<Vec<Handle>> {
         self.admit(value.inner, wait)?;
         let mut inner = private_copies(value.inner)?;
         self.resave_carried(&mut inner, wait)?;
-        let trailer = labels_of(&inner);
-        u32::try_from(trailer.len())
-            .map_err(|_| refused("too many handles in one value; split it into smaller ones"))?;
-        Ok(Staged { value, inner, trailer })
+        Ok(inner)
     }
 
     /// Also gives the call that saves the copy.
-    fn copy_first(&self, staged: &Staged, wait: Wait) -> Result<(Buffer, Call)> {
-        let room = self.allocate(staged.len(), wait)?;
-        staged.fill(&room, wait, None)?;
-        let (pin, inner, site) = (room.pin.id, staged.held()?, staged.value.site.into());
-        Ok((room, Call::Put { pin, inner, site }))
+    fn copy_first(&self, value: Value, wait: Wait) -> Result<(Buffer, Call)> {
+        let room = self.allocate(total_len(value.parts), wait)?;
+        copy_in(&room, value.parts, wait, None)?;
+        let call = Call::Put { pin: room.pin.id, site: value.site.into() };
+        Ok((room, call))
     }
 
-    fn copy_while_saving(&self, staged: &Staged, wait: Wait) -> Result<(Buffer, Pending<'_>)> {
-        let (session, len) = (self.session(), staged.len());
-        let (inner, site) = (staged.held()?, staged.value.site.into());
+    fn copy_while_saving(&self, value: Value, wait: Wait) -> Result<(Buffer, Pending<'_>)> {
+        let (session, len, site) = (self.session(), total_len(value.parts), value.site.into());
         let [allocating, saving] =
-            session.start_two(|put| Ok(Call::AllocateAndPut { len, put, inner, site }))?;
+            session.start_two(|put| Ok(Call::AllocateAndPut { len, put, site }))?;
         let room = self.await_room(allocating.spin(len), len, wait)?;
         let tell = |len, sums| {
             session.tell(&Request::Written { pin: room.pin.id, len: len as u64, sums }, true);
         };
-        staged.fill(&room, wait, Some(&tell))?;
+        copy_in(&room, value.parts, wait, Some(&tell))?;
         Ok((room, saving.spin(len)))
     }
 
@@ -272,8 +248,8 @@ fn cut_into_pieces<'a>(parts: &[&'a [u8]]) -> Vec<Vec<&'a [u8]>> {
     pieces
 }
 
-fn new_label(trailer_bytes: u32, meta: &[u8]) -> Label<'_> {
-    Label { first_saved_as: None, trailer_bytes, meta }
+fn new_label(padding_bytes: u32, meta: &[u8]) -> Label<'_> {
+    Label { first_saved_as: None, padding_bytes, meta }
 }
 
 fn no_memory(error: io::Error) -> Error {
@@ -317,7 +293,7 @@ impl Draft {
             return Err(refused("this draft has been sealed already; create another"));
         }
         self.window.detach().map_err(no_memory)?;
-        let call = Call::Put { pin: self.room.pin.id, inner: Vec::new(), site: site.into() };
+        let call = Call::Put { pin: self.room.pin.id, site: site.into() };
         let outcome = await_saved(self.worker.session().start(|| Ok(call))?, had_lease, wait)?;
         let padding_bytes = (self.room.len() - self.len) as u32;
         Handle::from_outcome(&self.worker, outcome, &new_label(padding_bytes, meta))

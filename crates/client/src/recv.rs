@@ -3,12 +3,12 @@
 use std::ops::Deref;
 
 use moorings_ipc::{Call, Delivery, Outcome};
-use moorings_types::WorkerId;
+use moorings_types::{self as protocol, WorkerId};
 
 use crate::{
     Buffer, ErrorKind, Handle, Result, Wait, Worker,
     error::nonsense,
-    send::{INLINE, WRAPPED},
+    send::{NESTS, WRAPPED},
     session::{Inbox, Step, Unwrapping},
 };
 
@@ -111,14 +111,16 @@ impl Worker {
         else {
             return Ok(Step::Await(session.shared.delivery_signal()));
         };
-        let step = if let [INLINE, bytes @ ..] = body {
-            Handle::adopt_all(self, &handles, bytes).map(|(handles, body)| {
+        let has_nests = body.first().is_some_and(|form| form & NESTS != 0);
+        let step = if let [0 | NESTS, bytes @ ..] = body {
+            self.adopt(&handles, bytes, has_nests).map(|(handles, body)| {
                 Step::Ready(Message { sender, body: Body(Bytes::Copied(body.to_vec())), handles })
             })
-        } else if body == [WRAPPED]
+        } else if matches!(body, [form] if form & !NESTS == WRAPPED)
             && let Some(wrapper) = handles.pop()
         {
-            inbox.unwrapping = Some(Unwrapping { sender, handles, wrapper, fetch: None });
+            inbox.unwrapping =
+                Some(Unwrapping { sender, handles, wrapper, has_nests, fetch: None });
             self.continue_unwrapping(inbox)
         } else {
             session.drop_all(&handles);
@@ -129,6 +131,18 @@ impl Worker {
             session.shared.delivery_signal().notify();
         }
         step
+    }
+
+    fn adopt<'a>(
+        &self,
+        held: &[protocol::Handle],
+        bytes: &'a [u8],
+        has_nests: bool,
+    ) -> Result<(Vec<Handle>, &'a [u8])> {
+        match has_nests {
+            true => Handle::adopt_with_nests(self, held, bytes),
+            false => Handle::adopt_all(self, held, bytes),
+        }
     }
 
     fn continue_unwrapping(&self, inbox: &mut Inbox) -> Result<Step<'_, Message>> {
@@ -145,7 +159,7 @@ impl Worker {
             return Ok(Step::Await(session.shared.notice_signal()));
         };
         let pin = match answer {
-            Ok(Outcome::Fetched { pin, .. }) => pin,
+            Ok(Outcome::Pinned(pin)) => pin,
             Err(error) if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::StoreFull) => {
                 inbox.unwrapping = Some(Unwrapping { fetch: None, ..next });
                 return Err(error);
@@ -158,7 +172,7 @@ impl Worker {
         };
         session.drop_all(&[next.wrapper]);
         let buffer = Buffer::new(session, pin)?.truncate(next.wrapper.size)?;
-        let (handles, rest) = Handle::adopt_all(self, &next.handles, &buffer)?;
+        let (handles, rest) = self.adopt(&next.handles, &buffer, next.has_nests)?;
         let body = Body(Bytes::Pinned { start: buffer.len() - rest.len(), buffer });
         Ok(Step::Ready(Message { sender: next.sender, body, handles }))
     }

@@ -1,7 +1,8 @@
 //! Sending messages.
 //!
-//! On the wire a body is [`INLINE`], the labels of its handles and the caller's bytes. If that is
-//! too long, it is just [`WRAPPED`], and the rest is a value whose handle comes after the caller's.
+//! On the wire a body is one byte of flags, the graph of any nests, the labels of the caller's
+//! handles, and the caller's bytes. The handles are the caller's, and then those in the nests.
+//! If the body is too long, all but the flags is a value, whose handle comes last.
 
 use std::mem;
 
@@ -10,18 +11,27 @@ use moorings_types::{Handles, WorkerId};
 
 use crate::{
     Error, ErrorKind, Handle, Result, To, Wait, Worker,
-    handle::labels_of,
+    handle::{labels_of, pack_nests},
+    nest::Packed,
     session::{Outbox, Step},
 };
 
-pub(crate) const INLINE: u8 = 0;
 pub(crate) const WRAPPED: u8 = 1;
+pub(crate) const NESTS: u8 = 2;
 
 /// This many handles and the longest inline body are sure to fit in the ring together.
 const MAX_HANDLES_AT_ONCE: usize = 1024;
 
 /// A message may be late by 1% of the time since any of its handles arrived or was last sent.
 const IDLE_MS_PER_SLACK_MS: u32 = 100;
+
+/// All that one message takes along.
+#[derive(Clone, Copy)]
+struct Parcel<'a> {
+    body: &'a [u8],
+    handles: &'a [&'a Handle],
+    nests: &'a Packed,
+}
 
 /// What became of a message that was offered to the ring.
 enum Offer {
@@ -48,6 +58,7 @@ impl Worker {
         }
         self.admit(handles, wait)?;
         let to = self.resolve(to, wait)?;
+        let parcel = Parcel { body, handles, nests: &pack_nests(handles.iter().copied())? };
         let mut wrapper = None;
         let offer = session.wait_for("the receiver to catch up", wait, || {
             loop {
@@ -55,9 +66,9 @@ impl Worker {
                 if session.notices().peers.throttled.contains(&to) {
                     return Ok(Step::Await(session.shared.notice_signal()));
                 }
-                match self.offer(to, body, handles, wrapper.as_ref())? {
+                match self.offer(to, parcel, wrapper.as_ref())? {
                     Offer::NoRoom => return Ok(Step::Await(session.shared.room_signal())),
-                    Offer::MustWrap => wrapper = Some(self.wrap_body(body, handles, wait)?),
+                    Offer::MustWrap => wrapper = Some(self.wrap_body(parcel, wait)?),
                     offer => return Ok(Step::Ready(offer)),
                 }
             }
@@ -72,7 +83,8 @@ impl Worker {
         }
     }
 
-    /// Sends if that needs no waiting. `false` means that nothing happened: use [`Self::send`].
+    /// Sends if that needs no waiting, and there are no nests to pack. `false` means that nothing
+    /// happened: use [`Self::send`].
     pub fn try_send<'a>(
         &self,
         to: impl Into<To<'a>>,
@@ -86,29 +98,25 @@ impl Worker {
             let peers = &session.notices().peers;
             peers.find(to.into()).filter(|to| !peers.throttled.contains(to))
         };
+        let is_simple = handles.len() <= MAX_HANDLES_AT_ONCE
+            && !handles.iter().any(|handle| handle.is_container());
         match ready {
-            Some(to) if session.has_lease() && handles.len() <= MAX_HANDLES_AT_ONCE => {
-                Ok(matches!(self.offer(to, body, handles, None)?, Offer::Sent))
+            Some(to) if session.has_lease() && is_simple => {
+                let parcel = Parcel { body, handles, nests: &Packed::default() };
+                Ok(matches!(self.offer(to, parcel, None)?, Offer::Sent))
             }
             _ => Ok(false),
         }
     }
 
-    fn offer(
-        &self,
-        to: WorkerId,
-        body: &[u8],
-        handles: &[&Handle],
-        wrapper: Option<&Handle>,
-    ) -> Result<Offer> {
+    fn offer(&self, to: WorkerId, parcel: Parcel, wrapper: Option<&Handle>) -> Result<Offer> {
         self.session().request(|outbox| {
             let mut bytes = mem::take(&mut outbox.spare_body);
             bytes.clear();
-            let offer = if wrapper.is_some() {
-                bytes.push(WRAPPED);
-                offer_encoded(outbox, to, &bytes, handles.iter().copied().chain(wrapper))
-            } else if encode_inline(body, handles, &mut bytes) {
-                offer_encoded(outbox, to, &bytes, handles.iter().copied())
+            let nests = if parcel.nests.held.is_empty() { 0 } else { NESTS };
+            bytes.push(if wrapper.is_some() { nests | WRAPPED } else { nests });
+            let offer = if wrapper.is_some() || encode_inline(parcel, &mut bytes) {
+                offer_encoded(outbox, to, &bytes, parcel, wrapper)
             } else {
                 Ok(Offer::MustWrap)
             };
@@ -118,8 +126,8 @@ impl Worker {
         })
     }
 
-    fn wrap_body(&self, body: &[u8], handles: &[&Handle], wait: Wait) -> Result<Handle> {
-        self.wrap(&[&labels_of(handles.iter().copied()), body], wait)
+    fn wrap_body(&self, Parcel { body, handles, nests }: Parcel, wait: Wait) -> Result<Handle> {
+        self.wrap(&[&nests.graph, &labels_of(handles.iter().copied()), body], wait)
     }
 
     /// Returns once everything sent so far has reached its receiver's host.
@@ -151,8 +159,11 @@ impl Worker {
 }
 
 /// Says whether the body is short enough.
-fn encode_inline(body: &[u8], handles: &[&Handle], out: &mut Vec<u8>) -> bool {
-    out.push(INLINE);
+fn encode_inline(Parcel { body, handles, nests }: Parcel, out: &mut Vec<u8>) -> bool {
+    if nests.graph.len() > MAX_INLINE_BODY {
+        return false;
+    }
+    out.extend_from_slice(&nests.graph);
     for handle in handles {
         if out.len() <= MAX_INLINE_BODY {
             handle.write_label(out);
@@ -165,17 +176,24 @@ fn encode_inline(body: &[u8], handles: &[&Handle], out: &mut Vec<u8>) -> bool {
     fits
 }
 
-fn offer_encoded<'a>(
+fn offer_encoded(
     outbox: &mut Outbox,
     to: WorkerId,
     body: &[u8],
-    handles: impl Iterator<Item = &'a Handle>,
+    parcel: Parcel,
+    wrapper: Option<&Handle>,
 ) -> Result<Offer> {
     let mut held = Handles::new();
     let mut idle_ms = None;
-    for handle in handles {
+    for handle in parcel.handles {
         held.push(handle.held()?);
         idle_ms = Some(handle.end_idleness().min(idle_ms.unwrap_or(u32::MAX)));
+    }
+    // No container has been dropped, so the worker still holds these.
+    held.extend_from_slice(&parcel.nests.held);
+    if let Some(wrapper) = wrapper {
+        held.push(wrapper.held()?);
+        idle_ms = Some(wrapper.end_idleness().min(idle_ms.unwrap_or(u32::MAX)));
     }
     let slack_ms = u8::try_from(idle_ms.unwrap_or(0) / IDLE_MS_PER_SLACK_MS).unwrap_or(u8::MAX);
     if !outbox.offer(&Request::Send { to, handles: held, body, slack_ms })? {

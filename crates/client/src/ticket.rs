@@ -11,12 +11,12 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Error, ErrorKind, Handle, Result, To, Wait, Worker,
     error::refused,
-    handle::{labels_of, private_copies},
+    handle::{labels_of, pack_nests, private_copies},
     session::Undo,
 };
 
 /// The last byte is the version of the format.
-const MAGIC: &[u8] = b"moor\x02";
+const MAGIC: &[u8] = b"moor\x03";
 
 /// Who may load a ticket, and for how long. By default anyone may, once, with no deadline.
 #[derive(Clone, Copy, Debug, Default)]
@@ -31,10 +31,14 @@ pub struct Terms<'a> {
 #[derive(Serialize, Deserialize)]
 struct Envelope<'a> {
     cluster: ClusterId,
+    /// Its handles are the caller's, and then those in their nests.
     ticket: Ticket,
+    /// How many are the caller's.
+    outer: usize,
     /// Who may load a reusable ticket, if not everyone.
     reusable_by: Option<Vec<WorkerId>>,
     ttl: Option<Duration>,
+    /// The graph of any nests, and the labels of the outer handles.
     #[serde(with = "serde_bytes")]
     labels: &'a [u8],
     #[serde(with = "serde_bytes")]
@@ -53,6 +57,7 @@ impl<'a> Envelope<'a> {
         data.split_last_chunk()
             .filter(|(content, sum)| crc32fast::hash(content).to_le_bytes() == **sum)
             .and_then(|(content, _)| postcard::from_bytes(content.strip_prefix(MAGIC)?).ok())
+            .filter(|envelope: &Self| envelope.outer <= envelope.ticket.handles.len())
             .ok_or_else(|| bad("these bytes are not a whole ticket; pass on just what dumps gave"))
     }
 
@@ -98,13 +103,15 @@ impl Worker {
         if !matches!(kind, TicketKind::Addressed(_)) {
             self.resave_carried(&mut handles, wait)?;
         }
+        let nests = pack_nests(&handles)?;
+        let held = handles.iter().map(Handle::held).chain(nests.held.into_iter().map(Ok));
         let ticket = Ticket {
             id: TicketId {
                 maker: self.worker_id(),
                 serial: session.next_serial.fetch_add(1, Relaxed),
             },
             kind,
-            handles: handles.iter().map(Handle::held).collect::<Result<_>>()?,
+            handles: held.collect::<Result<_>>()?,
         };
         if !handles.is_empty() {
             session
@@ -112,8 +119,9 @@ impl Worker {
                 .or_undo(Undo::Cancel(ticket.clone()))
                 .finish("a ticket to be saved", wait)?;
         }
-        let (cluster, ttl, labels) = (self.cluster(), terms.ttl, &labels_of(&handles));
-        Ok(Envelope { cluster, ticket, reusable_by, ttl, labels, payload }.seal())
+        let (cluster, outer, ttl) = (self.cluster(), handles.len(), terms.ttl);
+        let labels = &[nests.graph, labels_of(&handles)].concat();
+        Ok(Envelope { cluster, ticket, outer, reusable_by, ttl, labels, payload }.seal())
     }
 
     /// The payload, and a new handle for each that the ticket was made with.
@@ -133,11 +141,16 @@ impl Worker {
                     Undo::Keep { id, handles: held.clone(), ttl: envelope.ttl }
                 }
             };
-            let load = session.start(|| Ok(Call::Load(envelope.ticket)))?;
+            let load = session
+                .start(|| Ok(Call::Load { ticket: envelope.ticket, required: envelope.outer }))?;
             load.or_undo(undo).finish("a ticket to be loaded", wait)?;
             session.notices().forget_loads(id, session);
         }
-        Ok((envelope.payload, Handle::adopt_all(self, &held, envelope.labels)?.0))
+        let (handles, _) = match envelope.outer < held.len() {
+            true => Handle::adopt_with_nests(self, &held, envelope.labels)?,
+            false => Handle::adopt_all(self, &held, envelope.labels)?,
+        };
+        Ok((envelope.payload, handles))
     }
 
     /// Makes a ticket let go of its handles.
@@ -186,9 +199,16 @@ mod tests {
         let id = TicketId { maker: WorkerId { node: NodeId(3), index: 7 }, serial: 1 };
         let ticket = Ticket { id, kind: TicketKind::Open, handles: Vec::new() };
         let cluster = ClusterId(0xab);
-        let data =
-            Envelope { cluster, ticket, reusable_by: None, ttl: None, labels: b"", payload: b"x" }
-                .seal();
+        let data = Envelope {
+            cluster,
+            ticket,
+            outer: 0,
+            reusable_by: None,
+            ttl: None,
+            labels: b"",
+            payload: b"x",
+        }
+        .seal();
         assert_eq!(ticket_id(&data).unwrap(), "00000000000000ab-t3.7.1");
         for bit in 0..data.len() * 8 {
             let mut flipped = data.clone();

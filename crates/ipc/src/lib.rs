@@ -17,7 +17,7 @@ use moorings_types::{CallId, ClusterId, Handle, Handles, Ticket, WorkerId};
 use serde::{Deserialize, Serialize};
 
 /// Changes whenever anything in this crate, or the layout of a session, does.
-pub const VERSION: u32 = 6;
+pub const VERSION: u32 = 7;
 
 /// A longer message body travels as a [`Call::Wrap`]ped value, so that it delays nobody else.
 pub const MAX_INLINE_BODY: usize = 32 << 10;
@@ -138,25 +138,26 @@ pub enum Call {
     Allocate { len: u64 },
     /// The same, for room that the program itself will use, and so must be taken like a fetch's.
     Create { len: u64 },
-    /// Saves an allocation as a value that contains `inner`, none of them carried. Gives `Handle`.
+    /// Saves an allocation as a value. Gives `Handle`.
     /// The pin remains the worker's to unpin. `site` is the line of code that made the put.
-    Put { pin: u64, inner: Vec<Handle>, site: String },
+    Put { pin: u64, site: String },
     /// An `Allocate`, and at once a `Put` of it as the call `put`, so that the backup gets ready while
     /// the worker wakes and writes. Both are answered. Nothing counts as [`Request::Written`] yet.
-    AllocateAndPut { len: u64, put: CallId, inner: Vec<Handle>, site: String },
+    AllocateAndPut { len: u64, put: CallId, site: String },
     /// Makes an allocation into a value that is carried from birth, with no backup. Gives `Handle`.
     Wrap { pin: u64 },
     /// Saves a carried value on two hosts again. Gives a new listed `Handle`, under a new value id.
     Resave(Handle),
-    /// Gives `Fetched`: the whole value, or just the bytes from `range.0` up to `range.1`.
+    /// Gives `Pinned`: the whole value, or just the bytes from `range.0` up to `range.1`.
     Fetch { handle: Handle, range: Option<(u64, u64)> },
     /// Gives `Nothing` once all that was sent to these workers has reached their hosts. Any
     /// [`Notice::Bounced`] for those messages comes first.
     Flush(Vec<WorkerId>),
     /// Gives `Nothing` once the ticket holds its handles. The worker keeps its own.
     MakeTicket { ticket: Ticket, ttl: Option<Duration> },
-    /// Gives `Nothing` once the worker holds one of each of the ticket's handles.
-    Load(Ticket),
+    /// Gives `Nothing` once the worker holds one of each of the ticket's handles. The first `required`
+    /// are those that the program named. The rest are in their nests, and may have been lost.
+    Load { ticket: Ticket, required: usize },
     /// Gives `Nothing` once the ticket holds nothing.
     Cancel(Ticket),
     /// Drops every handle and frees the worker's name. Gives `Nothing`.
@@ -201,11 +202,6 @@ pub enum Outcome {
     Worker(WorkerId),
     Pinned(Pin),
     Handle(Handle),
-    /// After a whole fetch the worker holds one of each of `inner`, in the order of the put.
-    Fetched {
-        pin: Pin,
-        inner: Vec<Handle>,
-    },
 }
 
 /// Why a call failed. The message says what happened and what to do.

@@ -73,7 +73,6 @@ pub enum Waiting {
 /// The put that begins once an allocation has its room.
 pub struct NextPut {
     pub id: CallId,
-    pub inner: Vec<Handle>,
     pub site: String,
 }
 

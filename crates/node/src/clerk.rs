@@ -54,12 +54,12 @@ impl Clerk<'_> {
             }
             Call::Allocate { len } => room(len, PinUse::Put, None),
             Call::Create { len } => room(len, PinUse::Array, None),
-            Call::AllocateAndPut { len, put, inner, site } => {
-                room(len, PinUse::Put, Some(NextPut { id: put, inner, site }))
+            Call::AllocateAndPut { len, put, site } => {
+                room(len, PinUse::Put, Some(NextPut { id: put, site }))
             }
-            Call::Put { pin, ref inner, ref site } => {
+            Call::Put { pin, ref site } => {
                 let blob = self.workers.pinned_blob(worker, pin).ok_or(Misuse)?;
-                node.put(worker, id, blob.len(), inner.clone())?;
+                node.put(worker, id, blob.len(), Vec::new())?;
                 Waiting::Saving { blob, site: site.as_str().into(), retry: Some((view, call)) }
             }
             Call::Wrap { pin } => {
@@ -92,7 +92,7 @@ impl Clerk<'_> {
                 self.workers.tally.handoffs += ticket.handles.len() as u64;
                 Waiting::Peers(Some(call))
             }
-            Call::Load(ref ticket) => {
+            Call::Load { ref ticket, .. } => {
                 node.load(worker, id, ticket.clone())?;
                 Waiting::Peers(Some(call))
             }
@@ -205,14 +205,14 @@ impl Clerk<'_> {
             }
             Ok(protocol::Outcome::Nothing) => self.answer(key, Ok(Outcome::Nothing)),
             Ok(protocol::Outcome::Handle(handle)) => self.answer(key, Ok(Outcome::Handle(handle))),
-            Ok(protocol::Outcome::Fetched { value, inner }) => self.on_fetched(key, value, inner),
+            Ok(protocol::Outcome::Fetched { value, .. }) => self.on_fetched(key, value),
             Err(reason) => self.on_failed(key, reason),
         }
     }
 
     pub fn on_part_pulled(&mut self, key: CallKey, blob: Blob) {
         let whole = (0, blob.len());
-        self.lend(key, Arc::new(blob), whole, Vec::new());
+        self.lend(key, Arc::new(blob), whole);
     }
 
     /// No keeper has the value. Only the protocol knows whether it can be had from another host,
@@ -273,9 +273,9 @@ impl Clerk<'_> {
         self.workers.notify(worker, &Notice::Done(id, answer));
     }
 
-    fn begin_put(&mut self, worker: WorkerId, NextPut { id, inner, site }: NextPut, pin: Pin) {
+    fn begin_put(&mut self, worker: WorkerId, NextPut { id, site }: NextPut, pin: Pin) {
         let begun = (self.workers.note_written(worker, pin.id, 0, Vec::new()))
-            .and_then(|()| self.on_call((worker, id), Call::Put { pin: pin.id, inner, site }));
+            .and_then(|()| self.on_call((worker, id), Call::Put { pin: pin.id, site }));
         if begun.is_err() {
             self.workers.notify(worker, &Notice::Done(id, Err(failures::dropped_meanwhile())));
         }
@@ -313,22 +313,19 @@ impl Clerk<'_> {
         failures::store_full(len, self.host, self.copies, self.workers)
     }
 
-    fn on_fetched(&mut self, key @ (worker, _): CallKey, value: ValueId, inner: Vec<Handle>) {
+    fn on_fetched(&mut self, key: CallKey, value: ValueId) {
         let blob = self.copies.blob(value).expect("a fetch ends only once its copy is here");
-        let Some(&mut Waiting::Fetching { part: Some(part), .. }) = self.calls.waiting(key) else {
-            let whole = (0, blob.len());
-            return self.lend(key, blob, whole, inner);
+        let part = match self.calls.waiting(key) {
+            Some(&mut Waiting::Fetching { part: Some(part), .. }) => part,
+            _ => (0, blob.len()),
         };
-        if let Some(node) = self.host.node_mut() {
-            inner.into_iter().for_each(|handle| _ = node.drop_handle(worker, handle));
-        }
-        self.lend(key, blob, part, Vec::new());
+        self.lend(key, blob, part);
     }
 
     /// Called again for as long as the fetch waits, since room may come free or the keepers change.
     fn fetch_part(&mut self, key: CallKey, value: ValueId, part: Part) {
         if let Some(blob) = self.copies.blob(value) {
-            return self.lend(key, blob, part, Vec::new());
+            return self.lend(key, blob, part);
         }
         let hosts = self.host.node().map(|node| node.hosts_to_ask(value)).unwrap_or_default();
         if hosts.is_empty() {
@@ -346,9 +343,9 @@ impl Clerk<'_> {
     }
 
     /// Answers a fetch with part of a blob.
-    fn lend(&mut self, key: CallKey, blob: Arc<Blob>, (start, len): Part, inner: Vec<Handle>) {
+    fn lend(&mut self, key: CallKey, blob: Arc<Blob>, (start, len): Part) {
         if let Some(pin) = self.workers.lend(key.0, blob, start, len) {
-            self.answer(key, Ok(Outcome::Fetched { pin, inner }));
+            self.answer(key, Ok(Outcome::Pinned(pin)));
         }
     }
 

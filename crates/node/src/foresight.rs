@@ -48,9 +48,8 @@ impl Foresight {
         Self { limit_bytes, sites: FxHashMap::default(), samples: FxHashMap::default() }
     }
 
-    /// Fetching a container would give its worker the handles inside.
     pub fn concerns(&self, handle: &Handle) -> bool {
-        (LEAST_BYTES..=self.limit_bytes).contains(&handle.size) && !handle.nested && !handle.carried
+        (LEAST_BYTES..=self.limit_bytes).contains(&handle.size) && !handle.carried
     }
 
     /// The value that speaks for a whole message.

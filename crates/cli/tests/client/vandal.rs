@@ -169,9 +169,7 @@ impl Vandal {
         let call = match (random.u8(..16), pin) {
             (0, _) => Call::Resolve(Address::Id(self.worker(random))),
             (1, _) => Call::Resolve(Address::Name("/".repeat(random.usize(..300)))),
-            (2 | 3, Some(pin)) => {
-                Call::Put { pin, inner: self.some_handles(random, others), site: String::new() }
-            }
+            (2 | 3, Some(pin)) => Call::Put { pin, site: String::new() },
             (4, Some(pin)) => Call::Wrap { pin },
             (5, _) if usable => Call::Resave(handle),
             (6, _) if usable => Call::Fetch { handle, range: None },
@@ -188,7 +186,10 @@ impl Vandal {
                     ttl: random.bool().then(|| Duration::from_secs(number(random))),
                 }
             }
-            (11 | 12, _) => Call::Load(self.forged_ticket(random, others)),
+            (11 | 12, _) => Call::Load {
+                ticket: self.forged_ticket(random, others),
+                required: number(random) as usize,
+            },
             (13, _) => Call::Cancel(self.forged_ticket(random, others)),
             (14, _) if seldom(random) => Call::Leave,
             // Never so much as to fill the store, which any worker may do by right.
@@ -203,7 +204,6 @@ impl Vandal {
                     true => CallId(self.calls + random.u64(..4)),
                     false => CallId(u64::MAX - random.u64(..1000)),
                 },
-                inner: self.some_handles(random, others),
                 site: String::new(),
             },
             _ => Call::Allocate { len: number(random) % 20_000 },
@@ -231,10 +231,6 @@ impl Vandal {
                     }
                 }
                 Notice::Done(_, Ok(Outcome::Handle(handle))) => self.handles.push(handle),
-                Notice::Done(_, Ok(Outcome::Fetched { pin, inner })) => {
-                    self.pins.push(pin.id);
-                    self.handles.extend(inner);
-                }
                 _ => {}
             }
         }

@@ -70,19 +70,11 @@ impl Session {
 
     /// Lets go of all that an unwanted answer brought.
     pub(super) fn discard(&self, outcome: Outcome) {
-        let handles = match outcome {
-            Outcome::Nothing | Outcome::Worker(_) => Vec::new(),
-            Outcome::Handle(handle) => vec![handle],
-            Outcome::Pinned(pin) => {
-                self.unpin(pin);
-                Vec::new()
-            }
-            Outcome::Fetched { pin, inner } => {
-                self.unpin(pin);
-                inner
-            }
-        };
-        self.drop_all(&handles);
+        match outcome {
+            Outcome::Nothing | Outcome::Worker(_) => {}
+            Outcome::Handle(handle) => self.drop_all(&[handle]),
+            Outcome::Pinned(pin) => self.unpin(pin),
+        }
     }
 }
 

@@ -19,6 +19,7 @@ pub(crate) struct Unwrapping {
     pub sender: WorkerId,
     pub handles: protocol::Handles,
     pub wrapper: protocol::Handle,
+    pub has_nests: bool,
     pub fetch: Option<CallId>,
 }
 

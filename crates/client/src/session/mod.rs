@@ -36,7 +36,6 @@ pub(crate) use self::{
     inbox::{Inbox, Unwrapping},
     notices::{Completion, Peers},
     outbox::Outbox,
-    pins::LARGE_BYTES,
 };
 use self::{notices::Notices, pins::Pins};
 use crate::{Error, ErrorKind, Result, Wait};

@@ -2,10 +2,11 @@
 
 use moorings_ipc::{LEAST_SLACK_MS, MAX_FRAME, Request, frame};
 use moorings_shm::{Outlet, RING_BYTES};
-use moorings_types::WorkerId;
+use moorings_types::{Handle, WorkerId};
 use rustc_hash::FxHashMap;
 
-use crate::{Result, error::refused};
+use super::pins::LARGE_BYTES;
+use crate::{Result, error::refused, nest::Nests};
 
 /// A handle's state is read and changed only under this object's lock. That is what keeps one
 /// thread's send or fetch from reaching the node after another thread's drop.
@@ -19,6 +20,7 @@ pub(crate) struct Outbox {
     pub unflushed: FxHashMap<WorkerId, u64>,
     /// Reused by each send, so that it allocates nothing.
     pub spare_body: Vec<u8>,
+    pub nests: Nests,
 }
 
 impl Outbox {
@@ -30,6 +32,7 @@ impl Outbox {
             messages: 0,
             unflushed: FxHashMap::default(),
             spare_body: Vec::new(),
+            nests: Nests::default(),
         }
     }
 
@@ -38,6 +41,20 @@ impl Outbox {
         self.encode(request)?;
         self.write(urgent);
         Ok(())
+    }
+
+    pub fn let_go(&mut self, handle: Handle) -> Result<()> {
+        self.push(&Request::Drop(handle), handle.size >= LARGE_BYTES)
+    }
+
+    /// Lets go of the handles that `change` finds spare.
+    pub fn change_nests(
+        &mut self,
+        change: impl FnOnce(&mut Nests, &mut Vec<Handle>),
+    ) -> Result<()> {
+        let mut spare = Vec::new();
+        change(&mut self.nests, &mut spare);
+        spare.into_iter().try_for_each(|handle| self.let_go(handle))
     }
 
     /// Takes the request only if it goes straight into the ring, where it survives this process.

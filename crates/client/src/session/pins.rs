@@ -15,7 +15,7 @@ use super::Session;
 use crate::{Result, Wait, error::nonsense};
 
 /// Letting go of this much memory is worth waking the node for.
-pub(crate) const LARGE_BYTES: u64 = 64 << 20;
+pub(super) const LARGE_BYTES: u64 = 64 << 20;
 
 /// How long a fork waits for a full ring to take its request.
 const FORK_PATIENCE: Duration = Duration::from_secs(1);

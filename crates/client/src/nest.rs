@@ -1,0 +1,363 @@
+//! What one worker holds because it holds containers.
+//!
+//! A container is a value that was put with handles inside, and its nest is every value that can be
+//! reached from it. Whoever holds a container holds its nest. Nodes know nothing of that: they see
+//! the worker hold one ordinary handle to each inner value, however many containers share it.
+//!
+//! Entries are counted, and each refers only to older ones. So there are no cycles, and an entry
+//! goes with its last user. Nothing here recurses, because a nest can be of any depth.
+
+use std::collections::hash_map::Entry;
+
+use moorings_types::{Handle, ValueId};
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
+
+use crate::label::{Label, Meta};
+
+#[derive(Default)]
+pub(crate) struct Nests {
+    /// By the id that the container was put under, which outlasts its being saved again.
+    containers: FxHashMap<ValueId, Contents>,
+    inner: FxHashMap<ValueId, Inner>,
+}
+
+struct Contents {
+    /// The worker's handles to the container, and the [`Inner`]s that are the container.
+    users: usize,
+    values: Box<[ValueId]>,
+}
+
+/// Stands for one listed handle. It is never carried, so it shares no host's fate.
+struct Inner {
+    /// How often it is among [`Contents::values`].
+    users: usize,
+    held: Handle,
+    first_saved_as: Option<ValueId>,
+    padding_bytes: u32,
+    meta: Meta,
+    is_container: bool,
+}
+
+impl Inner {
+    fn label(&self) -> Label<'_> {
+        let Self { first_saved_as, padding_bytes, .. } = *self;
+        Label { first_saved_as, padding_bytes, meta: &self.meta }
+    }
+
+    fn as_container(&self) -> Option<ValueId> {
+        self.is_container.then(|| self.label().first_id(self.held.value))
+    }
+}
+
+/// Some containers' nests, ready to go in a message or a ticket behind the containers themselves.
+#[derive(Default)]
+pub(crate) struct Packed {
+    /// Each inner value, once.
+    pub held: Vec<Handle>,
+    /// A [`Graph`], or nothing if there are no containers.
+    pub graph: Vec<u8>,
+}
+
+/// A container's contents come before any mention of the container as an inner value.
+#[derive(Debug, Serialize, Deserialize)]
+enum Item<'a> {
+    /// The label of the next of [`Packed::held`].
+    #[serde(borrow)]
+    Inner(Label<'a>),
+    /// Indexes into [`Packed::held`].
+    Contents { container: ValueId, indexes: Vec<usize> },
+}
+
+/// Nests that have arrived, and been found to make sense.
+pub(crate) struct Graph<'a> {
+    items: Vec<Item<'a>>,
+    held: &'a [Handle],
+}
+
+impl<'a> Graph<'a> {
+    /// Reads the graph that starts `bytes`, whose inner values end `held`. Also gives the outer
+    /// handles, and the rest of the bytes.
+    pub fn read<'b: 'a>(
+        held: &'a [Handle],
+        bytes: &'b [u8],
+    ) -> Option<(Self, &'a [Handle], &'b [u8])> {
+        let (items, rest): (Vec<Item>, _) = postcard::take_from_bytes(bytes).ok()?;
+        let count = items.iter().filter(|item| matches!(item, Item::Inner(_))).count();
+        let (outer, held) = held.split_at(held.len().checked_sub(count)?);
+        let (mut labelled, mut mentioned) = (0, FxHashSet::default());
+        let is_sound = items.iter().all(|item| match item {
+            Item::Inner(label) => {
+                let handle = held[labelled];
+                labelled += 1;
+                mentioned.insert(label.first_id(handle.value));
+                !handle.carried
+            }
+            Item::Contents { container, indexes } => {
+                mentioned.insert(*container)
+                    && !indexes.is_empty()
+                    && indexes.iter().all(|&index| index < labelled)
+            }
+        });
+        is_sound.then_some((Self { items, held }, outer, rest))
+    }
+}
+
+impl Nests {
+    /// Counts one more user of the value's contents, if it is a container that is known here.
+    pub fn share(&mut self, container: ValueId) -> bool {
+        self.containers.get_mut(&container).map(|contents| contents.users += 1).is_some()
+    }
+
+    /// Counts one user less. Adds the handles that nothing needs any more to `spare`.
+    pub fn release(&mut self, container: ValueId, spare: &mut Vec<Handle>) {
+        let values = self.release_contents(container);
+        self.release_inner(values, spare);
+    }
+
+    /// Notes a container that has just been put, with one user. Takes charge of the handles, and
+    /// adds those to values that are held already to `spare`.
+    pub fn insert<'a>(
+        &mut self,
+        container: ValueId,
+        inner: impl Iterator<Item = (Handle, Label<'a>)>,
+        spare: &mut Vec<Handle>,
+    ) {
+        let values = inner.map(|(held, label)| self.take_inner(held, &label, spare)).collect();
+        self.containers.insert(container, Contents { users: 1, values });
+    }
+
+    /// What the container was put with, in the same order.
+    pub fn contents(&self, container: ValueId) -> impl Iterator<Item = (Handle, Label<'_>)> {
+        let inner = self.containers[&container].values.iter().map(|value| &self.inner[value]);
+        inner.map(|inner| (inner.held, inner.label()))
+    }
+
+    /// The result is good for as long as the containers are held.
+    pub fn pack(&self, containers: impl Iterator<Item = ValueId>) -> Packed {
+        let (mut held, mut items, mut index_of) = (Vec::new(), Vec::new(), FxHashMap::default());
+        for container in self.innermost_first(containers) {
+            let index = |value| {
+                *index_of.entry(value).or_insert_with(|| {
+                    let inner = &self.inner[value];
+                    items.push(Item::Inner(inner.label()));
+                    held.push(inner.held);
+                    held.len() - 1
+                })
+            };
+            let indexes = self.containers[&container].values.iter().map(index).collect();
+            items.push(Item::Contents { container, indexes });
+        }
+        Packed { held, graph: postcard::to_stdvec(&items).expect("a graph is plain data") }
+    }
+
+    /// Takes charge of the graph's handles, and keeps those that are needed once `share` has shared
+    /// the outer containers. Adds the others to `spare`.
+    pub fn unpack(&mut self, graph: Graph, spare: &mut Vec<Handle>, share: impl FnOnce(&mut Self)) {
+        // The graph itself counts as a user of all that it names, until the end.
+        let (mut values, mut containers) = (Vec::with_capacity(graph.held.len()), Vec::new());
+        for item in graph.items {
+            match item {
+                Item::Inner(label) => {
+                    values.push(self.take_inner(graph.held[values.len()], &label, spare));
+                }
+                Item::Contents { container, indexes } => {
+                    if !self.share(container) {
+                        let values: Box<[_]> = indexes.iter().map(|&at| values[at]).collect();
+                        values.iter().for_each(|value| self.inner_mut(*value).users += 1);
+                        self.containers.insert(container, Contents { users: 1, values });
+                    }
+                    containers.push(container);
+                }
+            }
+        }
+        share(self);
+        containers.into_iter().for_each(|container| self.release(container, spare));
+        self.release_inner(values, spare);
+    }
+
+    /// These containers and all within them, each once, and after all that it contains.
+    fn innermost_first(&self, outer: impl Iterator<Item = ValueId>) -> Vec<ValueId> {
+        enum Step {
+            Enter(ValueId),
+            Leave(ValueId),
+        }
+        let (mut order, mut entered) = (Vec::new(), FxHashSet::default());
+        let mut steps: Vec<Step> = outer.map(Step::Enter).collect();
+        while let Some(step) = steps.pop() {
+            match step {
+                Step::Enter(container) if entered.insert(container) => {
+                    steps.push(Step::Leave(container));
+                    let values = self.containers[&container].values.iter();
+                    let within = values.filter_map(|value| self.inner[value].as_container());
+                    steps.extend(within.map(Step::Enter));
+                }
+                Step::Enter(_) => {}
+                Step::Leave(container) => order.push(container),
+            }
+        }
+        order
+    }
+
+    /// Counts one more user of the value.
+    fn take_inner(&mut self, held: Handle, label: &Label, spare: &mut Vec<Handle>) -> ValueId {
+        assert!(!held.carried, "a carried value is saved again before it goes into a container");
+        if let Some(inner) = self.inner.get_mut(&held.value) {
+            inner.users += 1;
+            spare.push(held);
+        } else {
+            let Label { first_saved_as, padding_bytes, meta } = *label;
+            let (meta, is_container) =
+                (Meta::from_slice(meta), self.share(label.first_id(held.value)));
+            let inner = Inner { users: 1, held, first_saved_as, padding_bytes, meta, is_container };
+            self.inner.insert(held.value, inner);
+        }
+        held.value
+    }
+
+    fn inner_mut(&mut self, value: ValueId) -> &mut Inner {
+        self.inner.get_mut(&value).expect("an entry outlasts its users")
+    }
+
+    /// Gives the values, if that was their container's last user.
+    fn release_contents(&mut self, container: ValueId) -> Vec<ValueId> {
+        let Entry::Occupied(mut contents) = self.containers.entry(container) else {
+            unreachable!("an entry outlasts its users");
+        };
+        contents.get_mut().users -= 1;
+        if contents.get().users > 0 { Vec::new() } else { contents.remove().values.into() }
+    }
+
+    fn release_inner(&mut self, mut values: Vec<ValueId>, spare: &mut Vec<Handle>) {
+        while let Some(value) = values.pop() {
+            let inner = self.inner_mut(value);
+            inner.users -= 1;
+            if inner.users == 0 {
+                spare.push(inner.held);
+                if let Some(container) = inner.as_container() {
+                    values.extend(self.release_contents(container));
+                }
+                self.inner.remove(&value);
+            }
+        }
+        shrink(&mut self.inner);
+        shrink(&mut self.containers);
+    }
+}
+
+/// Gives back the room that a large nest has left.
+fn shrink<T>(table: &mut FxHashMap<ValueId, T>) {
+    if table.capacity() > 8 * table.len().max(128) {
+        table.shrink_to(2 * table.len());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use moorings_types::GroupId;
+
+    use super::*;
+
+    fn value(id: u64) -> ValueId {
+        ValueId::new(GroupId(0), id)
+    }
+
+    fn handle(id: u64) -> Handle {
+        Handle { value: value(id), size: 1, nested: false, carried: false }
+    }
+
+    fn ids(handles: &[Handle]) -> Vec<u64> {
+        let mut ids: Vec<_> = handles.iter().map(|handle| handle.value.serial()).collect();
+        ids.sort_unstable();
+        ids
+    }
+
+    fn put(nests: &mut Nests, container: u64, inner: &[u64]) {
+        let inner = inner.iter().map(|&id| (handle(id), Label::default()));
+        nests.insert(value(container), inner, &mut Vec::new());
+    }
+
+    fn release(nests: &mut Nests, container: u64) -> Vec<u64> {
+        let mut spare = Vec::new();
+        nests.release(value(container), &mut spare);
+        ids(&spare)
+    }
+
+    /// Gives the ids of the handles that were not needed.
+    fn receive(nests: &mut Nests, container: u64, packed: &Packed) -> Option<Vec<u64>> {
+        let (graph, ..) = Graph::read(&packed.held, &packed.graph)?;
+        let mut spare = Vec::new();
+        nests.unpack(graph, &mut spare, |nests| _ = nests.share(value(container)));
+        Some(ids(&spare))
+    }
+
+    fn is_empty(nests: &Nests) -> bool {
+        nests.containers.is_empty() && nests.inner.is_empty()
+    }
+
+    /// Each container holds the two before it, so the paths to the first are beyond counting.
+    fn ladder(top: u64) -> Nests {
+        let mut nests = Nests::default();
+        (2..=top).for_each(|id| put(&mut nests, id, &[id - 1, id - 2]));
+        (2..top).for_each(|id| assert_eq!(release(&mut nests, id), []));
+        nests
+    }
+
+    #[test]
+    fn a_deep_nest_of_diamonds_travels_and_is_freed_with_one_handle_for_each_value() {
+        const TOP: u64 = 200_000;
+        let (mut sender, mut receiver) = (ladder(TOP), Nests::default());
+        let (packed, all) = (sender.pack([value(TOP); 3].into_iter()), Vec::from_iter(0..TOP));
+        assert_eq!(ids(&packed.held), all);
+        assert_eq!(receive(&mut receiver, TOP, &packed).unwrap(), []);
+        let inside: Vec<_> = receiver.contents(value(7)).map(|(held, _)| held).collect();
+        assert_eq!(inside, [handle(6), handle(5)]);
+        for nests in [&mut sender, &mut receiver] {
+            assert_eq!(release(nests, TOP), all);
+            assert!(is_empty(nests) && nests.inner.capacity() < 2000);
+        }
+    }
+
+    #[test]
+    fn nests_that_arrive_apart_share_what_they_have_in_common() {
+        let (sender, mut receiver) = (ladder(5), Nests::default());
+        let pack = |container| sender.pack([value(container)].into_iter());
+        assert_eq!(receive(&mut receiver, 3, &pack(3)).unwrap(), []);
+        assert_eq!(receive(&mut receiver, 5, &pack(5)).unwrap(), [0, 1, 2]);
+        assert_eq!(release(&mut receiver, 5), [3, 4]);
+        assert_eq!(release(&mut receiver, 3), [0, 1, 2]);
+        assert!(is_empty(&receiver));
+    }
+
+    #[test]
+    fn a_graph_that_makes_no_sense_is_refused() {
+        let inner = || Item::Inner(Label::default());
+        let contents = |id, index| Item::Contents { container: value(id), indexes: vec![index] };
+        let is_read = |held: Handle, items: &[Item]| {
+            Graph::read(&[held], &postcard::to_stdvec(items).unwrap()).is_some()
+        };
+        assert!(is_read(handle(1), &[inner(), contents(2, 0)]));
+        assert!(!is_read(handle(1), &[inner(), contents(1, 0)]), "it contains itself");
+        assert!(!is_read(handle(1), &[contents(2, 0), inner()]), "it refers ahead");
+        assert!(!is_read(handle(1), &[inner(), inner(), contents(2, 0)]), "a handle is missing");
+        assert!(!is_read(Handle { carried: true, ..handle(1) }, &[inner(), contents(2, 0)]));
+    }
+
+    #[test]
+    fn no_damage_to_a_graph_causes_a_panic_or_leaks_a_handle() {
+        let Packed { held, graph } = ladder(6).pack([value(6)].into_iter());
+        for (at, byte) in (0..graph.len()).flat_map(|at| (0..=255).map(move |byte| (at, byte))) {
+            let mut damaged = Packed { held: held.clone(), graph: graph.clone() };
+            damaged.graph[at] = byte;
+            let Some((_, outer, _)) = Graph::read(&damaged.held, &damaged.graph) else { continue };
+            let mut nests = Nests::default();
+            let mut back = [ids(outer), receive(&mut nests, 6, &damaged).unwrap()].concat();
+            if nests.containers.contains_key(&value(6)) {
+                nests.pack([value(6)].into_iter());
+                back.extend(release(&mut nests, 6));
+            }
+            back.sort_unstable();
+            assert!(back == ids(&held) && is_empty(&nests), "byte {at} as {byte}");
+        }
+    }
+}

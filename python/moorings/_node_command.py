@@ -51,6 +51,7 @@ def flags(settings: dict[str, Any]) -> list[str]:
 def add_options(add: Callable[..., object]) -> None:
     """Gives `add_argument` the options that `moorings up` and `moorings run` have in common."""
     add("--no-backups", action="store_true", help="keep only one copy of each value")
+    add("--encrypt-values", action="store_true", help="encrypt arrays too, as all else is")
     add("--expel-after", metavar="SECONDS", help="how long a worker or a node may be silent")
     add("--carry-limit", metavar="SIZE", help="the largest value that travels with its handle")
     add("--http", nargs="?", const=True, metavar="HOST:PORT", help="serve a page and /metrics")

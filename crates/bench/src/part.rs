@@ -7,7 +7,7 @@ use std::{
     io::{self, Write},
 };
 
-use moorings_client::{Handle, Result, Value, Wait, Worker};
+use moorings_client::{Description, Handle, Order, Result, Value, Wait, Worker};
 use moorings_shm::{Arena, page_bytes};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
@@ -93,7 +93,10 @@ impl<'a> Part<'a> {
     }
 
     pub fn put(&self, offset: u64, size: u64) -> Result<Handle> {
-        self.worker.put(Value::new(&[self.contents(offset, size)]), patience())
+        let meta =
+            Description::Array { dtype: "|u1", shape: vec![size], order: Order::C }.to_meta();
+        let parts = [self.contents(offset, size)];
+        self.worker.put(Value { meta: &meta, ..Value::new(&parts) }, patience())
     }
 
     /// Compares every byte. A wrong one ends the run.

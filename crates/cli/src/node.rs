@@ -48,6 +48,10 @@ pub struct Options {
     /// ~/.config/moorings/secret, which is made if need be]
     #[arg(long, value_name = "FILE")]
     secret_file: Option<PathBuf>,
+    /// Encrypt the elements of arrays between hosts too, as all else is. Without this they can be
+    /// read on the way, but not altered. The same on every host.
+    #[arg(long)]
+    encrypt_values: bool,
     /// How long a worker or a host may be silent. The same on every host.
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = seconds)]
     expel_after: Duration,
@@ -210,6 +214,7 @@ impl Options {
             settings: Settings {
                 expel_after: self.expel_after,
                 backups: !self.no_backups,
+                encrypts_values: self.encrypt_values,
                 window: self.window,
                 #[cfg(debug_assertions)]
                 flaw: self.flaw,

@@ -14,7 +14,7 @@ use moorings_ipc::{Call, Outcome, Pin, Request};
 use moorings_shm::{Window, page_bytes, sums};
 
 use crate::{
-    Buffer, Error, ErrorKind, Handle, Result, Wait, Worker,
+    Buffer, Description, Error, ErrorKind, Handle, Result, Wait, Worker,
     error::{nonsense, refused},
     handle::private_copies,
     label::Label,
@@ -113,6 +113,7 @@ impl Worker {
     /// Also gives the call that saves the copy.
     fn copy_first(&self, value: Value, wait: Wait) -> Result<(Buffer, Call)> {
         let room = self.allocate(total_len(value.parts), wait)?;
+        allow_in_clear_if_array(&room, value.meta);
         copy_in(&room, value.parts, wait, None)?;
         let call = Call::Put { pin: room.pin.id, site: value.site.into() };
         Ok((room, call))
@@ -126,6 +127,7 @@ impl Worker {
         let tell = |len, sums| {
             session.tell(&Request::Written { pin: room.pin.id, len: len as u64, sums }, true);
         };
+        allow_in_clear_if_array(&room, value.meta);
         copy_in(&room, value.parts, wait, Some(&tell))?;
         Ok((room, saving.spin(len)))
     }
@@ -144,6 +146,13 @@ impl Worker {
 
     fn await_room(&self, allocating: Pending, len: u64, wait: Wait) -> Result<Buffer> {
         Buffer::untaken(self.session(), await_pin(allocating, wait)?)?.truncate(len)
+    }
+}
+
+/// Anything else may be unpickled one day, even plain bytes, so it is always encrypted.
+fn allow_in_clear_if_array(room: &Buffer, meta: &[u8]) {
+    if let Ok(Description::Array { .. }) = Description::from_meta(meta) {
+        room.session.tell(&Request::AllowInClear(room.pin.id), false);
     }
 }
 
@@ -293,6 +302,7 @@ impl Draft {
             return Err(refused("this draft has been sealed already; create another"));
         }
         self.window.detach().map_err(no_memory)?;
+        allow_in_clear_if_array(&self.room, meta);
         let call = Call::Put { pin: self.room.pin.id, site: site.into() };
         let outcome = await_saved(self.worker.session().start(|| Ok(call))?, had_lease, wait)?;
         let padding_bytes = (self.room.len() - self.len) as u32;

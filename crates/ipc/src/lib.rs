@@ -17,7 +17,7 @@ use moorings_types::{CallId, ClusterId, Handle, Handles, Ticket, WorkerId};
 use serde::{Deserialize, Serialize};
 
 /// Changes whenever anything in this crate, or the layout of a session, does.
-pub const VERSION: u32 = 7;
+pub const VERSION: u32 = 8;
 
 /// A longer message body travels as a [`Call::Wrap`]ped value, so that it delays nobody else.
 pub const MAX_INLINE_BODY: usize = 32 << 10;
@@ -108,6 +108,8 @@ pub enum Request<'a> {
         /// With the last, the checksum of each chunk. Otherwise none.
         sums: Vec<u64>,
     },
+    /// This allocation is to hold an array's elements and nothing else, so it need not be encrypted.
+    AllowInClear(u64),
     /// Still honoured after the worker has left or been expelled, as is `Fork`.
     Unpin(u64),
     /// Keeps all that is pinned now until the descriptor just sent on the socket reads as closed.

@@ -61,7 +61,11 @@ impl Daemon {
         let (for_store, for_transport) = (inbox.clone(), inbox.clone());
         store.on_release(move || for_store.send(Input::RoomFreed));
         let transport = Arc::new(Transport::start(
-            transport::Config { listen: config.listen, secret: config.secret.clone() },
+            transport::Config {
+                listen: config.listen,
+                secret: config.secret.clone(),
+                encrypts_values: config.settings.encrypts_values,
+            },
             move |event| for_transport.send(Input::Transport(event)),
         )?);
 

@@ -5,9 +5,8 @@
 
 use std::{
     collections::VecDeque,
-    io::{self, Read, Write},
+    io::{self, Write},
     mem::take,
-    net::TcpStream,
     sync::Arc,
     time::Duration,
 };
@@ -16,10 +15,10 @@ use moorings_protocol::{
     Host, LinkError, NodeId, RUN, Time,
     wire::{self, Frame},
 };
-use moorings_transport::Transport;
+use moorings_transport::{LinkStream, Transport};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tracing::debug;
+use tracing::{debug, info, warn};
 
 use crate::{
     peers,
@@ -56,7 +55,7 @@ pub struct Links {
 
 struct Connection {
     peer: NodeId,
-    stream: TcpStream,
+    stream: LinkStream,
     dialed: bool,
     opened_at: Time,
     /// The start of a frame whose end has not arrived.
@@ -126,7 +125,7 @@ impl Links {
         me: NodeId,
         peer: NodeId,
         dialed: bool,
-        stream: TcpStream,
+        stream: LinkStream,
         host: &mut Host,
         now: Time,
     ) {
@@ -137,7 +136,7 @@ impl Links {
         route.dialing &= !dialed;
         self.next_id = self.next_id.wrapping_add(1);
         let id = self.next_id;
-        if self.poller.watch(&stream, Source::Link(id)).is_err() {
+        if self.poller.watch(stream.socket(), Source::Link(id)).is_err() {
             return;
         }
         self.connections.retain(|_, old| (old.peer, old.dialed) != (peer, dialed));
@@ -150,6 +149,9 @@ impl Links {
         let connection = Connection { peer, stream, dialed, opened_at: now, partial: Vec::new() };
         self.connections.insert(id, connection);
         if !keeps_current {
+            if route.quiet_since.is_some_and(|since| now > since + STALL_LIMIT) {
+                info!("the link with {peer} had stalled, and has reconnected");
+            }
             (route.current, route.quiet_since, route.blocked) = (Some(id), None, false);
             host.reconnected(peer);
         }
@@ -254,19 +256,25 @@ impl Links {
     fn write_to(&mut self, peer: NodeId, host: &mut Host, now: Time) {
         loop {
             let unwritten = host.unwritten(peer);
-            if unwritten.is_empty() {
-                return;
-            }
             let route = self.routes.entry(peer).or_default();
             if route.blocked {
                 return;
             }
             let current = route.current.and_then(|id| Some((id, self.connections.get_mut(&id)?)));
-            let Some((id, connection)) = current else { return self.dial(peer, host, now) };
-            match connection.stream.write(unwritten) {
+            let Some((id, Connection { stream, .. })) = current else {
+                if !unwritten.is_empty() {
+                    self.dial(peer, host, now);
+                }
+                return;
+            };
+            let outcome = match unwritten {
+                [] => stream.flush().map(|()| 0),
+                _ => stream.write(unwritten),
+            };
+            match outcome {
+                Ok(0) => return,
                 Ok(len) => host.wrote(peer, len),
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => route.blocked = true,
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 Err(error) => self.close(id, &error, host),
             }
         }
@@ -274,7 +282,11 @@ impl Links {
 
     fn close(&mut self, id: u32, error: &io::Error, host: &mut Host) {
         let Some(Connection { peer, .. }) = self.connections.remove(&id) else { return };
-        debug!("a connection with {peer} has closed: {error}");
+        if error.kind() == io::ErrorKind::InvalidData {
+            warn!("bytes from {peer} were altered on the way, so its link will reconnect: {error}");
+        } else {
+            debug!("a connection with {peer} has closed: {error}");
+        }
         if let Some(route) = self.routes.get_mut(&peer).filter(|r| r.current == Some(id)) {
             (route.current, route.blocked) = (None, false);
             host.reconnected(peer);
@@ -300,7 +312,12 @@ impl Reading {
         to_the_end: bool,
         mut receive: impl FnMut(NodeId, &mut SmallVec<[Frame; RUN]>) -> Result<(), LinkError>,
     ) -> io::Result<()> {
-        let Self { connection, scratch, acknowledged, .. } = self;
+        let Self {
+            connection: Connection { peer, stream, partial, .. },
+            scratch,
+            acknowledged,
+            ..
+        } = self;
         // Returns how many bytes the whole frames took.
         let mut take_frames = |bytes: &[u8]| {
             let (mut used, mut run) = (0, SmallVec::<[Frame; RUN]>::new());
@@ -315,28 +332,29 @@ impl Reading {
                 let Some(received) = run.last().map(|frame| frame.received) else {
                     return io::Result::Ok(used);
                 };
-                receive(connection.peer, &mut run).map_err(io::Error::other)?;
+                receive(*peer, &mut run).map_err(io::Error::other)?;
                 *acknowledged = received;
             }
         };
+        let mut take_bytes = |bytes: &[u8]| {
+            if partial.is_empty() {
+                *partial = bytes[take_frames(bytes)?..].to_vec();
+            } else {
+                partial.extend_from_slice(bytes);
+                let used = take_frames(partial)?;
+                if used > 0 {
+                    *partial = partial[used..].to_vec();
+                }
+            }
+            Ok(())
+        };
         loop {
-            let len = match connection.stream.read(scratch) {
-                Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            let len = match stream.read(scratch, &mut take_bytes) {
                 Ok(len) => len,
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
                 Err(error) => return Err(error),
             };
-            if connection.partial.is_empty() {
-                let used = take_frames(&scratch[..len])?;
-                connection.partial = scratch[used..len].to_vec();
-            } else {
-                connection.partial.extend_from_slice(&scratch[..len]);
-                let used = take_frames(&connection.partial)?;
-                if used > 0 {
-                    connection.partial = connection.partial[used..].to_vec();
-                }
-            }
             // A short read emptied the socket, which saves the read that would say so.
             if len < scratch.len() && !to_the_end {
                 return Ok(());

@@ -276,6 +276,11 @@ impl Workers {
         self.member(worker).and_then(|session| session.note_written(pin, len, sums)).ok_or(Misuse)
     }
 
+    pub fn allow_in_clear(&mut self, worker: WorkerId, pin: u64) -> Result<(), Misuse> {
+        let blob = self.member(worker).and_then(|session| session.pinned_blob(pin));
+        blob.map(|blob| blob.prefix(0).allow_in_clear()).ok_or(Misuse)
+    }
+
     pub fn progress_with(&self, worker: WorkerId, blob: &Blob) -> Option<watch::Receiver<Prefix>> {
         self.sessions.get(&worker)?.progress_with(blob)
     }

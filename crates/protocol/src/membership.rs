@@ -53,8 +53,8 @@ pub enum RegistryReply {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum Mismatch {
     #[error(
-        "the cluster was founded with another --expel-after or --no-backups; give every node the \
-         same, or use an empty registry"
+        "the cluster was founded with another --expel-after, --no-backups or --encrypt-values; \
+         give every node the same, or use an empty registry"
     )]
     Settings,
 }
@@ -304,7 +304,9 @@ impl Membership {
 
     fn accept(&mut self, view: Option<Arc<View>>) -> Result<(), Mismatch> {
         let Some(view) = view else { return Ok(()) };
-        if (view.expel_after, view.backups) != (self.settings.expel_after, self.settings.backups) {
+        if (view.expel_after, view.backups) != (self.settings.expel_after, self.settings.backups)
+            || view.encrypts_values != self.settings.encrypts_values
+        {
             return Err(Mismatch::Settings);
         }
         self.view = view;

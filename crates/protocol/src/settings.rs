@@ -8,6 +8,8 @@ pub struct Settings {
     pub expel_after: Duration,
     /// Whether values get a backup. The whole cluster must agree on it.
     pub backups: bool,
+    /// Whether arrays are encrypted between hosts, as all else is. The whole cluster must agree on it.
+    pub encrypts_values: bool,
     /// How long changes to holder lists are gathered. Zero sends each one at once.
     pub window: Duration,
     /// Changes to a value of at least this many bytes don't wait for the window...
@@ -26,6 +28,7 @@ impl Default for Settings {
         Self {
             expel_after: Duration::from_secs(30),
             backups: true,
+            encrypts_values: false,
             window: Duration::from_millis(250),
             large_size: 16 << 20,
             early_flushes_per_s: 40,

@@ -39,8 +39,11 @@ fn new_blob(len: u64) -> BlobMut {
 
 fn start(node: u32) -> (Transport, mpsc::Receiver<Event>) {
     let (sender, events) = mpsc::channel();
-    let config =
-        Config { listen: "127.0.0.1:0".parse().unwrap(), secret: b"only a benchmark".into() };
+    let config = Config {
+        listen: "127.0.0.1:0".parse().unwrap(),
+        secret: b"only a benchmark".into(),
+        encrypts_values: false,
+    };
     let transport = Transport::start(config, move |event| drop(sender.send(event))).unwrap();
     transport.set_identity(Some((ClusterId(1), NodeId(node))));
     (transport, events)

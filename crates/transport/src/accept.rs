@@ -1,6 +1,14 @@
 //! The listening port.
 
-use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -14,24 +22,30 @@ use crate::{
     question, serve,
 };
 
-/// Connections that have not yet proved themselves. Beyond this the oldest is closed, rather than
-/// the newest, so that silent strangers can't keep a real peer out.
+/// Connections that have not yet proved themselves. Beyond this the oldest is closed, but one that
+/// has asked for this cluster's name goes last. So however slow a member's handshake is, and however
+/// many strangers come meanwhile, they can't push it out.
 const MAX_STRANGERS: usize = 256;
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(200);
 
+struct Stranger {
+    handshake: JoinHandle<()>,
+    knows_name: Arc<AtomicBool>,
+}
+
 pub async fn run(shared: Arc<Shared>, listener: TcpListener) {
-    let mut strangers = VecDeque::<JoinHandle<()>>::new();
+    let mut strangers = VecDeque::<Stranger>::new();
     loop {
         match listener.accept().await {
             Ok((stream, from)) => {
-                strangers.retain(|handshake| !handshake.is_finished());
-                if strangers.len() >= MAX_STRANGERS
-                    && let Some(oldest) = strangers.pop_front()
-                {
-                    oldest.abort();
-                    let _ = oldest.await;
+                strangers.retain(|stranger| !stranger.handshake.is_finished());
+                if strangers.len() >= MAX_STRANGERS {
+                    close_one(&mut strangers).await;
                 }
-                strangers.push_back(tokio::spawn(admit(shared.clone(), stream, from)));
+                let knows_name = Arc::new(AtomicBool::new(false));
+                let handshake =
+                    tokio::spawn(admit(shared.clone(), stream, from, knows_name.clone()));
+                strangers.push_back(Stranger { handshake, knows_name });
             }
             Err(error) => {
                 shared.complaints.make("a caller", &Failure::NotAccepted(error));
@@ -41,14 +55,30 @@ pub async fn run(shared: Arc<Shared>, listener: TcpListener) {
     }
 }
 
-async fn admit(shared: Arc<Shared>, mut stream: TcpStream, from: SocketAddr) {
-    let (claim, membership) = match handshake::accept(&shared, &mut stream).await {
+async fn close_one(strangers: &mut VecDeque<Stranger>) {
+    // The newer half may not have had time to ask, and else old hands could keep all others out.
+    let mut older = strangers.iter().take(MAX_STRANGERS / 2);
+    let index = older.position(|stranger| !stranger.knows_name.load(Relaxed)).unwrap_or(0);
+    if let Some(Stranger { handshake, .. }) = strangers.remove(index) {
+        handshake.abort();
+        let _ = handshake.await;
+    }
+}
+
+async fn admit(
+    shared: Arc<Shared>,
+    stream: TcpStream,
+    from: SocketAddr,
+    knows_name: Arc<AtomicBool>,
+) {
+    let handshake = handshake::accept(&shared, stream, || knows_name.store(true, Relaxed));
+    let (session, claim, membership) = match handshake.await {
         Ok(admitted) => admitted,
         Err(failure) => return shared.complaints.make(&from.to_string(), &failure),
     };
     match claim.purpose {
         Purpose::Link => {
-            if let Ok(stream) = stream.into_std() {
+            if let Ok(stream) = session.into_link() {
                 let (me, peer) = (membership.me, claim.from);
                 (shared.on_event)(Event::Link { me, peer, dialed: false, stream });
             }
@@ -59,16 +89,21 @@ async fn admit(shared: Arc<Shared>, mut stream: TcpStream, from: SocketAddr) {
                 Lane::Short => shared.short_runtime.clone(),
                 Lane::Long => shared.long_runtime.clone(),
             };
-            // A socket is watched by the runtime on which it was last converted.
-            let stream = stream.into_std();
+            let Ok(channel) = ({
+                let _context = runtime.enter();
+                session.into_channel().move_here()
+            }) else {
+                return;
+            };
             runtime.spawn(async move {
-                let serve =
-                    serve::run(shared, TcpStream::from_std(stream?)?, claim.from, lane, &pool);
-                pool.closed.run_until_cancelled(serve).await.transpose()
+                let serve = serve::run(&shared, channel, claim.from, lane, &pool);
+                if let Some(Err(error)) = pool.closed.run_until_cancelled(serve).await {
+                    shared.complaints.make_if_garbled(claim.from, &error);
+                }
             });
         }
         Purpose::Question => {
-            tokio::spawn(question::answer(shared, stream));
+            tokio::spawn(question::answer(shared, session.into_channel()));
         }
     }
 }

@@ -1,34 +1,45 @@
 //! How every connection starts.
 //!
-//! Both sides send a greeting with a fresh nonce. The dialer then makes its claim, signed over both
-//! nonces, and the acceptor gives a signed verdict. The dialer signs first, so a stranger who
-//! connects learns nothing to guess the secret from.
+//! TLS shows that both ends have the secret. Inside it, the dialer says who it is, whom it wants and
+//! what for, and the acceptor gives its verdict. So a connection that is relayed to another node is
+//! refused, and one that is relayed to the right node tells the relay nothing.
 
 use std::{
     collections::HashMap,
-    io,
+    io::{self, Read, Write},
     mem::{Discriminant, discriminant},
     sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
 
-use hmac::{Hmac, Mac};
+use moorings_tls::{AlertDescription, Connection, Endpoint, Error};
 use moorings_types::{ClusterId, NodeId};
-use serde::{Deserialize, Serialize};
-use sha2::Sha256;
-use tokio::{net::TcpStream, time::timeout};
-
-use crate::{
-    Peer, Shared, lock,
-    peers::{Lane, Membership},
-    socket, wire,
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::timeout,
 };
 
-const MAGIC: [u8; 8] = *b"moorings";
+use crate::{
+    LinkStream, Peer, Shared,
+    channel::Channel,
+    lock,
+    peers::{Lane, Membership},
+    socket,
+    wire::{self, MESSAGE_BYTES},
+};
+
 /// Covers all that nodes say to each other, on links too.
-const VERSION: u16 = 12;
+const VERSION: u16 = 13;
 const TIME_LIMIT: Duration = Duration::from_secs(3);
 const COMPLAINT_GAP: Duration = Duration::from_secs(10);
+/// Ours are a few hundred bytes at most, so a longer one is not worth waiting for.
+const LONGEST_RECORD_BYTES: usize = 2048;
+
+pub fn endpoint(secret: &[u8]) -> Endpoint {
+    Endpoint::new(secret, "node", VERSION)
+}
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Purpose {
@@ -37,55 +48,50 @@ pub enum Purpose {
     Question,
 }
 
-/// Keeps this shape in every version, so that a mismatch can be explained.
-#[derive(Serialize, Deserialize)]
-struct Greeting {
-    magic: [u8; 8],
-    version: u16,
-    nonce: Nonce,
-}
-
-type Nonce = [u8; 32];
-type Signature = [u8; 32];
-
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Claim {
     cluster: ClusterId,
     pub from: NodeId,
     to: NodeId,
     pub purpose: Purpose,
+    encrypts_values: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum Verdict {
     Welcome,
-    WrongSecret,
     WrongCluster,
     WrongNode,
+    WrongEncryption,
 }
 
 impl Verdict {
     fn into_result(self) -> Result<(), Failure> {
         match self {
             Self::Welcome => Ok(()),
-            Self::WrongSecret => Err(Failure::WrongSecret),
             Self::WrongCluster => Err(Failure::WrongCluster),
             Self::WrongNode => Err(Failure::WrongNode),
+            Self::WrongEncryption => Err(Failure::WrongEncryption),
         }
     }
 }
 
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
-    #[error("it speaks version {0} and this node {VERSION}: run the same release on every host")]
-    WrongVersion(u16),
+    #[error("it speaks another version: run the same release on every host")]
+    WrongVersion,
     #[error("its secret differs from this node's: give every node the same --secret-file")]
     WrongSecret,
     #[error("it belongs to another cluster: check that both nodes have the same --registry")]
     WrongCluster,
     #[error("the node that was dialed is not, or not yet, the member at that address")]
     WrongNode,
-    #[error("it sent garbage: check that the address is a node's, and that the network is sound")]
+    #[error("only one of the two has --encrypt-values: give it to every node, or to none")]
+    WrongEncryption,
+    #[error(
+        "what it sent was garbage, replayed or altered: check that the address is a node's, and \
+         that the network is sound"
+    )]
     Garbage,
     #[error("it did not finish the handshake in time")]
     TimedOut,
@@ -100,6 +106,19 @@ impl From<io::Error> for Failure {
         match error.kind() {
             io::ErrorKind::InvalidData => Self::Garbage,
             _ => Self::Network(error),
+        }
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::NoApplicationProtocol
+            | Error::AlertReceived(AlertDescription::NoApplicationProtocol) => Self::WrongVersion,
+            Error::InvalidCertificate(_) | Error::AlertReceived(AlertDescription::AccessDenied) => {
+                Self::WrongSecret
+            }
+            _ => Self::Garbage,
         }
     }
 }
@@ -120,6 +139,13 @@ impl Complaints {
             tracing::warn!("no connection with {address}: {failure}");
         }
     }
+
+    /// For a channel that has failed. Only bytes that were not genuine are worth a warning.
+    pub fn make_if_garbled(&self, node: NodeId, error: &io::Error) {
+        if error.kind() == io::ErrorKind::InvalidData {
+            self.make(&node.to_string(), &Failure::Garbage);
+        }
+    }
 }
 
 pub async fn dial(
@@ -127,82 +153,117 @@ pub async fn dial(
     membership: &Membership,
     peer: &Peer,
     purpose: Purpose,
-) -> io::Result<TcpStream> {
-    let claim = Claim { cluster: membership.cluster, from: membership.me, to: peer.node, purpose };
+) -> io::Result<Session> {
+    let (cluster, from, encrypts_values) =
+        (membership.cluster, membership.me, shared.encrypts_values);
     let handshake = async {
-        let mut stream = socket::connect(shared.local_addr, &peer.address).await?;
-        let (mine, theirs) = greet(&mut stream).await?;
-        let transcript = Transcript { secret: &shared.secret, nonces: [mine, theirs], claim };
-        wire::send(&mut stream, &(claim, transcript.sign(None))).await?;
-        let (verdict, signature): (Verdict, _) = wire::receive(&mut stream).await?;
-        if !transcript.verify(Some(verdict), &signature) {
-            return Err(Failure::WrongSecret);
+        let socket = socket::connect(shared.local_addr, &peer.address).await?;
+        let mut session = Session { socket, tls: Box::new(shared.endpoint.dial()?) };
+        while session.tls.is_handshaking() {
+            session.flush().await?;
+            session.read_record().await?;
         }
-        verdict.into_result().map(|()| stream)
+        session.send(&Claim { cluster, from, to: peer.node, purpose, encrypts_values }).await?;
+        session.receive::<Verdict>().await?.into_result().map(|()| session)
     };
     let outcome = timeout(TIME_LIMIT, handshake).await.unwrap_or(Err(Failure::TimedOut));
     outcome.inspect_err(|why| shared.complaints.make(&peer.address, why)).map_err(io::Error::other)
 }
 
-/// Returns who has dialed and why, and the membership under which they were let in.
+/// Also returns who has dialed and why, and the membership under which they were let in. `on_named`
+/// is called as soon as the caller has asked for this cluster by its name in TLS.
 pub async fn accept(
     shared: &Shared,
-    stream: &mut TcpStream,
-) -> Result<(Claim, Arc<Membership>), Failure> {
+    socket: TcpStream,
+    on_named: impl FnOnce(),
+) -> Result<(Session, Claim, Arc<Membership>), Failure> {
     let handshake = async {
-        let (mine, theirs) = greet(stream).await?;
-        let (claim, signature): (Claim, _) = wire::receive(stream).await?;
-        let transcript = Transcript { secret: &shared.secret, nonces: [theirs, mine], claim };
-        if !transcript.verify(None, &signature) {
-            wire::send(stream, &(Verdict::WrongSecret, Signature::default())).await?;
-            return Err(Failure::WrongSecret);
+        let mut session = Session { socket, tls: Box::new(shared.endpoint.accept()?) };
+        let hello = session.read_record().await;
+        match (&*session.tls, shared.endpoint.was_named_by(&session.tls)) {
+            (_, true) => hello.map(|()| on_named())?,
+            (Connection::Server(caller), _) if caller.server_name().is_some() => {
+                return Err(Failure::WrongSecret);
+            }
+            _ => return hello.and(Err(Failure::Garbage)),
         }
+        session.flush().await?;
+        let claim: Claim = session.receive().await?;
         let membership = shared.membership();
         let verdict = match &membership {
             Some(here) if here.cluster != claim.cluster => Verdict::WrongCluster,
+            _ if claim.encrypts_values != shared.encrypts_values => Verdict::WrongEncryption,
             Some(here) if here.me == claim.to => Verdict::Welcome,
             _ => Verdict::WrongNode,
         };
-        wire::send(stream, &(verdict, transcript.sign(Some(verdict)))).await?;
+        session.send(&verdict).await?;
         verdict.into_result()?;
-        Ok((claim, membership.ok_or(Failure::WrongNode)?))
+        Ok((session, claim, membership.ok_or(Failure::WrongNode)?))
     };
     timeout(TIME_LIMIT, handshake).await.unwrap_or(Err(Failure::TimedOut))
 }
 
-/// Returns this side's nonce and the other's.
-async fn greet(stream: &mut TcpStream) -> Result<(Nonce, Nonce), Failure> {
-    let mut nonce = Nonce::default();
-    getrandom::fill(&mut nonce).map_err(|error| io::Error::other(error.to_string()))?;
-    wire::send(stream, &Greeting { magic: MAGIC, version: VERSION, nonce }).await?;
-    match wire::receive(stream).await? {
-        Greeting { magic: MAGIC, version: VERSION, nonce: theirs } => Ok((nonce, theirs)),
-        Greeting { magic: MAGIC, version, .. } => Err(Failure::WrongVersion(version)),
-        Greeting { .. } => Err(Failure::Garbage),
-    }
+/// TLS on a socket. It reads one record at a time, and so nothing that comes after the handshake.
+pub struct Session {
+    socket: TcpStream,
+    tls: Box<Connection>,
 }
 
-/// What both sides sign. The acceptor adds its verdict, so neither signature can pass as the other.
-struct Transcript<'a> {
-    secret: &'a [u8],
-    /// The dialer's, then the acceptor's.
-    nonces: [Nonce; 2],
-    claim: Claim,
-}
-
-impl Transcript<'_> {
-    fn mac(&self, verdict: Option<Verdict>) -> Hmac<Sha256> {
-        Hmac::new_from_slice(self.secret)
-            .expect("HMAC takes a key of any length")
-            .chain_update(self.nonces.as_flattened())
-            .chain_update(wire::frame(&(MAGIC, VERSION, self.claim, verdict)))
+impl Session {
+    pub fn into_link(self) -> io::Result<LinkStream> {
+        Ok(LinkStream::new(self.socket.into_std()?, self.tls))
     }
 
-    fn sign(&self, verdict: Option<Verdict>) -> Signature {
-        self.mac(verdict).finalize().into_bytes().into()
+    pub fn into_channel(self) -> Channel {
+        let [dialers, acceptors] = [b"dialer".as_slice(), b"acceptor"].map(|sender| {
+            (self.tls.export_keying_material([0; 32], b"EXPORTER-moorings-channel", Some(sender)))
+                .expect("the handshake is over")
+        });
+        match *self.tls {
+            Connection::Client(_) => Channel::new(self.socket, dialers, acceptors),
+            Connection::Server(_) => Channel::new(self.socket, acceptors, dialers),
+        }
     }
 
-    fn verify(&self, verdict: Option<Verdict>, signature: &Signature) -> bool {
-        self.mac(verdict).verify_slice(signature).is_ok()
+    async fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
+        self.tls.writer().write_all(&wire::encode(message))?;
+        self.flush().await
+    }
+
+    /// TLS gives out nothing until its handshake has succeeded.
+    async fn receive<T: DeserializeOwned>(&mut self) -> Result<T, Failure> {
+        while self.read_record().await.map(|()| self.tls.wants_read())? {}
+        let mut message = [0; MESSAGE_BYTES];
+        self.tls.reader().read_exact(&mut message).map_err(|_| Failure::Garbage)?;
+        Ok(wire::decode(&message)?)
+    }
+
+    async fn flush(&mut self) -> io::Result<()> {
+        let mut records = Vec::new();
+        while self.tls.wants_write() {
+            self.tls.write_tls(&mut records)?;
+        }
+        self.socket.write_all(&records).await
+    }
+
+    async fn read_record(&mut self) -> Result<(), Failure> {
+        let mut header = [0; 5];
+        self.socket.read_exact(&mut header).await?;
+        let [20..=23, 3, 1 | 3, high, low] = header else { return Err(Failure::Garbage) };
+        let len = usize::from(u16::from_be_bytes([high, low]));
+        if len > LONGEST_RECORD_BYTES {
+            return Err(Failure::Garbage);
+        }
+        let mut record = header.to_vec();
+        record.resize(header.len() + len, 0);
+        self.socket.read_exact(&mut record[header.len()..]).await?;
+        let mut rest = &record[..];
+        while !rest.is_empty() && self.tls.read_tls(&mut rest)? > 0 {}
+        if let Err(error) = self.tls.process_new_packets() {
+            // The alert that tells the other end why.
+            _ = self.flush().await;
+            return Err(error.into());
+        }
+        Ok(())
     }
 }

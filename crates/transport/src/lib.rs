@@ -2,20 +2,27 @@
 //!
 //! This crate knows ids and blobs, and nothing of the listing protocol. It runs on threads of its
 //! own, so bulk bytes never queue in front of the node's small messages. One port serves three
-//! kinds of connection, which all start with the same handshake:
+//! kinds of connection, which all start with the same TLS handshake:
 //!
-//! - a **link** is handed to the node as a plain socket;
+//! - a **link** stays in TLS, and is handed to the node;
 //! - a **bulk** connection carries one pull at a time, and is pooled for a while between pulls;
 //! - a **question** connection carries one question and its answer.
+//!
+//! The last two go on as a [`channel`], under keys from that handshake.
 
 mod accept;
+mod channel;
 mod handshake;
 mod line;
+mod link;
 mod peers;
 mod pull;
 mod question;
+mod seal;
 mod serve;
 mod socket;
+#[cfg(test)]
+mod tests;
 mod wire;
 
 use std::{
@@ -42,6 +49,7 @@ use crate::{
     peers::{Lane, Membership},
 };
 pub use crate::{
+    link::LinkStream,
     pull::{Pull, PullId},
     question::Answerer,
 };
@@ -51,6 +59,8 @@ pub struct Config {
     pub listen: SocketAddr,
     /// What nodes prove to each other.
     pub secret: Vec<u8>,
+    /// Also those that are allowed in the clear. Nodes that differ refuse each other.
+    pub encrypts_values: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,17 +73,17 @@ pub struct Peer {
 /// What the transport tells its node, from the transport's own threads.
 #[derive(Debug)]
 pub enum Event {
-    /// A control link is up. The stream is non-blocking, and nothing past the handshake was read.
+    /// A control link is up.
     Link {
         me: NodeId,
         peer: NodeId,
         dialed: bool,
-        stream: std::net::TcpStream,
+        stream: LinkStream,
     },
     DialFailed {
         peer: NodeId,
     },
-    /// Every byte has arrived and passed its checksum. This can cross with a cancellation.
+    /// Every byte has arrived and been checked. This can cross with a cancellation.
     Pulled {
         pull: PullId,
         blob: Blob,
@@ -101,7 +111,8 @@ pub struct Transport {
 /// What the transport's tasks have in common.
 struct Shared {
     local_addr: SocketAddr,
-    secret: Vec<u8>,
+    endpoint: moorings_tls::Endpoint,
+    encrypts_values: bool,
     /// Runs short transfers. One thread, because a second costs wake-ups.
     short_runtime: runtime::Handle,
     /// Runs all that could keep a short transfer waiting: long ones, new callers and questions.
@@ -153,7 +164,8 @@ impl Transport {
         };
         let shared = Arc::new(Shared {
             local_addr: listener.local_addr()?,
-            secret: config.secret,
+            endpoint: handshake::endpoint(&config.secret),
+            encrypts_values: config.encrypts_values,
             short_runtime: short.handle.clone(),
             long_runtime: long.handle.clone(),
             on_event: Box::new(on_event),
@@ -205,7 +217,7 @@ impl Transport {
             let link = async {
                 let membership = membership?;
                 let stream = handshake::dial(&shared, &membership, &peer, Purpose::Link).await;
-                let stream = stream.ok()?.into_std().ok()?;
+                let stream = stream.ok()?.into_link().ok()?;
                 Some(Event::Link { me: membership.me, peer: peer.node, dialed: true, stream })
             };
             (shared.on_event)(link.await.unwrap_or(Event::DialFailed { peer: peer.node }));
@@ -237,7 +249,7 @@ impl Transport {
             Some(Published::Growing(written)) => written.borrow().whole(),
             None => None,
         };
-        let blob = blob.filter(|blob| serve::LENT_BYTES.contains(&blob.len()));
+        let blob = blob.filter(|blob| serve::SUMMED_BYTES.contains(&blob.len()));
         blob.zip(self.shared.membership())
             .is_some_and(|(blob, membership)| membership.pool(to).send_ahead(value, blob))
     }

@@ -10,18 +10,16 @@ use std::{
 use moorings_shm::Blob;
 use moorings_types::{ClusterId, NodeId, ValueId};
 use serde::{Deserialize, Serialize};
-use tokio::{
-    net::TcpStream,
-    sync::{OwnedSemaphorePermit, Semaphore, oneshot},
-};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     Peer, Shared,
+    channel::Channel,
     handshake::{self, Purpose},
     lock,
     socket::{STALL_LIMIT, within},
-    wire::{self, Reply, Request},
+    wire::{Next, Reply, Request},
 };
 
 const SHORT_PULL_BYTES: u64 = 4 << 20;
@@ -117,7 +115,7 @@ struct PoolState {
     address: Option<String>,
     /// For each lane, with when it was last used. The latest is last and is taken first: its window
     /// has grown.
-    idle: [Vec<(TcpStream, Instant)>; 2],
+    idle: [Vec<(Box<Channel>, Instant)>; 2],
     /// The other way round: the short connections on which the peer might ask next, latest last.
     awaiting_requests: Vec<oneshot::Sender<(ValueId, Blob)>>,
     /// What the peer has last said that it is sending ahead.
@@ -129,7 +127,7 @@ struct PoolState {
 
 /// A connection with a pull under way. Dropping it closes it.
 pub struct Connection {
-    pub stream: TcpStream,
+    pub channel: Box<Channel>,
     pool: Arc<Pool>,
     lane: Lane,
     _turn: OwnedSemaphorePermit,
@@ -140,7 +138,7 @@ impl Connection {
     pub fn recycle(self) {
         let mut state = lock(&self.pool.state);
         state.let_down_at = None;
-        state.idle[self.lane as usize].push((self.stream, Instant::now()));
+        state.idle[self.lane as usize].push((self.channel, Instant::now()));
     }
 }
 
@@ -153,11 +151,12 @@ impl Pool {
         let lane = Lane::Short;
         if lock(&self.state).idle[lane as usize].is_empty()
             && let Ok(_turn) = self.warming.try_acquire()
-            && let Ok(stream) = handshake::dial(shared, membership, peer, Purpose::Bulk(lane)).await
+            && let Ok(session) =
+                handshake::dial(shared, membership, peer, Purpose::Bulk(lane)).await
         {
             let idle = &mut lock(&self.state).idle[lane as usize];
             if idle.is_empty() {
-                idle.push((stream, Instant::now()));
+                idle.push((Box::new(session.into_channel()), Instant::now()));
             }
         }
     }
@@ -176,25 +175,30 @@ impl Pool {
         loop {
             let pooled = lock(&self.state).idle[lane as usize].pop();
             let may_be_stale = pooled.is_some();
-            let mut stream = match pooled {
-                Some((stream, _)) => stream,
-                None => handshake::dial(shared, membership, peer, Purpose::Bulk(lane)).await?,
+            let mut channel = match pooled {
+                Some((channel, _)) => channel,
+                None => {
+                    let session =
+                        handshake::dial(shared, membership, peer, Purpose::Bulk(lane)).await?;
+                    Box::new(session.into_channel())
+                }
             };
             let asked_at = Instant::now();
             let exchange = async {
-                wire::send(&mut stream, &request).await?;
-                match wire::receive(&mut stream).await? {
+                channel.send(&request).await?;
+                match channel.receive().await? {
                     Reply::Ahead(value, len) if !request.is_for_all_of(value, len) => {
-                        wire::skip_chunks(&stream, len).await?;
-                        wire::receive(&mut stream).await
+                        skip_value(&mut channel, len).await?;
+                        channel.receive().await
                     }
                     reply => Ok(reply),
                 }
             };
-            match within(STALL_LIMIT, exchange).await {
+            let outcome = within(STALL_LIMIT, exchange).await;
+            match outcome.inspect_err(|error| shared.complaints.make_if_garbled(peer.node, error)) {
                 Ok(reply) => {
                     self.note_reply_time(asked_at.elapsed());
-                    return Ok((Connection { stream, pool: self, lane, _turn: turn }, reply));
+                    return Ok((Connection { channel, pool: self, lane, _turn: turn }, reply));
                 }
                 // Whatever broke this one while it lay idle has probably broken the others.
                 Err(_) if may_be_stale => lock(&self.state).idle[lane as usize].clear(),
@@ -237,7 +241,7 @@ impl Pool {
         for (lane, kept) in [(Lane::Short, 1), (Lane::Long, 0)] {
             let _closed_once_unlocked: Vec<_> = {
                 let idle = &mut lock(&self.state).idle[lane as usize];
-                idle.retain(|(stream, _)| !disconnect_unless_empty(stream));
+                idle.retain(|(channel, _)| !channel.disconnect_unless_empty());
                 let stale = idle.partition_point(|(_, used_at)| used_at.elapsed() >= IDLE_LIMIT);
                 let surplus = idle.drain(..stale.min(idle.len().saturating_sub(kept))).collect();
                 idle.shrink_to(kept);
@@ -265,12 +269,13 @@ impl Pool {
     }
 }
 
-/// Returns whether it had to. Merely closing would leave the bytes for the core that sent them to
-/// free with its next packet, and between nodes on one machine they are the source's own pages.
-fn disconnect_unless_empty(stream: &TcpStream) -> bool {
-    let is_empty = stream.try_read(&mut [0]).is_err_and(|e| e.kind() == io::ErrorKind::WouldBlock);
-    if !is_empty {
-        _ = rustix::net::connect_unspec(stream);
+/// Throws away a value that came ahead and is not wanted.
+async fn skip_value(channel: &mut Channel, mut rest: u64) -> io::Result<()> {
+    while rest > 0 {
+        if let Next::Some(piece) = channel.receive().await? {
+            channel.skip_piece(piece.len as usize).await?;
+            rest = rest.saturating_sub(piece.len.into());
+        }
     }
-    !is_empty
+    Ok(())
 }

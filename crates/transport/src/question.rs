@@ -2,15 +2,11 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
-    sync::oneshot,
-    time::timeout,
-};
+use tokio::{sync::oneshot, time::timeout};
 
 use crate::{
     Event, Peer, Shared,
+    channel::{Channel, Cover, MOST_PIECE_BYTES},
     handshake::{self, Purpose},
     socket::within,
     wire,
@@ -39,43 +35,46 @@ pub async fn ask(
 ) -> Option<Vec<u8>> {
     let membership = shared.membership()?;
     let exchange = async {
-        let mut stream = handshake::dial(shared, &membership, peer, Purpose::Question).await?;
-        send(&mut stream, question).await?;
-        receive(&mut stream).await
+        let session = handshake::dial(shared, &membership, peer, Purpose::Question).await?;
+        let mut channel = session.into_channel();
+        send(&mut channel, question).await?;
+        receive(&mut channel).await
     };
     timeout(limit, exchange).await.ok()?.ok()
 }
 
-pub async fn answer(shared: Arc<Shared>, mut stream: TcpStream) -> io::Result<()> {
-    let question = within(TRANSFER_LIMIT, receive(&mut stream)).await?;
+pub async fn answer(shared: Arc<Shared>, mut channel: Channel) -> io::Result<()> {
+    let question = within(TRANSFER_LIMIT, receive(&mut channel)).await?;
     let (answerer, answer) = oneshot::channel();
     (shared.on_event)(Event::Question { question, answer: Answerer(answerer) });
     let answer = tokio::select! {
         answer = answer => answer.map_err(io::Error::other)?,
-        _hung_up = stream.read_u8() => return Ok(()),
+        _hung_up = channel.receive::<()>() => return Ok(()),
     };
-    within(TRANSFER_LIMIT, send(&mut stream, &answer)).await
+    within(TRANSFER_LIMIT, send(&mut channel, &answer)).await
 }
 
-async fn send(stream: &mut TcpStream, message: &[u8]) -> io::Result<()> {
+async fn send(channel: &mut Channel, message: &[u8]) -> io::Result<()> {
     let len = message.len() as u64;
     if len > MAX_MESSAGE_BYTES {
         tracing::warn!("a question or answer of {len} bytes is too long to send");
         return Err(io::ErrorKind::InvalidInput.into());
     }
-    wire::send(stream, &(len, wire::crc(message))).await?;
-    stream.write_all(message).await
+    channel.send(&len).await?;
+    for piece in message.chunks(MOST_PIECE_BYTES) {
+        channel.send_piece(piece, Cover::Encrypted).await?;
+    }
+    Ok(())
 }
 
-async fn receive(stream: &mut TcpStream) -> io::Result<Vec<u8>> {
-    let (len, crc): (u64, u64) = wire::receive(stream).await?;
+async fn receive(channel: &mut Channel) -> io::Result<Vec<u8>> {
+    let len: u64 = channel.receive().await?;
     if len > MAX_MESSAGE_BYTES {
         return Err(wire::garbled("a question or answer was too long"));
     }
-    let mut message = Vec::new();
-    stream.take(len).read_to_end(&mut message).await?;
-    if message.len() as u64 != len || wire::crc(&message) != crc {
-        return Err(wire::garbled("a question or answer failed its checksum"));
+    let mut message = vec![0; len as usize];
+    for piece in message.chunks_mut(MOST_PIECE_BYTES) {
+        while !channel.receive_piece(piece, Cover::Encrypted, false).await? {}
     }
     Ok(message)
 }

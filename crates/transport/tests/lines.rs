@@ -178,5 +178,5 @@ fn a_source_that_is_idle_again_serves_the_next_host_itself() {
         thread::sleep(Duration::from_millis(200));
     }
     assert!(crowd.copies_sent(0) >= 2.0 && crowd.hosts[2].events.try_recv().is_err());
-    assert!(crowd.proxies[1].passed() <= 256);
+    assert!(crowd.proxies[1].passed() <= 2 * proxy::handshake_bytes().1);
 }

@@ -157,7 +157,11 @@ fn on_the_port() {
 fn inside_an_authenticated_link() {
     withstands(|target, random| {
         let (events, arrivals) = mpsc::channel();
-        let config = Config { listen: ([127, 0, 0, 1], 0).into(), secret: SECRET.into() };
+        let config = Config {
+            listen: ([127, 0, 0, 1], 0).into(),
+            secret: SECRET.into(),
+            encrypts_values: false,
+        };
         let impostor = Transport::start(config, move |event| _ = events.send(event)).unwrap();
         let victim = target.nodes[random.usize(..HOSTS)].clone();
         // Sometimes the victim itself, and sometimes a node that has never been.
@@ -166,8 +170,8 @@ fn inside_an_authenticated_link() {
         impostor.ask(vec![victim.clone()], noise(random, 1000), CLOSED_WITHIN, |_| {});
         impostor.dial_link(victim);
         let Ok(Event::Link { mut stream, .. }) = arrivals.recv() else { panic!("no link") };
-        stream.set_nonblocking(false).unwrap();
-        stream.set_read_timeout(Some(CLOSED_WITHIN)).unwrap();
+        stream.socket().set_nonblocking(false).unwrap();
+        stream.socket().set_read_timeout(Some(CLOSED_WITHIN)).unwrap();
 
         let message = target.overheard.lock().unwrap().last().map(|h| Message::Free(h.value));
         let (sent, mut frame) = (random.u64(1 << 40..), Vec::new());
@@ -178,7 +182,7 @@ fn inside_an_authenticated_link() {
             _ => [noise(random, 100_000), vec![0; 10]].concat(),
         };
         _ = stream.write_all(&garbage);
-        assert_hangs_up(stream);
+        assert_hangs_up(stream.socket());
         thread::sleep(Duration::from_millis(random.u64(..20)));
     });
 }

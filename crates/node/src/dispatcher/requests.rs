@@ -95,6 +95,7 @@ impl Dispatcher {
             (Request::Written { pin, len, sums }, _) => {
                 self.workers.note_written(worker, pin, len, sums)?
             }
+            (Request::AllowInClear(pin), _) => self.workers.allow_in_clear(worker, pin)?,
             (Request::Drop(handle), Some(node)) => {
                 self.foresight.on_drop(&handle);
                 node.drop_handle(worker, handle)?;

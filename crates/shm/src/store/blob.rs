@@ -3,8 +3,10 @@
 use std::{
     fmt,
     ops::Range,
-    os::fd::BorrowedFd,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use super::Store;
@@ -16,6 +18,7 @@ struct Lease {
     len: u64,
     sums: OnceLock<Box<[u64]>>,
     fence: OnceLock<Fence>,
+    is_allowed_in_clear: AtomicBool,
 }
 
 impl Lease {
@@ -105,7 +108,14 @@ stretch!(BlobMut Blob);
 
 impl BlobMut {
     pub(super) fn new(store: Store, offset: u64, len: u64) -> Self {
-        Self(Arc::new(Lease { store, offset, len, sums: OnceLock::new(), fence: OnceLock::new() }))
+        Self(Arc::new(Lease {
+            store,
+            offset,
+            len,
+            sums: OnceLock::new(),
+            fence: OnceLock::new(),
+            is_allowed_in_clear: false.into(),
+        }))
     }
 
     pub fn as_mut_slice(&mut self) -> &mut [u8] {
@@ -190,9 +200,13 @@ impl Filling {
 }
 
 impl Prefix {
-    /// The file that it is in, and where.
-    pub fn place(&self) -> (BorrowedFd<'_>, u64) {
-        (self.lease.store.shared().file.fd(), self.lease.offset)
+    /// Lets the whole stretch travel between hosts unencrypted. No stretch starts so.
+    pub fn allow_in_clear(&self) {
+        self.lease.is_allowed_in_clear.store(true, Relaxed);
+    }
+
+    pub fn is_allowed_in_clear(&self) -> bool {
+        self.lease.is_allowed_in_clear.load(Relaxed)
     }
 
     /// How long it will be.

@@ -199,7 +199,7 @@ impl Race {
                 let losers = self.sources.into_iter().filter(|peer| peer.node != source);
                 losers.for_each(|peer| self.order.shared.warm(peer));
             }
-            if serve::LENT_BYTES.contains(&self.len) {
+            if serve::SUMMED_BYTES.contains(&self.len) {
                 blob.set_sums(sums);
             }
         }
@@ -308,11 +308,8 @@ impl Race {
                     self.follow(node, pull);
                 }
             }
-            Ok((connection, reply @ (Reply::Sending | Reply::PassingOn | Reply::Ahead(..)))) => {
-                let (value, offset) = (self.order.value, self.order.offset + self.checked as u64);
-                let is_passed_on = matches!(reply, Reply::PassingOn);
-                let reply = Incoming::new(source, connection, value, offset, is_passed_on);
-                if self.incoming.replace(reply).is_some() {
+            Ok((connection, Reply::Sending | Reply::Ahead(..))) => {
+                if self.incoming.replace(Incoming::new(source, connection)).is_some() {
                     self.patience_factor = (self.patience_factor * 2).min(256);
                 }
                 self.be_patient_with(source);
@@ -345,7 +342,7 @@ impl Race {
         let Some(Incoming { source, .. }) = self.incoming.take() else { return };
         let value = self.order.value;
         if error.kind() == io::ErrorKind::InvalidData {
-            tracing::warn!("{value} from {source} failed its checksum, and will be pulled again");
+            tracing::warn!("{value} from {source} will be pulled again: {error}");
         }
         self.suspect(source);
         self.ask_next();

@@ -5,17 +5,17 @@ use std::{
     time::Duration,
 };
 
-use moorings_transport::{Event, Peer};
+use moorings_transport::{Event, LinkStream, Peer};
 use moorings_types::{ClusterId, NodeId};
 use proptest::prelude::*;
 
 use crate::{
     harness::*,
-    proxy::{Lane, Proxy},
+    proxy::{FRAME_BYTES, Lane, Proxy, handshake_bytes, hijack},
 };
 
 #[track_caller]
-fn expect_link(host: &Host, other: &Host, expected_dialed: bool) -> TcpStream {
+fn expect_link(host: &Host, other: &Host, expected_dialed: bool) -> LinkStream {
     let Event::Link { me, peer, dialed, stream } = host.event() else { panic!("no link") };
     assert_eq!((me, peer, dialed), (host.id, other.id, expected_dialed));
     stream
@@ -37,27 +37,6 @@ fn pester(mut stream: TcpStream, bytes: &[u8]) -> Vec<u8> {
     heard
 }
 
-/// A frame that gets past the checksum, whatever it says.
-fn frame(body: &[u8]) -> Vec<u8> {
-    let mut frame = body.to_vec();
-    frame.resize(56, 0);
-    frame.extend(crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &frame).to_le_bytes());
-    frame
-}
-
-/// Lets `dialer` do a real handshake with `host`, and then takes over both ends.
-fn hijack(listener: &TcpListener, host: &Host) -> (TcpStream, TcpStream, Vec<u8>) {
-    let mut near = listener.accept().unwrap().0;
-    let mut far = TcpStream::connect(host.transport.local_addr()).unwrap();
-    let (mut frame, mut said) = ([0; 64], Vec::new());
-    for _ in 0..2 {
-        near.read_exact(&mut frame).and_then(|()| far.write_all(&frame)).unwrap();
-        said.extend(frame);
-        far.read_exact(&mut frame).and_then(|()| near.write_all(&frame)).unwrap();
-    }
-    (near, far, said)
-}
-
 fn impostor(node: NodeId) -> (TcpListener, Peer) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
@@ -65,19 +44,37 @@ fn impostor(node: NodeId) -> (TcpListener, Peer) {
 }
 
 #[test]
-fn a_link_is_a_clean_socket_from_the_listening_address() {
+fn a_link_is_encrypted_and_comes_from_the_listening_address() {
     let (a, b) =
         (Host::start(u32::MAX, "127.0.0.7:0", SECRET), Host::start(2, "127.0.0.8:0", SECRET));
     a.transport.dial_link(b.peer());
     let mut accepted = expect_link(&b, &a, false);
     accepted.write_all(b"hello").unwrap();
-    assert_eq!(accepted.peer_addr().unwrap().ip(), a.transport.local_addr().ip());
-    assert_eq!(accepted.read(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
+    assert_eq!(accepted.socket().peer_addr().unwrap().ip(), a.transport.local_addr().ip());
+    assert_eq!(accepted.read(&mut [0], |_| panic!()).unwrap_err().kind(), ErrorKind::WouldBlock);
     let mut dialed = expect_link(&a, &b, true);
-    assert!(dialed.nodelay().unwrap() && accepted.nodelay().unwrap());
-    let mut heard = [0; 5];
-    dialed.set_nonblocking(false).and_then(|()| dialed.read_exact(&mut heard)).unwrap();
-    assert_eq!(&heard, b"hello");
+    assert!(dialed.socket().nodelay().unwrap() && accepted.socket().nodelay().unwrap());
+    let (mut on_the_wire, mut heard) = ([0; 100], Vec::new());
+    dialed.socket().set_nonblocking(false).unwrap();
+    dialed.read(&mut on_the_wire, |bytes| heard.write_all(bytes)).unwrap();
+    assert!(heard == b"hello" && !on_the_wire.windows(5).any(|bytes| bytes == heard));
+}
+
+#[test]
+fn a_link_whose_socket_fills_loses_nothing() {
+    let (a, b, bytes) = (Host::new(1), Host::new(2), value(1, 40 * MIB).1);
+    a.transport.dial_link(b.peer());
+    let (mut writer, mut reader) = (expect_link(&a, &b, true), expect_link(&b, &a, false));
+    let (mut rest, mut heard, mut scratch, mut times_full) =
+        (&bytes[..], Vec::new(), [0; 50_000], 0);
+    while heard.len() < bytes.len() {
+        while let Ok(taken @ 1..) = writer.write(rest) {
+            rest = &rest[taken..];
+        }
+        times_full += usize::from(writer.flush().is_err());
+        while reader.read(&mut scratch, |bytes| heard.write_all(bytes)).is_ok() {}
+    }
+    assert!(heard == bytes && times_full > 0);
 }
 
 #[test]
@@ -88,6 +85,9 @@ fn only_the_right_secret_cluster_and_node_get_a_link() {
         expect_refusal(&stranger, host.peer());
         expect_refusal(&host, stranger.peer());
     }
+    let encrypting = Host::encrypting(2);
+    expect_refusal(&encrypting, host.peer());
+    expect_refusal(&host, encrypting.peer());
     let other = Host::new(3);
     expect_refusal(&other, Peer { node: NodeId(4), ..host.peer() });
     for identity in [None, Some((ClusterId(5), other.id))] {
@@ -107,16 +107,14 @@ fn a_peer_that_never_speaks_fails_the_dial() {
 }
 
 #[test]
-fn another_version_gets_only_a_greeting() {
+fn another_version_is_told_so_and_gets_nothing() {
     let host = Host::new(1);
-    let greet = |version: u8| {
-        let greeting = frame(&[&b"moorings"[..], &[version]].concat());
-        let stream = TcpStream::connect(host.transport.local_addr()).unwrap();
-        pester(stream, &[greeting, frame(&[])].concat())
-    };
-    let version = greet(0)[8];
-    assert_eq!(greet(version).len(), 128);
-    assert!(greet(version + 1).len() <= 64);
+    let mut tls = moorings_tls::Endpoint::new(SECRET, "node", 0).dial().unwrap();
+    let mut stream = TcpStream::connect(host.transport.local_addr()).unwrap();
+    let why = moorings_tls::AlertDescription::NoApplicationProtocol;
+    let error = tls.complete_io(&mut stream).unwrap_err().downcast().ok();
+    assert_eq!(error, Some(moorings_tls::Error::AlertReceived(why)));
+    assert!(pester(stream, &[]).is_empty() && host.events.try_recv().is_err());
 }
 
 #[test]
@@ -124,19 +122,19 @@ fn a_recorded_handshake_is_worthless() {
     let (a, b) = (Host::new(1), Host::new(2));
     let (listener, peer) = impostor(b.id);
     a.transport.dial_link(peer.clone());
-    let (_, _, recording) = hijack(&listener, &b);
+    let (_, _, [dialers, acceptors]) = hijack(&listener, &b);
     expect_link(&a, &b, true);
     expect_link(&b, &a, false);
-    pester(TcpStream::connect(b.transport.local_addr()).unwrap(), &recording);
+    pester(TcpStream::connect(b.transport.local_addr()).unwrap(), &dialers);
     assert!(b.events.try_recv().is_err());
 
-    // Nor does the dialer's own signature pass for a welcome.
+    // Nor does the recorded welcome pass, nor the dialer's own words.
+    a.transport.dial_link(peer.clone());
+    pester(listener.accept().unwrap().0, &acceptors);
+    assert!(matches!(a.event(), Event::DialFailed { .. }));
     a.transport.dial_link(peer);
-    let mut stream = listener.accept().unwrap().0;
-    let mut heard = [0; 64];
-    stream.read_exact(&mut heard).and_then(|()| stream.write_all(&heard)).unwrap();
-    stream.read_exact(&mut heard).unwrap();
-    stream.write_all(&frame(&heard[12..45])).unwrap();
+    let mirror = listener.accept().unwrap().0;
+    _ = std::io::copy(&mut &mirror, &mut &mirror);
     assert!(matches!(a.event(), Event::DialFailed { .. }));
 }
 
@@ -164,6 +162,21 @@ fn silent_strangers_are_bounded_and_keep_nobody_out() {
 }
 
 #[test]
+fn strangers_who_keep_coming_do_not_push_out_a_slow_member() {
+    let (a, b) = (Host::new(1), Host::new(2));
+    let proxy = Proxy::on_replies(b.peer(), Lane::default());
+    proxy.hold();
+    a.transport.dial_link(proxy.peer.clone());
+    eventually(|| proxy.passed() > 0);
+    let connect = |_| TcpStream::connect(b.transport.local_addr()).unwrap();
+    let mut strangers: Vec<_> = (0..300).map(connect).collect();
+    strangers[40].set_read_timeout(Some(Duration::from_secs(1))).unwrap();
+    strangers[40].read_to_end(&mut Vec::new()).unwrap();
+    proxy.release();
+    expect_link(&a, &b, true);
+}
+
+#[test]
 fn garbage_before_or_after_the_handshake_harms_only_its_own_connection() {
     let (a, b) = (Host::new(1), Host::new(2));
     let (id, bytes) = value(1, 100_000);
@@ -173,9 +186,10 @@ fn garbage_before_or_after_the_handshake_harms_only_its_own_connection() {
     let body = || prop::collection::vec(byte.clone(), 0..56);
     let piece = prop_oneof![
         body(),
-        body().prop_map(|body| frame(&body)),
-        body().prop_map(|rest| frame(&[&[1, 1], &rest[..]].concat())),
-        Just(frame(b"moorings\x01")),
+        // What looks like a record of TLS, and what has the length of a frame.
+        (20..24u8, body())
+            .prop_map(|(kind, body)| [vec![kind, 3, 3, 0, body.len() as u8], body].concat()),
+        prop::collection::vec(byte.clone(), FRAME_BYTES),
     ];
     proptest!(|(pieces in prop::collection::vec(piece, 0..5))| {
         let garbage = pieces.concat();
@@ -187,7 +201,7 @@ fn garbage_before_or_after_the_handshake_harms_only_its_own_connection() {
         let (near, far, _) = hijack(&listener, &b);
         pester(far, &garbage);
         pester(near, &garbage);
-        prop_assert!(answers.recv().unwrap()[0].as_ref().is_none_or(Vec::is_empty));
+        prop_assert!(answers.recv().unwrap()[0].is_none());
 
         let (listener, peer) = impostor(b.id);
         a.transport.forget(b.id);
@@ -204,7 +218,8 @@ fn garbage_before_or_after_the_handshake_harms_only_its_own_connection() {
 fn answers_come_back_in_order_with_a_gap_for_each_failure() {
     let asker = Host::new(1);
     let [quick, mute, rude, garbled, wordy] = [2, 3, 4, 5, 6].map(Host::new);
-    let proxy = Proxy::on_replies(garbled.peer(), Lane { flip_at: Some(193), ..Lane::default() });
+    let flip_at = Some(handshake_bytes().1 + FRAME_BYTES + 1);
+    let proxy = Proxy::on_replies(garbled.peer(), Lane { flip_at, ..Lane::default() });
     let gone = impostor(NodeId(7)).1;
     let peers = vec![mute.peer(), rude.peer(), quick.peer(), proxy.peer, wordy.peer(), gone];
     let (sender, answers) = mpsc::channel();

@@ -4,7 +4,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use moorings_shm::{Room, Store};
+use moorings_shm::{Blob, Room, Store};
 use moorings_transport::{Config, Event, Peer, Pull, Transport};
 use moorings_types::{ClusterId, GroupId, NodeId, ValueId};
 
@@ -26,8 +26,17 @@ impl Host {
     }
 
     pub fn start(id: u32, listen: &str, secret: &[u8]) -> Self {
+        let (listen, secret) = (listen.parse().unwrap(), secret.into());
+        Self::with(id, Config { listen, secret, encrypts_values: false })
+    }
+
+    pub fn encrypting(id: u32) -> Self {
+        let (listen, secret) = (([127, 0, 0, 1], 0).into(), SECRET.into());
+        Self::with(id, Config { listen, secret, encrypts_values: true })
+    }
+
+    fn with(id: u32, config: Config) -> Self {
         let (sender, events) = mpsc::channel();
-        let config = Config { listen: listen.parse().unwrap(), secret: secret.into() };
         let transport = Transport::start(config, move |event| drop(sender.send(event))).unwrap();
         transport.set_identity(Some((CLUSTER, NodeId(id))));
         Self { id: NodeId(id), transport, store: Store::new(1 << 30).unwrap(), events }
@@ -37,10 +46,17 @@ impl Host {
         Peer { node: self.id, address: self.transport.local_addr().to_string() }
     }
 
+    /// As an array.
     pub fn publish(&self, value: ValueId, bytes: &[u8]) {
+        let blob = self.blob(bytes);
+        blob.prefix(0).allow_in_clear();
+        self.transport.publish(value, blob);
+    }
+
+    pub fn blob(&self, bytes: &[u8]) -> Blob {
         let mut blob = self.store.allocate(bytes.len() as u64, Room::Saved).unwrap();
         blob.as_mut_slice().copy_from_slice(bytes);
-        self.transport.publish(value, blob.freeze());
+        blob.freeze()
     }
 
     pub fn pull(&self, value: ValueId, offset: usize, len: usize, sources: &[Peer]) -> Pull {

@@ -4,14 +4,19 @@ use std::{
     io::{self, Read, Write},
     net::{Shutdown, TcpListener, TcpStream},
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicUsize, Ordering::SeqCst},
     },
     thread,
     time::Duration,
 };
 
-use moorings_transport::Peer;
+use moorings_transport::{Event, Peer};
+
+use crate::harness::Host;
+
+/// A message on a bulk connection, and its tag.
+pub const FRAME_BYTES: usize = 72;
 
 /// Tests count a proxy's connections. On 127.0.0.1 it could be given the port of a host that another
 /// test has just stopped, and whose peers still dial it.
@@ -23,6 +28,8 @@ pub struct Lane {
     pub bytes: AtomicUsize,
     /// How many connections have ended.
     pub ended: AtomicUsize,
+    /// All that has passed, if there is somewhere to keep it.
+    pub recording: Option<Mutex<Vec<u8>>>,
     pub flip_at: Option<usize>,
     pub cut_at: Option<usize>,
     /// Nothing passes this place until it is reset to 0.
@@ -36,6 +43,7 @@ pub struct Lane {
 pub struct Proxy {
     pub peer: Peer,
     pub connections: Arc<AtomicUsize>,
+    pub requests: Arc<Lane>,
     pub replies: Arc<Lane>,
 }
 
@@ -45,7 +53,12 @@ impl Proxy {
         let peer = Peer { node: target.node, address: listener.local_addr().unwrap().to_string() };
         let (requests, replies) = (Arc::new(requests), Arc::new(replies));
         let connections = Arc::new(AtomicUsize::new(0));
-        let proxy = Self { peer, connections: connections.clone(), replies: replies.clone() };
+        let proxy = Self {
+            peer,
+            connections: connections.clone(),
+            requests: requests.clone(),
+            replies: replies.clone(),
+        };
         thread::spawn(move || {
             for near in listener.incoming().flatten() {
                 connections.fetch_add(1, SeqCst);
@@ -76,6 +89,14 @@ impl Proxy {
 }
 
 impl Lane {
+    pub fn recorded() -> Self {
+        Self { recording: Some(Mutex::default()), ..Self::default() }
+    }
+
+    pub fn take_recording(&self) -> Vec<u8> {
+        std::mem::take(&mut self.recording.as_ref().unwrap().lock().unwrap())
+    }
+
     fn join(self: Arc<Self>, from: TcpStream, to: TcpStream) {
         thread::spawn(move || {
             let _ = self.forward(&from, &to);
@@ -100,6 +121,7 @@ impl Lane {
             while (1..start + count).contains(&self.hold_at.load(SeqCst)) {
                 thread::sleep(Duration::from_millis(5));
             }
+            self.recording.iter().for_each(|kept| kept.lock().unwrap().extend(&buffer[..count]));
             thread::sleep(self.delay);
             to.write_all(&buffer[..count])?;
             if count > 1000 {
@@ -107,4 +129,39 @@ impl Lane {
             }
         }
     }
+}
+
+/// How much the dialer sends in a handshake, and how much the acceptor.
+pub fn handshake_bytes() -> (usize, usize) {
+    static MEASURED: std::sync::OnceLock<(usize, usize)> = std::sync::OnceLock::new();
+    *MEASURED.get_or_init(|| {
+        let (dialer, acceptor) = (Host::new(1), Host::new(2));
+        let proxy = Proxy::on_replies(acceptor.peer(), Lane::default());
+        dialer.transport.dial_link(proxy.peer.clone());
+        assert!(matches!(dialer.event(), Event::Link { .. }));
+        (proxy.requests.bytes.load(SeqCst), proxy.passed())
+    })
+}
+
+/// Lets a dialer do a real handshake with `host`, and then takes over both ends. Also gives what
+/// the dialer said, and what the host did.
+pub fn hijack(listener: &TcpListener, host: &Host) -> (TcpStream, TcpStream, [Vec<u8>; 2]) {
+    let (asked, answered) = handshake_bytes();
+    let near = listener.accept().unwrap().0;
+    let far = TcpStream::connect(host.transport.local_addr()).unwrap();
+    let relay = |from: &TcpStream, mut to: &TcpStream, len: usize| {
+        let (mut said, mut done) = (vec![0; len], 0);
+        while done < len {
+            let count = { from }.read(&mut said[done..]).unwrap();
+            assert!(count > 0, "the handshake failed");
+            to.write_all(&said[done..done + count]).unwrap();
+            done += count;
+        }
+        said
+    };
+    let said = thread::scope(|scope| {
+        let hosts = scope.spawn(|| relay(&far, &near, answered));
+        [relay(&near, &far, asked), hosts.join().unwrap()]
+    });
+    (near, far, said)
 }

@@ -12,7 +12,7 @@ use tokio::sync::watch;
 
 use crate::{
     harness::*,
-    proxy::{Lane, Proxy},
+    proxy::{FRAME_BYTES, Lane, Proxy, handshake_bytes, hijack},
 };
 
 /// Well under every time limit, so a pull this quick did not wait for one.
@@ -28,7 +28,11 @@ fn three_hosts(len: usize) -> ([Host; 3], moorings_types::ValueId, Vec<u8>) {
 
 #[test]
 fn every_size_and_part_arrives_over_one_connection_a_lane() {
-    let (puller, source) = (Host::new(1), Host::new(2));
+    every_size_and_part_arrives([1, 2].map(Host::new));
+    every_size_and_part_arrives([1, 2].map(Host::encrypting));
+}
+
+fn every_size_and_part_arrives([puller, source]: [Host; 2]) {
     let proxy = Proxy::on_replies(source.peer(), Lane::default());
     let sources = [proxy.peer.clone()];
     let sizes = [0, 1, 4096, 65536, 65537, MIB - 1, MIB, MIB + 1, 9 * MIB + 7];
@@ -92,25 +96,91 @@ fn connections_that_only_a_burst_needed_are_closed_and_one_stays_warm() {
 
 #[test]
 fn a_flipped_bit_anywhere_is_caught() {
-    for len in [100, 2 * MIB + 100] {
-        let ([_, source, _], id, bytes) = three_hosts(len);
-        // The handshake and the headers, then around each chunk's end.
-        let ends =
-            [MIB, 2 * MIB + 8, len + len / MIB * 8].into_iter().filter(|&end| end < len + 20);
-        let places = (0..200).step_by(3).chain(ends.flat_map(|end| 191 + end..200 + end));
-        for (puller, place) in (10..).map(Host::new).zip(places) {
-            let flip = || Lane { flip_at: Some(place), ..Lane::default() };
-            let proxy = Proxy::on_replies(source.peer(), flip());
-            puller.fetch(id, &bytes, &[proxy.peer]);
-            assert_eq!(proxy.connections.load(SeqCst), 2, "reply byte {place}");
-            if place < 192 {
-                puller.transport.forget(source.id);
-                let proxy = Proxy::new(source.peer(), flip(), Lane::default());
-                puller.fetch(id, &bytes, &[proxy.peer]);
-                assert_eq!(proxy.connections.load(SeqCst), 2, "request byte {place}");
+    thread::scope(|scope| {
+        for start in [Host::new, Host::encrypting] {
+            for len in [100, 2 * MIB + 100] {
+                scope.spawn(move || flip_bits(start, len));
             }
         }
+    });
+}
+
+fn flip_bits(start: fn(u32) -> Host, len: usize) {
+    const PIECE_BYTES: usize = 256 << 10;
+    const TAG_BYTES: usize = 16;
+    let (source, (id, bytes), (asked, answered)) = (start(2), value(1, len), handshake_bytes());
+    source.publish(id, &bytes);
+    // The handshake and the first frames, then around each piece's end and its tag's.
+    let first = answered + 2 * FRAME_BYTES;
+    let end_of = |n| first + n * (TAG_BYTES + FRAME_BYTES) + len.min((n + 1) * PIECE_BYTES);
+    let ends = (0..len.div_ceil(PIECE_BYTES)).map(end_of);
+    let last = ends.clone().next_back().unwrap() + TAG_BYTES;
+    let around_ends = ends.flat_map(|end| [end - 1, end, end + TAG_BYTES - 1, end + TAG_BYTES]);
+    let places = (0..first + 8).step_by(3).chain(around_ends.filter(|&place| place < last));
+    for (puller, place) in (10..).map(start).zip(places) {
+        let flip = || Lane { flip_at: Some(place), ..Lane::default() };
+        let proxy = Proxy::on_replies(source.peer(), flip());
+        puller.fetch(id, &bytes, &[proxy.peer]);
+        assert_eq!(proxy.connections.load(SeqCst), 2, "reply byte {place}");
+        if place < asked + FRAME_BYTES {
+            puller.transport.forget(source.id);
+            let proxy = Proxy::new(source.peer(), flip(), Lane::default());
+            puller.fetch(id, &bytes, &[proxy.peer]);
+            assert_eq!(proxy.connections.load(SeqCst), 2, "request byte {place}");
+        }
     }
+}
+
+#[test]
+fn only_what_is_allowed_in_the_clear_travels_so_even_by_way_of_another_host() {
+    for (start, is_allowed, is_seen) in [
+        (Host::new as fn(_) -> _, true, true),
+        (Host::new, false, false),
+        (Host::encrypting, true, false),
+    ] {
+        let (hosts, (id, bytes)) = ([1, 2, 3].map(start), value(1, MIB + 5000));
+        let mut blob = hosts[0].blob(&bytes);
+        if is_allowed {
+            blob.prefix(0).allow_in_clear();
+        }
+        for pair in hosts.windows(2) {
+            pair[0].transport.publish(id, blob);
+            let proxy = Proxy::on_replies(pair[0].peer(), Lane::recorded());
+            let _pull = pair[1].pull(id, 0, bytes.len(), std::slice::from_ref(&proxy.peer));
+            let Event::Pulled { blob: pulled, .. } = pair[1].event() else { panic!() };
+            let heard = proxy.replies.take_recording();
+            for sample in bytes.chunks(100_000).map(|run| &run[..16]) {
+                assert_eq!(heard.windows(16).any(|run| run == sample), is_seen);
+            }
+            assert!(pulled.as_slice() == bytes);
+            blob = pulled;
+        }
+    }
+}
+
+#[test]
+fn a_genuine_reply_passes_for_no_other_on_its_own_connection_or_the_next() {
+    use std::io::{Read, Write};
+    let ([puller, source, _], id, bytes) = three_hosts(100);
+    let (other, other_bytes) = value(2, 100);
+    source.publish(other, &other_bytes);
+    let relay = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let peer = [Peer { node: source.id, address: relay.local_addr().unwrap().to_string() }];
+    let (mut request, mut reply) = ([0; FRAME_BYTES], [0; 2 * FRAME_BYTES + 116]);
+
+    let pull = puller.pull(id, 0, 100, &peer);
+    let (mut near, mut far, _) = hijack(&relay, &source);
+    near.read_exact(&mut request).and_then(|()| far.write_all(&request)).unwrap();
+    far.read_exact(&mut reply).and_then(|()| near.write_all(&reply)).unwrap();
+    puller.expect_bytes(pull, &bytes);
+
+    let pull = puller.pull(other, 0, 100, &peer);
+    for _ in 0..2 {
+        near.read_exact(&mut request).and_then(|()| near.write_all(&reply)).unwrap();
+        (near, _, _) = hijack(&relay, &source);
+    }
+    pull.set_sources(vec![source.peer()]);
+    puller.expect_bytes(pull, &other_bytes);
 }
 
 #[test]
@@ -134,7 +204,7 @@ fn a_source_that_refuses_is_passed_over() {
 #[test]
 fn a_source_that_falls_silent_at_any_point_is_passed_over() {
     // In the handshake, before the reply, at the start of the first chunk, in it, and in a later one.
-    for place in [1, 130, 1000, MIB / 2, 3 * MIB] {
+    for place in [1, handshake_bytes().1 + 2, 1000, MIB / 2, 3 * MIB] {
         let ([puller, first, second], id, bytes) = three_hosts(8 * MIB);
         let hold = Lane { hold_at: place.into(), ..Lane::default() };
         let first = Proxy::on_replies(first.peer(), hold);
@@ -255,13 +325,9 @@ fn a_stalled_puller_does_not_keep_a_withdrawn_value() {
     let relay = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let address = relay.local_addr().unwrap().to_string();
     let _pull = puller.pull(id, 0, 64 * MIB, &[Peer { node: source.id, address }]);
-    let mut near = relay.accept().unwrap().0;
-    let mut far = std::net::TcpStream::connect(source.transport.local_addr()).unwrap();
-    let mut frame = [0; 64];
-    for _ in 0..3 {
-        near.read_exact(&mut frame).and_then(|()| far.write_all(&frame)).unwrap();
-        far.read_exact(&mut frame).and_then(|()| near.write_all(&frame)).unwrap();
-    }
+    let ((mut near, mut far, _), mut frame) = (hijack(&relay, &source), [0; FRAME_BYTES]);
+    near.read_exact(&mut frame).and_then(|()| far.write_all(&frame)).unwrap();
+    far.read_exact(&mut frame).and_then(|()| near.write_all(&frame)).unwrap();
     source.transport.withdraw(id);
     assert!(source.store.usage().used > 0);
     eventually(|| source.store.usage().used == 0);

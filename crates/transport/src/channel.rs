@@ -1,0 +1,181 @@
+//! A connection for bulk bytes, once its handshake is over. Every byte of a pull passes through here.
+//!
+//! It carries *frames* and *pieces*, each with a [seal](crate::seal), and gives out neither until
+//! that has been checked. A frame is one encrypted message of a fixed size, so there is no length to
+//! trust before it is checked. A piece is a run of bytes that the frame before it describes. TLS's own
+//! records would cost two more copies, and could not leave an array in the clear.
+//!
+//! After any error, the channel must be dropped.
+
+use std::{
+    cell::Cell,
+    io::{self, IoSlice, IoSliceMut},
+};
+
+use rustix::net::RecvFlags;
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, Interest},
+    net::TcpStream,
+};
+
+use crate::{
+    seal::{Seals, TAG_BYTES, Tag},
+    socket::{STALL_LIMIT, within},
+    wire::{self, MESSAGE_BYTES},
+};
+
+/// A piece stays in the cache between its seal and its copy, and the two ends work on different ones.
+pub const MOST_PIECE_BYTES: usize = 256 << 10;
+const FRAME_BYTES: usize = MESSAGE_BYTES + TAG_BYTES;
+
+thread_local! {
+    /// Room to encrypt a piece in. Fresh pages for each would cost more than the cipher.
+    static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
+/// How a piece travels. Neither can be forged.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, serde::Deserialize)]
+pub enum Cover {
+    Encrypted,
+    Clear,
+}
+
+pub struct Channel {
+    socket: TcpStream,
+    sending: Seals,
+    receiving: Seals,
+    /// Frames that go with the next write.
+    queued: Vec<u8>,
+    /// What has arrived of the next frame.
+    frame: [u8; FRAME_BYTES],
+    frame_len: usize,
+    /// How much of the current piece, and then of its tag, has arrived.
+    piece_len: usize,
+    tag: Tag,
+}
+
+impl Channel {
+    /// The other end has the same two secrets, the other way round.
+    pub fn new(socket: TcpStream, sending: [u8; 32], receiving: [u8; 32]) -> Self {
+        Self {
+            socket,
+            sending: Seals::new(sending),
+            receiving: Seals::new(receiving),
+            queued: Vec::new(),
+            frame: [0; FRAME_BYTES],
+            frame_len: 0,
+            piece_len: 0,
+            tag: Tag::default(),
+        }
+    }
+
+    /// Has the caller's runtime watch the socket, in place of the one that has so far.
+    pub fn move_here(self) -> io::Result<Self> {
+        Ok(Self { socket: TcpStream::from_std(self.socket.into_std()?)?, ..self })
+    }
+
+    /// Saves a frame a packet of its own. It goes with whatever is sent next.
+    pub fn queue(&mut self, message: &impl Serialize) {
+        let mut hidden = [0; MESSAGE_BYTES];
+        let tag = self.sending.encrypt(&wire::encode(message), &mut hidden);
+        self.queued.extend(hidden.iter().chain(&tag));
+    }
+
+    pub async fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
+        self.queue(message);
+        self.write(&[], &[]).await
+    }
+
+    /// The bytes are copied into the socket. Pages that were only lent to it could be freed and
+    /// reused while they wait there, and another value would then leave in the clear.
+    pub async fn send_piece(&mut self, bytes: &[u8], cover: Cover) -> io::Result<()> {
+        assert!(bytes.len() <= MOST_PIECE_BYTES, "a piece of {} bytes is too long", bytes.len());
+        if cover == Cover::Clear {
+            let tag = self.sending.sign(bytes);
+            return self.write(bytes, &tag).await;
+        }
+        let mut room = SPARE.take();
+        room.resize(room.len().max(bytes.len()), 0);
+        let tag = self.sending.encrypt(bytes, &mut room[..bytes.len()]);
+        let outcome = self.write(&room[..bytes.len()], &tag).await;
+        SPARE.set(room);
+        outcome
+    }
+
+    async fn write(&mut self, bytes: &[u8], tag: &[u8]) -> io::Result<()> {
+        let mut parts = &mut [&self.queued, bytes, tag].map(IoSlice::new)[..];
+        while !parts.is_empty() {
+            match within(STALL_LIMIT, self.socket.write_vectored(parts)).await? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                count => IoSlice::advance_slices(&mut parts, count),
+            }
+        }
+        self.queued.clear();
+        Ok(())
+    }
+
+    /// Nothing is lost if this is cancelled.
+    pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        while self.frame_len < FRAME_BYTES {
+            self.frame_len +=
+                not_ended(self.socket.read(&mut self.frame[self.frame_len..]).await?)?;
+        }
+        self.frame_len = 0;
+        let (message, tag) = self.frame.split_last_chunk_mut().expect("a frame ends in a tag");
+        self.receiving.decrypt(message, tag)?;
+        wire::decode(message)
+    }
+
+    /// Reads once, and says whether `piece` is now whole and sound. Until then it must be called with
+    /// the same arguments. Nothing is lost if it is cancelled. Knowing that a frame follows saves a read.
+    pub async fn receive_piece(
+        &mut self,
+        piece: &mut [u8],
+        cover: Cover,
+        frame_follows: bool,
+    ) -> io::Result<bool> {
+        let (len, before) = (piece.len(), self.piece_len.min(piece.len()));
+        let mut parts = [
+            IoSliceMut::new(&mut piece[before..]),
+            IoSliceMut::new(&mut self.tag[self.piece_len - before..]),
+            IoSliceMut::new(if frame_follows { &mut self.frame } else { &mut [] }),
+        ];
+        let read = || Ok(rustix::io::readv(&self.socket, &mut parts)?);
+        self.piece_len += not_ended(self.socket.async_io(Interest::READABLE, read).await?)?;
+        let Some(beyond) = self.piece_len.checked_sub(len + TAG_BYTES) else { return Ok(false) };
+        (self.piece_len, self.frame_len) = (0, beyond);
+        match cover {
+            Cover::Encrypted => self.receiving.decrypt(piece, &self.tag)?,
+            Cover::Clear => self.receiving.verify(piece, &self.tag)?,
+        }
+        Ok(true)
+    }
+
+    pub async fn skip_piece(&mut self, len: usize) -> io::Result<()> {
+        let (mut rest, mut unused) = (len.saturating_add(TAG_BYTES), Vec::with_capacity(64 << 10));
+        while rest > 0 {
+            let part = &mut unused.spare_capacity_mut()[..rest.min(64 << 10)];
+            // With this flag TCP copies nothing.
+            let skip = || Ok(rustix::net::recv(&self.socket, &mut *part, RecvFlags::TRUNC)?.1);
+            rest -= not_ended(self.socket.async_io(Interest::READABLE, skip).await?)?;
+        }
+        self.receiving.skip();
+        Ok(())
+    }
+
+    /// For a channel on which nothing is expected. Returns whether it had to. Merely closing would
+    /// leave the bytes for the core that sent them to free with its next packet.
+    pub fn disconnect_unless_empty(&self) -> bool {
+        let outcome = self.socket.try_read(&mut [0]);
+        let is_empty = outcome.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock);
+        if !is_empty {
+            _ = rustix::net::connect_unspec(&self.socket);
+        }
+        !is_empty
+    }
+}
+
+fn not_ended(count: usize) -> io::Result<usize> {
+    if count == 0 { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(count) }
+}

@@ -17,6 +17,7 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [Memory for each handle](bookkeeping-memory.md): hash tables that are mostly empty, what a heap profile added, why it crept, and three allocators side by side.
 - [CPU for each handoff](handoff-cpu.md): already under 4 µs, and a B-tree that lost.
 - [The registry](registry.md): compare-and-swap in a directory with no locks, and in etcd.
+- [Not trusting the registry](sealed-registry.md): seals, stalling in place of stopping, and restoring from what the nodes remember.
 
 ## Moving and keeping bytes
 

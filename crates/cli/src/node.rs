@@ -69,8 +69,11 @@ pub struct Options {
     /// to this, to share a packet and a wake-up with others.
     #[arg(long, value_name = "SECONDS", default_value = "0.2", value_parser = seconds)]
     slack_limit: Duration,
-    /// Keep only one copy of each value. The same on every host.
-    #[arg(long)]
+    /// How many hosts keep each value. The same on every host.
+    #[arg(long, value_name = "N", default_value = "2", value_parser = clap::value_parser!(u8).range(1..=8))]
+    copies: u8,
+    /// The same as --copies 1.
+    #[arg(long, conflicts_with = "copies")]
     no_backups: bool,
     /// Backups go to another rack where there is one.
     #[arg(long)]
@@ -213,7 +216,7 @@ impl Options {
             rack: self.rack,
             settings: Settings {
                 expel_after: self.expel_after,
-                backups: !self.no_backups,
+                copies: if self.no_backups { 1 } else { self.copies.into() },
                 encrypts_values: self.encrypt_values,
                 window: self.window,
                 #[cfg(debug_assertions)]

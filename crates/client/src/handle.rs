@@ -263,7 +263,7 @@ impl Handle {
 
     fn as_held(&self) -> protocol::Handle {
         let (size, carried) = (self.stored_bytes, self.is_carried());
-        protocol::Handle { value: self.value, size, nested: false, carried }
+        protocol::Handle { value: self.value, size, carried }
     }
 
     fn label(&self) -> Label<'_> {

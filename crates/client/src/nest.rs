@@ -263,7 +263,7 @@ mod tests {
     }
 
     fn handle(id: u64) -> Handle {
-        Handle { value: value(id), size: 1, nested: false, carried: false }
+        Handle { value: value(id), size: 1, carried: false }
     }
 
     fn ids(handles: &[Handle]) -> Vec<u64> {

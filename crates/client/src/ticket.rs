@@ -114,8 +114,9 @@ impl Worker {
             handles: held.collect::<Result<_>>()?,
         };
         if !handles.is_empty() {
+            let (required, ttl) = (handles.len(), terms.ttl);
             session
-                .start(|| Ok(Call::MakeTicket { ticket: ticket.clone(), ttl: terms.ttl }))?
+                .start(|| Ok(Call::MakeTicket { ticket: ticket.clone(), required, ttl }))?
                 .or_undo(Undo::Cancel(ticket.clone()))
                 .finish("a ticket to be saved", wait)?;
         }

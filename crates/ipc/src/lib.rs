@@ -17,7 +17,7 @@ use moorings_types::{CallId, ClusterId, Handle, Handles, Ticket, WorkerId};
 use serde::{Deserialize, Serialize};
 
 /// Changes whenever anything in this crate, or the layout of a session, does.
-pub const VERSION: u32 = 8;
+pub const VERSION: u32 = 9;
 
 /// A longer message body travels as a [`Call::Wrap`]ped value, so that it delays nobody else.
 pub const MAX_INLINE_BODY: usize = 32 << 10;
@@ -155,8 +155,9 @@ pub enum Call {
     /// Gives `Nothing` once all that was sent to these workers has reached their hosts. Any
     /// [`Notice::Bounced`] for those messages comes first.
     Flush(Vec<WorkerId>),
-    /// Gives `Nothing` once the ticket holds its handles. The worker keeps its own.
-    MakeTicket { ticket: Ticket, ttl: Option<Duration> },
+    /// Gives `Nothing` once the ticket holds its handles. The worker keeps its own. `required` is as
+    /// in `Load`.
+    MakeTicket { ticket: Ticket, required: usize, ttl: Option<Duration> },
     /// Gives `Nothing` once the worker holds one of each of the ticket's handles. The first `required`
     /// are those that the program named. The rest are in their nests, and may have been lost.
     Load { ticket: Ticket, required: usize },

@@ -59,7 +59,7 @@ impl Clerk<'_> {
             }
             Call::Put { pin, ref site } => {
                 let blob = self.workers.pinned_blob(worker, pin).ok_or(Misuse)?;
-                node.put(worker, id, blob.len(), Vec::new())?;
+                node.put(worker, id, blob.len())?;
                 Waiting::Saving { blob, site: site.as_str().into(), retry: Some((view, call)) }
             }
             Call::Wrap { pin } => {
@@ -87,13 +87,13 @@ impl Clerk<'_> {
                 node.flush_mail(worker, id, &receivers)?;
                 Waiting::Peers(None)
             }
-            Call::MakeTicket { ref ticket, ttl } => {
-                node.make_ticket(worker, id, ticket.clone(), ttl)?;
+            Call::MakeTicket { ref ticket, required, ttl } => {
+                node.make_ticket(worker, id, ticket.clone(), required, ttl)?;
                 self.workers.tally.handoffs += ticket.handles.len() as u64;
                 Waiting::Peers(Some(call))
             }
-            Call::Load { ref ticket, .. } => {
-                node.load(worker, id, ticket.clone())?;
+            Call::Load { ref ticket, required } => {
+                node.load(worker, id, ticket.clone(), required)?;
                 Waiting::Peers(Some(call))
             }
             Call::Cancel(ref ticket) => {
@@ -205,7 +205,7 @@ impl Clerk<'_> {
             }
             Ok(protocol::Outcome::Nothing) => self.answer(key, Ok(Outcome::Nothing)),
             Ok(protocol::Outcome::Handle(handle)) => self.answer(key, Ok(Outcome::Handle(handle))),
-            Ok(protocol::Outcome::Fetched { value, .. }) => self.on_fetched(key, value),
+            Ok(protocol::Outcome::Fetched(value)) => self.on_fetched(key, value),
             Err(reason) => self.on_failed(key, reason),
         }
     }
@@ -215,9 +215,9 @@ impl Clerk<'_> {
         self.lend(key, Arc::new(blob), whole);
     }
 
-    /// No keeper has the value. Only the protocol knows whether it can be had from another host,
-    /// such as one that has returned, so the part is cut from a whole fetch.
-    pub fn on_part_lacking(&mut self, key @ (worker, id): CallKey) {
+    /// No keeper can be asked. Only the protocol knows what that means, so the part is to be cut from
+    /// a whole fetch.
+    fn fetch_whole_for_part(&mut self, key @ (worker, id): CallKey) {
         let Some(&mut Waiting::Part { handle, part, .. }) = self.calls.waiting(key) else { return };
         self.wait(key, Waiting::Fetching { size: handle.size, part: Some(part) });
         if let Some(node) = self.host.node_mut() {
@@ -329,7 +329,7 @@ impl Clerk<'_> {
         }
         let hosts = self.host.node().map(|node| node.hosts_to_ask(value)).unwrap_or_default();
         if hosts.is_empty() {
-            return self.on_part_lacking(key);
+            return self.fetch_whole_for_part(key);
         }
         let peers = peers::among(&hosts, self.host);
         if let Some(Waiting::Part { pull: Some((pull, sources)), .. }) = self.calls.waiting(key) {

@@ -216,6 +216,9 @@ impl Copies {
         let free_bytes = self.allocator.capacity().saturating_sub(self.allocator.usage().used);
         if let Some((fitting, shortfall)) = self.repairs.take_fitting(free_bytes, now) {
             self.allocator.note_shortfall(shortfall);
+            if let Some(node) = host.node_mut() {
+                self.repairs.stuck().for_each(|value| node.no_room(value));
+            }
             fitting.into_iter().for_each(|value| self.seek(value, 0, host));
         }
     }

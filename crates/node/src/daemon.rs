@@ -71,7 +71,8 @@ impl Daemon {
 
         let address = config.advertise.clone().unwrap_or_else(|| reachable(transport.local_addr()));
         let random = || getrandom::u64().map_err(|error| io::Error::other(error.to_string()));
-        let profile = Profile { address, rack: config.rack.clone(), token: random()? };
+        let profile =
+            Profile { address, rack: config.rack.clone(), token: random()?, store: random()? };
         let host = Host::new(config.settings.clone(), profile, ClusterId(random()?));
         let records = Records::new(&config);
         let names = Names::start(records.clone(), inbox.clone())?;

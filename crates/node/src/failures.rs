@@ -29,11 +29,14 @@ pub fn explain(reason: Reason, waiting: &Waiting) -> Failure {
             "this host is being drained and takes no new values; put from another host, or restart \
              its node",
         ),
-        (Reason::ValueLost, _) => (
-            Kind::ValueLost,
-            "every host that kept this value has been lost; compute it again, or try later if one \
-             of those hosts is only cut off",
+        (Reason::Down, _) => (
+            Kind::Unavailable,
+            "every host that keeps this value has been expelled; try again when one has returned, \
+             or if they are gone for good, say so with `moorings expel --dead`",
         ),
+        (Reason::ValueLost, _) => {
+            (Kind::ValueLost, "every host that kept this value has died; compute it again")
+        }
         (Reason::Expired, _) => (
             Kind::HandleExpired,
             "this ticket was spent, cancelled or timed out, and its value is gone; ask for a new \
@@ -123,7 +126,7 @@ pub fn store_full(len: u64, host: &Host, copies: &Copies, workers: &Workers) -> 
         if let Some(site) = copies.origin(value).map(|o| &o.site).filter(|site| !site.is_empty()) {
             _ = write!(message, " put at {site}");
         }
-        let Some(listing) = host.node().and_then(|node| node.listing(value)) else {
+        let Some(listing) = host.node().and_then(|node| node.listing(value, &[])) else {
             _ = write!(message, ", see `moorings why {value}`");
             continue;
         };

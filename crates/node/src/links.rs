@@ -160,9 +160,7 @@ impl Links {
     pub fn on_dial_failed(&mut self, peer: NodeId, host: &mut Host) {
         if let Some(route) = self.routes.get_mut(&peer) {
             route.dialing = false;
-            if let Some(node) = host.node_mut() {
-                node.suspect(peer);
-            }
+            host.suspect(peer);
         }
     }
 
@@ -192,7 +190,7 @@ impl Links {
         if let Err(error) = outcome {
             // A long put has nothing more to say to its backup, so no dial would fail.
             if route.is_some_and(|route| route.current == Some(id)) {
-                host.node_mut().into_iter().for_each(|node| node.suspect(peer));
+                host.suspect(peer);
             }
             self.close(id, &error, host);
         } else if let Some(route) =

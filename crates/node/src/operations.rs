@@ -183,7 +183,7 @@ impl<'a> Cluster<'a> {
     }
 
     fn drain(&self) -> Result<()> {
-        let (me, needed) = (self.me, if self.view.backups { 2 } else { 1 });
+        let (me, needed) = (self.me, self.view.copies);
         self.order_and_wait(Change::Drain(me), |view| {
             if view.members.iter().filter(|(node, m)| **node != me && !m.draining).count() < needed
             {
@@ -191,7 +191,7 @@ impl<'a> Cluster<'a> {
                     format!("draining needs {needed} other hosts to take the copies; add one");
                 return Err(refused(message));
             }
-            Ok(view.groups.values().all(|group| !group.keepers.contains(&me)))
+            Ok(view.groups.values().all(|group| !group.names(me)))
         })
     }
 

@@ -22,6 +22,8 @@ pub struct Repairs {
     /// By size.
     without_room: BTreeSet<(u64, ValueId)>,
     bytes_without_room: u64,
+    /// How many looks in a row have left some without room.
+    vain_looks: u32,
     next_look: Time,
 }
 
@@ -67,6 +69,9 @@ impl Repairs {
 
     /// When it is time to look, gives the smallest that fit in `free_bytes`, and the size of the rest.
     pub fn take_fitting(&mut self, mut free_bytes: u64, now: Time) -> Option<(Vec<ValueId>, u64)> {
+        if self.without_room.is_empty() {
+            self.vain_looks = 0;
+        }
         if self.without_room.is_empty() || now < self.next_look {
             return None;
         }
@@ -78,6 +83,13 @@ impl Repairs {
             self.bytes_without_room -= size;
             fitting.push(value);
         }
+        self.vain_looks += 1;
         Some((fitting, self.bytes_without_room.saturating_sub(free_bytes)))
+    }
+
+    /// Those that have no room although there has been time to evict spare copies for them.
+    pub fn stuck(&self) -> impl Iterator<Item = ValueId> {
+        let stuck = (self.vain_looks > 1).then_some(&self.without_room);
+        stuck.into_iter().flatten().map(|(_, value)| *value)
     }
 }

@@ -163,7 +163,6 @@ pub(crate) fn holder_id(node: NodeId, holder: Holder) -> String {
     match holder {
         Holder::Worker(index) => WorkerId { node, index }.to_string(),
         Holder::Ticket(index) => format!("a ticket for {}", WorkerId { node, index }),
-        Holder::Contained => format!("a value on {node}"),
         Holder::StandIn => node.to_string(),
     }
 }

@@ -58,13 +58,13 @@ pub fn answer(
         Question::Status => serde_json::to_vec(&survey.status(host.bookkeeping())),
         Question::Inventory { limit } => serde_json::to_vec(&survey.inventory(limit)),
         Question::Listing(value) => {
-            serde_json::to_vec(&node.listing(value).map(|l| survey.describe(l, usize::MAX)))
+            serde_json::to_vec(&node.listing(value, &[]).map(|l| survey.describe(l, usize::MAX)))
         }
         Question::Holdings(value) => serde_json::to_vec(&survey.holdings(value)),
         Question::Cancel(ticket) => {
             let node = host.node_mut()?;
             let was_here = node.cancel_here(ticket);
-            let is_confirmed = node.has_confirmed_end_of(ticket);
+            let is_confirmed = node.has_confirmed_ends();
             serde_json::to_vec(&Cancellation { was_here, is_confirmed })
         }
         Question::IsAlive(worker) => serde_json::to_vec(&node.has_worker(worker)),
@@ -84,7 +84,7 @@ struct Survey<'a> {
 
 impl Survey<'_> {
     fn status(&self, traffic: Traffic) -> HostStatus {
-        let (census, usage) = (self.node.census(), self.copies.allocator.usage());
+        let (census, usage) = (self.node.census(&[]), self.copies.allocator.usage());
         let pinned: FxHashMap<_, _> =
             self.workers.pinned().map(|blob| (Arc::as_ptr(blob), blob.len())).collect();
         let counts = Counts {
@@ -92,7 +92,12 @@ impl Survey<'_> {
             stored_bytes: census.copy_bytes,
             handles: census.handles,
             under_replicated: census.under_replicated as u64,
-            lost: census.lost as u64,
+            lost: self
+                .node
+                .held_out_of_reach(&[])
+                .iter()
+                .filter(|value| self.node.view().lost.contains(&value.group()))
+                .count() as u64,
             workers: census.workers as u64,
             expelled: self.workers.tally.expelled,
             handoffs: self.workers.tally.handoffs,
@@ -119,26 +124,21 @@ impl Survey<'_> {
 
     fn inventory(&self, limit: usize) -> Inventory {
         let node = self.node;
-        // Whoever loads a spent ticket is listed for a moment, which does not bring the value back.
-        let stored = |value| node.listing(value).filter(|listing| listing.size.is_some());
         let held = node.held_tickets().map(|(id, index, handles, age)| Ticket {
             id: id.to_string(),
             worker: Some(WorkerId { node: node.id(), index }.to_string()),
             nbytes: Some(handles.iter().map(|handle| handle.size).sum()),
             age_s: age.as_secs_f64(),
         });
-        // A lost container's ticket still holds the contents, so it is shown too.
-        let in_tickets = node.values_with_open_tickets().filter_map(|value| node.listing(value));
-        let open = in_tickets.flat_map(|listing| {
-            listing.open_tickets.into_iter().map(move |(id, age)| Ticket {
-                id: id.to_string(),
-                worker: None,
-                nbytes: listing.size,
-                age_s: age.as_secs_f64(),
-            })
+        let open = node.open_tickets(&[]).map(|(value, id, age)| Ticket {
+            id: id.to_string(),
+            worker: None,
+            nbytes: node.size_of(value),
+            age_s: age.as_secs_f64(),
         });
         let tickets = Ticket::oldest(held.chain(open).collect(), limit);
-        let largest = node.largest_values(limit).into_iter().filter_map(stored);
+        let largest =
+            node.largest_values(limit, &[]).into_iter().filter_map(|v| node.listing(v, &[]));
         Inventory { values: largest.map(|l| self.describe(l, HOLDERS_SHOWN)).collect(), tickets }
     }
 
@@ -149,7 +149,7 @@ impl Survey<'_> {
                 _ if node.view().has_expelled(host) => HolderKind::ExpelledHost,
                 Holder::Worker(_) => HolderKind::Worker,
                 Holder::Ticket(_) => HolderKind::Ticket,
-                Holder::Contained | Holder::StandIn => HolderKind::Value,
+                Holder::StandIn => HolderKind::ExpelledHost,
             };
             holding(node, kind, holder_id(host, holder), host, age)
         });
@@ -164,9 +164,14 @@ impl Survey<'_> {
             (self.copies.origin(listing.value), node.view().group_of(listing.value));
         Value {
             id: format!("{}-{}", node.view().cluster, listing.value),
-            nbytes: listing.size,
+            nbytes: Some(listing.size),
             owner: node.id().to_string(),
-            backups: group.iter().flat_map(|g| g.backups()).map(NodeId::to_string).collect(),
+            backups: group
+                .iter()
+                .flat_map(|g| &g.keepers)
+                .filter(|k| **k != node.id())
+                .map(NodeId::to_string)
+                .collect(),
             under_replicated: listing.under_replicated,
             site: origin.map(|origin| origin.site.to_string()),
             age_s: origin.map(|origin| self.now.saturating_sub(origin.put_at).as_secs_f64()),
@@ -199,8 +204,7 @@ impl Survey<'_> {
                             self.workers.name_of(WorkerId { node: me, index }),
                         );
                     }),
-                Holder::Contained | Holder::StandIn => (node.containers_of(value).into_iter())
-                    .for_each(|outer| add(HolderKind::Value, outer.to_string(), None)),
+                Holder::StandIn => {}
             }
         }
         holdings

@@ -32,10 +32,6 @@ impl<K: Copy + Ord + Hash, V> DenseTable<K, V> {
         self.entries.len()
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
-    }
-
     pub fn get(&self, key: &K) -> Option<&V> {
         self.position(key).map(|at| &self.entries[at].1)
     }
@@ -92,10 +88,6 @@ impl<K: Copy + Ord + Hash, V> DenseTable<K, V> {
     /// In an order that depends on history.
     pub fn values(&self) -> impl Iterator<Item = &V> {
         self.entries.iter().map(|(_, value)| value)
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
-        self.entries.iter().map(|(key, value)| (key, value))
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (&K, &mut V)> {

@@ -12,8 +12,6 @@ pub enum Holder {
     Worker(u32),
     /// Tickets that are addressed to this worker, or that it made reusable.
     Ticket(u32),
-    /// Copies of values that contain the handle, and witnesses that have stepped in for them.
-    Contained,
     /// An expelled node was handed the value, and may have passed it on.
     StandIn,
 }
@@ -46,7 +44,6 @@ impl Holder {
         match kind {
             0 => Self::Worker(worker),
             1 => Self::Ticket(worker),
-            2 => Self::Contained,
             _ => Self::StandIn,
         }
     }
@@ -56,8 +53,7 @@ impl Holder {
         match self {
             Self::Worker(worker) => (0, worker),
             Self::Ticket(worker) => (1, worker),
-            Self::Contained => (2, 0),
-            Self::StandIn => (3, 0),
+            Self::StandIn => (2, 0),
         }
     }
 }

@@ -10,19 +10,17 @@ use std::{
 };
 
 use crate::{
-    Change, ClusterId, Event, Flaw, LinkError, Message, Mismatch, Node, NodeId, Profile,
-    RegistryReply, RegistryRequest, Seen, Settings, Stall, Stranded, Time, View,
+    Change, ClusterId, Event, Flaw, Health, LinkError, Message, Mismatch, Node, NodeId, Profile,
+    RegistryReply, RegistryRequest, Seen, Settings, Stall, Store, Time, View,
+    context::QUEUE_KEPT,
     link::Link,
     membership::{Finding, Membership},
-    node::QUEUE_KEPT,
+    reach::{LOOK_EVERY, Reach},
     wire::Frame,
 };
 
 /// Peers take turns within the window, so that bookkeeping never comes in one burst.
 const TURNS: u32 = 8;
-
-/// How long a new backup has to answer. It needs a look at the registry and a round trip.
-const PROBATION_BEATS: u32 = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum HostEvent {
@@ -54,8 +52,11 @@ pub struct Host {
     /// What the operator has asked for, until a view shows it.
     orders: Vec<Change>,
     node: Option<Node>,
-    /// Copies from the last membership, until the next begins.
-    stranded: Vec<Stranded>,
+    /// What the last membership kept, until the next begins.
+    store: Store,
+    reach: Reach,
+    /// When to look at who answers. Absent while nothing waits.
+    next_look: Option<Time>,
     links: BTreeMap<NodeId, Link>,
     /// Links with bytes that the driver has not been told of.
     written_to: BTreeSet<NodeId>,
@@ -70,15 +71,20 @@ pub struct Host {
 }
 
 impl Host {
-    /// `cluster` is used only if the registry is empty. It and the profile's token must be random.
-    pub fn new(settings: Settings, profile: Profile, cluster: ClusterId) -> Self {
+    /// `cluster` is used only if the registry is empty. It and the profile's numbers must be random.
+    pub fn new(settings: Settings, mut profile: Profile, cluster: ClusterId) -> Self {
+        if settings.has(Flaw::SameStoreAfterRestart) {
+            profile.store = crc32fast::hash(profile.address.as_bytes()).into();
+        }
         Self {
             membership: Membership::new(&settings, profile, cluster),
             settings,
             now: Time::ZERO,
             orders: Vec::new(),
             node: None,
-            stranded: Vec::new(),
+            store: Store::default(),
+            reach: Reach::default(),
+            next_look: None,
             links: BTreeMap::new(),
             written_to: BTreeSet::new(),
             events: VecDeque::new(),
@@ -118,7 +124,20 @@ impl Host {
         self.membership.seen()
     }
 
-    /// Asks for a drain or an expulsion. A host that expels itself leaves, and does not come back.
+    /// Which peers answer, as of the last look.
+    pub fn health(&self) -> &Health {
+        self.reach.health()
+    }
+
+    /// The driver can't reach this peer. Puts go round it, and the host finds out whether it answers.
+    pub fn suspect(&mut self, peer: NodeId) {
+        if let Some(node) = self.node_mut() {
+            node.suspect(peer);
+            self.probe(peer);
+        }
+    }
+
+    /// Asks for a drain, an expulsion or a death. A host that orders its own does not come back.
     pub fn order(&mut self, change: Change) {
         if !self.orders.contains(&change) {
             self.orders.push(change);
@@ -134,11 +153,14 @@ impl Host {
     /// Sets the time, and does what is due. Call it before and after each burst of inputs.
     pub fn tick(&mut self, now: Time) {
         self.now = now;
+        if self.next_look.is_some_and(|at| at <= now) {
+            self.look_at_peers();
+        }
         let Some(node) = &mut self.node else { return };
         if node.advance(now) {
             self.turns_left = TURNS;
         }
-        if std::mem::take(&mut node.awaits_view) {
+        if node.take_wish_for_view() {
             self.membership.hurry();
         }
         let (second, rate) = (Duration::from_secs(1), self.settings.early_flushes_per_s);
@@ -161,7 +183,7 @@ impl Host {
     pub fn next_tick(&self) -> Option<Time> {
         let turn = self.is_busy().then_some(self.next_turn);
         let timer = self.node.as_ref().and_then(Node::next_timer);
-        [turn, timer, self.membership.next_request_at()].into_iter().flatten().min()
+        [turn, timer, self.next_look, self.membership.next_request_at()].into_iter().flatten().min()
     }
 
     /// Whether the next tick is within the window anyway.
@@ -206,7 +228,7 @@ impl Host {
             self.transmit(from, 0, None);
         }
         self.note_relief(from, was_full);
-        self.exchange_views(from);
+        self.handle_host_message(from);
         self.handle_incoming(from);
         Ok(())
     }
@@ -279,6 +301,7 @@ impl Host {
             self.bookkeeping.bytes += length as u64;
         }
         self.written_to.insert(to);
+        self.next_look.get_or_insert(self.now + LOOK_EVERY);
         if let (true, Some(node)) = (link.is_full(), &mut self.node) {
             node.set_link_full(to, true);
         }
@@ -315,20 +338,67 @@ impl Host {
     }
 
     /// These go ahead of the messages that are waiting for a view.
-    fn exchange_views(&mut self, from: NodeId) {
+    fn handle_host_message(&mut self, from: NodeId) {
         let (Some(node), Some(link)) = (&self.node, self.links.get_mut(&from)) else { return };
         let (me, own) = (node.id(), node.view());
         let was_asked = link.view_asked_for > own.number;
-        let is_of_views =
-            matches!(link.incoming.back(), Some((_, Message::AskView | Message::View(_))));
-        match is_of_views.then(|| link.incoming.pop_back()).flatten() {
+        let is_for_host = matches!(
+            link.incoming.back(),
+            Some((_, Message::AskView | Message::View(_) | Message::Doubts(_)))
+        );
+        match is_for_host.then(|| link.incoming.pop_back()).flatten() {
             Some((_, Message::AskView)) => self.transmit(from, 0, Some(Message::View(own.clone()))),
             // Only the registry can tell a node that it has been expelled.
             Some((_, Message::View(view))) if was_asked && view.members.contains_key(&me) => {
                 self.membership.note(&view);
                 self.install(me, &view)
             }
+            Some((_, Message::Doubts(doubts))) => {
+                doubts.iter().for_each(|peer| self.probe(*peer));
+                self.reach.on_doubts(from, doubts);
+                self.next_look.get_or_insert(self.now + LOOK_EVERY);
+            }
             _ => {}
+        }
+    }
+
+    fn look_at_peers(&mut self) {
+        self.next_look = None;
+        let Some(node) = &mut self.node else { return };
+        let (me, view) = (node.id(), node.view().clone());
+        let (old_doubts, old_health) = (self.reach.doubts().clone(), self.reach.health().clone());
+        let lapsed: BTreeSet<NodeId> = self.membership.silence.lapsed().collect();
+        let awaited =
+            self.links.iter().filter_map(|(peer, link)| Some((*peer, link.awaited_after()?)));
+        self.reach.look(self.now, me, &view, &self.settings, awaited, &lapsed);
+
+        if *self.reach.health() != old_health {
+            self.membership.hurry();
+        }
+        if !self.reach.health().is_isolated {
+            self.reach
+                .health()
+                .unheard
+                .difference(&old_health.unheard)
+                .for_each(|p| node.suspect(*p));
+        }
+        if *self.reach.doubts() != old_doubts {
+            for peer in view.members.keys().filter(|peer| **peer != me) {
+                self.transmit(*peer, 0, Some(Message::Doubts(self.reach.doubts().clone())));
+            }
+        }
+        let doubted = self.reach.doubted_by_peers();
+        doubted.iter().for_each(|peer| self.probe(*peer));
+        if !doubted.is_empty() || self.links.values().any(Link::awaits_acknowledgement) {
+            self.next_look = Some(self.now + LOOK_EVERY);
+        }
+    }
+
+    /// Gives a peer something to acknowledge, unless it has that already.
+    fn probe(&mut self, peer: NodeId) {
+        let is_peer = |node: &Node| node.id() != peer && node.view().members.contains_key(&peer);
+        if self.node.as_ref().is_some_and(is_peer) && !self.awaits_acknowledgement(peer) {
+            self.transmit(peer, 0, Some(Message::Doubts(self.reach.doubts().clone())));
         }
     }
 
@@ -360,7 +430,7 @@ impl Host {
             self.written_to.retain(|peer| !view.has_expelled(*peer));
         }
         let node = self.node.get_or_insert_with(|| {
-            Node::new(me, view, self.settings.clone(), std::mem::take(&mut self.stranded))
+            Node::new(me, view, self.settings.clone(), std::mem::take(&mut self.store))
         });
         node.advance(self.now);
         node.install(view.clone());
@@ -374,12 +444,15 @@ impl Host {
         self.install(me, &view);
         self.orders.retain(|order| match order {
             Change::Expel(node) => view.members.contains_key(node),
+            Change::Dead(node) => view.members.contains_key(node) || view.absent.contains_key(node),
             Change::Drain(node) => view.members.get(node).is_some_and(|member| !member.draining),
             _ => false,
         });
-        let Some(node) = &mut self.node else { return };
-        node.pass_over_silent_backups(self.settings.beat() * PROBATION_BEATS);
-        let mut changes = node.wanted_changes();
+        for peer in self.membership.silence.lapsed().collect::<Vec<_>>() {
+            self.probe(peer);
+        }
+        let Some(node) = &self.node else { return };
+        let mut changes = node.wanted_changes(self.reach.health());
         changes.extend(self.orders.iter().cloned());
         self.membership.propose(changes);
     }
@@ -389,14 +462,15 @@ impl Host {
         self.links.clear();
         self.written_to.clear();
         if let Some(node) = self.node.take() {
-            if self.orders.contains(&Change::Expel(node.id())) {
+            if [Change::Expel, Change::Dead].iter().any(|end| self.orders.contains(&end(node.id())))
+            {
                 self.membership.stop();
             }
-            self.membership.farewell = Some(node.farewell());
-            let (stranded, unwanted) = node.into_stranded();
-            self.stranded = stranded;
+            let (store, unwanted) = node.into_store();
+            self.store = store;
             self.events.extend(unwanted.into_iter().map(|v| HostEvent::Node(Event::Discard(v))));
         }
+        self.reach = Reach::default();
         self.orders.clear();
         self.events.push_back(why);
     }

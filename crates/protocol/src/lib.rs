@@ -14,34 +14,40 @@
 
 mod ahead;
 mod changed;
+mod context;
+mod deadline;
 mod dense;
+mod event;
 mod holds;
 mod host;
-mod lineage;
+mod keeper;
 mod link;
 mod membership;
 mod message;
 mod node;
 mod numbered;
+mod placement;
+mod reach;
 mod settings;
 mod silence;
+mod ticket_calls;
 mod view;
 pub mod wire;
 
 pub use ahead::RUN;
+pub use event::{Event, Misuse, Outcome, Purpose, Reason};
 pub use holds::Holder;
 pub use host::{Host, HostEvent, Traffic};
+pub use keeper::Store;
 pub use link::LinkError;
 pub use membership::{Lease, Mismatch, RegistryReply, RegistryRequest, Seen, Stall};
-pub use message::{Books, Content, Fate, Gap, Message, Parcel, TicketOffer, TicketOp};
+pub use message::{Books, Content, Message, Parcel, TicketEntry, TicketOp};
 pub use moorings_types::*;
-pub use node::{
-    Census, Event, LONG_PUT_BYTES, Listing, LocalHold, Misuse, Node, Outcome, Purpose, Reason,
-    Stranded,
-};
+pub use node::{Census, LONG_PUT_BYTES, Listing, LocalHold, Node};
+pub use reach::Health;
 pub use settings::{Flaw, Settings};
 pub use silence::Silence;
-pub use view::{Change, Group, Member, Profile, View};
+pub use view::{Change, Group, Member, Profile, Step, View};
 
 /// A moment, as the time since any fixed origin on a clock that runs on while the host sleeps.
 pub type Time = std::time::Duration;

@@ -112,6 +112,11 @@ impl Link {
         self.acknowledged < self.sent
     }
 
+    /// How many messages the peer has acknowledged, if it has yet to acknowledge others.
+    pub fn awaited_after(&self) -> Option<u64> {
+        self.awaits_acknowledgement().then_some(self.acknowledged)
+    }
+
     pub fn backlog(&self) -> usize {
         self.outgoing.len() - self.forgotten
     }

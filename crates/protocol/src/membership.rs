@@ -53,7 +53,7 @@ pub enum RegistryReply {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum Mismatch {
     #[error(
-        "the cluster was founded with another --expel-after, --no-backups or --encrypt-values; \
+        "the cluster was founded with another --expel-after, --copies or --encrypt-values; \
          give every node the same, or use an empty registry"
     )]
     Settings,
@@ -97,8 +97,6 @@ pub(crate) struct Membership {
     /// The newest view seen, or the one to found the cluster from.
     view: Arc<View>,
     me: Option<NodeId>,
-    /// What the next join says of the last membership.
-    pub farewell: Option<Change>,
     /// From the last read that was believed, with this node's own renewal since.
     leases: BTreeMap<NodeId, Lease>,
     /// The last renewal known to have been written.
@@ -123,7 +121,6 @@ impl Membership {
             profile,
             view: Arc::new(View::empty(cluster, settings)),
             me: None,
-            farewell: None,
             leases: BTreeMap::new(),
             renewals: 0,
             attempted: 0,
@@ -304,7 +301,7 @@ impl Membership {
 
     fn accept(&mut self, view: Option<Arc<View>>) -> Result<(), Mismatch> {
         let Some(view) = view else { return Ok(()) };
-        if (view.expel_after, view.backups) != (self.settings.expel_after, self.settings.backups)
+        if (view.expel_after, view.copies) != (self.settings.expel_after, self.settings.copies)
             || view.encrypts_values != self.settings.encrypts_values
         {
             return Err(Mismatch::Settings);
@@ -321,14 +318,7 @@ impl Membership {
             self.hurry();
             return Some(Finding::Expelled);
         }
-        // This node has the address now, so whoever had it before is dead: no need to wait.
-        let mut changes: Vec<Change> = (self.view.members.iter())
-            .filter(|(_, member)| member.profile.address == self.profile.address)
-            .map(|(node, _)| Change::Expel(*node))
-            .collect();
-        changes.extend(self.farewell.clone());
-        changes.push(Change::Join(self.profile.clone()));
-        self.propose(changes);
+        self.propose(vec![Change::Join(self.profile.clone())]);
         None
     }
 

@@ -1,9 +1,9 @@
 //! What nodes say to each other. Links deliver these once and in order.
 //!
-//! Each handle in a `Parcel` or in `Contents` is a handoff. Both ends number a link's
+//! Each handle in a `Parcel` is a handoff. Both ends number a link's
 //! handoffs by counting, so the numbers are not sent. Workers are named by their index on their node.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -33,109 +33,72 @@ pub enum Message {
 
     Books(Books),
 
-    /// Owner to backup: pull this value, and keep it.
-    Keep {
-        handle: Handle,
-        was_absent: bool,
-    },
-    Kept(ValueId),
-    /// The backup will keep the value, but has no room for it yet.
-    NoRoom(ValueId),
-    Free(ValueId),
-    /// Owner to backup, whenever a group's keepers change: keep exactly this. Answered by `Mirrored`.
+    /// Owner to follower, first in each epoch: keep exactly this. Answered by `Synced` once the
+    /// `values` are there. Each of the `puts` is answered as a `Keep` is.
     Inventory {
-        token: u64,
         group: GroupId,
-        /// Each as in `Keep`.
-        values: Vec<(Handle, bool)>,
-        tickets: Vec<(ValueId, TicketId, Option<Duration>)>,
-        gap: Option<Gap>,
+        values: Vec<Handle>,
+        puts: Vec<Handle>,
+        tickets: Vec<TicketEntry>,
     },
-    /// A node that was expelled has come back with these copies.
-    Offer(Vec<Handle>),
-    Unwanted(Vec<ValueId>),
-    OfferTickets(TicketOffer),
+    Synced(GroupId),
+    NoRoomForInventory(GroupId),
+    /// Owner to follower: pull this new value, and keep it. Answered by `Kept`.
+    Keep(Handle),
+    Kept(ValueId),
+    /// The follower will keep the value, but has no room for it yet.
+    NoRoom(ValueId),
+    /// Follower to owner, again and again: the pull of a long put is going well.
+    Pulling,
+    Free(ValueId),
 
-    /// Asks for the handles inside a value.
-    AskContents(ValueId),
-    Contents {
-        value: ValueId,
-        inner: Option<Vec<Handle>>,
-    },
-
-    /// To a value's owner. Answered by `Answer` once the backups have mirrored the change.
+    /// To the owner of these values, which are all of one group.
     Ask {
         token: u64,
-        handle: Handle,
         op: TicketOp,
-        /// The group's earlier keepers were asked the same, and may have acted on it.
-        is_repeat: bool,
+        handles: Vec<Handle>,
     },
     Answer {
         token: u64,
-        fate: Fate,
+        /// None of them has been freed.
+        are_there: bool,
     },
-    /// Owner to backup: apply this too. Answered by `Mirrored`.
+    /// Owner to follower: apply this too. Each is answered by one `Mirrored`.
     Mirror {
-        token: u64,
-        value: ValueId,
+        group: GroupId,
         op: TicketOp,
+        values: Vec<ValueId>,
     },
-    Mirrored {
-        token: u64,
-    },
+    Mirrored(GroupId),
 
-    /// From a host that is behind and can't reach the registry. Hosts answer these, not their nodes.
+    // Hosts handle the rest, whatever their views, and their nodes never see them.
+    /// From a host that is behind and can't reach the registry.
     AskView,
     View(Arc<View>),
-
-    /// From a container's keeper: remember what is inside it, in case its keepers are lost.
-    Witness {
-        value: ValueId,
-        inner: Vec<Handle>,
-    },
-    /// From a witness to the container's owner. Answered by `Dismiss` when the container is freed.
-    Watch {
-        value: ValueId,
-        tickets: Vec<(TicketId, Option<Duration>)>,
-        has_stepped_in: bool,
-    },
-    /// The owner has the container, so its witness need not hold the contents.
-    StepBack(ValueId),
-    /// Like `Mirror`, to a witness. Answered by `Witnessed` if it has a token.
-    WitnessTicket {
-        token: Option<u64>,
-        value: ValueId,
-        op: TicketOp,
-    },
-    /// Not `Mirrored`, since a witness may be a backup too, and confirm the same token as that.
-    Witnessed {
-        token: u64,
-    },
-    Dismiss(ValueId),
-    /// From a container's old keeper to a new one, after `Witness`: these are its open tickets.
-    Briefing {
-        value: ValueId,
-        tickets: Vec<(TicketId, Option<Duration>)>,
-    },
-
-    /// Backup to owner, again and again: the pull of a long put is going well.
-    Pulling,
-
-    /// From a host that has returned: all its copies of the receiver's values, and of silent owners'.
-    HasStranded(BTreeSet<ValueId>),
-    /// To an owner that lacks the value. Answered by `IsLost`, once it has it or knows that nobody does.
-    AskIfLost(ValueId),
-    IsLost {
-        value: ValueId,
-        is_lost: bool,
-    },
-    /// Nobody waits any more for the answer to this `Ask`.
-    Retract {
-        token: u64,
-        group: GroupId,
-    },
+    /// All the peers that the sender has stopped hearing from.
+    Doubts(BTreeSet<NodeId>),
 }
+
+impl Message {
+    /// The group, for a message that holds only within one of its epochs.
+    pub fn group(&self) -> Option<GroupId> {
+        match self {
+            Self::Inventory { group, .. }
+            | Self::Synced(group)
+            | Self::NoRoomForInventory(group)
+            | Self::Mirror { group, .. }
+            | Self::Mirrored(group) => Some(*group),
+            Self::Keep(Handle { value, .. }) | Self::Kept(value) | Self::Free(value) => {
+                Some(value.group())
+            }
+            Self::Ask { handles, .. } => Some(handles.first()?.value.group()),
+            _ => None,
+        }
+    }
+}
+
+/// One value in one open ticket, and the time that the ticket has left.
+pub type TicketEntry = (ValueId, TicketId, Option<Duration>);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Parcel {
@@ -225,65 +188,15 @@ impl Books {
     }
 }
 
-/// Each can be repeated without harm, as happens when a group's keepers change.
+/// What can be asked about a ticket's values. Each can be repeated without harm.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum TicketOp {
+    /// Makes an open ticket, with a time limit or none.
     Save(TicketId, Option<Duration>),
-    /// Ends the ticket, whether it was loaded, cancelled or has expired.
-    Spend(TicketId),
-    /// Only asks whether the value is still there.
-    Check(TicketId),
-    /// The same, answered only when all that must confirm a `Spend` have shown that they can.
-    Prepare(TicketId),
-}
-
-/// What has become of a ticket's value, from best to worst.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Fate {
-    Alive,
-    /// It is there, but its owner has no backup to save a new ticket on.
-    NoBackup,
-    /// No keeper has it, but one may return with it and with the ticket.
-    Lost,
-    Gone,
-}
-
-/// Both of a group's keepers were expelled with its open tickets.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Gap {
-    /// The tickets that have ended since, which a keeper that returns must not bring back.
-    pub ended: BTreeSet<TicketId>,
-    /// Nobody has brought back the tickets of any keepers that were named in these views. In order.
-    pub unknown: Vec<Range<u64>>,
-}
-
-impl Gap {
-    /// Nothing is known of the tickets that were made until the keepers of this view were replaced.
-    pub(crate) fn until(keepers_since: u64) -> Self {
-        let views = 0..keepers_since + 1;
-        Self { ended: BTreeSet::new(), unknown: vec![views] }
-    }
-
-    /// A keeper vouches for all keepers up to its own, but for those in its own gap. What is left is
-    /// the same in whichever order the offers come.
-    pub(crate) fn narrow(&mut self, offer: TicketOffer) {
-        let (ended, mut theirs) = offer.gap.map(|gap| (gap.ended, gap.unknown)).unwrap_or_default();
-        theirs.push(offer.keepers_since + 1..u64::MAX);
-        let overlaps = self.unknown.iter().flat_map(|ours| {
-            theirs.iter().map(|other| ours.start.max(other.start)..ours.end.min(other.end))
-        });
-        self.unknown = overlaps.filter(|views| !views.is_empty()).collect();
-        self.ended.extend(ended);
-    }
-}
-
-/// A group's open tickets, as a keeper had them when it was expelled.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct TicketOffer {
-    pub group: GroupId,
-    /// The group's `keepers_since` then, which says how recent these are.
-    pub keepers_since: u64,
-    /// What that keeper itself may have lacked.
-    pub gap: Option<Gap>,
-    pub tickets: Vec<(ValueId, TicketId, Option<Duration>)>,
+    /// Ends one, whether it was loaded, cancelled or has expired.
+    End(TicketId),
+    /// Only asks whether the values are still there.
+    Check,
+    /// The same, answered only when all that must confirm an `End` have shown that they can.
+    Prepare,
 }

@@ -6,8 +6,10 @@ use std::time::Duration;
 pub struct Settings {
     /// How long a worker or a node may be silent. The whole cluster must agree on it.
     pub expel_after: Duration,
-    /// Whether values get a backup. The whole cluster must agree on it.
-    pub backups: bool,
+    /// How many hosts keep each value. The whole cluster must agree on it.
+    pub copies: usize,
+    /// How long a keeper may be silent before its groups are copied elsewhere.
+    pub repair_after: Duration,
     /// Whether arrays are encrypted between hosts, as all else is. The whole cluster must agree on it.
     pub encrypts_values: bool,
     /// How long changes to holder lists are gathered. Zero sends each one at once.
@@ -27,7 +29,8 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             expel_after: Duration::from_secs(30),
-            backups: true,
+            copies: 2,
+            repair_after: Duration::from_secs(2),
             encrypts_values: false,
             window: Duration::from_millis(250),
             large_size: 16 << 20,
@@ -59,54 +62,56 @@ impl Settings {
 /// A rule left out on purpose, to show that the rule is needed and that the checks would notice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Deserialize)]
 pub enum Flaw {
-    /// Rule 1: the owner applies a batch's deletes, and frees, before its adds.
+    /// Listing rule 1: the owner applies a batch's deletes, and frees, before its adds.
     SplitBatch,
-    /// Rule 2: a sender stops holding as soon as it drops.
+    /// Listing rule 2: a sender stops holding as soon as it drops.
     NoHoldInTransit,
-    /// Rule 3: a handoff is covered when it arrives.
+    /// Listing rule 3: a handoff is covered when it arrives.
     CoverOnArrival,
-    /// Rule 4: a handle from an expelled node is still accepted.
+    /// Listing rule 4: a handle from an expelled node is still accepted.
     NoCutOff,
-    /// Rule 4: a message from a newer view is handled without catching up.
+    /// Listing rule 4: a message from a newer view is handled without catching up.
     NoCatchUp,
-    /// Rule 5: uncovered handoffs to an expelled node are just released.
+    /// Listing rule 5: uncovered handoffs to an expelled node are just released.
     NoStandIn,
-    /// Rule 6: an expelled node's entries are removed at once.
+    /// Listing rule 6: an expelled node's entries are removed at once.
     NoBarrier,
-    /// Rule 6: a new owner frees before everyone has reported.
+    /// Listing rule 6: a new owner frees before everyone has reported.
     FreeWhileRebuilding,
     /// A put returns before the backup has the bytes.
     SavedWithoutBackup,
-    /// A backup keeps what its owner's inventory does not name.
-    NoReconcile,
-    /// A returning node wipes its copies without offering them.
-    NoOffer,
-    /// An owner calls a value lost although a member may have brought it back.
-    LostTooSoon,
-    /// An owner ignores the open tickets that a returning node offers.
-    NoTicketsBack,
-    /// A keeper that is being drained lets go before the others have everything.
-    DrainEarly,
-    /// An owner counts on a new backup although it has asked for another.
-    HearPassedOver,
-    /// An open ticket is confirmed before the backup has it.
-    TicketWithoutBackup,
     /// A load spends its ticket before the loader is listed.
     SpendBeforeListed,
-    /// A value does not hold the handles inside it.
-    ContentsNotHeld,
-    /// Only the copies of a value hold the handles inside it, so they go if its keepers are cut off.
-    NoWitness,
-    /// Only its keepers know of a container's open tickets.
-    NoTicketWitness,
-    /// A new keeper gets the inventories without first hearing of the containers in open tickets.
-    NoBriefing,
-    /// The view does not record the end of an open ticket that a keeper took with it when it left.
-    EndNotRecorded,
-    /// A returning keeper is believed about open tickets although the group has settled since.
-    BelieveSuperseded,
-    /// A group is settled before its keepers have the values in its open tickets.
-    SettleEarly,
+    /// A host that is expelled empties its store.
+    WipeWhenExpelled,
+    /// A newcomer takes over from a silent owner.
+    NewcomerOwns,
+    /// A handoff of a value whose group is down waits for it to be listed.
+    NoCoverWhenDown,
+    /// An answer about a ticket leaves before the followers have confirmed it.
+    TicketWithoutBackup,
+    /// Puts and answers don't wait for a keeper that has been expelled.
+    IgnoreAbsent,
+    /// Puts and answers don't wait for the newcomer.
+    IgnoreNewcomer,
+    /// A follower confirms an inventory before it has the bytes.
+    ConfirmWithoutBytes,
+    /// An owner answers before the other keepers have its inventory.
+    AnswerBeforeInventory,
+    /// Messages from a group's earlier epochs still count.
+    NoEpoch,
+    /// A follower keeps what its owner's inventory does not name.
+    NoReconcile,
+    /// A newcomer is promoted before it has everything.
+    PromoteEarly,
+    /// A keeper is dropped before its replacement has everything.
+    DropEarly,
+    /// A new process at a store's address takes that store's place.
+    SameStoreAfterRestart,
+    /// A store keeps the bytes of a group that no longer names it.
+    KeepDisowned,
+    /// A backup takes over from an owner that only it can't reach.
+    SeizeAlone,
     /// A carried handle is delivered and covered before its bytes have arrived.
     CarriedWithoutBytes,
     /// A worker's handles stay held after it has gone.

@@ -52,6 +52,11 @@ impl<K: Copy + Ord> Silence<K> {
             .filter(|(_, silent)| *silent >= self.beat * 4)
     }
 
+    /// Those whose counters should have moved by now.
+    pub(crate) fn lapsed(&self) -> impl Iterator<Item = K> {
+        self.watched.iter().filter(|(_, seen)| seen.1 >= self.beat * 3 / 2).map(|(key, _)| *key)
+    }
+
     /// The silence may not be their fault, so leaves everyone time to show that they are alive.
     pub(crate) fn excuse(&mut self) {
         let most = self.limit - self.beat * 10;

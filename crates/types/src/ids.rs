@@ -41,8 +41,6 @@ id! {
     pub struct Handle {
         pub value: ValueId,
         pub size: u64,
-        /// The value contains handles.
-        pub nested: bool,
         /// The bytes go wherever this handle goes, and the owner does not list its holder.
         pub carried: bool,
     }

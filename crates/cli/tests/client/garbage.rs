@@ -97,7 +97,7 @@ fn exchange(workers: &[Worker], overheard: &Mutex<Vec<Handle>>, done: impl Fn() 
         let bytes = pattern(round as u64, 1 + round * 7919 % 100_000);
         let mut handle = put(&workers[round % HOSTS], &bytes);
         let value: ValueId = handle.id().split_once('-').unwrap().1.parse().unwrap();
-        let named = Handle { value, size: bytes.len() as u64, nested: false, carried: false };
+        let named = Handle { value, size: bytes.len() as u64, carried: false };
         overheard.lock().unwrap().push(named);
         for next in (1..HOSTS).map(|step| &workers[(round + step) % HOSTS]) {
             let sender = handle.worker().worker_id();
@@ -261,7 +261,7 @@ fn in_a_request_that_names_the_handle_of_another_worker() {
             5 => call(Call::Fetch { handle, range: Some((0, 1)) }),
             _ => {
                 let ticket = Ticket { id, kind: TicketKind::Reusable, handles };
-                call(Call::MakeTicket { ticket, ttl: None })
+                call(Call::MakeTicket { ticket, required: 1, ttl: None })
             }
         };
         let mut bytes = Vec::new();

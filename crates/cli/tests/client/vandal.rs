@@ -182,6 +182,7 @@ impl Vandal {
                 let ticket = self.ticket(random, others);
                 self.tickets.push(ticket.clone());
                 Call::MakeTicket {
+                    required: number(random) as usize,
                     ticket,
                     ttl: random.bool().then(|| Duration::from_secs(number(random))),
                 }
@@ -267,11 +268,11 @@ impl Vandal {
     fn forged_handle(&self, random: &mut Rng, others: &[Handle]) -> Handle {
         let value = ValueId::new(GroupId(number(random) as u32), number(random));
         let known = if random.bool() { others } else { &self.handles };
-        let made_up = Handle { value, size: number(random), nested: false, carried: false };
+        let made_up = Handle { value, size: number(random), carried: false };
         let mut handle = random.choice(known).copied().unwrap_or(made_up);
         match random.u8(..10) {
             0 => handle.size = number(random),
-            1 => handle.nested ^= true,
+            1 => handle.size ^= 1,
             2 if seldom(random) => handle.carried ^= true,
             3 => handle.value = value,
             // A value that is about to be put.

@@ -127,7 +127,11 @@ impl Notices {
             Undo::Keep { id, handles, ttl } => {
                 // Unlike bare handles, a ticket can be seen, cancelled from outside, and run out.
                 let ticket = own_ticket(id, handles.clone(), session);
-                self.follow_up(Call::MakeTicket { ticket, ttl }, Undo::Drop(handles), session);
+                self.follow_up(
+                    Call::MakeTicket { ticket, required: 0, ttl },
+                    Undo::Drop(handles),
+                    session,
+                );
                 self.unclaimed.insert(id);
             }
         }

@@ -2,8 +2,8 @@
 
 use std::{mem::replace, sync::mpsc, time::Duration};
 
-use moorings_protocol::{Change, NodeId, RegistryReply, ValueId};
-use moorings_transport::{self as transport, PullId};
+use moorings_protocol::{Change, NodeId, RegistryReply};
+use moorings_transport::{self as transport};
 use tracing::warn;
 
 use super::Dispatcher;
@@ -65,29 +65,17 @@ impl Dispatcher {
                     self.clerk().on_part_pulled(call, blob);
                 }
             }
-            transport::Event::Lacking { pull, value, source, view } => {
-                self.on_lacking(pull, value, source, view)
+            // A keeper has every value that is held, so it must have left the group in a later view.
+            transport::Event::Lacking { view, .. } => {
+                if self.view.as_ref().is_some_and(|own| own.number < view) {
+                    self.host.catch_up();
+                }
             }
             transport::Event::Question { question, answer } => {
                 // An empty answer reads as none.
                 let question = serde_json::from_slice(&question).ok();
                 answer.send(question.and_then(|q| self.answer(&q)).unwrap_or_default());
             }
-        }
-    }
-
-    fn on_lacking(&mut self, pull: PullId, value: ValueId, source: NodeId, view: u64) {
-        let Some(node) = self.host.node_mut() else { return };
-        let is_behind = view > node.view().number;
-        if self.copies.value_of(pull).is_some() {
-            node.source_lacks(value, source, view);
-        } else if let Some(call) = self.calls.caller_of(pull)
-            && node.is_owners_word(value, source, view)
-        {
-            self.clerk().on_part_lacking(call);
-        }
-        if is_behind {
-            self.host.catch_up();
         }
     }
 
@@ -131,7 +119,7 @@ impl Dispatcher {
         let me = self.host.node().map(|node| node.id());
         self.stop_at.get_or_insert(if me.is_some() { self.now + LEAVE_WITHIN } else { self.now });
         if let Some(me) = me {
-            self.host.order(Change::Expel(me));
+            self.host.order(Change::Dead(me));
         }
     }
 }

@@ -119,6 +119,5 @@ impl Dispatcher {
 }
 
 fn would_pull(view: &View, node: NodeId, value: ValueId) -> bool {
-    view.members.contains_key(&node)
-        && view.group_of(value).is_some_and(|group| !group.keepers.contains(&node))
+    view.members.contains_key(&node) && view.group_of(value).is_some_and(|group| !group.names(node))
 }

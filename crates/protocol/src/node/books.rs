@@ -29,7 +29,6 @@ const BATCHES_IN_FLIGHT: u32 = 8;
 pub(super) struct Hold {
     pub entries: Entries,
     size: u64,
-    nested: bool,
     standing: Standing,
     /// While `Adding`, the batch whose acknowledgement is awaited.
     batch: u32,
@@ -50,7 +49,7 @@ enum Standing {
 
 impl Hold {
     pub fn is_held_by(&self, holder: Holder, handle: Handle) -> bool {
-        (self.size, self.nested) == (handle.size, handle.nested) && self.entries.has_handle(holder)
+        self.size == handle.size && self.entries.has_handle(holder)
     }
 }
 
@@ -80,10 +79,6 @@ pub(super) struct Account {
 pub(super) struct Batch {
     listed: Vec<ValueId>,
     pub stand_ins: Vec<StandIn>,
-    /// Tickets that it adds while this node is not listed. Their values stay held until it is
-    /// applied, even if they end, because an owner takes a ticket's entry as proof that the value
-    /// has not been freed. Any other add may arrive too late.
-    pub tickets: Vec<(ValueId, Holder)>,
 }
 
 /// A handoff to a node that was expelled before it covered it.
@@ -124,7 +119,7 @@ impl Node {
         let hold = self.holds.get_or_default(handle.value);
         // A ticket that is being loaded is only the worker's word, so it can't overrule a handle.
         if grip == Grip::Handle || hold.entries.is_empty() {
-            (hold.size, hold.nested) = (handle.size, handle.nested);
+            hold.size = handle.size;
         }
         if hold.entries.add(holder, grip) {
             let was_changed = replace(&mut hold.is_changed, true);
@@ -148,10 +143,7 @@ impl Node {
     /// Rule 2: holds each handle in the sender's name until `to` covers its handoff.
     /// The message with these handles must be the next on the link that has any.
     pub(super) fn hand_off(&mut self, to: NodeId, handles: &[Handle], sender: Holder) {
-        for container in handles.iter().filter(|handle| handle.nested && !handle.carried) {
-            self.appoint_witness(to, container.value);
-        }
-        if self.settings.has(Flaw::NoHoldInTransit) {
+        if self.cx.has(Flaw::NoHoldInTransit) {
             return;
         }
         for &handle in handles {
@@ -184,15 +176,15 @@ impl Node {
     pub(super) fn cover(&mut self, (sender, number): Handoff, size: u64) {
         if let Some(account) = self.account(sender) {
             account.covered.push(number);
-            self.note_books(sender, size >= self.settings.large_size);
+            self.note_books(sender, size >= self.cx.settings().large_size);
         }
     }
 
     /// Rule 5. The caller flushes.
     pub(super) fn stand_in(&mut self, stand_in: StandIn) {
         let StandIn { handle, sender, .. } = stand_in;
-        let needed = !handle.carried && !self.settings.has(Flaw::NoStandIn);
-        let owner = self.view.owner_of(handle.value).filter(|_| needed);
+        let needed = !handle.carried && !self.cx.has(Flaw::NoStandIn);
+        let owner = self.cx.view().owner_of(handle.value).filter(|_| needed);
         match owner.and_then(|owner| self.account(owner)) {
             Some(account) => account.stand_ins.push(stand_in),
             None => self.release(handle, sender, Grip::Transit),
@@ -208,7 +200,7 @@ impl Node {
         let size = hold.size;
         if hold.entries.is_empty() {
             self.holds.remove(&value);
-        } else if self.view.owner_of(value).is_some() {
+        } else if self.cx.view().owner_of(value).is_some() {
             self.note_change(value, size, false);
         } else {
             self.cover_awaiting(value, size);
@@ -218,7 +210,7 @@ impl Node {
     /// With `complete`, the batch goes however many others are unacknowledged.
     pub(super) fn send_books(&mut self, to: NodeId, complete: bool) {
         let hurried = self.hurried.remove(&to);
-        let (view, barrier) = (self.view.number, self.view.barrier);
+        let (view, barrier) = (self.cx.view().number, self.cx.view().barrier);
         let Some(account) = self.account(to) else { return };
         let is_report = account.reported < barrier;
         let has_room = (account.in_flight.len() as u32) < BATCHES_IN_FLIGHT;
@@ -238,26 +230,22 @@ impl Node {
         }
         books.hurried = hurried && !books.adds.is_empty();
         if is_report || books != Books::default() {
-            self.tell(to, Message::Books(books));
+            self.cx.tell(to, Message::Books(books));
         }
     }
 
     pub(super) fn on_books(&mut self, from: NodeId, view: u64, books: Books) {
+        self.keeper.on_books(&mut self.cx, from, view, &books);
         if books.has_batch() {
-            self.apply_batch(from, view, &books);
             if let Some(account) = self.account(from) {
                 account.batches_owed += 1;
             }
             self.note_books(from, books.hurried);
         }
-        self.note_report(from, view);
         for _ in 0..books.acknowledged {
             if self.on_acknowledged(from).is_none() {
                 break;
             }
-        }
-        if books.acknowledged > 0 {
-            self.review_returned_containers();
         }
         let mut numbers = books.covered;
         for index in 1..numbers.len() {
@@ -279,7 +267,7 @@ impl Node {
     /// Whether the value's owner, if it has one, has acknowledged a holder on this node.
     pub(super) fn is_listed(&self, value: ValueId) -> bool {
         self.holds.get(&value).is_some_and(|hold| hold.standing == Standing::Listed)
-            || self.view.owner_of(value).is_none()
+            || self.cx.view().owner_of(value).is_none() && !self.cx.has(Flaw::NoCoverWhenDown)
     }
 
     fn account(&mut self, peer: NodeId) -> Option<&mut Account> {
@@ -314,7 +302,7 @@ impl Node {
         if hold.entries.is_empty() {
             // It came and went within a window, and the owner never hears of it.
             self.holds.remove(&value);
-            let owner = self.view.owner_of(value).filter(|_| was_changed);
+            let owner = self.cx.view().owner_of(value).filter(|_| was_changed);
             if let Some(account) = owner.and_then(|owner| self.account(owner)) {
                 account.changed.remove(value);
             }
@@ -332,7 +320,7 @@ impl Node {
 
     /// Rule 3. Returns whether the handoff is covered already.
     fn await_listing(&mut self, value: ValueId, handoff: Handoff) -> bool {
-        let covered = self.is_listed(value) || self.settings.has(Flaw::CoverOnArrival);
+        let covered = self.is_listed(value) || self.cx.has(Flaw::CoverOnArrival);
         if !covered {
             self.awaiting_listing.entry(value).or_default().push(handoff);
         }
@@ -346,15 +334,15 @@ impl Node {
     }
 
     fn note_change(&mut self, value: ValueId, size: u64, was_changed: bool) {
-        let Some(owner) = self.view.owner_of(value) else { return };
+        let Some(owner) = self.cx.view().owner_of(value) else { return };
         if !was_changed && let Some(account) = self.account(owner) {
             account.changed.insert(value);
         }
-        self.note_books(owner, size >= self.settings.large_size);
+        self.note_books(owner, size >= self.cx.settings().large_size);
     }
 
     fn note_books(&mut self, peer: NodeId, hurried: bool) {
-        if peer == self.me {
+        if peer == self.cx.me() {
             self.peers_to_flush.insert(peer);
         } else if hurried {
             self.hurried.insert(peer);
@@ -371,16 +359,9 @@ impl Node {
             read_holds_ahead(&self.holds, run_at(&changed, index).iter().copied());
             let Some(hold) = self.holds.get_mut(&value) else { continue };
             hold.is_changed = false;
-            let earlier_adds = books.adds.len();
             hold.entries.take_changes(|holder, is_add| {
                 if is_add { &mut books.adds } else { &mut books.deletes }.push((value, holder));
             });
-            for &(_, holder) in &books.adds[earlier_adds..] {
-                if matches!(holder, Holder::Ticket(_)) && hold.standing != Standing::Listed {
-                    hold.entries.add(holder, Grip::Transit);
-                    batch.tickets.push((value, holder));
-                }
-            }
             if hold.entries.is_empty() {
                 self.holds.remove(&value);
             } else if hold.standing == Standing::Unlisted {
@@ -407,7 +388,7 @@ impl Node {
             // Since that batch, the node may have been deleted and added again, or the group moved.
             if let Some(hold) = self.holds.get_mut(&value)
                 && (hold.standing, hold.batch) == (Standing::Adding, number)
-                && self.view.owner_of(value) == Some(owner)
+                && self.cx.view().owner_of(value) == Some(owner)
             {
                 (hold.standing, hold.batch) = (Standing::Listed, 0);
                 let size = hold.size;
@@ -417,15 +398,7 @@ impl Node {
         for StandIn { handle, sender, .. } in batch.stand_ins {
             self.release(handle, sender, Grip::Transit);
         }
-        self.release_added_tickets(batch.tickets);
         Some(())
-    }
-
-    /// Their batch has been applied, or its owner has been expelled.
-    pub(super) fn release_added_tickets(&mut self, tickets: Vec<(ValueId, Holder)>) {
-        for (value, holder) in tickets {
-            self.reduce(value, false, holder, |entries| entries.remove(holder, Grip::Transit));
-        }
     }
 }
 

@@ -1,13 +1,15 @@
 //! Why this host has a value's bytes, where it gets them, and when it lets them go.
 //!
-//! Backing up, fetching, carrying and recovering all use one copy and one pull. Each only records
+//! Keeping, fetching and carrying all use one copy and one pull. Each only records
 //! its reason and asks for a review, which does whatever the reasons together call for.
 
 use std::{collections::BTreeSet, mem::take};
 
-use super::{Call, CallKey, Event, Handoff, Misuse, Node, Outcome, Purpose, Reason};
+use super::{Call, CallKey, Handoff, Node};
 use crate::{
-    CallId, Flaw, Handle, Holder, Message, NodeId, ValueId, WorkerId,
+    CallId, Event, Flaw, Handle, Holder, Misuse, NodeId, Outcome, Purpose, Reason, ValueId,
+    WorkerId,
+    context::Signal,
     holds::{Entries, Grip},
 };
 
@@ -17,31 +19,21 @@ pub(super) struct Copy {
     /// In its listed form.
     pub handle: Handle,
     has_bytes: bool,
-    /// The handles inside, which this copy holds. They come apart from the bytes, as handoffs.
-    pub inner: Option<Vec<Handle>>,
-
     /// This node is one of the value's keepers...
     pub kept: bool,
-    /// ...and has yet to tell the others that it has it.
+    /// ...and has yet to hear that it has it.
     pub unconfirmed: Option<Purpose>,
-    pub stranded: bool,
-    /// It is a stranded container, and its owner has yet to answer an offer of it.
-    pub is_in_doubt: bool,
     pub carriers: Entries,
     pub fetches: Vec<CallKey>,
-    /// The owner lacked it, and has yet to say whether it is lost.
-    pub is_asking_if_lost: bool,
-
     /// Handoffs of carried handles, which will be covered when the copy is complete.
     arriving: Vec<Handoff>,
-    pub offered_by: BTreeSet<NodeId>,
     /// What the driver was last asked to do.
     pub pulling: Option<(Vec<NodeId>, Purpose)>,
 }
 
 impl Copy {
     pub fn is_complete(&self) -> bool {
-        self.has_bytes && self.inner.is_some()
+        self.has_bytes
     }
 
     pub fn is_carried_by(&self, holder: Holder, handle: Handle) -> bool {
@@ -49,11 +41,7 @@ impl Copy {
     }
 
     pub fn is_needed(&self) -> bool {
-        self.kept || self.stranded || self.is_awaited()
-    }
-
-    pub fn is_sought_by_a_fetch(&self) -> bool {
-        !self.is_complete() && !self.fetches.is_empty()
+        self.kept || self.is_awaited()
     }
 
     fn is_awaited(&self) -> bool {
@@ -85,47 +73,33 @@ impl Node {
 
     pub fn has_copy(&self, value: ValueId) -> bool {
         self.copies.get(&value).is_some_and(|copy| copy.is_complete())
-            && !self.returned_containers.contains(&value)
     }
 
     /// The driver has the bytes that it was asked to pull.
     pub fn pulled(&mut self, value: ValueId) {
         match self.copies.get_mut(&value) {
             Some(copy) => copy.has_bytes = true,
-            None => self.events.push_back(Event::Discard(value)),
+            None => self.cx.emit(Event::Discard(value)),
         }
         self.copies_to_review.push(value);
         self.settle();
     }
 
-    /// A source, whose view was `view`, answered a pull by saying that it lacks the value.
-    pub fn source_lacks(&mut self, value: ValueId, source: NodeId, view: u64) {
-        self.note_lacking(value, source, view);
-        self.settle();
-    }
-
-    /// Whether that answer came from the present owner, as owner, so that the value may be lost.
-    pub fn is_owners_word(&self, value: ValueId, source: NodeId, view: u64) -> bool {
-        self.view.group_of(value).is_none_or(|group| {
-            group.owner() == source && (group.owner_since..=self.view.number).contains(&view)
-        })
-    }
-
-    /// The nodes to ask for a listed value that is not on this host. With none, it may be lost.
+    /// The nodes to ask for a listed value that is not on this host.
     pub fn hosts_to_ask(&self, value: ValueId) -> Vec<NodeId> {
-        match self.view.group_of(value) {
-            Some(group) if group.owner() != self.me => {
-                let mut keepers: Vec<NodeId> =
-                    group.keepers.iter().copied().filter(|keeper| *keeper != self.me).collect();
-                // Half the hosts start with the backup, so that both serve a popular value.
-                if !group.keepers.contains(&self.me) && self.me.0 % 2 == 1 && keepers.len() > 1 {
-                    keepers.swap(0, 1);
-                }
-                keepers.extend(self.returned_with(value).filter(|n| !group.keepers.contains(n)));
-                keepers
-            }
-            _ => Vec::new(),
-        }
+        let Some(group) = self.cx.view().group_of(value) else { return Vec::new() };
+        let others = group.keepers.iter().copied().filter(|keeper| *keeper != self.cx.me());
+        let mut keepers: Vec<NodeId> = others.filter(|keeper| self.cx.is_member(*keeper)).collect();
+        // Hosts start with different keepers, so that all serve a popular value.
+        let first = self.cx.me().0 as usize % keepers.len().max(1);
+        keepers.rotate_left(first);
+        keepers
+    }
+
+    /// The driver has no room yet for a value that this node is to keep.
+    pub fn no_room(&mut self, value: ValueId) {
+        self.keeper.on_no_room(&mut self.cx, value);
+        self.settle();
     }
 
     /// Copies that are here only to make the next fetch quick.
@@ -146,39 +120,25 @@ impl Node {
             Box::new(Copy {
                 handle: Handle { carried: false, ..handle },
                 has_bytes: false,
-                inner: (!handle.nested).then(Vec::new),
                 kept: false,
                 unconfirmed: None,
-                stranded: false,
-                is_in_doubt: false,
                 carriers: Entries::default(),
                 fetches: Vec::new(),
-                is_asking_if_lost: false,
                 arriving: Vec::new(),
-                offered_by: BTreeSet::new(),
                 pulling: None,
             })
         })
     }
 
-    /// Whether a late load may have this carried handle. A copy of a container that nobody carries
-    /// may have come back from an expulsion, and outlived its contents.
+    /// Whether a late load may have this carried handle.
     pub(super) fn can_carry_again(&self, handle: Handle) -> bool {
-        self.has_copy(handle.value) && {
-            let copy = &self.copies[&handle.value];
-            copy.handle == Handle { carried: false, ..handle }
-                && (!handle.nested || copy.carriers.is_held())
-        }
+        self.has_copy(handle.value) && self.copies[&handle.value].handle.size == handle.size
     }
 
     /// Records a copy that the driver already has.
-    pub(super) fn adopt_copy(&mut self, handle: Handle, inner: Vec<Handle>) -> &mut Copy {
-        if !self.settings.has(Flaw::ContentsNotHeld) {
-            inner.iter().for_each(|handle| self.acquire(*handle, Holder::Contained, Grip::Handle));
-        }
+    pub(super) fn adopt_copy(&mut self, handle: Handle, is_kept: bool) {
         let copy = self.copy_of(handle);
-        (copy.has_bytes, copy.inner) = (true, Some(inner));
-        copy
+        (copy.has_bytes, copy.kept) = (true, is_kept);
     }
 
     /// Returns whether the handoff of a carried handle is covered already.
@@ -188,7 +148,7 @@ impl Node {
             self.copy_of(handle).arriving.push(handoff);
             self.copies_to_review.push(handle.value);
         }
-        covered || self.settings.has(Flaw::CarriedWithoutBytes)
+        covered || self.cx.has(Flaw::CarriedWithoutBytes)
     }
 
     pub(super) fn review_copy(&mut self, value: ValueId) {
@@ -206,61 +166,23 @@ impl Node {
         }
     }
 
-    pub(super) fn end_fetch(&mut self, key: CallKey, result: Result<Vec<Handle>, Reason>) {
+    pub(super) fn end_fetch(&mut self, key: CallKey, result: Result<(), Reason>) {
         let Some(Call::Fetch(handle)) = self.calls.remove(&key) else { return };
         let (value, holder) = (handle.value, Holder::Worker(key.0));
         self.copies.entry(value).and_modify(|copy| copy.fetches.retain(|other| *other != key));
         self.copies_to_review.push(value);
-        result.iter().flatten().for_each(|inner| self.acquire(*inner, holder, Grip::Handle));
-        self.finish(key, result.map(|inner| Outcome::Fetched { value, inner }));
+        self.finish(key, result.map(|()| Outcome::Fetched(value)));
         self.release(handle, holder, Grip::Transit);
-    }
-
-    pub(super) fn on_ask_contents(&mut self, from: NodeId, value: ValueId) {
-        // Contents that are not yet listed here are safe only with a keeper, for whom a witness waits.
-        let is_keeper = self.view.group_of(value).is_some_and(|g| g.keepers.contains(&from));
-        let may_have = is_keeper || !self.returned_containers.contains(&value);
-        let inner = self.copies.get(&value).filter(|_| may_have).and_then(|c| c.inner.clone());
-        self.hand_off(from, inner.as_deref().unwrap_or_default(), Holder::Contained);
-        self.tell(from, Message::Contents { value, inner });
-    }
-
-    pub(super) fn on_contents(
-        &mut self,
-        from: NodeId,
-        view: u64,
-        value: ValueId,
-        inner: Option<Vec<Handle>>,
-    ) {
-        let wanted = self.copies.get(&value).is_some_and(|copy| copy.inner.is_none());
-        let Some(inner) = inner else {
-            return if wanted {
-                self.note_lacking(value, from, view)
-            };
-        };
-        // A copy that holds them already may not be listed yet, so the handoffs wait for that too.
-        let holds = self.copies.contains_key(&value) && !self.settings.has(Flaw::ContentsNotHeld);
-        self.take_handoffs(from, &inner, holds.then_some(Holder::Contained));
-        if wanted {
-            self.copies.entry(value).and_modify(|copy| copy.inner = Some(inner));
-            self.copies_to_review.push(value);
-        } else if holds {
-            inner.iter().for_each(|handle| self.release(*handle, Holder::Contained, Grip::Handle));
-        }
     }
 
     fn serve_waiting(&mut self, value: ValueId) {
         let Some(copy) = self.copies.get_mut(&value) else { return };
         copy.pulling = None;
-        copy.offered_by.clear();
         let handle = copy.handle;
-        let (arriving, fetches) = match self.returned_containers.contains(&value) {
-            true => Default::default(),
-            false => (take(&mut copy.arriving), take(&mut copy.fetches)),
-        };
+        let (arriving, fetches) = (take(&mut copy.arriving), take(&mut copy.fetches));
         let confirms = copy.unconfirmed.take().is_some() && copy.kept;
         for key in fetches {
-            self.end_fetch(key, Ok(self.copies[&value].inner.clone().unwrap_or_default()));
+            self.end_fetch(key, Ok(()));
         }
         if !arriving.is_empty() {
             for handoff in arriving {
@@ -269,72 +191,46 @@ impl Node {
             self.open_held_back();
         }
         if confirms {
-            self.confirm_copy(handle);
+            self.cx.signal(Signal::Arrived(value));
         }
     }
 
     fn seek(&mut self, value: ValueId) {
         let copy = &self.copies[&value];
-        let givers = copy.arriving.iter().map(|(node, _)| node).chain(&copy.offered_by);
-        let givers: BTreeSet<NodeId> = givers.copied().collect();
+        let givers: BTreeSet<NodeId> = copy.arriving.iter().map(|(node, _)| *node).collect();
         let mut sources: Vec<NodeId> =
-            givers.into_iter().filter(|node| self.peers.contains_key(node)).collect();
-        if copy.kept || !copy.fetches.is_empty() {
-            let others = self.hosts_to_ask(value).into_iter().filter(|n| !sources.contains(n));
-            sources.extend(others.collect::<Vec<_>>());
-        }
+            givers.into_iter().filter(|n| self.cx.is_member(*n)).collect();
+        let keepers = match copy.unconfirmed {
+            // Only the owner is sure to have a value that is being put.
+            Some(Purpose::Backup) => Vec::from_iter(self.cx.view().owner_of(value)),
+            _ if copy.kept || !copy.fetches.is_empty() => self.hosts_to_ask(value),
+            _ => Vec::new(),
+        };
+        sources.extend(keepers.into_iter().filter(|n| !sources.contains(n)).collect::<Vec<_>>());
         if sources.is_empty() {
-            return self.give_up(value);
+            let is_down = self.cx.view().is_down(value.group());
+            self.cx.want_view();
+            for key in copy.fetches.clone() {
+                self.end_fetch(key, Err(if is_down { Reason::Down } else { Reason::ValueLost }));
+            }
+            return;
         }
         let purpose = match copy.is_awaited() {
             true => Purpose::Fetch,
             false => copy.unconfirmed.unwrap_or(Purpose::Repair),
         };
-        let pulling = Some((sources.clone(), purpose));
-        if copy.pulling == pulling {
-            return;
-        }
-        let (size, has_bytes, has_inner) = (copy.handle.size, copy.has_bytes, copy.inner.is_some());
-        self.copies.entry(value).and_modify(|copy| copy.pulling = pulling);
-        if !has_inner {
-            sources.iter().for_each(|source| self.tell(*source, Message::AskContents(value)));
-        }
-        if !has_bytes {
-            self.events.push_back(Event::Pull { value, size, sources, purpose });
-        }
-    }
-
-    /// While a carried handle is arriving, its sender has the bytes whatever the owner says.
-    pub(super) fn is_arriving(&self, value: ValueId) -> bool {
-        let mut handoffs = self.copies.get(&value).into_iter().flat_map(|copy| &copy.arriving);
-        handoffs.any(|(sender, _)| self.peers.contains_key(sender))
-    }
-
-    fn note_lacking(&mut self, value: ValueId, source: NodeId, view: u64) {
-        if self.is_owners_word(value, source, view) && !self.is_arriving(value) {
-            self.ask_if_lost(value);
-        }
-    }
-
-    fn give_up(&mut self, value: ValueId) {
-        self.ask_if_lost(value);
-        if let Some(copy) = self.copies.get_mut(&value).filter(|copy| copy.kept) {
-            copy.kept = false;
-            self.copies_to_review.push(value);
+        let (size, pulling) = (copy.handle.size, Some((sources.clone(), purpose)));
+        if copy.pulling != pulling {
+            self.copies.entry(value).and_modify(|copy| copy.pulling = pulling);
+            self.cx.emit(Event::Pull { value, size, sources, purpose });
         }
     }
 
     fn discard(&mut self, value: ValueId) {
-        self.returned_containers.remove(&value);
         let Some(copy) = self.copies.remove(&value) else { return };
-        self.events.push_back(Event::Discard(value));
+        self.cx.emit(Event::Discard(value));
         for handoff in copy.arriving {
             self.cover(handoff, copy.handle.size);
-        }
-        for inner in copy.inner.unwrap_or_default() {
-            self.release(inner, Holder::Contained, Grip::Handle);
-            // Without waiting for the window, or a deep nest would take a window for each level.
-            self.peers_to_flush.extend(self.view.owner_of(inner.value));
         }
     }
 }

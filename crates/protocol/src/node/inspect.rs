@@ -1,9 +1,12 @@
 //! Read-only answers, for operators and tests.
+//!
+//! Each group is described by one of its keepers, so that a total counts every value once. That is
+//! its owner, unless the caller names that among the `silent` nodes, which it has found not to answer.
 
 use std::{cmp::Reverse, time::Duration};
 
-use super::{Node, owner::Record, tickets::StrandedTickets};
-use crate::{Handle, Holder, NodeId, TicketId, ValueId, holds::Entries};
+use super::Node;
+use crate::{Group, GroupId, Handle, Holder, NodeId, TicketId, ValueId, holds::Entries};
 
 /// How much this node has of everything that grows with the load.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -11,26 +14,23 @@ pub struct Census {
     pub workers: usize,
     /// Those that workers have, or that wait in their mailboxes.
     pub handles: u64,
-    /// Stored values that this node owns.
+    /// The values in the groups that this node describes.
     pub values: usize,
-    /// Of those, the ones that are saved and short of a backup.
+    /// Of those, the ones that are saved and have too few keepers that answer.
     pub under_replicated: usize,
-    /// Values that are listed here and that no keeper has.
-    pub lost: usize,
     pub copies: usize,
     pub copy_bytes: u64,
     /// Entries in every table and queue, the above included. Zero once nothing is held anywhere.
     pub entries: usize,
 }
 
-/// A value as its owner knows it.
+/// A value as one of its keepers knows it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Listing {
     pub value: ValueId,
-    /// Absent if the value is lost.
-    pub size: Option<u64>,
+    pub size: u64,
     pub under_replicated: bool,
-    /// Each with how long it has been listed.
+    /// Each with how long it has been listed. Only the owner knows any.
     pub holders: Vec<(NodeId, Holder, Duration)>,
     pub open_tickets: Vec<(TicketId, Duration)>,
 }
@@ -46,42 +46,33 @@ pub struct LocalHold {
 
 impl Node {
     /// Takes time in proportion to the values that are kept here, but not to those that are held.
-    pub fn census(&self) -> Census {
+    pub fn census(&self, silent: &[NodeId]) -> Census {
         let holds = self.holds.values().map(|hold| &hold.entries);
         debug_assert_eq!(self.listed_handles, handles_of_workers(holds));
         let carried = handles_of_workers(self.copies.values().map(|copy| &copy.carriers));
         let complete = self.copies.values().filter(|copy| copy.is_complete());
-        let (mut values, mut under_replicated, mut lost) = (0, 0, 0);
-        for (&value, record) in self.owned_records() {
-            if self.keeps(value) {
-                values += 1;
-                under_replicated += usize::from(self.lacks_backup(value, record));
-            } else {
-                lost += usize::from(self.is_lost(value));
-            }
-        }
+        let is_short = |(value, _): &(ValueId, u64)| self.is_under_replicated(*value, silent);
         Census {
             workers: self.workers.len(),
             handles: self.listed_handles + carried,
-            values,
-            under_replicated,
-            lost,
+            values: self.described_values(silent).count(),
+            under_replicated: self.described_values(silent).filter(is_short).count(),
             copies: complete.clone().count(),
             copy_bytes: complete.map(|copy| copy.handle.size).sum(),
             entries: self.entries(),
         }
     }
 
-    /// The values that this node lists as their owner, in no order.
-    pub fn owned_values(&self) -> impl Iterator<Item = ValueId> {
-        self.owned_records().map(|(value, _)| *value)
+    /// The values that this node describes, with their sizes, in no order.
+    pub fn described_values(&self, silent: &[NodeId]) -> impl Iterator<Item = (ValueId, u64)> {
+        let groups = self.view().groups.keys().filter(move |id| self.describes(**id, silent));
+        groups.flat_map(|id| self.keeper.values_in(*id))
     }
 
-    /// The largest of them that are stored, largest first.
-    pub fn largest_values(&self, limit: usize) -> Vec<ValueId> {
-        let size = |value| self.keeps(value).then(|| self.copies[&value].handle.size);
+    /// The largest of them, largest first.
+    pub fn largest_values(&self, limit: usize, silent: &[NodeId]) -> Vec<ValueId> {
         let mut sizes: Vec<_> =
-            self.owned_values().filter_map(|value| Some((Reverse(size(value)?), value))).collect();
+            self.described_values(silent).map(|(value, size)| (Reverse(size), value)).collect();
         if limit < sizes.len() {
             sizes.select_nth_unstable(limit);
             sizes.truncate(limit);
@@ -90,29 +81,41 @@ impl Node {
         sizes.into_iter().map(|(_, value)| value).collect()
     }
 
-    pub fn values_with_open_tickets(&self) -> impl Iterator<Item = ValueId> {
-        self.owned_records().filter(|(_, record)| !record.tickets.is_empty()).map(|(v, _)| *v)
+    /// Each open ticket of each value that this node describes, with its age.
+    pub fn open_tickets(
+        &self,
+        silent: &[NodeId],
+    ) -> impl Iterator<Item = (ValueId, TicketId, Duration)> {
+        let entries = self.keeper.open_tickets(self.cx.now());
+        entries.filter(move |(value, ..)| self.describes(value.group(), silent))
     }
 
-    /// The nodes that this keeper takes for a container's witnesses, whether they have heard or not.
-    pub fn witnesses_of(&self, value: ValueId) -> impl Iterator<Item = NodeId> {
-        self.record(value).into_iter().flat_map(|record| record.witnesses.keys().copied())
+    /// Absent unless this node keeps the value.
+    pub fn size_of(&self, value: ValueId) -> Option<u64> {
+        self.keeper.size_of(value)
     }
 
-    /// Absent unless this node owns the value.
-    pub fn listing(&self, value: ValueId) -> Option<Listing> {
-        let record = self.record(value).filter(|_| self.owns(value.group()))?;
-        let age = |since| self.now.saturating_sub(since);
-        let holders = (record.holders.iter())
-            .map(|((node, holder), since)| (node, holder, age(Duration::from_secs(since.into()))))
-            .collect();
+    /// Absent unless this node describes the value.
+    pub fn listing(&self, value: ValueId, silent: &[NodeId]) -> Option<Listing> {
         Some(Listing {
             value,
-            size: self.keeps(value).then(|| self.copies[&value].handle.size),
-            under_replicated: self.keeps(value) && self.lacks_backup(value, record),
-            holders,
-            open_tickets: record.tickets.iter().map(|(id, t)| (*id, age(t.since))).collect(),
+            size: self.keeper.size_of(value).filter(|_| self.describes(value.group(), silent))?,
+            under_replicated: self.is_under_replicated(value, silent),
+            holders: self.keeper.holders(&self.cx, value),
+            open_tickets: self.keeper.tickets_of(value, self.cx.now()),
         })
+    }
+
+    /// The values that are held here and that nobody describes: their groups are lost, down or silent.
+    pub fn held_out_of_reach(&self, silent: &[NodeId]) -> Vec<ValueId> {
+        let view = self.view();
+        let groups = view.groups.iter().filter(|(_, g)| self.answering(g, silent).next().is_none());
+        let groups: Vec<GroupId> = groups.map(|(id, _)| *id).collect();
+        if groups.is_empty() && view.lost.is_empty() {
+            return Vec::new();
+        }
+        let is_out = |group| groups.binary_search(&group).is_ok() || view.lost.contains(&group);
+        self.holds.keys_where(|value, hold| is_out(value.group()) && hold.entries.is_held())
     }
 
     pub fn local_holds(&self, value: ValueId) -> Vec<LocalHold> {
@@ -130,39 +133,28 @@ impl Node {
             .collect()
     }
 
-    /// The values that contain this one, of which this host has a copy or is a witness.
-    pub fn containers_of(&self, value: ValueId) -> Vec<ValueId> {
-        let has_it = |inner: &Vec<Handle>| inner.iter().any(|handle| handle.value == value);
-        let mut containers = self.copies.keys_where(|_, copy| copy.inner.iter().any(has_it));
-        containers.extend(self.witnessed.keys_where(|_, w| w.has_stepped_in && has_it(&w.inner)));
-        containers.sort_unstable();
-        containers.dedup();
-        containers
-    }
-
     /// Each addressed or reusable ticket on this node, with its worker's index, its handles and age.
     pub fn held_tickets(&self) -> impl Iterator<Item = (TicketId, u32, &[Handle], Duration)> {
         self.tickets.iter().map(|(&(worker, id), held)| {
-            (id, worker, held.handles.as_slice(), self.now.saturating_sub(held.since))
+            (id, worker, held.handles.as_slice(), self.cx.now().saturating_sub(held.since))
         })
     }
 
-    fn owned_records(&self) -> impl Iterator<Item = (&ValueId, &Record)> {
-        let owned = self.ledgers.iter().filter(|(group, _)| self.owns(**group));
-        owned.flat_map(|(_, ledger)| ledger.records.iter())
+    fn describes(&self, group: GroupId, silent: &[NodeId]) -> bool {
+        let group = self.view().groups.get(&group);
+        group.is_some_and(|group| self.answering(group, silent).next() == Some(self.id()))
     }
 
-    /// A group's creator loses nothing, so there a record with no copy is only a late load's.
-    fn is_lost(&self, value: ValueId) -> bool {
-        !self.keeps(value) && self.view.group_of(value).is_some_and(|g| g.creator != self.me)
+    /// The group's keepers that are members and not silent, the owner first.
+    fn answering(&self, group: &Group, silent: &[NodeId]) -> impl Iterator<Item = NodeId> {
+        let backups = group.followers().filter(|node| Some(*node) != group.newcomer);
+        let keepers = group.owner.into_iter().chain(backups);
+        keepers.filter(move |node| self.cx.is_member(*node) && !silent.contains(node))
     }
 
-    fn lacks_backup(&self, value: ValueId, record: &Record) -> bool {
-        // The first backup would take over, and its inventory would clear out a copy on the second.
-        let heir = self.view.groups[&value.group()].backups().first();
-        self.view.backups
-            && record.put.is_none()
-            && heir.is_none_or(|heir| record.unsaved_on.contains(heir))
+    fn is_under_replicated(&self, value: ValueId, silent: &[NodeId]) -> bool {
+        let (view, is_saved) = (self.view(), !self.keeper.is_saving(value));
+        is_saved && self.answering(&view.groups[&value.group()], silent).count() < view.copies
     }
 
     fn entries(&self) -> usize {
@@ -176,25 +168,20 @@ impl Node {
                 + account.covered.len()
                 + flow.congested.len()
                 + flow.throttled.len()
-                + peer.stranded.len()
         });
-        let records = self.ledgers.values().map(|l| l.records.len() + l.postponed.len());
         let tables = [
+            self.keeper.len(),
+            self.ticket_calls.len(),
             self.calls.len(),
+            self.attempts.len(),
             self.holds.len(),
             self.awaiting_listing.len(),
             self.copies.len(),
-            self.witnessed.len(),
             self.held_back.len(),
             self.tickets.len(),
-            self.stranded_tickets.iter().map(StrandedTickets::len).sum(),
-            self.asks.len(),
-            self.mirrorings.len(),
-            self.withheld.len(),
-            self.probations.len(),
             self.timers.len(),
         ];
-        for_peers.chain(records).chain(tables).sum()
+        for_peers.chain(tables).sum()
     }
 }
 

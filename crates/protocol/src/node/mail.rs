@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use super::{Call, CallKey, Event, Misuse, Node, Outcome, Reason};
+use super::{Call, CallKey, Node};
 use crate::{
-    Body, CallId, Content, Flaw, Handle, Handles, Holder, Message, NodeId, Parcel, WorkerId,
-    holds::Grip,
+    Body, CallId, Content, Event, Flaw, Handle, Handles, Holder, Message, Misuse, NodeId, Outcome,
+    Parcel, Reason, WorkerId, holds::Grip,
 };
 
 /// A receiver with this many parcels held back is congested.
@@ -65,7 +65,7 @@ impl Node {
                 if flow.blocks(receiver.index)
                     && flow.throttled.insert((sender.index, receiver.index))
                 {
-                    self.events.push_back(Event::Throttle { sender, receiver });
+                    self.cx.emit(Event::Throttle { sender, receiver });
                 }
                 self.post(sender.index, receiver, handles, Content::Body(body));
             }
@@ -132,7 +132,7 @@ impl Node {
             return self.return_parcel(from, &parcel);
         };
         if mailbox.is_congested() && mailbox.warned.insert(from) {
-            self.tell(from, Message::Congested { receiver, congested: true });
+            self.cx.tell(from, Message::Congested { receiver, congested: true });
         }
         self.take_handoffs(from, &parcel.handles, Some(holder_of(&parcel)));
         if self.has_carried_bytes(&parcel) && !self.held_back.contains_key(&(receiver, sender)) {
@@ -171,7 +171,7 @@ impl Node {
 
     pub(super) fn on_bounced(&mut self, sender: u32, receiver: WorkerId) {
         if self.workers.contains_key(&sender) {
-            self.events.push_back(Event::Bounced { sender: self.worker_id(sender), receiver });
+            self.cx.emit(Event::Bounced { sender: self.cx.worker(sender), receiver });
         }
     }
 
@@ -186,7 +186,7 @@ impl Node {
 
     pub(super) fn on_gone(&mut self, worker: WorkerId) {
         self.on_congested(worker, false);
-        self.events.push_back(Event::Gone(worker));
+        self.cx.emit(Event::Gone(worker));
     }
 
     /// The caller releases the worker's handles.
@@ -197,7 +197,7 @@ impl Node {
         self.workers.remove(&worker);
         for node in self.peers.keys().copied().collect::<Vec<_>>() {
             self.update_flow(node, |flow| flow.throttled.retain(|(sender, _)| *sender != worker));
-            self.tell(node, Message::Gone { worker });
+            self.cx.tell(node, Message::Gone { worker });
         }
     }
 
@@ -227,7 +227,7 @@ impl Node {
 
     fn post(&mut self, sender: u32, to: WorkerId, handles: Handles, content: Content) {
         self.hand_off(to.node, &handles, Holder::Worker(sender));
-        self.tell(
+        self.cx.tell(
             to.node,
             Message::Parcel(Parcel { sender, receiver: to.index, handles, content }),
         );
@@ -235,15 +235,15 @@ impl Node {
 
     fn has_carried_bytes(&self, parcel: &Parcel) -> bool {
         parcel.handles.iter().all(|handle| !handle.carried || self.has_copy(handle.value))
-            || self.settings.has(Flaw::CarriedWithoutBytes)
+            || self.cx.has(Flaw::CarriedWithoutBytes)
     }
 
     fn open_parcel(&mut self, sender: WorkerId, parcel: Parcel) {
         let Parcel { receiver, handles, content, .. } = parcel;
         let call = match content {
             Content::Body(body) => {
-                let receiver = self.worker_id(receiver);
-                return self.events.push_back(Event::Deliver { receiver, sender, handles, body });
+                let receiver = self.cx.worker(receiver);
+                return self.cx.emit(Event::Deliver { receiver, sender, handles, body });
             }
             Content::Probe(call) => call,
             Content::Ticket { call, ticket, ttl } => {
@@ -255,7 +255,7 @@ impl Node {
                 call
             }
         };
-        self.tell(sender.node, Message::Receipt { sender: sender.index, call });
+        self.cx.tell(sender.node, Message::Receipt { sender: sender.index, call });
     }
 
     /// Answers a parcel whose receiver has gone.
@@ -267,7 +267,7 @@ impl Node {
                 Message::Receipt { sender, call }
             }
         };
-        self.tell(from, answer);
+        self.cx.tell(from, answer);
     }
 
     /// Removes the parcels that are held back for some pairs of workers, and lets go of their handles.
@@ -290,7 +290,7 @@ impl Node {
         update(mailbox);
         if !mailbox.is_congested() {
             for node in std::mem::take(&mut mailbox.warned) {
-                self.tell(node, Message::Congested { receiver, congested: false });
+                self.cx.tell(node, Message::Congested { receiver, congested: false });
             }
         }
     }
@@ -302,8 +302,8 @@ impl Node {
             flow.throttled.iter().copied().filter(|p| !flow.blocks(p.1)).collect();
         for pair @ (sender, index) in relieved {
             flow.throttled.remove(&pair);
-            let sender = WorkerId { node: self.me, index: sender };
-            self.events.push_back(Event::Resume { sender, receiver: WorkerId { node, index } });
+            let sender = WorkerId { node: self.cx.me(), index: sender };
+            self.cx.emit(Event::Resume { sender, receiver: WorkerId { node, index } });
         }
     }
 }

@@ -9,9 +9,12 @@
 
 use std::time::Duration;
 
-use super::{Call, CallKey, Event, Misuse, Node, Outcome, Purpose, Reason, Timer};
+use super::{Call, CallKey, Node, Timer};
 use crate::{
-    CallId, Flaw, GroupId, Handle, Holder, Message, NodeId, Time, ValueId, WorkerId, holds::Grip,
+    CallId, Change, Event, GroupId, Handle, Health, Holder, Message, Misuse, NodeId, Outcome,
+    Reason, Time, ValueId, WorkerId,
+    holds::Grip,
+    placement::{GROUPS_PER_NODE, MOST_GROUPS_PER_NODE, Placement},
 };
 
 /// A short put allows for a link this slow before it suspects the backup.
@@ -37,7 +40,6 @@ const AVOID_FOR: Duration = Duration::from_secs(3);
 #[derive(Clone, Debug, Hash)]
 pub(super) struct Put {
     size: u64,
-    inner: Vec<Handle>,
     attempts: Vec<ValueId>,
     hedge_at: Option<Time>,
     /// Only for a long put: when its latest attempt began.
@@ -68,37 +70,27 @@ pub(super) struct BackupRecord {
 }
 
 impl Node {
-    /// Saves bytes that the driver has, as a value that contains `inner`. Ends with a new handle.
-    pub fn put(
-        &mut self,
-        worker: WorkerId,
-        call: CallId,
-        size: u64,
-        inner: Vec<Handle>,
-    ) -> Result<(), Misuse> {
-        let key = self.check_call(worker, call, &inner)?;
-        if inner.iter().any(|handle| handle.carried) {
-            return Err(Misuse);
-        }
-        self.start_put(key, size, inner);
+    /// Saves bytes that the driver has. Ends with a new handle.
+    pub fn put(&mut self, worker: WorkerId, call: CallId, size: u64) -> Result<(), Misuse> {
+        let key = self.check_call(worker, call, &[])?;
+        self.start_put(key, size);
         Ok(())
     }
 
     /// Saves a carried value again, under a new id. Ends with a new, listed handle.
     pub fn resave(&mut self, worker: WorkerId, call: CallId, handle: Handle) -> Result<(), Misuse> {
         let key = self.check_call(worker, call, &[handle])?;
-        let copy = self.copies.get(&handle.value).filter(|copy| copy.is_complete());
-        let inner = copy.and_then(|copy| copy.inner.clone()).ok_or(Misuse)?;
-        self.start_put(key, handle.size, inner);
+        self.has_copy(handle.value).then_some(()).ok_or(Misuse)?;
+        self.start_put(key, handle.size);
         Ok(())
     }
 
     /// Makes bytes that the driver has into a value that is carried from birth, and never listed.
     pub fn wrap(&mut self, worker: WorkerId, call: CallId, size: u64) -> Result<(), Misuse> {
         let key = self.check_call(worker, call, &[])?;
-        let value = self.new_value(key, self.view.members[&self.me].unlisted_group);
-        let handle = Handle { value, size, nested: false, carried: true };
-        self.adopt_copy(handle, Vec::new());
+        let value = self.new_value(key, self.cx.view().members[&self.cx.me()].unlisted_group);
+        let handle = Handle { value, size, carried: true };
+        self.adopt_copy(handle, false);
         self.acquire(handle, Holder::Worker(worker.index), Grip::Handle);
         self.finish(key, Ok(Outcome::Handle(handle)));
         Ok(())
@@ -117,28 +109,28 @@ impl Node {
     /// `quiet_for` ago. Call it several times in each `hedge_after`.
     pub fn note_pull(&mut self, value: ValueId, quiet_for: Duration) {
         if quiet_for < LONGEST_QUIET_PULL
-            && let Some(owner) = self.view.owner_of(value)
+            && let Some(owner) = self.cx.view().owner_of(value)
             && let Some(peer) = self.peers.get_mut(&owner)
-            && peer.as_backup.next_report <= self.now
+            && peer.as_backup.next_report <= self.cx.now()
         {
-            peer.as_backup.next_report = self.now + self.settings.hedge_after;
-            self.tell(owner, Message::Pulling);
+            peer.as_backup.next_report = self.cx.now() + self.cx.settings().hedge_after;
+            self.cx.tell(owner, Message::Pulling);
             self.settle();
         }
     }
 
     /// It counts for all that the backup has been asked to keep, since the rest may be waiting their turn.
     pub(super) fn on_pulling(&mut self, backup: NodeId) {
-        self.peers.entry(backup).and_modify(|peer| peer.as_backup.last_pulling_at = self.now);
+        self.peers.entry(backup).and_modify(|peer| peer.as_backup.last_pulling_at = self.cx.now());
     }
 
     pub(super) fn note_backup_progress(&mut self, backup: NodeId) {
-        self.peers.entry(backup).and_modify(|peer| peer.as_backup.last_kept_at = self.now);
+        self.peers.entry(backup).and_modify(|peer| peer.as_backup.last_kept_at = self.cx.now());
     }
 
     pub(super) fn on_no_room(&mut self, from: NodeId, value: ValueId) {
         self.avoid(from);
-        let Some(key) = self.record(value).and_then(|record| record.put) else { return };
+        let Some(key) = self.attempts.get(&value).copied() else { return };
         if let Some(Call::Put(put)) = self.calls.get_mut(&key) {
             put.backup_was_full = true;
             if put.attempts.last() == Some(&value) {
@@ -153,7 +145,7 @@ impl Node {
             Some(since) => self.next_look_at_long_put(put, since),
             None => self.next_look_at_short_put(put),
         };
-        if next_look > self.now {
+        if next_look > self.cx.now() {
             return self.set_hedge(key, Some(next_look));
         }
         for backup in self.latest_backups(put) {
@@ -165,34 +157,37 @@ impl Node {
     /// A backup that is working through a queue is not stuck, and a hedge would add to the load.
     fn next_look_at_short_put(&self, put: &Put) -> Time {
         let patience = self.patience(put.size);
-        let quiet_since = self.now.saturating_sub(patience);
-        let is_working = |backup: &NodeId| self.peers[backup].as_backup.last_kept_at > quiet_since;
-        if self.latest_backups(put).iter().all(is_working) { self.now + patience } else { self.now }
+        let quiet_since = self.cx.now().saturating_sub(patience);
+        let is_working = |backup: &NodeId| {
+            self.peers.get(backup).is_some_and(|peer| peer.as_backup.last_kept_at > quiet_since)
+        };
+        if self.latest_backups(put).iter().all(is_working) {
+            self.cx.now() + patience
+        } else {
+            self.cx.now()
+        }
     }
 
     fn next_look_at_long_put(&self, put: &Put, since: Time) -> Time {
         let patience = self.patience(put.size);
         // This node was paused itself, so it has served nothing and read no report.
-        if put.hedge_at.is_some_and(|at| self.now > at + self.settings.hedge_after) {
-            return self.now + patience;
+        if put.hedge_at.is_some_and(|at| self.cx.now() > at + self.cx.settings().hedge_after) {
+            return self.cx.now() + patience;
         }
         let slowest = Duration::from_secs_f64(put.size as f64 / SLOWEST_PULL_BYTES_PER_S);
         let deadline = |backup: &NodeId| {
-            let record = &self.peers.get(backup)?.as_backup;
+            let Some(record) = self.peers.get(backup).map(|peer| &peer.as_backup) else {
+                return Time::ZERO;
+            };
             let kept_at = since.max(record.last_kept_at);
-            Some((kept_at.max(record.last_pulling_at) + patience).min(kept_at + slowest))
+            (kept_at.max(record.last_pulling_at) + patience).min(kept_at + slowest)
         };
-        let record = put.attempts.last().and_then(|value| self.record(*value));
-        let awaited = record.iter().flat_map(|record| &record.unsaved_on);
-        awaited.filter_map(deadline).min().unwrap_or(self.now + patience)
+        let awaited = put.attempts.last().into_iter().flat_map(|v| self.keeper.awaited_for(*v));
+        awaited.map(deadline).min().unwrap_or(self.cx.now() + patience)
     }
 
-    pub(super) fn end_put_if_saved(&mut self, value: ValueId) {
-        let Some(record) = self.record(value) else { return };
-        let saved = record.unsaved_on.is_empty() && self.can_save_in(value.group());
-        if let Some(key) = record.put
-            && (saved || self.settings.has(Flaw::SavedWithoutBackup))
-        {
+    pub(super) fn on_saved(&mut self, value: ValueId) {
+        if let Some(&key) = self.attempts.get(&value) {
             self.end_put(key, Ok(value));
         }
     }
@@ -200,46 +195,56 @@ impl Node {
     pub(super) fn end_put(&mut self, key: CallKey, saved: Result<ValueId, Reason>) {
         self.set_hedge(key, None);
         let Some(Call::Put(put)) = self.calls.remove(&key) else { return };
+        let holder = Holder::Worker(key.0);
         let result = saved.map(|value| {
-            let (handle, holder) = (self.copies[&value].handle, Holder::Worker(key.0));
+            let handle = Handle { value, size: put.size, carried: false };
             self.acquire(handle, holder, Grip::Handle);
-            // The batch that says so is still on its way round, and the value must not look unheld.
-            let (me, since) = (self.me, self.now.as_secs() as u32);
-            if let Some(record) = self.record_mut(value) {
-                record.holders.insert((me, holder), since);
-            }
             Outcome::Handle(handle)
         });
         for value in put.attempts {
-            if let Some(record) = self.record_mut(value) {
-                record.put = None;
-            }
-            self.free_if_unheld(value);
+            self.attempts.remove(&value);
+            self.keeper.end_put(&mut self.cx, value, (saved == Ok(value)).then_some(holder));
         }
         self.finish(key, result);
     }
 
-    /// Fails the puts that the new view leaves with an attempt that can't be saved, and tries any
-    /// new group for those that had tried them all.
+    /// Forgets the attempts in groups that this node has lost, and tries any new group for the puts
+    /// that need one.
     pub(super) fn review_puts(&mut self) {
-        for key in self.puts_where(|put| put.attempts.iter().any(|v| !self.can_save_in(v.group())))
-        {
-            self.end_put(key, Err(self.why_unsavable()));
-        }
-        for key in self.puts_where(Put::is_out_of_groups) {
-            self.attempt(key);
+        let view = self.cx.view().clone();
+        let is_own = |value: &ValueId| view.group_of(*value).is_some_and(|group| group.is_open);
+        self.attempts.retain(|value, _| is_own(value));
+        for key in self.puts_where(|_| true) {
+            let Some(Call::Put(put)) = self.calls.get_mut(&key) else { continue };
+            let has_lost_latest = !put.attempts.last().is_some_and(is_own);
+            put.attempts.retain(is_own);
+            if has_lost_latest
+                || put.is_out_of_groups()
+                || view.members.len() < view.copies_to_save()
+            {
+                self.attempt(key);
+            }
         }
     }
 
-    pub(super) fn needs_another_backup(&self) -> bool {
-        !self.puts_where(Put::is_out_of_groups).is_empty()
-            && self.view.untried_backup(self.me).is_some()
+    /// More groups, if this node has too few or a put has tried them all.
+    pub(super) fn wanted_groups(&self, health: &Health) -> Vec<Change> {
+        let (view, me) = (self.cx.view(), self.cx.me());
+        let open = view.open_groups_of(me).count();
+        let most = match self.puts_where(Put::is_out_of_groups).is_empty() {
+            true => GROUPS_PER_NODE,
+            false => (open + 1).clamp(GROUPS_PER_NODE, MOST_GROUPS_PER_NODE),
+        };
+        if open >= most || health.is_isolated {
+            return Vec::new();
+        }
+        let mut placement = Placement::new(view, &health.unheard);
+        std::iter::from_fn(|| placement.group(me, most).map(Change::Open)).collect()
     }
 
-    fn start_put(&mut self, key: CallKey, size: u64, inner: Vec<Handle>) {
+    fn start_put(&mut self, key: CallKey, size: u64) {
         let put = Put {
             size,
-            inner,
             attempts: Vec::new(),
             hedge_at: None,
             long_since: None,
@@ -252,20 +257,27 @@ impl Node {
 
     fn attempt(&mut self, key: CallKey) {
         let Some(Call::Put(put)) = self.calls.get(&key) else { return };
+        let view = self.cx.view();
+        let (is_alone, is_draining) =
+            (view.members.len() < view.copies_to_save(), !view.is_staying(self.cx.me()));
         let Some(group) = self.best_group(put) else {
             return match put.attempts.is_empty() {
-                true => self.end_put(key, Err(self.why_unsavable())),
-                false => self.set_hedge(key, None),
+                true if is_draining => self.end_put(key, Err(Reason::Draining)),
+                _ if is_alone => self.end_put(key, Err(Reason::NoBackup)),
+                is_first => {
+                    if is_first {
+                        self.cx.want_view();
+                    }
+                    self.set_hedge(key, None)
+                }
             };
         };
-        let (size, inner) = (put.size, put.inner.clone());
+        let size = put.size;
         let value = self.new_value(key, group);
-        let handle = Handle { value, size, nested: !inner.is_empty(), carried: false };
-        self.adopt_copy(handle, inner);
-        self.keep(handle, false, Purpose::Backup);
-        if let Some(record) = self.record_mut(value) {
-            record.put = Some(key);
-        }
+        let handle = Handle { value, size, carried: false };
+        self.adopt_copy(handle, true);
+        self.attempts.insert(value, key);
+        self.keeper.begin_put(&mut self.cx, handle);
         for backup in self.backups_of(group) {
             self.peers.entry(backup).and_modify(|peer| {
                 peer.as_backup.bytes_sent = peer.as_backup.bytes_sent.saturating_add(size.max(1));
@@ -273,41 +285,38 @@ impl Node {
         }
         if let Some(Call::Put(put)) = self.calls.get_mut(&key) {
             put.attempts.push(value);
-            put.long_since = (size >= LONG_PUT_BYTES).then_some(self.now);
+            put.long_since = (size >= LONG_PUT_BYTES).then_some(self.cx.now());
         }
-        self.set_hedge(key, Some(self.now + self.patience(size)));
+        self.set_hedge(key, Some(self.cx.now() + self.patience(size)));
     }
 
     fn best_group(&self, put: &Put) -> Option<GroupId> {
-        let untried = |id: &GroupId| put.attempts.iter().all(|value| value.group() != *id);
-        let draining = self.view.members[&self.me].draining;
-        (self.ledgers.keys().copied())
-            .filter(|id| !draining && untried(id) && self.can_save_in(*id))
-            .min_by_key(|id| {
-                let backups = self.view.groups[id].backups();
-                let records = backups.iter().map(|backup| &self.peers[backup].as_backup);
-                let avoided = backups.iter().any(|backup| self.is_avoided(*backup));
-                // A group with a second backup is being drained, and should be left to finish.
-                let bytes_sent = records.map(|record| record.bytes_sent).max();
-                (avoided, backups.len(), !self.view.spans_racks(&self.view.groups[id]), bytes_sent)
+        let (view, me) = (self.cx.view(), self.cx.me());
+        let untried = |id: &&GroupId| put.attempts.iter().all(|value| value.group() != **id);
+        (self.open_groups.iter().filter(untried).map(|id| (*id, &view.groups[id])))
+            .filter(|(_, group)| {
+                view.is_staying(me)
+                    && group.keepers.len() >= view.copies_to_save()
+                    && group.keepers.iter().all(|keeper| view.members.contains_key(keeper))
             })
+            .min_by_key(|(_, group)| {
+                let records = group.followers().map(|backup| &self.peers[&backup].as_backup);
+                let avoided = group.followers().any(|backup| self.is_avoided(backup));
+                // A group with a newcomer is being repaired, and should be left to finish.
+                let bytes_sent = records.map(|record| record.bytes_sent).max();
+                (avoided, group.newcomer.is_some(), !view.spans_racks(&group.keepers), bytes_sent)
+            })
+            .map(|(id, _)| id)
     }
 
-    fn can_save_in(&self, group: GroupId) -> bool {
-        self.view.groups.get(&group).is_some_and(|group| {
-            (group.creator, group.owner()) == (self.me, self.me)
-                && !(self.view.backups && group.backups().is_empty())
-        })
-    }
-
-    fn why_unsavable(&self) -> Reason {
-        if self.view.members[&self.me].draining { Reason::Draining } else { Reason::NoBackup }
+    fn backups_of(&self, group: GroupId) -> Vec<NodeId> {
+        self.cx.view().groups[&group].followers().collect()
     }
 
     fn new_value(&mut self, (index, call): CallKey, group: GroupId) -> ValueId {
         self.next_serial += 1;
         let value = ValueId::new(group, self.next_serial);
-        self.events.push_back(Event::Adopt { worker: self.worker_id(index), call, value });
+        self.cx.emit(Event::Adopt { worker: self.cx.worker(index), call, value });
         value
     }
 
@@ -324,18 +333,20 @@ impl Node {
     }
 
     pub(super) fn is_avoided(&self, peer: NodeId) -> bool {
-        self.peers[&peer].as_backup.avoid_until > self.now
+        self.peers[&peer].as_backup.avoid_until > self.cx.now()
     }
 
     fn avoid(&mut self, peer: NodeId) {
-        self.peers.entry(peer).and_modify(|peer| peer.as_backup.avoid_until = self.now + AVOID_FOR);
+        self.peers
+            .entry(peer)
+            .and_modify(|peer| peer.as_backup.avoid_until = self.cx.now() + AVOID_FOR);
     }
 
     fn patience(&self, size: u64) -> Duration {
         if size >= LONG_PUT_BYTES {
-            return self.settings.hedge_after * (1 + MOST_MISSED_REPORTS);
+            return self.cx.settings().hedge_after * (1 + MOST_MISSED_REPORTS);
         }
-        self.settings.hedge_after + Duration::from_secs_f64(size as f64 / SLOWEST_BYTES_PER_S)
+        self.cx.settings().hedge_after + Duration::from_secs_f64(size as f64 / SLOWEST_BYTES_PER_S)
     }
 
     fn set_hedge(&mut self, key: CallKey, at: Option<Time>) {

@@ -28,7 +28,7 @@ pub enum Event {
         call: CallId,
         value: ValueId,
     },
-    /// Get the bytes from any of the sources and call [`super::Node::pulled`]. It comes again when
+    /// Get the bytes from any of the sources and call [`crate::Node::pulled`]. It comes again when
     /// the sources or the purpose change.
     Pull {
         value: ValueId,
@@ -60,7 +60,7 @@ pub enum Event {
 pub enum Purpose {
     /// A worker is waiting for the bytes.
     Fetch,
-    /// A put is waiting for its backup.
+    /// A put is waiting for this copy.
     Backup,
     /// A saved value is short of a copy. Nobody is waiting, so the driver can pace it.
     Repair,
@@ -71,11 +71,8 @@ pub enum Outcome {
     Nothing,
     /// The worker holds this new handle.
     Handle(Handle),
-    /// The bytes are on this host, and the worker holds one of each handle inside them.
-    Fetched {
-        value: ValueId,
-        inner: Vec<Handle>,
-    },
+    /// The bytes are on this host.
+    Fetched(ValueId),
 }
 
 /// Why a call failed.
@@ -88,6 +85,9 @@ pub enum Reason {
     /// This host is being drained, so it owns nothing new.
     Draining,
     Abandoned,
+    /// Every keeper of the value has been expelled, and one may return.
+    Down,
+    /// Every keeper of the value is dead.
     ValueLost,
     Expired,
     PeerGone,

@@ -58,10 +58,6 @@ impl HolderList {
         })
     }
 
-    pub fn keys(&self) -> impl Iterator<Item = (NodeId, Holder)> {
-        self.iter().map(|(holder, _)| holder)
-    }
-
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

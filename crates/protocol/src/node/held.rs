@@ -5,15 +5,15 @@
 
 use std::time::Duration;
 
-use super::Deadline;
 use crate::{
     Handle, Holder, TicketId, Time,
+    deadline::Deadline,
     holds::Grip,
     node::{Node, Timer},
 };
 
 #[derive(Clone, Debug, Hash)]
-pub(in crate::node) struct HeldTicket {
+pub(super) struct HeldTicket {
     pub handles: Vec<Handle>,
     pub since: Time,
     deadline: Deadline,
@@ -21,7 +21,7 @@ pub(in crate::node) struct HeldTicket {
 
 impl Node {
     /// Stores a ticket whose handles have already been acquired as `Holder::Ticket(worker)`.
-    pub(in crate::node) fn hold_ticket(
+    pub(super) fn hold_ticket(
         &mut self,
         worker: u32,
         id: TicketId,
@@ -29,16 +29,16 @@ impl Node {
         ttl: Option<Duration>,
     ) {
         self.drop_ticket(worker, id);
-        let deadline = Deadline::after(ttl, self.now);
+        let deadline = Deadline::after(ttl, self.cx.now());
         self.timers.extend(deadline.time().map(|at| (at, Timer::HeldTicket(worker, id))));
-        self.tickets.insert((worker, id), HeldTicket { handles, since: self.now, deadline });
+        self.tickets.insert((worker, id), HeldTicket { handles, since: self.cx.now(), deadline });
     }
 
     pub(super) fn holds_ticket(&self, worker: u32, id: TicketId, handles: &[Handle]) -> bool {
         self.tickets.get(&(worker, id)).is_some_and(|held| held.handles == handles)
     }
 
-    pub(in crate::node) fn drop_ticket(&mut self, worker: u32, id: TicketId) {
+    pub(super) fn drop_ticket(&mut self, worker: u32, id: TicketId) {
         let Some(held) = self.tickets.remove(&(worker, id)) else { return };
         if let Some(at) = held.deadline.time() {
             self.timers.remove(&(at, Timer::HeldTicket(worker, id)));
@@ -49,10 +49,7 @@ impl Node {
     }
 
     /// Returns whether there were any.
-    pub(in crate::node) fn drop_tickets_where(
-        &mut self,
-        test: impl Fn(u32, TicketId) -> bool,
-    ) -> bool {
+    pub(super) fn drop_tickets_where(&mut self, test: impl Fn(u32, TicketId) -> bool) -> bool {
         let keys = self.tickets.keys().copied();
         let keys: Vec<_> = keys.filter(|&(worker, id)| test(worker, id)).collect();
         keys.iter().for_each(|&(worker, id)| self.drop_ticket(worker, id));

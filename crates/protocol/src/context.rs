@@ -1,0 +1,135 @@
+//! All that a part of a node can see of the rest, and its only way to affect it.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use crate::{
+    CallId, Event, Flaw, Handle, Holder, Message, NodeId, Outcome, Purpose, Reason, Settings, Time,
+    ValueId, View, WorkerId, holds::Grip,
+};
+
+/// The room that a queue keeps once a burst has passed.
+pub(crate) const QUEUE_KEPT: usize = 64;
+
+/// A worker's index on this node, and its call.
+pub(crate) type CallKey = (u32, CallId);
+
+/// What one part has for another. The node routes them in order, before its input's call returns.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Signal {
+    /// From this node to itself.
+    Message(Message),
+    /// Send this after all the changes that there are to the receiver's holder lists.
+    SendAfterBooks(NodeId, Message),
+    Acquire(Vec<Handle>, Holder, Grip),
+    Release(Vec<Handle>, Holder, Grip),
+    /// This node keeps the value, so it needs the bytes.
+    Keep(Handle, Purpose),
+    Unkeep(ValueId),
+    /// The bytes of a value that this node keeps are here.
+    Arrived(ValueId),
+    /// Every follower has the value of this put.
+    Saved(ValueId),
+}
+
+#[derive(Clone, Debug, Hash)]
+pub(crate) struct Context {
+    me: NodeId,
+    view: Arc<View>,
+    settings: Settings,
+    now: Time,
+    events: VecDeque<Event>,
+    signals: VecDeque<Signal>,
+    is_view_wanted: bool,
+}
+
+/// For the parts.
+impl Context {
+    pub fn me(&self) -> NodeId {
+        self.me
+    }
+
+    pub fn view(&self) -> &Arc<View> {
+        &self.view
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.settings
+    }
+
+    pub fn has(&self, flaw: Flaw) -> bool {
+        self.settings.has(flaw)
+    }
+
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
+    pub fn is_member(&self, node: NodeId) -> bool {
+        self.view.members.contains_key(&node)
+    }
+
+    pub fn worker(&self, index: u32) -> WorkerId {
+        WorkerId { node: self.me, index }
+    }
+
+    /// A node is its own peer, so no rule needs a second form for what is local. Nothing goes to a
+    /// node that is not a member.
+    pub fn tell(&mut self, to: NodeId, message: Message) {
+        if to == self.me {
+            self.signal(Signal::Message(message));
+        } else if self.is_member(to) {
+            self.emit(Event::Send { to, view: self.view.number, message });
+        }
+    }
+
+    pub fn finish(&mut self, (index, call): CallKey, result: Result<Outcome, Reason>) {
+        self.emit(Event::Done { worker: self.worker(index), call, result });
+    }
+
+    pub fn emit(&mut self, event: Event) {
+        self.events.push_back(event);
+    }
+
+    pub fn signal(&mut self, signal: Signal) {
+        self.signals.push_back(signal);
+    }
+
+    /// This node may have a change to propose, or be behind, so it should not wait for the next beat.
+    pub fn want_view(&mut self) {
+        self.is_view_wanted = true;
+    }
+}
+
+/// For the node.
+impl Context {
+    pub fn new(me: NodeId, view: Arc<View>, settings: Settings) -> Self {
+        let (events, signals) = Default::default();
+        Self { me, view, settings, now: Time::ZERO, events, signals, is_view_wanted: false }
+    }
+
+    pub fn set_time(&mut self, now: Time) {
+        self.now = now;
+    }
+
+    pub fn replace_view(&mut self, view: Arc<View>) -> Arc<View> {
+        assert!(view.number > self.view.number && view.members.contains_key(&self.me));
+        std::mem::replace(&mut self.view, view)
+    }
+
+    pub fn next_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    pub fn next_signal(&mut self) -> Option<Signal> {
+        self.signals.pop_front()
+    }
+
+    pub fn take_wish_for_view(&mut self) -> bool {
+        std::mem::take(&mut self.is_view_wanted)
+    }
+
+    pub fn shrink(&mut self) {
+        self.events.shrink_to(QUEUE_KEPT);
+        self.signals.shrink_to(QUEUE_KEPT);
+    }
+}

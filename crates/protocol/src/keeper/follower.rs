@@ -1,0 +1,89 @@
+//! Replication as a backup or a newcomer sees it, in one epoch: what it has yet to confirm.
+//!
+//! Invariant: it confirms only bytes that are here, and only to the owner that asked in this epoch.
+
+use std::collections::BTreeSet;
+
+use crate::{Flaw, GroupId, Message, NodeId, ValueId, context::Context};
+
+#[derive(Clone, Debug, Hash)]
+pub(super) struct Follower {
+    group: GroupId,
+    owner: NodeId,
+    progress: Progress,
+    /// The values of puts whose bytes are on their way.
+    puts: BTreeSet<ValueId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Progress {
+    AwaitingInventory,
+    /// These of the inventory's values are not here yet. Never empty.
+    Filling {
+        missing: BTreeSet<ValueId>,
+        has_said_no_room: bool,
+    },
+    Synced,
+}
+
+impl Follower {
+    pub fn new(group: GroupId, owner: NodeId) -> Self {
+        Self { group, owner, progress: Progress::AwaitingInventory, puts: BTreeSet::new() }
+    }
+
+    /// The inventory has come, and these of its saved values are not here.
+    pub fn on_inventory(&mut self, cx: &mut Context, mut missing: BTreeSet<ValueId>) {
+        if cx.has(Flaw::ConfirmWithoutBytes) {
+            missing.clear();
+        }
+        self.progress = Progress::Filling { missing, has_said_no_room: false };
+        self.confirm_if_filled(cx);
+    }
+
+    pub fn on_put(&mut self, cx: &mut Context, value: ValueId, is_here: bool) {
+        if is_here {
+            cx.tell(self.owner, Message::Kept(value));
+        } else {
+            self.puts.insert(value);
+        }
+    }
+
+    pub fn on_arrived(&mut self, cx: &mut Context, value: ValueId) {
+        if self.puts.contains(&value) {
+            cx.tell(self.owner, Message::Kept(value));
+        }
+        self.stop_awaiting(cx, value);
+    }
+
+    /// The value has arrived, or has been freed.
+    pub fn stop_awaiting(&mut self, cx: &mut Context, value: ValueId) {
+        self.puts.remove(&value);
+        if let Progress::Filling { missing, .. } = &mut self.progress {
+            missing.remove(&value);
+            self.confirm_if_filled(cx);
+        }
+    }
+
+    /// Tells the owner of each put that finds no room, and once of an inventory that does not.
+    pub fn on_no_room(&mut self, cx: &mut Context, value: ValueId) {
+        if self.puts.contains(&value) {
+            cx.tell(self.owner, Message::NoRoom(value));
+        } else if let Progress::Filling { missing, has_said_no_room } = &mut self.progress
+            && missing.contains(&value)
+            && !std::mem::replace(has_said_no_room, true)
+        {
+            cx.tell(self.owner, Message::NoRoomForInventory(self.group));
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.puts.len() + usize::from(matches!(self.progress, Progress::Filling { .. }))
+    }
+
+    fn confirm_if_filled(&mut self, cx: &mut Context) {
+        if matches!(&self.progress, Progress::Filling { missing, .. } if missing.is_empty()) {
+            self.progress = Progress::Synced;
+            cx.tell(self.owner, Message::Synced(self.group));
+        }
+    }
+}

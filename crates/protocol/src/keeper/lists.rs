@@ -1,0 +1,152 @@
+//! The owner's side of listing: who holds each value of the groups that this node owns.
+//!
+//! Invariant: a value counts as unlisted only if nobody in the cluster holds it. So a batch's adds
+//! go before its deletes (listing rule 1), and until every member has reported for the latest
+//! barrier (rule 6), an expelled node's entries stay and a group that was taken over has no
+//! unlisted value.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use super::holder_list::HolderList;
+use crate::{
+    Books, Flaw, GroupId, Holder, NodeId, ValueId,
+    ahead::{read_ahead, run_at},
+    context::Context,
+    dense::DenseTable,
+};
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct Lists {
+    groups: BTreeMap<GroupId, GroupLists>,
+    barrier: u64,
+    /// The members that have yet to report for it. Sorted.
+    unreported: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, Hash)]
+struct GroupLists {
+    owner_since: u64,
+    /// This node took the group over, and some member has yet to say what it holds.
+    is_incomplete: bool,
+    /// None is empty.
+    lists: DenseTable<ValueId, HolderList>,
+}
+
+impl Lists {
+    /// Starts afresh for each group that has come to this node, and forgets those that have left.
+    pub fn install(&mut self, cx: &Context) {
+        let view = cx.view();
+        self.groups.retain(|id, own| {
+            view.groups.get(id).is_some_and(|g| g.owner_since == own.owner_since)
+        });
+        for (id, group) in view.groups.iter().filter(|(_, group)| group.owner == Some(cx.me())) {
+            self.groups.entry(*id).or_insert_with(|| GroupLists {
+                owner_since: group.owner_since,
+                is_incomplete: !group.is_open && !cx.has(Flaw::FreeWhileRebuilding),
+                lists: DenseTable::default(),
+            });
+        }
+        if self.barrier < view.barrier {
+            // A node that joins later can hold only what a member hands it, so it need not report.
+            (self.barrier, self.unreported) =
+                (view.barrier, view.members.keys().copied().collect());
+        }
+        if cx.has(Flaw::NoBarrier) {
+            self.strike_expelled(cx);
+        }
+    }
+
+    /// Applies a batch that was made in the view `view`. Returns the values whose lists it emptied.
+    pub fn apply(&mut self, cx: &Context, from: NodeId, view: u64, books: &Books) -> Vec<ValueId> {
+        let adds = books.adds.iter().map(|&(value, holder)| (value, (from, holder)));
+        let stand_ins = books.stand_ins.iter().map(|&(v, node)| (v, (node, Holder::StandIn)));
+        for (index, (value, entry)) in adds.chain(stand_ins).enumerate() {
+            self.read_ahead(run_at(&books.adds, index));
+            self.add(cx, view, value, entry);
+        }
+
+        let mut emptied = Vec::new();
+        for (index, &(value, holder)) in books.deletes.iter().enumerate() {
+            self.read_ahead(run_at(&books.deletes, index));
+            if let Some(lists) = self.lists_as_of(value, view)
+                && lists
+                    .get_mut(&value)
+                    .is_some_and(|list| list.remove((from, holder)) && list.is_empty())
+            {
+                lists.remove(&value);
+                emptied.push(value);
+            }
+        }
+        emptied
+    }
+
+    pub fn add(&mut self, cx: &Context, view: u64, value: ValueId, entry: (NodeId, Holder)) {
+        if let Some(lists) = self.lists_as_of(value, view) {
+            lists.get_or_default(value).insert(entry, cx.now().as_secs() as u32);
+        }
+    }
+
+    /// Any books that a member makes after a barrier are its report. Returns whether this was the
+    /// last, so that any value may now be unlisted.
+    pub fn note_report(&mut self, cx: &Context, from: NodeId, view: u64) -> bool {
+        let Some(index) =
+            self.unreported.binary_search(&from).ok().filter(|_| view >= self.barrier)
+        else {
+            return false;
+        };
+        self.unreported.remove(index);
+        if !self.unreported.is_empty() {
+            return false;
+        }
+        // Every member has cut off the expelled nodes and listed what it had from them, so nothing
+        // that they handed on is unaccounted for.
+        self.strike_expelled(cx);
+        self.groups.values_mut().for_each(|group| group.is_incomplete = false);
+        true
+    }
+
+    /// False for a value of a group that this node does not own.
+    pub fn is_unlisted(&self, value: ValueId) -> bool {
+        let group = self.groups.get(&value.group());
+        group.is_some_and(|group| !group.is_incomplete && group.lists.get(&value).is_none())
+    }
+
+    /// Each holder, and how long it has been listed.
+    pub fn holders(&self, cx: &Context, value: ValueId) -> Vec<(NodeId, Holder, Duration)> {
+        let age = |since: u32| cx.now().saturating_sub(Duration::from_secs(since.into()));
+        let entries = self.list(value).into_iter().flat_map(HolderList::iter);
+        entries.map(|((node, holder), since)| (node, holder, age(since))).collect()
+    }
+
+    pub fn len(&self) -> usize {
+        self.groups.values().map(|group| group.lists.len()).sum()
+    }
+
+    fn list(&self, value: ValueId) -> Option<&HolderList> {
+        self.groups.get(&value.group())?.lists.get(&value)
+    }
+
+    /// Changes from before this node took over are void: their sender lists everything afresh.
+    fn lists_as_of(
+        &mut self,
+        value: ValueId,
+        view: u64,
+    ) -> Option<&mut DenseTable<ValueId, HolderList>> {
+        let group = self.groups.get_mut(&value.group())?;
+        (group.owner_since <= view).then_some(&mut group.lists)
+    }
+
+    fn strike_expelled(&mut self, cx: &Context) {
+        for GroupLists { lists, .. } in self.groups.values_mut() {
+            lists.iter_mut().for_each(|(_, list)| list.retain_nodes(|node| cx.is_member(node)));
+            lists
+                .keys_where(|_, list| list.is_empty())
+                .iter()
+                .for_each(|value| lists.remove(value));
+        }
+    }
+
+    fn read_ahead(&self, changes: &[(ValueId, Holder)]) {
+        read_ahead(changes.iter().map(|(value, _)| self.list(*value).map(HolderList::sample)));
+    }
+}

@@ -1,0 +1,492 @@
+//! This node as a keeper: the values and open tickets of the groups that name it.
+//!
+//! | part | knows |
+//! | --- | --- |
+//! | [`lists`] | who holds each value, in the groups that this node owns |
+//! | [`open_tickets`] | which tickets hold each value |
+//! | [`owner`], [`follower`] | what has yet to be confirmed in a group's present epoch |
+//! | [`repair`] | nothing: it decides what to ask of the view |
+//!
+//! Invariants:
+//!
+//! - A keeper has every saved value that has not been freed, and every open ticket that has not ended.
+//!   It may have more, until it owns the group and frees them, or an inventory overrides them.
+//! - An owner has the bytes of every value that it knows of.
+//! - Only an owner frees, and only a value that no list, open ticket or put holds.
+
+mod follower;
+mod holder_list;
+mod lists;
+mod open_tickets;
+mod owner;
+mod repair;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use self::{
+    follower::Follower,
+    lists::Lists,
+    open_tickets::OpenTickets,
+    owner::Owner,
+    repair::{Repair, Situation},
+};
+use crate::{
+    Books, Change, Flaw, Group, GroupId, Handle, Health, Holder, Message, NodeId, Purpose, Table,
+    TicketEntry, TicketId, TicketOp, Time, ValueId,
+    context::{Context, Signal},
+};
+
+/// How long an owner remembers that a member had no room for a group.
+const FULL_FOR: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(crate) struct Keeper {
+    replicas: BTreeMap<GroupId, Replica>,
+    tickets: OpenTickets,
+    lists: Lists,
+}
+
+/// This node's copy of one group.
+#[derive(Clone, Debug, Default, Hash)]
+struct Replica {
+    epoch: u64,
+    values: Table<ValueId, Stored>,
+    role: Role,
+    /// When each member that had no room for the group may be tried again.
+    full_until: BTreeMap<NodeId, Time>,
+}
+
+#[derive(Clone, Copy, Debug, Hash)]
+struct Stored {
+    size: u64,
+    is_here: bool,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+enum Role {
+    /// Between two epochs, or two memberships.
+    #[default]
+    None,
+    Owner(Owner),
+    Follower(Follower),
+}
+
+/// What a host keeps through an expulsion. Nobody else may have it any more.
+#[derive(Clone, Debug, Default, Hash)]
+pub struct Store(Keeper);
+
+impl Store {
+    pub fn values(&self) -> impl Iterator<Item = Handle> {
+        self.0.replicas.values().flat_map(|replica| replica.handles(|_, _| true))
+    }
+}
+
+impl Replica {
+    fn handles(&self, test: impl Fn(ValueId, &Stored) -> bool) -> Vec<Handle> {
+        let handle = |value| Handle { value, size: self.values[&value].size, carried: false };
+        self.values.keys_where(test).into_iter().map(handle).collect()
+    }
+
+    fn is_saving(&self, value: ValueId) -> bool {
+        matches!(&self.role, Role::Owner(owner) if owner.is_saving(value))
+    }
+}
+
+/// Views and memberships.
+impl Keeper {
+    pub fn from_store(Store(keeper): Store) -> Self {
+        keeper
+    }
+
+    /// Even a newcomer keeps what it has, since a view that it has not seen may have promoted it.
+    pub fn into_store(mut self) -> Store {
+        for replica in self.replicas.values_mut() {
+            for value in replica.values.keys_where(|v, s| !s.is_here || replica.is_saving(v)) {
+                replica.values.remove(&value);
+                self.tickets.end_all_of(value);
+            }
+            *replica =
+                Replica { values: std::mem::take(&mut replica.values), ..Replica::default() };
+        }
+        Store(Self { lists: Lists::default(), ..self })
+    }
+
+    pub fn install(&mut self, cx: &mut Context) {
+        let (view, me) = (cx.view().clone(), cx.me());
+        self.lists.install(cx);
+        let is_named = |id: &GroupId| view.groups.get(id).is_some_and(|group| group.names(me));
+        for id in self.replicas.keys().copied().filter(|id| !is_named(id)).collect::<Vec<_>>() {
+            if !cx.has(Flaw::KeepDisowned) {
+                self.forget_where(cx, id, |_, _| true);
+            }
+            self.replicas.remove(&id);
+        }
+        for (&id, group) in view.groups.iter().filter(|(_, group)| group.names(me)) {
+            if self.replicas.entry(id).or_default().epoch != group.epoch {
+                self.begin_epoch(cx, id, group);
+            }
+        }
+        if cx.has(Flaw::NoBarrier) {
+            self.free_all_unheld(cx);
+        }
+    }
+
+    /// The steps that this node knows to be safe and useful in the present view.
+    pub fn wanted_changes(&self, cx: &Context, health: &Health) -> Vec<Change> {
+        let mut repair = Repair::new(cx, health);
+        let change = |(&id, replica): (&GroupId, &Replica)| {
+            let group = &cx.view().groups[&id];
+            let step = if let Role::Owner(owner) = &replica.role {
+                let full = replica.full_until.iter().filter(|(_, until)| cx.now() < **until);
+                let situation = Situation {
+                    is_empty: replica.values.is_empty(),
+                    is_newcomer_ready: owner.is_newcomer_ready(),
+                    has_waiting_answers: owner.has_waiting_answers(),
+                    full: full.map(|(node, _)| *node).collect(),
+                };
+                repair.step_as_owner(group, &situation)
+            } else {
+                repair.step_as_follower(group)
+            };
+            step.map(|step| Change::Step { group: id, epoch: group.epoch, step })
+        };
+        self.replicas.iter().filter_map(change).collect()
+    }
+
+    fn begin_epoch(&mut self, cx: &mut Context, id: GroupId, group: &Group) {
+        let owner = group.owner.expect("a group that names a member has an owner");
+        let role = if owner == cx.me() {
+            // What a keeper lacks was never saved, or has been freed.
+            self.forget_where(cx, id, |_, stored| !stored.is_here);
+            let replica = &self.replicas[&id];
+            let is_put = |value| group.is_open && replica.is_saving(value);
+            let (values, puts) =
+                (replica.handles(|v, _| !is_put(v)), replica.handles(|v, _| is_put(v)));
+            let tickets = self.tickets.of_group(id, cx.now());
+            Role::Owner(Owner::begin(cx, id, group, values, puts, tickets))
+        } else {
+            Role::Follower(Follower::new(id, owner))
+        };
+        let replica = self.replicas.get_mut(&id).expect("the caller has made it");
+        (replica.epoch, replica.role) = (group.epoch, role);
+        replica.full_until.retain(|node, until| cx.is_member(*node) && cx.now() < *until);
+    }
+}
+
+/// As an owner.
+impl Keeper {
+    /// Keeps a new value, whose bytes are here, until [`Self::end_put`]. Leads to [`Signal::Saved`].
+    pub fn begin_put(&mut self, cx: &mut Context, handle: Handle) {
+        let group = handle.value.group();
+        self.owner(group).expect("a put goes in a group that this node owns").save(cx, handle);
+        let stored = Stored { size: handle.size, is_here: true };
+        self.replicas
+            .entry(group)
+            .and_modify(|replica| _ = replica.values.insert(handle.value, stored));
+    }
+
+    /// The value is freed, unless it was saved and the put's worker now holds it.
+    pub fn end_put(&mut self, cx: &mut Context, value: ValueId, holder: Option<Holder>) {
+        let Some(owner) = self.owner(value.group()) else { return };
+        owner.end_put(value);
+        if let Some(holder) = holder {
+            // The batch that says so is still on its way round, and the value must not look unheld.
+            self.lists.add(cx, cx.view().number, value, (cx.me(), holder));
+        }
+        self.free_if_unheld(cx, value);
+    }
+
+    /// Who has yet to confirm this put.
+    pub fn awaited_for(&self, value: ValueId) -> &[NodeId] {
+        match self.replicas.get(&value.group()).map(|replica| &replica.role) {
+            Some(Role::Owner(owner)) => owner.awaited_for(value),
+            _ => &[],
+        }
+    }
+
+    pub fn on_books(&mut self, cx: &mut Context, from: NodeId, view: u64, books: &Books) {
+        if cx.has(Flaw::SplitBatch) {
+            let deletes = Books { deletes: books.deletes.clone(), ..Books::default() };
+            let emptied = self.lists.apply(cx, from, view, &deletes);
+            emptied.into_iter().for_each(|value| self.free_if_unheld(cx, value));
+        }
+        let emptied = self.lists.apply(cx, from, view, books);
+        emptied.into_iter().for_each(|value| self.free_if_unheld(cx, value));
+        if self.lists.note_report(cx, from, view) {
+            self.free_all_unheld(cx);
+        }
+    }
+
+    /// Ends a ticket for an operator, in the groups that this node owns. Returns whether this node
+    /// had it in any group.
+    pub fn cancel(&mut self, cx: &mut Context, ticket: TicketId) -> bool {
+        let entries = self.tickets.iter(cx.now()).filter(|entry| entry.1 == ticket);
+        let values: Vec<ValueId> = entries.map(|entry| entry.0).collect();
+        for values in values.chunk_by(|one, other| one.group() == other.group()) {
+            if let Some(owner) = self.owner(values[0].group()) {
+                owner.mirror(cx, TicketOp::End(ticket), values.to_vec());
+                self.apply(cx, TicketOp::End(ticket), values);
+            }
+        }
+        !values.is_empty()
+    }
+
+    /// Whether every keeper of this node's groups knows of every ticket that has ended here.
+    pub fn is_confirmed(&self) -> bool {
+        self.replicas
+            .values()
+            .all(|r| !matches!(&r.role, Role::Owner(owner) if !owner.is_confirmed()))
+    }
+
+    /// Ends the tickets whose time is up. A follower does so too, in case the owner is lost first.
+    pub fn advance(&mut self, cx: &mut Context) {
+        while let Some((_, value, id)) = self.tickets.next_expiry().filter(|due| due.0 <= cx.now())
+        {
+            if let Some(owner) = self.owner(value.group()) {
+                owner.mirror(cx, TicketOp::End(id), vec![value]);
+            }
+            self.apply(cx, TicketOp::End(id), &[value]);
+        }
+    }
+
+    pub fn next_timer(&self) -> Option<Time> {
+        self.tickets.next_expiry().map(|due| due.0)
+    }
+
+    fn on_ask(
+        &mut self,
+        cx: &mut Context,
+        asker: NodeId,
+        token: u64,
+        op: TicketOp,
+        handles: &[Handle],
+    ) {
+        let are_there =
+            handles.iter().all(|handle| self.size_of(handle.value) == Some(handle.size));
+        let Some(owner) = self.owner(handles[0].value.group()) else { return };
+        let answer = Message::Answer { token, are_there };
+        if op == TicketOp::Check && are_there {
+            return owner.answer_yes(cx, asker, answer);
+        }
+        // Even a plain no waits for the followers: one may have taken over, and still have the value.
+        let (op, values) = match op {
+            TicketOp::Save(..) if are_there => (op, handles.iter().map(|h| h.value).collect()),
+            TicketOp::End(_) => (op, handles.iter().map(|handle| handle.value).collect()),
+            _ => (TicketOp::Prepare, Vec::new()),
+        };
+        owner.mirror(cx, op, values.clone());
+        owner.answer(cx, asker, answer);
+        self.apply(cx, op, &values);
+    }
+
+    fn free_all_unheld(&mut self, cx: &mut Context) {
+        let is_unlisted = |value, _: &Stored| self.lists.is_unlisted(value);
+        let unlisted =
+            self.replicas.values().flat_map(|replica| replica.values.keys_where(is_unlisted));
+        for value in unlisted.collect::<Vec<_>>() {
+            self.free_if_unheld(cx, value);
+        }
+    }
+
+    fn free_if_unheld(&mut self, cx: &mut Context, value: ValueId) {
+        let is_unheld = self.lists.is_unlisted(value) && !self.tickets.holds(value);
+        if is_unheld
+            && self.size_of(value).is_some()
+            && let Some(owner) = self.owner(value.group()).filter(|owner| !owner.is_saving(value))
+        {
+            owner.free(cx, value);
+            self.forget(cx, value);
+        }
+    }
+
+    fn owner(&mut self, group: GroupId) -> Option<&mut Owner> {
+        match &mut self.replicas.get_mut(&group)?.role {
+            Role::Owner(owner) => Some(owner),
+            _ => None,
+        }
+    }
+}
+
+/// As a follower.
+impl Keeper {
+    pub fn on_arrived(&mut self, cx: &mut Context, value: ValueId) {
+        let replica = self.replicas.get_mut(&value.group());
+        if let Some(stored) = replica.and_then(|replica| replica.values.get_mut(&value)) {
+            stored.is_here = true;
+            self.follower(value.group()).into_iter().for_each(|f| f.on_arrived(cx, value));
+        }
+    }
+
+    pub fn on_no_room(&mut self, cx: &mut Context, value: ValueId) {
+        self.follower(value.group())
+            .into_iter()
+            .for_each(|follower| follower.on_no_room(cx, value));
+    }
+
+    fn on_inventory(
+        &mut self,
+        cx: &mut Context,
+        group: GroupId,
+        values: &[Handle],
+        puts: &[Handle],
+        tickets: Vec<TicketEntry>,
+    ) {
+        let named: BTreeSet<ValueId> =
+            values.iter().chain(puts).map(|handle| handle.value).collect();
+        if cx.has(Flaw::NoReconcile) {
+            tickets.into_iter().for_each(|entry| self.tickets.save(entry, cx.now()));
+        } else {
+            self.forget_where(cx, group, |value, _| !named.contains(&value));
+            self.tickets.replace_group(group, tickets, cx.now());
+        }
+        let missing = values.iter().filter(|handle| !self.keep(cx, **handle, Purpose::Repair));
+        let missing = missing.map(|handle| handle.value).collect();
+        self.follower(group).expect("only a follower gets an inventory").on_inventory(cx, missing);
+        puts.iter().for_each(|handle| self.on_keep(cx, *handle));
+    }
+
+    fn on_keep(&mut self, cx: &mut Context, handle: Handle) {
+        let is_here = self.keep(cx, handle, Purpose::Backup);
+        self.follower(handle.value.group())
+            .into_iter()
+            .for_each(|f| f.on_put(cx, handle.value, is_here));
+    }
+
+    /// Returns whether the bytes are here already.
+    fn keep(&mut self, cx: &mut Context, handle: Handle, purpose: Purpose) -> bool {
+        let replica =
+            self.replicas.get_mut(&handle.value.group()).expect("the group names this node");
+        let absent = Stored { size: handle.size, is_here: false };
+        let is_here = replica.values.entry(handle.value).or_insert(absent).is_here;
+        if !is_here {
+            cx.signal(Signal::Keep(handle, purpose));
+        }
+        is_here
+    }
+
+    fn follower(&mut self, group: GroupId) -> Option<&mut Follower> {
+        match &mut self.replicas.get_mut(&group)?.role {
+            Role::Follower(follower) => Some(follower),
+            _ => None,
+        }
+    }
+}
+
+/// As either.
+impl Keeper {
+    /// Takes a message about a group, which was made in the view `view`. One from an earlier epoch is
+    /// void: the inventory says it all again, and so does whoever was asking.
+    pub fn receive(&mut self, cx: &mut Context, from: NodeId, view: u64, message: Message) {
+        let Some(group) = message.group() else { return };
+        let Some(replica) = self.replicas.get_mut(&group) else { return };
+        if view < replica.epoch && !cx.has(Flaw::NoEpoch) {
+            return;
+        }
+        match (&mut replica.role, message) {
+            (Role::Owner(owner), Message::Kept(value)) => owner.on_kept(cx, from, value),
+            (Role::Owner(owner), Message::Synced(_)) => owner.on_synced(cx, from),
+            (Role::Owner(owner), Message::Mirrored(_)) => owner.on_mirrored(cx, from),
+            (Role::Owner(_), Message::NoRoomForInventory(_)) => {
+                replica.full_until.insert(from, cx.now() + FULL_FOR);
+                cx.want_view();
+            }
+            (Role::Owner(_), Message::Ask { token, op, handles }) => {
+                self.on_ask(cx, from, token, op, &handles);
+            }
+            (Role::Follower(_), Message::Inventory { values, puts, tickets, .. }) => {
+                self.on_inventory(cx, group, &values, &puts, tickets);
+            }
+            (Role::Follower(_), Message::Keep(handle)) => self.on_keep(cx, handle),
+            (Role::Follower(follower), Message::Free(value)) => {
+                follower.stop_awaiting(cx, value);
+                self.forget(cx, value);
+            }
+            (Role::Follower(_), Message::Mirror { op, values, .. }) => {
+                self.apply(cx, op, &values);
+                cx.tell(from, Message::Mirrored(group));
+            }
+            // Within an epoch both ends agree on their roles, so no working peer sends this.
+            _ => {}
+        }
+    }
+
+    fn apply(&mut self, cx: &mut Context, op: TicketOp, values: &[ValueId]) {
+        for &value in values {
+            match op {
+                TicketOp::Save(id, ttl) => self.tickets.save((value, id, ttl), cx.now()),
+                TicketOp::End(id) => {
+                    self.tickets.end(value, id);
+                    self.free_if_unheld(cx, value);
+                }
+                TicketOp::Check | TicketOp::Prepare => {}
+            }
+        }
+    }
+
+    fn forget_where(
+        &mut self,
+        cx: &mut Context,
+        group: GroupId,
+        test: impl Fn(ValueId, &Stored) -> bool,
+    ) {
+        for value in self.replicas[&group].values.keys_where(test) {
+            self.forget(cx, value);
+        }
+    }
+
+    fn forget(&mut self, cx: &mut Context, value: ValueId) {
+        self.tickets.end_all_of(value);
+        self.replicas.entry(value.group()).and_modify(|replica| _ = replica.values.remove(&value));
+        cx.signal(Signal::Unkeep(value));
+    }
+}
+
+/// For operators and tests.
+impl Keeper {
+    /// Absent unless this node has the value as a keeper or a newcomer.
+    pub fn size_of(&self, value: ValueId) -> Option<u64> {
+        let stored = self.replicas.get(&value.group())?.values.get(&value)?;
+        stored.is_here.then_some(stored.size)
+    }
+
+    /// The values of a group that are here, in no order.
+    pub fn values_in(&self, group: GroupId) -> impl Iterator<Item = (ValueId, u64)> {
+        let values =
+            self.replicas.get(&group).into_iter().flat_map(|replica| replica.values.iter());
+        values.filter(|(_, stored)| stored.is_here).map(|(value, stored)| (*value, stored.size))
+    }
+
+    pub fn is_saving(&self, value: ValueId) -> bool {
+        self.replicas.get(&value.group()).is_some_and(|replica| replica.is_saving(value))
+    }
+
+    pub fn holders(&self, cx: &Context, value: ValueId) -> Vec<(NodeId, Holder, Duration)> {
+        self.lists.holders(cx, value)
+    }
+
+    pub fn tickets_of(&self, value: ValueId, now: Time) -> Vec<(TicketId, Duration)> {
+        self.tickets.of(value).map(|(id, since)| (id, now.saturating_sub(since))).collect()
+    }
+
+    pub fn open_tickets(&self, now: Time) -> impl Iterator<Item = (ValueId, TicketId, Duration)> {
+        self.tickets.iter(now)
+    }
+
+    /// Entries in every table.
+    pub fn len(&self) -> usize {
+        let in_replica = |replica: &Replica| {
+            replica.values.len()
+                + match &replica.role {
+                    Role::None => 0,
+                    Role::Owner(owner) => owner.len(),
+                    Role::Follower(follower) => follower.len(),
+                }
+        };
+        self.replicas.values().map(in_replica).sum::<usize>()
+            + self.tickets.len()
+            + self.lists.len()
+    }
+}

@@ -1,0 +1,191 @@
+//! Replication as a group's owner sees it, in one epoch: what its followers have yet to confirm.
+//!
+//! Invariant: nothing is called saved, and no answer leaves, until everyone that the view names has
+//! confirmed it. That includes an absent keeper, which confirms nothing. So whichever keeper owns
+//! the group next, however late, agrees with all that was said.
+
+use std::collections::BTreeMap;
+
+use crate::{
+    Flaw, Group, GroupId, Handle, Message, NodeId, TicketEntry, TicketOp, ValueId,
+    context::{Context, Signal},
+};
+
+#[derive(Clone, Debug, Hash)]
+pub(super) struct Owner {
+    group: GroupId,
+    followers: Vec<Follower>,
+    /// The puts that are not yet saved, and who has yet to confirm each.
+    puts: BTreeMap<ValueId, Vec<NodeId>>,
+    mirrors_sent: u64,
+    answers: Vec<Answer>,
+}
+
+#[derive(Clone, Copy, Debug, Hash)]
+struct Follower {
+    node: NodeId,
+    is_keeper: bool,
+    has_inventory: bool,
+    mirrors_confirmed: u64,
+}
+
+/// An answer about a ticket, which waits for the followers.
+#[derive(Clone, Debug, Hash)]
+struct Answer {
+    asker: NodeId,
+    message: Message,
+    mirrors_needed: u64,
+}
+
+impl Owner {
+    /// Begins an epoch by telling the followers to keep exactly this. The `puts` are not yet saved.
+    pub fn begin(
+        cx: &mut Context,
+        id: GroupId,
+        group: &Group,
+        values: Vec<Handle>,
+        puts: Vec<Handle>,
+        tickets: Vec<TicketEntry>,
+    ) -> Self {
+        let is_awaited = |node: &NodeId| cx.is_member(*node) || !cx.has(Flaw::IgnoreAbsent);
+        let followers = group.followers().filter(is_awaited).map(|node| Follower {
+            node,
+            is_keeper: group.keepers.contains(&node),
+            has_inventory: false,
+            mirrors_confirmed: 0,
+        });
+        let mut owner = Self {
+            group: id,
+            followers: followers.collect(),
+            puts: BTreeMap::new(),
+            mirrors_sent: 0,
+            answers: Vec::new(),
+        };
+        owner.tell_followers(
+            cx,
+            &Message::Inventory { group: id, values, puts: puts.clone(), tickets },
+        );
+        puts.into_iter().for_each(|put| owner.await_put(cx, put.value));
+        owner
+    }
+
+    /// Leads to [`Signal::Saved`] once the followers have the value.
+    pub fn save(&mut self, cx: &mut Context, handle: Handle) {
+        self.tell_followers(cx, &Message::Keep(handle));
+        self.await_put(cx, handle.value);
+    }
+
+    pub fn end_put(&mut self, value: ValueId) {
+        self.puts.remove(&value);
+    }
+
+    /// The link keeps this behind the `Keep` or the inventory that it undoes.
+    pub fn free(&mut self, cx: &mut Context, value: ValueId) {
+        self.tell_followers(cx, &Message::Free(value));
+    }
+
+    /// Has the followers apply the op too.
+    pub fn mirror(&mut self, cx: &mut Context, op: TicketOp, values: Vec<ValueId>) {
+        self.mirrors_sent += 1;
+        self.tell_followers(cx, &Message::Mirror { group: self.group, op, values });
+    }
+
+    /// Sends an answer once the followers have confirmed all that was mirrored so far.
+    pub fn answer(&mut self, cx: &mut Context, asker: NodeId, message: Message) {
+        let mirrors_needed = if cx.has(Flaw::TicketWithoutBackup) { 0 } else { self.mirrors_sent };
+        self.answers.push(Answer { asker, message, mirrors_needed });
+        self.release_answers(cx);
+    }
+
+    /// Says that some values are here. That changes nothing, so it waits only for the inventory: a
+    /// keeper that has not had it may have obeyed an earlier owner's `Free`.
+    pub fn answer_yes(&mut self, cx: &mut Context, asker: NodeId, message: Message) {
+        self.answers.push(Answer { asker, message, mirrors_needed: 0 });
+        self.release_answers(cx);
+    }
+
+    pub fn on_kept(&mut self, cx: &mut Context, from: NodeId, value: ValueId) {
+        if let Some(awaited) = self.puts.get_mut(&value) {
+            awaited.retain(|node| *node != from);
+            self.end_put_if_saved(cx, value);
+        }
+    }
+
+    pub fn on_synced(&mut self, cx: &mut Context, from: NodeId) {
+        for follower in self.followers.iter_mut().filter(|follower| follower.node == from) {
+            follower.has_inventory = true;
+            if !follower.is_keeper {
+                cx.want_view();
+            }
+        }
+        self.release_answers(cx);
+    }
+
+    pub fn on_mirrored(&mut self, cx: &mut Context, from: NodeId) {
+        let follower = self.followers.iter_mut().filter(|follower| follower.node == from);
+        follower.for_each(|follower| follower.mirrors_confirmed += 1);
+        self.release_answers(cx);
+    }
+
+    /// Whether there is a newcomer that has everything. It has the inventory, and nothing since was
+    /// confirmed to anyone without it.
+    pub fn is_newcomer_ready(&self) -> bool {
+        self.followers.iter().any(|follower| !follower.is_keeper && follower.has_inventory)
+    }
+
+    pub fn is_saving(&self, value: ValueId) -> bool {
+        self.puts.contains_key(&value)
+    }
+
+    /// Who has yet to confirm this put.
+    pub fn awaited_for(&self, value: ValueId) -> &[NodeId] {
+        self.puts.get(&value).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn has_waiting_answers(&self) -> bool {
+        !self.answers.is_empty()
+    }
+
+    /// Whether every keeper has all that this node has mirrored.
+    pub fn is_confirmed(&self) -> bool {
+        let mut keepers = self.followers.iter().filter(|follower| follower.is_keeper);
+        keepers.all(|keeper| keeper.has_inventory && keeper.mirrors_confirmed >= self.mirrors_sent)
+    }
+
+    pub fn len(&self) -> usize {
+        self.puts.len() + self.answers.len()
+    }
+
+    fn await_put(&mut self, cx: &mut Context, value: ValueId) {
+        let is_awaited = |follower: &&Follower| follower.is_keeper || !cx.has(Flaw::IgnoreNewcomer);
+        self.puts.insert(value, self.followers.iter().filter(is_awaited).map(|f| f.node).collect());
+        self.end_put_if_saved(cx, value);
+    }
+
+    /// With too few keepers it waits for the epoch in which the newcomer is one.
+    fn end_put_if_saved(&mut self, cx: &mut Context, value: ValueId) {
+        let keepers = 1 + self.followers.iter().filter(|follower| follower.is_keeper).count();
+        let is_saved = self.puts[&value].is_empty() && keepers >= cx.view().copies_to_save();
+        if is_saved || cx.has(Flaw::SavedWithoutBackup) {
+            cx.signal(Signal::Saved(value));
+        }
+    }
+
+    fn release_answers(&mut self, cx: &mut Context) {
+        // A newcomer can't own the group until it has the inventory, so nothing waits for that.
+        let is_informed = self.followers.iter().all(|f| f.has_inventory || !f.is_keeper);
+        let awaited =
+            self.followers.iter().filter(|f| f.is_keeper || !cx.has(Flaw::IgnoreNewcomer));
+        let confirmed =
+            awaited.map(|follower| follower.mirrors_confirmed).min().unwrap_or(u64::MAX);
+        if is_informed || cx.has(Flaw::AnswerBeforeInventory) {
+            for answer in self.answers.extract_if(.., |answer| answer.mirrors_needed <= confirmed) {
+                cx.tell(answer.asker, answer.message);
+            }
+        }
+    }
+
+    fn tell_followers(&self, cx: &mut Context, message: &Message) {
+        self.followers.iter().for_each(|follower| cx.tell(follower.node, message.clone()));
+    }
+}

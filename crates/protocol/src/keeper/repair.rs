@@ -1,0 +1,116 @@
+//! What a keeper asks of the view, so that its group has enough keepers that answer.
+//!
+//! A keeper is *fit* if it is a member, is not being drained, and is heard from. A group that is
+//! short of fit keepers gets a newcomer, which replaces an unfit one once it has everything. So a
+//! false alarm costs only copying.
+//!
+//! Invariant: no step leaves a group with fewer keepers, except to drop one that has been expelled
+//! when a ticket call waits for it and no member has room to replace it.
+
+use std::collections::BTreeSet;
+
+use crate::{Flaw, Group, Health, NodeId, Step, context::Context, placement::Placement};
+
+/// What the owner knows of a group beyond the view.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Situation {
+    pub is_empty: bool,
+    pub is_newcomer_ready: bool,
+    pub has_waiting_answers: bool,
+    /// The members that lately had no room for it.
+    pub full: BTreeSet<NodeId>,
+}
+
+pub(super) struct Repair<'a> {
+    cx: &'a Context,
+    health: &'a Health,
+    /// Made when it is first needed, since that takes a look at every group.
+    placement: Option<Placement<'a>>,
+}
+
+impl<'a> Repair<'a> {
+    pub fn new(cx: &'a Context, health: &'a Health) -> Self {
+        Self { cx, health, placement: None }
+    }
+
+    /// A backup replaces a silent owner, which could not repair the group.
+    pub fn step_as_follower(&self, group: &Group) -> Option<Step> {
+        let (view, me) = (self.cx.view(), self.cx.me());
+        if !group.owner.is_some_and(|owner| self.health.silent.contains(&owner)) {
+            return None;
+        }
+        if group.newcomer == Some(me) {
+            let flawed = Step::Promote { replacing: group.owner };
+            return self.cx.has(Flaw::NewcomerOwns).then_some(flawed);
+        }
+        let can_be_replaced =
+            view.members.keys().any(|n| !group.keepers.contains(n) && self.is_fit(*n));
+        can_be_replaced.then_some(Step::TakeOver(me))
+    }
+
+    pub fn step_as_owner(&mut self, group: &Group, situation: &Situation) -> Option<Step> {
+        let (view, me) = (self.cx.view(), self.cx.me());
+        if situation.is_empty && !(group.is_open && view.is_staying(me)) {
+            return Some(Step::Retire);
+        }
+        if group.keepers.iter().filter(|keeper| self.is_fit(**keeper)).count() >= view.copies {
+            return group.newcomer.map(|_| Step::Recruit(None));
+        }
+
+        let newcomer = group.newcomer.filter(|node| self.is_fit(*node));
+        if newcomer.is_some() && (situation.is_newcomer_ready || self.cx.has(Flaw::PromoteEarly)) {
+            let replacing = self.least_fit(group).filter(|_| group.keepers.len() >= view.copies);
+            return Some(Step::Promote { replacing });
+        }
+        if self.cx.has(Flaw::DropEarly)
+            && let Some(unfit) = self.least_fit(group).filter(|k| *k != me)
+        {
+            return Some(Step::Drop(unfit));
+        }
+        if newcomer.is_some_and(|node| !situation.full.contains(&node)) {
+            return None;
+        }
+        if let Some(candidate) = self.candidate(group, &situation.full) {
+            return Some(Step::Recruit(Some(candidate)));
+        }
+        if newcomer != group.newcomer {
+            // Answers wait for a newcomer too, so one that is not heard from is worse than none.
+            return Some(Step::Recruit(None));
+        }
+        self.keeper_to_give_up(group, situation).map(Step::Drop)
+    }
+
+    fn is_fit(&self, node: NodeId) -> bool {
+        self.cx.view().is_staying(node) && !self.health.unheard.contains(&node)
+    }
+
+    /// An absent keeper goes first, then one that is unheard, then one that is being drained.
+    fn least_fit(&self, group: &Group) -> Option<NodeId> {
+        let unfit = group.keepers.iter().copied().filter(|keeper| !self.is_fit(*keeper));
+        unfit.min_by_key(|keeper| {
+            (self.cx.is_member(*keeper), !self.health.unheard.contains(keeper))
+        })
+    }
+
+    /// A node that hears few others is more likely at fault than they are, so it starts no repair.
+    fn candidate(&mut self, group: &Group, full: &BTreeSet<NodeId>) -> Option<NodeId> {
+        if self.health.is_isolated {
+            return None;
+        }
+        let fit: Vec<NodeId> = group.keepers.iter().copied().filter(|k| self.is_fit(*k)).collect();
+        let (view, unheard) = (self.cx.view(), &self.health.unheard);
+        let placement = self.placement.get_or_insert_with(|| Placement::new(view, unheard));
+        placement.newcomer(self.cx.me(), &fit, |node| !full.contains(&node))
+    }
+
+    fn keeper_to_give_up(&self, group: &Group, situation: &Situation) -> Option<NodeId> {
+        let view = self.cx.view();
+        let may_have_room = |node: &NodeId| {
+            view.is_staying(*node)
+                && !group.keepers.contains(node)
+                && !situation.full.contains(node)
+        };
+        let is_stuck = situation.has_waiting_answers && !view.members.keys().any(may_have_room);
+        group.keepers.iter().copied().find(|keeper| is_stuck && view.has_expelled(*keeper))
+    }
+}

@@ -1,0 +1,143 @@
+//! Tickets: handles that travel on the user's own channel, such as MPI or a file.
+//!
+//! Moorings can't see that channel, so no handoff protects the handles on their way. Instead the
+//! ticket itself holds them, from when it is made until it ends.
+//!
+//! | ticket | is stored by | until |
+//! | --- | --- | --- |
+//! | addressed | each addressee's node | that worker loads it or is gone |
+//! | reusable | its maker's node | the maker is gone |
+//! | open | the keepers of each of its values | the first load |
+//!
+//! Any of them also ends when it is cancelled, or when its time limit passes.
+
+use std::time::Duration;
+
+use super::Node;
+use crate::{
+    CallId, Content, Handle, Holder, Misuse, Outcome, Reason, Ticket, TicketId, TicketKind,
+    WorkerId, context::CallKey, holds::Grip, ticket_calls::Goal,
+};
+
+impl Node {
+    /// Ends once the ticket holds its handles. The worker keeps its own. An open ticket is refused if
+    /// one of its first `required` handles is of a lost value.
+    pub fn make_ticket(
+        &mut self,
+        worker: WorkerId,
+        call: CallId,
+        ticket: Ticket,
+        required: usize,
+        ttl: Option<Duration>,
+    ) -> Result<(), Misuse> {
+        let Some(key) = self.check_ticket_call(worker, call, &ticket, &ticket.handles)? else {
+            return Ok(());
+        };
+        match &ticket.kind {
+            TicketKind::Addressed(to) => {
+                let content = Content::Ticket { call, ticket: ticket.id, ttl };
+                self.post_for_receipts(key, to, &ticket.handles, content);
+            }
+            TicketKind::Reusable => {
+                let holder = Holder::Ticket(worker.index);
+                ticket
+                    .handles
+                    .iter()
+                    .for_each(|handle| self.acquire(*handle, holder, Grip::Handle));
+                self.hold_ticket(worker.index, ticket.id, ticket.handles, ttl);
+                self.cx.finish(key, Ok(Outcome::Nothing));
+            }
+            TicketKind::Open => {
+                self.ticket_calls.begin(&mut self.cx, key, Goal::MakeOpen(ttl), ticket, required);
+            }
+        }
+        self.settle();
+        Ok(())
+    }
+
+    /// Ends once the worker holds one of each of the ticket's handles. A value that is lost fails
+    /// the load only if it is among the first `required`.
+    pub fn load(
+        &mut self,
+        worker: WorkerId,
+        call: CallId,
+        ticket: Ticket,
+        required: usize,
+    ) -> Result<(), Misuse> {
+        let Some(key) = self.check_ticket_call(worker, call, &ticket, &[])? else { return Ok(()) };
+        let lacks_bytes = |handle: &Handle| handle.carried && !self.can_carry_again(*handle);
+        if self.holds_ticket(worker.index, ticket.id, &ticket.handles) {
+            let holder = Holder::Worker(worker.index);
+            ticket.handles.iter().for_each(|handle| self.acquire(*handle, holder, Grip::Handle));
+            if ticket.kind != TicketKind::Reusable {
+                self.drop_ticket(worker.index, ticket.id);
+            }
+            self.cx.finish(key, Ok(Outcome::Nothing));
+        } else if ticket.handles.iter().any(lacks_bytes) {
+            self.cx.finish(key, Err(Reason::Expired));
+        } else {
+            let goal = if ticket.kind == TicketKind::Open { Goal::Prepare } else { Goal::Check };
+            self.ticket_calls.begin(&mut self.cx, key, goal, ticket, required);
+        }
+        self.settle();
+        Ok(())
+    }
+
+    /// Ends once the ticket holds nothing.
+    pub fn cancel(&mut self, worker: WorkerId, call: CallId, ticket: Ticket) -> Result<(), Misuse> {
+        let Some(key) = self.check_ticket_call(worker, call, &ticket, &[])? else { return Ok(()) };
+        let content = Content::Cancel { call, ticket: ticket.id };
+        match &ticket.kind {
+            TicketKind::Addressed(to) => self.post_for_receipts(key, to, &[], content),
+            TicketKind::Reusable => self.post_for_receipts(key, &[ticket.id.maker], &[], content),
+            TicketKind::Open => {
+                self.ticket_calls.begin(&mut self.cx, key, Goal::CancelOpen, ticket, 0)
+            }
+        }
+        self.settle();
+        Ok(())
+    }
+
+    /// Cancels whatever this node can of a ticket, and returns whether it had any of it.
+    ///
+    /// An operator has only the id, and so asks every node, again and again until none has anything
+    /// and each [has confirmed its ends](Self::has_confirmed_ends).
+    pub fn cancel_here(&mut self, id: TicketId) -> bool {
+        let was_open = self.keeper.cancel(&mut self.cx, id);
+        let was_held = self.drop_tickets_where(|_, ticket| ticket == id);
+        self.settle();
+        was_open || was_held
+    }
+
+    /// Whether all who could own this node's groups after it know of every ticket that has ended.
+    pub fn has_confirmed_ends(&self) -> bool {
+        self.keeper.is_confirmed()
+    }
+
+    /// Checks a call about a ticket, for which the worker must hold the handles `held`.
+    ///
+    /// Gives no key if the ticket is from a view that this node has yet to see. The call has then
+    /// already failed with [`Reason::Behind`].
+    fn check_ticket_call(
+        &mut self,
+        worker: WorkerId,
+        call: CallId,
+        ticket: &Ticket,
+        held: &[Handle],
+    ) -> Result<Option<CallKey>, Misuse> {
+        let key = self.check_call(worker, call, held)?;
+        let addressees = match &ticket.kind {
+            TicketKind::Addressed(to) => to.as_slice(),
+            // Only an addressee's host can be given the bytes that a carried handle needs.
+            _ if ticket.handles.iter().any(|handle| handle.carried) => return Err(Misuse),
+            _ => &[],
+        };
+        let (view, mut workers) = (self.cx.view(), addressees.iter().chain([&ticket.id.maker]));
+        let is_known = workers.all(|worker| view.knows_node(worker.node))
+            && ticket.handles.iter().all(|handle| view.knows_group(handle.value.group()));
+        if !is_known {
+            self.cx.finish(key, Err(Reason::Behind));
+        }
+        Ok(is_known.then_some(key))
+    }
+}

@@ -1,0 +1,120 @@
+//! Which members should keep a group. Any choice is safe, and a good one spreads load and risk.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{NodeId, View};
+
+/// How many groups a node has to choose between for a put.
+pub(crate) const GROUPS_PER_NODE: usize = 3;
+
+/// A node whose backups all let it down can ask for more, up to this many.
+pub(crate) const MOST_GROUPS_PER_NODE: usize = 12;
+
+/// Makes a series of choices in one view, each of which counts as load for the next.
+pub(crate) struct Placement<'a> {
+    view: &'a View,
+    /// How many groups name each member that may be chosen.
+    load: BTreeMap<NodeId, usize>,
+    /// The keepers of each member's open groups.
+    open: BTreeMap<NodeId, Vec<Vec<NodeId>>>,
+}
+
+impl<'a> Placement<'a> {
+    pub fn new(view: &'a View, avoided: &BTreeSet<NodeId>) -> Self {
+        let members = view.members.keys().copied();
+        let eligible = members.filter(|node| view.is_staying(*node) && !avoided.contains(node));
+        let mut load: BTreeMap<NodeId, usize> = eligible.map(|node| (node, 0)).collect();
+        let mut open: BTreeMap<NodeId, Vec<Vec<NodeId>>> = BTreeMap::new();
+        for group in view.groups.values() {
+            group.named().for_each(|node| _ = load.entry(node).and_modify(|load| *load += 1));
+            if let Some(owner) = group.owner.filter(|_| group.is_open) {
+                open.entry(owner).or_default().push(group.keepers.clone());
+            }
+        }
+        Self { view, load, open }
+    }
+
+    /// Chooses a member to join these keepers of one of the owner's groups.
+    pub fn newcomer(
+        &mut self,
+        owner: NodeId,
+        keepers: &[NodeId],
+        is_allowed: impl Fn(NodeId) -> bool,
+    ) -> Option<NodeId> {
+        let chosen = (self.load.keys().copied())
+            .filter(|node| !keepers.contains(node) && is_allowed(*node))
+            .min_by_key(|&node| {
+                (self.shares_rack(node, keepers), self.uses(owner, node), self.load[&node])
+            })?;
+        self.load.entry(chosen).and_modify(|load| *load += 1);
+        Some(chosen)
+    }
+
+    /// Chooses the keepers of one more group for the owner, unless it has `most` already, or every
+    /// choice would repeat one that it has.
+    pub fn group(&mut self, owner: NodeId, most: usize) -> Option<Vec<NodeId>> {
+        let is_wanted = self.load.contains_key(&owner) && self.open_groups(owner).len() < most;
+        let keepers = is_wanted.then(|| self.fill(vec![owner]))?;
+        let repeats = |open: &Vec<NodeId>| keepers.iter().all(|keeper| open.contains(keeper));
+        let is_useful = keepers.len() >= self.view.copies_to_save()
+            && !self.open_groups(owner).iter().any(repeats);
+        is_useful.then(|| self.note_group(keepers))
+    }
+
+    /// Backups that the owner does not use yet come first, since they are what a put goes round to.
+    fn fill(&self, mut keepers: Vec<NodeId>) -> Vec<NodeId> {
+        while keepers.len() < self.view.copies
+            && let Some(next) = (self.load.keys().copied().filter(|node| !keepers.contains(node)))
+                .min_by_key(|&n| {
+                    (self.uses(keepers[0], n), self.shares_rack(n, &keepers), self.load[&n])
+                })
+        {
+            keepers.push(next);
+        }
+        keepers
+    }
+
+    fn note_group(&mut self, keepers: Vec<NodeId>) -> Vec<NodeId> {
+        keepers.iter().for_each(|node| _ = self.load.entry(*node).and_modify(|load| *load += 1));
+        self.open.entry(keepers[0]).or_default().push(keepers.clone());
+        keepers
+    }
+
+    fn open_groups(&self, owner: NodeId) -> &[Vec<NodeId>] {
+        self.open.get(&owner).map_or(&[], Vec::as_slice)
+    }
+
+    fn uses(&self, owner: NodeId, node: NodeId) -> usize {
+        self.open_groups(owner).iter().filter(|keepers| keepers.contains(&node)).count()
+    }
+
+    fn shares_rack(&self, node: NodeId, keepers: &[NodeId]) -> bool {
+        let rack = |node| self.view.members.get(node).and_then(|m| m.profile.rack.as_ref());
+        rack(&node).is_some_and(|own| keepers.iter().any(|keeper| rack(keeper) == Some(own)))
+    }
+}
+
+/// The keepers of the groups to open when a node joins, so that nobody's first put has to wait.
+pub(crate) fn groups_for_a_join(view: &View, joiner: NodeId) -> Vec<Vec<NodeId>> {
+    let mut placement = Placement::new(view, &BTreeSet::new());
+    let mut groups = Vec::new();
+    for &owner in view.members.keys() {
+        groups.extend(std::iter::from_fn(|| placement.group(owner, GROUPS_PER_NODE)));
+    }
+
+    // Nodes that joined before any other rack did have their backups in their own. The neediest of
+    // them each get one more group, with the joiner in it.
+    let spanning =
+        |owner| placement.open_groups(owner).iter().filter(|k| view.spans_racks(k)).count();
+    let mut needy: Vec<(usize, NodeId)> = (placement.load.keys())
+        .filter(|&&owner| view.racks_differ(owner, joiner) && placement.uses(owner, joiner) == 0)
+        .map(|&owner| (spanning(owner), owner))
+        .filter(|(spanning, _)| view.copies > 1 && *spanning < GROUPS_PER_NODE)
+        .collect();
+    needy.sort_unstable();
+    for (_, owner) in needy.into_iter().take(GROUPS_PER_NODE) {
+        let keepers = placement.fill(vec![owner, joiner]);
+        groups.push(placement.note_group(keepers));
+    }
+    groups
+}

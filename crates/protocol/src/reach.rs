@@ -1,0 +1,109 @@
+//! Which peers answer, so that a repair can start long before anyone is expelled.
+//!
+//! A node *doubts* a peer that has left a message unacknowledged for half of `repair_after`, and tells
+//! everyone. They then send that peer something too, so each soon has an opinion of its own.
+//!
+//! These verdicts only ever start or stop copying, so a wrong one costs time and never an answer.
+//! Invariant: two nodes that can't reach each other don't both call the other silent, since that takes
+//! the agreement of the registry or of most members.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use crate::{Flaw, NodeId, Settings, Time, View};
+
+/// How often to look, while anything waits.
+pub(crate) const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+/// The most that the time between two looks counts for, so that nobody is blamed for our own pause.
+const LONGEST_STEP: Duration = Duration::from_millis(400);
+
+/// What one node believes of the other members.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Health {
+    /// Those that don't answer this node. It replaces them as backups.
+    pub unheard: BTreeSet<NodeId>,
+    /// Those of them that others agree about. It takes over from them as owners.
+    pub silent: BTreeSet<NodeId>,
+    /// Most members don't answer this node, or say that it doesn't answer them.
+    pub is_isolated: bool,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(crate) struct Reach {
+    looked_at: Time,
+    /// For each link that awaits an acknowledgement: its last one, and how long that has stood still.
+    waits: BTreeMap<NodeId, (u64, Duration)>,
+    doubts: BTreeSet<NodeId>,
+    /// The doubts of each peer that has any.
+    peers_doubts: BTreeMap<NodeId, BTreeSet<NodeId>>,
+    health: Health,
+}
+
+impl Reach {
+    pub fn health(&self) -> &Health {
+        &self.health
+    }
+
+    pub fn doubts(&self) -> &BTreeSet<NodeId> {
+        &self.doubts
+    }
+
+    pub fn on_doubts(&mut self, from: NodeId, doubts: BTreeSet<NodeId>) {
+        self.peers_doubts.insert(from, doubts);
+        self.peers_doubts.retain(|_, doubts| !doubts.is_empty());
+    }
+
+    /// The nodes that some peer doubts, and that this node should therefore try for itself.
+    pub fn doubted_by_peers(&self) -> BTreeSet<NodeId> {
+        self.credible_doubts().flatten().copied().collect()
+    }
+
+    /// Takes each link that awaits an acknowledgement, with the number of its last, and the members
+    /// whose leases have stopped.
+    pub fn look(
+        &mut self,
+        now: Time,
+        me: NodeId,
+        view: &View,
+        settings: &Settings,
+        awaited: impl Iterator<Item = (NodeId, u64)>,
+        lapsed: &BTreeSet<NodeId>,
+    ) {
+        let step = now.saturating_sub(self.looked_at).min(LONGEST_STEP);
+        self.looked_at = now;
+        let wait = |(peer, acknowledged)| match self.waits.get(&peer) {
+            Some(&(last, waited)) if last == acknowledged => (peer, (last, waited + step)),
+            _ => (peer, (acknowledged, Duration::ZERO)),
+        };
+        self.waits =
+            awaited.filter(|(peer, _)| view.members.contains_key(peer)).map(wait).collect();
+        self.peers_doubts.retain(|peer, _| !view.has_expelled(*peer));
+
+        // An acknowledgement may wait for the window.
+        let patience = (settings.repair_after / 2).max(settings.window * 2);
+        self.doubts =
+            self.waits.keys().copied().filter(|peer| self.waits[peer].1 >= patience).collect();
+        let is_unheard =
+            |peer: &&NodeId| self.waits[peer].1 >= patience * 2 || lapsed.contains(peer);
+        let unheard: BTreeSet<NodeId> = self.doubts.iter().filter(is_unheard).copied().collect();
+
+        let is_most = |count: usize| count * 2 > view.members.len();
+        let doubters = |node: &NodeId| self.credible_doubts().filter(|d| d.contains(node)).count();
+        let is_isolated = is_most(self.doubts.len()) || is_most(doubters(&me));
+        let is_agreed = |node: &&NodeId| {
+            !is_isolated && (lapsed.contains(node) || is_most(1 + doubters(node)))
+                || settings.has(Flaw::SeizeAlone)
+        };
+        let silent = unheard.iter().filter(is_agreed).copied().collect();
+        self.health = Health { unheard, silent, is_isolated };
+    }
+
+    /// What a peer last said is out of date once it has stopped answering itself.
+    fn credible_doubts(&self) -> impl Iterator<Item = &BTreeSet<NodeId>> {
+        let credible = self.peers_doubts.iter().filter(|(peer, _)| !self.doubts.contains(peer));
+        credible.map(|(_, doubts)| doubts)
+    }
+}

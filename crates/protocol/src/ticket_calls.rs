@@ -1,0 +1,271 @@
+//! Calls about a ticket that must hear from the owners of its values.
+//!
+//! A load that is not of a ticket held for its own worker has no handoff to protect it, and the
+//! values could be freed at any moment. So the node first lists the loader, and then asks each owner,
+//! on the same link, whether the values are still there. If they are, the add was in time.
+//!
+//! An open ticket is spent only in a second round, when every owner has answered the first. So a
+//! load that meets a silent host has spent nothing, and can be tried again.
+//!
+//! Invariants: a question stays until it is answered in the epoch in which it was put, and is put
+//! again in each new one. Every [`TicketOp`] can be repeated without harm. A call's `unanswered` is
+//! the number of its questions.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use crate::{
+    Flaw, GroupId, Handle, Holder, Message, Outcome, Reason, Ticket, TicketId, TicketOp,
+    context::{CallKey, Context, Signal},
+    holds::Grip,
+};
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(crate) struct TicketCalls {
+    calls: BTreeMap<CallKey, Call>,
+    questions: BTreeMap<u64, Question>,
+    last_token: u64,
+}
+
+/// Why a call is asking.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Goal {
+    MakeOpen(Option<Duration>),
+    /// To load an addressed or reusable ticket, which the load does not end.
+    Check,
+    /// The first round of loading an open ticket, which changes nothing.
+    Prepare,
+    /// The second round. The first has decided the result, and there is no going back.
+    Spend,
+    CancelOpen,
+}
+
+#[derive(Clone, Debug, Hash)]
+struct Call {
+    goal: Goal,
+    ticket: TicketId,
+    handles: Vec<Handle>,
+    /// The call fails if one of this many handles, from the first, is of a lost value.
+    required: usize,
+    /// Once the worker has gone, nothing is held for it and nobody is told the result.
+    has_worker: bool,
+    unanswered: usize,
+    are_all_there: bool,
+}
+
+/// An unanswered question to one group's owner.
+#[derive(Clone, Debug, Hash)]
+struct Question {
+    /// The call that waits for the answer, if any does.
+    call: Option<CallKey>,
+    op: TicketOp,
+    handles: Vec<Handle>,
+    epoch: Option<u64>,
+}
+
+impl Question {
+    fn group(&self) -> GroupId {
+        self.handles[0].value.group()
+    }
+}
+
+impl Call {
+    /// What is held in the worker's name while the call lasts. This is what lists a loader.
+    fn held(&self) -> Vec<Handle> {
+        let holds = self.has_worker && self.goal != Goal::CancelOpen;
+        if holds { self.handles.clone() } else { Vec::new() }
+    }
+
+    fn op(&self) -> TicketOp {
+        match self.goal {
+            Goal::MakeOpen(ttl) => TicketOp::Save(self.ticket, ttl),
+            Goal::Check => TicketOp::Check,
+            Goal::Prepare => TicketOp::Prepare,
+            Goal::Spend | Goal::CancelOpen => TicketOp::End(self.ticket),
+        }
+    }
+}
+
+impl TicketCalls {
+    pub fn begin(
+        &mut self,
+        cx: &mut Context,
+        key: CallKey,
+        goal: Goal,
+        ticket: Ticket,
+        required: usize,
+    ) {
+        let Ticket { id, handles, .. } = ticket;
+        if handles.iter().any(|handle| !handle.carried && cx.view().is_down(handle.value.group())) {
+            cx.want_view();
+            return cx.finish(key, Err(Reason::Down));
+        }
+        let call = Call {
+            goal,
+            ticket: id,
+            handles,
+            required,
+            has_worker: true,
+            unanswered: 0,
+            are_all_there: true,
+        };
+        cx.signal(Signal::Acquire(call.held(), Holder::Worker(key.0), Grip::Transit));
+        self.begin_round(cx, key, call);
+    }
+
+    pub fn on_answer(&mut self, cx: &mut Context, token: u64, are_there: bool) {
+        let Some(key) = self.questions.remove(&token).and_then(|question| question.call) else {
+            return;
+        };
+        let call = self.calls.get_mut(&key).expect("a question outlives no call that it names");
+        call.unanswered -= 1;
+        call.are_all_there &= are_there || call.goal == Goal::Spend;
+        self.go_on_if_answered(cx, key);
+    }
+
+    /// The worker has given up on the call. One that has begun to end a ticket runs on.
+    pub fn abandon(&mut self, cx: &mut Context, key: CallKey) {
+        if self.calls.get(&key).is_some_and(|call| !matches!(call.op(), TicketOp::End(_))) {
+            self.end(cx, key, Err(Reason::Abandoned));
+        }
+    }
+
+    /// What the worker's calls held is released now, since an answer may be long in coming. A ticket
+    /// that it was making is withdrawn, and one that it was loading is still spent.
+    pub fn remove_worker(&mut self, cx: &mut Context, worker: u32) {
+        for key in self.calls.keys().copied().filter(|key| key.0 == worker).collect::<Vec<_>>() {
+            let call = self.calls.get_mut(&key).expect("it was there a moment ago");
+            cx.signal(Signal::Release(call.held(), Holder::Worker(worker), Grip::Transit));
+            call.has_worker = false;
+            if matches!(call.goal, Goal::MakeOpen(_) | Goal::Check) {
+                self.end(cx, key, Err(Reason::Abandoned));
+            }
+        }
+    }
+
+    /// Asks again, under new tokens, wherever the epoch has moved. An answer to the old question must
+    /// not end the call: the ticket could then be spent while the repeated `Save` is on its way.
+    pub fn install(&mut self, cx: &mut Context) {
+        let view = cx.view().clone();
+        let is_stranded = |question: &&Question| view.is_down(question.group());
+        let stranded =
+            self.questions.values().filter(is_stranded).filter_map(|question| question.call);
+        for key in stranded.collect::<Vec<_>>() {
+            // Part of the ticket may be spent already, so that load can't be tried again, and waits.
+            if self.calls.get(&key).is_some_and(|call| call.goal != Goal::Spend) {
+                self.end(cx, key, Err(Reason::Down));
+            }
+        }
+
+        let is_stale =
+            |q: &Question| q.epoch != view.groups.get(&q.group()).map(|group| group.epoch);
+        let stale = self.questions.iter().filter(|(_, question)| is_stale(question));
+        for token in stale.map(|(token, _)| *token).collect::<Vec<_>>() {
+            self.questions.remove(&token).into_iter().for_each(|question| self.ask(cx, question));
+        }
+    }
+
+    pub fn is_open(&self, key: CallKey) -> bool {
+        self.calls.contains_key(&key)
+    }
+
+    /// Entries in every table.
+    pub fn len(&self) -> usize {
+        self.calls.len() + self.questions.len()
+    }
+
+    fn begin_round(&mut self, cx: &mut Context, key: CallKey, mut call: Call) {
+        call.unanswered = self.ask_owners(cx, Some(key), call.op(), &call.handles);
+        self.calls.insert(key, call);
+        self.go_on_if_answered(cx, key);
+    }
+
+    /// Returns how many questions that takes. A carried handle has no owner to ask.
+    fn ask_owners(
+        &mut self,
+        cx: &mut Context,
+        call: Option<CallKey>,
+        op: TicketOp,
+        handles: &[Handle],
+    ) -> usize {
+        let mut by_group: BTreeMap<GroupId, Vec<Handle>> = BTreeMap::new();
+        for handle in handles.iter().filter(|handle| !handle.carried) {
+            by_group.entry(handle.value.group()).or_default().push(*handle);
+        }
+        let count = by_group.len();
+        for handles in by_group.into_values() {
+            self.ask(cx, Question { call, op, handles, epoch: None });
+        }
+        count
+    }
+
+    fn ask(&mut self, cx: &mut Context, question: Question) {
+        self.last_token += 1;
+        let (token, id) = (self.last_token, question.group());
+        let group = cx.view().groups.get(&id).map(|group| (group.owner, group.epoch));
+        match group {
+            // A lost value is not gone: its handles stay valid, and it is the fetch that fails.
+            None => {
+                cx.tell(cx.me(), Message::Answer { token, are_there: cx.view().lost.contains(&id) })
+            }
+            Some((None, _)) => {}
+            Some((Some(owner), _)) => {
+                let message =
+                    Message::Ask { token, op: question.op, handles: question.handles.clone() };
+                if matches!(question.op, TicketOp::Save(..)) || cx.has(Flaw::SpendBeforeListed) {
+                    cx.tell(owner, message);
+                } else {
+                    cx.signal(Signal::SendAfterBooks(owner, message));
+                }
+            }
+        }
+        self.questions.insert(token, Question { epoch: group.map(|(_, epoch)| epoch), ..question });
+    }
+
+    fn go_on_if_answered(&mut self, cx: &mut Context, key: CallKey) {
+        let call = &self.calls[&key];
+        if call.unanswered > 0 {
+            return;
+        }
+        if call.goal == Goal::Prepare {
+            // A ticket that can never be loaded is ended too, or it would hold its other values.
+            let call = self.calls.remove(&key).expect("it was there a moment ago");
+            return self.begin_round(cx, key, Call { goal: Goal::Spend, ..call });
+        }
+        let is_lost =
+            |handle: &Handle| !handle.carried && cx.view().lost.contains(&handle.value.group());
+        let result = match call.goal {
+            Goal::CancelOpen => Ok(Outcome::Nothing),
+            Goal::MakeOpen(_) if !call.are_all_there => Err(Reason::ValueLost),
+            _ if !call.are_all_there => Err(Reason::Expired),
+            _ if call.handles.iter().take(call.required).any(is_lost) => Err(Reason::ValueLost),
+            _ => Ok(Outcome::Nothing),
+        };
+        self.end(cx, key, result);
+    }
+
+    fn end(&mut self, cx: &mut Context, key: CallKey, result: Result<Outcome, Reason>) {
+        let call = self.calls.remove(&key).expect("a call ends only once");
+        if call.unanswered > 0 {
+            // An end that has begun must reach every keeper, whether or not anybody waits.
+            self.questions.retain(|_, question| {
+                let was_awaited = question.call.take_if(|call| *call == key).is_some();
+                !was_awaited || matches!(question.op, TicketOp::End(_))
+            });
+        }
+        let holder = Holder::Worker(key.0);
+        match (call.goal, &result) {
+            // Some owners may have saved the ticket, and no worker has it to cancel.
+            (Goal::MakeOpen(_), Err(_)) => {
+                self.ask_owners(cx, None, TicketOp::End(call.ticket), &call.handles);
+            }
+            (Goal::Check | Goal::Spend, Ok(_)) => {
+                cx.signal(Signal::Acquire(call.held(), holder, Grip::Handle));
+            }
+            _ => {}
+        }
+        cx.signal(Signal::Release(call.held(), holder, Grip::Transit));
+        if call.has_worker {
+            cx.finish(key, result);
+        }
+    }
+}

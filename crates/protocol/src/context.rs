@@ -1,10 +1,11 @@
 //! All that a part of a node can see of the rest, and its only way to affect it.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use crate::{
-    CallId, Event, Flaw, Handle, Holder, Message, NodeId, Outcome, Purpose, Reason, Settings, Time,
-    ValueId, View, WorkerId, holds::Grip,
+    CallId, Event, Flaw, Handle, Handles, Holder, Message, NodeId, Outcome, Purpose, Reason,
+    Settings, TicketId, Time, ValueId, View, WorkerId,
+    holder::{Grip, Handoff},
 };
 
 /// The room that a queue keeps once a burst has passed.
@@ -20,15 +21,38 @@ pub(crate) enum Signal {
     Message(Message),
     /// Send this after all the changes that there are to the receiver's holder lists.
     SendAfterBooks(NodeId, Message),
-    Acquire(Vec<Handle>, Holder, Grip),
-    Release(Vec<Handle>, Holder, Grip),
+    /// A call has ended. Its worker is told, if it is still here.
+    Done(CallKey, Result<Outcome, Reason>),
+
+    Acquire(Handles, Holder, Grip),
+    Release(Handles, Holder, Grip),
+    /// The sender of a handle of this size need hold it no longer.
+    Cover(Handoff, u64),
+
+    /// The reasons for having this value's bytes have changed.
+    Review(ValueId),
+    CarriedBytesArrived,
     /// This node keeps the value, so it needs the bytes.
     Keep(Handle, Purpose),
     Unkeep(ValueId),
     /// The bytes of a value that this node keeps are here.
     Arrived(ValueId),
+
+    /// The driver has the bytes of this new value.
+    BeginPut(Handle),
     /// Every follower has the value of this put.
     Saved(ValueId),
+    /// If the value was the one that was saved, this is who holds it now.
+    EndPut(ValueId, Option<Holder>),
+
+    /// The handles have been acquired for the ticket.
+    HoldTicket {
+        worker: u32,
+        ticket: TicketId,
+        handles: Handles,
+        ttl: Option<Duration>,
+    },
+    EndHeldTicket(u32, TicketId),
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -82,8 +106,8 @@ impl Context {
         }
     }
 
-    pub fn finish(&mut self, (index, call): CallKey, result: Result<Outcome, Reason>) {
-        self.emit(Event::Done { worker: self.worker(index), call, result });
+    pub fn finish(&mut self, key: CallKey, result: Result<Outcome, Reason>) {
+        self.signal(Signal::Done(key, result));
     }
 
     pub fn emit(&mut self, event: Event) {

@@ -5,28 +5,42 @@
 //! - A [`Node`] is one membership. It takes its workers' calls, its peers' [`Message`]s and new
 //!   [`View`]s, and returns its effects as [`Event`]s. The model checks drive this layer.
 //! - A [`Host`] wraps it with what time and an unreliable network make necessary: links that
-//!   resume, the batching window, and membership through the registry. The daemon and the simulator
-//!   drive this layer.
+//!   resume, the batching window, membership through the registry, and noticing who is silent. The
+//!   daemon and the simulator drive this layer.
+//!
+//! A node only routes. The rules are in its parts, each of which has its own state, states its
+//! invariants at the top of its file, and sees the rest only through a `Context`:
+//!
+//! | part | decides |
+//! | --- | --- |
+//! | `holder` | what to tell owners about who holds what here, and when a handoff is covered |
+//! | `keeper` | as an owner, when a value is saved or freed; as any keeper, what to store and repair |
+//! | `puts` | which group a value goes in, and when to try another |
+//! | `copies` | which values' bytes this host has, and where it gets them |
+//! | `mail` | when a parcel is delivered, and when its sender must wait |
+//! | `held_tickets`, `ticket_calls` | when a ticket ends, and how a call about one does |
 //!
 //! The bytes of values never pass through here. The protocol says when to pull or discard them.
 
 #![forbid(unsafe_code)]
 
 mod ahead;
-mod changed;
 mod context;
+mod copies;
 mod deadline;
 mod dense;
 mod event;
-mod holds;
+mod held_tickets;
+mod holder;
 mod host;
 mod keeper;
 mod link;
+mod mail;
 mod membership;
 mod message;
 mod node;
-mod numbered;
 mod placement;
+mod puts;
 mod reach;
 mod settings;
 mod silence;
@@ -36,14 +50,15 @@ pub mod wire;
 
 pub use ahead::RUN;
 pub use event::{Event, Misuse, Outcome, Purpose, Reason};
-pub use holds::Holder;
+pub use holder::{Holder, LocalHold};
 pub use host::{Host, HostEvent, Traffic};
 pub use keeper::Store;
 pub use link::LinkError;
 pub use membership::{Lease, Mismatch, RegistryReply, RegistryRequest, Seen, Stall};
 pub use message::{Books, Content, Message, Parcel, TicketEntry, TicketOp};
 pub use moorings_types::*;
-pub use node::{Census, LONG_PUT_BYTES, Listing, LocalHold, Node};
+pub use node::{Census, Listing, Node};
+pub use puts::LONG_PUT_BYTES;
 pub use reach::Health;
 pub use settings::{Flaw, Settings};
 pub use silence::Silence;

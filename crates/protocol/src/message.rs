@@ -108,6 +108,16 @@ pub struct Parcel {
     pub content: Content,
 }
 
+impl Parcel {
+    /// Who holds its handles on the receiver's node.
+    pub(crate) fn holder(&self) -> Holder {
+        match self.content {
+            Content::Ticket { .. } => Holder::Ticket(self.receiver),
+            _ => Holder::Worker(self.receiver),
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Content {
     Body(Body),

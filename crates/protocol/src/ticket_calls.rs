@@ -14,9 +14,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use crate::{
-    Flaw, GroupId, Handle, Holder, Message, Outcome, Reason, Ticket, TicketId, TicketOp,
+    Flaw, GroupId, Handle, Handles, Holder, Message, Outcome, Reason, Ticket, TicketId, TicketOp,
     context::{CallKey, Context, Signal},
-    holds::Grip,
+    holder::Grip,
 };
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -46,7 +46,7 @@ struct Call {
     handles: Vec<Handle>,
     /// The call fails if one of this many handles, from the first, is of a lost value.
     required: usize,
-    /// Once the worker has gone, nothing is held for it and nobody is told the result.
+    /// Once the worker has gone, nothing is held for it.
     has_worker: bool,
     unanswered: usize,
     are_all_there: bool,
@@ -70,9 +70,9 @@ impl Question {
 
 impl Call {
     /// What is held in the worker's name while the call lasts. This is what lists a loader.
-    fn held(&self) -> Vec<Handle> {
+    fn held(&self) -> Handles {
         let holds = self.has_worker && self.goal != Goal::CancelOpen;
-        if holds { self.handles.clone() } else { Vec::new() }
+        if holds { self.handles.as_slice().into() } else { Handles::new() }
     }
 
     fn op(&self) -> TicketOp {
@@ -264,8 +264,6 @@ impl TicketCalls {
             _ => {}
         }
         cx.signal(Signal::Release(call.held(), holder, Grip::Transit));
-        if call.has_worker {
-            cx.finish(key, result);
-        }
+        cx.finish(key, result);
     }
 }

@@ -6,7 +6,9 @@
 use std::{cmp::Reverse, time::Duration};
 
 use super::Node;
-use crate::{Group, GroupId, Handle, Holder, NodeId, TicketId, ValueId, holds::Entries};
+use crate::{
+    Group, GroupId, Handle, Holder, LocalHold, NodeId, TicketId, ValueId, copies::keepers_to_ask,
+};
 
 /// How much this node has of everything that grows with the load.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -35,30 +37,17 @@ pub struct Listing {
     pub open_tickets: Vec<(TicketId, Duration)>,
 }
 
-/// One holder of a value, as its own node knows it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct LocalHold {
-    pub holder: Holder,
-    pub handles: u32,
-    pub in_transit: u32,
-    pub carried: bool,
-}
-
 impl Node {
     /// Takes time in proportion to the values that are kept here, but not to those that are held.
     pub fn census(&self, silent: &[NodeId]) -> Census {
-        let holds = self.holds.values().map(|hold| &hold.entries);
-        debug_assert_eq!(self.listed_handles, handles_of_workers(holds));
-        let carried = handles_of_workers(self.copies.values().map(|copy| &copy.carriers));
-        let complete = self.copies.values().filter(|copy| copy.is_complete());
         let is_short = |(value, _): &(ValueId, u64)| self.is_under_replicated(*value, silent);
         Census {
-            workers: self.workers.len(),
-            handles: self.listed_handles + carried,
+            workers: self.mail.worker_count(),
+            handles: self.holdings.handles_of_workers() + self.copies.handles_of_workers(),
             values: self.described_values(silent).count(),
             under_replicated: self.described_values(silent).filter(is_short).count(),
-            copies: complete.clone().count(),
-            copy_bytes: complete.map(|copy| copy.handle.size).sum(),
+            copies: self.copies.sizes().count(),
+            copy_bytes: self.copies.sizes().sum(),
             entries: self.entries(),
         }
     }
@@ -115,29 +104,30 @@ impl Node {
             return Vec::new();
         }
         let is_out = |group| groups.binary_search(&group).is_ok() || view.lost.contains(&group);
-        self.holds.keys_where(|value, hold| is_out(value.group()) && hold.entries.is_held())
+        self.holdings.held_where(|value| is_out(value.group()))
     }
 
     pub fn local_holds(&self, value: ValueId) -> Vec<LocalHold> {
-        let listed = self.holds.get(&value).map(|hold| (&hold.entries, false));
-        let carried = self.copies.get(&value).map(|copy| (&copy.carriers, true));
-        (listed.into_iter().chain(carried))
-            .flat_map(|(entries, carried)| {
-                entries.iter().filter(|entry| entry.is_held()).map(move |entry| LocalHold {
-                    holder: entry.holder(),
-                    handles: entry.handles,
-                    in_transit: entry.in_transit(),
-                    carried,
-                })
-            })
-            .collect()
+        self.holdings.holders_of(value).chain(self.copies.carriers_of(value)).collect()
+    }
+
+    pub fn has_copy(&self, value: ValueId) -> bool {
+        self.copies.has(value)
+    }
+
+    /// Copies that are here only to make the next fetch quick.
+    pub fn spares(&self) -> Vec<ValueId> {
+        self.copies.spares()
+    }
+
+    /// The nodes to ask for a listed value that is not on this host.
+    pub fn hosts_to_ask(&self, value: ValueId) -> Vec<NodeId> {
+        keepers_to_ask(&self.cx, value)
     }
 
     /// Each addressed or reusable ticket on this node, with its worker's index, its handles and age.
     pub fn held_tickets(&self) -> impl Iterator<Item = (TicketId, u32, &[Handle], Duration)> {
-        self.tickets.iter().map(|(&(worker, id), held)| {
-            (id, worker, held.handles.as_slice(), self.cx.now().saturating_sub(held.since))
-        })
+        self.held_tickets.iter(self.cx.now())
     }
 
     fn describes(&self, group: GroupId, silent: &[NodeId]) -> bool {
@@ -158,34 +148,12 @@ impl Node {
     }
 
     fn entries(&self) -> usize {
-        let for_peers = self.peers.values().map(|peer| {
-            let (account, flow) = (&peer.account, &peer.flow);
-            account.changed.len()
-                + account.stand_ins.len()
-                + account.in_flight.len()
-                + account.batches_owed as usize
-                + account.uncovered.len()
-                + account.covered.len()
-                + flow.congested.len()
-                + flow.throttled.len()
-        });
-        let tables = [
-            self.keeper.len(),
-            self.ticket_calls.len(),
-            self.calls.len(),
-            self.attempts.len(),
-            self.holds.len(),
-            self.awaiting_listing.len(),
-            self.copies.len(),
-            self.held_back.len(),
-            self.tickets.len(),
-            self.timers.len(),
-        ];
-        for_peers.chain(tables).sum()
+        let tickets = self.held_tickets.len() + self.ticket_calls.len();
+        self.mail.len()
+            + self.holdings.len()
+            + self.copies.len()
+            + self.puts.len()
+            + self.keeper.len()
+            + tickets
     }
-}
-
-fn handles_of_workers<'a>(values: impl Iterator<Item = &'a Entries>) -> u64 {
-    let entries = values.flat_map(Entries::iter);
-    entries.filter(|e| matches!(e.holder(), Holder::Worker(_))).map(|e| u64::from(e.handles)).sum()
 }

@@ -1,96 +1,40 @@
-//! One membership of one host. Its state is here, and each module beside this one is one concern.
+//! One membership of one host: its parts, and the routes between them.
 //!
-//! A node is its own peer: what it says to itself takes the same path as what it says to others,
-//! only without the wait. So no rule needs a second form for values or workers that are local.
+//! A part can't reach another. It leaves [`Event`]s for the driver and [`Signal`]s for other parts in
+//! the [`Context`], and the node routes every signal before the input that caused it returns.
 
-mod books;
-mod copies;
-mod held;
+mod calls;
 mod inspect;
-mod mail;
-mod put;
 mod tickets;
-mod views;
 
-use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-pub use inspect::{Census, Listing, LocalHold};
-pub use put::LONG_PUT_BYTES;
+pub use inspect::{Census, Listing};
 
 use crate::{
-    CallId, Event, Flaw, GroupId, Handle, Holder, Message, Misuse, NodeId, Outcome, Parcel, Reason,
-    Settings, Store, Table, TicketId, Time, ValueId, View, WorkerId,
-    context::{CallKey, Context, QUEUE_KEPT, Signal},
-    dense::DenseTable,
-    holds::Grip,
+    Change, Event, Flaw, Handle, Health, Holder, Message, NodeId, Parcel, Settings, Store, Time,
+    ValueId, View, WorkerId,
+    context::{Context, Signal},
+    copies::Copies,
+    held_tickets::HeldTickets,
+    holder::{Grip, Holdings},
     keeper::Keeper,
+    mail::Mail,
+    puts::Puts,
     ticket_calls::TicketCalls,
 };
 
 #[derive(Clone, Debug, Hash)]
 pub struct Node {
     cx: Context,
+    mail: Mail,
+    holdings: Holdings,
+    copies: Copies,
+    puts: Puts,
     keeper: Keeper,
+    held_tickets: HeldTickets,
     ticket_calls: TicketCalls,
-
-    /// Every member, this node included.
-    peers: BTreeMap<NodeId, Peer>,
-    workers: BTreeMap<u32, mail::Mailbox>,
-    calls: BTreeMap<CallKey, Call>,
-    /// The put that each unsaved value belongs to.
-    attempts: BTreeMap<ValueId, CallKey>,
-    open_groups: Vec<GroupId>,
-
-    /// As a holder: the listed values that anyone on this node holds.
-    holds: DenseTable<ValueId, books::Hold>,
-    /// How many handles workers have in `holds`. Counting them would hold the node up for 1 ms.
-    listed_handles: u64,
-    /// Handoffs to this node that will be covered when it is listed for the value.
-    awaiting_listing: Table<ValueId, smallvec::SmallVec<[Handoff; 1]>>,
-    /// The values whose bytes this host has or is pulling, for whatever reason.
-    /// Boxed, since most of a table's buckets are empty.
-    copies: Table<ValueId, Box<copies::Copy>>,
-
-    /// Parcels, by receiver and sender, that wait for carried bytes or behind one that does.
-    held_back: BTreeMap<(u32, WorkerId), VecDeque<Parcel>>,
-    /// Addressed tickets by addressee, and reusable ones by maker.
-    tickets: BTreeMap<(u32, TicketId), held::HeldTicket>,
-    timers: BTreeSet<(Time, Timer)>,
-
-    next_worker: u32,
-    next_serial: u64,
-    /// Peers with bookkeeping about a large value.
-    hurried: BTreeSet<NodeId>,
-
-    // Work that `settle` finishes before any call returns.
-    copies_to_review: Vec<ValueId>,
-    peers_to_flush: BTreeSet<NodeId>,
-}
-
-#[derive(Clone, Debug, Default, Hash)]
-struct Peer {
-    account: books::Account,
-    flow: mail::Flow,
-    as_backup: put::BackupRecord,
-}
-
-/// A handoff as its receiver knows it: the sending node, and its number on that link.
-type Handoff = (NodeId, u64);
-
-#[derive(Clone, Debug, Hash)]
-enum Call {
-    Put(put::Put),
-    Fetch(Handle),
-    Receipts(mail::Receipts),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-enum Timer {
-    Hedge(CallKey),
-    HeldTicket(u32, TicketId),
+    last_worker: u32,
 }
 
 impl Node {
@@ -99,31 +43,19 @@ impl Node {
         // A registry that is restored from old data gives out node and group ids again. Counting
         // from a random start keeps an old ticket from naming a new value or worker even then.
         let random = view.members.get(&me).map_or(0, |member| member.profile.token);
-        let stored: Vec<Handle> = store.values().collect();
-        let mut node = Self {
+        let mut copies = Copies::default();
+        store.values().for_each(|handle| copies.adopt(handle));
+        Self {
             cx: Context::new(me, Arc::new(View::empty(view.cluster, &settings)), settings),
+            mail: Mail::default(),
+            holdings: Holdings::default(),
+            copies,
+            puts: Puts::new(random >> 25),
             keeper: Keeper::from_store(store),
+            held_tickets: HeldTickets::default(),
             ticket_calls: TicketCalls::default(),
-            peers: BTreeMap::new(),
-            workers: BTreeMap::new(),
-            calls: BTreeMap::new(),
-            attempts: BTreeMap::new(),
-            open_groups: Vec::new(),
-            holds: DenseTable::default(),
-            listed_handles: 0,
-            awaiting_listing: Table::default(),
-            copies: Table::default(),
-            held_back: BTreeMap::new(),
-            tickets: BTreeMap::new(),
-            timers: BTreeSet::new(),
-            next_worker: (random >> 44) as u32,
-            next_serial: random >> 25,
-            hurried: BTreeSet::new(),
-            copies_to_review: Vec::new(),
-            peers_to_flush: BTreeSet::new(),
-        };
-        stored.into_iter().for_each(|handle| node.adopt_copy(handle, true));
-        node
+            last_worker: (random >> 44) as u32,
+        }
     }
 
     /// What to take into the next membership, and the values to discard.
@@ -131,7 +63,7 @@ impl Node {
         let is_wiped = self.cx.has(Flaw::WipeWhenExpelled);
         let store = if is_wiped { Store::default() } else { self.keeper.into_store() };
         let kept: BTreeSet<ValueId> = store.values().map(|handle| handle.value).collect();
-        (store, self.copies.keys_where(|value, _| !kept.contains(&value)))
+        (store, self.copies.values().into_iter().filter(|value| !kept.contains(value)).collect())
     }
 
     pub fn id(&self) -> NodeId {
@@ -147,97 +79,109 @@ impl Node {
         self.cx.next_event()
     }
 
-    pub fn add_worker(&mut self) -> WorkerId {
-        self.next_worker += 1;
-        self.workers.insert(self.next_worker, mail::Mailbox::default());
-        self.cx.worker(self.next_worker)
+    /// Moves to a later view in which this node is still a member. Views in between can be skipped.
+    pub fn install(&mut self, view: Arc<View>) {
+        let (old, cx) = (self.cx.replace_view(view), &mut self.cx);
+        // First, so that the reports go ahead of all else that is said in this view.
+        self.holdings.install(cx, &old);
+        self.mail.install(cx);
+        self.keeper.install(cx);
+        self.puts.install(cx);
+        self.ticket_calls.install(cx);
+        self.copies.install(cx);
+        self.route_signals();
     }
 
-    pub fn has_worker(&self, worker: WorkerId) -> bool {
-        worker.node == self.cx.me() && self.workers.contains_key(&worker.index)
-    }
-
-    /// The worker has left, died or been expelled. What it had sent stays held until it is covered.
-    pub fn remove_worker(&mut self, worker: WorkerId) {
-        if !self.has_worker(worker) {
-            return;
-        }
-        let index = worker.index;
-        self.close_mailbox(index);
-        let calls = self.calls.range((index, CallId(0))..=(index, CallId(u64::MAX)));
-        for key in calls.map(|(key, _)| *key).collect::<Vec<_>>() {
-            self.stop_call(key);
-        }
-        self.ticket_calls.remove_worker(&mut self.cx, index);
-        self.drop_tickets_where(|holder, _| holder == index);
-        if !self.cx.has(Flaw::DeadWorkerHolds) {
-            self.release_all(Holder::Worker(index));
-        }
-        self.settle();
-    }
-
-    pub fn drop_handle(&mut self, worker: WorkerId, handle: Handle) -> Result<(), Misuse> {
-        let holder = self.check_holds(worker, &[handle])?;
-        self.release(handle, holder, Grip::Handle);
-        self.settle();
-        Ok(())
-    }
-
-    pub fn duplicate(&mut self, worker: WorkerId, handle: Handle) -> Result<(), Misuse> {
-        let holder = self.check_holds(worker, &[handle])?;
-        self.acquire(handle, holder, Grip::Handle);
-        Ok(())
-    }
-
-    /// Ends a put, a fetch, a flush or the making of an open ticket now, and a load that has spent
-    /// nothing. Others run to their end.
-    pub fn abandon(&mut self, worker: WorkerId, call: CallId) {
-        if self.has_worker(worker) {
-            self.stop_call((worker.index, call));
-            self.ticket_calls.abandon(&mut self.cx, (worker.index, call));
-            self.settle();
-        }
+    /// The changes to the present view that this node knows to be safe, and believes to be useful.
+    pub fn wanted_changes(&self, health: &Health) -> Vec<Change> {
+        [self.keeper.wanted_changes(&self.cx, health), self.puts.wanted_changes(&self.cx, health)]
+            .concat()
     }
 
     /// Handles a message that was made in the view `view`, or gives it back if this node must first
-    /// have a later view than its own.
+    /// have a later view than its own. Nothing is accepted from an expelled node (listing rule 4).
     pub fn receive(&mut self, from: NodeId, view: u64, message: Message) -> Result<(), Message> {
-        let is_member = self.peers.contains_key(&from);
-        let skips_catch_up = is_member && self.cx.has(Flaw::NoCatchUp);
-        if view > self.cx.view().number && !skips_catch_up {
+        let is_member = self.cx.is_member(from);
+        if view > self.view().number && !(is_member && self.cx.has(Flaw::NoCatchUp)) {
             return Err(message);
         }
-        // Rule 4: nothing is accepted from an expelled node.
-        let skips_cut_off = matches!(message, Message::Parcel(_)) && self.cx.has(Flaw::NoCutOff);
-        if is_member || skips_cut_off {
-            self.handle(from, view, message);
-            self.settle();
+        if is_member || (matches!(message, Message::Parcel(_)) && self.cx.has(Flaw::NoCutOff)) {
+            self.route_message(from, view, message);
+            self.route_signals();
         }
         Ok(())
+    }
+
+    /// Sends this peer whatever bookkeeping there is for it. Call it for each peer once a window.
+    pub fn flush(&mut self, to: NodeId) {
+        self.holdings.flush(&mut self.cx, to);
+        self.route_signals();
+    }
+
+    /// A peer that is worth flushing before its window ends.
+    pub fn next_hurried_peer(&mut self) -> Option<NodeId> {
+        self.holdings.next_hurried_peer()
+    }
+
+    /// A hint that the next inputs concern these values. It makes a run of them quicker.
+    pub fn expect(&self, values: impl IntoIterator<Item = ValueId>) {
+        self.holdings.expect(values);
     }
 
     /// Sets the time. Returns whether any timer was due.
     pub fn advance(&mut self, now: Time) -> bool {
         self.cx.set_time(now);
-        let mut fired = self.keeper.next_timer().is_some_and(|at| at <= now);
-        if fired {
+        let is_due = self.next_timer().is_some_and(|at| at <= now);
+        if is_due {
+            self.puts.advance(&mut self.cx, |value| self.keeper.awaited_for(value));
             self.keeper.advance(&mut self.cx);
-            self.settle();
+            self.held_tickets.advance(&mut self.cx);
+            self.route_signals();
         }
-        while let Some(&(_, timer)) = self.timers.first().filter(|(at, _)| *at <= now) {
-            self.timers.pop_first();
-            match timer {
-                Timer::Hedge(key) => self.hedge_if_stuck(key),
-                Timer::HeldTicket(holder, ticket) => self.drop_ticket(holder, ticket),
-            }
-            self.settle();
-            fired = true;
-        }
-        fired
+        is_due
     }
 
     pub fn next_timer(&self) -> Option<Time> {
-        self.timers.first().map(|(at, _)| *at).into_iter().chain(self.keeper.next_timer()).min()
+        let timers =
+            [self.puts.next_timer(), self.keeper.next_timer(), self.held_tickets.next_timer()];
+        timers.into_iter().flatten().min()
+    }
+
+    /// The driver has the bytes that it was asked to pull.
+    pub fn pulled(&mut self, value: ValueId) {
+        self.copies.pulled(&mut self.cx, value);
+        self.route_signals();
+    }
+
+    /// The driver has no room yet for a value that this node is to keep.
+    pub fn no_room(&mut self, value: ValueId) {
+        self.keeper.on_no_room(&mut self.cx, value);
+        self.route_signals();
+    }
+
+    /// The driver is pulling a long put's value, and that began or last heard from the owner
+    /// `quiet_for` ago. Call it several times in each `hedge_after`.
+    pub fn note_pull(&mut self, value: ValueId, quiet_for: Duration) {
+        if let Some(owner) = self.view().owner_of(value) {
+            self.puts.report_pull(&mut self.cx, owner, quiet_for);
+            self.route_signals();
+        }
+    }
+
+    /// Discards a copy if it is a spare. Not one that a worker has pinned, since it may yet carry it.
+    pub fn evict(&mut self, value: ValueId) {
+        self.copies.evict(&mut self.cx, value);
+        self.route_signals();
+    }
+
+    /// The driver can't reach this peer, so puts should go round it without waiting.
+    pub fn suspect(&mut self, peer: NodeId) {
+        self.puts.suspect(&mut self.cx, peer);
+        self.route_signals();
+    }
+
+    pub(crate) fn set_link_full(&mut self, peer: NodeId, is_full: bool) {
+        self.mail.set_link_full(&mut self.cx, peer, is_full);
     }
 
     pub(crate) fn take_wish_for_view(&mut self) -> bool {
@@ -246,116 +190,117 @@ impl Node {
 
     pub(crate) fn shrink_queues(&mut self) {
         self.cx.shrink();
-        self.copies_to_review.shrink_to(QUEUE_KEPT);
     }
 
-    fn handle(&mut self, from: NodeId, view: u64, message: Message) {
-        let there = |index| WorkerId { node: from, index };
+    fn route_message(&mut self, from: NodeId, view: u64, message: Message) {
+        let (cx, there) = (&mut self.cx, |index| WorkerId { node: from, index });
         match message {
-            Message::Parcel(parcel) => self.on_parcel(from, parcel),
-            Message::Receipt { sender, call } => self.on_receipt((sender, call), from),
-            Message::Bounced { sender, receiver } => self.on_bounced(sender, there(receiver)),
+            Message::Parcel(parcel) => self.route_parcel(from, parcel),
+            Message::Receipt { sender, call } => self.mail.on_receipt(cx, (sender, call), from),
+            Message::Bounced { sender, receiver } => {
+                self.mail.on_bounced(cx, sender, there(receiver))
+            }
             Message::Congested { receiver, congested } => {
-                self.on_congested(there(receiver), congested);
+                self.mail.on_congested(cx, there(receiver), congested);
             }
-            Message::Gone { worker } => self.on_gone(there(worker)),
-            Message::Books(books) => self.on_books(from, view, books),
-            Message::Pulling => self.on_pulling(from),
-            Message::NoRoom(value) => self.on_no_room(from, value),
+            Message::Gone { worker } => self.mail.on_gone(cx, there(worker)),
+            Message::Books(books) => {
+                self.keeper.on_books(cx, from, view, &books);
+                self.holdings.on_books(cx, from, books);
+            }
+            Message::Kept(_) => {
+                self.puts.on_kept(cx, from);
+                self.keeper.receive(cx, from, view, message);
+            }
+            Message::Pulling => self.puts.on_pulling(cx, from),
+            Message::NoRoom(value) => self.puts.on_no_room(cx, from, value),
             Message::Answer { token, are_there } => {
-                self.ticket_calls.on_answer(&mut self.cx, token, are_there);
+                self.ticket_calls.on_answer(cx, token, are_there)
             }
-            message => {
-                if let Message::Kept(_) = message {
-                    self.note_backup_progress(from);
-                }
-                self.keeper.receive(&mut self.cx, from, view, message);
+            about_a_group => self.keeper.receive(cx, from, view, about_a_group),
+        }
+    }
+
+    fn route_parcel(&mut self, from: NodeId, parcel: Parcel) {
+        let has_receiver = self.mail.has_worker(parcel.receiver);
+        for &handle in &parcel.handles {
+            let handoff = self.holdings.receive_handoff(from);
+            if !has_receiver {
+                self.holdings.cover(&self.cx, handoff, handle.size);
+                continue;
+            }
+            self.acquire(handle, parcel.holder(), Grip::Handle);
+            match handle.carried {
+                true => self.copies.cover_once_here(&mut self.cx, handle, handoff),
+                false => self.holdings.cover_once_listed(&self.cx, handle, handoff),
+            }
+        }
+        self.mail.on_parcel(&mut self.cx, from, parcel, |value| self.copies.has(value));
+    }
+
+    /// A node's books for itself wait until nothing else is left, so that they too are net changes.
+    fn route_signals(&mut self) {
+        loop {
+            while let Some(signal) = self.cx.next_signal() {
+                self.route_signal(signal);
+            }
+            if !self.holdings.flush_own_books(&mut self.cx) {
+                return;
             }
         }
     }
 
-    fn route(&mut self, signal: Signal) {
+    fn route_signal(&mut self, signal: Signal) {
+        let cx = &mut self.cx;
         match signal {
-            Signal::Message(message) => self.handle(self.cx.me(), self.cx.view().number, message),
+            Signal::Message(message) => self.route_message(self.id(), self.view().number, message),
             Signal::SendAfterBooks(to, message) => {
-                self.send_books(to, true);
-                self.cx.tell(to, message);
+                self.holdings.flush_everything(cx, to);
+                cx.tell(to, message);
             }
+            Signal::Done((index, call), result) if self.mail.has_worker(index) => {
+                cx.emit(Event::Done { worker: cx.worker(index), call, result });
+            }
+            Signal::Done(..) => {}
             Signal::Acquire(handles, holder, grip) => {
                 handles.into_iter().for_each(|handle| self.acquire(handle, holder, grip));
             }
             Signal::Release(handles, holder, grip) => {
                 handles.into_iter().for_each(|handle| self.release(handle, holder, grip));
             }
-            Signal::Keep(handle, purpose) => {
-                let copy = self.copy_of(handle);
-                (copy.kept, copy.unconfirmed) = (true, Some(purpose));
-                self.copies_to_review.push(handle.value);
+            Signal::Cover(handoff, size) => self.holdings.cover(cx, handoff, size),
+            Signal::Review(value) => self.copies.review(cx, value, || self.holdings.is_held(value)),
+            Signal::CarriedBytesArrived => {
+                self.mail.open_held_back(cx, |value| self.copies.has(value))
             }
-            Signal::Unkeep(value) => {
-                self.copies.entry(value).and_modify(|c| (c.kept, c.unconfirmed) = (false, None));
-                self.copies_to_review.push(value);
+            Signal::Keep(handle, purpose) => self.copies.keep(cx, handle, purpose),
+            Signal::Unkeep(value) => self.copies.unkeep(cx, value),
+            Signal::Arrived(value) => self.keeper.on_arrived(cx, value),
+            Signal::BeginPut(handle) => {
+                self.copies.adopt(handle);
+                self.keeper.begin_put(cx, handle);
             }
-            Signal::Arrived(value) => self.keeper.on_arrived(&mut self.cx, value),
-            Signal::Saved(value) => self.on_saved(value),
+            Signal::Saved(value) => self.puts.on_saved(cx, value),
+            Signal::EndPut(value, holder) => self.keeper.end_put(cx, value, holder),
+            Signal::HoldTicket { worker, ticket, handles, ttl } => {
+                self.held_tickets.hold(cx, worker, ticket, handles, ttl);
+            }
+            Signal::EndHeldTicket(worker, ticket) => self.held_tickets.end(cx, worker, ticket),
         }
     }
 
-    fn settle(&mut self) {
-        loop {
-            if let Some(signal) = self.cx.next_signal() {
-                self.route(signal);
-            } else if let Some(value) = self.copies_to_review.pop() {
-                self.review_copy(value);
-            } else if let Some(peer) = self.peers_to_flush.pop_first() {
-                self.send_books(peer, false);
-            } else {
-                return;
-            }
+    /// A listed handle is a hold on the value, and a carried one on this host's copy.
+    fn acquire(&mut self, handle: Handle, holder: Holder, grip: Grip) {
+        match handle.carried {
+            true => self.copies.acquire(handle, holder, grip),
+            false => self.holdings.acquire(&self.cx, handle, holder, grip),
         }
     }
 
-    fn check_holds(&self, worker: WorkerId, handles: &[Handle]) -> Result<Holder, Misuse> {
-        let holder = Holder::Worker(worker.index);
-        let holds = |handle: &Handle| match handle.carried {
-            true => {
-                self.copies.get(&handle.value).is_some_and(|c| c.is_carried_by(holder, *handle))
-            }
-            false => self.holds.get(&handle.value).is_some_and(|h| h.is_held_by(holder, *handle)),
-        };
-        (self.has_worker(worker) && handles.iter().all(holds)).then_some(holder).ok_or(Misuse)
-    }
-
-    fn check_call(
-        &self,
-        worker: WorkerId,
-        call: CallId,
-        handles: &[Handle],
-    ) -> Result<CallKey, Misuse> {
-        self.check_holds(worker, handles)?;
-        let key = (worker.index, call);
-        if self.calls.contains_key(&key) || self.ticket_calls.is_open(key) {
-            Err(Misuse)
-        } else {
-            Ok(key)
-        }
-    }
-
-    fn finish(&mut self, (index, call): CallKey, result: Result<Outcome, Reason>) {
-        if self.workers.contains_key(&index) {
-            self.cx.finish((index, call), result);
-        }
-    }
-
-    fn stop_call(&mut self, key: CallKey) {
-        match self.calls.get(&key) {
-            Some(Call::Put(put)) => self.end_put(key, Err(put.why_waiting())),
-            Some(Call::Fetch(_)) => self.end_fetch(key, Err(Reason::Abandoned)),
-            Some(Call::Receipts(mail::Receipts { is_flush: true, .. })) => {
-                self.calls.remove(&key);
-                self.finish(key, Err(Reason::Abandoned));
-            }
-            _ => {}
+    fn release(&mut self, handle: Handle, holder: Holder, grip: Grip) {
+        match handle.carried {
+            true => self.copies.release(&mut self.cx, handle, holder, grip),
+            false => self.holdings.release(&mut self.cx, handle, holder, grip),
         }
     }
 }

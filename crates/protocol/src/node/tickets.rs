@@ -16,7 +16,7 @@ use std::time::Duration;
 use super::Node;
 use crate::{
     CallId, Content, Handle, Holder, Misuse, Outcome, Reason, Ticket, TicketId, TicketKind,
-    WorkerId, context::CallKey, holds::Grip, ticket_calls::Goal,
+    WorkerId, context::CallKey, holder::Grip, ticket_calls::Goal,
 };
 
 impl Node {
@@ -44,14 +44,20 @@ impl Node {
                     .handles
                     .iter()
                     .for_each(|handle| self.acquire(*handle, holder, Grip::Handle));
-                self.hold_ticket(worker.index, ticket.id, ticket.handles, ttl);
+                self.held_tickets.hold(
+                    &mut self.cx,
+                    worker.index,
+                    ticket.id,
+                    ticket.handles.into(),
+                    ttl,
+                );
                 self.cx.finish(key, Ok(Outcome::Nothing));
             }
             TicketKind::Open => {
                 self.ticket_calls.begin(&mut self.cx, key, Goal::MakeOpen(ttl), ticket, required);
             }
         }
-        self.settle();
+        self.route_signals();
         Ok(())
     }
 
@@ -65,12 +71,14 @@ impl Node {
         required: usize,
     ) -> Result<(), Misuse> {
         let Some(key) = self.check_ticket_call(worker, call, &ticket, &[])? else { return Ok(()) };
-        let lacks_bytes = |handle: &Handle| handle.carried && !self.can_carry_again(*handle);
-        if self.holds_ticket(worker.index, ticket.id, &ticket.handles) {
+        let lacks_bytes = |handle: &Handle| {
+            handle.carried && self.copies.size_of(handle.value) != Some(handle.size)
+        };
+        if self.held_tickets.holds(worker.index, ticket.id, &ticket.handles) {
             let holder = Holder::Worker(worker.index);
             ticket.handles.iter().for_each(|handle| self.acquire(*handle, holder, Grip::Handle));
             if ticket.kind != TicketKind::Reusable {
-                self.drop_ticket(worker.index, ticket.id);
+                self.held_tickets.end(&mut self.cx, worker.index, ticket.id);
             }
             self.cx.finish(key, Ok(Outcome::Nothing));
         } else if ticket.handles.iter().any(lacks_bytes) {
@@ -79,7 +87,7 @@ impl Node {
             let goal = if ticket.kind == TicketKind::Open { Goal::Prepare } else { Goal::Check };
             self.ticket_calls.begin(&mut self.cx, key, goal, ticket, required);
         }
-        self.settle();
+        self.route_signals();
         Ok(())
     }
 
@@ -94,7 +102,7 @@ impl Node {
                 self.ticket_calls.begin(&mut self.cx, key, Goal::CancelOpen, ticket, 0)
             }
         }
-        self.settle();
+        self.route_signals();
         Ok(())
     }
 
@@ -104,8 +112,8 @@ impl Node {
     /// and each [has confirmed its ends](Self::has_confirmed_ends).
     pub fn cancel_here(&mut self, id: TicketId) -> bool {
         let was_open = self.keeper.cancel(&mut self.cx, id);
-        let was_held = self.drop_tickets_where(|_, ticket| ticket == id);
-        self.settle();
+        let was_held = self.held_tickets.end_where(&mut self.cx, |_, ticket| ticket == id);
+        self.route_signals();
         was_open || was_held
     }
 
@@ -137,6 +145,7 @@ impl Node {
             && ticket.handles.iter().all(|handle| view.knows_group(handle.value.group()));
         if !is_known {
             self.cx.finish(key, Err(Reason::Behind));
+            self.route_signals();
         }
         Ok(is_known.then_some(key))
     }

@@ -9,7 +9,7 @@ use crate::ValueId;
 
 /// A set that is a plain list, because each value's hold remembers whether the value is in it.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Changed {
+pub(super) struct Changed {
     added: Vec<ValueId>,
     /// Each cancels one mention in `added`.
     removed: Vec<ValueId>,

@@ -11,7 +11,7 @@ const GAPS_ALLOWED: usize = 16;
 /// A queue, so that neighbours share cache lines. An entry that stays long after those behind it have
 /// left moves aside, or it would keep all their places.
 #[derive(Clone, Debug)]
-pub(crate) struct Numbered<V> {
+pub(super) struct Numbered<V> {
     last_number: u64,
     /// Ends at `last_number`.
     queue: VecDeque<Option<V>>,

@@ -16,6 +16,15 @@ pub enum Holder {
     StandIn,
 }
 
+/// One holder of a value, as its own node knows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LocalHold {
+    pub holder: Holder,
+    pub handles: u32,
+    pub in_transit: u32,
+    pub carried: bool,
+}
+
 /// The two ways to hold a value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Grip {
@@ -27,11 +36,11 @@ pub(crate) enum Grip {
 
 /// Twelve bytes, so that a value's hold with three holders is no larger than a cache line.
 #[derive(Clone, Copy, Debug, Hash)]
-pub(crate) struct Entry {
+struct Entry {
     /// From the top: the count in transit, the holder's kind, [`TOLD`], and a bit that is always set.
     packed: NonZeroU32,
     worker: u32,
-    pub handles: u32,
+    handles: u32,
 }
 
 /// An add has gone to the owner, and no delete after it.
@@ -69,15 +78,15 @@ impl Entry {
         Self { packed: NonZeroU32::MIN | u32::from(kind) << KIND_SHIFT, worker, handles: 0 }
     }
 
-    pub fn holder(&self) -> Holder {
+    fn holder(&self) -> Holder {
         Holder::join(self.key())
     }
 
-    pub fn in_transit(&self) -> u32 {
+    fn in_transit(&self) -> u32 {
         self.packed.get() >> TRANSIT_SHIFT
     }
 
-    pub fn is_held(&self) -> bool {
+    fn is_held(&self) -> bool {
         self.handles > 0 || self.in_transit() > 0
     }
 
@@ -163,8 +172,18 @@ impl Entries {
         self.0.is_empty()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Entry> {
-        self.0.iter()
+    pub fn describe(&self, carried: bool) -> impl Iterator<Item = LocalHold> {
+        self.0.iter().filter(|entry| entry.is_held()).map(move |entry| LocalHold {
+            holder: entry.holder(),
+            handles: entry.handles,
+            in_transit: entry.in_transit(),
+            carried,
+        })
+    }
+
+    pub fn handles_of_workers(&self) -> u64 {
+        let workers = self.0.iter().filter(|entry| matches!(entry.holder(), Holder::Worker(_)));
+        workers.map(|entry| u64::from(entry.handles)).sum()
     }
 
     /// Rule 1: gives each holder that the owner must add (true) or delete, and counts it as told.

@@ -1,0 +1,297 @@
+//! Why this host has a value's bytes, where it gets them, and when it lets them go.
+//!
+//! Keeping, fetching and carrying all use one copy and one pull. Each only records its reason and asks
+//! for a review, which does whatever the reasons together call for.
+//!
+//! Invariant: a copy that is kept, fetched or carried is never discarded. A complete copy with none of
+//! those reasons is a *spare*, which stays while anyone here holds the value, unless it is evicted.
+
+use std::{collections::BTreeMap, mem::take};
+
+use smallvec::smallvec;
+
+use crate::{
+    Event, Flaw, Handle, Holder, LocalHold, NodeId, Outcome, Purpose, Reason, Table, ValueId,
+    context::{CallKey, Context, Signal},
+    holder::{Entries, Grip, Handoff},
+};
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(crate) struct Copies {
+    /// Boxed, since most of a table's buckets are empty.
+    copies: Table<ValueId, Box<LocalCopy>>,
+    /// Each holds its handle in transit.
+    fetches: BTreeMap<CallKey, Handle>,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+struct LocalCopy {
+    size: u64,
+    bytes: Bytes,
+    keeping: Keeping,
+    carriers: Entries,
+    fetches: Vec<CallKey>,
+    /// Handoffs of carried handles, which will be covered when the bytes are here.
+    arriving: Vec<Handoff>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+enum Bytes {
+    #[default]
+    Wanted,
+    /// What the driver was last asked to do.
+    Pulling(Vec<NodeId>, Purpose),
+    Here,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+enum Keeping {
+    #[default]
+    No,
+    /// This node is to keep the value, and waits to hear that the bytes are here.
+    Awaited(Purpose),
+    Kept,
+}
+
+impl LocalCopy {
+    fn is_needed(&self) -> bool {
+        self.keeping != Keeping::No || self.is_awaited_by_a_worker()
+    }
+
+    fn is_awaited_by_a_worker(&self) -> bool {
+        self.carriers.is_held() || !self.fetches.is_empty()
+    }
+}
+
+/// The reasons.
+impl Copies {
+    /// Records bytes that the driver already has. Unless the handle is carried, this node keeps them.
+    pub fn adopt(&mut self, handle: Handle) {
+        let keeping = if handle.carried { Keeping::No } else { Keeping::Kept };
+        let copy =
+            LocalCopy { size: handle.size, bytes: Bytes::Here, keeping, ..LocalCopy::default() };
+        assert!(self.copies.insert(handle.value, Box::new(copy)).is_none(), "an id was used twice");
+    }
+
+    /// Leads to [`Signal::Arrived`].
+    pub fn keep(&mut self, cx: &mut Context, handle: Handle, purpose: Purpose) {
+        self.copy_of(handle).keeping = Keeping::Awaited(purpose);
+        cx.signal(Signal::Review(handle.value));
+    }
+
+    pub fn unkeep(&mut self, cx: &mut Context, value: ValueId) {
+        self.copies.entry(value).and_modify(|copy| copy.keeping = Keeping::No);
+        cx.signal(Signal::Review(value));
+    }
+
+    /// The caller has acquired the handle in transit. The end of the fetch releases it.
+    pub fn fetch(&mut self, cx: &mut Context, key: CallKey, handle: Handle) {
+        self.fetches.insert(key, handle);
+        self.copy_of(handle).fetches.push(key);
+        cx.signal(Signal::Review(handle.value));
+    }
+
+    pub fn abandon(&mut self, cx: &mut Context, key: CallKey) {
+        self.end_fetch(cx, key, Err(Reason::Abandoned));
+    }
+
+    pub fn abandon_all_of(&mut self, cx: &mut Context, worker: u32) {
+        for key in self.fetches.keys().copied().filter(|key| key.0 == worker).collect::<Vec<_>>() {
+            self.abandon(cx, key);
+        }
+    }
+
+    pub fn acquire(&mut self, handle: Handle, holder: Holder, grip: Grip) {
+        debug_assert!(handle.carried);
+        self.copy_of(handle).carriers.add(holder, grip);
+    }
+
+    pub fn release(&mut self, cx: &mut Context, handle: Handle, holder: Holder, grip: Grip) {
+        if self.copies.get_mut(&handle.value).is_some_and(|c| c.carriers.remove(holder, grip)) {
+            cx.signal(Signal::Review(handle.value));
+        }
+    }
+
+    pub fn release_handles_of(&mut self, cx: &mut Context, holder: Holder) {
+        for value in self.copies.keys_where(|_, copy| copy.carriers.has_handle(holder)) {
+            self.copies.entry(value).and_modify(|copy| _ = copy.carriers.remove_handles(holder));
+            cx.signal(Signal::Review(value));
+        }
+    }
+
+    /// The sender of a carried handle may have the only bytes, so it holds on until they are here.
+    pub fn cover_once_here(&mut self, cx: &mut Context, handle: Handle, handoff: Handoff) {
+        let is_here = self.has(handle.value);
+        if !is_here {
+            self.copy_of(handle).arriving.push(handoff);
+            cx.signal(Signal::Review(handle.value));
+        }
+        if is_here || cx.has(Flaw::CarriedWithoutBytes) {
+            cx.signal(Signal::Cover(handoff, handle.size));
+        }
+    }
+
+    fn copy_of(&mut self, handle: Handle) -> &mut LocalCopy {
+        let new = || Box::new(LocalCopy { size: handle.size, ..LocalCopy::default() });
+        self.copies.entry(handle.value).or_insert_with(new)
+    }
+}
+
+/// What they call for.
+impl Copies {
+    pub fn review(&mut self, cx: &mut Context, value: ValueId, is_held: impl FnOnce() -> bool) {
+        let Some(copy) = self.copies.get(&value) else { return };
+        match (copy.is_needed(), copy.bytes == Bytes::Here) {
+            (true, true) => self.serve_waiting(cx, value),
+            (true, false) => self.seek(cx, value),
+            (false, true) if is_held() => {}
+            (false, _) => self.discard(cx, value),
+        }
+    }
+
+    pub fn pulled(&mut self, cx: &mut Context, value: ValueId) {
+        match self.copies.get_mut(&value) {
+            Some(copy) => copy.bytes = Bytes::Here,
+            None => cx.emit(Event::Discard(value)),
+        }
+        cx.signal(Signal::Review(value));
+    }
+
+    /// Any pull may have other sources in a new view.
+    pub fn install(&mut self, cx: &mut Context) {
+        let incomplete = self.copies.keys_where(|_, copy| copy.bytes != Bytes::Here);
+        incomplete.into_iter().for_each(|value| cx.signal(Signal::Review(value)));
+    }
+
+    /// Discards a copy if it is a spare.
+    pub fn evict(&mut self, cx: &mut Context, value: ValueId) {
+        self.review(cx, value, || false);
+    }
+
+    fn serve_waiting(&mut self, cx: &mut Context, value: ValueId) {
+        let copy = self.copies.get_mut(&value).expect("the caller has seen it");
+        if let Keeping::Awaited(_) = copy.keeping {
+            copy.keeping = Keeping::Kept;
+            cx.signal(Signal::Arrived(value));
+        }
+        if !copy.arriving.is_empty() {
+            take(&mut copy.arriving)
+                .into_iter()
+                .for_each(|h| cx.signal(Signal::Cover(h, copy.size)));
+            cx.signal(Signal::CarriedBytesArrived);
+        }
+        for key in take(&mut copy.fetches) {
+            self.end_fetch(cx, key, Ok(Outcome::Fetched(value)));
+        }
+    }
+
+    fn seek(&mut self, cx: &mut Context, value: ValueId) {
+        let copy = self.copies.get_mut(&value).expect("the caller has seen it");
+        let keepers = match copy.keeping {
+            // Only the owner is sure to have a value that is being put.
+            Keeping::Awaited(Purpose::Backup) => Vec::from_iter(cx.view().owner_of(value)),
+            Keeping::No if copy.fetches.is_empty() => Vec::new(),
+            _ => keepers_to_ask(cx, value),
+        };
+        let mut sources = Vec::new();
+        for source in copy.arriving.iter().map(|(sender, _)| *sender).chain(keepers) {
+            sources.extend((cx.is_member(source) && !sources.contains(&source)).then_some(source));
+        }
+        if sources.is_empty() {
+            let reason =
+                if cx.view().is_down(value.group()) { Reason::Down } else { Reason::ValueLost };
+            cx.want_view();
+            return copy
+                .fetches
+                .clone()
+                .into_iter()
+                .for_each(|key| self.end_fetch(cx, key, Err(reason)));
+        }
+
+        let purpose = match copy.keeping {
+            Keeping::Awaited(purpose) if !copy.is_awaited_by_a_worker() => purpose,
+            _ => Purpose::Fetch,
+        };
+        let pulling = Bytes::Pulling(sources.clone(), purpose);
+        if copy.bytes != pulling {
+            copy.bytes = pulling;
+            cx.emit(Event::Pull { value, size: copy.size, sources, purpose });
+        }
+    }
+
+    fn end_fetch(&mut self, cx: &mut Context, key: CallKey, result: Result<Outcome, Reason>) {
+        let Some(handle) = self.fetches.remove(&key) else { return };
+        self.copies
+            .entry(handle.value)
+            .and_modify(|copy| copy.fetches.retain(|other| *other != key));
+        // In this order, so that the driver hears of the result before any discard.
+        cx.finish(key, result);
+        cx.signal(Signal::Release(smallvec![handle], Holder::Worker(key.0), Grip::Transit));
+        cx.signal(Signal::Review(handle.value));
+    }
+
+    fn discard(&mut self, cx: &mut Context, value: ValueId) {
+        let copy = self.copies.remove(&value).expect("the caller has seen it");
+        assert!(!copy.is_needed(), "{value} is still needed");
+        cx.emit(Event::Discard(value));
+        copy.arriving.into_iter().for_each(|handoff| cx.signal(Signal::Cover(handoff, copy.size)));
+    }
+}
+
+/// Questions.
+impl Copies {
+    pub fn has(&self, value: ValueId) -> bool {
+        self.size_of(value).is_some()
+    }
+
+    /// Absent unless the bytes are here.
+    pub fn size_of(&self, value: ValueId) -> Option<u64> {
+        self.copies.get(&value).filter(|copy| copy.bytes == Bytes::Here).map(|copy| copy.size)
+    }
+
+    pub fn has_handle(&self, holder: Holder, handle: Handle) -> bool {
+        let copy = self.copies.get(&handle.value);
+        copy.is_some_and(|copy| copy.size == handle.size && copy.carriers.has_handle(holder))
+    }
+
+    pub fn is_open(&self, key: CallKey) -> bool {
+        self.fetches.contains_key(&key)
+    }
+
+    /// Those that are being pulled too.
+    pub fn values(&self) -> Vec<ValueId> {
+        self.copies.keys_where(|_, _| true)
+    }
+
+    pub fn spares(&self) -> Vec<ValueId> {
+        self.copies.keys_where(|_, copy| !copy.is_needed())
+    }
+
+    /// The size of each whose bytes are here, in no order.
+    pub fn sizes(&self) -> impl Iterator<Item = u64> {
+        self.copies.values().filter(|copy| copy.bytes == Bytes::Here).map(|copy| copy.size)
+    }
+
+    pub fn carriers_of(&self, value: ValueId) -> impl Iterator<Item = LocalHold> {
+        self.copies.get(&value).into_iter().flat_map(|copy| copy.carriers.describe(true))
+    }
+
+    pub fn handles_of_workers(&self) -> u64 {
+        self.copies.values().map(|copy| copy.carriers.handles_of_workers()).sum()
+    }
+
+    /// Entries in every table.
+    pub fn len(&self) -> usize {
+        self.copies.len() + self.fetches.len()
+    }
+}
+
+/// The other members that have the value, if anybody holds it.
+pub(crate) fn keepers_to_ask(cx: &Context, value: ValueId) -> Vec<NodeId> {
+    let keepers = cx.view().group_of(value).into_iter().flat_map(|group| &group.keepers).copied();
+    let mut keepers: Vec<NodeId> = keepers.filter(|k| *k != cx.me() && cx.is_member(*k)).collect();
+    // Hosts start with different keepers, so that all serve a popular value.
+    let first = cx.me().0 as usize % keepers.len().max(1);
+    keepers.rotate_left(first);
+    keepers
+}

@@ -1,0 +1,339 @@
+//! This node's workers, and the parcels between workers.
+//!
+//! Invariants: the parcels from one worker to another are opened once and in order, and none before
+//! the bytes of what it carries are here. A sender that was throttled is resumed as soon as its
+//! receiver and the link have room, or the receiver is gone.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    mem::take,
+};
+
+use crate::{
+    Content, Event, Flaw, Message, NodeId, Outcome, Parcel, Reason, ValueId, WorkerId,
+    context::{CallKey, Context, Signal},
+    holder::Grip,
+};
+
+/// A receiver with this many parcels held back is congested.
+const HELD_BACK_LIMIT: usize = 64;
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(crate) struct Mail {
+    mailboxes: BTreeMap<u32, Mailbox>,
+    /// One for every member, this node included.
+    flows: BTreeMap<NodeId, Flow>,
+    /// Parcels, by receiver and sender, that wait for carried bytes or behind one that does.
+    held_back: BTreeMap<(u32, WorkerId), VecDeque<Parcel>>,
+    awaiting_receipts: BTreeMap<CallKey, Receipts>,
+}
+
+/// The driver keeps the messages themselves.
+#[derive(Clone, Debug, Default, Hash)]
+struct Mailbox {
+    is_full: bool,
+    held_back: usize,
+    /// Nodes that have been told that this worker is congested.
+    warned: BTreeSet<NodeId>,
+}
+
+impl Mailbox {
+    fn is_congested(&self) -> bool {
+        self.is_full || self.held_back >= HELD_BACK_LIMIT
+    }
+}
+
+/// Back-pressure from one peer.
+#[derive(Clone, Debug, Default, Hash)]
+struct Flow {
+    is_link_full: bool,
+    congested: BTreeSet<u32>,
+    /// Pairs of a sender here and a receiver there.
+    throttled: BTreeSet<(u32, u32)>,
+}
+
+impl Flow {
+    fn blocks(&self, receiver: u32) -> bool {
+        self.is_link_full || self.congested.contains(&receiver)
+    }
+}
+
+/// A call that ends when each of its parcels has arrived.
+#[derive(Clone, Debug, Hash)]
+struct Receipts {
+    awaited: Vec<NodeId>,
+    /// A flush fails if a host is expelled. A ticket has just lost an addressee.
+    is_flush: bool,
+}
+
+/// Workers.
+impl Mail {
+    pub fn add_worker(&mut self, worker: u32) {
+        assert!(
+            self.mailboxes.insert(worker, Mailbox::default()).is_none(),
+            "an id was used twice"
+        );
+    }
+
+    pub fn remove_worker(&mut self, cx: &mut Context, worker: u32) {
+        for (sender, parcel) in self.take_held_back(cx, |receiver, _| receiver == worker) {
+            return_parcel(cx, sender.node, &parcel);
+        }
+        self.mailboxes.remove(&worker);
+        self.awaiting_receipts.retain(|key, _| key.0 != worker);
+        for node in self.flows.keys().copied().collect::<Vec<_>>() {
+            self.update_flow(cx, node, |flow| {
+                flow.throttled.retain(|(sender, _)| *sender != worker)
+            });
+            cx.tell(node, Message::Gone { worker });
+        }
+    }
+
+    pub fn has_worker(&self, worker: u32) -> bool {
+        self.mailboxes.contains_key(&worker)
+    }
+
+    pub fn worker_count(&self) -> usize {
+        self.mailboxes.len()
+    }
+
+    /// Ends the waits on the nodes that were expelled. What they sent that is held back never arrives.
+    pub fn install(&mut self, cx: &mut Context) {
+        for node in
+            self.flows.keys().copied().filter(|node| !cx.is_member(*node)).collect::<Vec<_>>()
+        {
+            self.take_held_back(cx, |_, sender| sender.node == node);
+            self.update_flow(cx, node, |flow| {
+                (flow.is_link_full, flow.congested) = Default::default()
+            });
+            self.flows.remove(&node);
+            self.mailboxes.values_mut().for_each(|mailbox| _ = mailbox.warned.remove(&node));
+            self.awaiting_receipts.retain(|key, Receipts { awaited, is_flush }| {
+                let has_failed = *is_flush && awaited.contains(&node);
+                awaited.retain(|other| *other != node);
+                let has_ended = has_failed || awaited.is_empty();
+                if has_ended {
+                    cx.finish(
+                        *key,
+                        if has_failed { Err(Reason::PeerGone) } else { Ok(Outcome::Nothing) },
+                    );
+                }
+                !has_ended
+            });
+        }
+        cx.view().members.keys().for_each(|member| _ = self.flows.entry(*member).or_default());
+    }
+
+    /// Entries in every table, but for the mailboxes.
+    pub fn len(&self) -> usize {
+        let in_flows: usize =
+            self.flows.values().map(|f| f.congested.len() + f.throttled.len()).sum();
+        in_flows + self.held_back.len() + self.awaiting_receipts.len()
+    }
+}
+
+/// Sending.
+impl Mail {
+    /// Returns whether a message can go. The sender is told if it can't, or should send no more.
+    pub fn admit(&mut self, cx: &mut Context, sender: WorkerId, receiver: WorkerId) -> bool {
+        let Some(flow) = self.flows.get_mut(&receiver.node) else {
+            cx.emit(Event::Bounced { sender, receiver });
+            return false;
+        };
+        if flow.blocks(receiver.index) && flow.throttled.insert((sender.index, receiver.index)) {
+            cx.emit(Event::Throttle { sender, receiver });
+        }
+        true
+    }
+
+    /// The call has posted one parcel to a worker on each of these nodes.
+    pub fn await_receipts(
+        &mut self,
+        cx: &mut Context,
+        key: CallKey,
+        awaited: Vec<NodeId>,
+        is_flush: bool,
+    ) {
+        if awaited.is_empty() {
+            return cx.finish(key, Ok(Outcome::Nothing));
+        }
+        self.awaiting_receipts.insert(key, Receipts { awaited, is_flush });
+    }
+
+    pub fn on_receipt(&mut self, cx: &mut Context, key: CallKey, from: NodeId) {
+        let Some(Receipts { awaited, .. }) = self.awaiting_receipts.get_mut(&key) else { return };
+        if let Some(index) = awaited.iter().position(|node| *node == from) {
+            awaited.remove(index);
+        }
+        if awaited.is_empty() {
+            self.awaiting_receipts.remove(&key);
+            cx.finish(key, Ok(Outcome::Nothing));
+        }
+    }
+
+    /// Only a flush can be stopped. A ticket's parcels take effect anyway.
+    pub fn abandon(&mut self, cx: &mut Context, key: CallKey) {
+        if self.awaiting_receipts.get(&key).is_some_and(|receipts| receipts.is_flush) {
+            self.awaiting_receipts.remove(&key);
+            cx.finish(key, Err(Reason::Abandoned));
+        }
+    }
+
+    pub fn is_open(&self, key: CallKey) -> bool {
+        self.awaiting_receipts.contains_key(&key)
+    }
+
+    pub fn on_bounced(&mut self, cx: &mut Context, sender: u32, receiver: WorkerId) {
+        if self.has_worker(sender) {
+            cx.emit(Event::Bounced { sender: cx.worker(sender), receiver });
+        }
+    }
+
+    pub fn on_congested(&mut self, cx: &mut Context, receiver: WorkerId, is_congested: bool) {
+        self.update_flow(cx, receiver.node, |flow| {
+            match is_congested {
+                true => flow.congested.insert(receiver.index),
+                false => flow.congested.remove(&receiver.index),
+            };
+        });
+    }
+
+    pub fn on_gone(&mut self, cx: &mut Context, worker: WorkerId) {
+        self.on_congested(cx, worker, false);
+        cx.emit(Event::Gone(worker));
+    }
+
+    pub fn set_link_full(&mut self, cx: &mut Context, peer: NodeId, is_full: bool) {
+        self.update_flow(cx, peer, |flow| flow.is_link_full = is_full);
+    }
+
+    fn update_flow(&mut self, cx: &mut Context, node: NodeId, update: impl FnOnce(&mut Flow)) {
+        let Some(flow) = self.flows.get_mut(&node) else { return };
+        update(flow);
+        let relieved: Vec<_> =
+            flow.throttled.iter().copied().filter(|p| !flow.blocks(p.1)).collect();
+        for pair @ (sender, index) in relieved {
+            flow.throttled.remove(&pair);
+            cx.emit(Event::Resume {
+                sender: cx.worker(sender),
+                receiver: WorkerId { node, index },
+            });
+        }
+    }
+}
+
+/// Receiving. `is_here` says whether this host has a value's bytes.
+impl Mail {
+    /// If the receiver is here, the caller has acquired the parcel's handles for it.
+    pub fn on_parcel(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        parcel: Parcel,
+        is_here: impl Fn(ValueId) -> bool,
+    ) {
+        let (receiver, sender) = (parcel.receiver, WorkerId { node: from, index: parcel.sender });
+        let Some(mailbox) = self.mailboxes.get_mut(&receiver) else {
+            return return_parcel(cx, from, &parcel);
+        };
+        if mailbox.is_congested() && mailbox.warned.insert(from) {
+            cx.tell(from, Message::Congested { receiver, congested: true });
+        }
+        if can_open(cx, &parcel, &is_here) && !self.held_back.contains_key(&(receiver, sender)) {
+            open(cx, sender, parcel);
+        } else {
+            mailbox.held_back += 1;
+            self.held_back.entry((receiver, sender)).or_default().push_back(parcel);
+        }
+    }
+
+    /// Opens the parcels whose carried bytes have now all arrived.
+    pub fn open_held_back(&mut self, cx: &mut Context, is_here: impl Fn(ValueId) -> bool) {
+        for (pair @ (receiver, sender), mut queue) in take(&mut self.held_back) {
+            let ready = queue.iter().take_while(|parcel| can_open(cx, parcel, &is_here)).count();
+            queue.drain(..ready).for_each(|parcel| open(cx, sender, parcel));
+            self.update_mailbox(cx, receiver, |mailbox| mailbox.held_back -= ready);
+            if !queue.is_empty() {
+                self.held_back.insert(pair, queue);
+            }
+        }
+    }
+
+    pub fn set_mailbox_full(&mut self, cx: &mut Context, worker: u32, is_full: bool) {
+        self.update_mailbox(cx, worker, |mailbox| mailbox.is_full = is_full);
+    }
+
+    /// Removes the parcels that are held back for some pairs of workers, and lets go of their handles.
+    fn take_held_back(
+        &mut self,
+        cx: &mut Context,
+        test: impl Fn(u32, WorkerId) -> bool,
+    ) -> Vec<(WorkerId, Parcel)> {
+        let pairs: Vec<_> = self.held_back.keys().copied().filter(|p| test(p.0, p.1)).collect();
+        let mut taken = Vec::new();
+        for pair @ (receiver, sender) in pairs {
+            for parcel in self.held_back.remove(&pair).unwrap_or_default() {
+                cx.signal(Signal::Release(parcel.handles.clone(), parcel.holder(), Grip::Handle));
+                self.update_mailbox(cx, receiver, |mailbox| mailbox.held_back -= 1);
+                taken.push((sender, parcel));
+            }
+        }
+        taken
+    }
+
+    fn update_mailbox(
+        &mut self,
+        cx: &mut Context,
+        receiver: u32,
+        update: impl FnOnce(&mut Mailbox),
+    ) {
+        let mailbox =
+            self.mailboxes.get_mut(&receiver).expect("nothing is kept for a worker that has gone");
+        update(mailbox);
+        if !mailbox.is_congested() {
+            for node in take(&mut mailbox.warned) {
+                cx.tell(node, Message::Congested { receiver, congested: false });
+            }
+        }
+    }
+}
+
+fn can_open(cx: &Context, parcel: &Parcel, is_here: impl Fn(ValueId) -> bool) -> bool {
+    parcel.handles.iter().all(|handle| !handle.carried || is_here(handle.value))
+        || cx.has(Flaw::CarriedWithoutBytes)
+}
+
+fn open(cx: &mut Context, sender: WorkerId, Parcel { receiver, handles, content, .. }: Parcel) {
+    let call = match content {
+        Content::Body(body) => {
+            return cx.emit(Event::Deliver {
+                receiver: cx.worker(receiver),
+                sender,
+                handles,
+                body,
+            });
+        }
+        Content::Probe(call) => call,
+        Content::Ticket { call, ticket, ttl } => {
+            cx.signal(Signal::HoldTicket { worker: receiver, ticket, handles, ttl });
+            call
+        }
+        Content::Cancel { call, ticket } => {
+            cx.signal(Signal::EndHeldTicket(receiver, ticket));
+            call
+        }
+    };
+    cx.tell(sender.node, Message::Receipt { sender: sender.index, call });
+}
+
+/// Answers a parcel whose receiver has gone.
+fn return_parcel(cx: &mut Context, from: NodeId, parcel: &Parcel) {
+    let &Parcel { sender, receiver, .. } = parcel;
+    let answer = match parcel.content {
+        Content::Body(_) => Message::Bounced { sender, receiver },
+        Content::Probe(call) | Content::Ticket { call, .. } | Content::Cancel { call, .. } => {
+            Message::Receipt { sender, call }
+        }
+    };
+    cx.tell(from, answer);
+}

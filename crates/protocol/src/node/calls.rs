@@ -1,0 +1,207 @@
+//! What workers ask of a node. Nothing that a worker says is trusted until it has been checked here.
+
+use std::collections::BTreeSet;
+
+use super::Node;
+use crate::{
+    Body, CallId, Content, Flaw, Handle, Handles, Holder, Message, Misuse, Outcome, Parcel, Reason,
+    WorkerId, context::CallKey, holder::Grip,
+};
+
+impl Node {
+    pub fn add_worker(&mut self) -> WorkerId {
+        self.last_worker += 1;
+        self.mail.add_worker(self.last_worker);
+        self.cx.worker(self.last_worker)
+    }
+
+    pub fn has_worker(&self, worker: WorkerId) -> bool {
+        worker.node == self.id() && self.mail.has_worker(worker.index)
+    }
+
+    /// The worker has left, died or been expelled. What it had sent stays held until it is covered.
+    pub fn remove_worker(&mut self, worker: WorkerId) {
+        if !self.has_worker(worker) {
+            return;
+        }
+        let (index, cx) = (worker.index, &mut self.cx);
+        self.mail.remove_worker(cx, index);
+        self.puts.abandon_all_of(cx, index);
+        self.copies.abandon_all_of(cx, index);
+        self.ticket_calls.remove_worker(cx, index);
+        self.held_tickets.end_where(cx, |holder, _| holder == index);
+        // The parts release what they held for it one by one, so they go before the rest is swept.
+        self.route_signals();
+        if !self.cx.has(Flaw::DeadWorkerHolds) {
+            self.holdings.release_handles_of(&mut self.cx, Holder::Worker(index));
+            self.copies.release_handles_of(&mut self.cx, Holder::Worker(index));
+        }
+        self.route_signals();
+    }
+
+    /// The driver says whether a worker has more messages waiting than it should.
+    pub fn set_mailbox_full(&mut self, worker: WorkerId, is_full: bool) {
+        if self.has_worker(worker) {
+            self.mail.set_mailbox_full(&mut self.cx, worker.index, is_full);
+            self.route_signals();
+        }
+    }
+
+    /// Saves bytes that the driver has. Ends with a new handle.
+    pub fn put(&mut self, worker: WorkerId, call: CallId, size: u64) -> Result<(), Misuse> {
+        let key = self.check_call(worker, call, &[])?;
+        self.puts.begin(&mut self.cx, key, size);
+        self.route_signals();
+        Ok(())
+    }
+
+    /// Saves a carried value again, under a new id. Ends with a new, listed handle.
+    pub fn resave(&mut self, worker: WorkerId, call: CallId, handle: Handle) -> Result<(), Misuse> {
+        self.check_holds(worker, &[handle])?;
+        self.put(worker, call, self.copies.size_of(handle.value).ok_or(Misuse)?)
+    }
+
+    /// Makes bytes that the driver has into a value that is carried from birth, and never listed.
+    pub fn wrap(&mut self, worker: WorkerId, call: CallId, size: u64) -> Result<(), Misuse> {
+        let key = self.check_call(worker, call, &[])?;
+        let group = self.view().members[&self.id()].unlisted_group;
+        let handle =
+            Handle { value: self.puts.name_value(&mut self.cx, key, group), size, carried: true };
+        self.copies.adopt(handle);
+        self.acquire(handle, Holder::Worker(worker.index), Grip::Handle);
+        self.cx.finish(key, Ok(Outcome::Handle(handle)));
+        self.route_signals();
+        Ok(())
+    }
+
+    /// The sender keeps its own handles, and may drop them or go at once.
+    pub fn send(
+        &mut self,
+        sender: WorkerId,
+        receiver: WorkerId,
+        handles: impl Into<Handles>,
+        body: impl Into<Body>,
+    ) -> Result<(), Misuse> {
+        let handles = handles.into();
+        self.check_holds(sender, &handles)?;
+        if self.mail.admit(&mut self.cx, sender, receiver) {
+            self.post(sender.index, receiver, handles, Content::Body(body.into()));
+            self.route_signals();
+        }
+        Ok(())
+    }
+
+    /// Ends when all that the worker has sent to these receivers has reached their hosts.
+    pub fn flush_mail(
+        &mut self,
+        worker: WorkerId,
+        call: CallId,
+        receivers: &[WorkerId],
+    ) -> Result<(), Misuse> {
+        let key = self.check_call(worker, call, &[])?;
+        if receivers.iter().all(|receiver| self.cx.is_member(receiver.node)) {
+            self.post_for_receipts(key, receivers, &[], Content::Probe(call));
+        } else {
+            self.cx.finish(key, Err(Reason::PeerGone));
+        }
+        self.route_signals();
+        Ok(())
+    }
+
+    /// Brings the whole value to this host. The node holds the handle until the call ends.
+    pub fn fetch(&mut self, worker: WorkerId, call: CallId, handle: Handle) -> Result<(), Misuse> {
+        let key = self.check_call(worker, call, &[handle])?;
+        self.acquire(handle, Holder::Worker(worker.index), Grip::Transit);
+        self.copies.fetch(&mut self.cx, key, handle);
+        self.route_signals();
+        Ok(())
+    }
+
+    /// Turns one of the worker's listed handles into a carried one. The value must be on this host.
+    pub fn carry(&mut self, worker: WorkerId, handle: Handle) -> Result<(), Misuse> {
+        let holder = self.check_holds(worker, &[handle])?;
+        if handle.carried || !self.copies.has(handle.value) {
+            return Err(Misuse);
+        }
+        self.acquire(Handle { carried: true, ..handle }, holder, Grip::Handle);
+        self.drop_handle(worker, handle)
+    }
+
+    pub fn duplicate(&mut self, worker: WorkerId, handle: Handle) -> Result<(), Misuse> {
+        let holder = self.check_holds(worker, &[handle])?;
+        self.acquire(handle, holder, Grip::Handle);
+        Ok(())
+    }
+
+    pub fn drop_handle(&mut self, worker: WorkerId, handle: Handle) -> Result<(), Misuse> {
+        let holder = self.check_holds(worker, &[handle])?;
+        self.release(handle, holder, Grip::Handle);
+        self.route_signals();
+        Ok(())
+    }
+
+    /// Ends a put, a fetch, a flush or the making of an open ticket now, and a load that has spent
+    /// nothing. Others run to their end.
+    pub fn abandon(&mut self, worker: WorkerId, call: CallId) {
+        if self.has_worker(worker) {
+            let (key, cx) = ((worker.index, call), &mut self.cx);
+            self.puts.abandon(cx, key);
+            self.copies.abandon(cx, key);
+            self.mail.abandon(cx, key);
+            self.ticket_calls.abandon(cx, key);
+            self.route_signals();
+        }
+    }
+
+    /// Posts a parcel to each receiver whose host is a member. The call ends when all have arrived.
+    pub(super) fn post_for_receipts(
+        &mut self,
+        key: CallKey,
+        receivers: &[WorkerId],
+        handles: &[Handle],
+        content: Content,
+    ) {
+        let members = receivers.iter().copied().filter(|receiver| self.cx.is_member(receiver.node));
+        let receivers: BTreeSet<WorkerId> = members.collect();
+        receivers.iter().for_each(|to| self.post(key.0, *to, handles.into(), content.clone()));
+        let awaited = receivers.iter().map(|receiver| receiver.node).collect();
+        self.mail.await_receipts(&mut self.cx, key, awaited, matches!(content, Content::Probe(_)));
+    }
+
+    fn post(&mut self, sender: u32, to: WorkerId, handles: Handles, content: Content) {
+        if !self.cx.has(Flaw::NoHoldInTransit) {
+            for &handle in &handles {
+                self.acquire(handle, Holder::Worker(sender), Grip::Transit);
+                self.holdings.hand_off(to.node, handle, Holder::Worker(sender));
+            }
+        }
+        self.cx.tell(
+            to.node,
+            Message::Parcel(Parcel { sender, receiver: to.index, handles, content }),
+        );
+    }
+
+    fn check_holds(&self, worker: WorkerId, handles: &[Handle]) -> Result<Holder, Misuse> {
+        let holder = Holder::Worker(worker.index);
+        let holds = |&handle: &Handle| match handle.carried {
+            true => self.copies.has_handle(holder, handle),
+            false => self.holdings.has_handle(holder, handle),
+        };
+        (self.has_worker(worker) && handles.iter().all(holds)).then_some(holder).ok_or(Misuse)
+    }
+
+    pub(super) fn check_call(
+        &self,
+        worker: WorkerId,
+        call: CallId,
+        handles: &[Handle],
+    ) -> Result<CallKey, Misuse> {
+        self.check_holds(worker, handles)?;
+        let key = (worker.index, call);
+        let is_open = self.puts.is_open(key)
+            || self.copies.is_open(key)
+            || self.mail.is_open(key)
+            || self.ticket_calls.is_open(key);
+        if is_open { Err(Misuse) } else { Ok(key) }
+    }
+}

@@ -1,0 +1,294 @@
+//! Saving a value, and going round a backup that is slow or full.
+//!
+//! A put makes one attempt in one of this node's open groups. If that stalls it makes another, under a
+//! new id in a group with another backup. The first to be saved wins, and the rest are freed like
+//! any value that nobody holds.
+//!
+//! Invariants: no id is used twice. Each attempt is in a group that is open and that this node owns,
+//! and ends with one [`Signal::EndPut`], unless the group is taken from this node first.
+
+mod backups;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use smallvec::smallvec;
+
+pub use self::backups::LONG_PUT_BYTES;
+use self::backups::{Backups, patience};
+use crate::{
+    Change, Event, Group, GroupId, Handle, Health, Holder, NodeId, Outcome, Reason, Time, ValueId,
+    context::{CallKey, Context, Signal},
+    holder::Grip,
+    placement::{GROUPS_PER_NODE, MOST_GROUPS_PER_NODE, Placement},
+};
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(crate) struct Puts {
+    puts: BTreeMap<CallKey, Put>,
+    /// The put that each unsaved value is an attempt of.
+    attempts: BTreeMap<ValueId, CallKey>,
+    hedges: BTreeSet<(Time, CallKey)>,
+    open_groups: Vec<GroupId>,
+    backups: Backups,
+    last_serial: u64,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+struct Put {
+    size: u64,
+    attempts: Vec<ValueId>,
+    /// Absent once it has tried every group, and waits for another.
+    hedge_at: Option<Time>,
+    /// Only for a long put: when its latest attempt began.
+    long_since: Option<Time>,
+    backup_was_full: bool,
+}
+
+impl Put {
+    fn latest_backups(&self, cx: &Context) -> Vec<NodeId> {
+        let group = self.attempts.last().map(|value| &cx.view().groups[&value.group()]);
+        group.into_iter().flat_map(Group::followers).collect()
+    }
+}
+
+impl Puts {
+    pub fn new(last_serial: u64) -> Self {
+        Self { last_serial, ..Self::default() }
+    }
+
+    pub fn begin(&mut self, cx: &mut Context, key: CallKey, size: u64) {
+        self.puts.insert(key, Put { size, ..Put::default() });
+        self.attempt(cx, key);
+    }
+
+    /// Makes a new id, and has the driver serve the call's bytes under it.
+    pub fn name_value(
+        &mut self,
+        cx: &mut Context,
+        (index, call): CallKey,
+        group: GroupId,
+    ) -> ValueId {
+        self.last_serial += 1;
+        let value = ValueId::new(group, self.last_serial);
+        cx.emit(Event::Adopt { worker: cx.worker(index), call, value });
+        value
+    }
+
+    pub fn on_saved(&mut self, cx: &mut Context, value: ValueId) {
+        if let Some(&key) = self.attempts.get(&value) {
+            self.end(cx, key, Ok(value));
+        }
+    }
+
+    pub fn abandon(&mut self, cx: &mut Context, key: CallKey) {
+        if let Some(put) = self.puts.get(&key) {
+            self.end(
+                cx,
+                key,
+                Err(if put.backup_was_full { Reason::BackupFull } else { Reason::Abandoned }),
+            );
+        }
+    }
+
+    pub fn abandon_all_of(&mut self, cx: &mut Context, worker: u32) {
+        self.keys_where(|key, _| key.0 == worker).into_iter().for_each(|key| self.abandon(cx, key));
+    }
+
+    pub fn on_kept(&mut self, cx: &Context, backup: NodeId) {
+        self.backups.note_kept(backup, cx.now());
+    }
+
+    pub fn on_pulling(&mut self, cx: &Context, backup: NodeId) {
+        self.backups.note_pulling(backup, cx.now());
+    }
+
+    pub fn report_pull(&mut self, cx: &mut Context, owner: NodeId, quiet_for: Duration) {
+        self.backups.report_pull(cx, owner, quiet_for);
+    }
+
+    pub fn on_no_room(&mut self, cx: &mut Context, backup: NodeId, value: ValueId) {
+        self.backups.avoid(backup, cx.now());
+        if let Some(&key) = self.attempts.get(&value) {
+            let put = self.put(key);
+            put.backup_was_full = true;
+            if put.attempts.last() == Some(&value) {
+                self.attempt(cx, key);
+            }
+        }
+    }
+
+    /// Goes round this peer without waiting.
+    pub fn suspect(&mut self, cx: &mut Context, peer: NodeId) {
+        self.backups.avoid(peer, cx.now());
+        for key in self.keys_where(|_, put| put.latest_backups(cx).contains(&peer)) {
+            self.attempt(cx, key);
+        }
+    }
+
+    /// Hedges the puts that are stuck. `awaited` says who has yet to confirm an attempt.
+    pub fn advance<'a>(&mut self, cx: &mut Context, awaited: impl Fn(ValueId) -> &'a [NodeId]) {
+        while let Some(&(_, key)) = self.hedges.first().filter(|(at, _)| *at <= cx.now()) {
+            let put = &self.puts[&key];
+            let latest = *put.attempts.last().expect("only an attempt is timed");
+            let next_look = self.next_look(cx, put, awaited(latest));
+            if next_look > cx.now() {
+                self.set_hedge(key, Some(next_look));
+            } else {
+                put.latest_backups(cx).into_iter().for_each(|b| self.backups.avoid(b, cx.now()));
+                self.attempt(cx, key);
+            }
+        }
+    }
+
+    pub fn next_timer(&self) -> Option<Time> {
+        self.hedges.first().map(|(at, _)| *at)
+    }
+
+    /// Forgets the attempts in groups that this node has lost, and tries again where that may help.
+    pub fn install(&mut self, cx: &mut Context) {
+        let view = cx.view().clone();
+        self.backups.install(cx);
+        self.open_groups = view.open_groups_of(cx.me()).map(|(id, _)| id).collect();
+        let is_own = |value: &ValueId| view.group_of(*value).is_some_and(|group| group.is_open);
+        self.attempts.retain(|value, _| is_own(value));
+        for key in self.keys_where(|_, _| true) {
+            let put = self.put(key);
+            let has_lost_latest = !put.attempts.last().is_some_and(is_own);
+            put.attempts.retain(is_own);
+            if has_lost_latest
+                || put.hedge_at.is_none()
+                || view.members.len() < view.copies_to_save()
+            {
+                self.attempt(cx, key);
+            }
+        }
+    }
+
+    /// More groups, if this node has too few or a put has tried them all.
+    pub fn wanted_changes(&self, cx: &Context, health: &Health) -> Vec<Change> {
+        let open = self.open_groups.len();
+        let most = match self.puts.values().any(|put| put.hedge_at.is_none()) {
+            true => (open + 1).clamp(GROUPS_PER_NODE, MOST_GROUPS_PER_NODE),
+            false => GROUPS_PER_NODE,
+        };
+        if open >= most || health.is_isolated {
+            return Vec::new();
+        }
+        let mut placement = Placement::new(cx.view(), &health.unheard);
+        std::iter::from_fn(|| placement.group(cx.me(), most).map(Change::Open)).collect()
+    }
+
+    pub fn is_open(&self, key: CallKey) -> bool {
+        self.puts.contains_key(&key)
+    }
+
+    /// Entries in every table.
+    pub fn len(&self) -> usize {
+        self.puts.len() + self.attempts.len() + self.hedges.len()
+    }
+
+    fn attempt(&mut self, cx: &mut Context, key: CallKey) {
+        let put = &self.puts[&key];
+        let Some(group) = self.best_group(cx, put) else { return self.wait_for_a_group(cx, key) };
+        let size = put.size;
+        let value = self.name_value(cx, key, group);
+        cx.signal(Signal::BeginPut(Handle { value, size, carried: false }));
+        cx.view().groups[&group]
+            .followers()
+            .for_each(|backup| self.backups.note_sent(backup, size));
+        self.attempts.insert(value, key);
+        let put = self.put(key);
+        put.attempts.push(value);
+        put.long_since = (size >= LONG_PUT_BYTES).then_some(cx.now());
+        self.set_hedge(key, Some(cx.now() + patience(cx, size)));
+    }
+
+    fn wait_for_a_group(&mut self, cx: &mut Context, key: CallKey) {
+        let (view, has_tried) = (cx.view(), !self.puts[&key].attempts.is_empty());
+        if !has_tried && !view.is_staying(cx.me()) {
+            return self.end(cx, key, Err(Reason::Draining));
+        }
+        if view.members.len() < view.copies_to_save() {
+            return self.end(cx, key, Err(Reason::NoBackup));
+        }
+        if !has_tried {
+            cx.want_view();
+        }
+        self.set_hedge(key, None);
+    }
+
+    fn best_group(&self, cx: &Context, put: &Put) -> Option<GroupId> {
+        let view = cx.view();
+        let is_untried = |id: &&GroupId| put.attempts.iter().all(|value| value.group() != **id);
+        let can_save = |group: &Group| {
+            view.is_staying(cx.me())
+                && group.keepers.len() >= view.copies_to_save()
+                && group.keepers.iter().all(|keeper| cx.is_member(*keeper))
+        };
+        let rank = |group: &Group| {
+            let is_avoided =
+                group.followers().any(|backup| self.backups.is_avoided(backup, cx.now()));
+            let bytes_sent = group.followers().map(|backup| self.backups.bytes_sent(backup)).max();
+            // A group with a newcomer is being repaired, and should be left to finish.
+            (is_avoided, group.newcomer.is_some(), !view.spans_racks(&group.keepers), bytes_sent)
+        };
+        let groups = self.open_groups.iter().filter(is_untried).map(|id| (*id, &view.groups[id]));
+        groups
+            .filter(|(_, group)| can_save(group))
+            .min_by_key(|(_, group)| rank(group))
+            .map(|(id, _)| id)
+    }
+
+    /// Not after now, if the put is stuck.
+    fn next_look(&self, cx: &Context, put: &Put, awaited: &[NodeId]) -> Time {
+        let (now, patience) = (cx.now(), patience(cx, put.size));
+        let Some(since) = put.long_since else {
+            let is_working = |backup: &NodeId| self.backups.is_working(cx, *backup, put.size);
+            return if put.latest_backups(cx).iter().all(is_working) {
+                now + patience
+            } else {
+                now
+            };
+        };
+        // This node was paused itself, so it has served nothing and read no report.
+        if put.hedge_at.is_some_and(|at| now > at + cx.settings().hedge_after) {
+            return now + patience;
+        }
+        let deadlines =
+            awaited.iter().map(|backup| self.backups.deadline(cx, *backup, put.size, since));
+        deadlines.min().unwrap_or(now + patience)
+    }
+
+    fn end(&mut self, cx: &mut Context, key: CallKey, saved: Result<ValueId, Reason>) {
+        self.set_hedge(key, None);
+        let put = self.puts.remove(&key).expect("a put ends only once");
+        let holder = Holder::Worker(key.0);
+        let handle = saved.map(|value| Handle { value, size: put.size, carried: false });
+        if let Ok(handle) = handle {
+            cx.signal(Signal::Acquire(smallvec![handle], holder, Grip::Handle));
+        }
+        for value in put.attempts {
+            self.attempts.remove(&value);
+            cx.signal(Signal::EndPut(value, (saved == Ok(value)).then_some(holder)));
+        }
+        cx.finish(key, handle.map(Outcome::Handle));
+    }
+
+    fn set_hedge(&mut self, key: CallKey, at: Option<Time>) {
+        if let Some(old) = std::mem::replace(&mut self.put(key).hedge_at, at) {
+            self.hedges.remove(&(old, key));
+        }
+        self.hedges.extend(at.map(|at| (at, key)));
+    }
+
+    fn put(&mut self, key: CallKey) -> &mut Put {
+        self.puts.get_mut(&key).expect("attempts and hedges end with their put")
+    }
+
+    fn keys_where(&self, test: impl Fn(CallKey, &Put) -> bool) -> Vec<CallKey> {
+        self.puts.iter().filter(|(key, put)| test(**key, put)).map(|(key, _)| *key).collect()
+    }
+}

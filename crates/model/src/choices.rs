@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use moorings_protocol::{Handle, Message, TicketKind, WorkerId};
+use moorings_protocol::{Handle, Health, Message, TicketKind, WorkerId};
 
-use crate::{
-    Cluster, Model, Op, Step, Violation, fingerprint,
-    machine::{Input, Machine, effect},
-    shared::Shared,
-};
+use crate::{Cluster, Model, Op, Step, Violation};
+
+/// Far more views than any budget calls for.
+const MOST_VIEWS: u64 = 200;
 
 /// How many times each thing may happen in one run, by anyone, at any moment.
 #[derive(Clone, Copy, Debug, Default, Hash)]
@@ -24,7 +23,11 @@ pub struct Budget {
     pub ticket_kind: Kind,
     pub loads: u8,
     pub cancels: u8,
+    /// Rounds of an operator's cancel while other things are going on. At rest they always happen.
+    pub early_sweeps: u8,
     pub expulsions: u8,
+    /// An operator's word that a node is dead, or a restart.
+    pub deaths: u8,
     pub returns: u8,
     pub joins: u8,
     pub drains: u8,
@@ -32,10 +35,10 @@ pub struct Budget {
     pub early_timers: u8,
     pub full_stores: u8,
     pub evictions: u8,
-    /// Owners ask for other new backups. It takes `tidying` to get them.
-    pub passes_over: u8,
-    /// Owners finish drains and retire empty groups.
-    pub tidying: bool,
+    /// Proposals that a node makes because of any belief at all about who answers.
+    pub false_alarms: u8,
+    /// Owners propose repairs while other things are going on. At rest they always do.
+    pub early_repairs: bool,
     /// Tickets are to outlive their makers: any worker may cancel one, and the operator sweeps up
     /// only after the last expulsion and return.
     pub lasting_tickets: bool,
@@ -77,7 +80,9 @@ impl Budget {
             Step::Timer(_) => &mut self.early_timers,
             Step::NoRoom(..) => &mut self.full_stores,
             Step::Evict(..) => &mut self.evictions,
-            Step::PassOver(_) => &mut self.passes_over,
+            Step::Dead(_) | Step::Restart(_) => &mut self.deaths,
+            Step::Propose(_, health) if *health != Health::default() => &mut self.false_alarms,
+            Step::Sweep(_) => &mut self.early_sweeps,
             _ => return None,
         })
     }
@@ -135,7 +140,7 @@ impl Exploration {
     /// In a lean cluster most nodes have no group to put in.
     fn can_put(&self, worker: WorkerId) -> bool {
         let view = self.cluster.node(worker.node).view();
-        view.groups.values().any(|group| group.creator == worker.node)
+        view.open_groups_of(worker.node).next().is_some()
     }
 
     fn choices_of(&self, worker: WorkerId) -> Vec<Op> {
@@ -176,12 +181,18 @@ impl Exploration {
             }
             steps.extend(machine.node.next_timer().map(|_| Step::Timer(id)));
             steps.extend(machine.pulls.keys().map(|value| Step::NoRoom(id, *value)));
-            if self.left.passes_over > 0 && can_pass_over(machine) {
-                steps.push(Step::PassOver(id));
-            }
             if self.left.evictions > 0 {
                 steps.extend(machine.node.spares().into_iter().map(|v| Step::Evict(id, v)));
             }
+        }
+        for &id in view.members.keys().chain(view.absent.keys()) {
+            steps.push(Step::Restart(id));
+            steps.extend(view.members.keys().any(|other| *other != id).then_some(Step::Dead(id)));
+        }
+        let made = self.cluster.oracle.tickets.values().filter(|facts| facts.is_made);
+        steps.extend(made.map(|facts| Step::Sweep(facts.ticket.id)));
+        if self.left.false_alarms > 0 {
+            steps.extend(self.cluster.false_alarms());
         }
         steps
     }
@@ -192,8 +203,8 @@ impl Model for Exploration {
 
     fn owed_steps(&self) -> Vec<Step> {
         let mut steps = self.cluster.owed_steps();
-        if self.left.tidying {
-            steps.extend(self.cluster.tidying_steps());
+        if self.left.early_repairs || !self.cluster.registry.proposal.is_empty() {
+            steps.extend(self.cluster.repair_steps());
         }
         steps
     }
@@ -218,18 +229,14 @@ impl Model for Exploration {
     }
 
     fn check(&self) -> Result<(), Violation> {
+        if self.cluster.view().number > MOST_VIEWS {
+            return Err("the view changes for ever".into());
+        }
         self.cluster.check()
     }
 
     fn check_at_rest(&self) -> Result<Option<Step>, Violation> {
-        let view = self.cluster.view();
-        if self.left.tidying && view.groups.values().any(|g| view.relieved_keepers(g).is_some()) {
-            return Err("a drain never ends".into());
-        }
         let step = self.cluster.check_at_rest()?;
-        if self.left.tidying && step.is_none() {
-            self.cluster.check_view_is_tidy()?;
-        }
         let is_early = self.left.lasting_tickets && self.left.expulsions + self.left.returns > 0;
         Ok(step.filter(|step| !(is_early && matches!(step, Step::Sweep(_)))))
     }
@@ -243,11 +250,8 @@ impl Model for Exploration {
                 format!("{to} gets from {from}, in view {view}: {message:?}")
             }
             Step::Work(worker, op) => format!("{worker}: {op:?}"),
+            Step::Commit => format!("Commit: {:?}", self.cluster.registry.proposal),
             other => format!("{other:?}"),
         }
     }
-}
-
-fn can_pass_over(machine: &Shared<Machine>) -> bool {
-    fingerprint(&effect(machine, &Input::PassOver).machine) != fingerprint(machine)
 }

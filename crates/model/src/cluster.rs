@@ -3,17 +3,20 @@
 //! An expelled node is not told. It goes on in its old view, which covers a crash too: that is the
 //! run in which it does nothing more until everyone has cut it off.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::collections::BTreeSet;
 
 use moorings_protocol::{
-    Change, ClusterId, Flaw, Node, NodeId, Settings, Stranded, TicketId, ValueId, View, WorkerId,
+    Change, Flaw, Health, Node, NodeId, Profile, Settings, Store, TicketId, Time, ValueId, View,
+    WorkerId,
 };
 
 use crate::{
     Violation,
-    machine::{Input, Letter, Machine, Op, effect},
+    machine::{Input, Letter, Machine, Op, alarms, effect},
+    nests::NestFlaw,
     oracle::Oracle,
     profile,
+    registry::Registry,
     shared::Shared,
 };
 
@@ -25,7 +28,7 @@ pub enum Step {
     /// The first node's window for the second ends.
     Flush(NodeId, NodeId),
     Install(NodeId, u64),
-    /// The source gives the bytes, or says that it lacks them.
+    /// The source gives the bytes, if it has them.
     Pull {
         node: NodeId,
         value: ValueId,
@@ -35,28 +38,23 @@ pub enum Step {
     Evict(NodeId, ValueId),
     /// The node's clock jumps to its next timer.
     Timer(NodeId),
-    /// An owner loses patience with the new backups that have yet to answer.
-    PassOver(NodeId),
-    /// An owner asks the registry for the changes that it thinks safe...
-    Propose(NodeId),
-    /// ...and they take effect, any time later, unless another view came first.
+    /// A minute passes on every node.
+    Wait,
+    /// A node that believes this of its peers, rightly or not, asks the registry for changes...
+    Propose(NodeId, Health),
+    /// ...and they are made any time later, even after other views.
     Commit,
     Expel(NodeId),
-    /// An expelled node finds out, and joins again with the copies that it kept.
+    /// An operator says that the node is dead. That may be wrong, so it runs on as if expelled.
+    Dead(NodeId),
+    /// An expelled node finds out, and joins again with its store.
     Return(NodeId),
+    /// The node's process ends, and a new one joins from the same address.
+    Restart(NodeId),
     Join,
     Drain(NodeId),
     /// An operator cancels a ticket on every node.
     Sweep(TicketId),
-}
-
-#[derive(Clone, Hash)]
-pub(crate) struct Registry {
-    pub views: Vec<Shared<Arc<View>>>,
-    pub proposal: Vec<Change>,
-    pub settings: Settings,
-    /// Later views get no new groups. Empty groups only multiply the states.
-    lean: bool,
 }
 
 #[derive(Clone, Hash)]
@@ -66,25 +64,28 @@ pub struct Cluster {
     /// By sender and receiver, then oldest first.
     pub(crate) letters: Vec<((NodeId, NodeId), Letter)>,
     pub(crate) oracle: Shared<Oracle>,
+    pub(crate) nest_flaw: Option<NestFlaw>,
 }
 
 impl Cluster {
     /// Nodes 1 to `nodes`, at rest, with one worker each.
     pub fn new(nodes: usize, settings: Settings) -> Self {
-        Self::found(first_view(nodes, &settings), settings, false)
+        Self::found(Registry::new(nodes, settings))
     }
 
-    /// The same, with only the groups that have these owners and backups.
-    pub fn lean(nodes: usize, keepers: &[[u32; 2]], settings: Settings) -> Self {
-        let mut view = first_view(nodes, &settings);
-        view.groups.retain(|_, group| keepers.iter().any(|k| group.keepers == k.map(NodeId)));
-        assert_eq!(view.groups.len(), keepers.len());
-        Self::found(view, settings, true)
+    /// The same, with only the groups that have these keepers, of which the first owns each.
+    pub fn lean<const COPIES: usize>(
+        nodes: usize,
+        groups: &[[u32; COPIES]],
+        settings: Settings,
+    ) -> Self {
+        let groups = groups.iter().map(|keepers| keepers.map(NodeId).to_vec());
+        Self::found(Registry::lean(nodes, groups, Settings { copies: COPIES, ..settings }))
     }
 
     /// The registry's view, which some nodes may not have yet.
     pub fn view(&self) -> &View {
-        self.registry.views.last().expect("a cluster is founded with a view")
+        self.registry.view()
     }
 
     pub fn node(&self, id: NodeId) -> &Node {
@@ -101,9 +102,9 @@ impl Cluster {
     pub fn take(&mut self, step: &Step) -> Result<(), Violation> {
         match *step {
             Step::Work(worker, ref op) => {
-                let view = self.node(worker.node).view().number;
-                let call = self.oracle.edit(|oracle| oracle.begin(worker, view, op));
-                if !self.give(worker.node, &Input::Work(worker, call, op))? {
+                let nest = self.nest_for(worker, op);
+                let call = self.oracle.edit(|oracle| oracle.begin(worker, op));
+                if !self.give(worker.node, &Input::Work(worker, call, op, &nest))? {
                     return Err(format!("{worker} was refused a proper call"));
                 }
             }
@@ -111,48 +112,48 @@ impl Cluster {
             Step::Flush(from, to) => _ = self.give(from, &Input::Flush(to))?,
             Step::Install(node, number) => self.install_view(node, number)?,
             Step::Pull { node, value, source } => self.pull_from(node, value, source)?,
-            Step::NoRoom(node, value) => _ = self.give(node, &Input::NoRoom(value))?,
+            Step::NoRoom(node, value) => {
+                self.oracle.edit(Oracle::note_no_room);
+                self.give(node, &Input::NoRoom(value))?;
+            }
             Step::Evict(node, value) => _ = self.give(node, &Input::Evict(value))?,
             Step::Timer(node) => {
                 self.oracle.edit(Oracle::note_time_passing);
                 self.give(node, &Input::NextTimer)?;
             }
-            Step::PassOver(node) => _ = self.give(node, &Input::PassOver)?,
-            Step::Propose(node) => {
-                let changes = self.node(node).wanted_changes();
+            Step::Wait => {
+                self.oracle.edit(Oracle::note_long_wait);
+                for node in self.machines.iter().map(|m| m.node.id()).collect::<Vec<_>>() {
+                    self.give(node, &Input::Wait)?;
+                }
+            }
+            Step::Propose(node, ref health) => {
+                let changes = self.admissible(node, self.node(node).wanted_changes(health));
+                self.check_proposal(node, &changes)?;
                 self.registry.edit(|registry| registry.proposal = changes);
             }
-            Step::Commit => self.publish(self.registry.proposal.clone()),
-            Step::Expel(node) => {
-                self.note_loss(node);
-                self.publish(vec![Change::Expel(node)]);
+            Step::Commit => {
+                let changes = self.registry.edit(|registry| std::mem::take(&mut registry.proposal));
+                self.publish(changes, None)?;
             }
+            Step::Expel(node) => self.publish(vec![Change::Expel(node)], None)?,
+            Step::Dead(node) => self.publish(vec![Change::Dead(node)], Some(node))?,
             Step::Return(node) => self.rejoin(node)?,
-            Step::Join => self.join_with(None, Vec::new(), BTreeSet::new())?,
-            Step::Drain(node) => self.publish(vec![Change::Drain(node)]),
-            Step::Sweep(ticket) => {
-                self.oracle.edit(|oracle| oracle.note_sweep(ticket));
-                for node in self.view().members.keys().copied().collect::<Vec<_>>() {
-                    self.give(node, &Input::CancelHere(ticket))?;
-                }
-                // The operator's command waits for this.
-                let spends = self.spends_to_record();
-                if !spends.is_empty() {
-                    self.publish(spends);
-                }
-            }
+            Step::Restart(node) => self.restart(node)?,
+            Step::Join => self.join(self.unused_profile(), None)?,
+            Step::Drain(node) => self.publish(vec![Change::Drain(node)], None)?,
+            Step::Sweep(ticket) => self.sweep(ticket)?,
         }
-        self.forfeit_the_unwitnessed();
-        self.note_confirmed_sweeps();
         self.deliver_to_deaf_ears()
     }
 
     /// An operator's cancel reaches this node alone, and so is not confirmed.
     pub fn cancel_on(&mut self, node: NodeId, ticket: TicketId) {
+        self.oracle.edit(|oracle| oracle.note_sweep(ticket, false));
         self.give(node, &Input::CancelHere(ticket)).expect("no promise is broken");
     }
 
-    /// Every step that the network, the nodes and the registry could take now.
+    /// Every step that the network and the nodes could take now.
     pub fn owed_steps(&self) -> Vec<Step> {
         let mut steps: Vec<Step> =
             self.letters.iter().map(|l| Step::Deliver(l.0.0, l.0.1)).collect();
@@ -172,20 +173,32 @@ impl Cluster {
         steps
     }
 
-    /// The steps by which owners finish drains and retire empty groups.
-    pub fn tidying_steps(&self) -> Vec<Step> {
+    /// The steps by which members that hear everyone repair, drain and retire their groups.
+    pub fn repair_steps(&self) -> Vec<Step> {
         if !self.registry.proposal.is_empty() {
             return vec![Step::Commit];
         }
-        let current = self.members().filter(|m| m.node.view().number == self.view().number);
-        let wanting = current.filter(|machine| !machine.node.wanted_changes().is_empty());
-        wanting.map(|machine| Step::Propose(machine.node.id())).collect()
+        let health = Health::default();
+        let wants =
+            |node: &&Node| !self.admissible(node.id(), node.wanted_changes(&health)).is_empty();
+        let wanting = self.members().map(|machine| &machine.node).filter(wants);
+        wanting.map(|node| Step::Propose(node.id(), health.clone())).collect()
     }
 
-    /// The ended tickets that lone owners need the view to show.
-    pub(crate) fn spends_to_record(&self) -> Vec<Change> {
-        let wanted = self.members().flat_map(|machine| machine.node.wanted_changes());
-        wanted.filter(|change| matches!(change, Change::Spend(..))).collect()
+    /// The proposals that members would make if they doubted healthy peers.
+    pub(crate) fn false_alarms(&self) -> Vec<Step> {
+        let mut steps = Vec::new();
+        for machine in self.members().filter(|_| self.registry.proposal.is_empty()) {
+            let (node, mut seen) = (machine.node.id(), vec![Vec::new()]);
+            for (health, changes) in alarms(machine).iter() {
+                let changes = self.admissible(node, changes.clone());
+                if !seen.contains(&changes) {
+                    seen.push(changes);
+                    steps.push(Step::Propose(node, health.clone()));
+                }
+            }
+        }
+        steps
     }
 
     pub(crate) fn machine(&self, id: NodeId) -> Option<&Shared<Machine>> {
@@ -211,16 +224,17 @@ impl Cluster {
         }
     }
 
-    fn found(view: View, settings: Settings, lean: bool) -> Self {
-        let views = vec![Shared::new(Arc::new(view))];
+    fn found(registry: Registry) -> Self {
         let mut cluster = Self {
-            registry: Shared::new(Registry { views, proposal: Vec::new(), settings, lean }),
+            registry: Shared::new(registry),
             machines: Vec::new(),
             letters: Vec::new(),
             oracle: Shared::new(Oracle::default()),
+            nest_flaw: None,
         };
         for id in cluster.view().members.keys().copied().collect::<Vec<_>>() {
-            cluster.start(id, Vec::new(), BTreeSet::new()).expect("nothing is promised yet");
+            let started = cluster.start(id, Store::default(), BTreeSet::new(), Time::ZERO);
+            started.expect("nothing is promised yet");
         }
         cluster.settle();
         cluster
@@ -229,11 +243,12 @@ impl Cluster {
     fn start(
         &mut self,
         id: NodeId,
-        stranded: Vec<Stranded>,
+        store: Store,
         bytes: BTreeSet<ValueId>,
+        now: Time,
     ) -> Result<(), Violation> {
-        let node = Node::new(id, self.view(), self.registry.settings.clone(), stranded);
-        self.machines.push(Shared::new(Machine { node, bytes, pulls: Default::default() }));
+        let node = Node::new(id, self.view(), self.registry.settings.clone(), store);
+        self.machines.push(Shared::new(Machine::new(node, bytes, now)));
         self.install_view(id, self.view().number)?;
         self.add_worker(id);
         Ok(())
@@ -245,37 +260,87 @@ impl Cluster {
         self.machines.remove(self.index_of(id))
     }
 
-    fn join_with(
+    fn unused_profile(&self) -> Profile {
+        profile(100 + self.view().number as usize)
+    }
+
+    fn publish_join(
         &mut self,
-        farewell: Option<Change>,
-        kept: Vec<Stranded>,
-        bytes: BTreeSet<ValueId>,
-    ) -> Result<(), Violation> {
-        let join = Change::Join(profile(100 + self.view().number as usize));
-        self.publish(farewell.into_iter().chain([join]).collect());
-        let id = *self.view().members.keys().last().expect("a node has just joined");
-        self.start(id, kept, bytes)
+        profile: Profile,
+        dead: Option<NodeId>,
+    ) -> Result<NodeId, Violation> {
+        self.publish(vec![Change::Join(profile)], dead)?;
+        Ok(*self.view().members.keys().last().expect("a node has just joined"))
     }
 
-    fn rejoin(&mut self, id: NodeId) -> Result<(), Violation> {
-        let Machine { node, mut bytes, .. } = Machine::clone(&self.stop(id));
-        let next_view = self.view().number + 1;
-        self.oracle.edit(|oracle| oracle.note_return(&node, next_view));
-        let farewell = node.farewell();
-        let (stranded, unwanted) = node.into_stranded();
+    fn join(&mut self, profile: Profile, dead: Option<NodeId>) -> Result<(), Violation> {
+        let id = self.publish_join(profile, dead)?;
+        self.start(id, Store::default(), BTreeSet::new(), Time::ZERO)
+    }
+
+    fn rejoin(&mut self, old: NodeId) -> Result<(), Violation> {
+        let Machine { node, mut bytes, now, .. } = Machine::clone(&self.stop(old));
+        let profile = node.view().members[&old].profile.clone();
+        let (store, unwanted) = node.into_store();
         bytes.retain(|value| !unwanted.contains(value));
-        self.join_with(Some(farewell), stranded, bytes)
+        let id = self.publish_join(Profile { token: profile.token + 1, ..profile }, None)?;
+        self.start(id, store, bytes, now)
     }
 
-    pub(crate) fn publish(&mut self, changes: Vec<Change>) {
-        let mut next = self.view().after(changes);
-        if self.registry.lean {
-            next.groups.retain(|id, _| self.view().groups.contains_key(id));
+    fn restart(&mut self, old: NodeId) -> Result<(), Violation> {
+        let Profile { address, store, .. } = self.registry.profile_of(old).clone();
+        let mut profile = Profile { address, ..self.unused_profile() };
+        if self.registry.settings.has(Flaw::SameStoreAfterRestart) {
+            profile.store = store;
         }
-        self.registry.edit(|registry| {
-            registry.views.push(Shared::new(Arc::new(next)));
-            registry.proposal.clear();
+        if self.machine(old).is_some() {
+            self.stop(old);
+        }
+        self.join(profile, Some(old))
+    }
+
+    /// One round of the operator's command, which ends once nobody has the ticket or a doubt.
+    fn sweep(&mut self, ticket: TicketId) -> Result<(), Violation> {
+        let mut is_done = true;
+        for node in self.view().members.keys().copied().collect::<Vec<_>>() {
+            is_done &= !self.give(node, &Input::CancelHere(ticket))?;
+            is_done &= self.node(node).has_confirmed_ends();
+        }
+        let is_done =
+            is_done && !self.has_value_down(&self.oracle.tickets[&ticket].ticket, self.view());
+        self.oracle.edit(|oracle| oracle.note_sweep(ticket, is_done));
+        Ok(())
+    }
+
+    /// Leaves out the changes that could have no effect, and the groups that a lean cluster can spare.
+    fn admissible(&self, node: NodeId, mut changes: Vec<Change>) -> Vec<Change> {
+        let is_current = self.node(node).view().number == self.view().number;
+        let mut groups_allowed = match self.registry.is_lean {
+            _ if !is_current => 0,
+            true => usize::from(self.has_put_out_of_groups(node)),
+            false => usize::MAX,
+        };
+        changes.retain(|change| match change {
+            Change::Step { group, epoch, .. } => {
+                self.view().groups.get(group).is_some_and(|group| group.epoch == *epoch)
+            }
+            _ => groups_allowed.checked_sub(1).map(|left| groups_allowed = left).is_some(),
         });
+        changes
+    }
+
+    /// A put that has a group left to try has a timer.
+    fn has_put_out_of_groups(&self, node: NodeId) -> bool {
+        let mut calls = self.oracle.calls.iter().filter(|((worker, _), _)| worker.node == node);
+        calls.any(|(_, op)| matches!(op, Op::Put(_) | Op::Resave(_)))
+            && self.node(node).next_timer().is_none()
+    }
+
+    /// `dead` is the node, if any, whose death the changes report.
+    fn publish(&mut self, changes: Vec<Change>, dead: Option<NodeId>) -> Result<(), Violation> {
+        self.registry.edit(|registry| registry.publish(changes));
+        self.note_down_groups();
+        self.check_new_view(dead)
     }
 
     fn install_view(&mut self, node: NodeId, number: u64) -> Result<(), Violation> {
@@ -284,12 +349,10 @@ impl Cluster {
     }
 
     fn pull_from(&mut self, node: NodeId, value: ValueId, source: NodeId) -> Result<(), Violation> {
-        let input = match self.machine(source) {
-            None => return Ok(()),
-            Some(machine) if machine.bytes.contains(&value) => Input::Pulled(value),
-            Some(machine) => Input::Lacks { value, source, view: machine.node.view().number },
-        };
-        self.give(node, &input).map(drop)
+        if self.has_bytes(source, value) {
+            self.give(node, &Input::Pulled(value))?;
+        }
+        Ok(())
     }
 
     fn deliver_oldest(&mut self, from: NodeId, to: NodeId) -> Result<(), Violation> {
@@ -314,7 +377,7 @@ impl Cluster {
     }
 
     /// Returns whether the node accepted the input.
-    fn give(&mut self, from: NodeId, input: &Input) -> Result<bool, Violation> {
+    pub(crate) fn give(&mut self, from: NodeId, input: &Input) -> Result<bool, Violation> {
         let index = self.index_of(from);
         let effect = effect(&self.machines[index], input);
         self.machines[index] = effect.machine.clone();
@@ -331,8 +394,4 @@ impl Cluster {
     fn index_of(&self, id: NodeId) -> usize {
         self.machines.iter().position(|m| m.node.id() == id).expect("the node is running")
     }
-}
-
-fn first_view(nodes: usize, settings: &Settings) -> View {
-    View::empty(ClusterId(1), settings).after((1..=nodes).map(|n| Change::Join(profile(n))))
 }

@@ -9,7 +9,9 @@ mod cluster;
 mod leases;
 mod links;
 mod machine;
+mod nests;
 mod oracle;
+mod registry;
 mod script;
 mod search;
 mod shared;
@@ -21,6 +23,7 @@ pub use cluster::{Cluster, Step};
 pub use leases::{LeaseFaults, Leases};
 pub use links::Links;
 pub use machine::Op;
+pub use nests::NestFlaw;
 pub use search::{Model, Report, Violation, search, threads};
 pub use shared::fingerprint;
 pub use station::{Station, Store};
@@ -39,7 +42,8 @@ pub fn settings(flaw: Option<Flaw>) -> Settings {
     }
 }
 
-/// A host that has no rack, and shares its address and token with no other number's.
+/// A host that has no rack, and shares its address, token and store with no other number's.
 pub fn profile(number: usize) -> Profile {
-    Profile { address: format!("host{number}"), rack: None, token: (number as u64) << 32 }
+    let (token, store) = ((number as u64) << 32, number as u64);
+    Profile { address: format!("host{number}"), rack: None, token, store }
 }

@@ -9,7 +9,8 @@ use std::{
 };
 
 use moorings_protocol::{
-    CallId, Event, Handle, Message, Misuse, Node, NodeId, Ticket, TicketId, ValueId, View, WorkerId,
+    CallId, Change, Event, Handle, Health, Message, Misuse, Node, NodeId, Ticket, TicketId, Time,
+    ValueId, View, WorkerId,
 };
 
 use crate::{fingerprint, shared::Shared};
@@ -20,7 +21,10 @@ const SIZE: u64 = 1000;
 /// How many effects a thread remembers, at some 10 KB each.
 const REMEMBERED: usize = 16_384;
 
-/// What a worker can do.
+/// An owner forgets within this long that a member had no room.
+const LONG_WAIT: Duration = Duration::from_secs(61);
+
+/// What a worker can do. These name only outer handles, and their nests go with them.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Op {
     /// With the handles that go inside the value.
@@ -45,16 +49,18 @@ pub(crate) type Letter = Shared<(u64, Message)>;
 
 #[derive(Hash)]
 pub(crate) enum Input<'a> {
-    Work(WorkerId, CallId, &'a Op),
+    /// With the nest of the op's handles.
+    Work(WorkerId, CallId, &'a Op, &'a [Handle]),
+    /// The worker lets go of the nest of a call that has failed.
+    Release(WorkerId, &'a [Handle]),
     Receive(NodeId, &'a Letter),
     Flush(NodeId),
     Install(&'a Shared<Arc<View>>),
     Pulled(ValueId),
-    Lacks { value: ValueId, source: NodeId, view: u64 },
     NoRoom(ValueId),
     Evict(ValueId),
     NextTimer,
-    PassOver,
+    Wait,
     CancelHere(TicketId),
 }
 
@@ -64,19 +70,26 @@ pub(crate) struct Machine {
     pub bytes: BTreeSet<ValueId>,
     /// The sources of each value that is being pulled.
     pub pulls: BTreeMap<ValueId, Vec<NodeId>>,
+    pub now: Time,
+    /// How much of that time was spent in long waits.
+    pub waited: Duration,
 }
 
 /// All that follows from giving one machine one input.
 pub(crate) struct Effect {
     pub machine: Shared<Machine>,
-    /// The node called it misuse, or must first catch up with the message's view.
+    /// The node called it misuse, must first catch up with the message's view, or had no such ticket.
     pub refused: bool,
     pub letters: Vec<(NodeId, Letter)>,
     pub for_workers: Vec<Event>,
 }
 
+/// Each different thing that a node could be led to ask for, and a belief that leads it there.
+pub(crate) type Alarms = Rc<[(Health, Vec<Change>)]>;
+
 thread_local! {
     static EFFECTS: RefCell<ahash::AHashMap<u64, Rc<Effect>>> = RefCell::default();
+    static ALARMS: RefCell<ahash::AHashMap<u64, Alarms>> = RefCell::default();
 }
 
 /// A node is a pure function, and a search gives the same node the same input a great many times.
@@ -90,12 +103,49 @@ pub(crate) fn effect(machine: &Shared<Machine>, input: &Input) -> Rc<Effect> {
     })
 }
 
+/// Tries every set of peers as the unheard, with each of them or all or none as the silent, and
+/// leaves out what the node would ask for anyway.
+pub(crate) fn alarms(machine: &Shared<Machine>) -> Alarms {
+    let work_out = || {
+        let node = &machine.node;
+        let peers: Vec<NodeId> =
+            node.view().members.keys().copied().filter(|peer| *peer != node.id()).collect();
+        let mut found = vec![(Health::default(), node.wanted_changes(&Health::default()))];
+        for mask in 0..1u32 << peers.len() {
+            let chosen = (0..peers.len()).filter(|index| mask >> index & 1 == 1);
+            let unheard: BTreeSet<NodeId> = chosen.map(|index| peers[index]).collect();
+            let alone = unheard.iter().map(|peer| BTreeSet::from([*peer]));
+            let silents: BTreeSet<_> = alone.chain([BTreeSet::new(), unheard.clone()]).collect();
+            for (silent, is_isolated) in silents.iter().flat_map(|s| [(s, false), (s, true)]) {
+                let health =
+                    Health { unheard: unheard.clone(), silent: silent.clone(), is_isolated };
+                let changes = node.wanted_changes(&health);
+                if found.iter().all(|(_, known)| *known != changes) {
+                    found.push((health, changes));
+                }
+            }
+        }
+        found.split_off(1).into()
+    };
+    ALARMS.with_borrow_mut(|alarms| {
+        if alarms.len() >= REMEMBERED {
+            alarms.clear();
+        }
+        alarms.entry(fingerprint(machine)).or_insert_with(work_out).clone()
+    })
+}
+
 /// A walk seldom comes back to a state, and is quicker if it uses the same memory again.
 pub(crate) fn forget_effects() {
     EFFECTS.with_borrow_mut(|effects| effects.clear());
 }
 
 impl Machine {
+    pub fn new(mut node: Node, bytes: BTreeSet<ValueId>, now: Time) -> Self {
+        node.advance(now);
+        Self { node, bytes, pulls: BTreeMap::new(), now, waited: now }
+    }
+
     fn run(mut self, input: &Input) -> Effect {
         let refused = !self.accepts(input);
         let (mut letters, mut for_workers) = (Vec::new(), Vec::new());
@@ -119,7 +169,10 @@ impl Machine {
     fn accepts(&mut self, input: &Input) -> bool {
         let node = &mut self.node;
         match *input {
-            Input::Work(worker, call, op) => return work(node, worker, call, op.clone()).is_ok(),
+            Input::Work(worker, call, op, nest) => {
+                return work(node, worker, call, op.clone(), nest).is_ok();
+            }
+            Input::Release(worker, nest) => return release(node, worker, nest).is_ok(),
             Input::Receive(from, letter) => {
                 return node.receive(from, letter.0, letter.1.clone()).is_ok();
             }
@@ -130,32 +183,57 @@ impl Machine {
                 self.bytes.insert(value);
                 node.pulled(value);
             }
-            Input::Lacks { value, source, view } => node.source_lacks(value, source, view),
             Input::NoRoom(value) => node.no_room(value),
             Input::Evict(value) => node.evict(value),
-            Input::NextTimer => _ = node.next_timer().map(|at| node.advance(at)),
-            Input::PassOver => node.pass_over_silent_backups(Duration::ZERO),
-            Input::CancelHere(ticket) => _ = node.cancel_here(ticket),
+            Input::NextTimer => {
+                self.now = node.next_timer().map_or(self.now, |at| at.max(self.now));
+                node.advance(self.now);
+            }
+            Input::Wait => {
+                (self.now, self.waited) = (self.now + LONG_WAIT, self.waited + LONG_WAIT);
+                node.advance(self.now);
+            }
+            Input::CancelHere(ticket) => return node.cancel_here(ticket),
         }
         true
     }
 }
 
-fn work(node: &mut Node, worker: WorkerId, call: CallId, op: Op) -> Result<(), Misuse> {
+/// A put or a fetch holds the nest once more, for the handles that it will end with.
+fn work(
+    node: &mut Node,
+    worker: WorkerId,
+    call: CallId,
+    op: Op,
+    nest: &[Handle],
+) -> Result<(), Misuse> {
+    if matches!(op, Op::Put(_) | Op::Resave(_) | Op::Fetch(_)) {
+        nest.iter().try_for_each(|handle| node.duplicate(worker, *handle))?;
+    }
+    let whole =
+        |ticket: &Ticket| Ticket { handles: [&ticket.handles, nest].concat(), ..ticket.clone() };
     match op {
-        Op::Put(inner) => node.put(worker, call, SIZE, inner)?,
+        Op::Put(_) => node.put(worker, call, SIZE)?,
         Op::Resave(handle) => node.resave(worker, call, handle)?,
         Op::Wrap => node.wrap(worker, call, SIZE)?,
-        Op::Send(to, handles) => node.send(worker, to, handles, Vec::new())?,
+        Op::Send(to, outer) => {
+            node.send(worker, to, [&outer, nest].concat(), vec![outer.len() as u8])?;
+        }
         Op::FlushMail(to) => node.flush_mail(worker, call, &[to])?,
-        Op::Drop(handle) => node.drop_handle(worker, handle)?,
+        Op::Drop(handle) => release(node, worker, &[&[handle], nest].concat())?,
         Op::Fetch(handle) => node.fetch(worker, call, handle)?,
         Op::Carry(handle) => node.carry(worker, handle)?,
-        Op::MakeTicket(ticket, ttl) => node.make_ticket(worker, call, ticket, ttl)?,
-        Op::Load(ticket) => node.load(worker, call, ticket)?,
-        Op::Cancel(ticket) => node.cancel(worker, call, ticket)?,
+        Op::MakeTicket(ticket, ttl) => {
+            node.make_ticket(worker, call, whole(&ticket), ticket.handles.len(), ttl)?;
+        }
+        Op::Load(ticket) => node.load(worker, call, whole(&ticket), ticket.handles.len())?,
+        Op::Cancel(ticket) => node.cancel(worker, call, whole(&ticket))?,
         Op::Abandon(call) => node.abandon(worker, call),
         Op::Exit => node.remove_worker(worker),
     }
     Ok(())
+}
+
+fn release(node: &mut Node, worker: WorkerId, handles: &[Handle]) -> Result<(), Misuse> {
+    handles.iter().try_for_each(|handle| node.drop_handle(worker, *handle))
 }

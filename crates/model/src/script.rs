@@ -1,10 +1,25 @@
 //! Moving a cluster by hand. Each of these panics as soon as a promise is broken.
 
 use moorings_protocol::{
-    Change, Handle, Holder, NodeId, Outcome, Reason, Ticket, TicketId, TicketKind, WorkerId,
+    Handle, Health, Holder, NodeId, Outcome, Reason, Ticket, TicketId, TicketKind, WorkerId,
 };
 
 use crate::{Cluster, Op, Step, fingerprint};
+
+impl Step {
+    /// Whether the step is one that this node must be running for.
+    pub fn involves(&self, node: NodeId) -> bool {
+        match *self {
+            Self::Deliver(from, to) | Self::Pull { node: to, source: from, .. } => {
+                from == node || to == node
+            }
+            Self::Flush(actor, _) | Self::Install(actor, _) | Self::Propose(actor, _) => {
+                actor == node
+            }
+            _ => false,
+        }
+    }
+}
 
 impl Cluster {
     pub fn step(&mut self, step: Step) {
@@ -53,10 +68,7 @@ impl Cluster {
 
     /// Returns the handles inside, which the worker now holds.
     pub fn fetch(&mut self, worker: WorkerId, handle: Handle) -> Result<Vec<Handle>, Reason> {
-        self.call(worker, Op::Fetch(handle)).map(|outcome| match outcome {
-            Outcome::Fetched { inner, .. } => inner,
-            other => panic!("a fetch ended with {other:?}"),
-        })
+        self.call(worker, Op::Fetch(handle)).map(|_| self.oracle.contents(handle).to_vec())
     }
 
     pub fn carry(&mut self, worker: WorkerId, handle: Handle) -> Handle {
@@ -110,17 +122,17 @@ impl Cluster {
         self.step(Step::Expel(worker.node));
     }
 
-    /// Publishes a view with those of the worker's node's wanted changes that are allowed, if any are.
-    pub fn grant(&mut self, worker: WorkerId, allowed: impl Fn(&Change) -> bool) {
-        let node = self.node(worker.node);
-        assert_eq!(node.view().number, self.view().number, "only a node that is up to date can");
-        let changes: Vec<Change> = node.wanted_changes().into_iter().filter(allowed).collect();
-        if !changes.is_empty() {
-            self.publish(changes);
+    /// Publishes what the worker's node wants, given this belief. Returns whether it wanted anything.
+    pub fn grant(&mut self, worker: WorkerId, health: &Health) -> bool {
+        self.step(Step::Propose(worker.node, health.clone()));
+        let is_wanted = !self.registry.proposal.is_empty();
+        if is_wanted {
+            self.step(Step::Commit);
         }
+        is_wanted
     }
 
-    /// Takes steps until none that is allowed changes anything. No time passes.
+    /// Takes steps until none that is allowed changes anything. No time passes, and no view is made.
     pub fn settle_only(&mut self, allowed: impl Fn(&Step) -> bool) {
         loop {
             let before = fingerprint(self);
@@ -131,6 +143,15 @@ impl Cluster {
             }) {
                 return;
             }
+        }
+    }
+
+    /// The same, with the repairs that are allowed too.
+    pub fn repair_only(&mut self, allowed: impl Fn(&Step) -> bool) {
+        loop {
+            self.settle_only(&allowed);
+            let Some(step) = self.repair_steps().into_iter().find(&allowed) else { return };
+            self.step(step);
         }
     }
 
@@ -145,21 +166,14 @@ impl Cluster {
 
     /// Settles while this worker's node is paused or dead.
     pub fn settle_without(&mut self, worker: WorkerId) {
-        self.settle_only(|step| match *step {
-            Step::Deliver(from, to) | Step::Pull { node: to, source: from, .. } => {
-                from != worker.node && to != worker.node
-            }
-            Step::Flush(node, _) | Step::Install(node, _) => node != worker.node,
-            _ => true,
-        });
+        self.settle_only(|step| !step.involves(worker.node));
     }
 
-    /// Lets everything finish, timers and drains too, and checks that nothing hangs or leaks.
+    /// Lets everything finish, timers and repairs too, and checks that nothing hangs or leaks.
     pub fn come_to_rest(&mut self) {
         loop {
             self.settle();
-            let next = self.tidying_steps().pop().or_else(|| self.check_at_rest().unwrap());
-            match next {
+            match self.check_at_rest().unwrap() {
                 None | Some(Step::Sweep(_)) => return,
                 Some(step) => self.step(step),
             }
@@ -179,8 +193,10 @@ impl Cluster {
 
     /// The value's holder list, as its present owner has it.
     pub fn listed(&self, handle: Handle) -> Vec<(NodeId, Holder)> {
-        let listing =
-            self.view().owner_of(handle.value).and_then(|o| self.node(o).listing(handle.value));
+        let listing = self
+            .view()
+            .owner_of(handle.value)
+            .and_then(|o| self.node(o).listing(handle.value, &[]));
         listing
             .into_iter()
             .flat_map(|l| l.holders)
@@ -196,7 +212,7 @@ impl Cluster {
     pub fn assert_all_freed(&mut self) {
         self.come_to_rest();
         for machine in self.members() {
-            let left = (machine.bytes.len(), machine.node.census().entries);
+            let left = (machine.bytes.len(), machine.node.census(&[]).entries);
             assert_eq!(left, (0, 0), "left on {}", machine.node.id());
         }
     }

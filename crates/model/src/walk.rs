@@ -160,7 +160,7 @@ fn lane(step: &Step) -> u64 {
     let nodes = match *step {
         Step::Deliver(from, to) | Step::Flush(from, to) => Some((from, to)),
         Step::Pull { node, source, .. } => Some((source, node)),
-        Step::Install(node, _) | Step::Propose(node) => Some((node, node)),
+        Step::Install(node, _) | Step::Propose(node, _) => Some((node, node)),
         _ => None,
     };
     fingerprint(&(discriminant(step), nodes))

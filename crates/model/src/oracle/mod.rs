@@ -1,90 +1,48 @@
-//! The promises, judged from what workers were told and from which hosts have which bytes.
+//! The promises, judged from what workers were told, the views, and what each keeper has.
+//!
+//! This file records what workers did and were told, and demands a cause for every error.
+//! [`keepers`] has what must be true in every state, and [`rest`] what must be true in the end.
 //!
 //! A handle in a message needs no check of its own. Freeing can't be undone, so if the value is
 //! freed early, the run in which the message then arrives finds a worker with a handle and no value.
 
+mod keepers;
+mod rest;
 mod tickets;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use moorings_protocol::{
-    CallId, Event, Handle, Node, NodeId, Outcome, Reason, Ticket, TicketId, TicketKind, ValueId,
-    WorkerId,
+    CallId, Event, Handle, NodeId, Outcome, Reason, Ticket, TicketId, ValueId, View, WorkerId,
 };
 
-use crate::{Cluster, Op, Step, Violation};
-
-/// No timer of a healthy cluster is set again and again for this long.
-const LONGEST_RUN: std::time::Duration = std::time::Duration::from_secs(15);
+use self::tickets::TicketFacts;
+use crate::{Cluster, Op, Violation, machine::Input};
 
 #[derive(Clone, Default, Hash)]
 pub(crate) struct Oracle {
     /// Those that have not exited, on expelled nodes too.
     pub workers: Vec<WorkerId>,
-    /// Sorted, with repeats.
+    /// Outer handles only. Sorted, with repeats.
     pub handles: Vec<(WorkerId, Handle)>,
     pub calls: BTreeMap<(WorkerId, CallId), Op>,
     abandoned: BTreeSet<(WorkerId, CallId)>,
     pub tickets: BTreeMap<TicketId, TicketFacts>,
-    values: BTreeMap<ValueId, ValueFacts>,
+    /// What each saved value was put with.
+    contents: BTreeMap<ValueId, Vec<Handle>>,
     /// The sender and the receiver of each undelivered message, sorted.
     mail: Vec<(WorkerId, WorkerId)>,
-    /// Those that have been expelled and have not returned.
-    hosts_away: usize,
-    /// The caller's view, for each load or making that began with a value back from its loss.
-    begun_in: BTreeMap<(WorkerId, CallId), u64>,
+    /// Some store has had no room...
+    has_been_full: bool,
+    /// ...and the last minute that passed came after that.
+    has_waited_since: bool,
     /// How the last call of each worker ended. Only scripts keep these.
     pub results: Option<BTreeMap<WorkerId, Result<Outcome, Reason>>>,
 }
 
-#[derive(Clone, Hash)]
-struct ValueFacts {
-    inner: Vec<Handle>,
-    health: Health,
-    /// The view in which a keeper last returned with it.
-    returned_in: u64,
-}
-
-/// What the faults so far excuse.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-enum Health {
-    Saved,
-    /// It has lost a keeper, so it may be down to the owner's copy.
-    Weakened,
-    /// It was lost, but a keeper has returned with a copy, so it must come back.
-    Returned,
-    /// Its owner was expelled before the repair of an earlier loss.
-    Lost,
-    /// It is inside a lost value that may have no witness, so it may have been freed.
-    Forfeit,
-}
-
-#[derive(Clone, Hash)]
-pub(crate) struct TicketFacts {
-    pub ticket: Ticket,
-    pub is_made: bool,
-    has_ttl: bool,
-    may_have_expired: bool,
-    /// It is open, and a load or a cancel of it has returned.
-    ended: bool,
-    /// If it is open: how many keepers had the bytes when it was made.
-    lives: usize,
-    swept: bool,
-    /// It has a container, and the members have not yet all confirmed its latest sweep.
-    awaits_confirmation: bool,
-    /// It needs another sweep. A host has returned since the last, and one of its values had lost
-    /// both keepers. Or the operator's command is still asking.
-    may_be_back: bool,
-    /// Those that have begun to load it, and to cancel it.
-    loaders: Vec<WorkerId>,
-    cancellers: Vec<WorkerId>,
-    /// Those that exited in the middle of a load, and so never learned how it ended.
-    vanished: Vec<WorkerId>,
-}
-
 impl Oracle {
-    /// Notes what a worker is about to do in its node's view, and gives it an id for the call.
-    pub fn begin(&mut self, worker: WorkerId, view: u64, op: &Op) -> CallId {
+    /// Notes what a worker is about to do, and gives it an id for the call.
+    pub fn begin(&mut self, worker: WorkerId, op: &Op) -> CallId {
         let unused = (0..).map(CallId).find(|call| !self.calls.contains_key(&(worker, *call)));
         let call = unused.expect("there are ids enough");
         match op {
@@ -94,44 +52,11 @@ impl Oracle {
                 remove_one(&mut self.handles, &(worker, *handle));
                 self.give(worker, &[Handle { carried: true, ..*handle }]);
             }
-            Op::Exit => {
-                for ((caller, _), op) in self.calls.clone() {
-                    if let (true, Op::Load(ticket)) = (caller == worker, op) {
-                        insert_sorted(&mut self.ticket(ticket.id).vanished, worker);
-                    }
-                }
-                self.forget_workers(|other| other == worker);
-            }
+            Op::Exit => self.forget_workers(|other| other == worker),
             Op::Abandon(call) => _ = self.abandoned.insert((worker, *call)),
             _ => _ = self.calls.insert((worker, call), op.clone()),
         }
-        match op {
-            Op::MakeTicket(ticket, ttl) => {
-                let facts = TicketFacts {
-                    ticket: ticket.clone(),
-                    is_made: false,
-                    has_ttl: ttl.is_some(),
-                    may_have_expired: false,
-                    ended: false,
-                    lives: 0,
-                    swept: false,
-                    awaits_confirmation: false,
-                    may_be_back: false,
-                    loaders: Vec::new(),
-                    cancellers: Vec::new(),
-                    vanished: Vec::new(),
-                };
-                self.tickets.insert(ticket.id, facts);
-            }
-            Op::Load(ticket) => insert_sorted(&mut self.ticket(ticket.id).loaders, worker),
-            Op::Cancel(ticket) => insert_sorted(&mut self.ticket(ticket.id).cancellers, worker),
-            _ => {}
-        }
-        if let Op::MakeTicket(ticket, _) | Op::Load(ticket) = op
-            && ticket.handles.iter().any(|handle| self.is_known_to_be_back(handle, view))
-        {
-            self.begun_in.insert((worker, call), view);
-        }
+        self.begin_ticket_call(worker, op);
         call
     }
 
@@ -139,173 +64,52 @@ impl Oracle {
         self.workers.retain(|worker| !is_gone(*worker));
         self.handles.retain(|(worker, _)| !is_gone(*worker));
         self.calls.retain(|(worker, _), _| !is_gone(*worker));
-        self.begun_in.retain(|(worker, _), _| !is_gone(*worker));
+        self.abandoned.retain(|(worker, _)| !is_gone(*worker));
         self.mail.retain(|(_, receiver)| !is_gone(*receiver));
     }
 
-    pub fn note_time_passing(&mut self) {
-        self.tickets.values_mut().for_each(|facts| facts.may_have_expired = facts.has_ttl);
+    pub fn note_no_room(&mut self) {
+        (self.has_been_full, self.has_waited_since) = (true, false);
     }
 
-    pub fn note_sweep(&mut self, id: TicketId) {
-        let facts = self.ticket(id);
-        (facts.swept, facts.may_be_back) = (true, false);
-        facts.awaits_confirmation = facts.ticket.handles.iter().any(|handle| handle.nested);
+    pub fn note_long_wait(&mut self) {
+        self.has_waited_since = true;
+        self.note_time_passing();
     }
 
-    pub fn note_return(&mut self, old: &Node, view: u64) {
-        self.hosts_away -= 1;
-        // An operator can't cancel what no member has. After one loss, a member still has it.
-        for facts in self.tickets.values_mut().filter(|facts| facts.swept) {
-            let is_lost = |handle: &Handle| self.values[&handle.value].health > Health::Weakened;
-            facts.may_be_back |= facts.ticket.handles.iter().any(is_lost);
+    pub fn contents(&self, handle: Handle) -> &[Handle] {
+        &self.contents[&handle.value]
+    }
+
+    /// The handles inside these, however deep, once for each path.
+    pub fn nest(&self, handles: &[Handle]) -> Vec<Handle> {
+        self.with_nest(handles).split_off(handles.len())
+    }
+
+    pub fn with_nest(&self, handles: &[Handle]) -> Vec<Handle> {
+        let (mut all, mut next) = (handles.to_vec(), 0);
+        while let Some(&handle) = all.get(next) {
+            all.extend(self.contents(handle));
+            next += 1;
         }
-        for (value, facts) in &mut self.values {
-            let was_keeper =
-                old.view().group_of(*value).is_some_and(|g| g.keepers.contains(&old.id()));
-            if facts.health == Health::Lost && was_keeper && old.has_copy(*value) {
-                (facts.health, facts.returned_in) = (Health::Returned, view);
-            }
-        }
-    }
-
-    fn is_lost(&self, handle: &Handle) -> bool {
-        self.values[&handle.value].health > Health::Weakened
-    }
-
-    fn is_known_to_be_back(&self, handle: &Handle, view: u64) -> bool {
-        let facts = &self.values[&handle.value];
-        facts.health == Health::Returned && facts.returned_in <= view
-    }
-
-    fn ticket(&mut self, id: TicketId) -> &mut TicketFacts {
-        self.tickets.get_mut(&id).expect("a ticket is made before it is used")
+        all
     }
 
     fn give(&mut self, worker: WorkerId, handles: &[Handle]) {
         handles.iter().for_each(|handle| insert_sorted(&mut self.handles, (worker, *handle)));
     }
-
-    fn worsen(&mut self, value: ValueId, health: Health) {
-        let facts = self.values.get_mut(&value).expect("every handle comes from a put");
-        facts.health = facts.health.max(health);
-        if health == Health::Forfeit {
-            facts.inner.clone().iter().for_each(|inner| self.worsen(inner.value, Health::Forfeit));
-        }
-    }
-
-    /// Adds the handles inside these, however deep. Each is paired with the host that relies on it.
-    fn with_contents(&self, mut handles: Vec<(NodeId, Handle)>) -> Vec<(NodeId, Handle)> {
-        let mut next = 0;
-        while let Some(&(node, handle)) = handles.get(next) {
-            handles.extend(self.values[&handle.value].inner.iter().map(|inner| (node, *inner)));
-            next += 1;
-        }
-        handles
-    }
 }
 
 impl Cluster {
-    /// No early free, and every saved value can survive a loss.
-    pub fn check(&self) -> Result<(), Violation> {
-        for (node, Handle { value, carried, .. }) in self.promised() {
-            if carried {
-                ensure(self.has_bytes(node, value), || {
-                    format!("{node} carries {value} without its bytes")
-                })?;
-                continue;
-            }
-            let health = self.oracle.values[&value].health;
-            let keepers = self.view().group_of(value).map_or(&[][..], |group| &group.keepers);
-            let on_owner = keepers.first().is_some_and(|owner| self.has_bytes(*owner, value));
-            ensure(on_owner || health > Health::Weakened, || {
-                format!("{value} is held on {node}, and its owner does not have it")
-            })?;
-            let copies = keepers.iter().filter(|keeper| self.has_bytes(**keeper, value)).count();
-            let needs_two = self.view().backups && health == Health::Saved;
-            ensure(copies >= 2 || !(needs_two || self.is_said_to_be_repaired(value)), || {
-                format!("{value} is saved and held on {node}, and has only one copy")
-            })?;
-        }
-        self.check_no_ticket_revives()
-    }
-
-    /// Nothing hangs, nothing leaks, and every repair is done. Or there is first a step to take.
-    pub fn check_at_rest(&self) -> Result<Option<Step>, Violation> {
-        let timers = self.members().filter_map(|m| Some((m.node.next_timer()?, m.node.id())));
-        if let Some((at, node)) = timers.min() {
-            ensure(at < LONGEST_RUN, || format!("{node} sets a timer again and again"))?;
-            return Ok(Some(Step::Timer(node)));
-        }
-        if !self.spends_to_record().is_empty() {
-            return Ok(self.tidying_steps().pop());
-        }
-        if let Some(((worker, _), op)) = self.oracle.calls.iter().find(|c| self.is_live(c.0.0)) {
-            return Err(format!("{worker} waits for ever in {op:?}"));
-        }
-        for &(sender, receiver) in &self.oracle.mail {
-            ensure(!self.is_member(sender.node) || !self.is_live(receiver), || {
-                format!("a message from {sender} to {receiver} never arrives")
-            })?;
-        }
-        self.check_repairs()?;
-        self.check_tickets_are_back()?;
-        let lingering: Vec<&Ticket> = self
-            .oracle
-            .tickets
-            .values()
-            .filter(|t| self.may_linger(t))
-            .map(|t| &t.ticket)
-            .collect();
-        self.check_leaks(&lingering)?;
-        let is_all_dropped = !self.oracle.handles.iter().any(|(worker, _)| self.is_live(*worker));
-        Ok(lingering.first().filter(|_| is_all_dropped).map(|ticket| Step::Sweep(ticket.id)))
-    }
-
-    /// Call it just before the node is expelled.
-    pub(crate) fn note_loss(&mut self, lost: NodeId) {
-        self.oracle.edit(|oracle| oracle.hosts_away += 1);
-        self.note_unfinished_sweeps(lost);
-        for (&value, facts) in &self.oracle.clone().values {
-            let Some(group) = self.view().group_of(value) else { continue };
-            let is_whole = self.view().backups && facts.health == Health::Saved;
-            let has_spare = is_whole || self.is_said_to_be_repaired(value);
-            if facts.health == Health::Returned || (group.owner() == lost && !has_spare) {
-                self.oracle.edit(|oracle| oracle.worsen(value, Health::Lost));
-            } else if group.keepers.contains(&lost) {
-                self.oracle.edit(|oracle| oracle.worsen(value, Health::Weakened));
-            }
-        }
-    }
-
-    /// Contents outlast the loss of their container's keepers, but perhaps not that of one host more.
-    pub(crate) fn forfeit_the_unwitnessed(&mut self) {
-        if !self.has_lost_more_than_keepers() {
-            return;
-        }
-        let oracle = self.oracle.clone();
-        let lost = oracle.values.values().filter(|facts| facts.health > Health::Weakened);
-        for inner in lost.flat_map(|facts| &facts.inner) {
-            self.oracle.edit(|oracle| oracle.worsen(inner.value, Health::Forfeit));
-        }
-    }
-
-    fn has_lost_more_than_keepers(&self) -> bool {
-        let view = self.view();
-        let nodes = (1..).map(NodeId).take_while(|node| view.knows_node(*node));
-        let upsets = nodes.filter(|node| view.members.get(node).is_none_or(|m| m.draining));
-        upsets.count() > 1 + usize::from(view.backups)
-    }
-
-    /// Takes what a node tells a worker. Every error needs a cause.
+    /// Takes what a node tells a worker.
     pub(crate) fn observe(&mut self, event: &Event) -> Result<(), Violation> {
         match *event {
-            Event::Deliver { receiver, sender, ref handles, .. } => {
+            Event::Deliver { receiver, sender, ref handles, ref body } => {
                 let was_sent = self.oracle.mail.contains(&(sender, receiver));
                 ensure(was_sent, || format!("{receiver} gets a message twice"))?;
                 self.oracle.edit(|oracle| {
                     remove_one(&mut oracle.mail, &(sender, receiver));
-                    oracle.give(receiver, handles);
+                    oracle.give(receiver, &handles[..body[0].into()]);
                 });
             }
             Event::Bounced { receiver, .. } | Event::Gone(receiver) => {
@@ -316,23 +120,14 @@ impl Cluster {
                 let op = op.ok_or_else(|| format!("a call of {worker} ends twice"))?;
                 match result {
                     Ok(outcome) => self.observe_success(worker, &op, outcome)?,
-                    Err(reason) => ensure(self.has_cause(worker, call, &op, *reason), || {
-                        format!("{worker} gets {reason:?} for no cause in {op:?}")
-                    })?,
+                    Err(reason) => self.observe_failure(worker, call, &op, *reason)?,
                 }
                 self.oracle.edit(|oracle| {
                     oracle.calls.remove(&(worker, call));
-                    oracle.begun_in.remove(&(worker, call));
                     oracle.abandoned.remove(&(worker, call));
                     oracle.results.as_mut().map(|results| results.insert(worker, result.clone()));
-                    if let (
-                        Op::Load(ticket),
-                        Err(Reason::Behind | Reason::ValueLost | Reason::Abandoned),
-                    ) = (&op, result)
-                    {
-                        remove_one(&mut oracle.ticket(ticket.id).loaders, &worker);
-                    }
                 });
+                self.end_ticket_call(worker, &op, result.as_ref().err().copied());
             }
             _ => {}
         }
@@ -343,14 +138,9 @@ impl Cluster {
         self.machine(node).is_some_and(|machine| machine.bytes.contains(&value))
     }
 
-    /// Taking the owner's word for this only makes the checks stricter, since the word must be true.
-    fn is_said_to_be_repaired(&self, value: ValueId) -> bool {
-        let group = self.view().group_of(value).filter(|_| self.view().backups);
-        group.is_some_and(|group| {
-            let owner = self.node(group.owner());
-            owner.view().number >= group.keepers_since
-                && owner.listing(value).is_some_and(|l| l.size.is_some() && !l.under_replicated)
-        })
+    /// Whether any value in the ticket's nest has no keeper among the view's members.
+    pub(crate) fn has_value_down(&self, ticket: &Ticket, view: &View) -> bool {
+        self.oracle.with_nest(&ticket.handles).iter().any(|handle| is_down(handle, view))
     }
 
     fn is_live(&self, worker: WorkerId) -> bool {
@@ -364,216 +154,122 @@ impl Cluster {
         outcome: &Outcome,
     ) -> Result<(), Violation> {
         match (op, outcome) {
-            (Op::Put(inner), Outcome::Handle(new)) => self.note_saved(worker, *new, inner.clone()),
-            (Op::Wrap, Outcome::Handle(new)) => self.note_saved(worker, *new, Vec::new()),
+            (Op::Put(inner), Outcome::Handle(new)) => {
+                self.note_saved(worker, *new, inner.clone())?
+            }
+            (Op::Wrap, Outcome::Handle(new)) => self.note_saved(worker, *new, Vec::new())?,
             (Op::Resave(old), Outcome::Handle(new)) => {
-                self.note_saved(worker, *new, self.oracle.values[&old.value].inner.clone());
+                self.note_saved(worker, *new, self.oracle.contents(*old).to_vec())?;
             }
-            (Op::Fetch(handle), Outcome::Fetched { value, inner }) => {
-                let is_right = *value == handle.value && *inner == self.oracle.values[value].inner;
-                ensure(is_right, || format!("{worker} fetches the wrong contents for {value}"))?;
-                self.oracle.edit(|oracle| oracle.give(worker, inner));
+            (Op::Fetch(handle), Outcome::Fetched(value)) if *value == handle.value => {
+                let inner = self.oracle.contents(*handle).to_vec();
+                self.oracle.edit(|oracle| oracle.give(worker, &inner));
             }
-            (Op::MakeTicket(ticket, _), _) => self.note_made(worker, ticket),
             (Op::Load(ticket), _) => {
-                self.weaken_the_revived(&ticket.handles);
-                self.oracle.edit(|oracle| oracle.give(worker, &ticket.handles));
-                self.note_ended(worker, ticket);
+                self.oracle.edit(|oracle| oracle.give(worker, &ticket.handles))
             }
-            (Op::Cancel(ticket), _) => self.note_ended(worker, ticket),
-            (Op::FlushMail(_), _) => {}
+            (Op::MakeTicket(..) | Op::Cancel(_) | Op::FlushMail(_), _) => {}
             _ => return Err(format!("{op:?} ends with {outcome:?}")),
         }
         Ok(())
     }
 
-    /// A late load may find a value that a drained owner had freed, on the one keeper that never heard.
-    fn weaken_the_revived(&mut self, handles: &[Handle]) {
-        let promised = self.promised();
-        let listed = handles.iter().filter(|handle| !handle.carried);
-        for (_, handle) in self.oracle.with_contents(listed.map(|h| (NodeId(0), *h)).collect()) {
-            let group = self.view().group_of(handle.value);
-            let has_moved = group.is_some_and(|group| group.owner() != group.creator);
-            let is_late = promised.iter().all(|(_, held)| *held != handle);
-            if has_moved && is_late && !self.is_said_to_be_repaired(handle.value) {
-                self.oracle.edit(|oracle| oracle.worsen(handle.value, Health::Weakened));
-            }
-        }
+    fn note_saved(
+        &mut self,
+        worker: WorkerId,
+        handle: Handle,
+        inner: Vec<Handle>,
+    ) -> Result<(), Violation> {
+        let (view, value) = (self.node(worker.node).view(), handle.value);
+        let keepers = view.group_of(value).map_or(0, |group| group.keepers.len());
+        ensure(handle.carried || keepers >= view.copies.min(2), || {
+            format!("{value} is called saved in a group of {keepers}")
+        })?;
+        self.oracle.edit(|oracle| {
+            oracle.give(worker, &[handle]);
+            ensure(oracle.contents.insert(value, inner).is_none(), || {
+                format!("{value} names two values")
+            })
+        })
     }
 
-    /// A node that is behind can save a value on keepers that have already been expelled.
-    fn note_saved(&mut self, worker: WorkerId, handle: Handle, inner: Vec<Handle>) {
-        let group = self.node(worker.node).view().group_of(handle.value);
-        let keepers = group.map_or(&[][..], |group| &group.keepers);
-        let health = match keepers.iter().filter(|keeper| !self.is_member(**keeper)).count() {
-            0 => Health::Saved,
-            expelled if expelled < keepers.len() => Health::Weakened,
-            _ => Health::Lost,
-        };
-        self.oracle.edit(|oracle| {
-            oracle.values.insert(handle.value, ValueFacts { inner, health, returned_in: 0 });
-            oracle.worsen(handle.value, health);
-            oracle.give(worker, &[handle]);
-        });
+    fn observe_failure(
+        &mut self,
+        worker: WorkerId,
+        call: CallId,
+        op: &Op,
+        reason: Reason,
+    ) -> Result<(), Violation> {
+        ensure(self.has_cause(worker, call, op, reason), || {
+            format!("{worker} gets {reason:?} for no cause in {op:?}")
+        })?;
+        if matches!(op, Op::Put(_) | Op::Resave(_) | Op::Fetch(_)) {
+            let nest = self.nest_for(worker, op);
+            let was_held = self.give(worker.node, &Input::Release(worker, &nest))?;
+            ensure(was_held, || format!("{worker} has lost hold of the nest of {op:?}"))?;
+        }
+        Ok(())
     }
 
     fn has_cause(&self, worker: WorkerId, call: CallId, op: &Op, reason: Reason) -> bool {
         let view = self.node(worker.node).view();
-        let is_lost = |handle: &Handle| self.oracle.is_lost(handle);
         let staying = || view.members.values().filter(|member| !member.draining).count();
         match (op, reason) {
-            _ if !self.is_member(worker.node) => true,
+            // Its holds have ended, so what it held may have been freed.
+            (_, Reason::ValueLost | Reason::Expired) if !self.is_member(worker.node) => true,
             (_, Reason::Behind) => view.number < self.view().number,
-            (Op::Put(_) | Op::Resave(_), Reason::NoBackup) => staying() < 2,
-            (Op::MakeTicket(ticket, _), Reason::NoBackup) => {
-                ticket.kind == TicketKind::Open && view.backups && staying() < 2
-            }
+            (Op::Put(_) | Op::Resave(_), Reason::NoBackup) => staying() < view.copies.min(2),
             (Op::Put(_) | Op::Resave(_), Reason::Draining) => view.members[&worker.node].draining,
             (_, Reason::Abandoned | Reason::BackupFull) => {
                 self.oracle.abandoned.contains(&(worker, call))
             }
             (Op::FlushMail(to), Reason::PeerGone) => !self.is_member(to.node),
-            (Op::Fetch(handle), Reason::ValueLost) => {
-                let is_back = self.oracle.is_known_to_be_back(handle, view.number);
-                !handle.carried && is_lost(handle) && !is_back
+            (Op::Fetch(handle), Reason::Down) => is_down(handle, view),
+            (Op::Fetch(handle), Reason::ValueLost) => is_lost(handle, view),
+            (Op::MakeTicket(ticket, _) | Op::Load(ticket) | Op::Cancel(ticket), Reason::Down) => {
+                self.has_value_down(ticket, view)
             }
             (Op::MakeTicket(ticket, _) | Op::Load(ticket), Reason::ValueLost) => {
-                // An open ticket may have ended, or be unknown to the keeper that has returned.
-                let may_be_unknown = matches!(op, Op::Load(_))
-                    && (self.relying_on(&self.oracle.tickets[&ticket.id]).is_empty()
-                        || ticket.kind == TicketKind::Open && self.has_lost_more_than_keepers());
-                let begun_in = self.oracle.begun_in.get(&(worker, call));
-                let is_back =
-                    |handle| begun_in.is_some_and(|v| self.oracle.is_known_to_be_back(handle, *v));
-                ticket.handles.iter().any(|h| is_lost(h) && (may_be_unknown || !is_back(h)))
+                ticket.handles.iter().any(|handle| is_lost(handle, view))
             }
-            (Op::Load(ticket), Reason::Expired)
-                if self.outlasts_losses(&self.oracle.tickets[&ticket.id]) =>
-            {
-                false
-            }
-            (Op::Load(ticket), Reason::Expired) => {
-                let promised = self.promised();
-                ticket.handles.iter().any(|handle| {
-                    let keeps_it = |(node, other): &(NodeId, Handle)| {
-                        other == handle && (!handle.carried || *node == worker.node)
-                    };
-                    let is_unspent = !self.relying_on(&self.oracle.tickets[&ticket.id]).is_empty();
-                    let outlasts = !matches!(ticket.kind, TicketKind::Addressed(_))
-                        && is_unspent
-                        && !self.has_lost_more_than_keepers();
-                    (is_lost(handle) && !outlasts) || !promised.iter().any(keeps_it)
-                })
-            }
+            (Op::Load(ticket), Reason::Expired) => self.may_have_expired_for(worker, ticket),
             _ => false,
         }
     }
 
-    /// Every handle that must work, with a host that relies on it.
+    /// Every handle that must work, inner ones too, with a host that relies on it.
     fn promised(&self) -> Vec<(NodeId, Handle)> {
-        let oracle = &self.oracle;
-        let fetched = oracle.calls.iter().filter_map(|((worker, _), op)| match op {
-            Op::Fetch(handle) => Some((*worker, *handle)),
-            _ => None,
-        });
-        let held = oracle.handles.iter().copied().chain(fetched).filter(|h| self.is_live(h.0));
-        let mut handles: Vec<_> = held.map(|(worker, handle)| (worker.node, handle)).collect();
-        for facts in oracle.tickets.values() {
-            for node in self.relying_on(facts) {
-                handles.extend(facts.ticket.handles.iter().map(|handle| (node, *handle)));
-            }
-        }
-        oracle.with_contents(handles)
-    }
-
-    /// The hosts for whose sake the ticket must keep its handles alive.
-    fn relying_on(&self, facts: &TicketFacts) -> Vec<NodeId> {
-        if !facts.is_made || facts.swept || facts.may_have_expired || !facts.cancellers.is_empty() {
-            return Vec::new();
-        }
-        let Ticket { id, kind, .. } = &facts.ticket;
-        let is_loading = |worker: WorkerId| {
-            let mut calls = self.oracle.calls.iter().filter(|(key, _)| key.0 == worker);
-            self.is_live(worker) && calls.any(|(_, op)| matches!(op, Op::Load(t) if t.id == *id))
+        let (oracle, mut promised) = (&self.oracle, Vec::new());
+        let mut promise = |node, handles: &[Handle]| {
+            promised.extend(oracle.with_nest(handles).into_iter().map(|handle| (node, handle)));
         };
-        match (kind, facts.loaders.as_slice()) {
-            (TicketKind::Addressed(to), loaders) => (to.iter())
-                .filter(|&&worker| match loaders.iter().filter(|l| **l == worker).count() {
-                    0 => self.is_live(worker),
-                    loads => loads == 1 && is_loading(worker),
-                })
-                .map(|worker| worker.node)
-                .collect(),
-            (TicketKind::Reusable, _) if self.is_live(id.maker) => vec![id.maker.node],
-            (TicketKind::Open, []) => vec![id.maker.node],
-            (TicketKind::Open, [only]) if is_loading(*only) => vec![only.node],
-            _ => Vec::new(),
+        for (worker, handle) in oracle.handles.iter().filter(|held| self.is_member(held.0.node)) {
+            promise(worker.node, &[*handle]);
         }
-    }
-
-    /// Whether the ticket may rightly still hold its handles, once the cluster is at rest.
-    fn may_linger(&self, facts: &TicketFacts) -> bool {
-        let got_through = |workers: &[WorkerId]| workers.iter().any(|w| self.is_member(w.node));
-        let Ticket { id, kind, .. } = &facts.ticket;
-        let is_ended =
-            (facts.swept && !facts.may_be_back) || facts.has_ttl || got_through(&facts.cancellers);
-        !is_ended
-            && !facts.ended
-            && match kind {
-                TicketKind::Addressed(to) => {
-                    to.iter().any(|worker| self.is_live(*worker) && !facts.loaders.contains(worker))
-                }
-                TicketKind::Reusable => self.is_live(id.maker),
-                TicketKind::Open => {
-                    // A load that finds a value lost spends nothing.
-                    let mut loaders = facts.loaders.clone();
-                    if facts.ticket.handles.iter().any(|handle| self.oracle.is_lost(handle)) {
-                        facts.vanished.iter().for_each(|worker| remove_one(&mut loaders, worker));
-                    }
-                    (facts.is_made || !self.is_member(id.maker.node)) && !got_through(&loaders)
-                }
-            }
-    }
-
-    fn check_repairs(&self) -> Result<(), Violation> {
-        let held = self.oracle.handles.iter().filter(|held| self.is_live(held.0));
-        let held = self.oracle.with_contents(held.map(|held| (held.0.node, held.1)).collect());
-        let is_held =
-            |handle| !self.has_lost_more_than_keepers() || held.iter().any(|held| held.1 == handle);
-        for (_, handle @ Handle { value, carried, .. }) in self.promised() {
-            let health = self.oracle.values[&value].health;
-            if carried
-                || health > Health::Returned
-                || health == Health::Returned && !is_held(handle)
-            {
-                continue;
-            }
-            let group = self.view().group_of(value).ok_or(format!("{value} has no group"))?;
-            for keeper in &group.keepers {
-                ensure(self.has_bytes(*keeper, value), || format!("{keeper} never gets {value}"))?;
+        for ((worker, _), op) in oracle.calls.iter().filter(|call| self.is_member(call.0.0.node)) {
+            match op {
+                Op::Fetch(handle) => promise(worker.node, &[*handle]),
+                Op::Put(inner) => promise(worker.node, inner),
+                _ => {}
             }
         }
-        Ok(())
-    }
-
-    fn check_leaks(&self, lingering: &[&Ticket]) -> Result<(), Violation> {
-        let in_tickets =
-            lingering.iter().flat_map(|t| t.handles.iter().map(|h| (t.id.maker.node, *h)));
-        let held =
-            self.oracle.with_contents(in_tickets.collect()).into_iter().chain(self.promised());
-        let held: BTreeSet<ValueId> = held.map(|(_, handle)| handle.value).collect();
-        for machine in self.members() {
-            let id = machine.node.id();
-            if let Some(value) = machine.bytes.difference(&held).next() {
-                return Err(format!("nobody holds {value}, and {id} keeps it for ever"));
-            }
-            let entries = machine.node.census().entries + machine.pulls.len();
-            ensure(entries == 0 || !held.is_empty(), || {
-                format!("nothing is held, and {id} keeps {entries} entries for ever")
-            })?;
+        for facts in oracle.tickets.values() {
+            self.relying_on(facts)
+                .into_iter()
+                .for_each(|node| promise(node, &facts.ticket.handles));
         }
-        Ok(())
+        promised
     }
+}
+
+fn is_down(handle: &Handle, view: &View) -> bool {
+    let group = view.group_of(handle.value).filter(|_| !handle.carried);
+    group.is_some_and(|group| group.keepers.iter().all(|node| !view.members.contains_key(node)))
+}
+
+/// Each view is checked as it is made, so this means that every keeper has died.
+fn is_lost(handle: &Handle, view: &View) -> bool {
+    !handle.carried && view.lost.contains(&handle.value.group())
 }
 
 fn ensure(is_true: bool, otherwise: impl FnOnce() -> Violation) -> Result<(), Violation> {

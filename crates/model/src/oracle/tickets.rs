@@ -1,115 +1,164 @@
-//! Open tickets through any number of losses: one that has ended stays ended, and one that has not
-//! keeps its values unless the hosts that had them stay away.
-//!
-//! Which tickets hold a value is read from its owner's listing, as `moorings why` would show it.
+//! What workers have been told about each ticket, and so what it must, may and must not hold.
 
-use moorings_protocol::{NodeId, Ticket, TicketId, TicketKind, ValueId, WorkerId};
+use moorings_protocol::{NodeId, Reason, Ticket, TicketId, TicketKind, WorkerId};
 
-use super::{TicketFacts, ensure};
-use crate::{Cluster, Violation};
+use super::{Oracle, insert_sorted, is_lost, remove_one};
+use crate::{Cluster, Op};
+
+#[derive(Clone, Hash)]
+pub(crate) struct TicketFacts {
+    pub ticket: Ticket,
+    pub is_made: bool,
+    has_ttl: bool,
+    /// Its time may be up, or somebody has begun to cancel it.
+    may_have_ended: bool,
+    /// Somebody has been told that no keeper has it any more.
+    pub has_ended: bool,
+    /// Somebody has been told that one of its values has been freed.
+    pub has_expired: bool,
+    pub is_swept: bool,
+    /// One of its groups has been down, which fails a call whose worker may not be there to hear.
+    has_been_down: bool,
+    /// Those that have begun to load it, and to cancel it, less those that were told to try again.
+    loaders: Vec<WorkerId>,
+    cancellers: Vec<WorkerId>,
+}
+
+impl Oracle {
+    pub fn note_time_passing(&mut self) {
+        self.tickets.values_mut().for_each(|facts| facts.may_have_ended |= facts.has_ttl);
+    }
+
+    pub fn note_sweep(&mut self, id: TicketId, is_confirmed: bool) {
+        let facts = self.ticket(id);
+        (facts.is_swept, facts.may_have_ended) = (true, true);
+        facts.has_ended |= is_confirmed && facts.is_made && facts.ticket.kind == TicketKind::Open;
+    }
+
+    pub(super) fn begin_ticket_call(&mut self, worker: WorkerId, op: &Op) {
+        match op {
+            Op::MakeTicket(ticket, ttl) => {
+                let facts = TicketFacts {
+                    ticket: ticket.clone(),
+                    is_made: false,
+                    has_ttl: ttl.is_some(),
+                    may_have_ended: false,
+                    has_ended: false,
+                    has_expired: false,
+                    is_swept: false,
+                    has_been_down: false,
+                    loaders: Vec::new(),
+                    cancellers: Vec::new(),
+                };
+                self.tickets.insert(ticket.id, facts);
+            }
+            Op::Load(ticket) => insert_sorted(&mut self.ticket(ticket.id).loaders, worker),
+            Op::Cancel(ticket) => {
+                let facts = self.ticket(ticket.id);
+                insert_sorted(&mut facts.cancellers, worker);
+                facts.may_have_ended = true;
+            }
+            _ => {}
+        }
+    }
+
+    fn ticket(&mut self, id: TicketId) -> &mut TicketFacts {
+        self.tickets.get_mut(&id).expect("a ticket is made before it is used")
+    }
+}
 
 impl Cluster {
-    pub(super) fn note_made(&mut self, maker: WorkerId, ticket: &Ticket) {
-        let view = self.node(maker.node).view();
-        let copies = ticket.handles.iter().map(|handle| {
-            let keepers = view.group_of(handle.value).into_iter().flat_map(|g| &g.keepers);
-            let keeps = |keeper: &&NodeId| {
-                self.has_bytes(**keeper, handle.value)
-                    && !self.node(**keeper).spares().contains(&handle.value)
-            };
-            keepers.filter(keeps).count().clamp(1, 1 + usize::from(view.backups))
-        });
-        let is_open = ticket.kind == TicketKind::Open;
-        let lives = copies.min().filter(|_| is_open && self.is_member(maker.node)).unwrap_or(0);
+    pub(crate) fn note_down_groups(&mut self) {
+        for (&id, facts) in &self.oracle.clone().tickets {
+            if self.has_value_down(&facts.ticket, self.view()) {
+                self.oracle.edit(|oracle| oracle.ticket(id).has_been_down = true);
+            }
+        }
+    }
+
+    pub(super) fn end_ticket_call(&mut self, worker: WorkerId, op: &Op, failure: Option<Reason>) {
+        let (Op::MakeTicket(ticket, _) | Op::Load(ticket) | Op::Cancel(ticket)) = op else {
+            return;
+        };
+        let is_listed = ticket.handles.iter().all(|handle| !handle.carried);
         self.oracle.edit(|oracle| {
             let facts = oracle.ticket(ticket.id);
-            (facts.is_made, facts.lives) = (true, lives);
+            match (op, failure) {
+                (Op::MakeTicket(..), _) => facts.is_made = failure.is_none(),
+                (_, None | Some(Reason::Expired | Reason::ValueLost)) => {
+                    facts.has_ended |= ticket.kind == TicketKind::Open;
+                    facts.has_expired |= failure == Some(Reason::Expired) && is_listed;
+                }
+                (Op::Load(_), _) => remove_one(&mut facts.loaders, &worker),
+                _ => remove_one(&mut facts.cancellers, &worker),
+            }
         });
     }
 
-    /// What a worker on an expelled node is told binds nobody.
-    pub(super) fn note_ended(&mut self, worker: WorkerId, ticket: &Ticket) {
-        if ticket.kind == TicketKind::Open && self.is_member(worker.node) {
-            self.oracle.edit(|oracle| {
-                let facts = oracle.ticket(ticket.id);
-                (facts.ended, facts.lives) = (true, 0);
-            });
-        }
-    }
-
-    /// An operator asks again until every node has confirmed the end. A container's witness hears
-    /// last, so it may still have the ticket if this node is lost before that.
-    pub(super) fn note_unfinished_sweeps(&mut self, lost: NodeId) {
-        for (&id, facts) in &self.oracle.clone().tickets {
-            if facts.awaits_confirmation && !self.node(lost).has_confirmed_end_of(id) {
-                self.oracle.edit(|oracle| oracle.ticket(id).may_be_back = true);
-            }
-        }
-    }
-
-    /// Once all have confirmed, the operator's command has returned, and nobody asks again.
-    pub(crate) fn note_confirmed_sweeps(&mut self) {
-        for (&id, facts) in &self.oracle.clone().tickets {
-            if facts.awaits_confirmation && self.members().all(|m| m.node.has_confirmed_end_of(id))
-            {
-                self.oracle.edit(|oracle| oracle.ticket(id).awaits_confirmation = false);
-            }
-        }
-    }
-
-    /// Whether the ticket must work once enough hosts are back, however many have been away.
-    pub(super) fn outlasts_losses(&self, facts: &TicketFacts) -> bool {
-        facts.lives > 0 && !self.relying_on(facts).is_empty()
-    }
-
-    pub(super) fn check_no_ticket_revives(&self) -> Result<(), Violation> {
-        for Ticket { id, handles, .. } in
-            self.oracle.tickets.values().filter(|facts| facts.ended).map(|facts| &facts.ticket)
-        {
-            for value in handles.iter().map(|handle| handle.value) {
-                ensure(!self.holds(*id, value), || {
-                    format!("{id:?} has ended, and holds {value} again")
-                })?;
-            }
-        }
-        Ok(())
-    }
-
-    /// At rest, a host that is away is as good as dead.
-    pub(super) fn check_tickets_are_back(&self) -> Result<(), Violation> {
-        let is_due = |t: &&TicketFacts| self.outlasts_losses(t) && self.oracle.hosts_away < t.lives;
-        for Ticket { id, handles, .. } in
-            self.oracle.tickets.values().filter(is_due).map(|facts| &facts.ticket)
-        {
-            for value in handles.iter().map(|handle| handle.value) {
-                let mut keepers = self.view().group_of(value).into_iter().flat_map(|g| &g.keepers);
-                let is_back = self.holds(*id, value) && keepers.all(|k| self.has_bytes(*k, value));
-                ensure(is_back, || format!("{value} or its {id:?} never comes back"))?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Once all hosts are back and nothing is stored, no trace of a loss may be left in the view.
-    /// A group that stayed there would go on calling its ended tickets lost.
-    pub(crate) fn check_view_is_tidy(&self) -> Result<(), Violation> {
-        if self.oracle.hosts_away > 0 || self.members().any(|m| m.node.census().entries > 0) {
-            return Ok(());
-        }
-        self.view().groups.iter().try_for_each(|(id, group)| {
-            let is_tidy = group.owner() == group.creator && group.spent.is_empty();
-            ensure(is_tidy, || {
-                format!("all are back, and the view keeps {id:?} for ever: {group:?}")
-            })
+    /// Whether nothing had to keep one of the ticket's values for this worker.
+    pub(super) fn may_have_expired_for(&self, worker: WorkerId, ticket: &Ticket) -> bool {
+        let promised = self.promised();
+        let has_let_go = self.relying_on(&self.oracle.tickets[&ticket.id]).is_empty();
+        self.oracle.with_nest(&ticket.handles).iter().any(|handle| {
+            let mut relying = promised.iter().filter(|(_, other)| other == handle);
+            // A late load holds a lost value whether or not it had been freed first.
+            !relying.any(|(node, _)| !handle.carried || *node == worker.node)
+                || has_let_go && is_lost(handle, self.view())
         })
     }
 
-    /// As the value's present owner has it, once that knows that it is the owner.
-    fn holds(&self, ticket: TicketId, value: ValueId) -> bool {
-        self.view().group_of(value).is_some_and(|group| {
-            let owner = self.node(group.owner());
-            let mut tickets = owner.listing(value).into_iter().flat_map(|l| l.open_tickets);
-            owner.view().number >= group.owner_since && tickets.any(|(id, _)| id == ticket)
-        })
+    /// The hosts for whose sake the ticket must keep its handles alive.
+    pub(super) fn relying_on(&self, facts: &TicketFacts) -> Vec<NodeId> {
+        if !facts.is_made || facts.may_have_ended {
+            return Vec::new();
+        }
+        let Ticket { id, kind, .. } = &facts.ticket;
+        let is_loading = |worker: WorkerId| {
+            let mut calls = self.oracle.calls.iter().filter(|(key, _)| key.0 == worker);
+            self.is_live(worker) && calls.any(|(_, op)| matches!(op, Op::Load(t) if t.id == *id))
+        };
+        match (kind, facts.loaders.as_slice()) {
+            (TicketKind::Addressed(to), loaders) => (to.iter())
+                .filter(|&&worker| match loaders.iter().filter(|l| **l == worker).count() {
+                    0 => self.is_live(worker),
+                    loads => loads == 1 && is_loading(worker),
+                })
+                .map(|worker| worker.node)
+                .collect(),
+            (TicketKind::Reusable, _) if self.is_live(id.maker) => vec![id.maker.node],
+            (TicketKind::Open, []) => vec![id.maker.node],
+            (TicketKind::Open, [only]) if is_loading(*only) => vec![only.node],
+            _ => Vec::new(),
+        }
+    }
+
+    /// Whether the ticket may rightly still hold its handles, once the cluster is at rest.
+    pub(super) fn may_linger(&self, facts: &TicketFacts) -> bool {
+        let gets_through = |worker: &WorkerId| {
+            self.is_member(worker.node) && (self.is_live(*worker) || !facts.has_been_down)
+        };
+        let Ticket { id, kind, .. } = &facts.ticket;
+        let is_over = facts.has_ended || facts.has_ttl || facts.cancellers.iter().any(gets_through);
+        !is_over
+            && match kind {
+                TicketKind::Addressed(to) => {
+                    to.iter().any(|worker| self.is_live(*worker) && !facts.loaders.contains(worker))
+                }
+                TicketKind::Reusable => self.is_live(id.maker),
+                TicketKind::Open => {
+                    (facts.is_made || !self.is_member(id.maker.node))
+                        && !facts.loaders.iter().any(gets_through)
+                }
+            }
+    }
+}
+
+impl TicketFacts {
+    /// An open ticket that nobody has begun to end.
+    pub(super) fn is_untouched(&self) -> bool {
+        self.ticket.kind == TicketKind::Open
+            && self.is_made
+            && !self.may_have_ended
+            && self.loaders.is_empty()
     }
 }

@@ -12,7 +12,7 @@ use std::{
 };
 
 use moorings_protocol::{
-    Host, LinkError, NodeId, RUN, Time,
+    Host, NodeId, RUN, Time,
     wire::{self, Frame},
 };
 use moorings_transport::{LinkStream, Transport};
@@ -308,7 +308,7 @@ impl Reading {
     pub fn read_frames(
         &mut self,
         to_the_end: bool,
-        mut receive: impl FnMut(NodeId, &mut SmallVec<[Frame; RUN]>) -> Result<(), LinkError>,
+        mut receive: impl FnMut(NodeId, &mut SmallVec<[Frame; RUN]>) -> io::Result<()>,
     ) -> io::Result<()> {
         let Self {
             connection: Connection { peer, stream, partial, .. },
@@ -330,7 +330,7 @@ impl Reading {
                 let Some(received) = run.last().map(|frame| frame.received) else {
                     return io::Result::Ok(used);
                 };
-                receive(*peer, &mut run).map_err(io::Error::other)?;
+                receive(*peer, &mut run)?;
                 *acknowledged = received;
             }
         };

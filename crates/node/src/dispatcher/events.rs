@@ -13,23 +13,20 @@ use crate::{
 };
 
 impl Dispatcher {
-    /// Acts on all that the protocol has asked for. It follows every input to the protocol.
-    pub(super) fn act(&mut self) {
-        while let Some(event) = self.host.poll_event() {
-            match event {
-                HostEvent::Node(event) => self.on_node_event(event),
-                HostEvent::View(view) => self.on_view(view),
-                HostEvent::LeaseUntil(until) => self.workers.set_lease(until),
-                HostEvent::Expelled => {
-                    if self.stop_at.is_some() {
-                        self.stop_at = Some(self.now);
-                    } else {
-                        warn!("this node was expelled, and its workers with it; joining again");
-                    }
-                    self.end_membership();
+    pub(super) fn on_event(&mut self, event: HostEvent) {
+        match event {
+            HostEvent::Node(event) => self.on_node_event(event),
+            HostEvent::View(view) => self.on_view(view),
+            HostEvent::LeaseUntil(until) => self.workers.set_lease(until),
+            HostEvent::Expelled => {
+                if self.stop_at.is_some() {
+                    self.stop_at = Some(self.now);
+                } else {
+                    warn!("this node was expelled, and its workers with it; joining again");
                 }
-                HostEvent::Mismatch(mismatch) => self.fail(mismatch),
+                self.end_membership();
             }
+            HostEvent::Mismatch(mismatch) => self.fail(mismatch),
         }
     }
 

@@ -1,12 +1,12 @@
 //! What comes from peers and from the node's other threads.
 
-use std::{mem::replace, sync::mpsc, time::Duration};
+use std::{io, mem::replace, sync::mpsc, time::Duration};
 
 use moorings_protocol::{Change, NodeId, RegistryReply};
 use moorings_transport::{self as transport};
 use tracing::warn;
 
-use super::Dispatcher;
+use super::{Dispatcher, steps::Step};
 use crate::{
     inbox::{Answers, Input},
     peers, registry, report,
@@ -24,10 +24,11 @@ impl Dispatcher {
         let Some(mut reading) = self.links.begin_reading(id) else { return };
         let outcome = reading.read_frames(event.is_read_closed(), |peer, run| {
             self.host.expect(run);
-            run.drain(..).try_for_each(|frame| self.host.receive(peer, frame).map(|()| self.act()))
+            run.drain(..)
+                .try_for_each(|frame| self.try_step(Step::Frame(peer, frame)))
+                .map_err(io::Error::other)
         });
-        self.links.end_reading(reading, outcome, event.is_writable(), &mut self.host, self.now);
-        self.act();
+        self.step(Step::EndReading { reading, outcome, is_writable: event.is_writable() });
     }
 
     pub(super) fn on_input(&mut self, input: Input) {
@@ -84,7 +85,6 @@ impl Dispatcher {
         self.host.handle_registry(reply);
         registry::log_stall(stalled, self.host.stall());
         let silent: Vec<NodeId> = self.host.silent_peers().map(|(node, _)| node).collect();
-        self.act();
         let Some(node) = self.host.node_mut() else { return };
         let names: Vec<String> = silent.iter().map(NodeId::to_string).collect();
         let advice = report::advice_when_outnumbered(&names, node.view().members.len());

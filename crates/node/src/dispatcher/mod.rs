@@ -1,9 +1,10 @@
 //! Gives each input to the protocol or the part that it concerns, and the protocol's events to the
-//! parts. No part calls back into this, and only this takes events from the protocol.
+//! parts. No part calls back into this, and only [`steps`] takes events from the protocol.
 
 mod events;
 mod inputs;
 mod requests;
+mod steps;
 
 use std::{
     io,
@@ -16,6 +17,7 @@ use moorings_protocol::{Host, NodeId, RegistryRequest, Time, View, WorkerId};
 use moorings_shm::{Store, Wake, boottime};
 use moorings_transport::Transport;
 
+use self::steps::Step;
 use crate::{
     Config,
     allocator::Allocator,
@@ -133,10 +135,7 @@ impl Dispatcher {
                 Source::Fork(id) => self.workers.on_fork_ended(id),
             }
         }
-        for input in inputs.try_iter() {
-            self.on_input(input);
-            self.act();
-        }
+        inputs.try_iter().for_each(|input| self.step(Step::Input(input)));
         // Whoever waits for what has just come need not wait for the rest of the turn.
         self.write_to_workers();
         self.serve_workers();
@@ -149,7 +148,7 @@ impl Dispatcher {
             _ = self.registry.send(request);
         }
         self.write_to_workers();
-        self.links.write(&mut self.host, self.now);
+        self.step(Step::WriteLinks);
         self.workers.wake_those_due(self.now);
         self.slack.review(self.now).then_some(self.slack.crowded)
     }
@@ -168,8 +167,7 @@ impl Dispatcher {
 
     fn tick(&mut self) {
         self.now = boottime();
-        self.host.tick(self.now);
-        self.act();
+        self.step(Step::Tick);
     }
 
     fn do_chores(&mut self) {
@@ -180,20 +178,15 @@ impl Dispatcher {
         // Backups come before new puts, which would only want backups of their own.
         let unsaved_bytes = if self.copies.is_waiting() { self.calls.unsaved_bytes() } else { 0 };
         for value in self.copies.take_without_room() {
-            self.copies.seek(value, unsaved_bytes, &mut self.host);
-            self.act();
+            self.step(Step::SeekRoom { value, unsaved_bytes });
         }
-        self.copies.retry_repairs(self.now, &mut self.host);
-        self.copies.report_long_backups(&mut self.host);
-        self.act();
+        self.step(Step::ReviewPulls);
         for (deadline, call) in self.calls.deadlines() {
-            self.clerk().advance(call);
+            self.step(Step::Advance(call));
             if deadline <= self.now {
-                self.clerk().abandon(call);
-                self.act();
+                self.step(Step::Abandon(call));
                 self.clerk().warn_if_unstoppable(call);
             }
-            self.act();
         }
         self.links.mend(&self.host, self.now);
         if self.next_tidying <= self.now {
@@ -211,11 +204,9 @@ impl Dispatcher {
         for value in node.spares() {
             if shortfall > 0
                 && let Some(bytes) = self.copies.unused_bytes(value)
-                && let Some(node) = self.host.node_mut()
             {
                 shortfall = shortfall.saturating_sub(bytes);
-                node.evict(value);
-                self.act();
+                self.step(Step::Evict(value));
             }
         }
     }

@@ -6,7 +6,7 @@ use moorings_ipc::{Request, frame};
 use moorings_protocol::{Misuse, NodeId, RUN, ValueId, View, WorkerId};
 use smallvec::SmallVec;
 
-use super::Dispatcher;
+use super::{Dispatcher, steps::Step};
 use crate::{
     foresight,
     preface::{Forecast, Preface},
@@ -33,8 +33,7 @@ impl Dispatcher {
     /// What it sent before it went still counts.
     fn see_off(&mut self, worker: WorkerId) {
         self.serve(worker);
-        self.clerk().remove_worker(worker);
-        self.act();
+        self.step(Step::RemoveWorker(worker));
     }
 
     pub(super) fn serve_workers(&mut self) {
@@ -62,21 +61,34 @@ impl Dispatcher {
             let values = run.iter().flatten().filter_map(|request| Some(request.handle()?.value));
             self.host.node().inspect(|node| node.expect(values));
             for request in run.drain(..) {
-                let outcome = self.on_request(worker, request.map_err(|_| Misuse)?);
-                self.act();
-                outcome?;
+                let request = request.map_err(|_| Misuse)?;
+                let (link_delay, wake_ms) = match request {
+                    Request::Send { slack_ms, .. } => self.slack.share_out(slack_ms),
+                    _ => (Duration::ZERO, 0),
+                };
+                if !link_delay.is_zero() {
+                    self.links.schedule(Duration::ZERO, &mut self.host, self.now);
+                }
+                self.try_step(Step::Request { worker, request, wake_ms }).map_err(|_| Misuse)?;
+                if !link_delay.is_zero() {
+                    self.links.schedule(link_delay, &mut self.host, self.now);
+                }
             }
         }
     }
 
-    fn on_request(&mut self, worker: WorkerId, request: Request) -> Result<(), Misuse> {
+    pub(super) fn on_request(
+        &mut self,
+        worker: WorkerId,
+        request: Request,
+        wake_ms: u8,
+    ) -> Result<(), Misuse> {
         match (request, self.host.node_mut()) {
             (Request::Unpin(pin), _) => self.workers.unpin(worker, pin),
             (Request::Fork, _) => self.workers.pin_for_child(worker)?,
             (_, None) => {}
             _ if !self.workers.is_member(worker) => {}
-            (Request::Send { to, handles, body, slack_ms }, Some(node)) => {
-                let (link_delay, wake_ms) = self.slack.share_out(slack_ms);
+            (Request::Send { to, handles, body, .. }, Some(node)) => {
                 self.workers.tally.handoffs += handles.len() as u64;
                 let forecast = self.foresight.first_concerned(&handles).and_then(|value| {
                     let mark = foresight::mark_of(&self.copies.origin(value)?.site);
@@ -86,11 +98,6 @@ impl Dispatcher {
                     Some(Forecast { mark, is_sent_ahead })
                 });
                 node.send(worker, to, handles, Preface { wake_ms, forecast }.before(body))?;
-                if !link_delay.is_zero() {
-                    self.links.schedule(Duration::ZERO, &mut self.host, self.now);
-                    self.act();
-                    self.links.schedule(link_delay, &mut self.host, self.now);
-                }
             }
             (Request::Written { pin, len, sums }, _) => {
                 self.workers.note_written(worker, pin, len, sums)?
@@ -110,10 +117,7 @@ impl Dispatcher {
 
     pub(super) fn write_to_workers(&mut self) {
         while let Some((worker, is_full)) = self.workers.write() {
-            if let Some(node) = self.host.node_mut() {
-                node.set_mailbox_full(worker, is_full);
-            }
-            self.act();
+            self.step(Step::MailboxFull(worker, is_full));
         }
     }
 }

@@ -1,0 +1,94 @@
+//! The one way into the protocol, and the one place where its effects come out.
+//!
+//! Invariant: between steps the protocol's queue is empty, so the daemon's parts agree with it.
+
+use std::io;
+
+use moorings_ipc::Request;
+use moorings_protocol::{LinkError, Misuse, NodeId, ValueId, WorkerId, wire::Frame};
+
+use super::Dispatcher;
+use crate::{calls::CallKey, inbox::Input, links::Reading};
+
+/// Anything that may give the protocol an input.
+pub(super) enum Step<'a> {
+    Tick,
+    Frame(NodeId, Frame),
+    EndReading {
+        reading: Reading,
+        outcome: io::Result<()>,
+        is_writable: bool,
+    },
+    WriteLinks,
+    Input(Input),
+    /// The receiver of a send may be left asleep for `wake_ms`.
+    Request {
+        worker: WorkerId,
+        request: Request<'a>,
+        wake_ms: u8,
+    },
+    MailboxFull(WorkerId, bool),
+    RemoveWorker(WorkerId),
+    Advance(CallKey),
+    Abandon(CallKey),
+    SeekRoom {
+        value: ValueId,
+        unsaved_bytes: u64,
+    },
+    ReviewPulls,
+    Evict(ValueId),
+}
+
+/// Only what a worker or a peer has sent can be refused.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Refusal {
+    #[error(transparent)]
+    Misuse(#[from] Misuse),
+    #[error(transparent)]
+    Link(#[from] LinkError),
+}
+
+impl Dispatcher {
+    pub(super) fn step(&mut self, step: Step) {
+        self.try_step(step).expect("a step of the node's own is never refused");
+    }
+
+    #[inline]
+    pub(super) fn try_step(&mut self, step: Step) -> Result<(), Refusal> {
+        let outcome = self.give(step);
+        while let Some(event) = self.host.poll_event() {
+            self.on_event(event);
+        }
+        outcome
+    }
+
+    #[inline]
+    fn give(&mut self, step: Step) -> Result<(), Refusal> {
+        let (host, now) = (&mut self.host, self.now);
+        match step {
+            Step::Tick => host.tick(now),
+            Step::Frame(peer, frame) => host.receive(peer, frame)?,
+            Step::EndReading { reading, outcome, is_writable } => {
+                self.links.end_reading(reading, outcome, is_writable, host, now);
+            }
+            Step::WriteLinks => self.links.write(host, now),
+            Step::Input(input) => self.on_input(input),
+            Step::Request { worker, request, wake_ms } => {
+                self.on_request(worker, request, wake_ms)?
+            }
+            Step::MailboxFull(worker, is_full) => {
+                host.node_mut().into_iter().for_each(|node| node.set_mailbox_full(worker, is_full));
+            }
+            Step::RemoveWorker(worker) => self.clerk().remove_worker(worker),
+            Step::Advance(call) => self.clerk().advance(call),
+            Step::Abandon(call) => self.clerk().abandon(call),
+            Step::SeekRoom { value, unsaved_bytes } => self.copies.seek(value, unsaved_bytes, host),
+            Step::ReviewPulls => {
+                self.copies.retry_repairs(now, host);
+                self.copies.report_long_backups(host);
+            }
+            Step::Evict(value) => host.node_mut().into_iter().for_each(|node| node.evict(value)),
+        }
+        Ok(())
+    }
+}

@@ -295,3 +295,41 @@ pub(crate) fn keepers_to_ask(cx: &Context, value: ValueId) -> Vec<NodeId> {
     keepers.rotate_left(first);
     keepers
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Change, fixture::*};
+
+    #[test]
+    fn a_fetch_follows_the_keepers_and_is_lost_only_by_their_deaths() {
+        let (mut copies, mut cx, value) = (Copies::default(), context(D), handle(1).value);
+        let mut fetch_after = |changes: &[Change]| {
+            cx.change(changes.to_vec());
+            copies.fetch(&mut cx, CALL, handle(1));
+            copies.review(&mut cx, value, || true);
+            let failure =
+                cx.signals().into_iter().find(|signal| matches!(signal, Signal::Done(..)));
+            copies.abandon(&mut cx, CALL);
+            cx.signals();
+            (cx.events(), failure)
+        };
+        let pull = Event::Pull { value, size: 100, sources: vec![B], purpose: Purpose::Fetch };
+        let failed = |reason| (Vec::new(), Some(Signal::Done(CALL, Err(reason))));
+        assert_eq!(fetch_after(&[Change::Expel(A)]), (vec![pull], None));
+        assert_eq!(fetch_after(&[Change::Dead(B)]), failed(Reason::Down));
+        assert_eq!(fetch_after(&[Change::Dead(A)]), failed(Reason::ValueLost));
+    }
+
+    #[test]
+    fn only_a_spare_is_evicted() {
+        let (mut copies, mut cx, value) = (Copies::default(), context(A), handle(1).value);
+        copies.adopt(handle(1));
+        copies.evict(&mut cx, value);
+        copies.unkeep(&mut cx, value);
+        copies.review(&mut cx, value, || true);
+        assert_eq!((cx.events(), copies.spares()), (vec![], vec![value]));
+        copies.evict(&mut cx, value);
+        assert_eq!(cx.events(), [Event::Discard(value)]);
+    }
+}

@@ -87,3 +87,20 @@ impl HeldTickets {
         self.tickets.len()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::*;
+
+    #[test]
+    fn a_ticket_lets_go_once_whether_it_expires_or_is_ended() {
+        let (mut tickets, mut cx, handles) =
+            (HeldTickets::default(), context(C), Handles::from([handle(1)]));
+        tickets.hold(&mut cx, 7, TICKET, handles.clone(), Some(Duration::from_secs(1)));
+        cx.set_time(Duration::from_secs(1));
+        tickets.advance(&mut cx);
+        tickets.end(&mut cx, 7, TICKET);
+        assert_eq!(cx.signals(), [Signal::Release(handles, Holder::Ticket(7), Grip::Handle)]);
+    }
+}

@@ -30,6 +30,8 @@ mod copies;
 mod deadline;
 mod dense;
 mod event;
+#[cfg(test)]
+mod fixture;
 mod held_tickets;
 mod holder;
 mod host;

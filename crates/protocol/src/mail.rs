@@ -337,3 +337,24 @@ fn return_parcel(cx: &mut Context, from: NodeId, parcel: &Parcel) {
     };
     cx.tell(from, answer);
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Handle, fixture::*};
+
+    #[test]
+    fn a_parcel_waits_for_its_carried_bytes_and_only_its_senders_later_ones_wait_with_it() {
+        let (mut mail, mut cx) = (Mail::default(), context(A));
+        mail.install(&mut cx);
+        mail.add_worker(7);
+        for (byte, (sender, carried)) in (0..).zip([(1, true), (1, false), (2, false)]) {
+            let (handles, body) = (vec![Handle { carried, ..handle(1) }].into(), vec![byte].into());
+            let parcel = Parcel { sender, receiver: 7, handles, content: Content::Body(body) };
+            mail.on_parcel(&mut cx, B, parcel, |_| false);
+        }
+        mail.open_held_back(&mut cx, |_| true);
+        let byte = |event| if let Event::Deliver { body, .. } = event { body[0] } else { 9 };
+        assert_eq!((cx.events().into_iter().map(byte).collect(), mail.len()), (vec![2, 0, 1], 0));
+    }
+}

@@ -107,3 +107,40 @@ impl Reach {
         credible.map(|(_, doubts)| doubts)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::*;
+
+    /// What `B` believes after these links have stood still through ten looks.
+    fn health(stalled: &[NodeId], doubters_of_a: &[NodeId], lapsed: &[NodeId]) -> Health {
+        let (mut reach, cx, lapsed) =
+            (Reach::default(), context(B), lapsed.iter().copied().collect());
+        doubters_of_a.iter().for_each(|peer| reach.on_doubts(*peer, [A].into()));
+        for look in 0..10 {
+            let awaited = stalled.iter().map(|peer| (*peer, 0));
+            reach.look(LOOK_EVERY * look, B, cx.view(), cx.settings(), awaited, &lapsed);
+        }
+        reach.health
+    }
+
+    #[test]
+    fn an_unheard_peer_is_silent_only_if_the_registry_or_most_members_agree() {
+        assert_eq!(health(&[A], &[C], &[]), Health { unheard: [A].into(), ..Health::default() });
+        assert_eq!(health(&[A], &[C, D], &[]).silent, [A].into());
+        assert_eq!(health(&[A], &[], &[A]).silent, [A].into());
+        assert_eq!(health(&[], &[C, D], &[A]), Health::default());
+        let isolated = health(&[A, C, D], &[C, D], &[A]);
+        assert!(isolated.is_isolated && isolated.silent.is_empty());
+    }
+
+    #[test]
+    fn a_node_that_wakes_from_a_pause_doubts_nobody() {
+        let (mut reach, cx) = (Reach::default(), context(B));
+        for now in [Time::ZERO, Duration::from_secs(20)] {
+            reach.look(now, B, cx.view(), cx.settings(), [(A, 0)].into_iter(), &BTreeSet::new());
+        }
+        assert!(reach.doubts().is_empty());
+    }
+}

@@ -267,3 +267,48 @@ impl TicketCalls {
         cx.finish(key, result);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Change, NodeId, Step, TicketKind, fixture::*};
+
+    fn begin(goal: Goal) -> (TicketCalls, Context) {
+        let (mut calls, mut cx) = (TicketCalls::default(), context(C));
+        let ticket =
+            Ticket { id: TICKET, kind: TicketKind::Open, handles: vec![handle(1), handle(2)] };
+        calls.begin(&mut cx, CALL, goal, ticket, 1);
+        (calls, cx)
+    }
+
+    fn questions(cx: &mut Context) -> Vec<(NodeId, u64, TicketOp)> {
+        let question = |signal| match signal {
+            Signal::SendAfterBooks(to, Message::Ask { token, op, .. }) => Some((to, token, op)),
+            _ => None,
+        };
+        cx.signals().into_iter().filter_map(question).collect()
+    }
+
+    #[test]
+    fn a_load_spends_only_after_an_answer_from_the_present_epoch() {
+        let (mut calls, mut cx) = begin(Goal::Prepare);
+        cx.step(Step::TakeOver(B));
+        calls.install(&mut cx);
+        calls.on_answer(&mut cx, 1, true);
+        assert_eq!(questions(&mut cx), [(A, 1, TicketOp::Prepare), (B, 2, TicketOp::Prepare)]);
+        calls.on_answer(&mut cx, 2, true);
+        assert_eq!(questions(&mut cx), [(B, 3, TicketOp::End(TICKET))]);
+    }
+
+    #[test]
+    fn a_ticket_whose_group_goes_down_half_made_is_withdrawn_when_the_group_returns() {
+        let (mut calls, mut cx) = begin(Goal::MakeOpen(None));
+        let profile = cx.view().members[&B].profile.clone();
+        cx.change([Change::Expel(A), Change::Expel(B)]);
+        calls.install(&mut cx);
+        assert!(cx.signals().contains(&Signal::Done(CALL, Err(Reason::Down))));
+        cx.change([Change::Join(profile)]);
+        calls.install(&mut cx);
+        assert_eq!(questions(&mut cx), [(NodeId(5), 3, TicketOp::End(TICKET))]);
+    }
+}

@@ -434,3 +434,48 @@ impl Holdings {
         self.holds.len() + self.awaiting_listing.len() + in_accounts
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Change, ClusterId, fixture::*};
+
+    fn holdings_on_c() -> (Holdings, Context) {
+        let (mut holdings, mut cx) = (Holdings::default(), context(C));
+        let none = View::empty(ClusterId(1), cx.settings());
+        holdings.install(&mut cx, &none);
+        holdings.acquire(&cx, handle(1), WORKER, Grip::Handle);
+        cx.events();
+        (holdings, cx)
+    }
+
+    fn books_for(to: NodeId, holdings: &mut Holdings, cx: &mut Context) -> Books {
+        holdings.flush(cx, to);
+        if let [Message::Books(books)] = &cx.sent_to(to)[..] {
+            books.clone()
+        } else {
+            Books::default()
+        }
+    }
+
+    #[test]
+    fn a_handoff_is_covered_only_once_the_owner_has_acknowledged_the_add() {
+        let (mut holdings, mut cx) = holdings_on_c();
+        let handoff = holdings.receive_handoff(D);
+        holdings.cover_once_listed(&cx, handle(1), handoff);
+        assert_eq!(books_for(A, &mut holdings, &mut cx).adds, [(handle(1).value, WORKER)]);
+        assert_eq!(books_for(D, &mut holdings, &mut cx).covered, []);
+        holdings.on_books(&mut cx, A, Books { acknowledged: 1, ..Books::default() });
+        assert_eq!(books_for(D, &mut holdings, &mut cx).covered, [1]);
+    }
+
+    #[test]
+    fn an_uncovered_handoff_to_an_expelled_node_is_in_the_report() {
+        let (mut holdings, mut cx) = holdings_on_c();
+        holdings.acquire(&cx, handle(1), WORKER, Grip::Transit);
+        holdings.hand_off(D, handle(1), WORKER);
+        let old = cx.change([Change::Expel(D)]);
+        holdings.install(&mut cx, &old);
+        assert_eq!(books_for(A, &mut holdings, &mut cx).stand_ins, [(handle(1).value, D)]);
+    }
+}

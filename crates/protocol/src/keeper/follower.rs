@@ -87,3 +87,21 @@ impl Follower {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::*;
+
+    #[test]
+    fn an_inventory_is_confirmed_once_each_value_has_arrived_or_been_freed() {
+        let (mut follower, mut cx) = (Follower::new(GROUP, A), context(B));
+        let values = [1, 2].map(|serial| handle(serial).value);
+        follower.on_inventory(&mut cx, values.into());
+        values.iter().for_each(|value| follower.on_no_room(&mut cx, *value));
+        follower.on_arrived(&mut cx, values[0]);
+        assert_eq!(cx.sent_to(A), [Message::NoRoomForInventory(GROUP)]);
+        follower.stop_awaiting(&mut cx, values[1]);
+        assert_eq!(cx.sent_to(A), [Message::Synced(GROUP)]);
+    }
+}

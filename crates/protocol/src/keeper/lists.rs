@@ -150,3 +150,32 @@ impl Lists {
         read_ahead(changes.iter().map(|(value, _)| self.list(*value).map(HolderList::sample)));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Step, fixture::*};
+
+    #[test]
+    fn a_new_owner_calls_nothing_unlisted_until_every_member_has_reported_since() {
+        let (mut lists, mut cx, value) = (Lists::default(), context(B), handle(1).value);
+        cx.step(Step::TakeOver(B));
+        lists.install(&cx);
+        assert!(![(A, 1), (B, 2), (C, 2), (D, 2)].iter().any(|r| lists.note_report(&cx, r.0, r.1)));
+        assert!(!lists.is_unlisted(value));
+        assert!(lists.note_report(&cx, A, 2) && lists.is_unlisted(value));
+    }
+
+    #[test]
+    fn a_batch_that_moves_a_hold_never_empties_the_list() {
+        let (mut lists, cx, value) = (Lists::default(), context(A), handle(1).value);
+        lists.install(&cx);
+        lists.add(&cx, 1, value, (C, WORKER));
+        let (adds, deletes) = (vec![(value, Holder::Worker(8))], vec![(value, WORKER)]);
+        assert_eq!(
+            lists.apply(&cx, C, 1, &Books { adds: adds.clone(), deletes, ..Books::default() }),
+            []
+        );
+        assert_eq!(lists.apply(&cx, C, 1, &Books { deletes: adds, ..Books::default() }), [value]);
+    }
+}

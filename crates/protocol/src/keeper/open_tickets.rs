@@ -91,3 +91,19 @@ impl OpenTickets {
         self.entries.len()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::*;
+
+    #[test]
+    fn an_inventory_ends_the_tickets_of_its_group_that_it_does_not_name() {
+        let (mut tickets, ttl) = (OpenTickets::default(), Some(Duration::from_secs(5)));
+        let values = [handle(1).value, handle(2).value, ValueId::new(GroupId(6), 0)];
+        values.iter().for_each(|value| tickets.save((*value, TICKET, ttl), Time::ZERO));
+        tickets.replace_group(GROUP, vec![(values[1], TICKET, None)], Time::ZERO);
+        assert_eq!(values.map(|value| tickets.holds(value)), [false, true, true]);
+        assert_eq!(tickets.next_expiry(), Some((Duration::from_secs(5), values[2], TICKET)));
+    }
+}

@@ -189,3 +189,46 @@ impl Owner {
         self.followers.iter().for_each(|follower| cx.tell(follower.node, message.clone()));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Change, Step, fixture::*};
+
+    const YES: Message = Message::Answer { token: 1, are_there: true };
+
+    fn owner(cx: &mut Context) -> Owner {
+        let group = cx.group();
+        Owner::begin(cx, GROUP, &group, Vec::new(), Vec::new(), Vec::new())
+    }
+
+    #[test]
+    fn an_answer_waits_for_the_newcomer_but_not_for_its_inventory() {
+        let mut cx = context(A);
+        cx.step(Step::Recruit(Some(C)));
+        let mut owner = owner(&mut cx);
+        owner.mirror(&mut cx, TicketOp::End(TICKET), Vec::new());
+        owner.answer(&mut cx, D, YES);
+        owner.on_synced(&mut cx, B);
+        owner.on_mirrored(&mut cx, B);
+        assert_eq!(cx.sent_to(D), []);
+        owner.on_mirrored(&mut cx, C);
+        assert_eq!((cx.sent_to(D), owner.is_newcomer_ready()), (vec![YES], false));
+    }
+
+    #[test]
+    fn a_newcomer_does_not_stand_in_for_an_absent_keeper() {
+        let mut cx = context(A);
+        cx.change([Change::Expel(B)]);
+        cx.step(Step::Recruit(Some(C)));
+        let mut owner = owner(&mut cx);
+        owner.save(&mut cx, handle(1));
+        owner.on_synced(&mut cx, C);
+        owner.on_kept(&mut cx, C, handle(1).value);
+        owner.answer_yes(&mut cx, D, YES);
+        assert_eq!(
+            (cx.signals(), cx.sent_to(D), owner.is_newcomer_ready()),
+            (vec![], vec![], true)
+        );
+    }
+}

@@ -114,3 +114,40 @@ impl<'a> Repair<'a> {
         group.keepers.iter().copied().find(|keeper| is_stuck && view.has_expelled(*keeper))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Change, fixture::*};
+
+    fn step(cx: &Context, unheard: &[NodeId], situation: &Situation) -> Option<Step> {
+        let health = Health { unheard: unheard.iter().copied().collect(), ..Health::default() };
+        Repair::new(cx, &health).step_as_owner(&cx.group(), situation)
+    }
+
+    #[test]
+    fn an_unheard_backup_goes_only_once_its_replacement_has_everything() {
+        let (mut cx, ready) =
+            (context(A), Situation { is_newcomer_ready: true, ..Situation::default() });
+        assert_eq!(step(&cx, &[B, C], &Situation::default()), Some(Step::Recruit(Some(D))));
+        cx.step(Step::Recruit(Some(D)));
+        assert_eq!(step(&cx, &[B], &Situation::default()), None);
+        assert_eq!(step(&cx, &[], &ready), Some(Step::Recruit(None)));
+        assert_eq!(step(&cx, &[B], &ready), Some(Step::Promote { replacing: Some(B) }));
+    }
+
+    #[test]
+    fn a_keeper_is_given_up_only_if_it_is_expelled_and_awaited_and_nobody_has_room() {
+        let mut cx = context(A);
+        let stuck =
+            Situation { has_waiting_answers: true, full: [C, D].into(), ..Situation::default() };
+        assert_eq!(step(&cx, &[B], &stuck), None);
+        cx.change([Change::Expel(B)]);
+        assert_eq!(
+            step(&cx, &[], &Situation { has_waiting_answers: false, ..stuck.clone() }),
+            None
+        );
+        assert_eq!(step(&cx, &[D], &Situation { full: [C].into(), ..stuck.clone() }), None);
+        assert_eq!(step(&cx, &[], &stuck), Some(Step::Drop(B)));
+    }
+}

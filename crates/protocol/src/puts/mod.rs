@@ -292,3 +292,27 @@ impl Puts {
         self.puts.iter().filter(|(key, put)| test(**key, put)).map(|(key, _)| *key).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::*;
+
+    #[test]
+    fn a_stuck_put_tries_another_backup_and_the_first_to_be_saved_wins() {
+        let (mut puts, mut cx) = (Puts::new(0), context(A));
+        puts.install(&mut cx);
+        puts.begin(&mut cx, CALL, 100);
+        cx.set_time(puts.next_timer().unwrap());
+        puts.advance(&mut cx, |_| &[]);
+        let [Signal::BeginPut(first), Signal::BeginPut(second)] = cx.signals()[..] else {
+            panic!()
+        };
+        assert_ne!(cx.view().group_of(first.value), cx.view().group_of(second.value));
+
+        [second, first].iter().for_each(|handle| puts.on_saved(&mut cx, handle.value));
+        let ends = [Signal::EndPut(first.value, None), Signal::EndPut(second.value, Some(WORKER))];
+        let done = Signal::Done(CALL, Ok(Outcome::Handle(second)));
+        assert_eq!((&cx.signals()[1..], puts.len()), (&[&ends[..], &[done]].concat()[..], 0));
+    }
+}

@@ -5,9 +5,48 @@ use std::{
     sync::Arc,
 };
 
-use moorings_model::profile;
-use moorings_protocol::{CallId, Change, ClusterId, Group, Node, NodeId, Profile, Settings, View};
+use moorings_protocol::{
+    CallId, Change, ClusterId, Group, Health, Node, NodeId, Profile, Settings, Step, Store, View,
+};
 use proptest::prelude::*;
+
+fn profile(number: usize) -> Profile {
+    let number = number as u64;
+    Profile { address: format!("host{number}"), rack: None, token: number << 32, store: number }
+}
+
+fn node(id: NodeId, view: &View) -> Node {
+    let mut node = Node::new(id, view, Settings::default(), Store::default());
+    node.install(Arc::new(view.clone()));
+    node
+}
+
+/// Each member in turn gets what it asks for, and each newcomer is filled at once.
+fn repaired(mut view: View) -> View {
+    loop {
+        let number = view.number;
+        for id in view.members.keys().copied().collect::<Vec<_>>() {
+            let owned =
+                view.groups.iter().filter(|(_, g)| g.owner == Some(id) && g.newcomer.is_some());
+            let promotions = owned.map(|(id, group)| {
+                let replacing = group.keepers.iter().copied().find(|k| !view.is_staying(*k));
+                Change::Step { group: *id, epoch: group.epoch, step: Step::Promote { replacing } }
+            });
+            let mut changes = node(id, &view).wanted_changes(&Health::default());
+            changes.extend(promotions);
+            if !changes.is_empty() {
+                view = view.after(changes);
+            }
+        }
+        if view.number == number {
+            return view;
+        }
+    }
+}
+
+fn backups_of(node: NodeId, view: &View) -> BTreeSet<NodeId> {
+    view.open_groups_of(node).flat_map(|(_, group)| group.followers()).collect()
+}
 
 fn join(number: usize, racks: usize) -> Change {
     let rack = (racks > 0).then(|| format!("rack{}", number % racks));
@@ -22,22 +61,21 @@ fn cluster(nodes: usize, racks: usize) -> View {
 
 /// How many groups each member backs up.
 fn backup_counts(view: &View) -> BTreeMap<NodeId, usize> {
-    let backs_up = |node| view.groups.values().filter(|g| g.backups().contains(node)).count();
+    let backs_up =
+        |node: &NodeId| view.groups.values().filter(|g| g.followers().any(|f| f == *node)).count();
     view.members.keys().map(|node| (*node, backs_up(node))).collect()
 }
 
 fn shares_a_rack(view: &View, group: &Group) -> bool {
     let rack = |node: NodeId| &view.members[&node].profile.rack;
-    group.backups().iter().any(|backup| rack(*backup) == rack(group.owner()))
+    group.followers().any(|backup| rack(backup) == rack(group.owner.unwrap()))
 }
 
 #[test]
 fn each_node_can_choose_between_three_different_backups() {
     let view = cluster(60, 0);
     for node in view.members.keys() {
-        let own = view.groups.values().filter(|group| group.owner() == *node);
-        let backups: BTreeSet<_> = own.flat_map(Group::backups).collect();
-        assert_eq!(backups.len(), 3, "{node}");
+        assert_eq!(backups_of(*node, &view).len(), 3, "{node}");
     }
 }
 
@@ -45,14 +83,13 @@ fn each_node_can_choose_between_three_different_backups() {
 fn it_still_can_when_any_node_leaves() {
     let departures = [5, 6, 8, 13].map(|nodes| cluster(nodes, 0)).map(|view| {
         let changes = view.members.keys().flat_map(|n| [Change::Expel(*n), Change::Drain(*n)]);
-        changes.map(|change| view.after([change])).collect::<Vec<_>>()
+        changes.map(|change| repaired(view.after([change]))).collect::<Vec<_>>()
     });
     for view in departures.concat() {
-        let is_staying = |node: &&NodeId| !view.members[node].draining;
-        for node in view.members.keys().filter(is_staying) {
-            let own = view.groups.values().filter(|group| group.creator == *node);
-            let backups: BTreeSet<_> = own.flat_map(Group::backups).filter(is_staying).collect();
+        for node in view.members.keys().filter(|node| view.is_staying(**node)) {
+            let backups = backups_of(*node, &view);
             assert!(backups.len() == 3 && !backups.contains(node), "{node} has {backups:?}");
+            assert!(backups.iter().all(|backup| view.is_staying(*backup)));
         }
     }
 }
@@ -74,8 +111,8 @@ fn backups_are_spread_evenly_when_nodes_join_one_by_one() {
 fn a_lost_nodes_groups_are_shared_among_several_owners() {
     let (before, lost) = (cluster(60, 0), NodeId(30));
     let after = before.after([Change::Expel(lost)]);
-    let moved = before.groups.iter().filter(|(_, group)| group.owner() == lost);
-    let heirs: BTreeSet<_> = moved.map(|(id, _)| after.groups[id].owner()).collect();
+    let moved = before.groups.iter().filter(|(_, group)| group.owner == Some(lost));
+    let heirs: BTreeSet<_> = moved.map(|(id, _)| after.groups[id].owner.unwrap()).collect();
     assert_eq!(heirs.len(), 3);
 }
 
@@ -93,16 +130,14 @@ fn puts_go_to_another_rack_when_one_rack_joins_before_the_other() {
         view = view.after([Change::Join(Profile { rack, ..profile(number) })]);
     }
     // The first rack keeps its old groups, but no put uses them while a better one is working.
-    let view = Arc::new(view);
     let mut backups = BTreeMap::new();
     for id in view.members.keys() {
-        let mut node = Node::new(*id, &view, Settings::default(), Vec::new());
-        node.install(view.clone());
+        let mut node = node(*id, &view);
         let worker = node.add_worker();
-        (0..30).for_each(|call| node.put(worker, CallId(call), 1000, Vec::new()).unwrap());
-        for group in node.owned_values().map(|value| view.group_of(value).unwrap()) {
+        (0..30).for_each(|call| node.put(worker, CallId(call), 1000).unwrap());
+        for group in node.described_values(&[]).map(|(value, _)| view.group_of(value).unwrap()) {
             assert!(!shares_a_rack(&view, group));
-            *backups.entry(group.backups()[0]).or_insert(0) += 1;
+            *backups.entry(group.keepers[1]).or_insert(0) += 1;
         }
     }
     assert!(backups.values().all(|puts| *puts <= 2 * 30), "{backups:?}");
@@ -114,114 +149,124 @@ fn losing_a_whole_rack_leaves_every_group_one_of_its_keepers() {
     let rack = before.members.iter().filter(|m| m.1.profile.rack.as_deref() == Some("rack0"));
     let after = before.after(rack.map(|(node, _)| Change::Expel(*node)));
     for (id, group) in &before.groups {
-        assert!(group.keepers.contains(&after.groups[id].owner()));
+        assert!(group.keepers.contains(&after.groups[id].owner.unwrap()));
     }
 }
 
 #[test]
-fn a_drained_node_stays_a_keeper_until_it_is_relieved() {
+fn a_drained_node_stays_a_keeper_until_it_is_replaced() {
     let (before, node) = (cluster(8, 0), NodeId(3));
     let draining = before.after([Change::Drain(node)]);
-    let kept = before.groups.iter().filter(|(_, group)| group.keepers.contains(&node));
-    let kept: Vec<_> = kept.map(|(id, _)| *id).collect();
-    for id in &kept {
-        let keepers = &draining.groups[id].keepers;
-        assert_eq!((keepers.len(), &keepers[..2]), (3, &before.groups[id].keepers[..]));
-    }
-    let drained = draining.after(kept.into_iter().map(Change::Relieve));
-    assert!(drained.groups.values().all(|g| g.keepers.len() == 2 && !g.keepers.contains(&node)));
+    assert_eq!(draining.groups, before.groups);
+    assert!(repaired(draining).groups.values().all(|g| g.keepers.len() == 2 && !g.names(node)));
 }
 
 #[test]
-fn no_group_has_a_keeper_twice_when_both_its_keepers_go_at_once() {
-    for before in [4, 5, 8].map(|nodes| cluster(nodes, 0)) {
-        for group in before.groups.values() {
-            let (owner, backup) = (group.keepers[0], group.keepers[1]);
-            for second in [Change::Expel(backup), Change::Drain(backup)] {
-                for group in before.after([Change::Expel(owner), second]).groups.values() {
-                    let distinct = BTreeSet::from_iter(&group.keepers).len();
-                    assert!(distinct >= 2 && distinct == group.keepers.len(), "{group:?}");
-                }
-            }
-        }
-    }
+fn a_drained_node_is_not_let_go_if_that_would_leave_one_copy() {
+    let drained = repaired(cluster(2, 0).after([Change::Drain(NodeId(1))]));
+    let keepers: Vec<_> = drained.groups.values().map(|group| &group.keepers).collect();
+    assert_eq!(keepers, [&[NodeId(2), NodeId(1)]]);
 }
 
 #[test]
-fn a_node_is_not_relieved_if_that_would_leave_one_copy() {
-    let draining = cluster(2, 0).after([Change::Drain(NodeId(1))]);
-    let after = draining.after(draining.groups.keys().map(|id| Change::Relieve(*id)));
-    assert_eq!(after.groups, draining.groups);
-}
+fn a_group_is_down_while_its_keepers_are_absent_and_lost_once_they_are_dead() {
+    let before = cluster(5, 0);
+    for (id, group) in &before.groups {
+        let [owner, backup] = [0, 1].map(|index| profile(group.keepers[index].0 as usize));
+        let down =
+            repaired(before.after(group.keepers.iter().map(|keeper| Change::Expel(*keeper))));
+        assert!(down.is_down(*id) && down.groups[id].keepers == group.keepers);
 
-/// Turns two random numbers into a change that makes sense in this view.
-fn change(view: &View, kind: u8, which: usize) -> Change {
-    let node = view.members.keys().nth(which % view.members.len().max(1));
-    let group = view.groups.keys().nth(which % view.groups.len().max(1));
-    match (kind, node, group) {
-        (0 | 1, Some(node), _) => Change::Expel(*node),
-        (2, Some(node), _) => Change::Drain(*node),
-        (3 | 4, _, Some(group)) => Change::Relieve(*group),
-        _ => join(which, 3),
-    }
-}
+        let restarted = down.after([Change::Join(Profile { store: 99, ..owner })]);
+        assert!(restarted.is_down(*id) && restarted.groups[id].keepers == group.keepers[1..]);
+        let returned = restarted.after([Change::Join(backup.clone())]);
+        assert_eq!(
+            (returned.groups[id].owner, returned.barrier),
+            (Some(NodeId(7)), returned.number)
+        );
 
-proptest! {
-    #![proptest_config(ProptestConfig::with_cases(2_000))]
-
-    #[test]
-    fn any_history_keeps_the_rules_of_placement(
-        backups: bool,
-        history in prop::collection::vec(prop::collection::vec((0..9u8, 0..1000usize), 1..3), 1..40),
-    ) {
-        let mut old = View::empty(ClusterId(1), &Settings { backups, ..Settings::default() });
-        for changes in history {
-            let new = old.after(changes.into_iter().map(|(kind, which)| change(&old, kind, which)));
-            let is_staying = |node: &&NodeId| !new.members[node].draining;
-            let wanted = new.members.keys().filter(is_staying).count().min(1 + usize::from(backups));
-            let expels = old.members.keys().any(|node| !new.members.contains_key(node));
-            prop_assert!(!expels || new.barrier == new.number);
-            prop_assert!(new.members.keys().all(|node| !old.has_expelled(*node)));
-
-            for (id, group) in &new.groups {
-                let distinct: BTreeSet<_> = group.keepers.iter().collect();
-                prop_assert_eq!(distinct.len(), group.keepers.len());
-                prop_assert!(distinct.iter().all(|keeper| new.members.contains_key(keeper)));
-                prop_assert_eq!(group.keepers.iter().filter(is_staying).count(), wanted);
-                let Some(before) = old.groups.get(id) else {
-                    prop_assert!(!old.knows_group(*id) && group.owner() == group.creator);
-                    continue;
-                };
-                // Copies never move without cause, and a newcomer never goes ahead of an old keeper.
-                let remaining = before.keepers.iter().filter(|k| group.keepers.contains(k));
-                prop_assert!(group.keepers.starts_with(&remaining.copied().collect::<Vec<_>>()));
-                let mut left = before.keepers.iter().filter(|k| !group.keepers.contains(k));
-                prop_assert!(left.all(|k| new.members.get(k).is_none_or(|member| member.draining)));
-
-                prop_assert_eq!(group.keepers_since == new.number, group.keepers != before.keepers);
-                prop_assert_eq!(group.owner_since == new.number, group.owner() != before.owner());
-                prop_assert!(group.owner() == before.owner() || new.barrier == new.number);
-            }
-            // Groups that had the same keepers, and kept the same of them, have the same again.
-            let mut fates = BTreeMap::new();
-            for (id, before) in old.groups.iter().filter(|(id, _)| new.groups.contains_key(id)) {
-                let [had, has] = [before, &new.groups[id]].map(|g| BTreeSet::from_iter(&g.keepers));
-                let kept = &had & &has;
-                prop_assert_eq!(&*fates.entry((had, kept)).or_insert(has.clone()), &has);
-            }
-            prop_assert!(new.members.is_empty() || old.groups.keys().all(|id| new.groups.contains_key(id)));
-            old = new;
-        }
+        let lost = restarted.after([Change::Dead(group.keepers[1])]).after([Change::Join(backup)]);
+        assert!(lost.lost.contains(id) && !lost.groups.contains_key(id) && lost.absent.is_empty());
     }
 }
 
 #[test]
 fn a_return_counts_the_same_in_the_view_that_expels_the_node_as_in_the_next() {
-    let empty = View::empty(ClusterId(1), &Settings::default());
-    let view = empty.after((1..=4).map(|n| Change::Join(profile(n))));
-    let (expel, back) =
-        (Change::Expel(NodeId(1)), Change::Return { node: NodeId(1), last_view: 0 });
-    let (at_once, expelled) = (view.after([expel.clone(), back.clone()]), view.after([expel]));
-    assert_ne!(at_once.groups, expelled.groups);
-    assert_eq!(at_once.groups, expelled.after([back]).groups);
+    let (view, back) = (cluster(4, 0), Change::Join(profile(1)));
+    let keepers =
+        |view: View| view.groups.into_values().map(|g| (g.owner, g.keepers)).collect::<Vec<_>>();
+    let in_turn = view.after([Change::Expel(NodeId(1))]).after([back.clone()]);
+    assert_eq!(keepers(view.after([back])), keepers(in_turn));
+}
+
+/// Turns two random numbers into a change that makes sense in this view.
+fn change(view: &View, kind: u8, which: usize) -> Change {
+    let node = view.members.keys().nth(which % view.members.len().max(1)).copied();
+    let group = view.groups.iter().nth(which % view.groups.len().max(1));
+    let step =
+        |step| group.map(|(id, group)| Change::Step { group: *id, epoch: group.epoch, step });
+    let change = match (kind, group.map(|(_, group)| group)) {
+        (0 | 1, _) => node.map(Change::Expel),
+        (2, _) => node.map(Change::Drain),
+        (3, _) => node.map(Change::Dead),
+        (4 | 5, Some(group)) if group.newcomer.is_some() => {
+            let replacing = group.keepers.get(view.copies - 1).copied();
+            step(Step::Promote { replacing })
+        }
+        (4..=6, Some(group)) => step(Step::Recruit(node.filter(|node| !group.names(*node)))),
+        (7, _) => view.absent.values().next().cloned().map(Change::Join),
+        _ => None,
+    };
+    change.unwrap_or(join(which, 3))
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2_000))]
+
+    /// `View::after` asserts what must hold of one view. This checks what must hold between two.
+    #[test]
+    fn any_history_keeps_the_rules_of_keepers(
+        copies in 1..4usize,
+        history in prop::collection::vec((0..11u8, 0..1000usize), 1..80),
+    ) {
+        let mut old = View::empty(ClusterId(1), &Settings { copies, ..Settings::default() });
+        for (kind, which) in history {
+            let change = change(&old, kind, which);
+            let new = old.after([change.clone()]);
+            let expels = old.members.keys().any(|node| !new.members.contains_key(node));
+            prop_assert!(!expels || new.barrier == new.number);
+            prop_assert!(new.members.keys().all(|node| !old.has_expelled(*node)));
+
+            let stores = |view: &View, group: &Group| -> BTreeSet<u64> {
+                let profile = |node| view.members.get(node).map_or_else(|| &view.absent[node], |m| &m.profile);
+                group.keepers.iter().map(|keeper| profile(keeper).store).collect()
+            };
+            for (id, group) in &new.groups {
+                prop_assert_eq!(stores(&new, group).len(), group.keepers.len());
+                let Some(before) = old.groups.get(id) else {
+                    prop_assert!(!old.knows_group(*id) && group.is_open);
+                    prop_assert!(group.keepers.len() >= new.copies_to_save());
+                    continue;
+                };
+                // Only a promotion adds a keeper, and only that or a death removes one.
+                let (had, has) = (stores(&old, before), stores(&new, group));
+                match change {
+                    Change::Dead(_) => prop_assert!(has.is_subset(&had)),
+                    Change::Step { step: Step::Promote { .. }, .. } => prop_assert!(has.len() >= had.len()),
+                    _ => prop_assert_eq!(had, has),
+                }
+
+                let cast = |view: &View, group: &Group| {
+                    let present = group.named().map(|node| (node, view.members.contains_key(&node)));
+                    (group.owner, group.newcomer, present.collect::<Vec<_>>())
+                };
+                prop_assert!(cast(&old, before) == cast(&new, group) || group.epoch == new.number);
+                prop_assert_eq!(group.owner_since == new.number, group.owner != before.owner);
+                prop_assert!(group.owner == before.owner || (new.barrier == new.number && !group.is_open));
+            }
+            let is_kept = |id| new.groups.contains_key(id) || new.lost.contains(id);
+            prop_assert!(old.groups.keys().all(is_kept) && old.lost.is_subset(&new.lost));
+            old = new;
+        }
+    }
 }

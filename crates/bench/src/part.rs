@@ -8,7 +8,7 @@ use std::{
 };
 
 use moorings_client::{Description, Handle, Order, Result, Value, Wait, Worker};
-use moorings_shm::{Arena, page_bytes};
+use moorings_shm::{Arena, Readable, page_bytes};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
@@ -58,7 +58,7 @@ pub struct Part<'a> {
     pub origin_s: f64,
     pub findings: Findings,
     ids: Vec<String>,
-    payload: Arena,
+    payload: Readable<()>,
     frees: File,
 }
 
@@ -89,7 +89,7 @@ impl<'a> Part<'a> {
     }
 
     fn contents(&self, offset: u64, size: u64) -> &[u8] {
-        self.payload.bytes(offset, size).expect("the payload covers every value")
+        &self.payload[offset as usize..][..size as usize]
     }
 
     pub fn put(&self, offset: u64, size: u64) -> Result<Handle> {
@@ -148,10 +148,13 @@ impl<'a> Part<'a> {
 }
 
 /// A program's own arrays are mapped already, so no timed wait should pay for mapping these.
-fn map_every_page(file: File) -> io::Result<Arena> {
+#[allow(unsafe_code)]
+fn map_every_page(file: File) -> io::Result<Readable<()>> {
     let len = file.metadata()?.len();
-    let mapped = Arena::open_unclaimed(file.into())?;
-    for byte in mapped.bytes(0, len).unwrap_or_default().iter().step_by(page_bytes()) {
+    let arena = std::sync::Arc::new(Arena::open_unclaimed(file.into())?);
+    // SAFETY: the payload is written once, before any player starts.
+    let mapped = unsafe { arena.readable(0, len, ()) }.ok_or(io::ErrorKind::UnexpectedEof)?;
+    for byte in mapped.iter().step_by(page_bytes()) {
         black_box(*byte);
     }
     Ok(mapped)

@@ -3,44 +3,27 @@
 use std::{fmt, ops::Deref, sync::Arc};
 
 use moorings_ipc::Pin;
-use moorings_shm::Arena;
+use moorings_shm::Readable;
 
-use crate::{Result, error::nonsense, session::Session};
+use crate::{
+    Result,
+    error::nonsense,
+    session::{Loan, Session},
+};
 
 /// Read-only bytes in shared memory. They stay right for as long as this lives, whatever becomes
 /// of their handle, worker or node, and in a forked child too.
-pub struct Buffer {
-    pub(crate) session: Arc<Session>,
-    pub(crate) arena: Arc<Arena>,
-    pub(crate) pin: Pin,
-    len: u64,
-}
+pub struct Buffer(Readable<Loan>);
 
 impl Buffer {
-    /// Takes the pin, so that the node keeps it even if this worker is expelled.
+    /// `pin` must be the node's answer to a fetch.
     pub(crate) fn new(session: &Arc<Session>, pin: Pin) -> Result<Self> {
-        // If it is too late for that, dropping this touches none of its bytes.
-        let buffer = Self::untaken(session, pin)?;
-        match session.shared.take_pin(pin.id) {
-            true => Ok(buffer),
-            false => {
-                Err(session.check().err().unwrap_or_else(|| nonsense("this worker's standing")))
-            }
-        }
-    }
-
-    /// For a put's room. No caller may see it, because its contents are lost if the worker is expelled.
-    pub(crate) fn untaken(session: &Arc<Session>, pin: Pin) -> Result<Self> {
-        Ok(Self { session: session.clone(), arena: session.lend(pin)?, pin, len: pin.len })
+        session.lend_value(pin).map(Self)
     }
 
     /// Hides all but the first `len` bytes.
-    pub(crate) fn truncate(mut self, len: u64) -> Result<Self> {
-        if len > self.len {
-            return Err(nonsense("a value's size"));
-        }
-        self.len = len;
-        Ok(self)
+    pub(crate) fn truncate(self, len: u64) -> Result<Self> {
+        self.0.truncate(len).map(Self).ok_or_else(|| nonsense("a value's size"))
     }
 }
 
@@ -48,18 +31,12 @@ impl Deref for Buffer {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        self.arena.bytes(self.pin.offset, self.len).expect("checked when the buffer was made")
+        &self.0
     }
 }
 
 impl fmt::Debug for Buffer {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Buffer({} bytes)", self.len)
-    }
-}
-
-impl Drop for Buffer {
-    fn drop(&mut self) {
-        self.session.take_back(self.pin);
+        write!(f, "Buffer({} bytes)", self.len())
     }
 }

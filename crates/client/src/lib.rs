@@ -17,8 +17,6 @@
 //! Everything here is thread-safe. A call that can wait takes a [`Wait`]; no other call blocks, and
 //! no destructor does. The caller's code never runs under one of this library's locks.
 
-#![forbid(unsafe_code)]
-
 mod address;
 mod buffer;
 mod connect;

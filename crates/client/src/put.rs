@@ -5,20 +5,20 @@ use std::{
     io,
     sync::{
         Mutex,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, Ordering::Relaxed},
     },
     thread,
 };
 
 use moorings_ipc::{Call, Outcome, Pin, Request};
-use moorings_shm::{Window, page_bytes, sums};
+use moorings_shm::{Piece, Window, Writable, page_bytes, sums};
 
 use crate::{
-    Buffer, Description, Error, ErrorKind, Handle, Result, Wait, Worker,
+    Description, Error, ErrorKind, Handle, Result, Wait, Worker,
     error::{nonsense, refused},
     handle::private_copies,
     label::Label,
-    session::Pending,
+    session::{Loan, Pending, Session},
 };
 
 /// A large value is copied in pieces, between which the caller can give up.
@@ -51,6 +51,8 @@ impl<'a> Value<'a> {
         Self { parts, ..Self::default() }
     }
 }
+
+type Room = Writable<Loan>;
 
 /// Is told, in order, how many bytes from the start are in place. The last may come with the sums.
 type OnProgress<'a> = &'a (dyn Fn(usize, Vec<u64>) + Sync);
@@ -96,10 +98,10 @@ impl Worker {
         // Whole pages, so that the mapping reaches no other value.
         let padded_len = len.max(1).checked_next_multiple_of(page_bytes()).unwrap_or(usize::MAX);
         let creating = self.session().start(|| Ok(Call::Create { len: padded_len as u64 }))?;
-        let room = Buffer::new(self.session(), await_pin(creating, wait)?)?;
-        let room = room.truncate(padded_len as u64)?;
-        let window = room.arena.window(room.pin.offset, padded_len).map_err(no_memory)?;
-        Ok(Draft { window, room, worker: self.clone(), len, sealed: AtomicBool::new(false) })
+        let room = self.await_room(creating, padded_len as u64, wait)?;
+        room.pin().take()?;
+        let window = room.into_window().map_err(no_memory)?;
+        Ok(Draft { window, padded_len, worker: self.clone(), len, sealed: AtomicBool::new(false) })
     }
 
     /// Handles for the new value's nest. A carried one would share this host's fate.
@@ -111,48 +113,48 @@ impl Worker {
     }
 
     /// Also gives the call that saves the copy.
-    fn copy_first(&self, value: Value, wait: Wait) -> Result<(Buffer, Call)> {
-        let room = self.allocate(total_len(value.parts), wait)?;
-        allow_in_clear_if_array(&room, value.meta);
-        copy_in(&room, value.parts, wait, None)?;
-        let call = Call::Put { pin: room.pin.id, site: value.site.into() };
+    fn copy_first(&self, value: Value, wait: Wait) -> Result<(Room, Call)> {
+        let mut room = self.allocate(total_len(value.parts), wait)?;
+        allow_in_clear_if_array(room.pin(), value.meta);
+        copy_in(&mut room, value.parts, wait, None)?;
+        let call = Call::Put { pin: room.pin().id(), site: value.site.into() };
         Ok((room, call))
     }
 
-    fn copy_while_saving(&self, value: Value, wait: Wait) -> Result<(Buffer, Pending<'_>)> {
+    fn copy_while_saving(&self, value: Value, wait: Wait) -> Result<(Room, Pending<'_>)> {
         let (session, len, site) = (self.session(), total_len(value.parts), value.site.into());
         let [allocating, saving] =
             session.start_two(|put| Ok(Call::AllocateAndPut { len, put, site }))?;
-        let room = self.await_room(allocating.spin(len), len, wait)?;
-        let tell = |len, sums| {
-            session.tell(&Request::Written { pin: room.pin.id, len: len as u64, sums }, true);
-        };
-        allow_in_clear_if_array(&room, value.meta);
-        copy_in(&room, value.parts, wait, Some(&tell))?;
+        let mut room = self.await_room(allocating.spin(len), len, wait)?;
+        let pin = room.pin().id();
+        let tell = |len, sums| session.tell(&Request::Written { pin, len: len as u64, sums }, true);
+        allow_in_clear_if_array(room.pin(), value.meta);
+        copy_in(&mut room, value.parts, wait, Some(&tell))?;
         Ok((room, saving.spin(len)))
     }
 
     /// Makes a value that has no backup and travels with its handle.
     pub(crate) fn wrap(&self, parts: &[&[u8]], wait: Wait) -> Result<Handle> {
-        let room = self.allocate(total_len(parts), wait)?;
-        copy_in(&room, parts, wait, None)?;
-        let outcome = self.session().call(Call::Wrap { pin: room.pin.id }, WHAT, wait)?;
+        let mut room = self.allocate(total_len(parts), wait)?;
+        copy_in(&mut room, parts, wait, None)?;
+        let outcome = self.session().call(Call::Wrap { pin: room.pin().id() }, WHAT, wait)?;
         Handle::from_outcome(self, outcome, &Label::default())
     }
 
-    fn allocate(&self, len: u64, wait: Wait) -> Result<Buffer> {
+    fn allocate(&self, len: u64, wait: Wait) -> Result<Room> {
         self.await_room(self.session().start(|| Ok(Call::Allocate { len }))?, len, wait)
     }
 
-    fn await_room(&self, allocating: Pending, len: u64, wait: Wait) -> Result<Buffer> {
-        Buffer::untaken(self.session(), await_pin(allocating, wait)?)?.truncate(len)
+    fn await_room(&self, allocating: Pending, len: u64, wait: Wait) -> Result<Room> {
+        let room = self.session().lend_room(await_pin(allocating, wait)?)?;
+        room.truncate(len).ok_or_else(|| nonsense("a value's size"))
     }
 }
 
 /// Anything else may be unpickled one day, even plain bytes, so it is always encrypted.
-fn allow_in_clear_if_array(room: &Buffer, meta: &[u8]) {
+fn allow_in_clear_if_array(room: &Loan, meta: &[u8]) {
     if let Ok(Description::Array { .. }) = Description::from_meta(meta) {
-        room.session.tell(&Request::AllowInClear(room.pin.id), false);
+        room.session.tell(&Request::AllowInClear(room.id()), false);
     }
 }
 
@@ -178,14 +180,16 @@ fn total_len(parts: &[&[u8]]) -> u64 {
 }
 
 fn copy_in(
-    room: &Buffer,
+    room: &mut Room,
     parts: &[&[u8]],
     wait: Wait,
     on_progress: Option<OnProgress>,
 ) -> Result<()> {
     let len = total_len(parts) as usize;
+    let (whole, loan) = room.whole();
     if len > PIECE_BYTES {
-        return copy_in_pieces(room, parts, wait, on_progress.unwrap_or(&|_, _| ()));
+        let on_progress = on_progress.unwrap_or(&|_, _| ());
+        return copy_in_pieces(whole, &loan.session, parts, wait, on_progress);
     }
     let mut running = sums::Running::default();
     let on_written = |so_far: &[u8]| {
@@ -198,17 +202,20 @@ fn copy_in(
             on_progress(len, running.sums());
         }
     };
-    room.arena.write(room.pin.offset, parts, on_written).map_err(no_memory)
+    whole.write(parts, on_written).map_err(no_memory)
 }
 
 fn copy_in_pieces(
-    room: &Buffer,
+    whole: Piece,
+    session: &Session,
     parts: &[&[u8]],
     wait: Wait,
     on_progress: OnProgress,
 ) -> Result<()> {
     let len = total_len(parts) as usize;
-    let (pieces, next) = (cut_into_pieces(parts), AtomicUsize::new(0));
+    let pieces = cut_into_pieces(parts);
+    let unstarted = Mutex::new(whole.split(PIECE_BYTES).zip(&pieces).enumerate());
+    let next = || unstarted.lock().expect("copying does not panic").next();
     let unfinished = Mutex::new((0..pieces.len()).collect::<BTreeSet<_>>());
     let finish = |index| {
         let mut unfinished = unfinished.lock().expect("copying does not panic");
@@ -216,20 +223,18 @@ fn copy_in_pieces(
         on_progress(unfinished.first().map_or(len, |first| first * PIECE_BYTES), Vec::new());
     };
     let copy = |between_pieces: &mut dyn FnMut() -> Result<()>| loop {
-        let index = next.fetch_add(1, Relaxed);
-        let Some(piece) = pieces.get(index) else { return Ok(()) };
-        let offset = room.pin.offset + (index * PIECE_BYTES) as u64;
+        let Some((index, (place, piece))) = next() else { return Ok(()) };
         let piece_len = total_len(piece) as usize;
         // Before the pages are unmapped, which takes a while.
         let on_written = |so_far: &[u8]| _ = (so_far.len() == piece_len).then(|| finish(index));
         // The pages of an expelled worker's put have gone back, and it must not bring them in again.
-        (room.session.check())
+        (session.check())
             .and_then(|()| between_pieces())
-            .and_then(|()| room.arena.write(offset, piece, on_written).map_err(no_memory))
-            .inspect_err(|_| next.store(pieces.len(), Relaxed))?;
+            .and_then(|()| place.write(piece, on_written).map_err(no_memory))
+            .inspect_err(|_| while next().is_some() {})?;
     };
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    let threads = (room.len() / BYTES_FOR_A_THREAD).min(MAX_COPYING_THREADS).min(cores);
+    let threads = (len / BYTES_FOR_A_THREAD).min(MAX_COPYING_THREADS).min(cores);
     thread::scope(|scope| {
         // A thread that can't be started just leaves more for the others.
         let start = |_| thread::Builder::new().spawn_scoped(scope, || copy(&mut || Ok(()))).ok();
@@ -271,9 +276,8 @@ fn no_memory(error: io::Error) -> Error {
 
 /// A value that is being written in place. Its memory stays valid for as long as this lives.
 pub struct Draft {
-    // Declared before `room`, so that it is unmapped before the node may reuse the pages.
-    window: Window,
-    room: Buffer,
+    window: Window<Loan>,
+    padded_len: usize,
     worker: Worker,
     len: usize,
     sealed: AtomicBool,
@@ -302,10 +306,10 @@ impl Draft {
             return Err(refused("this draft has been sealed already; create another"));
         }
         self.window.detach().map_err(no_memory)?;
-        allow_in_clear_if_array(&self.room, meta);
-        let call = Call::Put { pin: self.room.pin.id, site: site.into() };
+        allow_in_clear_if_array(self.window.pin(), meta);
+        let call = Call::Put { pin: self.window.pin().id(), site: site.into() };
         let outcome = await_saved(self.worker.session().start(|| Ok(call))?, had_lease, wait)?;
-        let padding_bytes = (self.room.len() - self.len) as u32;
+        let padding_bytes = (self.padded_len - self.len) as u32;
         Handle::from_outcome(&self.worker, outcome, &new_label(padding_bytes, meta))
     }
 }

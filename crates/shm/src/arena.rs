@@ -1,11 +1,59 @@
 //! A worker's view of its node's values.
 //!
-//! What makes these slices sound is the node's promise not to change or reuse a pinned stretch, so
-//! a caller may ask only for stretches that it has pinned.
+//! Other processes write to the arena, and only the node knows who may touch what. So its word enters
+//! at two `unsafe` functions, each of which gives a stretch that owns its *pin*: whatever keeps the
+//! node to that word. The rest is safe. A [`Readable`] can't be written, and a [`Writable`] can't be
+//! read except by its one writer.
+//!
+//! ```
+//! # use std::sync::Arc;
+//! # use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
+//! # let file = memfd_create("arena", MemfdFlags::CLOEXEC)?;
+//! # ftruncate(&file, 4096)?;
+//! let arena = Arc::new(moorings_shm::Arena::open(file)?);
+//! // SAFETY: nobody else has this file.
+//! let mut room = unsafe { arena.clone().writable(0, 4, ()) }.unwrap();
+//! room.whole().0.write(&[b"ti", b"de"], |_| ())?;
+//! drop(room);
+//! // SAFETY: its writer has gone.
+//! let value = unsafe { arena.readable(0, 4, ()) }.unwrap();
+//! assert_eq!(*value, *b"tide");
+//! # Ok::<(), std::io::Error>(())
+//! ```
+//!
+//! Safe code can't name a stretch by its place:
+//!
+//! ```compile_fail,E0133
+//! fn read(arena: std::sync::Arc<moorings_shm::Arena>) { arena.readable(0, 4, ()); }
+//! ```
+//! ```compile_fail,E0133
+//! fn write(arena: std::sync::Arc<moorings_shm::Arena>) { arena.writable(0, 4, ()); }
+//! ```
+//!
+//! Nor read what is being written, or have two writers:
+//!
+//! ```compile_fail,E0608
+//! fn peek(room: moorings_shm::Writable<()>) -> u8 { room[0] }
+//! ```
+//! ```compile_fail,E0499
+//! fn twice(mut room: moorings_shm::Writable<()>) { drop((room.whole(), room.whole())) }
+//! ```
+//! ```compile_fail,E0382
+//! fn both(mut room: moorings_shm::Writable<()>) { drop((room.into_window(), room.whole())) }
+//! ```
+//!
+//! Nor keep what a write shows it, for the next to change:
+//!
+//! ```compile_fail,E0521
+//! fn keep(piece: moorings_shm::Piece) {
+//!     let mut kept: &[u8] = &[];
+//!     _ = piece.write(&[b"tide"], |so_far| kept = so_far);
+//! }
+//! ```
 
 use std::{
     io,
-    ops::Range,
+    ops::{Deref, Range},
     os::fd::{AsFd, OwnedFd},
     ptr, slice,
     sync::Arc,
@@ -46,9 +94,11 @@ impl Arena {
         Ok(Self { file, mapping, claim: None })
     }
 
-    /// If the node is dead, frees all that neither these stretches nor another process's cover. The
-    /// caller must never again use anything outside them.
-    pub fn keep_only(&self, stretches: Vec<Range<u64>>) -> io::Result<()> {
+    /// If the node is dead, frees all that neither these stretches nor another process's cover.
+    ///
+    /// # Safety
+    /// They must cover every [`Readable`], [`Writable`] and [`Window`] that this has or will have.
+    pub unsafe fn keep_only(&self, stretches: Vec<Range<u64>>) -> io::Result<()> {
         self.claim.as_ref().map_or(Ok(()), |claim| claim.shrink_to(stretches))
     }
 
@@ -59,41 +109,150 @@ impl Arena {
     }
 
     /// `None` if the stretch is not inside the arena.
-    pub fn bytes(&self, offset: u64, len: u64) -> Option<&[u8]> {
-        let inside = offset.checked_add(len)? <= self.mapping.len() as u64;
-        // SAFETY: the stretch is inside the mapping, and nobody writes to it while it is pinned.
-        inside.then(|| unsafe {
-            slice::from_raw_parts(self.mapping.start().add(offset as usize), len as usize)
+    ///
+    /// # Safety
+    /// Nothing in any process may change these bytes for as long as `pin` lives.
+    pub unsafe fn readable<P>(
+        self: Arc<Self>,
+        offset: u64,
+        len: u64,
+        pin: P,
+    ) -> Option<Readable<P>> {
+        Stretch::new(self, offset, len, pin).map(Readable)
+    }
+
+    /// `None` if the stretch is not inside the arena. It holds whatever its last user left.
+    ///
+    /// # Safety
+    /// For as long as `pin` lives, nothing else in any process may write to these bytes, or read any
+    /// that are yet to be written through this or its window.
+    pub unsafe fn writable<P>(
+        self: Arc<Self>,
+        offset: u64,
+        len: u64,
+        pin: P,
+    ) -> Option<Writable<P>> {
+        Stretch::new(self, offset, len, pin).map(Writable)
+    }
+}
+
+/// Always inside its arena.
+struct Stretch<P> {
+    pin: P,
+    arena: Arc<Arena>,
+    offset: u64,
+    len: usize,
+}
+
+impl<P> Stretch<P> {
+    fn new(arena: Arc<Arena>, offset: u64, len: u64, pin: P) -> Option<Self> {
+        let is_inside = offset.checked_add(len)? <= arena.mapping.len() as u64;
+        is_inside.then_some(Self { pin, arena, offset, len: len as usize })
+    }
+
+    fn truncate(self, len: u64) -> Option<Self> {
+        (len <= self.len as u64).then_some(Self { len: len as usize, ..self })
+    }
+}
+
+/// Bytes that stay as they are.
+pub struct Readable<P>(Stretch<P>);
+
+impl<P> Readable<P> {
+    /// Hides all but the first `len` bytes. `None` if there are fewer.
+    pub fn truncate(self, len: u64) -> Option<Self> {
+        self.0.truncate(len).map(Self)
+    }
+}
+
+impl<P> Deref for Readable<P> {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        let Stretch { arena, offset, len, .. } = &self.0;
+        // SAFETY: the stretch is inside the mapping, and nobody changes it while it has its pin.
+        unsafe { slice::from_raw_parts(arena.mapping.start().add(*offset as usize), *len) }
+    }
+}
+
+/// Room that only its owner writes to.
+pub struct Writable<P>(Stretch<P>);
+
+impl<P> Writable<P> {
+    pub fn pin(&self) -> &P {
+        &self.0.pin
+    }
+
+    /// Gives up all but the first `len` bytes. `None` if there are fewer.
+    pub fn truncate(self, len: u64) -> Option<Self> {
+        self.0.truncate(len).map(Self)
+    }
+
+    /// All of it. The pin stays in reach, so that a writer can tell the node how far it has come.
+    pub fn whole(&mut self) -> (Piece<'_>, &P) {
+        let Stretch { pin, arena, offset, len } = &self.0;
+        (Piece { arena, offset: *offset, len: *len }, pin)
+    }
+
+    /// Maps the stretch for writing, and fills it with zeros. It must start on a page's edge.
+    pub fn into_window(self) -> io::Result<Window<P>> {
+        let Stretch { pin, arena, offset, len } = self.0;
+        let pages = fork::watched(|| {
+            let mapping = Mapping::shared(arena.file.as_fd(), offset, len, READ_WRITE)?;
+            Ok(Pages { mapping, arena, offset })
+        })?;
+        pages.mapping.populate(0..len)?;
+        let mut window = Window { pages, pin };
+        window.bytes_mut().fill(0);
+        Ok(window)
+    }
+}
+
+/// The sole right to write to part of a [`Writable`].
+pub struct Piece<'a> {
+    arena: &'a Arena,
+    offset: u64,
+    len: usize,
+}
+
+impl<'a> Piece<'a> {
+    /// Cuts it up for several threads. Every piece but the last has exactly `each_bytes`.
+    pub fn split(self, each_bytes: usize) -> impl Iterator<Item = Piece<'a>> {
+        let Self { arena, offset, len } = self;
+        (0..len).step_by(each_bytes).map(move |start| Piece {
+            arena,
+            offset: offset + start as u64,
+            len: each_bytes.min(len - start),
         })
     }
 
-    /// Copies `parts`, end to end, to `offset`, through a mapping that lasts only as long as the
-    /// copy. `pwrite` would be as safe, but the kernel lets only one process at a time use it.
-    /// `on_written` is shown all that is in place after each step, and at the end.
-    pub fn write(
-        &self,
-        offset: u64,
-        parts: &[&[u8]],
-        mut on_written: impl FnMut(&[u8]),
-    ) -> io::Result<()> {
-        let len: usize = parts.iter().map(|part| part.len()).sum();
+    /// Copies `parts`, end to end, through a mapping that lasts only as long as the copy. `pwrite`
+    /// would be as safe, but the kernel lets only one process at a time use it. `on_written` is
+    /// shown all that is in place after each step, and at the end.
+    ///
+    /// # Panics
+    /// If the parts don't fit.
+    pub fn write(self, parts: &[&[u8]], mut on_written: impl FnMut(&[u8])) -> io::Result<()> {
+        let Self { arena, offset, .. } = self;
+        let len = parts.iter().map(|part| part.len()).fold(0, usize::saturating_add);
+        assert!(len <= self.len, "{len} bytes don't fit in {}", self.len);
         if len == 0 {
             on_written(&[]);
             return Ok(());
         }
         // One fault maps a whole huge page, where part of one takes an entry for every small page.
         let grain = if len < STEP_BYTES { page_bytes() } else { HUGE_PAGE_BYTES };
-        let (lead, wanted_end) = (offset as usize % grain, (offset as usize).saturating_add(len));
-        let end = wanted_end.next_multiple_of(grain).min(self.mapping.len()).max(wanted_end);
+        let (lead, wanted_end) = (offset as usize % grain, offset as usize + len);
+        let end = wanted_end.next_multiple_of(grain).min(arena.mapping.len());
         let start = offset as usize - lead;
-        let pages = Mapping::shared(self.file.as_fd(), start as u64, end - start, READ_WRITE)?;
+        let pages = Mapping::shared(arena.file.as_fd(), start as u64, end - start, READ_WRITE)?;
         pages.populate(lead..lead + len)?;
         let mut written = 0;
         for mut part in parts.iter().copied() {
             while !part.is_empty() {
                 let step;
                 (step, part) = part.split_at(part.len().min(STEP_BYTES - written % STEP_BYTES));
-                // SAFETY: the mapping has room for all the parts, and is too new to overlap any.
+                // SAFETY: the parts fit in the piece, which nothing else can reach, so none is in it.
                 // The slice is of the bytes that have been written, and ends with this step.
                 let in_place = unsafe {
                     let first = pages.start().add(lead);
@@ -108,22 +267,14 @@ impl Arena {
         }
         Ok(())
     }
-
-    /// Maps whole pages for writing, and fills them with zeros.
-    pub fn window(self: &Arc<Self>, offset: u64, len: usize) -> io::Result<Window> {
-        let pages = fork::watched(|| {
-            let mapping = Mapping::shared(self.file.as_fd(), offset, len, READ_WRITE)?;
-            Ok(Pages { mapping, arena: self.clone(), offset })
-        })?;
-        pages.mapping.populate(0..len)?;
-        let mut window = Window(pages);
-        window.bytes_mut().fill(0);
-        Ok(window)
-    }
 }
 
-/// A writable mapping of one stretch of the arena. A forked child gets it detached.
-pub struct Window(Arc<Pages>);
+/// A [`Writable`] that is mapped for writing in place. A forked child gets it detached.
+pub struct Window<P> {
+    // Declared before `pin`, so that it is unmapped before the node may reuse the pages.
+    pages: Arc<Pages>,
+    pin: P,
+}
 
 struct Pages {
     mapping: Mapping,
@@ -131,19 +282,23 @@ struct Pages {
     offset: u64,
 }
 
-impl Window {
+impl<P> Window<P> {
+    pub fn pin(&self) -> &P {
+        &self.pin
+    }
+
     pub fn start(&self) -> *mut u8 {
-        self.0.mapping.start()
+        self.pages.mapping.start()
     }
 
     pub fn bytes_mut(&mut self) -> &mut [u8] {
-        // SAFETY: the whole mapping is writable, and nobody else writes to this stretch.
-        unsafe { slice::from_raw_parts_mut(self.start(), self.0.mapping.len()) }
+        // SAFETY: the whole mapping is writable, and this has taken the place of its `Writable`.
+        unsafe { slice::from_raw_parts_mut(self.start(), self.pages.mapping.len()) }
     }
 
     /// The same addresses keep the same bytes, but from now on writes go to private copies.
     pub fn detach(&self) -> io::Result<()> {
-        self.0.detach()
+        self.pages.detach()
     }
 }
 

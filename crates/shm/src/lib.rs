@@ -19,7 +19,7 @@ pub mod sums;
 
 use std::time::Duration;
 
-pub use arena::{Arena, Window, page_bytes};
+pub use arena::{Arena, Piece, Readable, Window, Writable, page_bytes};
 pub use connection::Connection;
 pub use doorbell::{Bellpull, Doorbell, Wake};
 pub use pins::PinIds;

@@ -9,13 +9,23 @@ use std::{
     time::Duration,
 };
 
-use moorings_shm::{Arena, Connection, page_bytes, sums};
+use moorings_shm::{Arena, Connection, Writable, page_bytes, sums};
 use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
 
 fn arena() -> Arc<Arena> {
     let file = memfd_create("arena", MemfdFlags::CLOEXEC).unwrap();
     ftruncate(&file, 1 << 20).unwrap();
     Arc::new(Arena::open(file).unwrap())
+}
+
+fn room(arena: &Arc<Arena>, offset: u64, len: u64) -> Option<Writable<()>> {
+    // SAFETY: each test has its own file, and uses one stretch at a time.
+    unsafe { arena.clone().writable(offset, len, ()) }
+}
+
+fn copy_of(arena: &Arc<Arena>, offset: u64, len: u64) -> Option<Vec<u8>> {
+    // SAFETY: as above, and this one ends here.
+    unsafe { arena.clone().readable(offset, len, ()) }.map(|bytes| bytes.to_vec())
 }
 
 /// Runs `child` in a fork, and then `parent` while that process is still alive.
@@ -45,14 +55,16 @@ fn a_long_write_is_shown_in_steps_whose_sums_are_the_whole_values() {
     // It crosses a huge page's edge, and ends in one that the file cuts short.
     let (offset, len) = (2_000_003, bytes.len() as u64);
     ftruncate(&file, (offset + len + 1).next_multiple_of(page_bytes() as u64)).unwrap();
-    let (arena, mut running, mut steps) = (Arena::open(file).unwrap(), sums::Running::default(), 0);
+    let arena = Arc::new(Arena::open(file).unwrap());
+    let (mut running, mut steps) = (sums::Running::default(), 0);
     let on_written = |so_far: &[u8]| {
         assert!(bytes.starts_with(so_far));
         running.catch_up(so_far);
         steps += 1;
     };
-    arena.write(offset, &[&bytes[..7], &bytes[7..300_000], &bytes[300_000..]], on_written).unwrap();
-    assert!(arena.bytes(offset - 1, len + 2).unwrap() == [&[0], &bytes[..], &[0]].concat());
+    let parts = [&bytes[..7], &bytes[7..300_000], &bytes[300_000..]];
+    room(&arena, offset, len).unwrap().whole().0.write(&parts, on_written).unwrap();
+    assert!(copy_of(&arena, offset - 1, len + 2).unwrap() == [&[0], &bytes[..], &[0]].concat());
     let sums: Vec<u64> = bytes.chunks(sums::CHUNK_BYTES).map(sums::of_chunk).collect();
     assert_eq!((running.sums(), steps), (sums, 10));
 }
@@ -60,31 +72,51 @@ fn a_long_write_is_shown_in_steps_whose_sums_are_the_whole_values() {
 #[test]
 fn a_write_touches_only_its_own_bytes() {
     let (arena, page) = (arena(), page_bytes() as u64);
-    arena.write(page - 2, &[b"ti", b"", b"de"], |_| ()).unwrap();
-    assert_eq!(arena.bytes(page - 3, 6).unwrap(), b"\0tide\0");
-    assert!(arena.write((1 << 20) - 1, &[b"far"], |_| ()).is_err());
-    assert!(arena.bytes(u64::MAX, 2).is_none());
+    room(&arena, page - 2, 4).unwrap().whole().0.write(&[b"ti", b"", b"de"], |_| ()).unwrap();
+    assert_eq!(copy_of(&arena, page - 3, 6).unwrap(), b"\0tide\0");
+    assert!(room(&arena, (1 << 20) - 1, 3).is_none());
+    assert!(copy_of(&arena, u64::MAX, 2).is_none());
+}
+
+#[test]
+fn the_pieces_of_a_room_cover_it_and_do_not_overlap() {
+    let arena = arena();
+    let mut room = room(&arena, 1, 9).unwrap().truncate(8).unwrap();
+    std::thread::scope(|scope| {
+        for (piece, part) in room.whole().0.split(3).zip(b"springs!".chunks(3)) {
+            scope.spawn(move || piece.write(&[part], |_| ()).unwrap());
+        }
+    });
+    assert!(room.truncate(9).is_none());
+    assert_eq!(copy_of(&arena, 0, 10).unwrap(), b"\0springs!\0");
+}
+
+#[test]
+#[should_panic = "don't fit"]
+fn a_write_cannot_run_past_its_piece() {
+    let mut room = room(&arena(), 0, 8).unwrap();
+    _ = room.whole().0.split(3).last().unwrap().write(&[b"ebb"], |_| ());
 }
 
 #[test]
 fn a_window_starts_as_zeros_and_stops_writing_through_once_detached() {
     let arena = arena();
-    arena.write(0, &[b"old"], |_| ()).unwrap();
-    let mut window = arena.window(0, page_bytes()).unwrap();
+    room(&arena, 0, 3).unwrap().whole().0.write(&[b"old"], |_| ()).unwrap();
+    let mut window = room(&arena, 0, page_bytes() as u64).unwrap().into_window().unwrap();
     window.bytes_mut()[0] = 1;
     window.detach().unwrap();
     window.bytes_mut()[1] = 2;
     assert_eq!(window.bytes_mut()[..3], [1, 2, 0]);
-    assert_eq!(arena.bytes(0, 3).unwrap(), [1, 0, 0]);
+    assert_eq!(copy_of(&arena, 0, 3).unwrap(), [1, 0, 0]);
 }
 
 #[test]
 fn a_child_cannot_write_through_its_parents_window() {
     let arena = arena();
-    let mut window = arena.window(0, page_bytes()).unwrap();
+    let mut window = room(&arena, 0, page_bytes() as u64).unwrap().into_window().unwrap();
     forked(|| window.bytes_mut()[0] = 9, || ());
     window.bytes_mut()[1] = 1;
-    assert_eq!(arena.bytes(0, 2).unwrap(), [0, 1]);
+    assert_eq!(copy_of(&arena, 0, 2).unwrap(), [0, 1]);
 }
 
 #[test]

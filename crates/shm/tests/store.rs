@@ -1,12 +1,14 @@
 //! The store, judged by what the operating system says that it holds.
 
+#![allow(unsafe_code)]
+
 use std::{
     fs::File,
     os::{
         fd::{AsFd, AsRawFd},
         unix::fs::{FileExt, MetadataExt},
     },
-    sync::mpsc,
+    sync::{Arc, mpsc},
     thread,
     time::{Duration, Instant},
 };
@@ -219,7 +221,11 @@ fn workers_free_around_their_stretches_only_once_the_node_and_every_other_worker
     let store = Store::new(100 * MIB).unwrap();
     // The node's own account of what is stored ends with it, so these are not blobs.
     file(&store).write_all_at(&vec![7; 16 * MIB as usize], 0).unwrap();
-    let open = || Arena::open(store.as_fd().try_clone_to_owned().unwrap()).unwrap();
+    let open = || Arc::new(Arena::open(store.as_fd().try_clone_to_owned().unwrap()).unwrap());
+    let keep_only = |arena: &Arena, stretches: &[_]| {
+        // SAFETY: nothing is read until the end, and then only what is kept.
+        unsafe { arena.keep_only(stretches.to_vec()) }.unwrap()
+    };
     let (first, second) = (open(), open());
     let path = format!("/proc/self/fd/{}", store.as_fd().as_raw_fd());
     let pages = File::open(path).unwrap();
@@ -227,31 +233,33 @@ fn workers_free_around_their_stretches_only_once_the_node_and_every_other_worker
     let (firsts, seconds) =
         (vec![MIB + 64..MIB + 128, 0..0], vec![9 * MIB..10 * MIB, MIB..MIB + 64]);
 
-    first.keep_only(firsts.clone()).unwrap();
-    second.keep_only(seconds.clone()).unwrap();
+    keep_only(&first, &firsts);
+    keep_only(&second, &seconds);
     assert_eq!(resident(), 16 * MIB, "the node is alive");
 
     let paused = open();
     drop(store);
     thread::sleep(Duration::from_millis(200));
-    first.keep_only(firsts.clone()).unwrap();
+    keep_only(&first, &firsts);
     assert_eq!(resident(), 16 * MIB, "one worker has not said what it has");
 
     drop(paused);
     within(10, || {
-        first.keep_only(firsts.clone()).unwrap();
+        keep_only(&first, &firsts);
         resident() == MIB + rustix::param::page_size() as u64
     });
     for stretch in firsts.iter().chain(&seconds) {
-        let bytes = second.bytes(stretch.start, stretch.end - stretch.start).unwrap();
-        assert!(bytes.iter().all(|&byte| byte == 7));
+        // SAFETY: nobody writes to the store any more.
+        let bytes =
+            unsafe { second.clone().readable(stretch.start, stretch.end - stretch.start, ()) };
+        assert!(bytes.unwrap().iter().all(|&byte| byte == 7));
     }
 }
 
 #[test]
 fn a_fence_keeps_addresses_but_no_memory() {
     let store = Store::new(64 * MIB).unwrap();
-    let arena = Arena::open_unclaimed(file(&store).into()).unwrap();
+    let arena = Arc::new(Arena::open_unclaimed(file(&store).into()).unwrap());
     let (neighbour, room) = (saved(&store, 5000), saved(&store, 63 * MIB));
     let (fence, offset) = (room.fence().unwrap(), room.offset());
     thread::sleep(Duration::from_millis(50));
@@ -260,7 +268,9 @@ fn a_fence_keeps_addresses_but_no_memory() {
     within(5, || store.usage().used < MIB && resident(&store) <= 4 * MIB);
 
     let next = saved(&store, 63 * MIB);
-    arena.write(offset, &[&vec![9; 63 * MIB as usize]], |_| ()).unwrap();
+    // SAFETY: the fence keeps everyone else from these addresses.
+    let mut fenced = unsafe { arena.writable(offset, 63 * MIB, ()) }.unwrap();
+    fenced.whole().0.write(&[&vec![9; 63 * MIB as usize]], |_| ()).unwrap();
     assert!([&neighbour, &next].iter().all(|blob| blob.as_slice().iter().all(|&byte| byte == 1)));
     drop((next, fence));
     within(5, || resident(&store) <= 8 * MIB);

@@ -30,6 +30,7 @@ use moorings_ipc::{Call, Request, Welcome};
 use moorings_shm::{Arena, Bellpull, Connection, Signal, WorkerSession, boottime, fork};
 use moorings_types::{self as protocol, CallId};
 
+pub(crate) use self::pins::Loan;
 pub(crate) use self::{
     background::Completer,
     call::{Pending, Undo},

@@ -1,4 +1,8 @@
 //! Which stretches of the node's memory are in use here, through forks and the node's death.
+//!
+//! This is the client's only `unsafe` code, since it is where the node's word about a pin is believed.
+
+#![allow(unsafe_code)]
 
 use std::{
     ops::Range,
@@ -8,7 +12,7 @@ use std::{
 };
 
 use moorings_ipc::{Pin, Request};
-use moorings_shm::Arena;
+use moorings_shm::{Arena, Readable, Writable};
 use rustc_hash::FxHashMap;
 
 use super::Session;
@@ -55,22 +59,64 @@ impl Pins {
     }
 }
 
+/// Keeps a pin in force, through forks and the node's death, until it is dropped.
+pub(crate) struct Loan {
+    pub session: Arc<Session>,
+    pin: Pin,
+}
+
+impl Loan {
+    pub fn id(&self) -> u64 {
+        self.pin.id
+    }
+
+    /// Has the node keep the stretch even if this worker is expelled.
+    pub fn take(&self) -> Result<()> {
+        let too_late =
+            || self.session.check().err().unwrap_or_else(|| nonsense("this worker's standing"));
+        self.session.shared.take_pin(self.pin.id).then_some(()).ok_or_else(too_late)
+    }
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        self.session.take_back(self.pin);
+    }
+}
+
 impl Session {
-    /// Notes that a buffer lies on `pin`, and gives it the memory to read.
-    pub fn lend(&self, pin: Pin) -> Result<Arc<Arena>> {
+    /// For a pin that came with a fetched value.
+    pub fn lend_value(self: &Arc<Self>, pin: Pin) -> Result<Readable<Loan>> {
+        let (arena, loan) = self.lend(pin)?;
+        loan.take()?;
+        // SAFETY: the node lends only finished values, and changes none while its pin is taken.
+        unsafe { arena.readable(pin.offset, pin.len, loan) }
+            .ok_or_else(|| nonsense("a value's address"))
+    }
+
+    /// For a pin that answered a request for room. Until its loan is taken, what is written there is
+    /// lost if the worker is expelled.
+    pub fn lend_room(self: &Arc<Self>, pin: Pin) -> Result<Writable<Loan>> {
+        let (arena, loan) = self.lend(pin)?;
+        // SAFETY: the node gives these addresses to nobody else until they are unpinned, and reads
+        // only what it is told has been written. It may take the pages of an expelled worker's put,
+        // and the worst that comes of that is a wrong checksum for a put that has failed.
+        unsafe { arena.writable(pin.offset, pin.len, loan) }
+            .ok_or_else(|| nonsense("a value's address"))
+    }
+
+    fn lend(self: &Arc<Self>, pin: Pin) -> Result<(Arc<Arena>, Loan)> {
         let mut pins = self.pins();
         let Some(arena) = pins.arena.clone() else {
             drop(pins);
             self.unpin(pin);
             return Err(self.check().expect_err("pins close only after the end"));
         };
-        arena.bytes(pin.offset, pin.len).ok_or_else(|| nonsense("a value's address"))?;
         pins.live.insert(pin.id, pin);
-        Ok(arena)
+        Ok((arena, Loan { session: self.clone(), pin }))
     }
 
-    /// The buffer on `pin` has gone.
-    pub fn take_back(&self, pin: Pin) {
+    fn take_back(&self, pin: Pin) {
         if self.is_inherited() {
             return;
         }
@@ -95,7 +141,8 @@ impl Session {
         let Some(arena) = pins.arena() else { return };
         let stretches = pins.stretches();
         drop(pins);
-        let _ = arena.keep_only(stretches);
+        // SAFETY: every stretch has a loan among these, and no more are made once the pins are closed.
+        let _ = unsafe { arena.keep_only(stretches) };
     }
 
     /// Has the node keep what is pinned now for as long as the returned descriptor is open.

@@ -13,19 +13,21 @@ import socket
 import subprocess
 import sys
 import tempfile
+import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any, Self
 
 from . import _native
-from ._node_command import START_SECONDS, executable, flags
+from ._node_command import START_SECONDS, announce_death, executable, flags, in_background
 from .errors import Error, Refused, Unavailable
 
 # 127.0.0.1 is left to everything else, so that a firewall rule can single out one node.
 FIRST_HOST = ipaddress.IPv4Address("127.0.0.2")
 # The kernel allows a socket's path 107 bytes.
 LONGEST_DIRECTORY = 70
+WATCH_SECONDS = 0.1
 
 
 class LocalNode:
@@ -68,7 +70,7 @@ class LocalNode:
         return False
 
     def kill(self) -> None:
-        """Ends the node at once, like a power cut. Its workers are expelled."""
+        """Ends the node at once, like a power cut: nobody is told. Its workers are expelled."""
         if self.running:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(self.pid, signal.SIGKILL)
@@ -124,8 +126,8 @@ class LocalCluster:
     `secret_file`, or a new one, or with a `registry` the one in `~/.config/moorings/secret`.
 
     The other settings are the flags of `moorings node`, such as `expel_after=30` (seconds),
-    `carry_limit` (bytes), `window` (seconds) and `backups=False`. With `http=True` or a port, the
-    first node serves the cluster's page, at `nodes[0].page`.
+    `carry_limit` (bytes), `window` (seconds) and `copies=3` (`backups=False` is `copies=1`). With
+    `http=True` or a port, the first node serves the cluster's page, at `nodes[0].page`.
 
     The cluster stops at the end of a `with` block, on `close`, or when this process ends in any
     way. It leaves no process, socket or shared memory behind.
@@ -228,6 +230,28 @@ class LocalCluster:
         # An older node may have been paused or cut off on purpose, so only the new ones are asked.
         await_acquainted(added, deadline)
         return added
+
+
+@contextlib.contextmanager
+def announcing_deaths(cluster: LocalCluster, say: Callable[[str], object]) -> Iterator[None]:
+    """For a launcher that restarts no node: tells the others whenever one's process ends."""
+    stopping = threading.Event()
+
+    def watch() -> None:
+        alive = list(cluster.nodes)
+        while not stopping.wait(WATCH_SECONDS):
+            for node in [node for node in alive if not node.running]:
+                alive.remove(node)
+                say(f"the node on {node.host} has stopped, and its workers are expelled")
+                for other in alive:
+                    if stopping.is_set() or announce_death(node.listen, other.address):
+                        break
+
+    in_background(watch)
+    try:
+        yield
+    finally:
+        stopping.set()
 
 
 def await_acquainted(nodes: list[LocalNode], deadline: float) -> None:

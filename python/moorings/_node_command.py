@@ -4,8 +4,11 @@ from __future__ import annotations
 
 import os
 import shutil
+import signal
+import subprocess
 import sys
 import sysconfig
+import threading
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -48,9 +51,26 @@ def flags(settings: dict[str, Any]) -> list[str]:
     return words
 
 
+def announce_death(listen: str, through: str | Path) -> bool:
+    """Tells the node at the socket `through` that the one which listened at `listen` has ended.
+
+    It goes by the address, because a node that was expelled and came back has had several ids.
+    """
+    words = [executable(), "expel", "--dead", listen, f"--node={through}"]
+    return subprocess.run(words, stdin=subprocess.DEVNULL, capture_output=True).returncode == 0
+
+
+def in_background(work: Callable[..., object], *arguments: object) -> None:
+    # The new thread inherits the mask, so every signal is left for the main thread to wait for.
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+    threading.Thread(target=work, args=arguments, daemon=True).start()
+    signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+
+
 def add_options(add: Callable[..., object]) -> None:
     """Gives `add_argument` the options that `moorings up` and `moorings run` have in common."""
-    add("--no-backups", action="store_true", help="keep only one copy of each value")
+    add("--copies", type=int, metavar="N", help="how many hosts keep each value (default: 2)")
+    add("--no-backups", action="store_const", dest="copies", const=1, help="the same as --copies 1")
     add("--encrypt-values", action="store_true", help="encrypt arrays too, as all else is")
     add("--expel-after", metavar="SECONDS", help="how long a worker or a node may be silent")
     add("--carry-limit", metavar="SIZE", help="the largest value that travels with its handle")

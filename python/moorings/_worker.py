@@ -128,7 +128,8 @@ class Worker(_native.Worker):
         """The cluster's counts, and under `hosts` the same for each node, by its id.
 
         They include `values`, `stored_bytes` (every copy), `handles`, `under_replicated`,
-        `workers`, `expelled`, `handoffs` and `bookkeeping_messages`.
+        `workers`, `expelled`, `handoffs` and `bookkeeping_messages`. For the cluster alone, there
+        are the held values that are `unavailable` or `lost`, `absent` keepers, and `repairs`.
         """
         import json
 

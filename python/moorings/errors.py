@@ -10,7 +10,7 @@ class Expelled(Error):
 
 
 class ValueLost(Error):
-    """Every copy of the value is gone."""
+    """Every host that kept the value is known to have died. This is final."""
 
 
 class Unavailable(Error):

@@ -6,6 +6,7 @@ import signal
 import sys
 
 from . import Error, LocalCluster
+from ._cluster import announcing_deaths
 from ._node_command import add_options
 
 
@@ -44,15 +45,19 @@ def describe(cluster: LocalCluster, as_json: bool) -> str:
     )
 
 
+def say(text: str) -> None:
+    print(f"moorings up: {text}", file=sys.stderr)
+
+
 def main() -> None:
     settings = vars(parse_arguments())
     as_json = settings.pop("json")
     for stop in (signal.SIGINT, signal.SIGTERM):
         signal.signal(stop, signal.default_int_handler)
     try:
-        with LocalCluster(**settings) as cluster:
-            if settings["hosts"] == 1 and not settings["no_backups"]:
-                print("moorings up: puts will need a second host, or --no-backups", file=sys.stderr)
+        with LocalCluster(**settings) as cluster, announcing_deaths(cluster, say):
+            if settings["hosts"] == 1 and settings["copies"] != 1:
+                say("puts will need a second host, or --no-backups")
             print(describe(cluster, as_json), flush=True)
             while True:
                 signal.pause()

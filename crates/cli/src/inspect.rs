@@ -10,12 +10,15 @@ use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use moorings_client::{Operation, Wait, operate};
 use moorings_node::report::{
-    self, Counts, Holding, HostStatus, Inventory, Restored, Status, Value, Why,
+    self, Counts, Expulsion, Holding, HostStatus, Inventory, OutOfReach, Restored, Status, Why,
 };
 use serde::de::DeserializeOwned;
 use tabwriter::TabWriter;
 
-use crate::words::{age, host_order, kind_of_holder, loader_of, name_or_id, size};
+use crate::words::{
+    age, backups, holder_count, host_order, keeper, kind_of_holder, loader_of, name_or_id, repairs,
+    size,
+};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(15);
 
@@ -73,13 +76,29 @@ pub fn status(target: &Target) -> Result<()> {
         for (id, host) in &hosts {
             writeln!(out, "{id}\t{}\t{}\t{}", host.address, state(host), columns(&host.counts))?;
         }
+        for (id, keeper) in &status.absent {
+            writeln!(out, "{id}\t{}\tabsent\t\t\t\t\t\t", keeper.address)?;
+        }
         writeln!(out, "all\t\t\t{}\n", columns(&status.counts))?;
 
-        let Counts { under_replicated, lost, expelled, .. } = status.counts;
+        let Counts { under_replicated, expelled, .. } = status.counts;
+        let Status { unavailable, lost, .. } = status;
         writeln!(
             out,
-            "{under_replicated} values short of a backup, {lost} lost, {expelled} workers expelled"
+            "{under_replicated} values short of a backup, {unavailable} unavailable, {lost} lost, \
+             {expelled} workers expelled"
         )?;
+        if !status.repairs.is_empty() {
+            writeln!(out, "repairs under way: {}", repairs(&status).join(", "))?;
+        }
+        for (id, keeper) in status.absent.iter().filter(|(_, keeper)| keeper.down_groups > 0) {
+            writeln!(
+                out,
+                "{id} keeps {} groups that are down; if it is gone for good, restart its node or \
+                 run: moorings expel {id} --dead",
+                keeper.down_groups
+            )?;
+        }
         for worker in hosts.iter().flat_map(|(_, host)| &host.silent_workers) {
             writeln!(out, "{} has been silent for {}", name_or_id(worker), age(worker.silent_s))?;
         }
@@ -110,13 +129,18 @@ fn columns(counts: &Counts) -> String {
 pub fn list(target: &Target, limit: usize) -> Result<()> {
     target.print(Operation::List { limit }, |out, inventory: Inventory| {
         writeln!(out, "VALUE\tSIZE\tOWNER\tBACKUP\tHOLDERS\tAGE\tPUT AT")?;
-        for value in inventory.values {
-            let Value { id, owner, holder_count, .. } = &value;
-            let backups =
-                if value.under_replicated { "none yet".into() } else { value.backups.join(",") };
+        for value in &inventory.values {
+            let (id, owner) = (&value.id, keeper(value, &value.owner));
+            let (backups, holder_count) = (backups(value), holder_count(value));
             let (size, age) = (size(value.nbytes), value.age_s.map(age).unwrap_or_default());
             let site = value.site.as_deref().unwrap_or_default();
             writeln!(out, "{id}\t{size}\t{owner}\t{backups}\t{holder_count}\t{age}\t{site}")?;
+        }
+        for (ids, state) in [(inventory.unavailable, "unavailable"), (inventory.lost, "lost")] {
+            ids.iter().try_for_each(|id| writeln!(out, "{id}\t{state}\t\t\t\t\t"))?;
+        }
+        if inventory.values.iter().any(|value| !value.silent_keepers.is_empty()) {
+            writeln!(out, "\nA host in brackets is silent or absent.")?;
         }
         if !inventory.tickets.is_empty() {
             writeln!(out, "\nTICKET\tSIZE\tFOR\tAGE")?;
@@ -131,16 +155,42 @@ pub fn list(target: &Target, limit: usize) -> Result<()> {
 
 pub fn why(target: &Target, value: String) -> Result<()> {
     target.print(Operation::Why { value }, |out, why: Why| {
-        let Some(value) = why.value else {
-            // Nothing is remembered of a freed value, so the two can't be told apart.
-            let either = "either it has been freed, or there never was one";
-            writeln!(out, "no stored value has the id {}: {either}", why.id)?;
-            return Ok(writeln!(out, "`moorings ls` lists the stored values")?);
+        let holders = match (why.value, why.out_of_reach) {
+            (Some(value), _) => {
+                let site = value.site.map(|site| format!(", put at {site}")).unwrap_or_default();
+                writeln!(out, "{}: {}, owned by {}{site}", why.id, size(value.nbytes), value.owner)?;
+                if !value.silent_keepers.is_empty() {
+                    let keepers = value.silent_keepers.join(", ");
+                    writeln!(out, "short of a backup: no answer from {keepers}")?;
+                }
+                if value.holder_count.is_none() {
+                    writeln!(out, "it may have more holders, on hosts that are silent")?;
+                }
+                value.holders
+            }
+            (None, Some(OutOfReach { lost: true, holders, .. })) => {
+                writeln!(out, "{} is lost: every host that kept it has died", why.id)?;
+                holders
+            }
+            (None, Some(OutOfReach { keepers, holders, .. })) => {
+                writeln!(
+                    out,
+                    "{} is unavailable: no answer from {}, where it is kept\n\
+                     it is back when one returns; if they are gone for good, see `moorings expel --help`",
+                    why.id,
+                    keepers.join(" or ")
+                )?;
+                holders
+            }
+            (None, None) => {
+                // Nothing is remembered of a freed value, so the two can't be told apart.
+                let either = "either it has been freed, or there never was one";
+                writeln!(out, "no stored value has the id {}: {either}", why.id)?;
+                return Ok(writeln!(out, "`moorings ls` lists the stored values")?);
+            }
         };
-        let site = value.site.map(|site| format!(", put at {site}")).unwrap_or_default();
-        writeln!(out, "{}: {}, owned by {}{site}\n", value.id, size(value.nbytes), value.owner)?;
-        writeln!(out, "HELD BY\tID\tNAME\tHOST\tFOR")?;
-        for Holding { kind, id, name, host, address, age_s } in value.holders {
+        writeln!(out, "\nHELD BY\tID\tNAME\tHOST\tFOR")?;
+        for Holding { kind, id, name, host, address, age_s } in holders {
             let (name, address) = (name.unwrap_or_default(), address.unwrap_or_default());
             let (kind, age) = (kind_of_holder(kind), age(age_s));
             writeln!(out, "{kind}\t{id}\t{name}\t{host} {address}\t{age}")?;
@@ -151,8 +201,6 @@ pub fn why(target: &Target, value: String) -> Result<()> {
 
 pub fn cancel(target: &Target, ticket: String) -> Result<()> {
     target.print(Operation::Cancel { ticket: ticket.clone() }, |out, answer: serde_json::Value| {
-        let silent = &answer["silent_hosts"];
-        ensure!(silent[0].is_null(), "hosts {silent} did not answer, and may have it; try again");
         ensure!(
             answer["cancelled"] == true,
             "no host has ticket {ticket}; `moorings ls` lists them"
@@ -167,9 +215,17 @@ pub fn drain(target: &Target) -> Result<()> {
     })
 }
 
-pub fn expel(target: &Target, host: String) -> Result<()> {
-    target.print(Operation::Expel { node: host.clone() }, |out, _: serde_json::Value| {
-        Ok(writeln!(out, "expelled {host}")?)
+pub fn expel(target: &Target, node: String, is_dead: bool) -> Result<()> {
+    target.print(Operation::Expel { node, is_dead }, |out, Expulsion { expelled, lost_groups }| {
+        let outcome = match (is_dead, lost_groups) {
+            (false, _) => "its copies count again if it returns".into(),
+            (true, 0) => "it is dead, and was no group's last keeper".into(),
+            (true, _) => format!(
+                "it is dead, and {lost_groups} groups are lost with it; `moorings ls` lists their \
+                 values that are still held"
+            ),
+        };
+        Ok(writeln!(out, "expelled {expelled}: {outcome}")?)
     })
 }
 

@@ -57,10 +57,16 @@ enum Command {
     },
     /// Move this host's copies to others, and wait until it can be stopped without risk.
     Drain(Target),
-    /// Expel a host that is known to be gone, without waiting for the others to agree.
+    /// Expel a host that does not answer, without waiting for the others to agree.
+    ///
+    /// Its workers are expelled. Its copies still count, and are used again if it returns.
     Expel {
-        /// An id from `moorings status`.
+        /// An id or an address from `moorings status`.
         host: String,
+        /// Say that its node has ended, so that nobody waits for it. This can't be undone: values
+        /// that no other host keeps are lost for good, even if the host turns out to be alive.
+        #[arg(long)]
+        dead: bool,
         #[command(flatten)]
         target: Target,
     },
@@ -99,7 +105,7 @@ fn main() -> ExitCode {
         Command::Why { value, target } => inspect::why(&target, value),
         Command::Cancel { ticket, target } => inspect::cancel(&target, ticket),
         Command::Drain(target) => inspect::drain(&target),
-        Command::Expel { host, target } => inspect::expel(&target, host),
+        Command::Expel { host, dead, target } => inspect::expel(&target, host, dead),
         Command::Restore { without, target } => inspect::restore(&target, without),
         Command::Up(_) => run_in_python("up"),
         Command::Run(_) => run_in_python("run"),

@@ -1,7 +1,9 @@
 //! How sizes, ages and holders are written, in the tables and in `top` alike.
 
+use std::collections::BTreeSet;
+
 use bytesize::ByteSize;
-use moorings_node::report::{HolderKind, SilentWorker, Ticket};
+use moorings_node::report::{HolderKind, SilentWorker, Status, Ticket, Value};
 
 pub fn kind_of_holder(kind: HolderKind) -> &'static str {
     match kind {
@@ -9,13 +11,34 @@ pub fn kind_of_holder(kind: HolderKind) -> &'static str {
         HolderKind::Handoff => "handoff from",
         HolderKind::Ticket => "ticket",
         HolderKind::OpenTicket => "open ticket",
-        HolderKind::Value => "value",
         HolderKind::ExpelledHost => "expelled host",
     }
 }
 
-pub fn size(bytes: Option<u64>) -> String {
-    bytes.map_or_else(|| "lost".into(), |bytes| ByteSize(bytes).to_string())
+pub fn size(bytes: u64) -> String {
+    ByteSize(bytes).to_string()
+}
+
+/// A keeper's id, marked if it is silent or absent.
+pub fn keeper(value: &Value, id: &String) -> String {
+    if value.silent_keepers.contains(id) { format!("({id})") } else { id.clone() }
+}
+
+pub fn backups(value: &Value) -> String {
+    match value.backups.is_empty() && value.under_replicated {
+        true => "none yet".into(),
+        false => Vec::from_iter(value.backups.iter().map(|id| keeper(value, id))).join(","),
+    }
+}
+
+pub fn holder_count(value: &Value) -> String {
+    value.holder_count.map_or("?".into(), |count| count.to_string())
+}
+
+/// Each pair of hosts between which groups are being copied.
+pub fn repairs(status: &Status) -> Vec<String> {
+    let pairs = status.repairs.iter().map(|repair| format!("{} to {}", repair.from, repair.to));
+    pairs.collect::<BTreeSet<_>>().into_iter().collect()
 }
 
 pub fn age(seconds: f64) -> String {

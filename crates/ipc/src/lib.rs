@@ -57,7 +57,7 @@ pub enum Operation {
     Why { value: String },
     Cancel { ticket: String },
     Drain,
-    Expel { node: String },
+    Expel { node: String, is_dead: bool },
     Restore { without: Vec<String> },
 }
 

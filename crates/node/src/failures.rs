@@ -17,7 +17,7 @@ pub fn explain(reason: Reason, waiting: &Waiting) -> Failure {
         | (_, Waiting::View { call: Call::Put { .. } | Call::Resave(_), .. }) => (
             Kind::NotSaved,
             "there is no second host to keep a backup; start another node, or start the cluster \
-             with --no-backups if one copy will do",
+             with --copies 1 if one copy will do",
         ),
         (Reason::BackupFull, _) => (
             Kind::StoreFull,

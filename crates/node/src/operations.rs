@@ -1,9 +1,16 @@
 //! Operators' commands. Each runs on its connection's thread, and asks the nodes that it needs.
 
-use std::{cmp::Reverse, str::FromStr, sync::Arc, thread, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    str::FromStr,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
 
 use moorings_ipc::{Failure, FailureKind, Operation};
-use moorings_protocol::{Change, NodeId, ParseIdError, TicketId, ValueId, View, WorkerId};
+use moorings_protocol::{Change, Group, NodeId, ParseIdError, TicketId, ValueId, View, WorkerId};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::json;
 
@@ -12,14 +19,19 @@ use crate::{
     inbox::{Inbox, Input},
     registry::Records,
     report::{
-        Counts, HolderKind, Holding, HostStatus, Inventory, Restored, Status, Ticket, Value, Why,
+        AbsentKeeper, Counts, Expulsion, HolderKind, Holding, HostStatus, Inventory, OutOfReach,
+        Repair, Restored, Status, Ticket, Value, Why,
     },
     restore::Plan,
-    survey::{Cancellation, Question},
+    survey::{Cancellation, Question, Share, Topic},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const CANCEL_POLLS: u32 = 100;
+
+/// How long a survey waits for the nodes to have the same view, and how often it asks meanwhile.
+const AGREE_WITHIN: Duration = Duration::from_millis(500);
+const AGREE_INTERVAL: Duration = Duration::from_millis(20);
 
 type Result<T> = std::result::Result<T, Failure>;
 
@@ -28,18 +40,16 @@ pub fn perform(inbox: &Inbox, records: &Records, operation: Operation) -> Result
     fn text(answer: impl Serialize) -> String {
         serde_json::to_string(&answer).expect("reports are plain data")
     }
-    let cluster = Cluster::reach(inbox)?;
+    let mut cluster = Cluster::reach(inbox)?;
     match operation {
-        Operation::Status => Ok(text(cluster.status())),
-        Operation::List { limit } => Ok(text(cluster.inventory(limit))),
+        Operation::Status => cluster.status().map(text),
+        Operation::List { limit } => cluster.inventory(limit).map(text),
         Operation::Why { value } => cluster.why(cluster.parse(&value)?).map(text),
         Operation::Cancel { ticket } => cluster.cancel(cluster.parse(&ticket)?).map(text),
         Operation::Drain => {
             cluster.drain().map(|()| text(json!({ "drained": cluster.me.to_string() })))
         }
-        Operation::Expel { node } => {
-            cluster.expel(cluster.parse(&node)?).map(|()| text(json!({ "expelled": node })))
-        }
+        Operation::Expel { node, is_dead } => cluster.expel(&node, is_dead).map(text),
         Operation::Restore { without } => cluster.restore(records, &without).map(text),
     }
 }
@@ -50,6 +60,17 @@ pub fn may_be_alive(inbox: &Inbox, worker: WorkerId) -> bool {
         !cluster.view.has_expelled(worker.node)
             && cluster.ask_one(worker.node, Question::IsAlive(worker)).unwrap_or(true)
     })
+}
+
+/// What the nodes that answered have said, with each group described by one of them.
+struct Surveyed<T> {
+    findings: BTreeMap<NodeId, T>,
+    silent: Vec<NodeId>,
+    /// The values that somebody holds and nobody describes.
+    unavailable: BTreeSet<ValueId>,
+    lost: BTreeSet<ValueId>,
+    /// If not, a group that was changing hands may have been described twice, or not at all.
+    is_of_one_view: bool,
 }
 
 struct Cluster<'a> {
@@ -96,55 +117,139 @@ impl<'a> Cluster<'a> {
         self.ask(vec![node], question).pop()?.1
     }
 
-    fn status(&self) -> Status {
-        let mut counts = Counts::default();
-        let hosts = self.ask_all::<HostStatus>(Question::Status).into_iter().map(|(node, host)| {
-            let (host, member) = (host.unwrap_or_default(), &self.view.members[&node]);
+    /// Asks again whenever a node turns out to be silent, so that another keeper speaks for it.
+    fn survey<T: DeserializeOwned>(
+        &mut self,
+        topic: Topic,
+        concerns: impl Fn(&View, NodeId) -> bool,
+    ) -> Result<Surveyed<T>> {
+        let (mut silent, mut newest, mut give_up_at) = (Vec::new(), self.view.number, None);
+        loop {
+            let nodes = self.view.members.keys().copied().filter(|node| {
+                !silent.contains(node) && (*node == self.me || concerns(&self.view, *node))
+            });
+            let question = Question::Survey { topic, silent: silent.clone(), view: newest };
+            let (known_silent, answers) = (silent.len(), self.ask(nodes.collect(), question));
+            let mut shares: BTreeMap<NodeId, Share<T>> = BTreeMap::new();
+            for (node, answer) in answers {
+                match answer {
+                    Some(share) => _ = shares.insert(node, share),
+                    None => silent.push(node),
+                }
+            }
+            if silent.len() == known_silent {
+                let is_of_one_view = shares.values().all(|share| share.view == self.view.number);
+                let now = Instant::now();
+                if is_of_one_view || now > *give_up_at.get_or_insert(now + AGREE_WITHIN) {
+                    let held = shares.values().flat_map(|share| &share.out_of_reach);
+                    let (lost, unavailable) =
+                        held.partition(|value| self.view.lost.contains(&value.group()));
+                    let findings = shares.into_iter().map(|(n, s)| (n, s.findings)).collect();
+                    return Ok(Surveyed { findings, silent, unavailable, lost, is_of_one_view });
+                }
+                thread::sleep(AGREE_INTERVAL);
+            }
+            *self = Self::reach(self.inbox)?;
+            newest = shares.values().map(|share| share.view).fold(self.view.number, u64::max);
+        }
+    }
+
+    fn status(&mut self) -> Result<Status> {
+        let mut surveyed = self.survey::<HostStatus>(Topic::Status, |_, _| true)?;
+        let (view, mut counts) = (&self.view, Counts::default());
+        let hosts = view.members.iter().map(|(node, member)| {
+            let host = surveyed.findings.remove(node).unwrap_or_default();
             counts += &host.counts;
             let (address, draining) = (member.profile.address.clone(), member.draining);
             (node.to_string(), HostStatus { address, draining, ..host })
         });
-        let hosts = hosts.collect();
-        Status { cluster: self.view.cluster.to_string(), view: self.view.number, counts, hosts }
-    }
-
-    fn inventory(&self, limit: usize) -> Inventory {
-        let mut all = Inventory::default();
-        for (_, part) in self.ask_all::<Inventory>(Question::Inventory { limit }) {
-            let Inventory { values, tickets } = part.unwrap_or_default();
-            all.values.extend(values);
-            all.tickets.extend(tickets);
-        }
-        all.values.sort_by_key(|value| Reverse(value.nbytes));
-        all.values.truncate(limit);
-        all.tickets = Ticket::oldest(all.tickets, limit);
-        all
-    }
-
-    fn why(&self, id: ValueId) -> Result<Why> {
-        let value = self.view.owner_of(id).map(|owner| {
-            self.ask_one::<Option<Value>>(owner, Question::Listing(id)).ok_or_else(|| {
-                let message = format!("its owner {owner} did not answer; try again");
-                Failure::new(FailureKind::Unavailable, message)
-            })
+        let absent = view.absent.iter().map(|(node, profile)| {
+            let groups = view.groups.values().filter(|group| group.names(*node));
+            let down_groups = groups.clone().filter(|group| group.owner.is_none()).count();
+            let address = profile.address.clone();
+            (node.to_string(), AbsentKeeper { address, groups: groups.count(), down_groups })
         });
-        let mut value = value.transpose()?.flatten();
-        if let Some(value) = &mut value {
-            self.name_holders(id, &mut value.holders);
-            value.holder_count = value.holders.len();
+        let repairs = view.groups.iter().filter_map(|(id, group)| {
+            let (from, to) = (group.owner?.to_string(), group.newcomer?.to_string());
+            Some(Repair { group: id.0, from, to })
+        });
+        Ok(Status {
+            cluster: view.cluster.to_string(),
+            view: view.number,
+            hosts: hosts.collect(),
+            counts,
+            unavailable: surveyed.unavailable.len() as u64,
+            lost: surveyed.lost.len() as u64,
+            absent: absent.collect(),
+            repairs: repairs.collect(),
+        })
+    }
+
+    fn inventory(&mut self, limit: usize) -> Result<Inventory> {
+        let surveyed = self.survey::<Inventory>(Topic::Inventory { limit }, |_, _| true)?;
+        let (mut values, mut tickets) = (Vec::new(), Vec::new());
+        for part in surveyed.findings.into_values() {
+            values.extend(part.values);
+            tickets.extend(part.tickets);
         }
-        let stored = value.as_ref().is_some_and(|value| value.nbytes.is_some());
-        Ok(Why { id: format!("{}-{id}", self.view.cluster), stored, value })
+        values.sort_by_key(|value| Reverse(value.nbytes));
+        values.truncate(limit);
+        let [unavailable, lost] = [surveyed.unavailable, surveyed.lost]
+            .map(|ids| ids.into_iter().take(limit).map(|id| self.whole_id(id)).collect());
+        Ok(Inventory { values, tickets: Ticket::oldest(tickets, limit), unavailable, lost })
+    }
+
+    fn why(&mut self, id: ValueId) -> Result<Why> {
+        // Anyone may know of a group that is newer than this node's view.
+        let may_keep = |view: &View, node| {
+            !view.knows_group(id.group()) || view.group_of(id).is_some_and(|g| g.names(node))
+        };
+        let Surveyed { findings, silent, is_of_one_view, .. } =
+            self.survey::<Option<Value>>(Topic::Listing(id), may_keep)?;
+        let mut why = Why { id: self.whole_id(id), stored: true, value: None, out_of_reach: None };
+        let keepers = self.view.group_of(id).map_or(&[][..], |group| &group.keepers);
+        let is_out = |keeper: &NodeId| silent.contains(keeper) || self.view.has_expelled(*keeper);
+        let lost = self.view.lost.contains(&id.group());
+
+        if let Some(mut value) = findings.into_values().flatten().next() {
+            let is_listed = value.holder_count.is_some();
+            self.name_holders(id, &mut value.holders, is_listed, &silent);
+            value.holder_count = is_listed.then_some(value.holders.len());
+            why.value = Some(value);
+        } else if lost || !keepers.is_empty() && keepers.iter().all(is_out) {
+            let mut holders = Vec::new();
+            self.name_holders(id, &mut holders, false, &silent);
+            let keepers = keepers.iter().map(NodeId::to_string).collect();
+            (why.stored, why.out_of_reach) = (!lost, Some(OutOfReach { lost, keepers, holders }));
+        } else if is_of_one_view {
+            why.stored = false;
+        } else {
+            let message = "the hosts don't yet agree on who keeps this value; try again";
+            return Err(Failure::new(FailureKind::Unavailable, message));
+        }
+        Ok(why)
+    }
+
+    fn whole_id(&self, value: ValueId) -> String {
+        format!("{}-{value}", self.view.cluster)
     }
 
     /// The owner has only numbers, and is up to a window behind. Each holder's own node knows better.
-    fn name_holders(&self, value: ValueId, holders: &mut Vec<Holding>) {
+    /// Without the owner's list, any node may have holders.
+    fn name_holders(
+        &self,
+        value: ValueId,
+        holders: &mut Vec<Holding>,
+        is_listed: bool,
+        silent: &[NodeId],
+    ) {
         let is_on = |holder: &Holding, node: NodeId| {
             holder.kind != HolderKind::OpenTicket && holder.host == node.to_string()
         };
-        let nodes = self.view.members.keys().copied();
-        let nodes =
-            nodes.filter(|node| *node == self.me || holders.iter().any(|h| is_on(h, *node)));
+        let nodes = self.view.members.keys().copied().filter(|node| !silent.contains(node));
+        let nodes = nodes.filter(|node| {
+            !is_listed || *node == self.me || holders.iter().any(|h| is_on(h, *node))
+        });
         let question = Question::Holdings(value);
         for (node, answer) in self.ask::<Vec<(String, Holding)>>(nodes.collect(), question) {
             let Some(answer) = answer else { continue };
@@ -163,18 +268,28 @@ impl<'a> Cluster<'a> {
         let mut cancelled = false;
         for _ in 0..CANCEL_POLLS {
             let cluster = Self::reach(self.inbox)?;
-            let (mut silent, mut is_finished) = (Vec::new(), true);
+            let (mut out_of_reach, mut is_finished) = (BTreeSet::new(), true);
             for (node, answer) in cluster.ask_all(Question::Cancel(ticket)) {
                 match answer {
                     Some(Cancellation { was_here, is_confirmed }) => {
                         cancelled |= was_here;
                         is_finished &= !was_here && is_confirmed;
                     }
-                    None => silent.push(node.to_string()),
+                    None => _ = out_of_reach.insert(node),
                 }
             }
-            if is_finished || !silent.is_empty() {
-                return Ok(json!({ "cancelled": cancelled, "silent_hosts": silent }));
+            let down = cluster.view.groups.values().filter(|group| group.owner.is_none());
+            out_of_reach.extend(down.flat_map(Group::named));
+            if !out_of_reach.is_empty() {
+                let hosts = Vec::from_iter(out_of_reach.iter().map(NodeId::to_string)).join(", ");
+                let message = format!(
+                    "{ticket} may still be kept on {hosts}, which can't be reached; cancel it again \
+                     when `moorings status` shows no silent host, and no group that is down"
+                );
+                return Err(Failure::new(FailureKind::Unavailable, message));
+            }
+            if is_finished {
+                return Ok(json!({ "cancelled": cancelled }));
             }
             thread::sleep(POLL_INTERVAL);
         }
@@ -195,12 +310,32 @@ impl<'a> Cluster<'a> {
         })
     }
 
-    fn expel(&self, node: NodeId) -> Result<()> {
-        if node == self.me || !self.view.members.contains_key(&node) {
-            let message = format!("{node} is not another member; `moorings status` lists them");
-            return Err(refused(message));
+    fn expel(&self, host: &str, is_dead: bool) -> Result<Expulsion> {
+        let members = self.view.members.iter().map(|(node, member)| (node, &member.profile));
+        let mut known = members.chain(&self.view.absent);
+        let id = self.parse::<NodeId>(host).ok();
+        let found = known.find(|(node, profile)| Some(**node) == id || profile.address == host);
+        let node = found.map(|(node, _)| *node).filter(|node| *node != self.me).ok_or_else(|| {
+            refused(format!(
+                "{host} is not another member, or an absent keeper; `moorings status` lists them"
+            ))
+        })?;
+        if !is_dead {
+            self.order_and_wait(Change::Expel(node), |view| Ok(view.has_expelled(node)))?;
+            return Ok(Expulsion { expelled: node.to_string(), lost_groups: 0 });
         }
-        self.order_and_wait(Change::Expel(node), |view| Ok(view.has_expelled(node)))
+        if self.ask_one::<bool>(node, Question::IsAlive(WorkerId { node, index: 0 })).is_some() {
+            return Err(refused(format!(
+                "{node} answers, so it is not dead; run `moorings drain` there, and stop its node"
+            )));
+        }
+        self.order_and_wait(Change::Dead(node), |view| {
+            Ok(view.has_expelled(node) && !view.absent.contains_key(&node))
+        })?;
+        let lost = &Self::reach(self.inbox)?.view.lost;
+        let kept = self.view.groups.iter().filter(|(_, group)| group.names(node));
+        let lost_groups = kept.filter(|(id, _)| lost.contains(id)).count();
+        Ok(Expulsion { expelled: node.to_string(), lost_groups })
     }
 
     fn restore(&self, records: &Records, without: &[String]) -> Result<Restored> {

@@ -12,13 +12,36 @@ pub struct Status {
     /// Summed over the hosts that answered.
     #[serde(flatten)]
     pub counts: Counts,
+    /// Values that are held, and whose keepers are all silent or absent. Each is counted once.
+    pub unavailable: u64,
+    /// Values that are held, and whose keepers have all died.
+    pub lost: u64,
     pub hosts: BTreeMap<String, HostStatus>,
+    pub absent: BTreeMap<String, AbsentKeeper>,
+    pub repairs: Vec<Repair>,
+}
+
+/// A host that was expelled, and whose copies still count, since it may return.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AbsentKeeper {
+    pub address: String,
+    pub groups: usize,
+    /// Those of its groups whose other keepers are absent too.
+    pub down_groups: usize,
+}
+
+/// A group that is being copied to a new keeper.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Repair {
+    pub group: u32,
+    pub from: String,
+    pub to: String,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct HostStatus {
     pub address: String,
-    /// If not, the counts are all zero.
+    /// If not, its counts are all zero, and its values are counted where their other copies are.
     pub reachable: bool,
     pub draining: bool,
     #[serde(flatten)]
@@ -50,14 +73,13 @@ macro_rules! counts {
 }
 
 counts! {
-    /// Each counted once, at its owner.
+    /// Each counted once: at its owner, or if that is silent, at the first keeper that answers.
     values,
     /// Every copy.
     stored_bytes,
     handles,
+    /// Values with fewer keepers that answer than `--copies`.
     under_replicated,
-    /// Values that are still held, and that no host keeps.
-    lost,
     workers,
     /// Workers that their nodes have expelled, ever.
     expelled,
@@ -79,20 +101,25 @@ counts! {
 pub struct Inventory {
     pub values: Vec<Value>,
     pub tickets: Vec<Ticket>,
+    /// The ids of some of the values that [`Status`] counts under the same names.
+    pub unavailable: Vec<String>,
+    pub lost: Vec<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Value {
     pub id: String,
-    /// Absent if the value is lost.
-    pub nbytes: Option<u64>,
+    pub nbytes: u64,
     pub owner: String,
     pub backups: Vec<String>,
+    /// Those of the owner and the backups that are silent or absent.
+    pub silent_keepers: Vec<String>,
     pub under_replicated: bool,
     /// The line of code that put it, and when. Only the host where it was put knows these.
     pub site: Option<String>,
     pub age_s: Option<f64>,
-    pub holder_count: usize,
+    /// Absent while the owner, which alone has the list, is silent.
+    pub holder_count: Option<usize>,
     /// In an inventory, only the oldest few.
     pub holders: Vec<Holding>,
 }
@@ -116,7 +143,6 @@ pub enum HolderKind {
     Handoff,
     Ticket,
     OpenTicket,
-    Value,
     /// Until every host has reported.
     ExpelledHost,
 }
@@ -126,8 +152,8 @@ pub struct Ticket {
     pub id: String,
     /// The worker that it waits for, or whose reusable ticket it is. Absent from an open ticket.
     pub worker: Option<String>,
-    /// Of all the values that it holds. Absent from an open ticket whose values are lost.
-    pub nbytes: Option<u64>,
+    /// Of all the values that it holds.
+    pub nbytes: u64,
     pub age_s: f64,
 }
 
@@ -138,7 +164,7 @@ impl Ticket {
         parts.dedup_by(|part, whole| {
             let is_same = (&part.id, &part.worker) == (&whole.id, &whole.worker);
             if is_same {
-                whole.nbytes = whole.nbytes.into_iter().chain(part.nbytes).reduce(|a, b| a + b);
+                whole.nbytes += part.nbytes;
                 whole.age_s = whole.age_s.max(part.age_s);
             }
             is_same
@@ -152,10 +178,29 @@ impl Ticket {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Why {
     pub id: String,
-    /// False if there never was such a value, or once its owner has freed it, although handles may
-    /// still carry it.
+    /// False if there never was such a value, if it is lost, or once its owner has freed it, although
+    /// handles may still carry it. True if no keeper answers, since one may have it.
     pub stored: bool,
     pub value: Option<Value>,
+    pub out_of_reach: Option<OutOfReach>,
+}
+
+/// What is known of a value that no keeper can describe.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct OutOfReach {
+    /// Its keepers have all died. Otherwise it is unavailable until one of them answers.
+    pub lost: bool,
+    pub keepers: Vec<String>,
+    /// Those on the hosts that answered.
+    pub holders: Vec<Holding>,
+}
+
+/// What `moorings expel` did.
+#[derive(Serialize, Deserialize)]
+pub struct Expulsion {
+    pub expelled: String,
+    /// The groups whose last keeper it was.
+    pub lost_groups: usize,
 }
 
 /// The best that the owner can call a holder without asking its node.
@@ -169,7 +214,7 @@ pub(crate) fn holder_id(node: NodeId, holder: Holder) -> String {
 
 /// What to tell an operator if most members are silent, since the rest then expel nobody.
 pub fn advice_when_outnumbered(silent: &[impl AsRef<str>], members: usize) -> Option<String> {
-    let commands = silent.iter().map(|node| format!("moorings expel {}", node.as_ref()));
+    let commands = silent.iter().map(|node| format!("moorings expel {} --dead", node.as_ref()));
     (silent.len() * 2 > members).then(|| {
         format!(
             "{} of {members} hosts are silent, and a minority expels nobody by itself. If they are \

@@ -2,9 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use moorings_protocol::{
-    Holder, Host, Listing, Node, NodeId, TicketId, Time, Traffic, ValueId, WorkerId,
-};
+use moorings_protocol::{Holder, Host, Node, NodeId, TicketId, Time, Traffic, ValueId, WorkerId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -23,12 +21,9 @@ const HOLDERS_SHOWN: usize = 5;
 /// Each is answered with JSON of the type that it names.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Question {
-    /// `HostStatus`
-    Status,
-    /// `Inventory`
-    Inventory { limit: usize },
-    /// `Option<Value>`, from its owner.
-    Listing(ValueId),
+    /// A [`Share`]. The node describes the groups whose first keeper it is, leaving out `silent`
+    /// ones, and reads the view at once if it has yet to see this `view`.
+    Survey { topic: Topic, silent: Vec<NodeId>, view: u64 },
     /// `Vec<(String, Holding)>`: the node's holders, each beside what the owner calls it.
     Holdings(ValueId),
     /// `Cancellation`
@@ -37,6 +32,25 @@ pub enum Question {
     IsAlive(WorkerId),
     /// `Recollection`
     Recollect,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Topic {
+    /// `HostStatus`
+    Status,
+    /// `Inventory`
+    Inventory { limit: usize },
+    /// `Option<Value>`
+    Listing(ValueId),
+}
+
+/// One node's share of a survey. Shares add up to the whole only if they are of one view.
+#[derive(Serialize, Deserialize)]
+pub struct Share<T> {
+    pub view: u64,
+    pub findings: T,
+    /// The values that are held on this node, and that nobody describes. Not for a listing.
+    pub out_of_reach: Vec<ValueId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,13 +66,14 @@ pub fn answer(
     copies: &Copies,
     now: Time,
 ) -> Option<Vec<u8>> {
+    if matches!(*question, Question::Survey { view, .. } if view > host.node()?.view().number) {
+        host.catch_up();
+    }
     let node = host.node()?;
-    let survey = Survey { node, workers, copies, now };
+    let survey = Survey { node, workers, copies, now, silent: &[] };
     match *question {
-        Question::Status => serde_json::to_vec(&survey.status(host.bookkeeping())),
-        Question::Inventory { limit } => serde_json::to_vec(&survey.inventory(limit)),
-        Question::Listing(value) => {
-            serde_json::to_vec(&node.listing(value, &[]).map(|l| survey.describe(l, usize::MAX)))
+        Question::Survey { topic, ref silent, .. } => {
+            Survey { silent, ..survey }.share(topic, host.bookkeeping())
         }
         Question::Holdings(value) => serde_json::to_vec(&survey.holdings(value)),
         Question::Cancel(ticket) => {
@@ -80,11 +95,26 @@ struct Survey<'a> {
     workers: &'a Workers,
     copies: &'a Copies,
     now: Time,
+    silent: &'a [NodeId],
 }
 
 impl Survey<'_> {
+    fn share(&self, topic: Topic, traffic: Traffic) -> serde_json::Result<Vec<u8>> {
+        let (node, view) = (self.node, self.node.view().number);
+        let out_of_reach = match topic {
+            Topic::Listing(_) => Vec::new(),
+            _ => node.held_out_of_reach(self.silent),
+        };
+        let findings = match topic {
+            Topic::Status => serde_json::to_value(self.status(traffic)),
+            Topic::Inventory { limit } => serde_json::to_value(self.inventory(limit)),
+            Topic::Listing(value) => serde_json::to_value(self.describe(value, usize::MAX)),
+        };
+        serde_json::to_vec(&Share { view, findings: findings?, out_of_reach })
+    }
+
     fn status(&self, traffic: Traffic) -> HostStatus {
-        let (census, usage) = (self.node.census(&[]), self.copies.allocator.usage());
+        let (census, usage) = (self.node.census(self.silent), self.copies.allocator.usage());
         let pinned: FxHashMap<_, _> =
             self.workers.pinned().map(|blob| (Arc::as_ptr(blob), blob.len())).collect();
         let counts = Counts {
@@ -92,12 +122,6 @@ impl Survey<'_> {
             stored_bytes: census.copy_bytes,
             handles: census.handles,
             under_replicated: census.under_replicated as u64,
-            lost: self
-                .node
-                .held_out_of_reach(&[])
-                .iter()
-                .filter(|value| self.node.view().lost.contains(&value.group()))
-                .count() as u64,
             workers: census.workers as u64,
             expelled: self.workers.tally.expelled,
             handoffs: self.workers.tally.handoffs,
@@ -127,26 +151,28 @@ impl Survey<'_> {
         let held = node.held_tickets().map(|(id, index, handles, age)| Ticket {
             id: id.to_string(),
             worker: Some(WorkerId { node: node.id(), index }.to_string()),
-            nbytes: Some(handles.iter().map(|handle| handle.size).sum()),
+            nbytes: handles.iter().map(|handle| handle.size).sum(),
             age_s: age.as_secs_f64(),
         });
-        let open = node.open_tickets(&[]).map(|(value, id, age)| Ticket {
+        let open = node.open_tickets(self.silent).map(|(value, id, age)| Ticket {
             id: id.to_string(),
             worker: None,
-            nbytes: node.size_of(value),
+            nbytes: node.size_of(value).unwrap_or(0),
             age_s: age.as_secs_f64(),
         });
         let tickets = Ticket::oldest(held.chain(open).collect(), limit);
-        let largest =
-            node.largest_values(limit, &[]).into_iter().filter_map(|v| node.listing(v, &[]));
-        Inventory { values: largest.map(|l| self.describe(l, HOLDERS_SHOWN)).collect(), tickets }
+        let largest = node.largest_values(limit, self.silent).into_iter();
+        let values = largest.filter_map(|value| self.describe(value, HOLDERS_SHOWN)).collect();
+        Inventory { values, tickets, ..Inventory::default() }
     }
 
-    fn describe(&self, listing: Listing, holders_shown: usize) -> Value {
-        let node = self.node;
+    fn describe(&self, value: ValueId, holders_shown: usize) -> Option<Value> {
+        let (node, view) = (self.node, self.node.view());
+        let (listing, group) = (node.listing(value, self.silent)?, view.group_of(value)?);
+        let owner = group.owner?;
         let listed = listing.holders.iter().map(|&(host, holder, age)| {
             let kind = match holder {
-                _ if node.view().has_expelled(host) => HolderKind::ExpelledHost,
+                _ if view.has_expelled(host) => HolderKind::ExpelledHost,
                 Holder::Worker(_) => HolderKind::Worker,
                 Holder::Ticket(_) => HolderKind::Ticket,
                 Holder::StandIn => HolderKind::ExpelledHost,
@@ -158,26 +184,24 @@ impl Survey<'_> {
         });
         let mut holders: Vec<Holding> = listed.chain(open).collect();
         holders.sort_by(|a, b| b.age_s.total_cmp(&a.age_s));
-        let holder_count = holders.len();
+        let holder_count = (owner == node.id()).then_some(holders.len());
         holders.truncate(holders_shown);
-        let (origin, group) =
-            (self.copies.origin(listing.value), node.view().group_of(listing.value));
-        Value {
-            id: format!("{}-{}", node.view().cluster, listing.value),
-            nbytes: Some(listing.size),
-            owner: node.id().to_string(),
-            backups: group
-                .iter()
-                .flat_map(|g| &g.keepers)
-                .filter(|k| **k != node.id())
-                .map(NodeId::to_string)
-                .collect(),
+        let origin = self.copies.origin(value);
+        let keepers_where = |test: &dyn Fn(NodeId) -> bool| {
+            group.keepers.iter().filter(|keeper| test(**keeper)).map(NodeId::to_string).collect()
+        };
+        Some(Value {
+            id: format!("{}-{value}", view.cluster),
+            nbytes: listing.size,
+            owner: owner.to_string(),
+            backups: keepers_where(&|keeper| keeper != owner),
+            silent_keepers: keepers_where(&|k| self.silent.contains(&k) || view.has_expelled(k)),
             under_replicated: listing.under_replicated,
             site: origin.map(|origin| origin.site.to_string()),
             age_s: origin.map(|origin| self.now.saturating_sub(origin.put_at).as_secs_f64()),
             holder_count,
             holders,
-        }
+        })
     }
 
     fn holdings(&self, value: ValueId) -> Vec<(String, Holding)> {
@@ -223,8 +247,7 @@ fn holding(node: &Node, kind: HolderKind, id: String, host: NodeId, age: Duratio
     }
 }
 
-/// Writes a worker's or a value's id as programs see it.
+/// Writes a worker's id as programs see it.
 fn qualified(node: &Node, id: String) -> String {
-    let is_id = id.parse::<WorkerId>().is_ok() || id.parse::<ValueId>().is_ok();
-    if is_id { format!("{}-{id}", node.view().cluster) } else { id }
+    if id.parse::<WorkerId>().is_ok() { format!("{}-{id}", node.view().cluster) } else { id }
 }

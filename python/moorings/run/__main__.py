@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from typing import Any, NoReturn
 
 from .. import Error, LocalCluster
+from .._cluster import announcing_deaths
 from .._node_command import add_options
 from . import launchers
 from .channel import say
@@ -51,11 +52,11 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def node_settings(options: argparse.Namespace, hosts: int) -> dict[str, Any]:
-    if hosts == 1 and not options.no_backups:
+    if hosts == 1 and options.copies != 1:
         say("one host, so there are NO BACKUPS: each value has one copy, lost if the node dies")
-    names = ("memory", "expel_after", "carry_limit", "http", "log_directory")
-    backups = hosts > 1 and not options.no_backups
-    return {name: getattr(options, name) for name in names} | {"backups": backups}
+    names = ("memory", "encrypt_values", "expel_after", "carry_limit", "http", "log_directory")
+    copies = options.copies if hosts > 1 else 1
+    return {name: getattr(options, name) for name in names} | {"copies": copies}
 
 
 @contextlib.contextmanager
@@ -67,7 +68,8 @@ def cluster(options: argparse.Namespace) -> Iterator[tuple[dict[str, str], str |
             yield job.environment(), job.page
     else:
         hosts = 1 if options.hosts is None else options.hosts
-        with LocalCluster(hosts, **node_settings(options, hosts)) as local:
+        settings = node_settings(options, hosts)
+        with LocalCluster(hosts, **settings) as local, announcing_deaths(local, say):
             sockets = [node.address for node in local.nodes]
             variables = {"MOORINGS_NODE": sockets[0], "MOORINGS_NODES": os.pathsep.join(sockets)}
             yield variables, local.nodes[0].page

@@ -16,7 +16,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import IO
 
-from .._node_command import executable
+from .._node_command import announce_death, executable, in_background
 from ..errors import Error, Refused
 from .channel import Channel, address_of, say
 from .launchers import SECRET_VARIABLE
@@ -47,33 +47,41 @@ def node(directory: Path, secret: str, flags: list[str], logs: str | None) -> It
             process.kill()
 
 
-def serve(launcher: Channel, registry: socket.socket, output: IO[bytes]) -> None:
+def serve(launcher: Channel, registry: socket.socket, output: IO[bytes], directory: Path) -> None:
     """Returns when the launcher hangs up."""
     watched: list[socket.socket | IO[bytes]] = [launcher.stream, registry, output]
-    joined = False
+    listen: str | None = None
+    announced: set[str] = set()
     while launcher.stream not in (ready := select.select(watched, [], [])[0]):
         if registry in ready:
-            relay(registry.accept()[0], launcher)
+            for dead in set(relay(registry.accept()[0], launcher)) - announced:
+                announced.add(dead)
+                # The node needs the registry, and so this loop, to act on it.
+                in_background(announce_death, dead, directory / "node.sock")
         if output not in ready:
             continue
         if line := output.readline():
-            launcher.send(json.loads(line))
-            joined = True
-        elif joined:
+            launcher.send(joined := json.loads(line))
+            listen = joined["listen"]
+        elif listen:
             # Ending now could make mpirun end the other hosts' deputies too.
             say(f"the node on {HOST} has stopped, and its workers are expelled")
+            launcher.send({"dead": listen})
             watched.remove(output)
         else:
             raise Refused("the node could not start; it says why above, or in its log")
 
 
-def relay(caller: socket.socket, launcher: Channel) -> None:
+def relay(caller: socket.socket, launcher: Channel) -> list[str]:
+    """Gives the addresses of the nodes that the launcher knows to have ended."""
     with caller, caller.makefile("rb") as lines:
-        if (request := lines.readline()).endswith(b"\n"):
-            launcher.send(json.loads(request))
-            answer = json.dumps(launcher.receive())
-            with contextlib.suppress(OSError):  # The node may have stopped waiting.
-                caller.sendall(answer.encode())
+        if not (request := lines.readline()).endswith(b"\n"):
+            return []
+        launcher.send(json.loads(request))
+        answer, dead = launcher.receive()
+        with contextlib.suppress(OSError):  # The node may have stopped waiting.
+            caller.sendall(json.dumps(answer).encode())
+        return dead
 
 
 def keep_node(launcher: Channel, directory: Path, secret: str, interface: str | None) -> None:
@@ -89,7 +97,7 @@ def keep_node(launcher: Channel, directory: Path, secret: str, interface: str | 
         registry.listen(4096)
         launcher.send({"host": HOST, "address": address})
         output = stack.enter_context(node(directory, secret, **launcher.receive()))
-        serve(launcher, registry, output)
+        serve(launcher, registry, output, directory)
 
 
 def call(host: str, port: int) -> socket.socket:

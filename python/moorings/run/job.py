@@ -10,18 +10,15 @@ import ipaddress
 import os
 import queue
 import secrets
-import signal
 import socket
 import subprocess
 import sys
-import threading
 import time
-from collections.abc import Callable
 from multiprocessing import AuthenticationError
 from pathlib import Path
 from typing import Any, Self
 
-from .._node_command import START_SECONDS, flags
+from .._node_command import START_SECONDS, flags, in_background
 from ..errors import Refused, Unavailable
 from .channel import Channel, address_of, say
 from .launchers import SECRET_VARIABLE, Launcher
@@ -47,6 +44,8 @@ class Job:
         self._channels: list[Channel] = []
         self._news: queue.Queue[tuple[Channel, dict[str, Any]]] = queue.Queue()
         self._deputies: subprocess.Popen[bytes] | None = None
+        # Where the nodes that have ended listened. Each answer from the registry carries them.
+        self._dead: list[str] = []
 
     def __enter__(self) -> Self:
         try:
@@ -148,18 +147,13 @@ class Job:
             self._channels.append(channel)
             while True:
                 match channel.receive():
+                    case {"dead": listen}:
+                        self._dead.append(listen)
                     case dict(news):
                         self._news.put((channel, news))
                     case request:
-                        channel.send(self._registry.answer(request))
+                        channel.send([self._registry.answer(request), self._dead])
 
 
 def is_loopback(address: str) -> bool:
     return ipaddress.ip_address(address).is_loopback
-
-
-def in_background(work: Callable[[socket.socket], None], stream: socket.socket) -> None:
-    # The new thread inherits the mask, so every signal is left for the main thread to wait for.
-    mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
-    threading.Thread(target=work, args=[stream], daemon=True).start()
-    signal.pthread_sigmask(signal.SIG_SETMASK, mask)

@@ -5,7 +5,16 @@ use std::fmt::Write;
 use moorings_node::report::{HostStatus, Status};
 
 /// A name, what it means, and how to read it. Counters are those whose names end in `_total`.
-type Metric = (&'static str, &'static str, fn(&HostStatus) -> u64);
+type Metric<Of = HostStatus> = (&'static str, &'static str, fn(&Of) -> u64);
+
+const FOR_THE_CLUSTER: &[Metric<Status>] = &[
+    ("unavailable_values", "Values that are held, and have no keeper that answers.", |s| {
+        s.unavailable
+    }),
+    ("lost_values", "Values that are held, and whose keepers have all died.", |s| s.lost),
+    ("absent_keepers", "Expelled hosts whose copies still count.", |s| s.absent.len() as u64),
+    ("repairs", "Groups that are being copied to a new keeper.", |s| s.repairs.len() as u64),
+];
 
 const UP: Metric = ("host_up", "Whether the host answered.", |h| h.reachable.into());
 
@@ -16,9 +25,8 @@ const FOR_HOSTS_THAT_ANSWERED: &[Metric] = &[
     ("stored_bytes", "Copies of values.", |h| h.counts.stored_bytes),
     ("pinned_bytes", "Behind arrays that programs have now.", |h| h.counts.pinned_bytes),
     ("warm_bytes", "Free, and kept for reuse for a few seconds.", |h| h.counts.warm_bytes),
-    ("values", "Values that the host owns.", |h| h.counts.values),
+    ("values", "Values that it owns, or backs up for a silent owner.", |h| h.counts.values),
     ("under_replicated_values", "Values short of a backup.", |h| h.counts.under_replicated),
-    ("lost_values", "Values that are held, and that no host keeps.", |h| h.counts.lost),
     ("handles", "Handles that the host's workers hold.", |h| h.counts.handles),
     ("workers", "Live workers.", |h| h.counts.workers),
     ("silent_workers", "Workers that are missing heartbeats.", |h| h.silent_workers.len() as u64),
@@ -30,9 +38,12 @@ const FOR_HOSTS_THAT_ANSWERED: &[Metric] = &[
 
 pub fn render(status: &Status) -> String {
     let mut text = String::new();
+    for &(name, help, read) in FOR_THE_CLUSTER {
+        introduce(&mut text, name, help);
+        _ = writeln!(text, r#"moorings_{name}{{cluster="{}"}} {}"#, status.cluster, read(status));
+    }
     for &(name, help, read) in [&UP].into_iter().chain(FOR_HOSTS_THAT_ANSWERED) {
-        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
-        _ = writeln!(text, "# HELP moorings_{name} {help}\n# TYPE moorings_{name} {kind}");
+        introduce(&mut text, name, help);
         // A zero for a silent host would look like a counter that had been reset.
         for (id, host) in status.hosts.iter().filter(|(_, host)| host.reachable || name == UP.0) {
             let address =
@@ -42,4 +53,9 @@ pub fn render(status: &Status) -> String {
         }
     }
     text
+}
+
+fn introduce(text: &mut String, name: &str, help: &str) {
+    let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+    _ = writeln!(text, "# HELP moorings_{name} {help}\n# TYPE moorings_{name} {kind}");
 }

@@ -14,7 +14,7 @@ use moorings_client::{Operation, Wait, operate};
 use moorings_node::report::{Inventory, Status, Ticket, Value, Why};
 use serde::{Serialize, de::DeserializeOwned};
 
-const ANSWER_WITHIN: Duration = Duration::from_secs(5);
+const ANSWER_WITHIN: Duration = Duration::from_secs(8);
 
 /// How many values and tickets are shown. Naming a value's holders costs a question to their hosts.
 const ROWS: usize = 10;
@@ -35,7 +35,7 @@ impl Snapshot {
         thread::scope(|scope| {
             let status =
                 thread::Builder::new().spawn_scoped(scope, || ask(node, Operation::Status))?;
-            let Inventory { values, tickets } = largest(node)?;
+            let Inventory { values, tickets, .. } = largest(node)?;
             Ok(Self { status: status.join().expect("asking does not panic")?, values, tickets })
         })
     }

@@ -26,12 +26,15 @@ use ratatui::{
 };
 
 use super::Snapshot;
-use crate::words::{age, host_order, kind_of_holder, loader_of, name_or_id, size};
+use crate::words::{
+    age, backups, holder_count, host_order, keeper, kind_of_holder, loader_of, name_or_id, repairs,
+    size,
+};
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 const HISTORY_SAMPLES: usize = 20;
 const HISTORY_HEADING: &str = "LAST 40 s";
-const MOST_WARNINGS: usize = 5;
+const MOST_WARNINGS: usize = 8;
 
 enum Input {
     Snapshot(Result<Snapshot>),
@@ -175,12 +178,11 @@ impl Screen {
 
     fn draw_values(&self, frame: &mut Frame, area: Rect) {
         let rows = self.snapshot.values.iter().map(|value| {
-            let backups = if value.under_replicated { "!".into() } else { value.backups.join(" ") };
             let site = value.site.as_deref().unwrap_or_default();
             [
                 short(&value.id).into(),
                 size(value.nbytes),
-                format!("{} {backups}", value.owner),
+                format!("{} {}", keeper(value, &value.owner), backups(value)),
                 value.age_s.map(age).unwrap_or_default(),
                 site.rsplit('/').next().unwrap_or(site).into(),
                 value.holders.iter().map(called).collect::<Vec<_>>().join(", "),
@@ -226,7 +228,7 @@ fn holders_of(value: &Value, area: Rect) -> Table<'static> {
     ];
     let site = value.site.as_ref().map(|site| format!(", put at {site}")).unwrap_or_default();
     table(
-        format!("Holders of {} ({}){site}", short(&value.id), value.holder_count),
+        format!("Holders of {} ({}){site}", short(&value.id), holder_count(value)),
         columns,
         rows,
         area,
@@ -245,8 +247,11 @@ fn warnings(status: &Status) -> Vec<String> {
     let expelled = hosts().flat_map(|host| host.expelled_workers.clone());
     let draining = status.hosts.iter().filter(|(_, host)| host.draining).map(|(id, _)| id.clone());
     let warnings = [
-        counted(status.counts.lost, "Lost values"),
+        counted(status.lost, "Lost values"),
+        counted(status.unavailable, "Unavailable values"),
         counted(status.counts.under_replicated, "Values short of a backup"),
+        listed(status.absent.keys().cloned().collect(), "Absent keepers"),
+        listed(repairs(status), "Repairs under way"),
         listed(silent.collect(), "Silent workers"),
         listed(expelled.collect(), "Expelled workers"),
         listed(draining.collect(), "Draining"),

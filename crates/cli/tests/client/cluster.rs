@@ -92,7 +92,7 @@ impl Cluster {
     /// Returns once the host `by` has the new view. Nodes' ids count up in the order of joining.
     pub fn expel(&self, host: usize, by: usize) {
         self.first_was_expelled.fetch_or(host == 0, Relaxed);
-        let expel = Operation::Expel { node: format!("n{}", host + 1) };
+        let expel = Operation::Expel { node: format!("n{}", host + 1), is_dead: false };
         operate(Some(&self.address(by)), expel, patient()).unwrap();
     }
 

@@ -26,6 +26,7 @@ from support import (
     RECLAIM_SECONDS,
     SETTLE_SECONDS,
     await_empty,
+    await_stats,
     command,
     eventually,
     noise,
@@ -117,7 +118,8 @@ def test_losing_both_copies_is_an_error_and_never_a_hang(start, connect):
     writer = connect(cluster.nodes[0])
     saved = Saved.put(writer, MB)
     lost = keepers(saved.handle, cluster)
-    reader, other = (connect(node) for node in [n for n in cluster.nodes if n not in lost][:2])
+    readers_host, others_host, _ = (node for node in cluster.nodes if node not in lost)
+    reader, other = connect(readers_host), connect(others_host)
     ticket = writer.dumps(saved.handle)
     handle = saved.hand(writer, reader).handle
     for node in lost:
@@ -132,7 +134,14 @@ def test_losing_both_copies_is_an_error_and_never_a_hang(start, connect):
     ]
     with takes(at_most=50), concurrent.futures.ThreadPoolExecutor(len(calls)) as pool:
         errors = [future.exception() for future in [pool.submit(call) for call in calls]]
-    assert [type(error) for error in errors] == [moorings.ValueLost] * len(calls)
+    assert [type(error) for error in errors] == [moorings.Unavailable] * len(calls)
+    for node in lost:
+        command("expel", node.id, "--dead", node=readers_host)
+    for worker in (reader, other):
+        await_stats(worker, absent={})
+    for call in calls:
+        with takes(at_most=5), pytest.raises(moorings.ValueLost):
+            call()
     reader.send(other.id, handle)
     with takes(at_most=5), pytest.raises(moorings.ValueLost):
         other.recv(timeout=5).body.fetch()

@@ -8,7 +8,7 @@ import pytest
 
 import moorings
 from faults import REPAIRED_BY_SECONDS, Saved, await_pools_only, keepers, paused
-from support import MB, RECLAIM_SECONDS, SETTLE_SECONDS, await_empty, command, eventually
+from support import MB, RECLAIM_SECONDS, SETTLE_SECONDS, await_empty, command, eventually, takes
 
 pytestmark = pytest.mark.slow
 
@@ -37,8 +37,8 @@ def test_a_container_that_only_an_open_ticket_holds_is_back_with_either_host(
     time.sleep(SETTLE_SECONDS)
     with paused(*(node.pid for node in away)):
         await_members(reader, 4)
-        with pytest.raises(moorings.ValueLost):
-            reader.loads(ticket, timeout=10).fetch(timeout=10)
+        with takes(at_most=5), pytest.raises(moorings.Unavailable):
+            reader.loads(ticket, timeout=10)
         time.sleep(RECLAIM_SECONDS)
         away[1 - returning].kill()
     await_members(reader, 5)
@@ -77,7 +77,7 @@ def test_ls_shows_the_ticket_of_a_lost_container_and_cancelling_it_frees_the_con
     for lost in away:
         lost.kill()
     for lost in away:
-        command("expel", lost.id, node=node)
+        command("expel", lost.id, "--dead", node=node)
     await_members(observer, 4)
     assert [value["id"] for value in listed("values")] == [far.handle.id]
     assert [(t["id"], t["nbytes"]) for t in listed("tickets")] == [(before["id"], MB)]
@@ -154,7 +154,7 @@ def end_a_ticket_on_the_last_host(start, connect, survivor, ending, nested):
 @pytest.mark.parametrize("survivor", [0, 1], ids=["backup away", "owner away"])
 def test_a_ticket_that_ended_on_the_last_host_stays_ended(start, connect, survivor, ending, nested):
     reader, ended = end_a_ticket_on_the_last_host(start, connect, survivor, ending, nested)
-    with pytest.raises((moorings.HandleExpired, moorings.ValueLost)):  # the next test says which
+    with pytest.raises(moorings.HandleExpired):
         reader.loads(ended, timeout=10)
 
 

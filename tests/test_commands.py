@@ -134,11 +134,11 @@ def test_a_node_among_the_dead_members_of_an_old_cluster_says_what_to_do(start, 
     for node in dead:
         node.kill()
     newcomer = cluster.add_node()
-    advice = "; ".join(f"moorings expel {id}" for id in sorted(node.id for node in dead))
+    advice = "; ".join(f"moorings expel {id} --dead" for id in sorted(node.id for node in dead))
     eventually(lambda: any(advice in log.read_text() for log in tmp_path.glob("old/*.log")))
     assert advice in command("status", node=newcomer).stdout
     for node in dead:
-        command("expel", node.id, node=newcomer)
+        command("expel", node.id, "--dead", node=newcomer)
     cluster.add_node()
     assert connect(newcomer).put(b"saved").fetch() == b"saved"
     assert "expel" not in command("status", node=newcomer).stdout.replace("expelled", "")

@@ -27,7 +27,7 @@ fn part_of_a_value_can_be_fetched_while_its_owner_is_recovering_it() {
 
     (0..2).for_each(|host| cluster.signal(host, Signal::STOP));
     (0..2).for_each(|host| cluster.expel(host, 2));
-    assert_eq!(kind(handle.fetch_range(5..999, patient())), ErrorKind::ValueLost);
+    assert_eq!(kind(handle.fetch_range(5..999, patient())), ErrorKind::Unavailable);
     (0..2).for_each(|host| cluster.signal(host, Signal::CONT));
     let returned = Instant::now();
     let part = loop {

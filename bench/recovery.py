@@ -193,8 +193,8 @@ def ticket_waits(start, fault, bytes_a_host, seconds=40):
         workers = [stack.enter_context(moorings.connect(node.address)) for node in nodes]
         maker, loader, victim = workers[0], workers[1], nodes[3]
         time.sleep(2)
-        held = [handle for handle, _ in fill(workers, maker, bytes_a_host)]
         probes = choose_probes(workers, maker, victim, nodes[0])
+        held = [handle for handle, _ in fill(workers, maker, bytes_a_host)]
         workers[3].close()
         time.sleep(2)
 

@@ -8,7 +8,16 @@ import pytest
 
 import moorings
 from faults import REPAIRED_BY_SECONDS, Saved, await_pools_only, keepers, paused
-from support import MB, RECLAIM_SECONDS, SETTLE_SECONDS, await_empty, command, eventually, takes
+from support import (
+    MB,
+    RECLAIM_SECONDS,
+    SETTLE_SECONDS,
+    await_empty,
+    await_stats,
+    command,
+    eventually,
+    takes,
+)
 
 pytestmark = pytest.mark.slow
 
@@ -118,8 +127,11 @@ def test_contents_wait_for_no_host_that_is_done_with_their_container(start, conn
     assert tried
 
 
-def end_a_ticket_on_the_last_host(start, connect, survivor, ending, nested):
-    """Of two hosts one is expelled, the other ends the ticket and dies, and the first returns."""
+def outlive_the_last_host(start, connect, survivor, ending, nested, is_in_time=False):
+    """Of two hosts one is expelled, the other ends a ticket and dies, and the first returns.
+
+    Gives the cluster, a reader, that ticket, and a function that reads the value of another.
+    """
     cluster = start(2)
     writer = connect(cluster.nodes[0])
     tickets = []
@@ -135,33 +147,67 @@ def end_a_ticket_on_the_last_host(start, connect, survivor, ending, nested):
         await_members(worker, 1)
         if ending == "cancel":
             worker.cancel(ended, timeout=10)
-        else:
+        elif ending == "loads":
             worker.loads(ended, timeout=10).drop()
-        last.kill()
+        if not is_in_time:
+            last.kill()
+    if is_in_time:
+        await_stats(worker, under_replicated=0)
     last.restart()
     reader = connect(last)
     await_members(reader, 2)
     time.sleep(5)
-    with reader.loads(unspent, timeout=10) as handle:
-        Saved(handle.fetch(timeout=10)[0] if nested else handle, saved.seed).check()
-    await_empty(reader)
-    await_pools_only(*cluster.nodes)
-    return reader, ended
+
+    def check_the_other():
+        with reader.loads(unspent, timeout=10) as handle:
+            Saved(handle.fetch(timeout=10)[0] if nested else handle, saved.seed).check()
+
+    return cluster, reader, ended, check_the_other
 
 
 @pytest.mark.parametrize("nested", [False, True], ids=["plain", "nested"])
 @pytest.mark.parametrize("ending", ["cancel", "loads"])
 @pytest.mark.parametrize("survivor", [0, 1], ids=["backup away", "owner away"])
 def test_a_ticket_that_ended_on_the_last_host_stays_ended(start, connect, survivor, ending, nested):
-    reader, ended = end_a_ticket_on_the_last_host(start, connect, survivor, ending, nested)
-    with pytest.raises(moorings.HandleExpired):
-        reader.loads(ended, timeout=10)
+    """To end it, that host gave up the other as a keeper. So its death loses the whole group."""
+    cluster, reader, ended, check_the_other = outlive_the_last_host(
+        start, connect, survivor, ending, nested
+    )
+    for load in (lambda: reader.loads(ended, timeout=10), check_the_other):
+        with takes(at_most=5), pytest.raises(moorings.ValueLost):
+            load()
+    await_empty(reader)
+    await_pools_only(*cluster.nodes)
 
 
-def test_a_ticket_that_ended_on_the_last_host_is_said_to_have_expired(start, connect):
-    reader, ended = end_a_ticket_on_the_last_host(start, connect, 0, "cancel", False)
+@pytest.mark.parametrize(
+    ("survivor", "ending", "nested"), [(0, "cancel", False), (1, "loads", True)]
+)
+def test_a_host_that_returns_before_the_last_one_dies_knows_which_ticket_has_ended(
+    start, connect, survivor, ending, nested
+):
+    cluster, reader, ended, check_the_other = outlive_the_last_host(
+        start, connect, survivor, ending, nested, is_in_time=True
+    )
     with pytest.raises(moorings.HandleExpired):
         reader.loads(ended, timeout=10)
+    check_the_other()
+    await_empty(reader)
+    await_pools_only(*cluster.nodes)
+
+
+@pytest.mark.parametrize(("survivor", "nested"), [(0, True), (1, False)])
+def test_all_is_back_with_the_expelled_host_if_the_last_one_ended_no_ticket(
+    start, connect, survivor, nested
+):
+    cluster, reader, kept, check_the_other = outlive_the_last_host(
+        start, connect, survivor, None, nested
+    )
+    with reader.loads(kept, timeout=10) as handle:
+        assert (handle.fetch(timeout=10)[0] if nested else handle).fetch().nbytes == 32 * MB
+    check_the_other()
+    await_empty(reader)
+    await_pools_only(*cluster.nodes)
 
 
 @pytest.mark.parametrize("addressed", [False, True], ids=["open", "addressed"])

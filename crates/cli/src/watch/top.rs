@@ -37,7 +37,7 @@ const HISTORY_HEADING: &str = "LAST 40 s";
 const MOST_WARNINGS: usize = 8;
 
 enum Input {
-    Snapshot(Result<Snapshot>),
+    Snapshot(Result<Box<Snapshot>>),
     Terminal(io::Result<Event>),
 }
 
@@ -64,7 +64,7 @@ pub fn run(node: PathBuf) -> Result<()> {
     thread::spawn(move || {
         loop {
             thread::sleep(REFRESH_INTERVAL);
-            _ = snapshots.send(Input::Snapshot(Snapshot::take(&node)));
+            _ = snapshots.send(Input::Snapshot(Snapshot::take(&node).map(Box::new)));
         }
     });
     let outcome = screen.follow(&mut terminal, &inputs);
@@ -79,7 +79,7 @@ impl Screen {
             out.draw(|frame| self.draw(frame))?;
             match inputs.recv()? {
                 Input::Snapshot(Ok(snapshot)) => {
-                    (self.snapshot, self.failure) = (snapshot, None);
+                    (self.snapshot, self.failure) = (*snapshot, None);
                     self.extend_history();
                 }
                 Input::Snapshot(Err(error)) => self.failure = Some(error.to_string()),

@@ -232,23 +232,20 @@ impl Cluster {
             oracle: Shared::new(Oracle::default()),
             nest_flaw: None,
         };
-        for id in cluster.view().members.keys().copied().collect::<Vec<_>>() {
-            let started = cluster.start(id, Store::default(), BTreeSet::new(), Time::ZERO);
-            started.expect("nothing is promised yet");
-        }
+        let ids: Vec<NodeId> = cluster.view().members.keys().copied().collect();
+        ids.iter()
+            .for_each(|id| cluster.add_machine(*id, Store::default(), BTreeSet::new(), Time::ZERO));
+        ids.into_iter().try_for_each(|id| cluster.start(id)).expect("nothing is promised yet");
         cluster.settle();
         cluster
     }
 
-    fn start(
-        &mut self,
-        id: NodeId,
-        store: Store,
-        bytes: BTreeSet<ValueId>,
-        now: Time,
-    ) -> Result<(), Violation> {
+    fn add_machine(&mut self, id: NodeId, store: Store, bytes: BTreeSet<ValueId>, now: Time) {
         let node = Node::new(id, self.view(), self.registry.settings.clone(), store);
         self.machines.push(Shared::new(Machine::new(node, bytes, now)));
+    }
+
+    fn start(&mut self, id: NodeId) -> Result<(), Violation> {
         self.install_view(id, self.view().number)?;
         self.add_worker(id);
         Ok(())
@@ -275,7 +272,8 @@ impl Cluster {
 
     fn join(&mut self, profile: Profile, dead: Option<NodeId>) -> Result<(), Violation> {
         let id = self.publish_join(profile, dead)?;
-        self.start(id, Store::default(), BTreeSet::new(), Time::ZERO)
+        self.add_machine(id, Store::default(), BTreeSet::new(), Time::ZERO);
+        self.start(id)
     }
 
     fn rejoin(&mut self, old: NodeId) -> Result<(), Violation> {
@@ -284,7 +282,8 @@ impl Cluster {
         let (store, unwanted) = node.into_store();
         bytes.retain(|value| !unwanted.contains(value));
         let id = self.publish_join(Profile { token: profile.token + 1, ..profile }, None)?;
-        self.start(id, store, bytes, now)
+        self.add_machine(id, store, bytes, now);
+        self.start(id)
     }
 
     fn restart(&mut self, old: NodeId) -> Result<(), Violation> {

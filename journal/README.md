@@ -9,6 +9,9 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [Listing or weights](listing-or-weights.md): why an owner keeps the holders' names and not a count, and what batching buys.
 - [The batching window](batching-window.md): why it is 250 ms, and when a large value skips it.
 - [Covering a handoff](covering.md): why a node, and not a worker, has to be listed, and why a stand-in must be acknowledged.
+- [Keepers that stay in sync](in-sync-keepers.md): never losing the state, in place of rebuilding it. It replaces the pages on keepers, new backups, losing both and settling.
+- [Repair before expulsion](early-repair.md): who may call a host silent, and who chooses its replacement.
+- [The protocol in parts](protocol-parts.md): private state, one context, and one place where effects leave.
 - [Keepers and copies](keepers.md): one list of keepers and one way to pull, in place of four mechanisms.
 - [A new backup that never answers](new-backups.md): which backups can be replaced, and three ways to get that wrong.
 - [Membership](membership.md): polling leases, and where 30 s really falls.

@@ -1,5 +1,7 @@
 # Keepers and copies
 
+*This design was replaced by [keepers that stay in sync](in-sync-keepers.md). Its last commit is 84e6679.*
+
 The starting design had separate means for a new backup becoming ready, a drain, a returning host, a fetch,
 and a carried value. Written out, each had its own transfer and its own races with a change of view. The
 choices here were made for simplicity and are checked by the [model](model-checking.md) and the

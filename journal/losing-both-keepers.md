@@ -1,5 +1,7 @@
 # Losing both keepers, and getting one back
 
+*This design was replaced by [keepers that stay in sync](in-sync-keepers.md). Its last commit is 84e6679.*
+
 A value whose two hosts were cut off and expelled must be readable again when either returns. The
 bytes did come back, but two things that only those hosts knew did not: which handles were inside the
 value, and which open tickets held it. We had written both down as limits. Then `moorings check`, seed

@@ -1,5 +1,7 @@
 # A new backup that never answers
 
+*This design was replaced by [keepers that stay in sync](in-sync-keepers.md). Its last commit is 84e6679.*
+
 When a keeper is expelled, the next view names another. It goes by load and racks, and can name a host that fell silent a second earlier.
 [The audit](audit.md) met this with three series of faults at once. Two loads of open tickets timed out, and the values had one copy until that second host was expelled too.
 If only the link between the owner and that host was cut, nobody would have been expelled, and the wait had no end.
@@ -26,7 +28,7 @@ Each was found on paper, and has a test.
   So it remains a witness of those tickets, and they still wait for it. That costs time, where the other way costs a right answer.
 
 A second reader found a fourth. The view took the silent host for one that might know newer tickets than the lost backup. So if the owner was lost too, that backup's return
-no longer closed the [gap](../docs/protocol.md#gaps), and a ticket that had ended raised `ValueLost`. The successor now waits for the same keepers as the host that it replaces.
+no longer closed the gap, and a ticket that had ended raised `ValueLost`. The successor now waits for the same keepers as the host that it replaces.
 
 ## Results
 

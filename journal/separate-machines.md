@@ -301,7 +301,7 @@ Both calls timed out after 10 s, and the workers dropped their handles. All five
 The deaf machine had never kept or held any of them. It could still reach etcd, so it was not expelled.
 
 This is the system's fault, and one fault shows it on one machine. Pause one node of four. On another, make an open ticket of a container that the paused one does not keep, let that time out, and drop the container.
-It is still listed 19 s later, held by the worker and the ticket, and is freed when the node resumes. So the paused node must be the ticket's [witness](../docs/protocol.md#witnesses-of-open-tickets),
+It is still listed 19 s later, held by the worker and the ticket, and is freed when the node resumes. So the paused node must be the ticket's witness,
 and the abandoned call is undone only once it answers. `30f5ce4` and `8ad7c2a` do the same, so their clean runs had been lucky. Nothing is lost, and the run was not repeated on that commit.
 
 [`125cf00` mends it](bugs.md#a-ticket-that-timed-out-held-its-value), and passes that probe. Run 9 had the same seed, faults, judge and order of joining, and met the case again:

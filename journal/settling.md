@@ -1,5 +1,7 @@
 # Which returning keeper to believe
 
+*This design was replaced by [keepers that stay in sync](in-sync-keepers.md). Its last commit is 84e6679.*
+
 Only a group's keepers store its open tickets, so when both are lost, a host that returns must be believed. But it may have left long
 before them, and know nothing of the loads since. A revived ticket holds its value for good.
 

@@ -119,7 +119,9 @@ impl Handle {
                 // The nest has taken their place at the node.
                 for handle in &inner {
                     handle.dropped.store(true, Relaxed);
-                    handle.release_nest(nests, spare);
+                    if handle.is_container {
+                        nests.release(handle.first_saved_as, spare);
+                    }
                 }
             })
         })?;
@@ -151,12 +153,6 @@ impl Handle {
     /// For a handle that has just been made.
     fn share_nest(&mut self, nests: &mut Nests) {
         self.is_container = nests.share(self.first_saved_as);
-    }
-
-    fn release_nest(&self, nests: &mut Nests, spare: &mut Vec<protocol::Handle>) {
-        if self.is_container {
-            nests.release(self.first_saved_as, spare);
-        }
     }
 
     /// The value's id, which is never reused.
@@ -200,7 +196,10 @@ impl Handle {
                 return Ok(());
             }
             outbox.let_go(self.as_held())?;
-            outbox.change_nests(|nests, spare| self.release_nest(nests, spare))
+            if self.is_container {
+                outbox.change_nests(|nests, spare| nests.release(self.first_saved_as, spare))?;
+            }
+            Ok(())
         });
     }
 

@@ -163,7 +163,9 @@ fn encode_inline(Parcel { body, handles, nests }: Parcel, out: &mut Vec<u8>) -> 
     if nests.graph.len() > MAX_INLINE_BODY {
         return false;
     }
-    out.extend_from_slice(&nests.graph);
+    if !nests.graph.is_empty() {
+        out.extend_from_slice(&nests.graph);
+    }
     for handle in handles {
         if out.len() <= MAX_INLINE_BODY {
             handle.write_label(out);
@@ -190,7 +192,7 @@ fn offer_encoded(
         idle_ms = Some(handle.end_idleness().min(idle_ms.unwrap_or(u32::MAX)));
     }
     // No container has been dropped, so the worker still holds these.
-    held.extend_from_slice(&parcel.nests.held);
+    parcel.nests.held.iter().for_each(|&inner| held.push(inner));
     if let Some(wrapper) = wrapper {
         held.push(wrapper.held()?);
         idle_ms = Some(wrapper.end_idleness().min(idle_ms.unwrap_or(u32::MAX)));

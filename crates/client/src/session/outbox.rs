@@ -43,6 +43,7 @@ impl Outbox {
         Ok(())
     }
 
+    #[inline]
     pub fn let_go(&mut self, handle: Handle) -> Result<()> {
         self.push(&Request::Drop(handle), handle.size >= LARGE_BYTES)
     }

@@ -13,6 +13,7 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [A new backup that never answers](new-backups.md): which backups can be replaced, and three ways to get that wrong.
 - [Membership](membership.md): polling leases, and where 30 s really falls.
 - [Losing both keepers](losing-both-keepers.md): how contents and open tickets come back with a value.
+- [Nests](nests.md): why the holder of a container holds all that is inside it, and what that costs.
 - [Settling](settling.md): which returning keeper to believe about open tickets.
 - [Memory for each handle](bookkeeping-memory.md): hash tables that are mostly empty, what a heap profile added, why it crept, and three allocators side by side.
 - [CPU for each handoff](handoff-cpu.md): already under 4 µs, and a B-tree that lost.

@@ -505,3 +505,15 @@ Four things were too wide, and are now narrower:
 | A keeper's death, or too many sets of keepers, excused its group's gaps for ever. | That ends once the group is settled on live keepers. |
 
 A third person read these four narrowings, and found that each excuses less than before. No planted flaw shows that they catch more.
+
+## When holders began to [hold their nests](nests.md)
+
+| test | before | now |
+| --- | --- | --- |
+| `test_ls_shows_the_ticket_of_a_lost_container…` | After both keepers died, `lost` was 1 and the ticket's size was *lost*, because a witness remembered the container. | Nothing remembers it, so the test waits for the expulsions. The ticket's size must be that of the whole nest before, and of the surviving contents after. |
+| `test_a_ticket_waits_for_no_host_but_those_that_are_documented` | A container's open ticket could wait for any one host besides the container's two. Its reusable ticket could wait for none. | Both may wait for the keepers of the contents, and for no other host. **That is wider for the reusable ticket,** whose load now checks each value. |
+| `test_a_containers_ticket_comes_back_whole…` | The contents could be lost. | They must be there. |
+| The judge, of a ticket's wait | Any silent host excused a container's open ticket. Only the container's keepers and the addressees excused its other tickets. | The keepers of the nest and the addressees excuse each kind: narrower for open tickets, **wider for the others.** |
+| The judge, of freeing | Contents could wait for a backup that their container's put had gone round. | They can't. They can wait for a host that held the container. |
+| The judge, of an ended ticket | It must not hold its value again. | Nor any value in its nest. |
+| The vandal | It put values with forged handles inside. | That call has gone, and it forges `required` in a load. Its seeds are the same, but they now draw other sequences. |

@@ -11,7 +11,7 @@ use std::{
 
 use crate::{
     Change, ClusterId, Event, Flaw, Health, LinkError, Message, Mismatch, Node, NodeId, Profile,
-    RegistryReply, RegistryRequest, Seen, Settings, Stall, Store, Time, View,
+    RegistryReply, RegistryRequest, Seen, Settings, Stall, Store, TicketId, Time, ValueId, View,
     context::QUEUE_KEPT,
     link::Link,
     membership::{Finding, Membership},
@@ -122,6 +122,11 @@ impl Host {
 
     pub fn seen(&self) -> Seen {
         self.membership.seen()
+    }
+
+    /// Each open ticket of each value in this host's store, whether or not it is a member.
+    pub fn kept_tickets(&self) -> Vec<(ValueId, TicketId)> {
+        self.node.as_ref().map_or_else(|| self.store.tickets(), Node::kept_tickets)
     }
 
     /// Which peers answer, as of the last look.

@@ -82,6 +82,10 @@ impl Store {
     pub fn values(&self) -> impl Iterator<Item = Handle> {
         self.0.replicas.values().flat_map(|replica| replica.handles(|_, _| true))
     }
+
+    pub(crate) fn tickets(&self) -> Vec<(ValueId, TicketId)> {
+        self.0.open_tickets(Time::ZERO).map(|(value, id, _)| (value, id)).collect()
+    }
 }
 
 impl Replica {

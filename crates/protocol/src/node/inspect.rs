@@ -79,6 +79,10 @@ impl Node {
         entries.filter(move |(value, ..)| self.describes(value.group(), silent))
     }
 
+    pub(crate) fn kept_tickets(&self) -> Vec<(ValueId, TicketId)> {
+        self.keeper.open_tickets(self.cx.now()).map(|(value, id, _)| (value, id)).collect()
+    }
+
     /// Absent unless this node keeps the value.
     pub fn size_of(&self, value: ValueId) -> Option<u64> {
         self.keeper.size_of(value)

@@ -5,26 +5,24 @@
 use moorings_protocol::Flaw;
 use moorings_sim::{
     Promise,
-    trial::{self, Options},
+    trial::{self, ClientFlaw, Options},
 };
 use rayon::prelude::*;
 
-fn is_caught(flaw: Flaw, promise: Promise) {
-    let plots = matches!(flaw, Flaw::NoTicketWitness | Flaw::EndNotRecorded);
-    let losses = matches!(flaw, Flaw::BelieveSuperseded | Flaw::SettleEarly);
-    let options = Options { flaw: Some(flaw), plots, losses, ..Options::default() };
-    let breaks_it = |seed: &u64| trial::run(*seed, options).is_err_and(|v| v.promise == promise);
+fn is_caught(flawed: Options, promise: Promise) {
+    let breaks_it = |seed: &u64| trial::run(*seed, flawed).is_err_and(|v| v.promise == promise);
     let seed = (0..5000).par_bridge().find_any(breaks_it);
-    let seed = seed.unwrap_or_else(|| panic!("no seed shows that {flaw:?} breaks {promise:?}"));
-    trial::run(seed, Options { flaw: None, ..options })
+    let seed = seed.unwrap_or_else(|| panic!("no seed shows that {flawed:?} breaks {promise:?}"));
+    trial::run(seed, Options { flaw: None, client_flaw: None, ..flawed })
         .expect("the seed passes with every rule in place");
 }
 
 macro_rules! caught {
-    ($($name:ident: $flaw:ident breaks $promise:ident;)*) => {$(
+    ($($name:ident: $flaw:ident breaks $promise:ident $(with $option:ident)?;)*) => {$(
         #[test]
         fn $name() {
-            is_caught(Flaw::$flaw, Promise::$promise);
+            let flawed = Options { flaw: Some(Flaw::$flaw), $($option: true,)? ..Options::default() };
+            is_caught(flawed, Promise::$promise);
         }
     )*};
 }
@@ -39,22 +37,38 @@ caught! {
     no_barrier: NoBarrier breaks NotFreedEarly;
     free_while_rebuilding: FreeWhileRebuilding breaks NotFreedEarly;
     saved_without_backup: SavedWithoutBackup breaks Saved;
-    no_reconcile: NoReconcile breaks Reclaimed;
-    no_offer: NoOffer breaks NotFreedEarly;
-    no_tickets_back: NoTicketsBack breaks NotFreedEarly;
-    drain_early: DrainEarly breaks Saved;
-    ticket_without_backup: TicketWithoutBackup breaks NotFreedEarly;
     spend_before_listed: SpendBeforeListed breaks NotFreedEarly;
-    contents_not_held: ContentsNotHeld breaks NotFreedEarly;
-    no_witness: NoWitness breaks NotFreedEarly;
-    no_ticket_witness: NoTicketWitness breaks NotFreedEarly;
-    spend_alone: EndNotRecorded breaks StaysEnded;
-    believe_superseded: BelieveSuperseded breaks StaysEnded;
-    settle_early: SettleEarly breaks NotFreedEarly;
+    wipe_when_expelled: WipeWhenExpelled breaks NotFreedEarly;
+    newcomer_owns: NewcomerOwns breaks Saved;
+    no_cover_when_down: NoCoverWhenDown breaks Progress with losses;
+    ticket_without_backup: TicketWithoutBackup breaks Saved;
+    ignore_absent: IgnoreAbsent breaks StaysEnded with losses;
+    ignore_newcomer: IgnoreNewcomer breaks Saved with ambush;
+    confirm_without_bytes: ConfirmWithoutBytes breaks Saved;
+    answer_before_inventory: AnswerBeforeInventory breaks NotFreedEarly with plots;
+    no_epoch: NoEpoch breaks StaysEnded with ambush;
+    no_reconcile: NoReconcile breaks Reclaimed;
+    promote_early: PromoteEarly breaks Saved;
+    drop_early: DropEarly breaks Saved;
+    same_store_after_restart: SameStoreAfterRestart breaks NotFreedEarly;
+    keep_disowned: KeepDisowned breaks Reclaimed;
+    seize_alone: SeizeAlone breaks Cause with steady;
     carried_without_bytes: CarriedWithoutBytes breaks NotFreedEarly;
     dead_worker_holds: DeadWorkerHolds breaks Reclaimed;
     forget_when_sent: ForgetWhenSent breaks OnceInOrder;
     accept_duplicates: AcceptDuplicates breaks OnceInOrder;
     count_own_pause: CountOwnPause breaks Cause;
     expel_in_minority: ExpelInMinority breaks Cause;
+}
+
+#[test]
+fn no_nest_in_a_parcel() {
+    let client_flaw = Some(ClientFlaw::NoNestInParcel);
+    is_caught(Options { client_flaw, ..Options::default() }, Promise::NotFreedEarly);
+}
+
+#[test]
+fn no_nest_in_a_ticket() {
+    let client_flaw = Some(ClientFlaw::NoNestInTicket);
+    is_caught(Options { client_flaw, ..Options::default() }, Promise::NotFreedEarly);
 }

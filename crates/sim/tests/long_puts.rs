@@ -23,7 +23,7 @@ impl Put {
         cluster.network.latency = Duration::from_millis(latency_ms);
         let worker = cluster.add_worker(OWNER);
         cluster.write_draft(OWNER, worker, CallId(0), Tag(0));
-        cluster.call(OWNER, |node| node.put(worker, CallId(0), SIZE, Vec::new())).unwrap();
+        cluster.call(OWNER, |node| node.put(worker, CallId(0), SIZE)).unwrap();
         Self { began: cluster.now, cluster, attempts: Vec::new(), saved_after: None }
     }
 
@@ -44,7 +44,7 @@ impl Put {
 
     fn first_backup(&self) -> usize {
         let view = self.cluster.node(OWNER).unwrap().view();
-        let backup = view.group_of(self.attempts[0].0).unwrap().backups()[0];
+        let backup = view.group_of(self.attempts[0].0).unwrap().followers().next().unwrap();
         (0..).find(|&machine| self.cluster.node(machine).unwrap().id() == backup).unwrap()
     }
 

@@ -35,28 +35,28 @@ impl Ring {
         }
     }
 
-    fn put(&mut self, host: usize, inner: Option<Handle>) -> Handle {
+    fn put(&mut self, host: usize) -> Handle {
         let (worker, call) = (self.workers[host], CallId(0));
         self.cluster.write_draft(host, worker, call, Tag(0));
-        self.cluster
-            .call(host, |node| node.put(worker, call, 1000, Vec::from_iter(inner)))
-            .unwrap();
+        self.cluster.call(host, |node| node.put(worker, call, 1000)).unwrap();
         match self.next_event() {
             Event::Done { result: Ok(Outcome::Handle(handle)), .. } => handle,
             other => panic!("a put ended with {other:?}"),
         }
     }
 
-    fn drop(&mut self, host: usize, handle: Handle) {
-        self.cluster.call(host, |node| node.drop_handle(self.workers[host], handle)).unwrap();
+    fn drop(&mut self, host: usize, handles: &[Handle]) {
+        for handle in handles {
+            self.cluster.call(host, |node| node.drop_handle(self.workers[host], *handle)).unwrap();
+        }
     }
 
-    /// Returns the host that has the handle now.
-    fn pass_on(&mut self, host: usize, handle: Handle) -> usize {
+    /// Returns the host that has the handles now.
+    fn pass_on(&mut self, host: usize, handles: &[Handle]) -> usize {
         let next = (host + 1) % self.workers.len();
         let (from, to) = (self.workers[host], self.workers[next]);
-        self.cluster.call(host, |node| node.send(from, to, vec![handle], Vec::new())).unwrap();
-        self.drop(host, handle);
+        self.cluster.call(host, |node| node.send(from, to, handles, Vec::new())).unwrap();
+        self.drop(host, handles);
         assert!(matches!(self.next_event(), Event::Deliver { receiver, .. } if receiver == to));
         next
     }
@@ -79,9 +79,9 @@ impl Ring {
 fn a_chain_of_ten_thousand_hops_is_freed_within_two_seconds() {
     for hosts in [2, 3, 8, 60, 200] {
         let mut ring = Ring::new(hosts);
-        let handle = ring.put(0, None);
-        let last = (0..10_000).fold(0, |host, _| ring.pass_on(host, handle));
-        ring.drop(last, handle);
+        let handle = ring.put(0);
+        let last = (0..10_000).fold(0, |host, _| ring.pass_on(host, &[handle]));
+        ring.drop(last, &[handle]);
         ring.assert_freed_in_time();
     }
 }
@@ -90,14 +90,12 @@ fn a_chain_of_ten_thousand_hops_is_freed_within_two_seconds() {
 fn a_nest_a_hundred_deep_is_freed_within_two_seconds() {
     for hosts in [2, 3, 8, 60] {
         let mut ring = Ring::new(hosts);
-        let (mut host, mut outermost) = (0, ring.put(0, None));
+        let (mut host, mut nest) = (0, vec![ring.put(0)]);
         for _ in 1..100 {
-            host = ring.pass_on(host, outermost);
-            let inner = outermost;
-            outermost = ring.put(host, Some(inner));
-            ring.drop(host, inner);
+            host = ring.pass_on(host, &nest);
+            nest.push(ring.put(host));
         }
-        ring.drop(host, outermost);
+        ring.drop(host, &nest);
         ring.assert_freed_in_time();
     }
 }

@@ -39,13 +39,21 @@ fn open_tickets_outlast_three_to_six_losses_and_stay_ended() {
 }
 
 #[test]
+fn a_steady_fault_is_repaired_in_seconds_and_then_no_keeper_changes() {
+    let seeds = 500.max(125 * rayon::current_num_threads() as u64);
+    let steady = Options { actions: 1_000, steady: true, ..Options::default() };
+    let total = all_pass((0..seeds).map(|seed| (seed, steady)).collect());
+    assert!(total.slowest_repair.as_secs() >= 2, "{total:?}");
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed_seeds.txt").lines().filter(|line| !line.starts_with('#'));
     let trials = lines.filter_map(|line| line.split_once(':')).flat_map(|(how, seeds)| {
         let actions = how.split(' ').next().unwrap().parse().unwrap();
         let (ambush, plots) = (how.contains("ambush"), how.contains("plots"));
-        let losses = how.contains("losses");
-        let options = Options { actions, ambush, plots, losses, ..Options::default() };
+        let (losses, steady) = (how.contains("losses"), how.contains("steady"));
+        let options = Options { actions, ambush, plots, losses, steady, ..Options::default() };
         seeds.split_whitespace().map(move |seed| (seed.parse().unwrap(), options))
     });
     // The older seeds failed with the plain ending, and the newer ones with the other.

@@ -36,7 +36,6 @@ pub(super) struct Request {
 
 pub(super) enum Answer {
     Bytes(Tag),
-    Lacking { view: u64 },
     None,
 }
 
@@ -95,11 +94,9 @@ impl Cluster {
             && self.machines[server].paused_until <= self.now
             && !self.happens(self.network.mishaps.loss);
         let node = self.node(server).filter(|node| reached && node.id() == request.source);
-        let view = node.map(|node| node.view().number);
-        let answer = view.map_or(Answer::None, |view| {
-            let bytes = self.process(server).store.get(&request.value);
-            bytes.map_or(Answer::Lacking { view }, |bytes| Answer::Bytes(*bytes))
-        });
+        let is_serving = node.is_some();
+        let bytes = is_serving.then(|| self.process(server).store.get(&request.value).copied());
+        let answer = bytes.flatten().map_or(Answer::None, Answer::Bytes);
         let mut after = self.latency();
         if let Answer::Bytes(_) = answer {
             after += Duration::from_secs_f64(request.size as f64 / self.network.bytes_per_s);
@@ -115,7 +112,7 @@ impl Cluster {
     }
 
     pub(super) fn on_pull_answered(&mut self, request: Request, answer: Answer) {
-        let Request { machine, value, source, .. } = request;
+        let Request { machine, value, .. } = request;
         let is_full = self.machines[machine].full_until > self.now;
         let process = self.process(machine);
         let Some(pull) = process.pulls.get(&value).filter(|p| p.id == request.pull) else { return };
@@ -128,7 +125,6 @@ impl Cluster {
                 node.pulled(value);
                 return self.notices.push_back(Notice::Stored { machine, value });
             }
-            Answer::Lacking { view } => node.source_lacks(value, source, view),
             Answer::None => {}
         }
         self.ask_next_source(machine, value, RETRY_AFTER);

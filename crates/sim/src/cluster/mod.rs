@@ -25,6 +25,9 @@ pub use bytes::Tag;
 pub use network::{Mishaps, Network};
 pub use registry::Registry;
 
+/// A host counts its token up each time that it joins again. The bits above these name its process.
+const REJOIN_BITS: u32 = 16;
+
 /// What can be seen from outside the protocol. Machines are named by their index.
 #[derive(Clone, Debug)]
 pub enum Notice {
@@ -94,6 +97,8 @@ pub struct Process {
     pub host: Host,
     pub lease_until: Time,
     pub store: FxHashMap<ValueId, Tag>,
+    /// No other process has this number.
+    id: u64,
     /// The last membership that the driver was told of.
     node: Option<NodeId>,
     /// How far this machine's clock is ahead of the simulation's.
@@ -197,6 +202,16 @@ impl Cluster {
         self.host(machine)?.node()
     }
 
+    pub fn has(&self, machine: usize, value: ValueId) -> bool {
+        self.machines[machine].process.as_ref().is_some_and(|p| p.store.contains_key(&value))
+    }
+
+    /// Whether the process that joined as this node still runs, as that member or not.
+    pub fn is_alive(&self, node: NodeId) -> bool {
+        let process = self.machines[self.registry.machine_of(node)].process.as_ref();
+        process.is_some_and(|process| process.id == self.registry.process_of(node))
+    }
+
     /// Whether the machine runs, and can show that it is a member. If not, workers must wait.
     pub fn is_serving(&self, machine: usize) -> bool {
         let Machine { process, paused_until, .. } = &self.machines[machine];
@@ -214,9 +229,9 @@ impl Cluster {
         for process in self.machines.iter().filter_map(|machine| machine.process.as_ref()) {
             let Process { host, store, pulls, .. } = process;
             let Some(node) = host.node() else { continue };
-            let (id, census) = (node.id(), node.census());
+            let (id, census) = (node.id(), node.census(&[]));
             ensure!(store.is_empty() && pulls.is_empty(), Reclaimed, "{id} still has {store:?}");
-            let listed = node.owned_values().find_map(|value| node.listing(value));
+            let listed = node.described_values(&[]).find_map(|(value, _)| node.listing(value, &[]));
             ensure!(listed.is_none(), Reclaimed, "{id} still has {listed:?}");
             ensure!(census.entries == 0, Reclaimed, "{id} still has {census:?}");
             for peer in node.view().members.keys() {
@@ -272,12 +287,15 @@ impl Cluster {
             self.crash(machine);
         }
         let rack = self.machines[machine].rack.clone();
-        let profile = Profile { address: machine.to_string(), rack, token: self.rng.u64(..) };
+        let (id, store) = (self.rng.u64(..) >> REJOIN_BITS, self.rng.u64(..));
+        let profile =
+            Profile { address: machine.to_string(), rack, token: id << REJOIN_BITS, store };
         self.machines[machine].life += 1;
         self.machines[machine].process = Some(Process {
             host: Host::new(self.settings.clone(), profile, ClusterId(self.rng.u64(..))),
             lease_until: Time::ZERO,
             store: FxHashMap::default(),
+            id,
             node: None,
             clock_ahead: Duration::from_millis(self.rng.u64(..1_000_000)),
             tick_at: self.now,
@@ -401,7 +419,7 @@ impl Cluster {
                 let process = self.process(machine);
                 process.drafts.remove(&(worker, call));
                 let bytes = match result {
-                    Ok(Outcome::Fetched { value, .. }) => process.store.get(value).copied(),
+                    Ok(Outcome::Fetched(value)) => process.store.get(value).copied(),
                     _ => None,
                 };
                 self.notices.push_back(Notice::ForWorker(event, bytes));

@@ -233,7 +233,7 @@ impl Cluster {
 
 #[cfg(test)]
 mod tests {
-    use moorings_protocol::{GroupId, Message, Settings, ValueId};
+    use moorings_protocol::{Message, Settings};
 
     use super::*;
 
@@ -242,7 +242,7 @@ mod tests {
         for (sender, receiver) in [(0, 1), (1, 0)] {
             let mut cluster = Cluster::started(0, 2, Settings::default());
             let (from, to) = (cluster.add_worker(sender), cluster.add_worker(receiver));
-            let message = Some(Message::Unwanted(vec![ValueId::new(GroupId(1), 1); 10_000]));
+            let message = Some(Message::Doubts((0..10_000).map(NodeId).collect()));
             let mut unread = Vec::new();
             wire::encode(&wire::Frame { received: 0, sent: 0, view: 0, message }, &mut unread);
             unread.truncate(100);

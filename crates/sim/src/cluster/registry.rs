@@ -7,7 +7,7 @@ use moorings_protocol::{
 };
 use rustc_hash::FxHashMap;
 
-use super::{Cluster, Happening, Input, Notice};
+use super::{Cluster, Happening, Input, Notice, REJOIN_BITS};
 use crate::seconds_between;
 
 pub struct Registry {
@@ -19,7 +19,8 @@ pub struct Registry {
     /// How many leases have been read, which is the registry's greatest load.
     pub leases_read: u64,
     leases: BTreeMap<NodeId, Lease>,
-    machines: FxHashMap<NodeId, usize>,
+    /// The machine and the process of every node that there has been.
+    homes: FxHashMap<NodeId, (usize, u64)>,
 }
 
 /// A request on its way to the registry.
@@ -42,13 +43,17 @@ impl Registry {
             failure_chance: 0.0,
             leases_read: 0,
             leases: BTreeMap::new(),
-            machines: FxHashMap::default(),
+            homes: FxHashMap::default(),
         }
     }
 
     /// Where a node runs, or once ran.
     pub fn machine_of(&self, node: NodeId) -> usize {
-        self.machines[&node]
+        self.homes[&node].0
+    }
+
+    pub fn process_of(&self, node: NodeId) -> u64 {
+        self.homes[&node].1
     }
 }
 
@@ -119,7 +124,7 @@ impl Cluster {
         }
         for (node, member) in &to.members {
             let machine = member.profile.address.parse().expect("an address is a machine's index");
-            registry.machines.insert(*node, machine);
+            registry.homes.insert(*node, (machine, member.profile.token >> REJOIN_BITS));
         }
         self.notices.push_back(Notice::ViewAfter(std::mem::replace(&mut registry.view, to)));
         true

@@ -1,10 +1,8 @@
 //! How calls end: with the right answer, or with an error that a fault explains.
 
-use moorings_protocol::{
-    CallId, Handle, NodeId, Outcome, Reason, TicketKind, Time, ValueId, WorkerId,
-};
+use moorings_protocol::{CallId, Handle, Outcome, Reason, TicketKind, Time, ValueId, WorkerId};
 
-use super::{Oracle, Verdict, ensure, values::keepers};
+use super::{Oracle, Verdict, Violation, ensure};
 use crate::cluster::{Cluster, Tag};
 
 #[derive(Debug)]
@@ -15,16 +13,11 @@ pub struct Call {
     /// The ids that a put has been given so far.
     pub attempts: Vec<ValueId>,
     pub abandoned: bool,
-    began: Time,
-    /// The number of its node's view then.
-    began_in_view: u64,
-    /// How many nodes had been lost then, and which of its values some member surely had.
-    losses_before: usize,
-    within_reach: Vec<ValueId>,
+    pub began: Time,
 }
 
 /// Tickets are named by their index in [`Oracle::tickets`].
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Goal {
     Put {
         bytes: Tag,
@@ -40,67 +33,23 @@ pub enum Goal {
 }
 
 impl Oracle {
-    pub fn begin(
-        &mut self,
-        cluster: &Cluster,
-        worker: WorkerId,
-        id: CallId,
-        goal: Goal,
-        handles: Vec<Handle>,
-    ) {
-        let Some(machine) = self.workers.get(&worker).map(|worker| worker.machine) else { return };
+    pub fn begin(&mut self, now: Time, by: WorkerId, id: CallId, goal: Goal, handles: Vec<Handle>) {
+        let Some(machine) = self.workers.get(&by).map(|worker| worker.machine) else { return };
         self.note_touched(&handles, machine);
         match goal {
-            Goal::Fetch => self.note_copying(handles[0].value, 1 << machine),
-            Goal::MakeTicket(_) => self.note_bundled(&handles),
-            Goal::Load(index) if self.tickets[index].ticket.kind != TicketKind::Open => {}
+            Goal::Put { .. } | Goal::MakeTicket(_) => {
+                handles.iter().for_each(|handle| self.value(handle.value).was_bundled = true);
+            }
+            Goal::Load(index) if !self.is_open(index) => {}
             Goal::Load(index) | Goal::Cancel(index) => self.tickets[index].spenders += 1,
             _ => {}
         }
-        let (began, began_in_view) =
-            (cluster.now, cluster.node(machine).map_or(0, |n| n.view().number));
-        let values = handles.iter().map(|handle| handle.value);
-        let within_reach =
-            values.filter(|value| self.is_within_reach(cluster, machine, &goal, *value)).collect();
-        let call = Call {
-            goal,
-            handles,
-            attempts: Vec::new(),
-            abandoned: false,
-            began,
-            began_in_view,
-            losses_before: self.lost.len(),
-            within_reach,
-        };
-        self.workers.get_mut(&worker).map(|worker| worker.calls.insert(id, call));
+        let call = Call { goal, handles, attempts: Vec::new(), abandoned: false, began: now };
+        self.workers.get_mut(&by).map(|worker| worker.calls.insert(id, call));
     }
 
-    /// Whether a value that was once lost is back on a member that this machine knows of. For the
-    /// load of an open ticket, that member must have the ticket too.
-    fn is_within_reach(&self, cluster: &Cluster, machine: usize, goal: &Goal, id: ValueId) -> bool {
-        let Some(view) = cluster.node(machine).map(|node| node.view()) else { return false };
-        let its_keepers = keepers(view, id);
-        if !self.values[&id].was_lost
-            || its_keepers.is_empty()
-            || its_keepers.iter().any(|keeper| self.is_lost(*keeper))
-        {
-            return false;
-        }
-        let mut on_owner = self.listing(cluster, id).is_some_and(|listing| listing.size.is_some());
-        let mut offering = self.offering(id);
-        if let Goal::Load(index) = goal {
-            let state = &self.tickets[*index];
-            if !self.is_unspent(state, cluster.now, 1) {
-                return false;
-            } else if state.ticket.kind == TicketKind::Open {
-                on_owner &= self.tickets_holding(cluster, id).contains(&state.ticket.id);
-                offering &= self.bearers(state, id);
-            }
-        }
-        let offers = |member: &NodeId| {
-            !self.is_lost(*member) && offering & 1 << cluster.registry.machine_of(*member) != 0
-        };
-        on_owner || view.members.keys().any(offers)
+    pub fn is_open(&self, ticket: usize) -> bool {
+        self.tickets[ticket].ticket.kind == TicketKind::Open
     }
 
     pub(super) fn on_done(
@@ -115,28 +64,17 @@ impl Oracle {
         let call = state.calls.remove(&id);
         ensure!(call.is_some(), Cause, "{worker} was answered twice for {id:?}");
         let Some(call) = call else { return Ok(()) };
-        let gained = match result {
-            Ok(outcome) => self.on_success(cluster, worker, call, outcome, bytes)?,
-            Err(reason) => {
-                let caused =
-                    self.is_lost(worker.node) || self.has_cause(cluster, worker, &call, reason);
-                ensure!(caused, Cause, "{worker} got {reason:?} for {call:?}");
-                if let Goal::MakeTicket(index) = call.goal {
-                    self.tickets[index].refused = true;
-                    self.tickets[index].spent |= reason == Reason::Behind;
-                }
-                if let (Goal::Load(index), Reason::ValueLost | Reason::Abandoned) =
-                    (&call.goal, reason)
-                    && self.tickets[*index].ticket.kind == TicketKind::Open
-                {
-                    self.tickets[*index].spenders -= 1;
-                }
-                Vec::new()
+        let is_about_ticket =
+            matches!(call.goal, Goal::MakeTicket(_) | Goal::Load(_) | Goal::Cancel(_));
+        match result {
+            Ok(outcome) => {
+                let gained = self.on_success(cluster, worker, call, outcome, bytes)?;
+                self.check_usable(cluster, worker, &gained)?;
+                self.workers.entry(worker).and_modify(|worker| worker.handles.extend(gained));
             }
-        };
-        self.check_usable(worker, &gained)?;
-        self.workers.entry(worker).and_modify(|worker| worker.handles.extend(gained));
-        Ok(())
+            Err(reason) => self.on_failure(cluster, worker, &call, reason)?,
+        }
+        if is_about_ticket { self.check_tickets(cluster) } else { Ok(()) }
     }
 
     /// Returns the handles that the worker has gained.
@@ -147,25 +85,25 @@ impl Oracle {
         call: Call,
         outcome: Outcome,
         found: Option<Tag>,
-    ) -> Result<Vec<Handle>, super::Violation> {
-        let is_live = self.is_live(worker);
+    ) -> Result<Vec<Handle>, Violation> {
         match (call.goal, outcome) {
             (Goal::Put { size, carried, .. }, Outcome::Handle(handle)) => {
-                let nested = !call.handles.is_empty();
                 let right = call.attempts.contains(&handle.value)
-                    && handle == Handle { size, carried, nested, ..handle };
+                    && handle == Handle { size, carried, ..handle };
                 ensure!(right, RightBytes, "{worker} put {size} bytes, and got {handle:?}");
-                if !carried {
-                    self.on_saved(cluster, worker, handle.value)?;
-                }
+                let hosts = self.values[&handle.value].ever_stored_on.count_ones() as usize;
+                let enough = carried || hosts >= cluster.settings.copies.min(2);
+                ensure!(enough, Saved, "{worker} was told that {handle:?} is saved, on one host");
                 return Ok(vec![handle]);
             }
-            (Goal::Fetch, Outcome::Fetched { value, inner }) => {
+            (Goal::Fetch, Outcome::Fetched(value)) => {
                 let written = &self.values[&call.handles[0].value];
-                let right = found == Some(written.bytes) && inner == written.inner;
-                ensure!(right, RightBytes, "{worker} read {found:?} and {inner:?} in {value}");
-                self.on_unpacked(cluster, call.handles[0].value);
-                return Ok(inner);
+                ensure!(
+                    found == Some(written.bytes),
+                    RightBytes,
+                    "{worker} read {found:?} in {value}"
+                );
+                return Ok(written.inner.clone());
             }
             (Goal::Flush(receivers, last), Outcome::Nothing) => {
                 for to in receivers.into_iter().filter(|to| self.is_owed(worker, *to)) {
@@ -175,22 +113,21 @@ impl Oracle {
                 }
             }
             (Goal::MakeTicket(index), Outcome::Nothing) => {
-                self.tickets[index].made_at = is_live.then_some(cluster.now);
-                if let Some(node) = cluster.node(self.workers[&worker].machine) {
-                    self.note_made(cluster, node.view(), index);
+                self.tickets[index].made_at = Some(cluster.now);
+                if self.must_hold(&self.tickets[index], cluster.now, 0) {
+                    self.check_all_is_kept(cluster)?;
                 }
             }
             (Goal::Load(index), Outcome::Nothing) => {
                 let state = &mut self.tickets[index];
                 match state.ticket.kind {
                     TicketKind::Addressed(_) => state.kept_for.retain(|other| *other != worker),
-                    TicketKind::Open => self.note_spent(index, is_live),
+                    TicketKind::Open => self.note_spent(index),
                     TicketKind::Reusable => {}
                 }
-                self.on_loaded(&call.handles, call.began);
-                return Ok(call.handles);
+                return Ok(self.tickets[index].outer().to_vec());
             }
-            (Goal::Cancel(index), Outcome::Nothing) => self.note_spent(index, is_live),
+            (Goal::Cancel(index), Outcome::Nothing) => self.note_spent(index),
             (goal, outcome) => {
                 ensure!(false, RightBytes, "{worker} got {outcome:?} for {goal:?}");
             }
@@ -198,69 +135,69 @@ impl Oracle {
         Ok(Vec::new())
     }
 
-    /// What a worker on an expelled node is told binds nobody.
-    fn note_spent(&mut self, index: usize, is_live: bool) {
-        self.tickets[index].spent |= is_live;
-        self.ended_tickets.extend(is_live.then_some(self.tickets[index].ticket.id));
+    fn on_failure(&mut self, cluster: &Cluster, to: WorkerId, call: &Call, why: Reason) -> Verdict {
+        ensure!(self.has_cause(cluster, to, call, why), Cause, "{to} got {why:?} for {call:?}");
+        match (&call.goal, why) {
+            (&Goal::MakeTicket(index), _) => {
+                self.tickets[index].refused = true;
+                self.tickets[index].spent |= why == Reason::Behind;
+            }
+            (&Goal::Load(index), _) if !self.is_open(index) => {}
+            (&Goal::Load(index), Reason::Expired | Reason::ValueLost) => self.note_spent(index),
+            // These can be tried again, so they must have spent nothing.
+            (&Goal::Load(index), _) | (&Goal::Cancel(index), Reason::Behind) => {
+                self.tickets[index].spenders -= 1;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn note_spent(&mut self, index: usize) {
+        self.tickets[index].spent = true;
+        self.ended_tickets.insert(self.tickets[index].ticket.id);
     }
 
     fn has_cause(&self, cluster: &Cluster, worker: WorkerId, call: &Call, why: Reason) -> bool {
         let Some(node) = cluster.node(self.workers[&worker].machine) else { return true };
-        let is_lost = call.handles.iter().any(|handle| {
-            let value = &self.values[&handle.value];
-            !handle.carried && (value.was_lost || value.forfeit)
-        });
-        let may_be_missing = call.handles.iter().any(|handle| {
-            let value = &self.values[&handle.value];
-            let is_back =
-                call.within_reach.contains(&handle.value) && call.losses_before == self.lost.len();
-            !handle.carried && (value.was_lost || value.forfeit) && !is_back
-        });
+        let is_lost = |h: &Handle| !h.carried && self.lost_groups.contains(&h.value.group());
+        let is_down = |handle: &Handle| {
+            let group = node.view().group_of(handle.value).filter(|_| !handle.carried);
+            group.is_some_and(|group| group.keepers.iter().all(|keeper| self.is_lost(*keeper)))
+        };
         match (&call.goal, why) {
             (Goal::Put { .. }, Reason::NoBackup) => {
                 let mut members = node.view().members.keys();
-                members.all(|member| *member == worker.node || self.drained.contains(member))
-            }
-            (Goal::MakeTicket(index), Reason::NoBackup) => {
-                self.tickets[*index].ticket.kind == TicketKind::Open
-                    && cluster.settings.backups
-                    && self.last_lone_view >= call.began_in_view
+                cluster.settings.copies > 1
+                    && members.all(|member| *member == worker.node || self.drained.contains(member))
             }
             (Goal::Put { .. }, Reason::Draining) => self.drained.contains(&worker.node),
-            (_, Reason::Abandoned | Reason::BackupFull) => call.abandoned,
-            (Goal::Fetch | Goal::MakeTicket(_), Reason::ValueLost) => may_be_missing,
+            (Goal::Put { .. }, Reason::BackupFull) => {
+                call.abandoned && cluster.machines.iter().any(|m| !m.full_until.is_zero())
+            }
+            (_, Reason::Abandoned) => call.abandoned,
             (Goal::Flush(receivers, _), Reason::PeerGone) => {
                 receivers.iter().any(|receiver| self.is_lost(receiver.node))
             }
-            // An owner that never knew a group's tickets can't tell that one had already ended.
+            (Goal::Fetch | Goal::MakeTicket(_) | Goal::Load(_), Reason::Down) => {
+                call.handles.iter().any(is_down)
+            }
+            (Goal::Cancel(index), Reason::Down) => {
+                self.tickets[*index].ticket.handles.iter().any(is_down)
+            }
+            // Promise 4: an expelled worker's handles are dead, and its values may have been freed.
+            (Goal::Fetch | Goal::MakeTicket(_), Reason::ValueLost) => {
+                self.is_lost(worker.node) || call.handles.iter().any(is_lost)
+            }
             (Goal::Load(index), Reason::ValueLost) => {
-                let state = &self.tickets[*index];
-                let has_ended = !self.is_unspent(state, cluster.now, 1);
-                let is_in_doubt =
-                    call.handles.iter().any(|h| self.may_stay_in_doubt(h.value.group()));
-                if self.is_healed && state.ticket.kind == TicketKind::Open {
-                    let is_known = !self.may_hold(state, cluster.now) && !is_in_doubt;
-                    if is_known || self.outlasts_losses(state, cluster.now, 1) {
-                        return false;
-                    }
-                }
-                may_be_missing
-                    || (has_ended && self.lost.len() > usize::from(cluster.settings.backups))
+                self.tickets[*index].outer().iter().any(is_lost)
             }
             (Goal::Load(index), Reason::Expired) => {
                 let state = &self.tickets[*index];
-                let is_open = state.ticket.kind == TicketKind::Open;
-                let is_repeat = matches!(state.ticket.kind, TicketKind::Addressed(_))
-                    && !state.kept_for.contains(&worker);
-                // An owner gives up on its oldest gaps, and then can't tell lost from freed.
-                let is_given_up = call.handles.iter().any(|handle| {
-                    self.given_up.contains(&handle.value.group())
-                        && !self.stored.contains(&handle.value)
-                });
-                let is_forfeit = call.handles.iter().any(|h| self.values[&h.value].forfeit);
-                let must_work = self.must_hold(state, cluster.now, is_open.into())
-                    || self.outlasts_losses(state, cluster.now, 1);
-                (is_lost && (is_given_up || (is_forfeit && !is_open))) || is_repeat || !must_work
+                // Only its own share of a ticket keeps carried bytes on a worker's host.
+                let has_share = state.kept_for.contains(&worker) && self.is_live(worker);
+                (!has_share && call.handles.iter().any(|handle| handle.carried))
+                    || !self.must_hold(state, cluster.now, self.is_open(*index).into())
             }
             (_, Reason::Behind) => node.view().number < cluster.registry.view.number,
             _ => false,

@@ -13,9 +13,6 @@ const FATAL: Duration = Duration::from_secs(33);
 /// After an outage of the registry, a node has at least this long to renew.
 const GRACE: Duration = Duration::from_secs(9);
 
-/// An owner must keep an empty group for this many of its latest gaps.
-const GAPS_AWAITED: usize = 64;
-
 /// A fault that the trial has caused.
 #[derive(Clone, Debug)]
 pub struct Trouble {
@@ -26,11 +23,6 @@ pub struct Trouble {
 }
 
 impl Oracle {
-    pub fn note_drained(&mut self, now: Time, node: NodeId, machine: usize) {
-        self.drained.insert(node);
-        self.disturb(now, machine);
-    }
-
     pub(super) fn troubled_since(&self, machine: Option<usize>, since: Time) -> bool {
         self.troubles.iter().any(|t| t.machine == machine && t.during.end > since)
     }
@@ -88,11 +80,11 @@ impl Oracle {
         let answers = !self.is_lost(node) && process.is_some_and(|p| p.lease_until > now);
         ensure!(!answers, SilentExpelled, "{node} was expelled while it may answer its workers");
         self.must_stop_at.insert(node, now);
-        self.lose(cluster, view, node);
+        self.lost.insert(node);
         Ok(())
     }
 
-    pub(super) fn on_view(&mut self, cluster: &Cluster, before: &View) -> Verdict {
+    pub(super) fn check_members(&mut self, cluster: &Cluster, before: &View) -> Verdict {
         let view = &cluster.registry.view;
         for node in view.members.keys().filter(|node| !before.members.contains_key(node)) {
             let is_new = self.renewed_at.insert(*node, cluster.now).is_none();
@@ -106,32 +98,15 @@ impl Oracle {
             ensure!(caused, Cause, "{node} was expelled");
             // An operator does not wait for the lease to run out.
             self.must_stop_at.entry(node).or_insert(cluster.now + cluster.settings.expel_after);
-            self.lose(cluster, before, node);
+            self.lost.insert(node);
             self.last_expulsion = cluster.now;
         }
-        if view.members.values().filter(|member| !member.draining).count() < 2 {
-            self.last_lone_view = view.number;
-        }
-        self.note_retirements(before, view);
-        self.note_reliefs(cluster, before)
-    }
-
-    fn note_retirements(&mut self, before: &View, view: &View) {
-        for (id, group) in before.groups.iter().filter(|(id, _)| !view.groups.contains_key(id)) {
-            let owner = group.owner();
-            let inherited =
-                before.groups.values().filter(|g| g.owner() == owner && g.creator != owner);
-            if inherited.filter(|g| g.owner_since >= group.owner_since).count() > GAPS_AWAITED {
-                self.given_up.insert(*id);
-            }
-        }
+        Ok(())
     }
 
     pub(super) fn on_ended(&mut self, cluster: &Cluster, node: NodeId) -> Verdict {
         ensure!(self.is_lost(node), Cause, "{node} takes itself for expelled");
         self.workers.retain(|worker, _| worker.node != node);
-        self.history.ended.insert(node);
-        self.note_stranded(cluster.registry.machine_of(node));
         self.last_expulsion = cluster.now;
         Ok(())
     }
@@ -139,10 +114,9 @@ impl Oracle {
     pub(super) fn on_crash(&mut self, cluster: &Cluster, machine: usize, node: Option<NodeId>) {
         let view = &cluster.registry.view;
         let members = view.members.keys().filter(|m| cluster.registry.machine_of(**m) == machine);
-        members.copied().chain(node).for_each(|node| self.lose(cluster, view, node));
+        self.lost.extend(members.copied().chain(node));
         self.workers.retain(|_, worker| worker.machine != machine);
-        self.note_death(cluster, machine);
-        self.lose_copies(machine, node);
+        self.stored.clone().into_iter().for_each(|value| self.remove_copy(machine, value));
     }
 
     pub(super) fn check_silent_are_expelled(&self, cluster: &Cluster) -> Verdict {
@@ -164,18 +138,5 @@ impl Oracle {
             ensure!(!(is_due && was_watched), SilentExpelled, "{node} is silent since {renewed:?}");
         }
         Ok(())
-    }
-
-    fn disturb(&mut self, now: Time, machine: usize) {
-        self.disturbed |= 1 << machine;
-        self.unsettled |= 1 << machine;
-        self.calm_since = now;
-    }
-
-    fn lose(&mut self, cluster: &Cluster, view: &View, node: NodeId) {
-        self.note_repairs(cluster, view);
-        self.lost.insert(node);
-        self.disturb(cluster.now, cluster.registry.machine_of(node));
-        self.lose_keeper_of_all(cluster, view, node);
     }
 }

@@ -1,12 +1,15 @@
-//! The judge. It knows what every worker did and where every byte is, and nothing of holder lists.
+//! The judge. It knows what every worker did, where every byte is and which processes have died, and
+//! nothing of holder lists, epochs or inventories.
 //!
 //! Where the protocol lists references, the oracle traces them from the roots, as a garbage
-//! collector would. It traces twice: what *must* be alive, and what *may* be.
+//! collector would. It traces twice: what *must* be alive, for [`keeping`], and what *may* be, for
+//! [`reclaiming`].
 
 mod calls;
 mod expulsions;
+mod keeping;
+mod reclaiming;
 mod roots;
-mod tickets;
 mod values;
 
 use std::{
@@ -15,19 +18,19 @@ use std::{
 };
 
 use moorings_protocol::{Event, GroupId, NodeId, TicketId, Time, ValueId, WorkerId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::cluster::{Cluster, Notice};
 pub use calls::{Call, Goal};
 pub use expulsions::Trouble;
-pub use roots::{Mail, TicketState, Worker};
+pub use roots::{Bundle, Mail, TicketState, Worker};
 
 /// Promise 5.
 pub const RECLAIM_WITHIN: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Promise {
-    /// 1: a saved value has two copies, and survives the loss of either.
+    /// 1: a saved value is on all its keepers, and only deaths lose it.
     Saved,
     /// 2: a fetch gives the bytes that were written.
     RightBytes,
@@ -41,9 +44,9 @@ pub enum Promise {
     StaysEnded,
     /// Messages arrive once and in order.
     OnceInOrder,
-    /// Every error and every expulsion has a cause.
+    /// Every error, expulsion and take-over has a cause.
     Cause,
-    /// Once the faults are over, every call, repair and drain ends.
+    /// Once the faults are over or steady, every call, repair and drain ends.
     Progress,
     NoPanic,
 }
@@ -78,9 +81,10 @@ pub struct Oracle {
     pub mail: Mail,
     pub tickets: Vec<TicketState>,
     pub troubles: Vec<Trouble>,
-    /// Nodes that an operator has asked to expel, or to drain.
+    /// Nodes that an operator has asked to expel, has asked to drain, or has called dead.
     pub dismissed: BTreeSet<NodeId>,
     pub drained: BTreeSet<NodeId>,
+    pub called_dead: BTreeSet<NodeId>,
     pub last_expulsion: Time,
     /// Nodes that have crashed or been expelled, whether they know it or not.
     lost: BTreeSet<NodeId>,
@@ -90,27 +94,18 @@ pub struct Oracle {
     values: FxHashMap<ValueId, values::Value>,
     /// The values that have a copy somewhere.
     stored: BTreeSet<ValueId>,
-    /// Groups that were retired when their owner may have had too many gaps to wait for.
-    given_up: BTreeSet<GroupId>,
-    history: tickets::History,
+    /// The groups that left the view when all their keepers were dead.
+    lost_groups: BTreeSet<GroupId>,
     /// The open tickets whose load or cancel has returned.
-    ended_tickets: BTreeSet<TicketId>,
-    /// The faults are over for good, and every host is back and has had time.
-    is_healed: bool,
-    /// Machines that have lost or drained a node. Cleaning up after that needs every member.
-    disturbed: Machines,
-    /// Those of them that the cluster has not yet had 15 healthy seconds to clean up after.
-    unsettled: Machines,
-    calm_since: Time,
-    /// The latest view that had no second member to be a backup.
-    last_lone_view: u64,
+    ended_tickets: FxHashSet<TicketId>,
+    clean_up: reclaiming::CleanUp,
 }
 
 impl Oracle {
     pub fn observe(&mut self, cluster: &Cluster, notice: Notice) -> Verdict {
         match notice {
             Notice::ForWorker(Event::Deliver { receiver, sender, handles, body }, _) => {
-                self.on_delivery(sender, receiver, handles.into_vec(), &body)?;
+                self.on_delivery(cluster, sender, receiver, &handles, &body)?;
             }
             Notice::ForWorker(Event::Done { worker, call, result }, bytes) => {
                 self.on_done(cluster, worker, call, result, bytes)?;
@@ -125,10 +120,13 @@ impl Oracle {
                 ensure!(!self.is_live(receiver), Cause, "mail to {receiver} bounced");
             }
             Notice::Adopted { machine, worker, call, value } => {
-                self.on_adopted(cluster, machine, worker, call, value)?;
+                self.on_adopted(cluster.now, machine, worker, call, value)?;
             }
-            Notice::Stored { machine, value } => self.on_stored(cluster, machine, value),
-            Notice::Discarded { machine, value } => self.on_discarded(cluster, machine, value)?,
+            Notice::Stored { machine, value } => self.add_copy(cluster.now, machine, value),
+            Notice::Discarded { machine, value } => {
+                self.remove_copy(machine, value);
+                self.check_discard(cluster, machine, value)?;
+            }
             Notice::WorkerExpelled(worker) => self.on_worker_expelled(cluster.now, worker)?,
             Notice::Renewed(node) => drop(self.renewed_at.insert(node, cluster.now)),
             Notice::Leased { node, until } => {
@@ -137,10 +135,10 @@ impl Oracle {
             }
             Notice::Condemned(node) => self.on_condemned(cluster, node)?,
             Notice::ViewAfter(before) => {
-                self.on_view(cluster, &before)?;
-                self.review_the_lost(cluster);
-                self.note_keepers(cluster);
-                self.check_no_ticket_revives(cluster)?;
+                self.check_members(cluster, &before)?;
+                self.check_keepers(cluster, &before)?;
+                self.note_clean_up(cluster, &before);
+                self.check_all_is_kept(cluster)?;
             }
             Notice::Ended(node) => self.on_ended(cluster, node)?,
             Notice::Crashed { machine, node } => self.on_crash(cluster, machine, node),
@@ -156,14 +154,13 @@ impl Oracle {
         self.mail.retain(|(_, receiver), letters| {
             !letters.is_empty() && self.workers.contains_key(receiver)
         });
-        self.note_repairs(cluster, &cluster.registry.view);
         self.check_silent_are_expelled(cluster)?;
-        self.check_no_ticket_revives(cluster)?;
+        self.check_tickets(cluster)?;
         self.check_reclaimed(cluster)
     }
 
     /// Checks that nothing is still waiting, when the cluster has had time to heal.
-    pub fn check_healed(&mut self, cluster: &Cluster) -> Verdict {
+    pub fn check_healed(&self, cluster: &Cluster) -> Verdict {
         for (id, worker) in &self.workers {
             ensure!(worker.calls.is_empty(), Progress, "{id} still waits for {:?}", worker.calls);
         }
@@ -171,9 +168,18 @@ impl Oracle {
             let is_owed = !letters.is_empty() && self.is_owed(*sender, *receiver);
             ensure!(!is_owed, OnceInOrder, "{sender} to {receiver}: {letters:?} never came");
         }
-        self.is_healed = true;
-        self.check_tickets_are_back(cluster)?;
-        self.check_repaired(cluster)
+        self.check_all_is_kept(cluster)
+    }
+
+    /// Checks that no handoff is still uncovered, when nothing has been sent for a while.
+    pub fn check_covered(&self, cluster: &Cluster) -> Verdict {
+        for value in self.trace(cluster.now, roots::Certainty::May) {
+            for node in (0..cluster.machines.len()).filter_map(|machine| cluster.node(machine)) {
+                let is_covered = node.local_holds(value).iter().all(|hold| hold.in_transit == 0);
+                ensure!(is_covered, Progress, "{} still has {value} in transit", node.id());
+            }
+        }
+        Ok(())
     }
 
     pub fn is_live(&self, worker: WorkerId) -> bool {

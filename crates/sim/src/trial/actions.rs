@@ -2,11 +2,11 @@
 
 use moorings_protocol::{CallId, Handle, Misuse, Node, Ticket, TicketId, TicketKind, WorkerId};
 
-use super::Trial;
+use super::{ClientFlaw, Trial, client::Unpacking};
 use crate::{
     cluster::Tag,
     log_uniform,
-    oracle::{Goal, TicketState, Verdict, Worker, ensure},
+    oracle::{Goal, TicketState, Verdict, ensure},
     seconds_between,
 };
 
@@ -68,9 +68,12 @@ const CALL_LIMIT: usize = 8;
 /// More unspent tickets than this, and nobody makes another.
 const TICKET_LIMIT: usize = 24;
 
+/// A container whose nest is larger than this goes inside no other.
+const NEST_LIMIT: usize = 16;
+
 impl Trial {
     pub(super) fn act(&mut self, actor @ (id, machine): Actor, action: Action) -> Verdict {
-        self.read_mail(actor);
+        self.read_mail(actor)?;
         while self.worker(id).handles.len() > self.shape.handle_limit {
             self.drop_any(actor)?;
         }
@@ -100,17 +103,25 @@ impl Trial {
                 let Some((&call, state)) = calls.last() else { return Ok(()) };
                 state.abandoned = true;
                 self.cluster.call(machine, |node| node.abandon(id, call));
-                Ok(())
+                self.judge()
             }
             _ if is_busy => Ok(()),
             _ => self.start_call(actor, action, handle),
         }
     }
 
-    pub(super) fn read_mail(&mut self, actor @ (id, _): Actor) {
-        let Worker { handles, mailbox, .. } = self.worker(id);
-        handles.extend(mailbox.drain(..).flatten());
+    pub(super) fn read_mail(&mut self, actor @ (id, _): Actor) -> Verdict {
+        let (worker, mut unpacking) = (self.worker(id), Unpacking::default());
+        if worker.mailbox.is_empty() {
+            return Ok(());
+        }
+        for bundle in worker.mailbox.drain(..) {
+            worker.handles.extend(bundle.outer);
+            unpacking.arrived.extend(bundle.nest);
+        }
+        self.hold_nests(actor, unpacking)?;
         self.report_mailbox(actor);
+        self.judge()
     }
 
     pub(super) fn report_mailbox(&mut self, (id, machine): Actor) {
@@ -136,7 +147,7 @@ impl Trial {
     fn start_call(&mut self, actor @ (id, _): Actor, action: Action, handle: Handle) -> Verdict {
         match action {
             Action::PutNested => {
-                let inner = self.some_handles(id, 1, false);
+                let inner = self.some_contents(id, 1);
                 self.put(actor, inner)
             }
             Action::Wrap => {
@@ -146,7 +157,7 @@ impl Trial {
             }
             Action::Resave if handle.carried => {
                 let (bytes, inner) = self.oracle.contents(handle.value);
-                let call = self.begin_put(actor, bytes, handle.size, false, inner);
+                let call = self.begin_put(actor, bytes, handle.size, false, inner.to_vec());
                 self.call(actor, |node| node.resave(id, call, handle))
             }
             Action::Fetch => self.fetch(actor, handle),
@@ -173,9 +184,19 @@ impl Trial {
         actor: Actor,
         call: impl FnOnce(&mut Node) -> Result<(), Misuse>,
     ) -> Verdict {
-        let result = self.cluster.call(actor.1, call);
-        ensure!(result.is_ok(), Cause, "{} made a proper call, and was refused", actor.0);
+        self.call_without_judging(actor, call)?;
         self.judge()
+    }
+
+    pub(super) fn call_without_judging(
+        &mut self,
+        actor: Actor,
+        call: impl FnOnce(&mut Node) -> Result<(), Misuse>,
+    ) -> Verdict {
+        // A flawed client does use handles that it lacks, and it is the oracle that should notice.
+        let is_proper = self.cluster.call(actor.1, call).is_ok() || self.client_flaw.is_some();
+        ensure!(is_proper, Cause, "{} made a proper call, and was refused", actor.0);
+        Ok(())
     }
 
     fn next_serial(&mut self) -> u64 {
@@ -186,7 +207,7 @@ impl Trial {
     fn begin(&mut self, (id, _): Actor, goal: Goal, handles: Vec<Handle>) -> CallId {
         let call = CallId(self.next_serial());
         self.log(format_args!("{id} begins {call:?} {goal:?} {handles:?}"));
-        self.oracle.begin(&self.cluster, id, call, goal, handles);
+        self.oracle.begin(self.cluster.now, id, call, goal, handles);
         call
     }
 
@@ -210,8 +231,9 @@ impl Trial {
 
     pub(super) fn put(&mut self, actor: Actor, inner: Vec<Handle>) -> Verdict {
         let (bytes, size) = self.new_bytes();
-        let call = self.begin_put(actor, bytes, size, false, inner.clone());
-        self.call(actor, |node| node.put(actor.0, call, size, inner))
+        let call = self.begin_put(actor, bytes, size, false, inner);
+        self.hold_nests(actor, Unpacking::default())?;
+        self.call(actor, |node| node.put(actor.0, call, size))
     }
 
     pub(super) fn fetch(&mut self, actor: Actor, handle: Handle) -> Verdict {
@@ -227,7 +249,11 @@ impl Trial {
     pub(super) fn drop(&mut self, actor @ (id, _): Actor, handle: Handle) -> Verdict {
         self.log(format_args!("{id} drops {handle:?}"));
         self.forget(id, handle);
-        self.call(actor, |node| node.drop_handle(id, handle))
+        self.call_without_judging(actor, |node| node.drop_handle(id, handle))?;
+        if !self.oracle.contents(handle.value).1.is_empty() {
+            self.hold_nests(actor, Unpacking::default())?;
+        }
+        self.judge()
     }
 
     fn carry(&mut self, actor @ (id, machine): Actor, handle: Handle) -> Verdict {
@@ -259,6 +285,17 @@ impl Trial {
         let Some(to) = receiver.filter(|to| !self.worker(id).throttled.contains(&to.0)) else {
             return Ok(false);
         };
+        self.send_to(actor, to, handles).map(|()| true)
+    }
+
+    pub(super) fn send_to(
+        &mut self,
+        actor @ (id, _): Actor,
+        to: Actor,
+        outer: Vec<Handle>,
+    ) -> Verdict {
+        let bundle = self.pack(outer, ClientFlaw::NoNestInParcel);
+        let handles: Vec<Handle> = bundle.all().copied().collect();
         let number = self.next_serial();
         let mut body = number.to_le_bytes().to_vec();
         if self.rng.f64() < self.shape.large_bodies {
@@ -266,8 +303,8 @@ impl Trial {
         }
         self.log(format_args!("{id} sends {number} to {}: {handles:?}", to.0));
         self.report.handoffs += handles.len() as u64;
-        self.oracle.note_sent(id, to, number, &handles);
-        self.call(actor, |node| node.send(id, to.0, handles, body)).map(|()| true)
+        self.oracle.note_sent(id, to, number, bundle);
+        self.call(actor, |node| node.send(id, to.0, handles, body))
     }
 
     fn make_ticket(
@@ -282,9 +319,6 @@ impl Trial {
         if handles.is_empty() || unspent.count() >= TICKET_LIMIT {
             return Ok(());
         }
-        for worker in &kept_for {
-            self.oracle.note_touched(&handles, self.cluster.registry.machine_of(worker.node));
-        }
         let first = handles[0];
         self.make_ticket_for(actor, kind, handles, kept_for)?;
         // Often the ticket is then all that holds them.
@@ -298,6 +332,11 @@ impl Trial {
         handles: Vec<Handle>,
         kept_for: Vec<WorkerId>,
     ) -> Verdict {
+        let bundle = self.pack(handles, ClientFlaw::NoNestInTicket);
+        let (outer, handles) = (bundle.outer.len(), Vec::from_iter(bundle.all().copied()));
+        for worker in &kept_for {
+            self.oracle.note_touched(&handles, self.cluster.registry.machine_of(worker.node));
+        }
         let ticket =
             Ticket { id: TicketId { maker: id, serial: self.next_serial() }, kind, handles };
         let ttl = (self.rng.u8(..3) == 0).then(|| seconds_between(&mut self.rng, 0.01, 8.0));
@@ -311,11 +350,11 @@ impl Trial {
             spenders: 0,
             spent: false,
             refused: false,
-            support: Vec::new(),
+            outer,
         });
         let goal = Goal::MakeTicket(self.oracle.tickets.len() - 1);
         let call = self.begin(actor, goal, ticket.handles.clone());
-        self.call(actor, |node| node.make_ticket(id, call, ticket, ttl))
+        self.call(actor, |node| node.make_ticket(id, call, ticket, outer, ttl))
     }
 
     fn load(&mut self, actor @ (id, _): Actor) -> Verdict {
@@ -329,7 +368,8 @@ impl Trial {
     pub(super) fn load_ticket(&mut self, actor @ (id, _): Actor, index: usize) -> Verdict {
         let ticket = self.oracle.tickets[index].ticket.clone();
         let call = self.begin(actor, Goal::Load(index), ticket.handles.clone());
-        self.call(actor, |node| node.load(id, call, ticket))
+        let required = self.oracle.tickets[index].outer;
+        self.call(actor, |node| node.load(id, call, ticket, required))
     }
 
     /// Mostly one that is unspent, and otherwise a recent one.
@@ -344,12 +384,14 @@ impl Trial {
         self.rng.choice(found)
     }
 
-    pub(super) fn some_handles(
-        &mut self,
-        id: WorkerId,
-        least: usize,
-        carried_too: bool,
-    ) -> Vec<Handle> {
+    /// Handles to put inside a value.
+    pub(super) fn some_contents(&mut self, id: WorkerId, least: usize) -> Vec<Handle> {
+        let mut handles = self.some_handles(id, least, false);
+        handles.retain(|handle| self.nest_of([handle]).len() <= NEST_LIMIT);
+        handles
+    }
+
+    fn some_handles(&mut self, id: WorkerId, least: usize, carried_too: bool) -> Vec<Handle> {
         let held = &self.oracle.workers[&id].handles;
         (0..self.rng.usize(least..=3))
             .filter_map(|_| self.rng.choice(held).copied())

@@ -16,6 +16,8 @@ use crate::{
 pub enum Fault {
     Mishaps,
     Partition,
+    /// Between just two machines.
+    Cut,
     RegistryOutage,
     CutFromRegistry,
     /// From the other machines and the registry at once.
@@ -26,13 +28,19 @@ pub enum Fault {
     Leave,
     /// An operator expels a node that may not hear of it, and goes on working.
     Expel,
+    /// An operator calls a node dead, rightly or not.
+    CallDead,
+    /// A launcher sees a process end, and says so.
+    CrashAndTell,
+    /// A node calls itself dead, and its process ends before or after that is heard.
+    Stop,
     Drain,
     WorkerCrash,
     WorkerPause,
 }
 
 impl Fault {
-    pub const WEIGHTS: [(Self, f64); 13] = [
+    pub const WEIGHTS: [(Self, f64); 17] = [
         (Self::Mishaps, 3.0),
         (Self::Partition, 3.0),
         (Self::RegistryOutage, 1.0),
@@ -43,6 +51,10 @@ impl Fault {
         (Self::Full, 1.0),
         (Self::Leave, 1.0),
         (Self::Expel, 2.0),
+        (Self::Cut, 1.5),
+        (Self::CallDead, 1.0),
+        (Self::CrashAndTell, 0.7),
+        (Self::Stop, 0.7),
         (Self::Drain, 2.0),
         (Self::WorkerCrash, 3.0),
         (Self::WorkerPause, 1.5),
@@ -82,6 +94,27 @@ impl Trial {
                     [(true, true), (true, false), (false, true)][self.rng.usize(..3)];
                 self.partition(&side, outward, inward, until);
             }
+            (Fault::Cut, _) => {
+                let (other, ways) =
+                    (self.rng.usize(..self.shape.machines), (true, self.rng.bool()));
+                self.cut(machine, other, ways, until);
+            }
+            (Fault::CallDead, Some(_)) => {
+                let view = &self.cluster.registry.view;
+                let known: Vec<_> =
+                    view.members.keys().chain(view.absent.keys()).copied().collect();
+                self.rng.choice(known).into_iter().for_each(|node| self.call_dead(machine, node));
+            }
+            (Fault::CrashAndTell, Some(node)) => {
+                self.crash(machine, until);
+                self.any_operator(machine).into_iter().for_each(|from| self.call_dead(from, node));
+            }
+            (Fault::Stop, Some(node)) => {
+                self.call_dead(machine, node);
+                if self.rng.u8(..4) == 0 {
+                    self.crash(machine, until);
+                }
+            }
             (Fault::RegistryOutage, _) => {
                 let registry = &mut self.cluster.registry;
                 registry.failing_until = registry.failing_until.max(until);
@@ -106,9 +139,7 @@ impl Trial {
             }
             (Fault::Drain, Some(_)) => {
                 let node = self.any_member();
-                let its_machine = self.cluster.registry.machine_of(node);
-                self.oracle.note_drained(self.cluster.now, node, its_machine);
-                self.cluster.order(machine, Change::Drain(node));
+                self.drain(machine, node);
             }
             (Fault::WorkerCrash, _) => self.any_worker().into_iter().for_each(|w| self.kill(w)),
             (Fault::WorkerPause, _) => {
@@ -142,7 +173,6 @@ impl Trial {
     }
 
     pub(super) fn crash(&mut self, machine: usize, until: Time) {
-        self.oracle.note_repairs(&self.cluster, &self.cluster.registry.view);
         self.cluster.crash(machine);
         self.boot_at(machine, until);
     }
@@ -155,6 +185,27 @@ impl Trial {
     pub(super) fn expel(&mut self, from_machine: usize, node: NodeId) {
         self.oracle.dismissed.insert(node);
         self.cluster.order(from_machine, Change::Expel(node));
+    }
+
+    pub(super) fn drain(&mut self, from_machine: usize, node: NodeId) {
+        self.oracle.drained.insert(node);
+        self.cluster.order(from_machine, Change::Drain(node));
+    }
+
+    pub(super) fn call_dead(&mut self, from_machine: usize, node: NodeId) {
+        self.log(format_args!("machine {from_machine} is told that {node} is dead"));
+        self.oracle.dismissed.insert(node);
+        self.oracle.called_dead.insert(node);
+        self.cluster.order(from_machine, Change::Dead(node));
+    }
+
+    /// `ways` says whether what the first sends is lost, and whether what it is sent is.
+    pub(super) fn cut(&mut self, one: usize, other: usize, ways: (bool, bool), until: Time) {
+        for (pair, _) in [((one, other), ways.0), ((other, one), ways.1)].iter().filter(|w| w.1) {
+            let cut_until = self.cluster.network.cut_until.entry(*pair).or_default();
+            *cut_until = until.max(*cut_until);
+        }
+        self.note_trouble(Some(one), until, false);
     }
 
     fn fault_length(&mut self) -> Duration {
@@ -206,10 +257,8 @@ impl Trial {
         let share = if self.rng.bool() { 1.0 } else { 0.6 };
         for &inside in side {
             for outside in (0..self.shape.machines).filter(|m| !side.contains(m)) {
-                let cut = self.rng.f64() < share;
-                for (pair, way) in [((inside, outside), outward), ((outside, inside), inward)] {
-                    let cut_until = self.cluster.network.cut_until.entry(pair).or_default();
-                    *cut_until = if cut && way { until.max(*cut_until) } else { *cut_until };
+                if self.rng.f64() < share {
+                    self.cut(inside, outside, (outward, inward), until);
                 }
             }
             self.note_trouble(Some(inside), until, false);

@@ -3,7 +3,7 @@
 //! Each host is away for a time of its own, so they return in any order. Each loss waits for a
 //! moment when the cluster is in the middle of something.
 
-use moorings_protocol::{Change, Handle, NodeId, TicketKind, ValueId};
+use moorings_protocol::{Handle, NodeId, TicketKind, ValueId};
 
 use super::{Trial, actions::Actor};
 use crate::{log_uniform, oracle::Verdict, seconds_between};
@@ -109,13 +109,12 @@ impl Trial {
         let Some(node) = self.rng.choice(self.keepers_of(value)) else { return };
         let machine = self.cluster.registry.machine_of(node);
         if let Some(from) = self.any_operator(machine) {
-            self.oracle.note_drained(self.cluster.now, node, machine);
-            self.cluster.order(from, Change::Drain(node));
+            self.drain(from, node);
         }
     }
 
     /// Another machine, whose orders will reach the registry.
-    fn any_operator(&mut self, except: usize) -> Option<usize> {
+    pub(super) fn any_operator(&mut self, except: usize) -> Option<usize> {
         let (cluster, oracle) = (&self.cluster, &self.oracle);
         let able = (0..self.shape.machines).filter(|&machine| {
             machine != except
@@ -152,7 +151,7 @@ impl Trial {
             let handle = stakes.handles[self.rng.usize(..stakes.handles.len())];
             let workers = self.oracle.workers.iter().map(|(id, worker)| (*id, worker.machine));
             let mut holders: Vec<Actor> = workers.filter(|actor| self.can_act(*actor)).collect();
-            holders.iter().for_each(|actor| self.read_mail(*actor));
+            holders.iter().try_for_each(|actor| self.read_mail(*actor))?;
             holders.retain(|actor| self.can_use(*actor, handle));
             match (self.rng.u8(..6), self.rng.choice(holders)) {
                 (0..=2, Some(holder)) => self.stake_ticket(stakes, holder, handle)?,

@@ -1,15 +1,18 @@
 //! One seed's run: load with faults, then healing, then letting go of everything.
 
 mod actions;
+mod client;
 mod faults;
 mod losses;
 mod plots;
 mod shape;
+mod steady;
 
-use std::{fmt, panic, time::Duration};
+use std::{collections::BTreeSet, fmt, panic, time::Duration};
 
 use fastrand::Rng;
-use moorings_protocol::{Event, Flaw, TicketKind, Time, WorkerId};
+use moorings_protocol::{Event, Flaw, Handle, TicketKind, Time, WorkerId};
+use rustc_hash::FxHashMap;
 
 use crate::{
     Promise, Violation,
@@ -17,6 +20,7 @@ use crate::{
     oracle::{Oracle, RECLAIM_WITHIN, Verdict, Worker, ensure},
 };
 use actions::Actor;
+pub use client::ClientFlaw;
 use shape::{Shape, pick};
 
 const AUDIT_EVERY: Duration = Duration::from_millis(500);
@@ -26,6 +30,9 @@ const AMBUSHES: u32 = 12;
 
 /// How many of the latest open tickets may be loaded once the cluster has healed.
 const TICKETS_READ: usize = 32;
+
+/// An owner does not ask a member that had no room for a group again for this long.
+const SHUNNED_FOR: Duration = Duration::from_secs(60);
 
 /// A seed replays only with the same options.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -42,12 +49,17 @@ pub struct Options {
     /// Add sequences that lose three to six of one group's keepers in turn.
     #[arg(long)]
     pub losses: bool,
+    /// After those faults, hold one more steady, and check who is replaced and how soon.
+    #[arg(long)]
+    pub steady: bool,
     /// End without loading open tickets first, as trials did when the older failed seeds were found.
     #[arg(long)]
     pub plain_ending: bool,
     /// Has no effect in a release build.
     #[arg(skip)]
     pub flaw: Option<Flaw>,
+    #[arg(skip)]
+    pub client_flaw: Option<ClientFlaw>,
     /// Prints all that happens.
     #[arg(skip)]
     pub trace: bool,
@@ -60,8 +72,10 @@ impl Default for Options {
             ambush: false,
             plots: false,
             losses: false,
+            steady: false,
             plain_ending: false,
             flaw: None,
+            client_flaw: None,
             trace: false,
         }
     }
@@ -77,6 +91,10 @@ pub struct Report {
     /// Those that got as far as their faults.
     pub plots: u64,
     pub nodes_expelled: u64,
+    pub groups_lost: u64,
+    pub owners_changed: u64,
+    /// The longest that a group needed a steadily silent host, if it could do without.
+    pub slowest_repair: Duration,
     pub simulated: Duration,
 }
 
@@ -88,6 +106,9 @@ impl std::ops::AddAssign for Report {
         self.faults += other.faults;
         self.plots += other.plots;
         self.nodes_expelled += other.nodes_expelled;
+        self.groups_lost += other.groups_lost;
+        self.owners_changed += other.owners_changed;
+        self.slowest_repair = self.slowest_repair.max(other.slowest_repair);
         self.simulated += other.simulated;
     }
 }
@@ -95,9 +116,7 @@ impl std::ops::AddAssign for Report {
 pub fn run(seed: u64, options: Options) -> Result<Report, Violation> {
     panic::catch_unwind(|| {
         let mut trial = Trial::new(seed, options);
-        let verdict = (trial.work(options).and_then(|()| trial.heal()))
-            .and_then(|()| if options.plain_ending { Ok(()) } else { trial.read_tickets() })
-            .and_then(|()| trial.let_go());
+        let verdict = trial.play(options);
         let simulated = trial.cluster.now;
         verdict.map(|()| Report { simulated, ..trial.report }).map_err(|violation| Violation {
             detail: format!("at {simulated:.3?}, {}", violation.detail),
@@ -111,6 +130,9 @@ struct Trial {
     shape: Shape,
     cluster: Cluster,
     oracle: Oracle,
+    /// What each worker's client holds because the worker holds containers.
+    nests: FxHashMap<WorkerId, BTreeSet<Handle>>,
+    client_flaw: Option<ClientFlaw>,
     rng: Rng,
     report: Report,
     ever_started: Vec<Actor>,
@@ -142,6 +164,8 @@ impl Trial {
             shape,
             cluster,
             oracle: Oracle::default(),
+            nests: FxHashMap::default(),
+            client_flaw: options.client_flaw,
             rng,
             report: Report::default(),
             ever_started: Vec::new(),
@@ -162,6 +186,20 @@ impl Trial {
             trial.boot_at(machine, at);
         }
         trial
+    }
+
+    fn play(&mut self, options: Options) -> Verdict {
+        self.work(options)?;
+        self.heal()?;
+        if options.steady {
+            self.outwait_shunning()?;
+            self.hold_a_fault_steady()?;
+            self.heal()?;
+        }
+        if !options.plain_ending {
+            self.read_tickets()?;
+        }
+        self.let_go()
     }
 
     fn work(&mut self, options: Options) -> Verdict {
@@ -202,12 +240,17 @@ impl Trial {
     fn heal(&mut self) -> Verdict {
         self.wait_for_calm(self.cluster.now)?;
         self.oracle.check_healed(&self.cluster)?;
-        let view = &self.cluster.registry.view;
-        for (id, group) in &view.groups {
-            let is_stuck = view.relieved_keepers(group).is_some();
-            ensure!(!is_stuck, Progress, "the drain of {id:?} does not end: {group:?}");
+        self.oracle.check_covered(&self.cluster)?;
+        if self.oracle.check_groups_are_whole(&self.cluster).is_err() {
+            self.outwait_shunning()?;
         }
-        Ok(())
+        self.oracle.check_groups_are_whole(&self.cluster)
+    }
+
+    fn outwait_shunning(&mut self) -> Verdict {
+        let full_until = self.cluster.machines.iter().map(|machine| machine.full_until).max();
+        let full_until = full_until.filter(|until| !until.is_zero());
+        full_until.map_or(Ok(()), |until| self.wait_for_calm(until + SHUNNED_FOR))
     }
 
     /// Loads some of the open tickets, ended or not, and fetches what they give.
@@ -219,7 +262,7 @@ impl Trial {
             // The others are left to be cancelled.
             if let Some(actor) = self.any_worker().filter(|_| self.rng.bool()) {
                 self.load_ticket(actor, index)?;
-                loads.extend(self.oracle.tickets[index].ticket.handles.iter().map(|h| (actor, *h)));
+                loads.extend(self.oracle.tickets[index].outer().iter().map(|h| (actor, *h)));
             }
         }
         self.wait_for_calls()?;
@@ -252,7 +295,7 @@ impl Trial {
         }
         for actor in actors {
             ensure!(self.cluster.is_serving(actor.1), Progress, "{} has no lease", actor.0);
-            self.read_mail(actor);
+            self.read_mail(actor)?;
             while !self.worker(actor.0).handles.is_empty() {
                 self.drop_any(actor)?;
             }
@@ -262,8 +305,10 @@ impl Trial {
         for (id, worker) in &self.oracle.workers {
             ensure!(worker.throttled.is_empty(), Progress, "{id} is still throttled");
         }
-        self.cluster.check_empty()?;
-        self.oracle.check_view_is_tidy(&self.cluster)
+        for (id, group) in &self.cluster.registry.view.groups {
+            ensure!(group.is_open, Reclaimed, "the view still has {id:?}: {group:?}");
+        }
+        self.cluster.check_empty()
     }
 
     fn wait_for_calm(&mut self, last_action: Time) -> Verdict {
@@ -298,7 +343,7 @@ impl Trial {
 
     /// Shows the oracle all that has happened since it last looked.
     fn judge(&mut self) -> Verdict {
-        let mut receivers = Vec::new();
+        let (mut receivers, mut unpackings) = (Vec::new(), Vec::new());
         while let Some(notice) = self.cluster.notices.pop_front() {
             match &notice {
                 Notice::Renewed(_) | Notice::Leased { .. } => {}
@@ -306,6 +351,11 @@ impl Trial {
                     let view = &self.cluster.registry.view;
                     let expelled = before.members.keys().filter(|node| view.has_expelled(**node));
                     self.report.nodes_expelled += expelled.count() as u64;
+                    self.report.groups_lost = view.lost.len() as u64;
+                    let moved = before.groups.iter().filter(|(id, old)| {
+                        view.groups.get(id).is_some_and(|new| new.owner != old.owner)
+                    });
+                    self.report.owners_changed += moved.count() as u64;
                     self.log(format_args!("{view:?}"));
                     self.lay_ambush();
                 }
@@ -314,8 +364,19 @@ impl Trial {
             if let Notice::ForWorker(Event::Deliver { receiver, .. }, _) = notice {
                 receivers.push(receiver);
             }
+            unpackings.extend(self.unpacking_for(&notice));
             self.oracle.observe(&self.cluster, notice)?;
         }
+        // One pass for each worker, since the nest of a container that it fetched is held no longer.
+        unpackings.retain(|(id, _)| self.oracle.workers.contains_key(id));
+        while let Some((id, mut unpacking)) = unpackings.pop() {
+            for (_, other) in unpackings.extract_if(.., |(other, _)| *other == id) {
+                unpacking.taken_out.extend(other.taken_out);
+                unpacking.arrived.extend(other.arrived);
+            }
+            self.hold_nests((id, self.oracle.workers[&id].machine), unpacking)?;
+        }
+        receivers.retain(|id| self.oracle.workers.contains_key(id));
         for receiver in receivers {
             self.report_mailbox((receiver, self.cluster.registry.machine_of(receiver.node)));
         }
@@ -333,7 +394,7 @@ impl Trial {
         let Some((node, view)) = serving.map(|node| (node.id(), node.view().clone())) else {
             return self.judge();
         };
-        let keeps_nothing = view.groups.values().all(|group| !group.keepers.contains(&node));
+        let keeps_nothing = view.groups.values().all(|group| !group.names(node));
         if view.members[&node].draining && keeps_nothing && self.cluster.now < self.shape.length {
             self.expel(machine, node);
         }

@@ -11,14 +11,15 @@ use crate::{Violation, cluster::Tag, oracle::Verdict, seconds_between};
 impl Trial {
     pub(super) fn play_any_plot(&mut self) -> Verdict {
         let Some(actor) = self.any_worker() else { return Ok(()) };
-        let (plot, depth) = (self.rng.u8(..3), self.rng.usize(..3));
+        let (plot, depth) = (self.rng.u8(..4), self.rng.usize(..3));
         let Some(handle) = self.put_nest(actor, depth + usize::from(plot < 2))? else {
             return Ok(());
         };
         match plot {
             0 => self.lose_both_keepers_of_a_ticket(actor, handle),
             1 => self.silence_a_bystander(actor, handle),
-            _ => self.end_a_ticket_on_a_lone_host(actor, handle),
+            2 => self.end_a_ticket_on_a_lone_host(actor, handle),
+            _ => self.load_what_a_backup_never_freed(actor, handle),
         }
     }
 
@@ -52,7 +53,7 @@ impl Trial {
         let workers = self.oracle.workers.iter().map(|(id, worker)| (*id, worker.machine));
         for other in workers.filter(|other| *other != actor).collect::<Vec<_>>() {
             if self.can_act(other) {
-                self.read_mail(other);
+                self.read_mail(other)?;
             }
             if self.can_use(other, handle) {
                 bystander = other.1;
@@ -89,6 +90,33 @@ impl Trial {
         self.pass(0.1, 8.0)
     }
 
+    /// The owner frees a value and falls silent. A backup that did not hear takes over, and is asked.
+    fn load_what_a_backup_never_freed(&mut self, actor: Actor, handle: Handle) -> Verdict {
+        let (ticket, keepers) = (self.oracle.tickets.len(), self.keepers_of(handle.value));
+        let [owner, .., backup] = keepers[..] else { return Ok(()) };
+        let [owner, backup] = [owner, backup].map(|node| self.cluster.registry.machine_of(node));
+        match self.rng.bool() {
+            true => {
+                self.make_ticket_for(actor, TicketKind::Reusable, vec![handle], vec![actor.0])?
+            }
+            false => self.make_ticket_for(actor, TicketKind::Open, vec![handle], Vec::new())?,
+        }
+        self.pass(0.1, 0.5)?;
+        if self.oracle.tickets[ticket].made_at.is_none() || !self.can_use(actor, handle) {
+            return Ok(());
+        }
+        let until = self.cluster.now + seconds_between(&mut self.rng, 3.0, 40.0);
+        self.log(format_args!("a plot cuts machine {owner} from {backup} until {until:?}"));
+        self.report.plots += 1;
+        self.cut(owner, backup, (true, false), until);
+        self.drop(actor, handle)?;
+        self.cancel(actor, ticket)?;
+        self.pass(0.01, 1.5)?;
+        self.isolate(&[owner], until);
+        self.pass(0.01, 4.0)?;
+        self.load_and_unpack(ticket)
+    }
+
     /// Puts a value inside this many containers, and keeps only the outermost.
     pub(super) fn put_nest(
         &mut self,
@@ -100,7 +128,7 @@ impl Trial {
             let mut inner = Vec::from_iter(outermost);
             if level > 0 {
                 // These are likely to have other keepers.
-                inner.extend(self.some_handles(actor.0, 0, false));
+                inner.extend(self.some_contents(actor.0, 0));
             }
             let bytes = Tag(self.serial + 1);
             self.put(actor, inner)?;
@@ -134,7 +162,7 @@ impl Trial {
     fn load_and_unpack(&mut self, ticket: usize) -> Verdict {
         let Some(actor) = self.worker_for(ticket) else { return Ok(()) };
         self.load_ticket(actor, ticket)?;
-        let mut handles = self.oracle.tickets[ticket].ticket.handles.clone();
+        let mut handles = self.oracle.tickets[ticket].outer().to_vec();
         for _ in 0..4 {
             self.pass(0.2, 1.5)?;
             for handle in std::mem::take(&mut handles) {

@@ -34,7 +34,8 @@ pub struct Shape {
 
 impl Shape {
     pub fn draw(rng: &mut Rng, actions: u32) -> Self {
-        let mut settings = Settings { backups: rng.u8(..12) > 0, ..Settings::default() };
+        let mut settings =
+            Settings { copies: pick(rng, &[(1, 1.0), (2, 8.0), (3, 3.0)]), ..Settings::default() };
         let windows_ms = [0, 25, 100, 250, 250, 250, 500];
         settings.window = Duration::from_millis(windows_ms[rng.usize(..windows_ms.len())]);
         let length = seconds_between(rng, 15.0, 150.0);
@@ -59,7 +60,7 @@ impl Shape {
     /// Mostly few machines, so that the same ones keep a group again, and more often no backups.
     pub fn suit_to_losses(&mut self, rng: &mut Rng) {
         self.machines = if rng.u8(..4) > 0 { rng.usize(3..=5) } else { self.machines };
-        self.settings.backups &= rng.u8(..10) > 0;
+        self.settings.copies = if rng.u8(..10) > 0 { self.settings.copies } else { 1 };
         self.length = self.length.min(Duration::from_secs(40));
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use moorings_protocol::{Time, View, WorkerId};
+use moorings_protocol::{GroupId, Handle, Time, View, WorkerId};
 use rustc_hash::FxHashSet;
 
 use super::{Holder, PROPER, Traffic};
@@ -35,6 +35,8 @@ pub struct Faults {
     struck_at: Option<Time>,
     /// For each [`Fate`], when the last such host returned or was expelled.
     silent_until: [Time; 2],
+    /// The groups with new owners, which free nothing until every member has reported.
+    taken_over: FxHashSet<GroupId>,
     dead: Vec<bool>,
     pub dead_ids: FxHashSet<WorkerId>,
     /// Values and slots that workers on paused hosts will drop when they wake.
@@ -139,7 +141,11 @@ impl Traffic {
         let Some(struck_at) = self.faults.struck_at else { return Ok(()) };
         for (number, value) in self.values.iter().enumerate() {
             ensure!(value.uses == 0, Progress, "a call or a message for {number} never ended");
-            let excused_until = self.faults.excused_until(value.contact);
+            let has_moved = |handle: Handle| self.faults.taken_over.contains(&handle.value.group());
+            let excused_until = match value.handle.is_some_and(has_moved) {
+                true => self.faults.silent_until.into_iter().max(),
+                false => self.faults.excused_until(value.contact),
+            };
             let due_from = value.last_dropped.max(excused_until.unwrap_or_default());
             let took = value.freed_at.saturating_sub(due_from);
             ensure!(value.copies.is_empty(), Reclaimed, "{number} is still on {:?}", value.copies);
@@ -158,6 +164,10 @@ impl Traffic {
 
     pub(super) fn on_view(&mut self, before: &View) -> Verdict {
         let registry = &self.cluster.registry;
+        let has_moved = |id: &&GroupId| {
+            registry.view.groups.get(id).is_some_and(|new| new.owner != before.groups[id].owner)
+        };
+        self.faults.taken_over.extend(before.groups.keys().filter(has_moved));
         for node in before.members.keys().filter(|node| registry.view.has_expelled(**node)) {
             let is_down = self.cluster.node(registry.machine_of(*node)).is_none();
             ensure!(is_down, Cause, "{node} was expelled");

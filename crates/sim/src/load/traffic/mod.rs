@@ -55,8 +55,6 @@ struct Value {
     /// By machine. A put that hedges has several ids.
     copies: Vec<(usize, ValueId)>,
     freed_at: Time,
-    /// The machines that had it when its put ended.
-    keepers: Vec<usize>,
     contact: faults::Contact,
 }
 
@@ -140,13 +138,12 @@ impl Traffic {
             last_dropped: Time::MAX,
             copies: Vec::new(),
             freed_at: Time::MAX,
-            keepers: Vec::new(),
             contact: faults::Contact::default(),
         });
         let (id, host) = self.worker(maker);
         let call = CallId(number as u64);
         self.cluster.write_draft(host, id, call, Tag(number as u64));
-        self.cluster.call(host, |node| node.put(id, call, size, Vec::new())).expect(PROPER);
+        self.cluster.call(host, |node| node.put(id, call, size)).expect(PROPER);
         self.figures.puts += self.is_measuring();
     }
 
@@ -205,13 +202,13 @@ impl Traffic {
         }
         figures.leases_read = self.cluster.registry.leases_read - self.before.1;
         let nodes = (0..figures.hosts).filter_map(|host| self.cluster.node(host));
-        figures.live_handles = nodes.map(|node| node.census().handles).sum();
+        figures.live_handles = nodes.map(|node| node.census(&[]).handles).sum();
         self.rivals.iter_mut().for_each(Rivals::stop_measuring);
     }
 
     pub fn finish(mut self) -> Result<Figures, Violation> {
         let nodes = (0..self.figures.hosts).filter_map(|host| self.cluster.node(host));
-        self.figures.bytes_left = nodes.map(|node| node.census().copy_bytes).sum();
+        self.figures.bytes_left = nodes.map(|node| node.census(&[]).copy_bytes).sum();
         self.check_reclaimed_in_time()?;
         let size_of = |number: usize| self.values[number].size;
         self.figures.rivals = self.rivals.map(|rivals| rivals.results(size_of)).unwrap_or_default();
@@ -342,8 +339,7 @@ impl Traffic {
     fn on_saved(&mut self, number: usize, handle: Handle) -> Verdict {
         let value = &mut self.values[number];
         let copies = value.copies.iter().filter(|(_, id)| *id == handle.value);
-        value.keepers = copies.map(|(machine, _)| *machine).collect();
-        ensure!(value.keepers.len() == 2, Saved, "{handle:?} is only on {:?}", value.keepers);
+        ensure!(copies.count() >= 2, Saved, "{handle:?} is only on {:?}", value.copies);
         let maker = value.maker;
         value.handle = Some(handle);
         value.holders = vec![Holder::None; self.handles_per_value];
@@ -375,7 +371,10 @@ impl Traffic {
     fn on_discarded(&mut self, machine: usize, id: ValueId) -> Verdict {
         let value = &mut self.values[self.numbers[&id]];
         let is_saved = value.handle.is_some_and(|handle| handle.value == id);
-        let is_early = is_saved && value.uses > 0 && value.keepers.contains(&machine);
+        let registry = &self.cluster.registry;
+        let mut keepers = registry.view.group_of(id).into_iter().flat_map(|group| &group.keepers);
+        let is_early =
+            is_saved && value.uses > 0 && keepers.any(|node| registry.machine_of(*node) == machine);
         ensure!(!is_early, NotFreedEarly, "machine {machine} let go of {id}, which is held");
         value.copies.retain(|copy| *copy != (machine, id));
         value.freed_at = self.cluster.now;

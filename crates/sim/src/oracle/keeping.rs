@@ -1,0 +1,162 @@
+//! The statement that recovery must keep true at every moment, with no exceptions:
+//!
+//! 1. Every keeper that is alive has the bytes of every saved value that is held, and every open
+//!    ticket that was made and not ended. It has no ticket that has ended.
+//! 2. A saved value is lost only if all its keepers died, and then for good.
+//! 3. Only a death or an expulsion leaves a group with fewer keepers.
+//!
+//! The keepers are those of the registry's latest view, whether or not they have heard of it, and
+//! whether or not they are members. Which of them are alive, and what they store, is read from the
+//! machines. A keeper that an operator calls dead counts as dead for 2 and 3.
+
+use moorings_protocol::{Group, GroupId, Handle, NodeId, TicketKind, ValueId, View, WorkerId};
+use rustc_hash::FxHashSet;
+
+use super::{Oracle, Verdict, ensure, roots::Certainty};
+use crate::cluster::Cluster;
+
+/// Statement 1. Each thing that could make it false is followed by one of these.
+impl Oracle {
+    /// A worker has been given these handles.
+    pub(super) fn check_usable(&self, cluster: &Cluster, to: WorkerId, got: &[Handle]) -> Verdict {
+        for handle in got.iter().filter(|_| self.is_live(to)) {
+            let is_here = !handle.carried || cluster.has(self.workers[&to].machine, handle.value);
+            ensure!(is_here, NotFreedEarly, "{to} was given {handle:?} without its bytes");
+        }
+        let roots = got.iter().filter(|_| self.is_live(to)).copied().collect();
+        let held = self.reach(roots, Certainty::Must);
+        held.into_iter().try_for_each(|value| self.check_is_kept(cluster, value))
+    }
+
+    pub(super) fn check_discard(&self, cluster: &Cluster, machine: usize, id: ValueId) -> Verdict {
+        for (worker_id, worker) in self.workers.iter().filter(|(_, w)| w.machine == machine) {
+            let carries = worker.held().any(|handle| handle.carried && handle.value == id);
+            let is_early = carries && self.is_live(*worker_id);
+            ensure!(!is_early, NotFreedEarly, "{worker_id} still carries {id}");
+        }
+        if living_keepers(cluster, id).any(|keeper| keeper == machine) {
+            let is_held = self.trace(cluster.now, Certainty::Must).contains(&id);
+            ensure!(!is_held, NotFreedEarly, "machine {machine} let go of {id}, which is held");
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_all_is_kept(&self, cluster: &Cluster) -> Verdict {
+        for value in self.trace(cluster.now, Certainty::Must) {
+            self.check_is_kept(cluster, value)?;
+        }
+        self.check_tickets(cluster)
+    }
+
+    pub(super) fn check_tickets(&self, cluster: &Cluster) -> Verdict {
+        let mut entries = FxHashSet::default();
+        for machine in 0..cluster.machines.len() {
+            for (value, id) in cluster.host(machine).into_iter().flat_map(|h| h.kept_tickets()) {
+                let is_back = self.ended_tickets.contains(&id)
+                    && living_keepers(cluster, value).any(|keeper| keeper == machine);
+                ensure!(!is_back, StaysEnded, "{id} has ended, and holds {value} on {machine}");
+                entries.insert((machine, value, id));
+            }
+        }
+        let open = self.tickets.iter().filter(|state| state.ticket.kind == TicketKind::Open);
+        for state in open.filter(|state| self.must_hold(state, cluster.now, 0)) {
+            let id = state.ticket.id;
+            for &Handle { value, .. } in &state.ticket.handles {
+                for machine in living_keepers(cluster, value) {
+                    let has_it = entries.contains(&(machine, value, id));
+                    ensure!(has_it, Saved, "machine {machine} keeps {value}, and lacks {id}");
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn check_is_kept(&self, cluster: &Cluster, id: ValueId) -> Verdict {
+        let has_group = cluster.registry.view.group_of(id).is_some();
+        let is_retired = !has_group && !self.lost_groups.contains(&id.group());
+        ensure!(!is_retired, NotFreedEarly, "{id} is held, and its group has been retired");
+        for machine in living_keepers(cluster, id).filter(|machine| !cluster.has(*machine, id)) {
+            let had_it = self.values[&id].ever_stored_on & 1 << machine != 0;
+            ensure!(had_it, Saved, "{id} is held, and its keeper on {machine} never had it");
+            ensure!(false, NotFreedEarly, "{id} is held, and its keeper on {machine} has let go");
+        }
+        Ok(())
+    }
+}
+
+/// Statements 2 and 3.
+impl Oracle {
+    pub(super) fn check_keepers(&mut self, cluster: &Cluster, before: &View) -> Verdict {
+        let view = &cluster.registry.view;
+        for (id, old) in &before.groups {
+            if let Some(new) = view.groups.get(id) {
+                self.check_is_no_shorter(cluster, *id, old, new)?;
+            } else if view.lost.contains(id) {
+                let all_died = old.keepers.iter().all(|keeper| self.is_dead(cluster, *keeper));
+                ensure!(all_died, Saved, "{id:?} is lost, and one of {:?} lives", old.keepers);
+                self.lost_groups.insert(*id);
+            }
+        }
+        for (id, new) in view.groups.iter().filter(|(id, _)| !before.groups.contains_key(id)) {
+            ensure!(!before.knows_group(*id), Saved, "{id:?} had gone, and is back: {new:?}");
+        }
+        ensure!(view.lost.is_superset(&before.lost), Saved, "a lost group is no longer lost");
+        Ok(())
+    }
+
+    /// Once every host is healthy, a group has as many keepers as there are members to be had.
+    pub fn check_groups_are_whole(&self, cluster: &Cluster) -> Verdict {
+        let (view, copies) = (&cluster.registry.view, cluster.settings.copies);
+        let stays = |node: &&NodeId| view.members.get(node).is_some_and(|member| !member.draining);
+        let due = view.members.keys().filter(stays).count().min(copies);
+        for (id, group) in &view.groups {
+            let is_whole = group.keepers.iter().filter(stays).count() == due
+                && group.keepers.iter().all(|keeper| !self.is_lost(*keeper))
+                && group.newcomer.is_none();
+            ensure!(is_whole, Progress, "{id:?} is not whole: {group:?}");
+        }
+        Ok(())
+    }
+
+    fn check_is_no_shorter(
+        &self,
+        cluster: &Cluster,
+        id: GroupId,
+        old: &Group,
+        new: &Group,
+    ) -> Verdict {
+        let Some(fewer @ 1..) = old.keepers.len().checked_sub(new.keepers.len()) else {
+            return Ok(());
+        };
+        let (registry, view) = (&cluster.registry, &cluster.registry.view);
+        let is_still_keeper = |node: NodeId| {
+            new.keepers
+                .iter()
+                .any(|keeper| registry.process_of(*keeper) == registry.process_of(node))
+        };
+        let gone = old.keepers.iter().copied().filter(|keeper| !is_still_keeper(*keeper));
+        let dead = gone.clone().filter(|keeper| self.is_dead(cluster, *keeper)).count();
+        let explained = gone.filter(|k| self.is_dead(cluster, *k) || view.has_expelled(*k)).count();
+        ensure!(fewer <= explained, Saved, "{id:?} went from {old:?} to {new:?}");
+
+        // An expelled keeper that lives may return, so it is given up only if nobody can replace it.
+        let has_room = |node: &&NodeId| {
+            view.is_staying(**node)
+                && !new.keepers.contains(node)
+                && cluster.machines[registry.machine_of(**node)].full_until.is_zero()
+        };
+        let unasked = view.members.keys().find(has_room).filter(|_| fewer > dead);
+        ensure!(unasked.is_none(), Saved, "{id:?} gave up a keeper, and {unasked:?} has room");
+        Ok(())
+    }
+
+    fn is_dead(&self, cluster: &Cluster, keeper: NodeId) -> bool {
+        !cluster.is_alive(keeper) || self.called_dead.contains(&keeper)
+    }
+}
+
+/// The machines of the value's keepers whose processes still run.
+fn living_keepers(cluster: &Cluster, value: ValueId) -> impl Iterator<Item = usize> {
+    let keepers = cluster.registry.view.group_of(value).into_iter().flat_map(|g| &g.keepers);
+    keepers.filter(|node| cluster.is_alive(**node)).map(|node| cluster.registry.machine_of(*node))
+}

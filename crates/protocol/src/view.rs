@@ -192,11 +192,14 @@ impl View {
         rack(one).zip(rack(other)).is_some_and(|(one, other)| one != other)
     }
 
-    /// The next view: this one with the changes made.
+    /// The next view: this one with the changes made. Steps come last, so that one which relies on a
+    /// node is void if the same view expels that node.
     pub fn after(&self, changes: impl IntoIterator<Item = Change>) -> View {
         let mut next = self.clone();
         next.number += 1;
-        changes.into_iter().for_each(|change| next.apply(change));
+        let (steps, others): (Vec<_>, Vec<_>) =
+            changes.into_iter().partition(|change| matches!(change, Change::Step { .. }));
+        others.into_iter().chain(steps).for_each(|change| next.apply(change));
         let keepers: BTreeSet<NodeId> = next.groups.values().flat_map(Group::named).collect();
         next.absent.retain(|node, _| keepers.contains(node));
         for joined in (self.next_node..next.next_node).map(NodeId) {

@@ -227,8 +227,12 @@ impl Host {
         }
         self.turns_left = TURNS;
         let link = self.links.entry(from).or_default();
-        let was_full = link.is_full();
+        let (was_full, awaited) = (link.is_full(), link.awaited_after());
         link.receive(frame, &self.settings)?;
+        if self.reach.doubts().contains(&from) && link.awaited_after() != awaited {
+            // It is back. Until the next look, this node would take over each group that it opens.
+            self.next_look = Some(self.now);
+        }
         if link.owes_acknowledgement_now() {
             self.transmit(from, 0, None);
         }

@@ -18,7 +18,11 @@ struct Put {
 
 impl Put {
     fn begin(bytes_per_s: f64, latency_ms: u64) -> Self {
-        let mut cluster = Cluster::started(1, 4, Settings::default());
+        Self::begin_with(Settings::default(), bytes_per_s, latency_ms)
+    }
+
+    fn begin_with(settings: Settings, bytes_per_s: f64, latency_ms: u64) -> Self {
+        let mut cluster = Cluster::started(1, 4, settings);
         cluster.network.bytes_per_s = bytes_per_s;
         cluster.network.latency = Duration::from_millis(latency_ms);
         let worker = cluster.add_worker(OWNER);
@@ -105,9 +109,22 @@ fn it_goes_round_a_backup_that_only_trickles() {
 
 #[test]
 fn an_owner_does_not_blame_its_backup_for_its_own_pause() {
+    // Neither pause is long enough for the backup to take over.
+    let patient = Settings { repair_after: Duration::from_secs(10), ..Settings::default() };
+    for (settings, pause_s) in [(patient, 3), (Settings::default(), 1)] {
+        let mut put = Put::begin_with(settings, 2e8, 1);
+        put.run(1.0);
+        put.pause(OWNER, pause_s);
+        put.run(10.0);
+        put.assert_saved_in_attempts(1);
+    }
+}
+
+#[test]
+fn an_owner_that_was_replaced_while_it_paused_starts_again_just_once() {
     let mut put = Put::begin(2e8, 1);
     put.run(1.0);
     put.pause(OWNER, 3);
-    put.run(10.0);
-    put.assert_saved_in_attempts(1);
+    put.run(14.0);
+    put.assert_saved_in_attempts(2);
 }

@@ -67,6 +67,7 @@ def parser() -> argparse.ArgumentParser:
     add = command(run_here, load, binary, verdict)
     add("--seed", type=int, default=random.randrange(1 << 20), help="picks the faults (random)")
     add("--faults", help=f"none, or some of {','.join(plan.NAMES)} (all that are possible)")
+    add("--series", type=int, default=1, help="of episodes at once, each on its own hosts (1)")
     add("--record", type=Path, help="a new folder to keep the record and the logs in")
     etcd = shutil.which("etcd", path=f".tools:{os.environ.get('PATH', '')}")
     add("--etcd", default=etcd, help="the etcd program, or '' for the file registry")
@@ -81,14 +82,16 @@ def parser() -> argparse.ArgumentParser:
     return top
 
 
-def make_plan(options: argparse.Namespace, names: list[str]) -> Plan:
+def make_plan(options: argparse.Namespace, names: list[str], series: int = 1) -> Plan:
     if options.hosts < 5 or options.workers < options.hosts:
         sys.exit("The check needs 5 hosts, so that two are a minority, and a worker for each.")
+    if not 1 <= series <= options.hosts // 2:
+        sys.exit(f"Each series needs two hosts, so --series goes from 1 to {options.hosts // 2}.")
     shape = options.hosts, options.workers, options.puts, options.handoffs
     new = Plan(
         options.seed, *shape, options.handles, options.forwards, begin=0, stop=options.seconds
     )
-    plan.draw_faults(new, names)
+    plan.draw_faults(new, names, series)
     return new
 
 
@@ -111,7 +114,8 @@ def run_here(options: argparse.Namespace) -> int:
     note(f"Seed {options.seed}, {options.seconds:.0f} s of load, on {registry}. Record: {folder}")
     proxies = any(plan.needs(name) for name in names)
     settings = options.binary, options.memory, options.etcd, proxies, options.flaw
-    Cluster(make_plan(options, names), folder, Clock.of(folder), *settings).run()
+    new = make_plan(options, names, options.series)
+    Cluster(new, folder, Clock.of(folder), *settings).run()
     status = report([folder], [], options.json)
     if status == 0 and not options.record:
         shutil.rmtree(folder)

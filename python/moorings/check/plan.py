@@ -10,6 +10,7 @@ from .record import Fault
 FINISH_S = 10  # after the load stops, for what is under way to arrive
 IDLE_S = 30  # then, for memory to come back and the nodes to fall idle
 WARM_UP_S = 8
+STAGGER_S = 10  # the most by which one series of episodes starts after another
 
 
 @dataclass
@@ -119,10 +120,17 @@ def needs(name: str) -> str:
     return EPISODES[name].needs if name in EPISODES else "proxies" if name == "delay" else ""
 
 
-def draw_faults(plan: Plan, names: list[str]) -> None:
-    """Hosts suffer one episode at a time, so that one fault can't excuse what another exposes."""
+def draw_faults(plan: Plan, names: list[str], series: int = 1) -> None:
+    """In one series, no episode can excuse what another exposes. In several, they overlap."""
     rng = random.Random(plan.seed)
-    _draw_episodes(plan, rng, [name for name in names if name in EPISODES], "join" in names)
+    episodes = [name for name in names if name in EPISODES]
+    if "join" in names:
+        plan.faults.append(Fault("absent", -inf, plan.begin + WARM_UP_S - 3, [plan.hosts - 1]))
+    if series == 1:
+        _draw_rounds(plan, rng, episodes)
+    else:
+        for first in range(series):
+            _draw_series(plan, rng, episodes, list(range(first, plan.hosts, series)))
     if "delay" in names:
         for start in range(int(plan.begin) + 2, int(plan.stop) - 6, 10):
             plan.faults.append(Fault("delay", start, start + 6, [rng.randrange(plan.hosts)]))
@@ -132,22 +140,33 @@ def draw_faults(plan: Plan, names: list[str]) -> None:
                 _draw_worker_fault(plan, rng, kind, seconds)
 
 
-def _draw_episodes(plan: Plan, rng: random.Random, names: list[str], join: bool) -> None:
+def _draw_rounds(plan: Plan, rng: random.Random, names: list[str]) -> None:
+    """Each episode once, in a shuffled order, and then each again."""
     start = plan.begin + WARM_UP_S
-    everyone = list(range(plan.hosts))
-    if join:
-        plan.faults.append(Fault("absent", -inf, start - 3, [plan.hosts - 1]))
     while any(start + EPISODES[name].lasts_s <= plan.stop for name in names):
         for name in rng.sample(names, len(names)):
-            if start + EPISODES[name].lasts_s > plan.stop:
-                continue
-            one, other = rng.sample(everyone, 2)
-            for fault in EPISODES[name].faults(one, other, everyone):
-                fault.start += start
-                fault.end += start
-                fault.reset = fault.kind == "cut" and rng.random() < 0.5
-                plan.faults.append(fault)
-            start += EPISODES[name].lasts_s
+            if start + EPISODES[name].lasts_s <= plan.stop:
+                start = _draw_episode(plan, rng, name, start, list(range(plan.hosts)))
+
+
+def _draw_series(plan: Plan, rng: random.Random, names: list[str], hosts: list[int]) -> None:
+    """Episodes of these hosts alone, each picked at random."""
+    start = plan.begin + WARM_UP_S + rng.uniform(0, STAGGER_S)
+    while fitting := [name for name in names if start + EPISODES[name].lasts_s <= plan.stop]:
+        start = _draw_episode(plan, rng, rng.choice(fitting), start, hosts)
+
+
+def _draw_episode(
+    plan: Plan, rng: random.Random, name: str, start: float, hosts: list[int]
+) -> float:
+    """Returns when it is over."""
+    one, other = rng.sample(hosts, 2)
+    for fault in EPISODES[name].faults(one, other, list(range(plan.hosts))):
+        fault.start += start
+        fault.end += start
+        fault.reset = fault.kind == "cut" and rng.random() < 0.5
+        plan.faults.append(fault)
+    return start + EPISODES[name].lasts_s
 
 
 def _draw_worker_fault(plan: Plan, rng: random.Random, kind: str, seconds: float) -> None:

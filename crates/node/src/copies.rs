@@ -165,7 +165,7 @@ impl Copies {
             Some(pull) => {
                 pull.set_sources(peers::among(&wanted.sources, host));
                 if was_running {
-                    self.repairs.started(value, &wanted.sources);
+                    self.repairs.started(value, wanted.size, &wanted.sources);
                 }
             }
             None => self.seek(value, 0, host),
@@ -282,7 +282,7 @@ impl Copies {
         self.pulls.insert(pull.id(), value);
         wanted.pull = Some(pull);
         if wanted.purpose == Purpose::Repair {
-            self.repairs.started(value, &wanted.sources);
+            self.repairs.started(value, wanted.size, &wanted.sources);
         } else if wanted.purpose == Purpose::Backup && wanted.size >= LONG_PUT_BYTES {
             self.long_backups.push(value);
         }

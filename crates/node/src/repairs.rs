@@ -13,6 +13,11 @@ use rustc_hash::FxHashMap;
 
 const RUNNING_PER_QUEUE: usize = 2;
 
+/// Small values cost round trips and not bandwidth, and ticket calls wait for them. So more go at
+/// once while few bytes are under way, but never so many as to take all of a peer's connections.
+const SMALL_RUNNING_PER_QUEUE: usize = 6;
+const FEW_BYTES: u64 = 4 << 20;
+
 /// A store can stay full for hours, and nobody is waiting.
 const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(500);
 
@@ -30,7 +35,15 @@ pub struct Repairs {
 #[derive(Default)]
 struct Queue {
     due: VecDeque<ValueId>,
-    running: Vec<ValueId>,
+    /// Each with its size.
+    running: Vec<(ValueId, u64)>,
+}
+
+impl Queue {
+    fn has_a_turn(&self) -> bool {
+        let is_light = self.running.iter().map(|(_, size)| size).sum::<u64>() < FEW_BYTES;
+        self.running.len() < if is_light { SMALL_RUNNING_PER_QUEUE } else { RUNNING_PER_QUEUE }
+    }
 }
 
 impl Repairs {
@@ -45,11 +58,11 @@ impl Repairs {
             self.queues.remove(sources);
             return None;
         }
-        (queue.running.len() < RUNNING_PER_QUEUE).then(|| queue.due.pop_front()).flatten()
+        queue.has_a_turn().then(|| queue.due.pop_front()).flatten()
     }
 
-    pub fn started(&mut self, value: ValueId, sources: &[NodeId]) {
-        self.queues.entry(sources.to_vec()).or_default().running.push(value);
+    pub fn started(&mut self, value: ValueId, size: u64, sources: &[NodeId]) {
+        self.queues.entry(sources.to_vec()).or_default().running.push((value, size));
     }
 
     pub fn found_no_room(&mut self, value: ValueId, size: u64) {
@@ -64,7 +77,7 @@ impl Repairs {
             self.bytes_without_room -= size;
         }
         let queue = self.queues.get_mut(sources);
-        queue.is_some_and(|queue| queue.running.extract_if(.., |v| *v == value).count() > 0)
+        queue.is_some_and(|queue| queue.running.extract_if(.., |(v, _)| *v == value).count() > 0)
     }
 
     /// When it is time to look, gives the smallest that fit in `free_bytes`, and the size of the rest.

@@ -30,6 +30,7 @@ CLEAN = {
     "pauses": ["pause-host-29", "pause-host-33", "registry-outage"],
     "partitions": ["isolate", "isolate-long", "one-way", "partial"],
     "two-at-once": ["lose-two", "isolate-two", "registry-for-one"],
+    "early-repair": ["lose-two-apart", "partial-long"],
 }
 CROWD = ["--handles", 1000 * CORES, "--forwards", 100 * CORES]
 CROWD += ["--faults", ",".join(["restart,isolate-long,partial,pause-host-33", *WORKER_FAULTS])]
@@ -39,7 +40,12 @@ BROKEN = {
     "NoHoldInTransit": ("3", "partial,delay"),
     "NeverExpel": ("4", "pause-33,pause-host-33"),
     "DeadWorkerHolds": ("5", "crash"),
+    "WipeWhenExpelled": ("1", "isolate-two"),
+    "SameStoreAfterRestart": ("1", "lose-two"),
+    "KeepDisowned": ("5", "isolate"),
 }
+# A run's seed is its place here, so new ones go last.
+RUNS = [*list(CLEAN)[:4], *list(BROKEN)[:5], "crowd", "early-repair", *list(BROKEN)[5:], "copies"]
 
 
 def debug_build():
@@ -59,6 +65,7 @@ def verdict_of(tmp_path_factory):
     for flaw, (_, faults) in BROKEN.items():
         runs[flaw] = ["--seconds", 90, "--faults", faults, "--flaw", flaw, "--binary", binary]
     runs["crowd"] = ["--seconds", CLEAN_SECONDS, *CROWD]
+    runs["copies"] = [*runs["two-at-once"], "--copies", 3]
     folder = tmp_path_factory.mktemp("check")
     processes = {}
 
@@ -68,9 +75,9 @@ def verdict_of(tmp_path_factory):
         return json.loads(output)
 
     with ExitStack() as cleanup:
-        for seed, (name, options) in enumerate(runs.items(), 1):
-            options += ["--seed", seed, "--etcd", etcd, "--record", folder / name, "--json"]
-            command = [*CHECK, *LOAD, *map(str, options)]
+        for seed, name in enumerate(RUNS, 1):
+            options = [*runs[name], "--seed", seed, "--etcd", etcd, "--record", folder / name]
+            command = [*CHECK, *LOAD, "--json", *map(str, options)]
             processes[name] = cleanup.enter_context(
                 subprocess.Popen(command, stdout=subprocess.PIPE)
             )
@@ -166,7 +173,7 @@ def test_a_broken_build_is_caught(verdict_of, flaw):
     assert promise in broken(verdict_of(flaw))
 
 
-@pytest.mark.parametrize("name", [*CLEAN, "crowd"])
+@pytest.mark.parametrize("name", [*CLEAN, "crowd", "copies"])
 def test_every_promise_holds(verdict_of, name):
     verdict = verdict_of(name)
     assert (broken(verdict), verdict["untested"]) == ({}, [])

@@ -16,11 +16,11 @@ TAG = 0x2A
 def violations(tmp_path):
     """Worker `wN` is on host N of five, and does what its events say."""
 
-    def violations(events, faults=()):
+    def violations(events, faults=(), copies=2):
         for host in range(5):
             opening = [
                 [0, "process", "clock", host, host],
-                [0, "host", 5, 1 << 30, 500],
+                [0, "host", 5, 1 << 30, 500, copies],
                 [0, "join", f"w{host}"],
             ]
             lines = (json.dumps(event) + "\n" for event in opening + events.get(host, []))
@@ -67,7 +67,12 @@ def test_a_name_whose_worker_has_gone_explains_no_wait_of_a_flush(violations):
 
 @pytest.mark.parametrize(
     ("error", "at", "explained"),
-    [("ValueLost", 45, True), ("ValueLost", 58, False), ("HandleExpired", 45, False)],
+    [
+        ("Unavailable", 45, True),
+        ("Unavailable", 58, False),
+        ("ValueLost", 45, False),
+        ("HandleExpired", 45, False),
+    ],
 )
 def test_an_open_ticket_outlasts_the_absence_of_both_hosts(violations, error, at, explained):
     made = [*put(1), [1, "ticket", "t", KEY, "open", None, None], [1, "issued", "t", True]]
@@ -152,104 +157,266 @@ def listed(at, by_keepers):
     return [at, "listed", at, by_keepers, {f"n{host}": f"w{host}" for host in range(5)}]
 
 
-def ticket_waits(kind="open", inner_keepers=None, keepers="n0 n1", began=40, read=False):
-    """Put on host 0, whose backups are 1 and 2, for host 3. The load is on host 4."""
+def ticket_waits(
+    kind="open", inner_keepers=None, keepers="n0 n1", began=40, read=False, call="loads"
+):
+    """Put on host 0, whose backups are 1 and 2, for host 3. The call is on host 4."""
     to = ["w3"] if kind == "addressed" else None
     inner = [INNER] if inner_keepers else []
     made = [[30, "make", INNER, []], [30, "make", KEY, inner], put(30)[1]]
     made += [[30, "saved", key, "v2", 30] for key in inner]
     made += [[30, "read", KEY, 30, None]] * read
     made += [[30, "ticket", "t", KEY, kind, to, None], [30, "issued", "t", True]]
-    subject = {"id": "t", "key": KEY, "kind": kind, "turn": "first"}
+    subject = {"id": "t", "key": KEY, "kind": kind}
+    subject |= {"turn": "first"} if call == "loads" else {"to": to}
     others = {"n0 n1": ["a"], "n0 n2": ["b"], "n1 n2": ["c"], "n2 n0": ["d"]}
     listings = [listed(5, others), listed(31, {keepers: ["v1"]})]
     listings += [listed(31, {inner_keepers: ["v2"]})] if inner_keepers else []
-    failure = [began + 10, "fail", "loads", subject, began, "Timeout", ""]
+    failure = [began + 10, "fail", call, subject, began, "Timeout", ""]
     return {0: made, 1: listings, 4: [failure]}
+
+
+def slow_load(took_s, timeout=10, **ticket):
+    """One that begins at 40 s and ends well."""
+    events = ticket_waits(**ticket)
+    events[4] = [[40 + took_s, "slow", "loads", took_s, timeout, events[4][0][3]]]
+    return events
+
+
+def failed_fetch(error, at, took_s=0, **value):
+    events = ticket_waits(**value)
+    events[4] = [[at, "fail", "fetch", KEY, at - took_s, error, ""]]
+    return events
+
+
+def cut_off(host, start, end):
+    return Fault("cut", start, end, [host], registry=True)
+
+
+def death(host, at, back=100):
+    return Fault("kill-node", at, back, [host])
+
+
+NO_REPAIR = Fault("cut-registry", 35, 58)
 
 
 @pytest.mark.parametrize(
     ("ticket", "excusing"),
     [
         ({}, {0, 1}),
-        ({"keepers": ""}, {0, 1, 2}),
         ({"read": True}, {0, 1, 2}),
-        ({"kind": "addressed", "read": True}, {0, 1, 3}),
-        ({"kind": "addressed", "inner_keepers": "n0 n1"}, {0, 1, 3}),
+        ({"kind": "addressed", "read": True}, {0, 1}),
+        ({"kind": "addressed", "read": True, "call": "dumps"}, {0, 1, 3}),
+        ({"kind": "addressed", "inner_keepers": "n0 n1", "call": "dumps"}, {0, 1, 3}),
         ({"kind": "reusable", "inner_keepers": "n0 n1"}, {0, 1}),
         ({"kind": "reusable", "inner_keepers": "n0 n2"}, {0, 1, 2}),
         ({"inner_keepers": "n0 n1"}, {0, 1}),
         ({"inner_keepers": "n0 n2"}, {0, 1, 2}),
     ],
 )
-def test_a_ticket_may_wait_only_for_a_host_that_it_needs(violations, ticket, excusing):
+def test_even_with_no_repair_a_ticket_may_wait_only_for_a_host_that_it_needs(
+    violations, ticket, excusing
+):
     for host in range(4):
-        found = violations(ticket_waits(**ticket), [Fault("cut", 39, 51, [host])])
-        assert found == ["loads Timeout"] * (host not in excusing)
+        found = violations(ticket_waits(**ticket), [Fault("cut", 39, 51, [host]), NO_REPAIR])
+        assert found == [f"{ticket.get('call', 'loads')} Timeout"] * (host not in excusing)
 
 
 @pytest.mark.parametrize(
     ("start", "end", "late"), [(44, 46, False), (30, 44, True), (46, 60, True)]
 )
 def test_a_silence_must_cover_the_wait_that_it_explains(violations, start, end, late):
-    assert violations(ticket_waits(), [Fault("cut", start, end, [1])]) == ["loads Timeout"] * late
+    faults = [Fault("cut", start, end, [1]), NO_REPAIR]
+    assert violations(ticket_waits(), faults) == ["loads Timeout"] * late
+
+
+@pytest.mark.parametrize("keepers", ["n0 n1", ""], ids=["listed", "never listed"])
+@pytest.mark.parametrize(
+    "fault",
+    [
+        death(0, 40.5),
+        death(1, 40.5),
+        cut_off(1, 40.5, 80),
+        Fault("pause-host", 40.5, 69, [0]),
+        Fault("cut", 40.5, 90, [0], [1]),
+    ],
+)
+def test_a_ticket_waits_for_a_silent_keeper_only_until_its_repair_is_due(
+    violations, fault, keepers
+):
+    assert violations(slow_load(5.4, keepers=keepers), [fault]) == []
+    assert violations(slow_load(5.6, keepers=keepers), [fault]) == ["loads Timeout"]
+    assert violations(ticket_waits(keepers=keepers), [fault]) == ["loads Timeout"]
+
+
+@pytest.mark.parametrize(
+    ("obstacles", "explained"),
+    [
+        ([NO_REPAIR], True),
+        ([Fault("cut-registry", 20, 32)], False),
+        ([cut_off(2, 20, 60), cut_off(3, 20, 60)], True),
+        ([cut_off(2, 20, 60)], False),
+        ([cut_off(2, 43.5, 60)], True),
+        ([cut_off(2, 46, 60)], False),
+        ([cut_off(0, 44, 60)], True),
+        ([cut_off(0, 46, 60)], False),
+        ([Fault("cut", 20, 60, [0], [2])], False),
+        ([Fault("delay", 38, 60, [0])], False),
+    ],
+)
+def test_a_ticket_waits_longer_only_while_no_repair_is_possible(violations, obstacles, explained):
+    found = violations(ticket_waits(), [death(1, 40), *obstacles])
+    assert found == ["loads Timeout"] * (not explained)
+
+
+@pytest.mark.parametrize(
+    ("count", "words", "delayed", "took_s"), [(1, 5 << 20, 3, 7), (40, 1, 0, 8), (40, 1, 3, 5)]
+)
+def test_a_repair_has_the_time_to_copy_its_group(violations, count, words, delayed, took_s):
+    """That is 40 MB, or many small values where round trips are long."""
+    for extra_s, expected in [(0, []), (0.2, ["loads Timeout"])]:
+        events = slow_load(took_s + extra_s)
+        for key, id in ((f"0-{words}-{n:012}", f"v1.{n}") for n in range(count)):
+            events[0] += [[35, "make", key, []], [35, "saved", key, id, 35]]
+        assert violations(events, [death(1, 40), Fault("delay", 38, 60, [delayed])]) == expected
 
 
 @pytest.mark.parametrize(
     ("cut", "start", "end", "explained"),
     [
-        ((1, 2), 59, 71, True),
-        ((2, 1), 59, 71, True),
-        ((1, 2), 50, 64, False),
-        ((1, 2), 66, 80, False),
+        ((1, 4), 59, 71, True),
+        ((4, 1), 59, 71, True),
+        ((1, 4), 50, 64, False),
+        ((1, 4), 66, 80, False),
+        ((2, 4), 59, 71, False),
+        ((1, 2), 59, 71, False),
         ((1, 3), 59, 71, False),
         ((2, 3), 59, 71, False),
         ((0, 1), 59, 71, False),
+        ((0, 4), 59, 71, False),
     ],
 )
-def test_after_a_failover_only_a_cut_between_the_new_keepers_explains_a_wait(
+def test_after_a_failover_only_a_cut_between_the_caller_and_the_new_owner_explains_a_timeout(
     violations, cut, start, end, explained
 ):
-    """The value has been freed, so only another of its group shows who they are."""
+    """The value has been freed, so only another of its group shows who that is."""
     events = ticket_waits(began=60)
     events[0][2][3] = "v1.1"
-    events[1] = [
-        listed(31, {"n0 n1": ["v1.1"]}),
-        listed(50, {"n1 n2": ["v1.2"], "n1 n3": ["v2.1"]}),
-    ]
-    faults = [Fault("kill-node", 35, 41, [0]), Fault("cut", start, end, [cut[0]], [cut[1]])]
+    events[1] = [listed(31, {"n0 n1": ["v1.1"]})]
+    events[3] = [listed(50, {"n1 n2": ["v1.2"], "n1 n3": ["v2.1"]})]
+    faults = [death(0, 35, 41), Fault("cut", start, end, [cut[0]], [cut[1]])]
     assert violations(events, faults) == ["loads Timeout"] * (not explained)
 
 
 @pytest.mark.parametrize(("took_s", "late"), [(16, False), (18, True)])
 def test_a_wait_with_no_timeout_ends_with_its_cause(violations, took_s, late):
-    events = ticket_waits("pickled")
-    events[4] = [[40 + took_s, "slow", "loads", took_s, None, events[4][0][3]]]
-    assert violations(events, [Fault("cut", 39, 52, [1])]) == ["loads Timeout"] * late
+    events = slow_load(took_s, None, kind="pickled")
+    assert violations(events, [Fault("cut", 39, 52, [0], [4])]) == ["loads Timeout"] * late
 
 
 @pytest.mark.parametrize(
-    ("keepers", "second", "at", "explained"),
-    [("n0 n1", 1, 66, True), ("n0 n1", 1, 60, False), ("", 2, 66, True), ("", 3, 66, False)],
+    ("faults", "explained"),
+    [
+        ([death(0, 40), death(1, 40)], True),
+        ([death(1, 40), death(0, 44.9)], True),
+        ([death(0, 40), death(1, 50)], False),
+        ([death(0, 40), death(1, 50), NO_REPAIR], True),
+        ([death(0, 40), cut_off(1, 41, 60), death(1, 62)], True),
+        ([death(0, 40), cut_off(1, 41, 50), death(1, 62)], False),
+        ([death(0, 40), death(2, 40)], False),
+        ([death(0, 40), death(1, 50), death(2, 52)], True),
+        ([death(0, 10, 16), death(1, 10, 16)], False),
+        ([death(0, 40), cut_off(1, 40, 100)], False),
+        ([cut_off(0, 40, 100), cut_off(1, 40, 100)], False),
+        ([Fault("drain", 35, 60, [0]), Fault("stop-node", 40, 60, [0]), death(1, 40)], False),
+    ],
 )
-def test_a_value_is_lost_only_once_both_its_hosts_can_have_been_expelled(
-    violations, keepers, second, at, explained
+def test_a_value_is_lost_only_if_its_keepers_die_too_close_together_for_a_repair(
+    violations, faults, explained
 ):
-    events = ticket_waits(keepers=keepers)
-    events[4] = [[at, "fail", "fetch", KEY, at, "ValueLost", ""]]
-    cuts = [Fault("cut", 40, 80, [0, second], registry=True)]
-    assert violations(events, cuts) == ["fetch ValueLost"] * (not explained)
+    found = violations(failed_fetch("ValueLost", 80), faults)
+    assert ("fetch ValueLost" in found) != explained
 
 
-@pytest.mark.parametrize(("ended", "explained"), [(77.9, False), (80.5, True)])
+@pytest.mark.parametrize("deaths", [1, 2, 3])
+@pytest.mark.parametrize("copies", [1, 2, 3])
+def test_it_takes_as_many_deaths_as_there_are_copies(violations, copies, deaths):
+    events = failed_fetch("ValueLost", 80, keepers=" ".join(["n0", "n1", "n2"][:copies]))
+    found = violations(events, [death(host, 40) for host in range(deaths)], copies)
+    assert found == ["fetch ValueLost"] * (deaths < copies)
+
+
+@pytest.mark.parametrize(("ended", "explained"), [(47.9, False), (50.5, True)])
 def test_new_keepers_count_against_a_loss_once_their_listing_has_ended(
     violations, ended, explained
 ):
+    events = failed_fetch("ValueLost", 48)
+    events[3] = [[ended, *listed(47, {"n2 n3": ["v1"]})[1:]]]
+    found = violations(events, [death(0, 40), death(1, 44)])
+    assert found == ["fetch ValueLost"] * (not explained)
+
+
+@pytest.mark.parametrize(
+    ("error", "at", "faults", "explained"),
+    [
+        ("Unavailable", 75, [cut_off(0, 40, 80), cut_off(1, 40, 90)], True),
+        ("Unavailable", 86, [cut_off(0, 40, 80), cut_off(1, 40, 90)], False),
+        ("Unavailable", 75, [cut_off(0, 40, 80), cut_off(2, 40, 90)], False),
+        ("Unavailable", 75, [cut_off(0, 40, 80), cut_off(1, 50, 90)], False),
+        ("Unavailable", 75, [death(0, 40, 46), cut_off(1, 42, 90)], True),
+        ("Unavailable", 75, [death(0, 40, 46), death(1, 40, 80)], True),
+        ("Unavailable", 75, [death(0, 40, 46), death(1, 40, 46)], False),
+        ("Timeout", 60, [cut_off(0, 40, 90), cut_off(1, 40, 90)], True),
+        ("Timeout", 85, [cut_off(0, 40, 90), cut_off(1, 40, 90)], False),
+        ("Timeout", 60, [Fault("cut", 40, 90, [4], [0, 1])], True),
+        ("Expelled", 80, [Fault("cut", 40, 90, [4], [0])], False),
+        ("Expelled", 80, [Fault("cut", 40, 90, [4])], False),
+        ("Expelled", 80, [cut_off(4, 40, 90)], True),
+    ],
+)
+def test_a_value_is_unavailable_only_while_all_its_keepers_are_out_of_reach(
+    violations, error, at, faults, explained
+):
+    events = failed_fetch(error, at, took_s=10 * (error == "Timeout"))
+    assert violations(events, faults) == [f"fetch {error}"] * (not explained)
+
+
+@pytest.mark.parametrize("error", ["Unavailable", "ValueLost"])
+def test_a_ticket_is_not_refused_for_one_silent_keeper(violations, error):
     events = ticket_waits()
-    events[1].append([ended, *listed(77, {"n2 n3": ["v1"]})[1:]])
-    events[4] = [[78, "fail", "fetch", KEY, 78, "ValueLost", ""]]
-    cuts = [Fault("cut", 40, 80, [0, 1], registry=True)]
-    assert violations(events, cuts) == ["fetch ValueLost"] * (not explained)
+    events[4] = [[41, "fail", "loads", events[4][0][3], 41, error, ""]]
+    assert violations(events, [death(1, 40)]) == [f"loads {error}"]
+
+
+@pytest.mark.parametrize(("error", "explained"), [("Unavailable", True), ("ValueLost", False)])
+def test_a_load_waits_for_the_whole_nest_but_outlives_a_loss_inside_it(
+    violations, error, explained
+):
+    events = ticket_waits(inner_keepers="n2 n3")
+    events[4] = [[75, "fail", "loads", events[4][0][3], 75, error, ""]]
+    found = violations(events, [death(2, 40), death(3, 40)])
+    assert found == [f"loads {error}"] * (not explained)
+
+
+def test_a_value_that_was_called_lost_is_never_fetched(violations):
+    key = "0-9000-00000000002c"
+    events = {
+        0: [[30, "make", key, []], [30, "saved", key, "v1", 30]],
+        4: [[50, "fail", "fetch", key, 50, "ValueLost", ""], [54, "read", key, 54, None]],
+    }
+    assert violations(events, [death(0, 40), death(1, 40)]) == ["fetched after ValueLost"]
+
+
+@pytest.mark.parametrize(
+    ("second", "listed_at", "late"), [(1, 104, False), (1, 106, True), (2, 104, True)]
+)
+def test_a_value_with_no_keeper_left_is_freed_once_one_is_back(violations, second, listed_at, late):
+    events = {
+        0: [*put(30), [35, "drop", KEY]],
+        3: [listed(31, {"n0 n1": ["v1"]}), listed(listed_at, {"": ["v1"]})],
+    }
+    found = violations(events, [cut_off(0, 34, 90), cut_off(second, 34, 90)])
+    assert found == ["still listed"] * late
 
 
 @pytest.mark.parametrize("kind", ["kill-node", "absent", "drain"])

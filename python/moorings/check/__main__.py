@@ -44,6 +44,7 @@ def parser() -> argparse.ArgumentParser:
     add("--handles", type=int, default=0, help="to keep alive, on as many puts again (0)")
     add("--forwards", type=float, default=0, help="handoffs a second of those handles (0)")
     add("--memory", type=size, default="512M", help="each node's (512M)")
+    add("--copies", type=int, default=2, help="of each value: the nodes' own --copies (2)")
     binary = argparse.ArgumentParser(add_help=False)
     binary.add_argument("--binary", default=machine.moorings_command(), help="the moorings command")
     one = argparse.ArgumentParser(add_help=False)
@@ -88,9 +89,8 @@ def make_plan(options: argparse.Namespace, names: list[str], series: int = 1) ->
     if not 1 <= series <= options.hosts // 2:
         sys.exit(f"Each series needs two hosts, so --series goes from 1 to {options.hosts // 2}.")
     shape = options.hosts, options.workers, options.puts, options.handoffs
-    new = Plan(
-        options.seed, *shape, options.handles, options.forwards, begin=0, stop=options.seconds
-    )
+    crowd = options.handles, options.forwards
+    new = Plan(options.seed, *shape, *crowd, begin=0, stop=options.seconds, copies=options.copies)
     plan.draw_faults(new, names, series)
     return new
 

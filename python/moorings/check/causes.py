@@ -2,53 +2,28 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass
 from math import inf
 
 from . import values
+from .client import TIMEOUT_S
 from .history import Failure, History, Ticket, Worker
+from .keepers import Group, Keepers, Span
 from .record import Fault
+from .trouble import SAFE_CUT_S, SETTLE_S, Trouble
 
 SAFE_PAUSE_S = 29.5  # a pause of 29 s, as late as a busy machine may end it
-SAFE_CUT_S = 25.0  # silence outlasts a cut by the time that it takes to connect again
 EXPELLED_BY_S = 33.0
 RECLAIM_S = 15.0
-NEW_BACKUP_S = 15.0  # after an expulsion
-SETTLE_S = 5.0  # after a fault ends, calls may begin to fail for this long
-NEARBY_S = 60.0  # a host that backs up another shows in some listing within this time
-FAMILIAR_S = 10.0  # but the first listings of a new host may lack some of its backups
 WAITS = ("Timeout", "Unavailable")
 
 
-@dataclass(eq=False)
-class Trouble:
-    """One host being dead, paused, cut off from some or all of the others, or garbled."""
-
-    fault: Fault
-    host: int
-    start: float
-    end: float
-    silent_until: float  # its return or its expulsion
-    may_expel: bool
-    must_expel: bool
-
-    @property
-    def fatal(self) -> bool:
-        return self.fault.kind in ("kill-node", "stop-node")
-
-    def active(self, began: float, ended: float) -> bool:
-        return self.start <= ended and began <= self.end + SETTLE_S
-
-    def silent(self, began: float, ended: float) -> bool:
-        return self.start <= ended and began <= self.silent_until + SETTLE_S
-
-    def may_have_expelled(self, at: float) -> bool:
-        return self.may_expel and at >= self.start + SAFE_CUT_S * (not self.fatal)
-
-    def hides_from(self, reader: int) -> bool:
-        if self.fault.kind == "cut":
-            return self.fault.separates(self.host, reader)
-        return self.fault.kind != "cut-registry" or self.may_expel
+def covers(spans: list[Span], began: float, ended: float) -> bool:
+    """One began early in the wait, and they last to its end without a break."""
+    reached = -inf
+    for start, end in sorted(spans):
+        if start <= max(reached, min(began + SETTLE_S, ended)):
+            reached = max(reached, end)
+    return reached >= ended
 
 
 class Causes:
@@ -59,12 +34,13 @@ class Causes:
         self.on_host: dict[int, list[Trouble]] = defaultdict(list)
         for trouble in self.troubles:
             self.on_host[trouble.host].append(trouble)
+        self.keepers = Keepers(history, self.troubles, self.outages)
         self.in_slot: dict[int, list[Worker]] = defaultdict(list)
         for worker in history.workers.values():
             self.in_slot[worker.slot].append(worker)
         self.slow_calls: dict[Worker | None, list[tuple[float, float]]] = defaultdict(list)
         for odd in history.oddities:
-            if odd.kind == "slow":
+            if odd.kind == "slow" and odd.details[1] > TIMEOUT_S:
                 self.slow_calls[odd.worker].append((odd.at - odd.details[1], odd.at))
         self.own_faults = {w: self.faults_of(w) for w in history.workers.values()}
         self.blamed: dict[tuple, Failure] = {}  # (sender, receiver, messages sent): the flush
@@ -87,9 +63,11 @@ class Causes:
                 expelled_by = outage.end + outage.slack_s + EXPELLED_BY_S
         total = kind == "cut" and fault.others is None and fault.registry and not fault.one_way
         certain = kind in ("kill-node", "stop-node", "pause-host") or total
-        safe_s = {"pause-host": SAFE_PAUSE_S, "cut": SAFE_CUT_S, "cut-registry": SAFE_CUT_S}
+        # Only a lease that stands still expels a host, so only a cut from the registry can.
+        unleased = kind == "cut-registry" or fault.registry
+        safe_s = SAFE_PAUSE_S if kind == "pause-host" else SAFE_CUT_S if unleased else inf
         fatal = kind in ("kill-node", "stop-node")
-        may = fatal or end - start >= safe_s.get(kind, inf)
+        may = fatal or end - start >= safe_s
         must = fatal or certain and fault.end - fault.slack_s >= expelled_by
         silent_until = min(end, expelled_by) if certain else end
         for host in fault.hosts + (fault.others or []):
@@ -149,10 +127,8 @@ class Causes:
     def isolated(self, host: int, began: float, ended: float) -> bool:
         """The host itself is down, or can't count on reaching any other."""
         for trouble in self.on_host[host]:
-            fault = trouble.fault
-            partial = fault.kind == "cut" and fault.others is not None and not trouble.may_expel
-            harmless = partial or not trouble.hides_from(host) and fault.kind == "cut-registry"
-            if not harmless and trouble.active(began, ended):
+            harmless = trouble.fault.kind == "cut-registry" or trouble.fault.others is not None
+            if (trouble.may_expel or not harmless) and trouble.active(began, ended):
                 return True
         return self.under("absent", host, began, ended)
 
@@ -163,62 +139,6 @@ class Causes:
     def hidden(self, reader: int, began: float, ended: float) -> set[int]:
         """The hosts that are silent to this one, and not yet known to be gone."""
         return {t.host for t in self.troubles if t.hides_from(reader) and t.silent(began, ended)}
-
-    def may_have_moved(self, host: int, born: float, until: float) -> bool:
-        """Whether another host may have taken over this one's copy of a value."""
-        troubles = self.on_host[host]
-        expelled = any(t.may_have_expelled(until) and t.active(born, until) for t in troubles)
-        return expelled or self.under("drain", host, born, until)
-
-    def backups_of(self, owners: set[int], born: float, until: float) -> set[int]:
-        """The hosts that were listed as backups of any of their values at about that time."""
-        found: set[int] = set()
-        for owner in owners:
-            listed = self.history.backups[owner]
-            near = {host for at, host in listed if born - NEARBY_S <= at <= until + NEARBY_S}
-            familiar = any(born - NEARBY_S <= at <= born - FAMILIAR_S for at, _ in listed)
-            found.update(near if familiar else range(self.history.hosts))
-        return found
-
-    def possible_keepers(self, key: str, until: float) -> set[int]:
-        """Those that were listed, and any that can have had a copy without being listed."""
-        value = self.history.values.get(key)
-        born, listed = (value.born, value.keepers or []) if value else (-inf, [])
-        owner = {values.owner_of(key)}
-        hosts = owner.union(*(hosts for _, hosts in listed))
-        if not listed or listed[0][0] > until:
-            hosts |= self.backups_of(owner, born, until)
-        newest = hosts
-        while any(self.may_have_moved(host, born, until) for host in newest):
-            newest = self.backups_of(hosts, born, until) - hosts
-            hosts = hosts | newest
-        return hosts
-
-    def both_copies_out(self, key: str, failure: Failure) -> bool:
-        """Two hosts failed too close together for a new backup, and no known keeper was spared."""
-        value = self.history.values.get(key)
-        born = value.born if value else -inf
-        lost = failure.error == "ValueLost"
-        possible = self.possible_keepers(key, failure.ended)
-        out = [
-            t
-            for t in self.troubles
-            if t.host in possible
-            and t.active(born if t.fatal else max(born, failure.began), failure.ended)
-            and (t.may_have_expelled(failure.ended) if lost else t.hides_from(failure.host))
-            and not (t.fault.kind == "stop-node" and self.under("drain", t.host, t.start, t.start))
-        ]
-        owner = values.owner_of(key)
-        listed = [hosts for at, hosts in value and value.keepers or [] if at < failure.began]
-        spared = (listed[-1] if listed else {owner}) - {t.host for t in out}
-        if not all(self.may_have_moved(host, born, failure.ended) for host in spared):
-            return False
-        return any(
-            first.host != second.host
-            and first.start <= second.start <= first.silent_until + NEW_BACKUP_S
-            for first in out
-            for second in out
-        )
 
     def explains(self, failure: Failure) -> bool:
         worker, error, span = failure.worker, failure.error, (failure.began, failure.ended)
@@ -235,7 +155,7 @@ class Causes:
         if failure.call == "put":
             return self.explains_put(failure)
         if failure.call == "fetch":
-            return error in (*WAITS, "ValueLost") and self.both_copies_out(failure.subject, failure)
+            return self.explains_fetch(failure)
         if failure.call == "flush" and error == "PeerGone":
             return self.blame_a_receiver(failure, set())
         if failure.call == "flush":
@@ -272,7 +192,9 @@ class Causes:
         used = max((n for at, n in samples if span[0] - 1 <= at <= span[1] + 1), default=0)
         if failure.error == "StoreFull":
             return used + values.BALLAST_BYTES > 0.9 * self.history.capacity[host]
-        alone = len(self.hidden(host, *span) - {host}) == self.history.hosts - 1
+        alone = len(self.hidden(host, *span) - {host}) > self.history.hosts - max(
+            2, self.history.copies
+        )
         return failure.error in (*WAITS, "NotSaved") and alone
 
     def blame_a_receiver(self, flush: Failure, tried: set[tuple]) -> bool:
@@ -316,51 +238,50 @@ class Causes:
         destroyed = any(t.fatal and t.fault.slack_s for t in self.dooms(ticket.maker))
         return destroyed and ticket.kind == "cancelled"
 
-    def ticket_needs(self, failure: Failure) -> set[int]:
-        """The hosts that a ticket may wait for: each of its values' two, and its addressees'."""
-        key = failure.subject["key"]
-        ticket = self.history.tickets[failure.subject["id"]]
-        if not ticket.maker or key not in self.history.values:
-            return set(range(self.history.hosts))
-        hosts = {self.history.workers[id].host for id in ticket.to or []}
-        for held in self.history.nest(key):
-            hosts |= self.possible_keepers(held, failure.ended)
-        if ticket.saved_again:
-            hosts |= self.history.backups_at(ticket.maker.host, ticket.made)
-        return hosts
+    def groups_for(self, failure: Failure, nested: bool) -> list[Group]:
+        """Those that a call may need: its value's, and if `nested`, those of all inside it."""
+        key = failure.subject if failure.call == "fetch" else failure.subject["key"]
+        keys = self.history.nest(key) if nested else [key]
+        groups = [self.keepers.of_value(each, failure.began, failure.ended) for each in keys]
+        ticket = None if failure.call == "fetch" else self.history.tickets[failure.subject["id"]]
+        if ticket and ticket.maker and ticket.saved_again:
+            groups += self.keepers.of_owner(ticket.maker.host, ticket.made, failure.ended)
+        return groups
 
-    def ticket_held_up(self, failure: Failure) -> bool:
-        """A host that it needs was silent early in the wait, and one still was as it ended."""
-        needed, hosts, keepers = self.ticket_needs(failure), {failure.host}, []
-        for key in self.history.nest(failure.subject["key"]):
-            pairs = self.history.keepers_between(key, failure.began, failure.ended)
-            keepers += pairs
-            # A ticket is saved, so it needs the value's keepers to reach each other too.
-            if not pairs or any(owner == values.owner_of(key) for owner, *_ in pairs):
-                hosts.add(values.owner_of(key))
-        early = failure.began, min(failure.began + SETTLE_S, failure.ended)
-        return all(
-            any(needed & self.hidden(host, *span) for host in hosts)
-            or any(self.parted(pair, *span) for pair in keepers)
-            for span in (early, (failure.ended, failure.ended))
+    def explains_fetch(self, failure: Failure) -> bool:
+        (group,) = self.groups_for(failure, nested=False)
+        if failure.error == "ValueLost":
+            return group.may_be_lost()
+        # Once its keepers are all expelled, a fetch must say so at once.
+        spans = group.out_of_reach(
+            failure.host, failure.began if failure.error == "Timeout" else -inf
         )
+        return failure.error in WAITS and covers(spans, failure.began, failure.ended)
 
-    def parted(self, keepers: list[int], began: float, ended: float) -> bool:
-        """A cut lay between this owner and a backup."""
-        owner, *backups = keepers
-        cuts = (t.fault for t in self.troubles if t.fault.kind == "cut" and t.silent(began, ended))
-        return any(cut.separates(owner, backup) for cut in cuts for backup in backups)
+    def explains_ticket_wait(self, failure: Failure) -> bool:
+        groups = self.groups_for(failure, nested=True)
+        spans = [span for group in groups for span in group.out_of_reach(failure.host)]
+        # Without a wait, only a group with no keeper left is a reason to give up.
+        if failure.error == "Timeout" or failure.ended - failure.began > TIMEOUT_S:
+            spans += (span for group in groups for span in group.holding_up(failure.host))
+            # An addressed ticket is made once its addressees have it, and its owners know that.
+            hosts = {failure.host}.union(*(group.owners for group in groups))
+            for id in failure.subject.get("to") or []:
+                troubles = self.on_host[self.history.workers[id].host]
+                hiding = (t for t in troubles if any(map(t.hides_from, hosts)))
+                spans += ((t.start, t.silent_until + SETTLE_S) for t in hiding)
+        return covers(spans, failure.began, failure.ended)
 
     def explains_ticket(self, failure: Failure) -> bool:
         subject, error = failure.subject, failure.error
-        if error in WAITS and self.ticket_held_up(failure):
-            return True
+        if error in WAITS:
+            return self.explains_ticket_wait(failure)
         if error == "BadHandle":
             return subject.get("turn") == "stranger"
         if error == "PeerGone":
             return any(self.explains_send(failure, peer) for peer in subject.get("to") or [])
-        if error in (*WAITS, "ValueLost"):
-            return self.both_copies_out(subject["key"], failure)
+        if error == "ValueLost":  # a lost value inside it fails only its own fetch
+            return any(group.may_be_lost() for group in self.groups_for(failure, nested=False))
         if error != "HandleExpired" or failure.call != "loads":
             return False
         ticket = self.history.tickets[subject["id"]]

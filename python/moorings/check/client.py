@@ -20,6 +20,8 @@ from . import values
 from .record import Log
 
 TIMEOUT_S = 10  # far below the 30 s of an expulsion, which no fetch or put may wait for
+REPAIR_S = 5  # the longest that a silent keeper may hold up a ticket, besides the copying
+TICKET_CALLS = ("dumps", "loads", "cancel")
 UNANSWERED_LIMIT = 8
 CROWD_FIELDS = 6  # in a message of crowd.py; all others have four
 FAILED: Any = object()
@@ -68,7 +70,8 @@ class Client:
             self.failed(name, subject, began, error)
             return FAILED
         finally:
-            if (took_s := self.log.now() - began) > TIMEOUT_S:
+            took_s = self.log.now() - began
+            if took_s > (REPAIR_S if name in TICKET_CALLS else TIMEOUT_S):
                 self.log("slow", name, took_s, timeout, subject)
 
     def failed(self, name: str, subject: object, began: float, error: Exception) -> None:

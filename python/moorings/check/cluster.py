@@ -9,7 +9,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 from math import inf
 from pathlib import Path
@@ -37,6 +37,20 @@ class Cluster:
     flaw: str | None
 
     def run(self) -> None:
+        with self.running():
+            for host in range(self.plan.hosts):
+                self.loads[host] = self.fork(self.run_load, host)
+            for moment, _, step, fault in sorted(self.steps(), key=lambda step: step[:2]):
+                self.clock.sleep_until(moment)
+                step(fault)
+            for pid in self.loads.values():
+                os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT)
+            for host in self.nodes:
+                self.note_if_dead(host)
+
+    @contextlib.contextmanager
+    def running(self) -> Iterator[None]:
+        """The registry, the proxies and the nodes, with no load."""
         self.log = Log(self.folder, self.clock, None)
         self.nodes: dict[int, subprocess.Popen] = {}
         self.loads: dict[int, int] = {}
@@ -46,13 +60,7 @@ class Cluster:
             self.scratch = Path(scratch)
             with contextlib.ExitStack() as self.cleanup:
                 self.start()
-                for moment, _, step, fault in sorted(self.steps(), key=lambda step: step[:2]):
-                    self.clock.sleep_until(moment)
-                    step(fault)
-                for pid in self.loads.values():
-                    os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT)
-                for host in self.nodes:
-                    self.note_if_dead(host)
+                yield
 
     def ip(self, host: int) -> str:
         return f"{self.subnet}.{host + 1}"
@@ -92,12 +100,10 @@ class Cluster:
         for host in hosts if self.proxies else []:
             await_port(self.ip(host), REGISTRY_PORT if etcd else PROXY_PORT)
         late = [fault.hosts[0] for fault in self.plan.faults if fault.kind == "absent"]
-        for host in (founders := [host for host in hosts if host not in late]):
+        # One by one, so that the seed also fixes which hosts begin by sharing values.
+        for host in (host for host in hosts if host not in late):
             self.launch_node(host)
-        for host in founders:
             self.await_node(host)
-        for host in hosts:
-            self.loads[host] = self.fork(self.run_load, host)
 
     def run_load(self, host: int) -> None:
         arguments = (self.address(host), self.memory_bytes, self.command, self.folder)
@@ -130,6 +136,7 @@ class Cluster:
             "registry": f"etcd://{etcd}" if self.etcd else f"file://{self.scratch}/registry",
             "socket": self.address(host),
             "memory": self.memory_bytes,
+            "copies": self.plan.copies,
             "secret-file": self.scratch / "secret",
             "flaw": self.flaw,
         }

@@ -16,6 +16,7 @@ from .clocks import Correction, align
 from .record import Fault
 
 CARRY_LIMIT_BYTES = 16 << 10  # the nodes' default
+HELD_KINDS = ("addressed", "reusable")  # of ticket; the others are open
 
 
 @dataclass(eq=False)
@@ -53,7 +54,11 @@ class Value:
     landed: bool = False
     crowd: int = 0  # how many handles wandered
     ended: int = 0  # and how many of those were seen to end
-    keepers: list[tuple[float, set[int]]] | None = None  # as they were listed, at each change
+    keepers: set[int] | None = None  # all that were ever listed
+
+    @property
+    def nbytes(self) -> int:
+        return values.words_in(self.key) * values.WORD_BYTES
 
 
 @dataclass(eq=False)
@@ -70,6 +75,16 @@ class Ticket:
     cancelling: float = inf
     cancelled: float = inf
     loaded: dict[str, float] = field(default_factory=dict)
+
+
+class Listed(NamedTuple):
+    """A group, in a listing that said that it had all its keepers and that they answered."""
+
+    began: float
+    ended: float
+    asker: int
+    hosts: list[int]  # the owner first
+    sizes: list[int]
 
 
 class Failure(NamedTuple):
@@ -97,6 +112,10 @@ class Oddity(NamedTuple):
 def group_of(id: str) -> str:
     """A value's id names its group, whose values all have the same keepers."""
     return id.rpartition(".")[0] or id
+
+
+def is_small(key: str) -> bool:
+    return values.words_in(key) * values.WORD_BYTES <= CARRY_LIMIT_BYTES
 
 
 def read_events(path: Path) -> list[list]:
@@ -144,18 +163,16 @@ class History:
         self.kept: list[tuple[int, str, float, float | None, Worker]] = []
         self.memory: dict[int, list[tuple[float, int]]] = defaultdict(list)
         self.listings: list[tuple[float, float, int, dict[str, list[str]]]] = []  # began, ended
-        self.backups: dict[int, list[tuple[float, int]]] = defaultdict(list)  # of any of its values
-        self.groups: dict[str, list[tuple[float, list[int]]]] = defaultdict(list)  # owner first
+        self.groups: dict[str, list[Listed]] = defaultdict(list)
         self.open_tickets: list[tuple[float, int, list[str]]] = []  # the values that they held
         self.capacity: dict[int, int] = {}
         self.counts: Counter[str] = Counter()
-        self.hosts, self.begin, self.stop = 0, inf, -inf
+        self.hosts, self.copies, self.begin, self.stop = 0, 0, inf, -inf
         self.crowd_held: Counter[int] = Counter()  # for each second
         self.crowd_handoffs: Counter[int] = Counter()
         self._ended_tags, self._ended_at = array("q"), array("d")
         self._ups: list[tuple[float, int]] = []
         self._workers_of_nodes: set[tuple[str, str]] = set()
-        self._groups_listed: list[tuple[float, str, str]] = []
         self._known_of: dict[str, tuple[int, float]] = {}
         paths = [path for folder in folders for path in sorted(folder.rglob("*.jsonl"))]
         clocks = {path: name for path in paths if (name := clock_name(path))}
@@ -210,39 +227,23 @@ class History:
         pairs = self._workers_of_nodes
         host_of = {node: self.workers[id].host for node, id in pairs if id in self.workers}
         self.listings.sort(key=lambda listing: listing[0])
-        for at, ended, _, by_keepers in self.listings:
+        for began, ended, asker, by_keepers in self.listings:
             for nodes, ids in by_keepers.items():
                 if not nodes or any(node not in host_of for node in nodes.split()):
                     continue
-                owner, *backups = (host_of[node] for node in nodes.split())
-                hosts = {owner, *backups}
-                self.backups[owner] += ((at, backup) for backup in backups)
-                for value in filter(None, map(self.by_id.get, ids)):
-                    value.keepers = value.keepers or [(at, hosts)]
-                    if value.keepers[-1][1] != hosts:
-                        value.keepers.append((ended, hosts))  # it may have moved only meanwhile
-        for at, group, nodes in sorted(self._groups_listed):
-            if all(node in host_of for node in nodes.split()):
-                self.groups[group].append((at, [host_of[node] for node in nodes.split()]))
+                hosts = [host_of[node] for node in nodes.split()]
+                sizes: dict[str, list[int]] = {group_of(id): [] for id in ids}
+                for id in ids:
+                    if value := self.by_id.get(id):
+                        value.keepers = (value.keepers or set()).union(hosts)
+                        sizes[group_of(id)].append(value.nbytes)
+                for group, each in sizes.items():
+                    self.groups[group].append(Listed(began, ended, asker, hosts, each))
 
     def nest(self, key: str) -> list[str]:
         """A value, and all that can be reached from it."""
         inner = self.values[key].inner if key in self.values else None
         return [key, *(deeper for each in inner or [] for deeper in self.nest(each))]
-
-    def keepers_between(self, key: str, began: float, ended: float) -> list[list[int]]:
-        """Those of the value's group, who answer for it even once it is freed or lost."""
-        value = self.values.get(key)
-        listed = self.groups[group_of(value.id)] if value and value.id else []
-        before = [hosts for at, hosts in listed if at < began]
-        return before[-1:] + [hosts for at, hosts in listed if began <= at <= ended]
-
-    def backups_at(self, owner: int, moment: float) -> set[int]:
-        """By the last listing of each of its groups before that moment."""
-        earlier = (
-            [hosts for at, hosts in listed if at < moment] for listed in self.groups.values()
-        )
-        return {host for each in earlier if each and each[-1][0] == owner for host in each[-1][1:]}
 
     def promised_counts(self) -> Iterator[tuple[Worker, str, int, float, bool]]:
         """Sender, receiver, how many messages had been sent, when, and whether it had flushed."""
@@ -262,6 +263,7 @@ class Reader:
         self.worker: Any = None
         self.last_second = 0
         self.last_read = ""
+        self.told_lost: set[str] = set()
         self.lives: list[Worker] = []
         self.keeping: dict[tuple[int, str], tuple[float, Worker]] = {}
 
@@ -297,8 +299,8 @@ class Reader:
         self.host, self.slot = host, slot
         self.history.begin = min(self.history.begin, at)
 
-    def on_host(self, at: float, hosts: int, memory_bytes: int, stop: float) -> None:
-        self.history.hosts = hosts
+    def on_host(self, at: float, hosts: int, memory_bytes: int, stop: float, copies: int) -> None:
+        self.history.hosts, self.history.copies = hosts, copies
         self.history.capacity[self.host] = memory_bytes
         self.history.stop = max(self.history.stop, stop + self.correction_s)
 
@@ -320,9 +322,6 @@ class Reader:
         began += self.correction_s
         self.history.listings.append((began, at, self.host, by_keepers))
         self.history._workers_of_nodes.update(worker_of.items())
-        for nodes, ids in [*by_keepers.items(), *(short or {}).items()]:
-            groups = set(map(group_of, ids)) if nodes else ()
-            self.history._groups_listed += ((began, group, nodes) for group in groups)
 
     def on_open(self, at: float, began: float, ids: list[str]) -> None:
         self.history.open_tickets.append((began + self.correction_s, self.host, ids))
@@ -355,6 +354,12 @@ class Reader:
         self.history.failures.append(failure)
         if worker and error == "Expelled":
             worker.told_expelled = min(worker.told_expelled, at)
+        if error == "ValueLost" and call == "fetch":
+            self.told_lost.add(subject)
+        elif error == "ValueLost" and call == "loads" and subject["kind"] not in HELD_KINDS:
+            # An open ticket that can never be loaded is ended, or it would hold its other values.
+            self.on_cancelling(began, subject["id"])
+            self.on_cancelled(at, subject["id"])
 
     def on_make(self, at: float, key: str, inner: list[str]) -> None:
         self.use(at, key).inner = inner or None
@@ -379,6 +384,8 @@ class Reader:
         self.worker.last_success, self.last_read = began + self.correction_s, key
         if wrong:
             self.odd("misread", at, key, wrong)
+        if key in self.told_lost and not is_small(key):  # a small one may come with another handle
+            self.odd("found", at, key)
 
     def on_keep(self, at: float, number: int, key: str) -> None:
         self.keeping[number, key] = at, self.worker
@@ -427,18 +434,17 @@ class Reader:
         ticket = self.history.tickets[id]
         ticket.key, ticket.kind, ticket.to, ticket.ttl_s = key, kind, to, ttl_s or inf
         ticket.maker, ticket.made = self.worker, at
-        small = values.words_in(key) * values.WORD_BYTES <= CARRY_LIMIT_BYTES
-        ticket.saved_again = small and key == self.last_read and not to
+        ticket.saved_again = is_small(key) and key == self.last_read and not to
 
     def on_issued(self, at: float, id: str, worked: bool) -> None:
         self.history.tickets[id].issued = at
         self.history.tickets[id].refused = not worked
 
     def on_cancelling(self, at: float, id: str) -> None:
-        self.history.tickets[id].cancelling = at
+        self.history.tickets[id].cancelling = min(at, self.history.tickets[id].cancelling)
 
     def on_cancelled(self, at: float, id: str) -> None:
-        self.history.tickets[id].cancelled = at
+        self.history.tickets[id].cancelled = min(at, self.history.tickets[id].cancelled)
 
     def on_loaded(self, at: float, id: str, turn: str) -> None:
         self.history.tickets[id].loaded.setdefault(self.worker.id, at)

@@ -34,7 +34,7 @@ class Host:
 
     def run(self) -> None:
         self.log = Log(self.folder, self.clock, self.index)
-        self.log("host", self.plan.hosts, self.memory_bytes, self.plan.stop)
+        self.log("host", self.plan.hosts, self.memory_bytes, self.plan.stop, self.plan.copies)
         for fault in self.plan.faults:
             if fault.kind == "absent" and self.index in fault.hosts:
                 self.clock.sleep_until(fault.end + 1)
@@ -152,8 +152,8 @@ def drain_host(host: int, address: str, command: str, log: Log, output: IO | Non
 def summarise(listed: list[dict]) -> tuple[Keepers, dict[str, str], Keepers]:
     """The values' ids by their keepers, and a worker of each node, to tell which host it is.
 
-    A value that is short of a copy has no keepers in the first part, so that a backup which may not
-    have it excuses nothing. The last part names them, for whoever has to explain a verdict.
+    A value that is short of a copy has no keepers in the first part, so that nothing is taken to be
+    repaired before it is. The last part names them, for whoever has to explain a verdict.
     """
     by_keepers: Keepers = {}
     short_of_a_copy: Keepers = {}

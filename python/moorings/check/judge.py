@@ -2,18 +2,19 @@
 
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from itertools import pairwise
 from math import inf
 from statistics import median_low
 from typing import Any
 
 from . import values
 from .causes import WAITS, Causes
-from .client import TIMEOUT_S
+from .client import TICKET_CALLS, TIMEOUT_S
 from .history import Failure, History, Oddity, Worker
 from .reclaiming import Reclaiming
 
 PROMISES = {
-    "1": "A saved value survives the loss of its owner or its backup",
+    "1": "A saved value is lost only if all its keepers die before a repair",
     "2": "A fetch returns the bytes that were written, or an error",
     "3": "Nothing is freed while a worker holds it or a message carries it",
     "4": "A worker that is silent for 30 s is expelled, and its handles never revive",
@@ -119,6 +120,8 @@ class Judge:
         match event:
             case ["misread", key, wrong]:
                 self.broken("2", odd.at, f"wrong bytes fetched: {who}, {key}: {wrong}")
+            case ["found", key]:
+                self.broken("1", odd.at, f"fetched after ValueLost: {who}, {key}")
             case ["changed", key, wrong]:
                 self.broken("2", odd.at, f"a kept array changed: {who}, {key}: {wrong}")
             case ["revived", use, key, outcome]:
@@ -149,12 +152,13 @@ class Judge:
         self, worker: Worker, ended: float, call: str, took_s: float, timeout_s: float, subject=None
     ) -> None:
         began = ended - took_s
-        if not timeout_s and subject:
-            # Having no timeout is no excuse for the wait: it needs the cause that a timeout would.
+        if subject and (not timeout_s or call in TICKET_CALLS and took_s < timeout_s):
+            # That it ended well is no excuse for the wait: it needs the cause that a timeout would.
             where = worker, worker.host, worker.slot
-            text = f"it had no timeout, and took {took_s:.1f} s"
-            for start in (began, ended - TIMEOUT_S):
-                wait = Failure(*where, call, subject, start, start + TIMEOUT_S, "Timeout", text)
+            text = f"it did not time out, but took {took_s:.1f} s"
+            span_s = min(took_s, TIMEOUT_S)
+            for start in (began, ended - span_s):
+                wait = Failure(*where, call, subject, start, start + span_s, "Timeout", text)
                 if not self.causes.explains(wait):
                     self.judge_failure(wait)
                     break
@@ -215,6 +219,11 @@ class Judge:
             "join": "workers",
         }
         verdict.counts.update({name: history.counts[kind] for kind, name in events.items()})
+        verdict.counts["changes of keepers"] = sum(
+            set(one.hosts) != set(next.hosts)
+            for listed in history.groups.values()
+            for one, next in pairwise(listed)
+        )
         verdict.counts["messages"] = sum(sum(w.heard.values()) for w in history.workers.values())
         for name, seconds in [
             ("handles", history.crowd_held),

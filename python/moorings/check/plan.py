@@ -24,6 +24,7 @@ class Plan:
     forwards_per_s: float  # the crowd's handoffs
     begin: float
     stop: float
+    copies: int = 2
     faults: list[Fault] = field(default_factory=list)
 
     @property
@@ -103,6 +104,12 @@ EPISODES = {
         lambda a, b, everyone: [Fault("cut-registry", 0, 40, [h for h in everyone if h != a])],
         "etcd",
     ),
+    # Neither is expelled or restarted before the second dies, so only an early repair helps.
+    "lose-two-apart": Episode(
+        37, lambda a, b, _: [Fault("kill-node", 0, 20, [a]), Fault("kill-node", 10, 20, [b])]
+    ),
+    # Both keep their leases, so no expulsion ever settles it.
+    "partial-long": Episode(62, lambda a, b, _: [Fault("cut", 0, 45, [a], [b])], "proxies"),
 }
 
 # For each: the kind of fault, how long it lasts, and the share of the workers that it hits.

@@ -9,10 +9,11 @@ from math import inf
 import numpy
 
 from . import values
-from .causes import EXPELLED_BY_S, RECLAIM_S, SETTLE_S, WAITS, Causes
+from .causes import EXPELLED_BY_S, RECLAIM_S, WAITS, Causes
 from .crowd import LIFE_S
 from .history import History, Ticket, Value, Worker
 from .load import RELAY_NOTE_S
+from .trouble import SETTLE_S
 from .worker import DRAFT_BYTES
 
 POOL_SHARE = 0.1
@@ -179,7 +180,7 @@ class Reclaiming:
         """The hosts that own it, back it up or may have fetched it. None if that could be any."""
         if value.relayed or not value.keepers:
             return None
-        hosts = value.hosts.union(*(keepers for _, keepers in value.keepers))
+        hosts = value.hosts | value.keepers
         until = self.released[value] + RECLAIM_S
         for host in hosts:
             # A new backup may never have been listed, and the clean-up waits for any silent host.
@@ -189,14 +190,23 @@ class Reclaiming:
                 return None
         return hosts
 
-    def deadline_of(self, value: Value) -> float:
-        released = self.released[value]
+    def deadline_of(self, value: Value, since: float = -inf) -> float:
+        released = max(since, self.released[value])
         deadline = released + RECLAIM_S
         for trouble in self.causes.troubles if value.crowd or self.places(value) is None else []:
             if trouble.start >= deadline:
                 break
             if trouble.silent_until > released:
                 deadline = max(deadline, trouble.silent_until + RECLAIM_S)
+        return deadline
+
+    def deadline_if_down(self, value: Value) -> float:
+        """With no keeper there to free it, its 15 s begin when one is back."""
+        released, deadline = self.released[value], self.deadline[value]
+        group = self.causes.keepers.of_value(value.key, released, self.history.stop)
+        for start, end in sorted(group.out_of_reach(None)):
+            if start < deadline:
+                deadline = max(deadline, self.deadline_of(value, end - SETTLE_S))
         return deadline
 
     def recovering(self, host: int, at: float) -> bool:
@@ -214,12 +224,11 @@ class Reclaiming:
                     if (value := self.history.by_id.get(id)) and at > self.deadline[value]:
                         late[value] = max(at, late.get(value, at))
         for value, at in late.items():
-            released, deadline = self.released[value], self.deadline[value]
-            yield (
-                deadline,
-                f"still listed: {value.id} ({value.key}), {at - released:.1f} s after its last "
-                f"holder let go, and {at - deadline:.1f} s past its deadline",
-            )
+            released, deadline = self.released[value], self.deadline_if_down(value)
+            if at > deadline:
+                text = f"{at - released:.1f} s after its last holder let go"
+                text += f", and {at - deadline:.1f} s past its deadline"
+                yield deadline, f"still listed: {value.id} ({value.key}), {text}"
 
     def revived_tickets(self) -> Iterator[Finding]:
         """No fault excuses these. The load makes at most one ticket for a value."""
@@ -289,8 +298,8 @@ class Reclaiming:
                 yield at, f"too much memory in all: {has} beyond the pools, and may have {allowed}"
 
     def copies(self, value: Value, deadline: float) -> int:
-        """The backup, one for each host that held it, and a new one after each fault."""
+        """The backups, one for each host that held it, and a new one after each fault."""
         if value.carried_far:
             return self.history.hosts
         faults = sum(t.start <= deadline and value.born <= t.end for t in self.causes.troubles)
-        return min(self.history.hosts, 1 + len(value.hosts) + faults)
+        return min(self.history.hosts, self.history.copies - 1 + len(value.hosts) + faults)

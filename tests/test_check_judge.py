@@ -157,6 +157,11 @@ def listed(at, by_keepers):
     return [at, "listed", at, by_keepers, {f"n{host}": f"w{host}" for host in range(5)}]
 
 
+def another(id, words=1, at=1):
+    key = f"0-{words}-{id:0>12}"
+    return [[at, "make", key, []], [at, "saved", key, id, at]]
+
+
 def ticket_waits(
     kind="open", inner_keepers=None, keepers="n0 n1", began=40, read=False, call="loads"
 ):
@@ -170,6 +175,7 @@ def ticket_waits(
     subject = {"id": "t", "key": KEY, "kind": kind}
     subject |= {"turn": "first"} if call == "loads" else {"to": to}
     others = {"n0 n1": ["a"], "n0 n2": ["b"], "n1 n2": ["c"], "n2 n0": ["d"]}
+    made += [event for (id,) in others.values() for event in another(id)]
     listings = [listed(5, others), listed(31, {keepers: ["v1"]})]
     listings += [listed(31, {inner_keepers: ["v2"]})] if inner_keepers else []
     failure = [began + 10, "fail", call, subject, began, "Timeout", ""]
@@ -276,8 +282,7 @@ def test_a_repair_has_the_time_to_copy_its_group(violations, count, words, delay
     """That is 40 MB, or many small values where round trips are long."""
     for extra_s, expected in [(0, []), (0.2, ["loads Timeout"])]:
         events = slow_load(took_s + extra_s)
-        for key, id in ((f"0-{words}-{n:012}", f"v1.{n}") for n in range(count)):
-            events[0] += [[35, "make", key, []], [35, "saved", key, id, 35]]
+        events[0] += [event for n in range(count) for event in another(f"v1.{n}", words, 35)]
         assert violations(events, [death(1, 40), Fault("delay", 38, 60, [delayed])]) == expected
 
 
@@ -302,6 +307,7 @@ def test_after_a_failover_only_a_cut_between_the_caller_and_the_new_owner_explai
     """The value has been freed, so only another of its group shows who that is."""
     events = ticket_waits(began=60)
     events[0][2][3] = "v1.1"
+    events[0] += another("v1.2") + another("v2.1")
     events[1] = [listed(31, {"n0 n1": ["v1.1"]})]
     events[3] = [listed(50, {"n1 n2": ["v1.2"], "n1 n3": ["v2.1"]})]
     faults = [death(0, 35, 41), Fault("cut", start, end, [cut[0]], [cut[1]])]
@@ -396,6 +402,29 @@ def test_a_load_waits_for_the_whole_nest_but_outlives_a_loss_inside_it(
     events[4] = [[75, "fail", "loads", events[4][0][3], 75, error, ""]]
     found = violations(events, [death(2, 40), death(3, 40)])
     assert found == [f"loads {error}"] * (not explained)
+
+
+@pytest.mark.parametrize(
+    ("read_at", "faults", "missing"),
+    [
+        (60, [], True),
+        (40, [], False),
+        (60, [death(0, 49)], True),
+        (60, [death(0, 49), death(1, 49)], False),
+        (60, [cut_off(0, 45, 55), cut_off(1, 45, 55)], False),
+        (60, [cut_off(3, 45, 55)], False),
+    ],
+)
+def test_a_value_that_is_held_is_listed_while_any_keeper_answers(
+    violations, read_at, faults, missing
+):
+    made = another("v1", 9000, 30)
+    events = {
+        0: made,
+        3: [listed(31, {"n0 n1": ["v1"]}), listed(50, {})],
+        4: [[read_at, "read", made[0][2], read_at, None]],
+    }
+    assert violations(events, faults) == ["not listed"] * missing
 
 
 def test_a_value_that_was_called_lost_is_never_fetched(violations):

@@ -74,6 +74,7 @@ class Ticket:
     saved_again: bool = False  # its value was carried, so it holds a copy under an unrecorded id
     cancelling: float = inf
     cancelled: float = inf
+    loaded_again: bool = False
     loaded: dict[str, float] = field(default_factory=dict)
 
 
@@ -158,6 +159,7 @@ class History:
         self.workers: dict[str, Worker] = {}
         self.values: dict[str, Value] = {}
         self.tickets: dict[str, Ticket] = defaultdict(Ticket)
+        self.last_read: dict[str, float] = defaultdict(lambda: -inf)  # when that fetch began
         self.failures: list[Failure] = []
         self.oddities: list[Oddity] = []
         self.kept: list[tuple[int, str, float, float | None, Worker]] = []
@@ -232,13 +234,15 @@ class History:
                 if not nodes or any(node not in host_of for node in nodes.split()):
                     continue
                 hosts = [host_of[node] for node in nodes.split()]
-                sizes: dict[str, list[int]] = {group_of(id): [] for id in ids}
-                for id in ids:
-                    if value := self.by_id.get(id):
-                        value.keepers = (value.keepers or set()).union(hosts)
-                        sizes[group_of(id)].append(value.nbytes)
-                for group, each in sizes.items():
-                    self.groups[group].append(Listed(began, ended, asker, hosts, each))
+                in_group: dict[str, list[Value]] = defaultdict(list)
+                for value in filter(None, map(self.by_id.get, ids)):
+                    value.keepers = (value.keepers or set()).union(hosts)
+                    in_group[group_of(value.id or "")].append(value)
+                for group, found in in_group.items():
+                    # One that is still being put is never called short of a copy.
+                    if any(value.saved < began for value in found):
+                        sizes = [value.nbytes for value in found]
+                        self.groups[group].append(Listed(began, ended, asker, hosts, sizes))
 
     def nest(self, key: str) -> list[str]:
         """A value, and all that can be reached from it."""
@@ -382,6 +386,7 @@ class Reader:
 
     def on_read(self, at: float, key: str, began: float, wrong: str | None) -> None:
         self.worker.last_success, self.last_read = began + self.correction_s, key
+        self.history.last_read[key] = max(self.history.last_read[key], self.worker.last_success)
         if wrong:
             self.odd("misread", at, key, wrong)
         if key in self.told_lost and not is_small(key):  # a small one may come with another handle
@@ -448,6 +453,7 @@ class Reader:
 
     def on_loaded(self, at: float, id: str, turn: str) -> None:
         self.history.tickets[id].loaded.setdefault(self.worker.id, at)
+        self.history.tickets[id].loaded_again |= turn == "again"
         if turn == "stranger":
             self.odd("stranger", at, id)
 

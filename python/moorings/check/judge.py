@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
-from itertools import pairwise
+from itertools import pairwise, permutations, product
 from math import inf
 from statistics import median_low
 from typing import Any
@@ -11,6 +11,7 @@ from . import values
 from .causes import WAITS, Causes
 from .client import TICKET_CALLS, TIMEOUT_S
 from .history import Failure, History, Oddity, Worker
+from .holding import missing_from_listings
 from .reclaiming import Reclaiming
 
 PROMISES = {
@@ -25,6 +26,7 @@ PROMISES = {
 GIVE_UP_S = 45  # a call without a timeout
 OVERRUN_S = 5
 DELIVERY_S = 20
+IN_TURN_S = 15
 SHOWN = 5
 
 
@@ -85,12 +87,15 @@ class Judge:
             if value.ended > value.crowd:
                 text = f"doubled: {value.ended} handles of {value.key} came of {value.crowd}"
                 self.broken("messages", value.born, text)
+        for at, text in missing_from_listings(self.history, self.causes, self.verdict.counts):
+            self.broken("3", at, text)
         reclaiming = Reclaiming(self.history, self.causes, self.verdict.counts)
         late = [*reclaiming.late_in_listings(), *reclaiming.revived_tickets()]
         for at, text in [*late, *reclaiming.too_much_memory()]:
             self.broken("5", at, text)
         if len(self.history.by_id) != sum(bool(v.id) for v in self.history.values.values()):
             self.broken("2", self.history.begin, "two values have the same id")
+        self.count_groups_hit()
         self.count()
         return self.verdict
 
@@ -205,6 +210,21 @@ class Judge:
             heard = receiver.heard.get(sender.id, 0)
             text = f"lost: {sender.id} had sent {count} to {receiver.id}, which got {heard}"
             self.broken("messages", at, text)
+
+    def count_groups_hit(self) -> None:
+        """Faults of two hosts show little if those had no value in common."""
+        counts, keepers = self.verdict.counts, self.causes.keepers
+        deaths = [fault for fault in self.history.faults if fault.kind == "kill-node"]
+        cuts = [fault for fault in self.history.faults if fault.others]
+        for fault, group in product(deaths + cuts, keepers.listed):
+            if listed := keepers.last_listed(group, fault.start):
+                soon = (f for f in deaths if fault.start <= f.start <= fault.start + IN_TURN_S)
+                dead = {host for death in soon for host in death.hosts}
+                parted = any(fault.faces(*pair) for pair in permutations(listed.hosts, 2))
+                if fault.others and parted:
+                    counts["groups whose keepers were parted"] += 1
+                elif not fault.others and dead.issuperset(listed.hosts):
+                    counts["groups whose keepers died within 15 s"] += 1
 
     def count(self) -> None:
         history, verdict = self.history, self.verdict

@@ -35,7 +35,7 @@ class Keepers:
         self.drains = [fault for fault in history.faults if fault.kind == "drain"]
         self.delays = [fault for fault in history.faults if fault.kind == "delay"]
         self.listed = {
-            group: list(filter(self.is_believed, listed))
+            group: [each for each in listed if self.is_believed(each.asker, each.began, each.ended)]
             for group, listed in history.groups.items()
         }
         self.puts: dict[str, list[Value]] = defaultdict(list)
@@ -46,10 +46,10 @@ class Keepers:
             *self.when_outnumbered(),
         ]
 
-    def is_believed(self, listed: Listed) -> bool:
+    def is_believed(self, asker: int, began: float, ended: float) -> bool:
         """A host that is away lists what it last knew."""
-        away = (t for t in self.troubles if t.host == listed.asker and not t.partial)
-        return not any(t.active(listed.began, listed.ended) for t in away)
+        away = (t for t in self.troubles if t.host == asker and not t.partial)
+        return not any(t.active(began, ended) for t in away)
 
     def when_outnumbered(self) -> Iterator[Span]:
         """Most hosts are silent, or too few are left to hold all the copies."""

@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from moorings.bench import payload, plan, timing
+from moorings.bench import handoffs, payload, plan, timing
 from support import free_port
 
 pytestmark = pytest.mark.slow
@@ -27,7 +27,7 @@ def result_of(process):
     output = process.communicate()[0]
     assert process.returncode == 0, output
     result = json.loads(output)
-    for key in ("exchange_ms", "loaded_floor_ms", "idle_floor_ms"):
+    for key in ("exchange_ms", "handoff_ms", "loaded_floor_ms", "idle_floor_ms"):
         for label, row in result.get(key, {}).items():
             assert row["count"] > 0 and row["unfinished"] == 0, (key, label)
     return result
@@ -39,6 +39,14 @@ def test_counts_keeps_its_handles_and_values_turning_over(workers):
     assert [row["count"] for row in result["exchange_ms"].values()] == [10, 10]
     assert result["puts_per_s"] == pytest.approx(50, abs=1)
     assert min(result["handles_held"]) > 0 and result["remote_fetches_per_s"] > 0
+
+
+def test_counts_times_handoffs_of_every_kind_from_send_to_recv():
+    result = result_of(launch(f"{COUNTS} --nodes 4 --timed-share 1"))
+    timed = result["handoff_ms"]["send to recv"]
+    # Of the 400 a second, 100 hand out new values and the rest pass old ones on.
+    assert timed["count"] == pytest.approx(2 * (400 + 5 * 1 + 5 * 4), rel=0.15)
+    assert timed["p50"] > 0
 
 
 def test_bytes_times_each_size():
@@ -106,3 +114,14 @@ def test_an_exchange_that_never_ends_counts_as_infinite():
     waits = plan.waits(exchanges, ends[1:], [{"shift": 0, "slope": 0}] * 3)
     summary = timing.summarise(wait.seconds for wait in waits)
     assert (summary["p50"], summary["p99"], summary["unfinished"]) == (1, float("inf"), 1)
+
+
+def test_a_timed_handoff_that_never_arrives_counts_as_infinite_unless_its_host_was_struck():
+    logs = [handoffs.HandoffLog(worker, duration_s=10) for worker in range(3)]
+    assert logs[0].stamp(1, now_s=-1) is None
+    logs[1].note_arrival(logs[0].stamp(1, now_s=2), now_s=2.5)
+    logs[0].stamp(2, now_s=3)
+    players = list(enumerate(log.findings() for log in logs))
+    drifts = [{"shift": shift, "slope": 0} for shift in (0, -0.25, 0)]
+    assert handoffs.waits(players, drifts, victim=None) == [0.25, float("inf")]
+    assert handoffs.waits(players, drifts, victim=2) == [0.25]

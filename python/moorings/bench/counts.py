@@ -9,6 +9,7 @@ import math
 from argparse import Namespace
 from array import array
 from collections import defaultdict
+from random import random
 from time import monotonic
 from typing import NamedTuple
 
@@ -16,6 +17,7 @@ import numpy as np
 
 import moorings
 
+from .handoffs import HandoffLog
 from .payload import KB, MB, offsets
 from .player import PATIENCE_S, Player
 from .team import Failed
@@ -98,6 +100,7 @@ class CountsPlayer(Player):
 
     A value's handles start evenly spaced along its own walk through all the workers, and each
     handoff takes one step of that walk. So a handle almost never meets another of the same value.
+    A message that is timed, whether the load's or an exchange's, is wrapped in a dict with a stamp.
     """
 
     tick_s = 0.02
@@ -106,13 +109,14 @@ class CountsPlayer(Player):
         super().__init__(*common)
         self.load = load
         self.place = load.ring.index(self.index)
-        self.onward = {stride: self.ids[self.walk(stride, 1)] for stride in load.strides}
+        self.onward = {stride: self.walk(stride, 1) for stride in load.strides}
         rng = np.random.default_rng([load.seed, self.index])
         self.holds = _endless("i", 1 + rng.exponential(load.mean_hold_s / SLOT_S, 4099).astype(int))
         self.coins = _endless("f", rng.random(4001))
         self.due: dict[int, list[tuple]] = defaultdict(list)
         self.slot = self.slot_of(-self.script.warm_up_s)  # All earlier slots are done.
         self.lateness_s = 0.0
+        self.timed = HandoffLog(self.index, self.script.duration_s)
         self.put_waits: list[tuple[int, float]] = []
         self.fetches: list[tuple[int, int, int, float, float]] = []
 
@@ -153,10 +157,21 @@ class CountsPlayer(Player):
             if watched and 0 <= ends_s < script.duration_s:
                 script.frees.watch(handle.id, size, last * SLOT_S)
 
+    def stamped(self, to: int, body):
+        stamp = self.timed.stamp(to, monotonic() - self.origin)
+        return {"stamp": stamp, "body": body} if stamp else body
+
+    def send(self, to: int, body) -> None:
+        super().send(to, self.stamped(to, body) if random() < self.script.timed_share else body)
+
     def take(self, messages: list) -> None:
+        received_at = monotonic()
         due, slot, holds, coins = self.due, self.slot, self.holds, self.coins
         for message in messages:
             body = message.body
+            if type(body) is dict:
+                self.timed.note_arrival(body["stamp"], received_at - self.origin)
+                body = body["body"]
             if type(body) is not tuple:
                 self.pass_exchange_on(body)
                 continue
@@ -185,12 +200,14 @@ class CountsPlayer(Player):
         if late_s > self.lateness_s and now_s > 0:
             self.lateness_s = late_s
         pop, send, onward = self.due.pop, self.worker.send, self.onward
+        ids, timed_share = self.ids, self.script.timed_share
         self.slot = slot + 1 + int(late_s / SLOT_S)
         for current in range(slot, self.slot):
             for body in pop(current, ()):
                 if current < body[2]:
-                    try:
-                        send(onward[body[1]], body)
+                    to = onward[body[1]]
+                    try:  # As `self.send`, without two more calls for each handoff.
+                        send(ids[to], self.stamped(to, body) if random() < timed_share else body)
                     except moorings.Error as error:
                         self.note_error(error)
                 body[0].drop()
@@ -203,4 +220,5 @@ class CountsPlayer(Player):
             body[0].drop()
 
     def findings(self) -> dict:
-        return {"lateness_s": self.lateness_s, "puts": self.put_waits, "fetches": self.fetches}
+        found = {"lateness_s": self.lateness_s, "puts": self.put_waits, "fetches": self.fetches}
+        return found | self.timed.findings()

@@ -34,6 +34,8 @@ def figures(options: Namespace, stage: Stage, record: Record) -> dict:
     }
     if options.workload == "counts":
         found |= _puts_and_fetches(options, stage.hosts, players)
+    if record.handoff_waits_s:
+        found["handoff_ms"] = {"send to recv": summarise(record.handoff_waits_s)}
     if options.workload == "steps":
         slowest: dict = defaultdict(float)
         for wait in exchanges:

@@ -73,6 +73,8 @@ def _parser() -> argparse.ArgumentParser:
         help="the floor's exchanges a second, of each kind",
     )
     add("--watch-rate", type=float, default=4.0, help="values a second followed until freed")
+    add("--timed-share", type=float,
+        help="of handoffs, timed from send to recv (0.02, and less beyond 50 s)")  # fmt: skip
     add("--sample-every", type=float, default=10.0, help="seconds between samples of memory")
 
     add = parser.add_argument_group("a fault on the last host").add_argument
@@ -108,6 +110,7 @@ def parse(arguments: list[str] | None = None) -> argparse.Namespace:
 
     default(**_DEFAULTS[options.workload], chains=2048 if options.native else 256)
     default(idle_floor=min(max(options.duration / 10, 3), 30), fault_at=options.duration / 3)
+    default(timed_share=1 / max(options.duration, 50))
     if options.workload == "counts":
         default(rate=200.0 * options.workers, handles=3000 * options.workers)
     options.set = dict(options.set)

@@ -94,18 +94,22 @@ def by_producer(plan: list[Exchange]) -> dict[int, list[tuple[int, Exchange]]]:
     return numbered
 
 
+def common_time(drift_of_host: list[dict], worker: int, seconds: float) -> float:
+    """A worker's seconds since the origin, by rank 0's clock."""
+    drift = drift_of_host[worker % len(drift_of_host)]
+    return seconds + drift["shift"] + drift["slope"] * seconds
+
+
 def waits(plan: list[Exchange], finishes: list, drift_of_host: list[dict]) -> list[Wait]:
     """Matches (number, consumer, time) records with the plan. What has no record is infinite."""
-
-    def common_time(worker: int, seconds: float) -> float:
-        drift = drift_of_host[worker % len(drift_of_host)]
-        return seconds + drift["shift"] + drift["slope"] * seconds
-
-    ended = {(number, consumer): common_time(consumer, at) for number, consumer, at in finishes}
+    ended = {
+        (number, consumer): common_time(drift_of_host, consumer, at)
+        for number, consumer, at in finishes
+    }
     found = []
     for number, exchange in enumerate(plan):
         if exchange.start >= 0:
-            began = common_time(exchange.producer, exchange.start)
+            began = common_time(drift_of_host, exchange.producer, exchange.start)
             for path in exchange.paths:
                 found.append(Wait(exchange, path, ended.get((number, path[-1]), math.inf) - began))
     return found

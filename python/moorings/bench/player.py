@@ -32,6 +32,7 @@ class Script:
     expected: Counter  # How many exchanges end at each worker.
     watched: set[int]  # The exchanges whose values are followed until they are freed.
     frees: Frees
+    timed_share: float  # Of a full load's handoffs.
 
 
 class Player:

@@ -15,7 +15,7 @@ import numpy as np
 
 import moorings
 
-from . import plan, workloads
+from . import handoffs, plan, workloads
 from .crew import Crew
 from .floor import Floor
 from .frees import Frees
@@ -40,6 +40,7 @@ class Record:
     idle_floor: list[plan.Wait] = field(default_factory=list)
     loaded_floor: list[plan.Wait] = field(default_factory=list)
     exchanges: list[plan.Wait] = field(default_factory=list)
+    handoff_waits_s: list[float] = field(default_factory=list)
     machines: list[dict] = field(default_factory=list)
 
 
@@ -132,6 +133,7 @@ class Run:
             ),
             watched=self.watched(),
             frees=self.frees,
+            timed_share=options.timed_share,
         )
         if options.native and options.workload != "relay":  # Its players start their own.
             return native_crew(stage, script, load)
@@ -187,7 +189,14 @@ class Run:
             "players": list(players.items()),
         }
         mine |= {"gate": gate, "frees": frees, "drift": drift}
-        self.record.machines = [machine for machine in team.gather(mine) if machine]
+        machines = team.gather(mine)
+        self.record.machines = [machine for machine in machines if machine]
+        if machines:
+            self.record.handoff_waits_s = handoffs.waits(
+                (pair for machine in self.record.machines for pair in machine["players"]),
+                [(machines[rank] or mine)["drift"] for rank in self.stage.rank_of_host],
+                self.stage.victim,
+            )
 
     def observe(self, origin: float) -> list[dict]:
         """Samples the nodes from the start of the timed part to its end, and injects the fault."""

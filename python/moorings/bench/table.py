@@ -8,6 +8,7 @@ from .timing import PERCENTILES
 
 _WAITS = {
     "exchange_ms": "exchange",
+    "handoff_ms": "any handoff",
     "loaded_floor_ms": "floor, loaded",
     "idle_floor_ms": "floor, idle",
     "load_put_ms": "load's puts",
@@ -86,10 +87,11 @@ def _facts(r: dict) -> Iterator[tuple[str, str]]:
 
 def _summary(r: dict) -> str:
     def p99s(key: str) -> str:
-        return "/".join(f"{row['p99']:.2f}" for row in r[key].values()) or "-"
+        return "/".join(f"{row['p99']:.2f}" for row in r.get(key, {}).values()) or "-"
 
     return (
         f"{r['options']['workload']}: p99 {p99s('exchange_ms')} ms | "
+        f"any handoff {p99s('handoff_ms')} | "
         f"floor loaded {p99s('loaded_floor_ms')} idle {p99s('idle_floor_ms')} | "
         f"{r['handoffs_per_s']:.0f} handoffs/s{'' if r.get('rate_held', True) else ' NOT HELD'} | "
         f"{r['cores']['each_node']:.3f} cores/node, {r['cores']['all_programs']:.1f} busy | "

@@ -9,6 +9,7 @@ import sys
 
 WAITS = {
     "exchange": "exchange_ms",
+    "handoff": "handoff_ms",
     "floor": "loaded_floor_ms",
     "idle": "idle_floor_ms",
     "free": "drop_to_free_ms",
@@ -38,7 +39,7 @@ def brief(result: dict) -> dict:
     if result["options"]["workload"] == "sizes":
         return line | {k: v for k, v in result.items() if k not in ("options", "machines", "gate")}
     for name, key in WAITS.items():
-        line[name] = [list(row.values()) for row in result[key].values()]
+        line[name] = [list(row.values()) for row in result.get(key, {}).values()]
     line |= {name: result[key] for name, key in KEPT.items() if result.get(key)}
     line["bookkeeping"] = list(result["bookkeeping_per_handoff"].values())  # Messages, bytes.
     line["cores"] = [result["cores"][k] for k in ("each_node", "busiest_node", "all_workers")]

@@ -1,12 +1,11 @@
 """One round of the published figures, a line for each run: python bench/round.py [PART...]
 
 It needs `make build .tools/peers/requirements.txt`. For `baseline`, build that commit in the
-directory that $BASELINE names.
+directory that $BASELINE names. Any other older build will do there too.
 """
 
 import json
 import os
-import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -16,7 +15,8 @@ from brief import brief, rounded
 ROOT = Path(__file__).resolve().parent.parent
 PYTHON, PEERS_PYTHON = ROOT / ".venv/bin/python", ROOT / ".tools/peers/bin/python"
 BENCH = ROOT / "python/moorings/bench"
-WAITS = ["gate", "exchange", "floor", "idle", "rate", "cores", "errors"]
+FULL_LOADS = ["counts", "ensemble"]
+WAITS = ["gate", "exchange", "handoff", "floor", "idle", "rate", "cores", "errors"]
 
 
 def cpu_ticks() -> tuple[int, int]:
@@ -39,8 +39,7 @@ def report(name: str, stolen: float, figures: dict) -> None:
 
 
 def bench(arguments: str, kept: list[str] | None = None, root: Path = ROOT) -> None:
-    package = "moorings.bench" if root == ROOT else "newbench"
-    command = [root / ".venv/bin/python", "-m", package, *arguments.split(), "--json"]
+    command = [root / ".venv/bin/python", ROOT / "bench/any_build.py", *arguments.split(), "--json"]
     result, stolen = run(command, cwd=root)
     figures = {key: value for key, value in brief(result).items() if not kept or key in kept}
     report(arguments if root == ROOT else f"baseline {arguments}", stolen, figures)
@@ -48,8 +47,8 @@ def bench(arguments: str, kept: list[str] | None = None, root: Path = ROOT) -> N
 
 def baseline() -> None:
     root = Path(os.environ["BASELINE"]).resolve()
-    shutil.copytree(BENCH, root / "newbench", dirs_exist_ok=True)
-    bench("counts --duration 60", [*WAITS, "handle_bytes"], root)
+    for load in FULL_LOADS:
+        bench(f"{load} --duration 60", [*WAITS, "handle_bytes"], root)
 
 
 def compared(system: str, name: str, **work) -> float:
@@ -83,7 +82,8 @@ def others() -> None:
 
 
 def headline() -> None:
-    bench("counts --duration 300 --idle-floor 10 --sample-every 30")
+    for load in FULL_LOADS:
+        bench(f"{load} --duration 300 --idle-floor 10 --sample-every 30")
 
 
 if __name__ == "__main__":

@@ -59,5 +59,6 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [The order of the tests](test-schedule.md): what `make test` runs side by side, and what it keeps apart.
 - [Bugs](bugs.md): each one, with the run that showed it.
 - [Measuring](measuring.md): making a load that does not flatter.
+- [A second full load](second-load.md): one written without sight of the first, and timing every kind of handoff.
 - [The baseline](baseline.md): the figures of the first build that worked.
 - [Separate machines](separate-machines.md): the load and the faults across a real network.

@@ -5,17 +5,19 @@ import shutil
 import subprocess
 import sys
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
-from moorings.bench import handoffs, payload, plan, timing
+from moorings.bench import ensemble, handoffs, payload, plan, timing
 from support import free_port
 
 pytestmark = pytest.mark.slow
 
 SHORT = "--duration 2 --warm-up 0.5 --idle-floor 0.5 --exchanges 5 --floor-rate 5 --json"
 COUNTS = "counts --workers 20 --values 200 --handles 400 --puts 50 --rate 400"
+ENSEMBLE = "ensemble --workers 12 --values 100 --handles 300 --puts 50 --rate 600"
 
 
 def launch(words, module="moorings.bench", **how):
@@ -47,6 +49,15 @@ def test_counts_times_handoffs_of_every_kind_from_send_to_recv():
     # Of the 400 a second, 100 hand out new values and the rest pass old ones on.
     assert timed["count"] == pytest.approx(2 * (400 + 5 * 1 + 5 * 4), rel=0.15)
     assert timed["p50"] > 0
+
+
+def test_ensemble_holds_its_rates_and_times_its_handoffs_beside_the_floor():
+    result = result_of(launch(f"{ENSEMBLE} --nodes 4 --exchanges 10 --timed-share 1"))
+    assert list(result["exchange_ms"]) == list(result["loaded_floor_ms"])
+    # Its starts are Poisson, so these bounds are about five standard deviations wide.
+    assert result["handoff_ms"]["send to recv"]["count"] == pytest.approx(2 * 650, rel=0.25)
+    assert result["puts_per_s"] == pytest.approx(50, rel=0.5)
+    assert min(result["handles_held"]) > 0 and result["remote_fetches_per_s"] > 0
 
 
 def test_bytes_times_each_size():
@@ -98,6 +109,22 @@ def test_a_copy_of_the_benchmark_runs_on_existing_nodes_as_several_ranks(cluster
     assert [(other.communicate()[0], other.returncode) for other in others] == [("", 0)] * 2
 
 
+def test_ensemble_runs_from_outside_the_package_as_several_ranks(cluster):
+    script = Path(__file__).parents[1] / "bench" / "any_build.py"
+    words = f"{SHORT} {ENSEMBLE} --of 3 --coordinator 127.0.0.1:{free_port()}".split()
+    first, *others = (
+        subprocess.Popen(
+            [sys.executable, script, *words, "--rank", str(rank), "--node", node.address],
+            stdout=subprocess.PIPE,
+            text=True,
+        )
+        for rank, node in enumerate(cluster.nodes)
+    )
+    result = result_of(first)
+    assert len(result["machines"]) == 3 and "handoff_ms" in result
+    assert [(other.communicate()[0], other.returncode) for other in others] == [("", 0)] * 2
+
+
 def test_one_wrong_byte_is_noticed():
     data = payload.Payload(seed=1, largest=payload.MB)
     value = data.array(64, payload.MB).copy()
@@ -106,6 +133,21 @@ def test_one_wrong_byte_is_noticed():
     for wrong in (value, value[:-1]):
         with pytest.raises(payload.WrongBytes):
             data.check(wrong, 64, payload.MB)
+
+
+def test_one_wrong_bit_in_a_field_of_the_ensemble_is_noticed():
+    experiment = ensemble.Experiment(
+        workers=9, nodes=3, seed=1, handoff_rate=9, put_rate=1, keep_seconds=1, news_seconds=1
+    )
+    times = SimpleNamespace(warm_up_s=1, duration_s=1, load_ends_s=2)
+    author, reader = (ensemble.Member(rank, None, [], times, experiment) for rank in (0, 1))
+    recipe = author.new_recipe(payload.MB)
+    field = author.compute(recipe)
+    reader.verify(field, recipe)
+    field.view(np.uint64)[-1] ^= 1
+    for wrong in (field, field[:-1]):
+        with pytest.raises(payload.WrongBytes):
+            reader.verify(wrong, recipe)
 
 
 def test_an_exchange_that_never_ends_counts_as_infinite():

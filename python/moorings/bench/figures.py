@@ -5,6 +5,7 @@ from argparse import Namespace
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 
+from .options import FULL_LOADS
 from .payload import KB, MB, size_name
 from .plan import Wait
 from .run import LARGE_VALUE, RECLAIM_LIMIT_S, Record
@@ -32,8 +33,11 @@ def figures(options: Namespace, stage: Stage, record: Record) -> dict:
         **_resources(record.machines),
         **_memory_back(options, record.machines),
     }
-    if options.workload == "counts":
+    if options.workload in FULL_LOADS:
         found |= _puts_and_fetches(options, stage.hosts, players)
+    if options.workload == "ensemble":
+        if lost := sum(player["sent_less_received"] for _, player in players):
+            found["errors"]["messages lost" if lost > 0 else "messages repeated"] = abs(lost)
     if record.handoff_waits_s:
         found["handoff_ms"] = {"send to recv": summarise(record.handoff_waits_s)}
     if options.workload == "steps":
@@ -85,7 +89,7 @@ def _handoffs(options: Namespace, players: list, samples: list[dict]) -> dict:
             for what in ("messages", "bytes")
         },
     }
-    if options.workload == "counts":
+    if options.workload in FULL_LOADS:
         found["offered_per_s"] = options.rate
         found["rate_held"] = achieved >= HELD_SHARE * options.rate
         found["worst_send_lateness_ms"] = 1e3 * max(player["lateness_s"] for _, player in players)

@@ -7,8 +7,10 @@ import secrets
 
 from .payload import GB, KB, MB
 
+FULL_LOADS = ("counts", "ensemble")
 _DEFAULTS: dict[str, dict] = {
     "counts": {"nodes": 60, "workers": 1000, "memory": 4 * GB, "duration": 30.0},
+    "ensemble": {"nodes": 60, "workers": 1000, "memory": 6 * GB, "duration": 30.0},
     "bytes": {"nodes": 8, "workers": None, "memory": 5 * GB, "duration": 60.0},
     "steps": {"nodes": 60, "workers": 1000, "memory": GB, "duration": 30.0},
     "relay": {"nodes": 8, "workers": 24, "memory": GB, "duration": 10.0},
@@ -40,16 +42,16 @@ def _parser() -> argparse.ArgumentParser:
     add("--seed", type=int, default=secrets.randbits(32), help="default: a new one for each run")
 
     add = parser.add_argument_group("size of the run").add_argument
-    add("--nodes", type=int, help="of the local cluster (60 for counts and steps, otherwise 8)")
+    add("--nodes", type=int, help="of the local cluster (60; 8 for bytes, relay and sizes)")
     add("--memory", type=_size, help="of each local node")
     add("--set", type=_setting, action="append", default=[], metavar="NAME=VALUE",
         help="a setting of the local nodes, such as window=0.1")  # fmt: skip
-    add("--workers", type=int, help="in all (1000 for counts and steps, 24 for relay)")
+    add("--workers", type=int, help="in all (1000; 24 for relay)")
     add("--duration", type=float, help="timed seconds (a headline run has 300)")
-    add("--warm-up", type=float, default=3.0, help="seconds of load before them")
-    add("--exchanges", type=float, default=40.0, help="timed ones a second, of each kind")
+    add("--warm-up", type=float, help="seconds of load before them (3; 15 for ensemble)")
+    add("--exchanges", type=float, help="timed ones a second, of each kind (40; 20 for ensemble)")
 
-    add = parser.add_argument_group("counts").add_argument
+    add = parser.add_argument_group("counts and ensemble").add_argument
     add("--rate", type=float, help="handoffs a second (200 for each worker)")
     add("--handles", type=int, help="live handles (3000 for each worker)")
     add("--values", type=int, default=30_000, help="live values")
@@ -102,6 +104,8 @@ def parse(arguments: list[str] | None = None) -> argparse.Namespace:
         parser.error("sizes has no native workers; leave out --native")
     if options.native and options.workload == "relay" and options.fault:
         parser.error("relay takes --native or --fault, but not both")
+    if options.workload == "ensemble" and (options.native or options.fault):
+        parser.error("ensemble has no native workers and no faults; use counts for those")
     if options.fault == "lose" and options.of == 1:
         parser.error("--fault lose needs several machines; use --fault kill on one")
 
@@ -111,7 +115,10 @@ def parse(arguments: list[str] | None = None) -> argparse.Namespace:
     default(**_DEFAULTS[options.workload], chains=2048 if options.native else 256)
     default(idle_floor=min(max(options.duration / 10, 3), 30), fault_at=options.duration / 3)
     default(timed_share=1 / max(options.duration, 50))
-    if options.workload == "counts":
+    if options.workload in FULL_LOADS:
         default(rate=200.0 * options.workers, handles=3000 * options.workers)
+    if options.workload == "ensemble":  # It has all its handles once the first are dropped.
+        default(warm_up=options.handles / options.rate, exchanges=20.0)
+    default(warm_up=3.0, exchanges=40.0)
     options.set = dict(options.set)
     return options

@@ -114,7 +114,7 @@ class Run:
 
     def fork_workers(self) -> Crew:
         options, stage = self.options, self.stage
-        workers, exchanges, player, load = self.workload
+        workers, exchanges, player, load, name_of = self.workload
         say(stage, f"setting up {workers} workers on {stage.hosts} hosts")
         lost = {stage.victim} if options.fault in ("kill", "lose") else set()
         script = Script(
@@ -139,7 +139,7 @@ class Run:
             return native_crew(stage, script, load)
 
         def job(index: int, parent: Connection) -> None:
-            with moorings.connect(stage.address_of(index)) as worker:
+            with moorings.connect(stage.address_of(index), name=name_of(index)) as worker:
                 parent.send(worker.id)
                 player(index, worker, parent.recv(), script).play(parent)
             parent.send(None)

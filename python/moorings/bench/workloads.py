@@ -5,7 +5,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
-from . import plan
+from . import ensemble, plan
 from .counts import CountsPlayer, Load
 from .player import Player
 from .relay import NativeRelayPlayer, RelayPlayer
@@ -16,14 +16,31 @@ GRACE_S = 1.0  # The load outlasts the last timed start by this much.
 class Workload(NamedTuple):
     workers: int
     exchanges: list[plan.Exchange]
-    player: Callable[..., Player]
+    player: Callable[..., Player | ensemble.Member]
     load: Load | None = None
+    name_of: Callable[[int], str | None] = lambda _worker: None
 
 
 def _counts(options: Namespace, hosts: int, span: tuple, rng) -> Workload:
     load = Load(options, hosts, (span[0], span[1] + GRACE_S), rng)
     exchanges = plan.one_megabyte(rng, options.exchanges, span, options.workers, hosts)
     return Workload(options.workers, exchanges, partial(CountsPlayer, load=load), load)
+
+
+def _ensemble(options: Namespace, hosts: int, span: tuple, rng) -> Workload:
+    keep_seconds = options.handles / options.rate
+    experiment = ensemble.Experiment(
+        workers=options.workers,
+        nodes=hosts,
+        seed=options.seed,
+        handoff_rate=options.rate,
+        put_rate=options.puts,
+        keep_seconds=keep_seconds,
+        news_seconds=options.values / options.puts - keep_seconds,
+    )
+    exchanges = ensemble.draw_exchanges(experiment, rng, 2 * options.exchanges, *span)
+    member = partial(ensemble.Member, experiment=experiment)
+    return Workload(options.workers, exchanges, member, name_of=ensemble.name_of)
 
 
 def _bytes(options: Namespace, hosts: int, span: tuple, rng) -> Workload:
@@ -45,5 +62,11 @@ def _relay(options: Namespace, hosts: int, span: tuple, rng) -> Workload:
 
 
 def draw(options: Namespace, hosts: int, rng) -> Workload:
-    make = {"counts": _counts, "bytes": _bytes, "steps": _steps, "relay": _relay}[options.workload]
+    make = {
+        "counts": _counts,
+        "ensemble": _ensemble,
+        "bytes": _bytes,
+        "steps": _steps,
+        "relay": _relay,
+    }[options.workload]
     return make(options, hosts, (-options.warm_up, options.duration), rng)

@@ -24,6 +24,11 @@ rates and sizes stayed. These things changed:
 - Workers are forked from the benchmark, and not from a fork server.
 - The script gave percentiles of how late the model's steps were. The benchmark gives only the worst.
 
+The benchmark counts remote fetches, which the script could not, and that showed a wrong guess. The script read a
+quarter more than it needed, to allow for fields that a neighbour had fetched already. On four nodes that is too
+little: it makes about 0.93 remote fetches for each put, and the target is at least one. The rate is now worked out
+from the number of hosts. On four it rose from 1.9 fetches for each put to 2.7, and on 60 it fell from 1.27 to 1.23.
+
 ## What the load does not show
 
 - Its Zipf law for fetches is over each worker's latest news, so no value is popular everywhere. `counts` has those.

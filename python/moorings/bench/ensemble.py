@@ -292,9 +292,11 @@ class Member:
     def analyse(self) -> None:
         """Reads fields that were made on other hosts, the latest news most often."""
         experiment = self.experiment
-        # This host may have the backup, or a copy that a neighbour fetched. Make up for those.
-        surplus = 1.25 * (experiment.nodes - 1) / (experiment.nodes - 2)
-        for _ in self.on_schedule(surplus * experiment.put_rate / experiment.workers):
+        # Only a host's first read of a field is remote, and never the backup's. So read enough
+        # for each field to reach about 1.2 of the other hosts.
+        share_of_hosts = min(1.2 / (experiment.nodes - 2), 0.6)
+        reads_per_field = -(experiment.nodes - 1) * math.log(1 - share_of_hosts)
+        for _ in self.on_schedule(reads_per_field * experiment.put_rate / experiment.workers):
             with self.log.noting_errors():
                 self.read_a_field()
 

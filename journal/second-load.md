@@ -9,8 +9,8 @@ timed, so [slack](slack.md) could hold the other 200,000 messages back by up to 
 ## What we did
 
 `ensemble` was written from the README, the first two pages of the guide and the list of targets, and committed as a
-script of its own before its author had opened the benchmark or the implementation. Both loads now time a random
-sample of all their messages. Sender and receiver each keep a record, so a message that is lost counts as infinite.
+script of its own (`559abbf`) before its author had opened the benchmark or the implementation. Both loads now time a
+random sample of all their messages. Sender and receiver each keep a record, so a message that is lost counts as infinite.
 
 The script had its own driver, which started the processes, read `/proc` and judged the memory. We could keep that and
 run the floor beside it, or put its workers under the benchmark's driver. We chose the second, since two drivers

@@ -102,6 +102,22 @@ def test_another_site_cannot_read_the_page_through_its_own_name(cluster):
         assert request(node, "/snapshot", Host=host)[0] == 200
 
 
+def test_beyond_loopback_the_page_needs_its_token(start, tmp_path):
+    cluster = start(2, http="0.0.0.0:0")
+    node, url = cluster.nodes[0], urlsplit(cluster.nodes[0].page)
+    token = url.query.removeprefix("token=")
+    assert len(token) == 32 and token not in cluster.secret_file.read_text()
+    assert token not in start(1, http="0.0.0.0:0").nodes[0].page
+    node.page = f"http://127.0.0.1:{url.port}/?{url.query}"
+    for path in ["/", "/snapshot", "/metrics"]:
+        for wrong in ["", token[:-1], token + "0", token[::-1]]:
+            assert request(node, f"{path}?token={wrong}", Authorization=f"Bearer {wrong}")[0] == 403
+        assert request(node, path)[0] == 403
+        assert request(node, f"{path}?token={token}")[0] == 200
+        assert request(node, path, Authorization=f"Bearer {token}")[0] == 200
+    assert cluster.nodes[1].listen in browse(node.page, tmp_path)
+
+
 def test_the_server_is_on_loopback_read_only_and_unharmed_by_garbage(cluster, a):
     node, url = cluster.nodes[0], urlsplit(cluster.nodes[0].page)
     assert url.hostname == "127.0.0.1" and cluster.nodes[1].page is None

@@ -75,7 +75,8 @@ pub struct Options {
     /// Backups go to another rack where there is one.
     #[arg(long)]
     rack: Option<String>,
-    /// Serve a read-only page, and /metrics. A port alone means loopback. There is no password.
+    /// Serve a read-only page, and /metrics. A port alone means loopback. Elsewhere, a visitor
+    /// needs the token in the URL that the node prints.
     #[arg(long, value_name = "HOST:PORT", num_args = 0..=1, default_missing_value = "7480")]
     http: Option<String>,
     /// For an etcd that demands TLS: the authority that signed its certificate.
@@ -120,9 +121,10 @@ pub fn run(options: Options) -> Result<()> {
     setrlimit(Resource::Nofile, Rlimit { current: most_files, maximum: most_files })?;
 
     let (socket, exit_with_stdin) = (options.socket.clone(), options.exit_with_stdin);
-    let page = options.http.as_deref().map(|at| http::serve(at, socket.clone())).transpose()?;
-    let secret_file = options.secret_file()?;
-    let daemon = Daemon::start(options.into_config(&secret_file)?)?;
+    let (http, secret_file) = (options.http.clone(), options.secret_file()?);
+    let config = options.into_config(&secret_file)?;
+    let page = http.map(|at| http::serve(&at, socket.clone(), &config.secret)).transpose()?;
+    let daemon = Daemon::start(config)?;
     stop_when_asked(daemon.stopper(), exit_with_stdin)?;
     let listen = daemon.listening_on();
     Ok(daemon.run(move |node| {

@@ -67,5 +67,9 @@ fn make(folder: &Path, path: &Path) -> Result<()> {
 fn random_hex() -> Result<String> {
     let mut bytes = [0; 32];
     getrandom::fill(&mut bytes).map_err(anyhow::Error::msg)?;
-    Ok(bytes.map(|byte| format!("{byte:02x}")).concat())
+    Ok(hex(&bytes))
+}
+
+pub fn hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }

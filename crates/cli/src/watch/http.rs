@@ -15,6 +15,7 @@ use anyhow::{Context, Result};
 use moorings_client::Operation;
 
 use super::{Snapshot, ask, metrics};
+use crate::secret::hex;
 
 const MAX_CONNECTIONS: usize = 32;
 /// Generous, because a browser sends the cookies of every other service on localhost.
@@ -33,6 +34,8 @@ struct Server {
     node: PathBuf,
     /// What a request may call this host, besides an IP address.
     names: [String; 3],
+    /// What a request must show, unless only this host can make one.
+    token: Option<String>,
     snapshot: Cache,
     metrics: Cache,
 }
@@ -73,20 +76,29 @@ impl Cache {
 }
 
 /// Starts to serve what the node at the socket `node` knows, and gives the page's URL.
-pub fn serve(address: &str, node: PathBuf) -> Result<String> {
+pub fn serve(address: &str, node: PathBuf, secret: &[u8]) -> Result<String> {
     let (host, port) = address.rsplit_once(':').unwrap_or(("", address));
     let host = if host.is_empty() { "127.0.0.1" } else { host };
     let listener = TcpListener::bind(format!("{host}:{port}"))
         .with_context(|| format!("--http {address}: give a free PORT, or HOST:PORT"))?;
     let hostname = rustix::system::uname().nodename().to_string_lossy().into_owned();
     let bound = listener.local_addr()?;
+    // From the secret, so that it survives a restart and is the same on every node.
+    let token = (!bound.ip().to_canonical().is_loopback())
+        .then(|| hex(&moorings_tls::derive(secret, &[b"token of the page"])[..16]));
+    let query = token.as_ref().map(|token| format!("?token={token}")).unwrap_or_default();
     let url = match bound.ip().is_unspecified() {
-        true => format!("http://{hostname}:{}/", bound.port()),
-        false => format!("http://{bound}/"),
+        true => format!("http://{hostname}:{}/{query}", bound.port()),
+        false => format!("http://{bound}/{query}"),
     };
     let names = ["localhost".into(), host.into(), hostname];
-    let server =
-        Arc::new(Server { node, names, snapshot: Cache::default(), metrics: Cache::default() });
+    let server = Arc::new(Server {
+        node,
+        names,
+        token,
+        snapshot: Cache::default(),
+        metrics: Cache::default(),
+    });
     thread::Builder::new().name("http".into()).spawn(move || {
         for stream in listener.incoming() {
             match stream {
@@ -139,6 +151,10 @@ impl Server {
             let advice = "use this host's IP address, localhost, or the name given to --http";
             return Response::refusal("403 Forbidden", advice);
         }
+        if self.token.as_ref().is_some_and(|token| !shows(request, token)) {
+            let advice = "use the URL that was printed at the start, which ends in ?token=...";
+            return Response::refusal("403 Forbidden", advice);
+        }
         if request.method != Some("GET") {
             return Response::refusal("405 Method Not Allowed", "nothing can be changed from here");
         }
@@ -166,4 +182,14 @@ impl Server {
                 || self.names.iter().any(|own| own.eq_ignore_ascii_case(name))
         })
     }
+}
+
+/// In the query, as a browser sends it, or as a bearer token, as Prometheus does.
+fn shows(request: &httparse::Request, token: &str) -> bool {
+    let query = request.path.and_then(|path| path.split_once('?')).unwrap_or_default().1;
+    let in_query = query.split('&').filter_map(|pair| pair.as_bytes().strip_prefix(b"token="));
+    let in_headers = (request.headers.iter())
+        .filter(|header| header.name.eq_ignore_ascii_case("authorization"))
+        .filter_map(|header| header.value.strip_prefix(b"Bearer "));
+    in_query.chain(in_headers).any(|shown| moorings_tls::is_same(shown, token.as_bytes()))
 }

@@ -11,6 +11,7 @@ mod handle;
 mod message;
 mod own;
 mod plain;
+mod tls;
 mod worker;
 
 use std::{
@@ -34,6 +35,7 @@ mod _native {
         handle::Handle,
         message::Message,
         read_description, status,
+        tls::Tls,
         worker::Worker,
     };
 

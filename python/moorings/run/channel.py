@@ -2,36 +2,68 @@
 
 import fcntl
 import json
-import os
 import socket
 import struct
 import sys
-from multiprocessing.connection import Connection, answer_challenge, deliver_challenge
+import threading
+import time
 from typing import Any
 
+from .._native import Tls
 from ..errors import Refused
 
 SIOCGIFADDR = 0x8915
+HANDSHAKE_SECONDS = 10
+# The launcher's last word. Unlike a connection's end, it can't be forged.
+STOP = {"stop": True}
 
 
 class Channel:
-    """Messages of JSON, once each end has proved that it knows the secret."""
+    """Lines of JSON in TLS, between two ends that have the secret. Every failure is an OSError."""
 
     def __init__(self, stream: socket.socket, secret: str, *, accepted: bool) -> None:
-        stream.settimeout(None)
-        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
-        stream.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
         self.stream = stream
-        self._connection = Connection(os.dup(stream.fileno()))
-        steps = [deliver_challenge, answer_challenge]
-        for step in steps if accepted else reversed(steps):
-            step(self._connection, secret.encode())
+        self._tls = Tls(secret.encode(), accepted)
+        self._sending = threading.Lock()
+        self._received = bytearray()
+
+    @property
+    def was_named(self) -> bool:
+        return self._tls.was_named
+
+    @property
+    def has_unread(self) -> bool:
+        """Whether part of a message has been taken from the socket already."""
+        return bool(self._received)
+
+    def shake_hands(self) -> None:
+        self.stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+        self.stream.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
+        deadline = time.monotonic() + HANDSHAKE_SECONDS
+        self._write(b"")
+        while self._tls.is_handshaking:
+            self.stream.settimeout(max(deadline - time.monotonic(), 0.001))
+            self._read()
+            self._write(b"")
+        self.stream.settimeout(None)
 
     def send(self, message: object) -> None:
-        self._connection.send_bytes(json.dumps(message).encode())
+        self._write(json.dumps(message).encode() + b"\n")
 
     def receive(self) -> Any:
-        return json.loads(self._connection.recv_bytes())
+        while (end := self._received.find(b"\n")) < 0:
+            self._read()
+        line, self._received = self._received[:end], self._received[end + 1 :]
+        return json.loads(line)
+
+    def _write(self, data: bytes) -> None:
+        with self._sending:
+            self.stream.sendall(self._tls.encrypt(data))
+
+    def _read(self) -> None:
+        if not (records := self.stream.recv(1 << 16)):
+            raise ConnectionResetError("the other end hung up")
+        self._received += self._tls.decrypt(records)
 
 
 def say(text: str) -> None:

@@ -1,4 +1,4 @@
-"""Runs one host's node for as long as the launcher keeps its connection open.
+"""Runs one host's node until the launcher says stop, or is gone.
 
 Started by srun or mpirun as `python -m moorings.run.deputy HOST PORT DIRECTORY [INTERFACE]`.
 """
@@ -12,17 +12,69 @@ import signal
 import socket
 import subprocess
 import sys
+import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import IO
+from typing import IO, Any
 
 from .._node_command import executable
 from ..errors import Error, Refused
-from .channel import Channel, address_of, say
+from .channel import STOP, Channel, address_of, say
 from .launchers import SECRET_VARIABLE
 
 CALL_SECONDS = 20
+# Well within the time for which the launcher, at the end, waits to tell each deputy so.
+ANSWER_SECONDS = 3
+# How long the launcher's port must refuse, or its host be out of reach, for it to count as gone.
+REFUSED_SECONDS = 5
+UNREACHABLE_SECONDS = 900
 HOST = socket.gethostname()
+
+
+class Stopped(Exception):
+    """The job is over."""
+
+
+class Launcher:
+    """The deputy's connection to the launcher."""
+
+    def __init__(self, host: str, port: int, secret: str) -> None:
+        self._address, self._secret = (host, port), secret
+        self.channel = self._call(0, CALL_SECONDS)
+
+    def receive(self) -> Any:
+        if (message := self.channel.receive()) == STOP:
+            raise Stopped
+        return message
+
+    def call_again(self, why: OSError) -> None:
+        """Whoever breaks the connection must not thereby stop the node, and lose its values."""
+        self.channel.stream.close()
+        try:
+            self.channel = self._call(REFUSED_SECONDS, UNREACHABLE_SECONDS)
+        except OSError:
+            raise Stopped from None
+        say(f"{HOST} has reconnected to the launcher: {why}")
+
+    def _call(self, refused_seconds: float, unreachable_seconds: float) -> Channel:
+        began = time.monotonic()
+        while True:
+            channel, has_answered = Channel(socket.socket(), self._secret, accepted=False), False
+            try:
+                channel.stream.settimeout(CALL_SECONDS)
+                channel.stream.connect(self._address)
+                has_answered = True
+                channel.shake_hands()
+                return channel
+            except OSError as error:
+                channel.stream.close()
+                is_refused = isinstance(error, ConnectionRefusedError)
+                limit = refused_seconds if is_refused else unreachable_seconds
+                if has_answered and isinstance(error, TimeoutError):
+                    began = time.monotonic()  # It is only paused.
+                elif time.monotonic() - began >= limit:
+                    raise
+            time.sleep(0.1)
 
 
 @contextlib.contextmanager
@@ -47,37 +99,48 @@ def node(directory: Path, secret: str, flags: list[str], logs: str | None) -> It
             process.kill()
 
 
-def serve(launcher: Channel, registry: socket.socket, output: IO[bytes]) -> None:
-    """Returns when the launcher hangs up."""
-    watched: list[socket.socket | IO[bytes]] = [launcher.stream, registry, output]
-    joined = False
-    while launcher.stream not in (ready := select.select(watched, [], [])[0]):
-        if registry in ready:
-            relay(registry.accept()[0], launcher)
-        if output not in ready:
-            continue
-        if line := output.readline():
-            launcher.send(json.loads(line))
-            joined = True
-        elif joined:
-            # Ending now could make mpirun end the other hosts' deputies too.
-            say(f"the node on {HOST} has stopped, and its workers are expelled")
-            watched.remove(output)
-        else:
-            raise Refused("the node could not start; it says why above, or in its log")
+def serve(launcher: Launcher, registry: socket.socket, output: IO[bytes]) -> None:
+    while output not in wait(launcher, registry, output):
+        pass
+    if not (line := output.readline()):
+        raise Refused("the node could not start; it says why above, or in its log")
+    launcher.channel.send(json.loads(line))
+    watched = [output]
+    while True:
+        launcher.channel.stream.settimeout(ANSWER_SECONDS)
+        try:
+            if output in wait(launcher, registry, *watched) and not output.readline():
+                # Ending now could make mpirun end the other hosts' deputies too.
+                say(f"the node on {HOST} has stopped, and its workers are expelled")
+                watched.clear()
+        except OSError as error:
+            launcher.call_again(error)
 
 
-def relay(caller: socket.socket, launcher: Channel) -> None:
+def wait(launcher: Launcher, registry: socket.socket, *others: IO[bytes]) -> list[Any]:
+    """Says what is ready, once it has seen to the launcher and to a call to the registry."""
+    stream = launcher.channel.stream
+    has_unread = launcher.channel.has_unread
+    watched: list[socket.socket | IO[bytes]] = [stream, registry, *others]
+    ready = select.select(watched, [], [], 0 if has_unread else None)[0]
+    if has_unread or stream in ready:
+        launcher.receive()
+    if registry in ready:
+        relay(registry.accept()[0], launcher)
+    return ready
+
+
+def relay(caller: socket.socket, launcher: Launcher) -> None:
     with caller, caller.makefile("rb") as lines:
         if (request := lines.readline()).endswith(b"\n"):
-            launcher.send(json.loads(request))
+            launcher.channel.send(json.loads(request))
             answer = json.dumps(launcher.receive())
             with contextlib.suppress(OSError):  # The node may have stopped waiting.
                 caller.sendall(answer.encode())
 
 
-def keep_node(launcher: Channel, directory: Path, secret: str, interface: str | None) -> None:
-    address = address_of(interface) if interface else launcher.stream.getsockname()[0]
+def keep_node(launcher: Launcher, directory: Path, secret: str, interface: str | None) -> None:
+    address = address_of(interface) if interface else launcher.channel.stream.getsockname()[0]
     try:
         directory.mkdir(mode=0o700)
     except OSError as error:
@@ -87,20 +150,9 @@ def keep_node(launcher: Channel, directory: Path, secret: str, interface: str | 
         registry = stack.enter_context(socket.socket(socket.AF_UNIX))
         registry.bind(f"{directory}/registry.sock")
         registry.listen(4096)
-        launcher.send({"host": HOST, "address": address})
+        launcher.channel.send({"host": HOST, "address": address})
         output = stack.enter_context(node(directory, secret, **launcher.receive()))
         serve(launcher, registry, output)
-
-
-def call(host: str, port: int) -> socket.socket:
-    stream = socket.socket()
-    stream.settimeout(CALL_SECONDS)
-    try:
-        stream.connect((host, port))
-    except OSError as error:
-        say(f"{HOST} can't reach the launcher at {host}:{port} ({error}); try --interface")
-        sys.exit(1)
-    return stream
 
 
 def main(host: str, port: str, directory: str, interface: str | None = None) -> None:
@@ -110,12 +162,16 @@ def main(host: str, port: str, directory: str, interface: str | None = None) -> 
     for stop in (signal.SIGHUP, signal.SIGINT, signal.SIGTERM):
         signal.signal(stop, lambda *_: sys.exit())
     secret = os.environ.pop(SECRET_VARIABLE)
-    with contextlib.suppress(EOFError, ConnectionError):
-        launcher = Channel(call(host, int(port)), secret, accepted=False)
+    try:
+        launcher = Launcher(host, int(port), secret)
+    except OSError as error:
+        say(f"{HOST} can't reach the launcher at {host}:{port} ({error}); try --interface")
+        sys.exit(1)
+    with contextlib.suppress(Stopped, ConnectionError):
         try:
             keep_node(launcher, Path(directory), secret, interface)
         except (Error, OSError) as error:
-            launcher.send({"host": HOST, "failure": str(error)})
+            launcher.channel.send({"host": HOST, "failure": str(error)})
 
 
 if __name__ == "__main__":

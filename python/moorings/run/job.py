@@ -1,8 +1,8 @@
 """A cluster across a job's hosts, as the launcher sees it.
 
 srun or mpirun starts a deputy on each host, which calls back here and then starts its node. That
-one connection also carries the node's calls to the registry, and its closing stops the node. So no
-shared filesystem is needed, and nothing outlives the launcher, however it ends.
+connection also carries the node's calls to the registry, and the node stops when the launcher says
+so or is gone. So no shared filesystem is needed, and nothing outlives the launcher for long.
 """
 
 import contextlib
@@ -17,17 +17,18 @@ import sys
 import threading
 import time
 from collections.abc import Callable
-from multiprocessing import AuthenticationError
 from pathlib import Path
 from typing import Any, Self
 
 from .._node_command import START_SECONDS, flags
 from ..errors import Refused, Unavailable
-from .channel import Channel, address_of, say
+from .channel import STOP, Channel, address_of, say
 from .launchers import SECRET_VARIABLE, Launcher
 from .registry import Registry
 
 STOP_SECONDS = 10
+# Callers that have yet to ask for the job by its name in TLS. Beyond this the oldest is cut off.
+MOST_STRANGERS = 128
 # Open MPI takes a variable to other hosts only if told to. Of the ways to tell it from outside,
 # only a file goes together with the user's own `-x`.
 OPEN_MPI_FILE = Path(__file__).with_name("open-mpi.conf")
@@ -44,7 +45,8 @@ class Job:
         self._directory = Path(parent).absolute() / f"moorings-{secrets.token_hex(6)}"
         self._secret = secrets.token_hex(32)
         self._registry = Registry()
-        self._channels: list[Channel] = []
+        self._listener, self._is_over = socket.socket(), False
+        self._channels: set[Channel] = set()
         self._news: queue.Queue[tuple[Channel, dict[str, Any]]] = queue.Queue()
         self._deputies: subprocess.Popen[bytes] | None = None
 
@@ -57,15 +59,18 @@ class Job:
         return self
 
     def __exit__(self, *_: object) -> None:
-        for channel in self._channels:
+        self._is_over = True
+        for channel in list(self._channels):
             with contextlib.suppress(OSError):
-                channel.stream.shutdown(socket.SHUT_RDWR)
+                channel.send(STOP)
         if self._deputies:
             for harder in (self._deputies.terminate, self._deputies.kill):
                 try:
                     self._deputies.wait(STOP_SECONDS)
                 except subprocess.TimeoutExpired:
                     harder()
+        with self._listener, contextlib.suppress(OSError):
+            self._listener.shutdown(socket.SHUT_RDWR)
 
     def environment(self) -> dict[str, str]:
         variables = {"MOORINGS_NODE": str(self._directory / "node.sock")}
@@ -81,13 +86,11 @@ class Job:
     def _start(self) -> None:
         deadline = time.monotonic() + START_SECONDS
         here = address_of(self._interface) if self._interface else ""
-        with socket.create_server((here, 0), backlog=4096) as listener:
-            try:
-                in_background(self._accept, listener)
-                self._start_deputies(here or socket.gethostname(), listener.getsockname()[1])
-                hellos = self._hear_from_all("called back", deadline)
-            finally:
-                listener.shutdown(socket.SHUT_RDWR)
+        self._listener.bind((here, 0))
+        self._listener.listen(4096)
+        in_background(self._accept)
+        self._start_deputies(here or socket.gethostname(), self._listener.getsockname()[1])
+        hellos = self._hear_from_all("called back", deadline)
         # A host's own name often means loopback to it, so it goes by where the others reached it.
         reached_at = [channel.stream.getsockname()[0] for channel in hellos]
         own_address = min(reached_at, key=is_loopback)
@@ -137,29 +140,43 @@ class Job:
             heard[channel] = news
         return heard
 
-    def _accept(self, listener: socket.socket) -> None:
-        with contextlib.suppress(OSError):
-            while True:
-                in_background(self._serve, listener.accept()[0])
+    def _accept(self) -> None:
+        """Until the job ends, since a deputy whose connection breaks calls again."""
+        strangers: list[Channel] = []
+        while self._listener.fileno() >= 0:
+            try:
+                channel = Channel(self._listener.accept()[0], self._secret, accepted=True)
+            except OSError:
+                time.sleep(0.1)
+                continue
+            strangers = [it for it in strangers if it.stream.fileno() >= 0 and not it.was_named]
+            if len(strangers) >= MOST_STRANGERS:
+                with contextlib.suppress(OSError):
+                    strangers.pop(0).stream.shutdown(socket.SHUT_RDWR)
+            strangers.append(channel)
+            in_background(self._serve, channel)
 
-    def _serve(self, stream: socket.socket) -> None:
-        with stream, contextlib.suppress(EOFError, OSError, AuthenticationError):
-            channel = Channel(stream, self._secret, accepted=True)
-            self._channels.append(channel)
+    def _serve(self, channel: Channel) -> None:
+        with channel.stream, contextlib.suppress(OSError):
+            channel.shake_hands()
+            self._channels.add(channel)
+            if self._is_over:
+                channel.send(STOP)
             while True:
                 match channel.receive():
                     case dict(news):
                         self._news.put((channel, news))
                     case request:
                         channel.send(self._registry.answer(request))
+        self._channels.discard(channel)
 
 
 def is_loopback(address: str) -> bool:
     return ipaddress.ip_address(address).is_loopback
 
 
-def in_background(work: Callable[[socket.socket], None], stream: socket.socket) -> None:
+def in_background(work: Callable[..., None], *arguments: object) -> None:
     # The new thread inherits the mask, so every signal is left for the main thread to wait for.
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
-    threading.Thread(target=work, args=[stream], daemon=True).start()
+    threading.Thread(target=work, args=arguments, daemon=True).start()
     signal.pthread_sigmask(signal.SIG_SETMASK, mask)

@@ -73,6 +73,15 @@ def test_clusters_on_a_given_registry_share_the_users_own_secret(
         start(1, registry=registry)
 
 
+@pytest.mark.parametrize("encrypts", [False, True])
+def test_a_node_that_disagrees_about_encrypting_values_refuses_to_join(start, connect, encrypts):
+    cluster = start(2, encrypt_values=encrypts)
+    with pytest.raises(moorings.Refused, match="--encrypt-values; give every node the same"):
+        cluster.add_node(encrypt_values=not encrypts)
+    assert len(connect(cluster.nodes[0]).stats()["hosts"]) == 2
+    assert exchange_works(connect, *cluster.nodes)
+
+
 def as_another_user(attempt):
     """What the function returns or raises, in a process of another user."""
     if os.geteuid() != 0:

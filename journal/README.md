@@ -33,6 +33,7 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [The 1 MB exchange](exchange-latency.md): where the wait at full load goes, and what shortened it.
 - [Fetching ahead](fetching-ahead.md): guessing from the line of code that made a put.
 - [Sending ahead](sending-ahead.md): answering a pull before it is made, and measuring a small gain in much noise.
+- [TLS](tls.md): authenticating from one secret, arrays in the clear against encrypted, and what the main job paid.
 - [Huge pages](huge-pages.md): a safeguard that had switched them off.
 - [Carrying](carrying.md): when a fetched value should travel with its handle.
 - [Slack](slack.md): letting handles that are in no hurry share packets and wake-ups.

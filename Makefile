@@ -3,7 +3,8 @@
 # test   everything: lint, the Rust tests and the Python tests
 # quick  the same without the model checks, the full simulator, and the slow or heavy Python tests
 # install  the C library and the Fortran modules, under PREFIX (default ~/.local)
-# compare  the same work on Moorings, Ray and Dask; COMPARE=--help lists its flags
+# compare  compare-sizes (beside Ray, MPI and a socket), then compare-load (beside Ray and Dask);
+#          COMPARE=--help lists the flags of each
 
 PYTHON ?= python3
 PREFIX ?= $(HOME)/.local
@@ -28,7 +29,7 @@ require = $(BIN)/python -c 'import tomllib; \
 	$(BIN)/pip install --quiet --disable-pip-version-check -r $@.new && mv $@.new $@
 
 .PHONY: build compare demo test quick lint test-rust test-python test-heavy clean
-.PHONY: library header install test-model test-sim test-package prepare
+.PHONY: compare-sizes compare-load library header install test-model test-sim test-package prepare
 .NOTPARALLEL:
 
 build: .venv/requirements.txt
@@ -58,7 +59,12 @@ install: library
 demo: build
 	$(BIN)/moorings demo
 
-compare: build .tools/peers/requirements.txt
+compare: compare-sizes compare-load
+
+compare-sizes: build .tools/peers/requirements.txt
+	.tools/peers/bin/python bench/compare/by_size.py $(COMPARE)
+
+compare-load: build .tools/peers/requirements.txt
 	.tools/peers/bin/python bench/compare/compare.py $(COMPARE)
 
 # First all that only computes, side by side. Then whatever has time limits, with nothing beside it.

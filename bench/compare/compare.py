@@ -1,6 +1,6 @@
 """Runs the same relay and 1 MB exchange on Moorings, Ray and Dask, in turn, and draws the results.
 
-`make compare` runs this in the peers' own environment. bench/README.md describes the work.
+`make compare-load` runs this in the peers' own environment. bench/README.md describes the work.
 """
 
 import argparse
@@ -27,19 +27,24 @@ SHAPES = {
 }
 
 
+def last_line_of(command: list, work: dict) -> dict:
+    """Runs one system's script, which takes its work and gives its result as JSON."""
+    # Every side uses the benchmark's own data, check and percentiles.
+    paths = os.pathsep.join(map(str, [HERE, ROOT / "python/moorings/bench"]))
+    environment = os.environ | {"PYTHONPATH": paths, "OPENBLAS_NUM_THREADS": "1"}
+    words = [*command, json.dumps(work)]
+    done = subprocess.run(words, env=environment, capture_output=True, text=True, check=False)
+    if done.returncode:
+        sys.exit(f"{command[-1].name} failed on {work}:\n{done.stderr[-4000:]}")
+    return json.loads(done.stdout.splitlines()[-1])
+
+
 def run(options: argparse.Namespace, system: str, workers: int, handles: int, **work) -> dict:
     work |= {"hosts": HOSTS, "workers": workers, "handles_per_worker": handles}
     work["seed"] = secrets.randbits(32)
     python = options.moorings_python if system == "moorings" else sys.executable
-    # Every side uses the benchmark's own data, check and percentiles.
-    paths = os.pathsep.join(map(str, [HERE, ROOT / "python/moorings/bench"]))
-    environment = os.environ | {"PYTHONPATH": paths, "OPENBLAS_NUM_THREADS": "1"}
     load = os.getloadavg()[0]
-    command = [python, HERE / f"on_{system}.py", json.dumps(work)]
-    done = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
-    if done.returncode:
-        sys.exit(f"{system} failed on {work}:\n{done.stderr[-4000:]}")
-    result = json.loads(done.stdout.splitlines()[-1])
+    result = last_line_of([python, HERE / f"on_{system}.py"], work)
     print(f"{system:9}{workers:3} workers x {handles:<4}{describe(result)}", flush=True)
     return {"system": system, "work": work, "load_before": load, **result}
 

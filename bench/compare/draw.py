@@ -1,4 +1,4 @@
-"""One picture of a comparison: a bar for each system's median, and a dot for every run."""
+"""Pictures of the comparisons: a bar for each system's median, and a dot for every run."""
 
 import math
 import statistics
@@ -6,7 +6,9 @@ from pathlib import Path
 
 from matplotlib.figure import Figure
 
-COLOURS = {"moorings": "#1b6ca8", "ray": "#9aa5ad", "dask": "#9aa5ad"}
+OURS, OTHERS = "#1b6ca8", "#9aa5ad"
+UNDER_LOAD = ("moorings", "ray", "dask")
+NAMES = {"moorings": "Moorings", "ray": "Ray", "mpi": "MPI", "sockets": "One socket"}
 
 
 def _span(values: list[float]) -> str:
@@ -18,7 +20,9 @@ def _panel(axes, title: str, unit: str, runs: dict[str, list[float]], names: lis
     edge = 1.3 * max(finite, default=1)
     for row, (system, values) in enumerate(runs.items()):
         median, drawn = statistics.median(values), [min(value, edge) for value in values]
-        axes.barh(row, min(median, edge), color=COLOURS[system], height=0.6)
+        axes.barh(
+            row, min(median, edge), color=OURS if system == "moorings" else OTHERS, height=0.6
+        )
         axes.plot(drawn, [row] * len(drawn), "o", color="black", markersize=3)
         text = f"{median:,.0f}" if median >= 100 else f"{median:.1f}"
         axes.annotate(text, (max(drawn), row), (7, 0), textcoords="offset points", va="center")
@@ -27,16 +31,16 @@ def _panel(axes, title: str, unit: str, runs: dict[str, list[float]], names: lis
     axes.invert_yaxis()
     axes.set_title(title, loc="left", fontsize=11)
     axes.set_xlabel(unit)
-    axes.xaxis.set_major_formatter("{x:,.0f}")
+    axes.xaxis.set_major_formatter("{x:,.10g}")
     axes.locator_params(axis="x", nbins=4)
     axes.spines[["top", "right"]].set_visible(False)
 
 
 def draw(results: dict, path: Path) -> None:
     def each(part: str, read) -> dict[str, list[float]]:
-        return {s: [float(read(r)) for r in results[part] if r["system"] == s] for s in COLOURS}
+        return {s: [float(read(r)) for r in results[part] if r["system"] == s] for s in UNDER_LOAD}
 
-    names = [f"{s.title()} {results['versions'].get(s, '')}".strip() for s in COLOURS]
+    names = [f"{s.title()} {results['versions'].get(s, '')}".strip() for s in UNDER_LOAD]
     loads = each("exchange", lambda run: run["work"]["handoffs_per_s"]).values()
     loaded = [
         f"{name}\nat {_span(load)} handoffs/s" for name, load in zip(names, loads, strict=True)
@@ -53,3 +57,16 @@ def draw(results: dict, path: Path) -> None:
         fontsize=9,
     )
     figure.savefig(path, dpi=130)
+
+
+def draw_sizes(waits: dict[str, dict[int, dict[str, list[float]]]], caption: str, path: Path):
+    """A row for each kind of exchange, and a column for each size, on a scale of its own."""
+    rows, columns = len(waits), max(map(len, waits.values()))
+    figure = Figure(figsize=(max(3.4 * columns, 11), 2.3 * rows + 0.6), layout="constrained")
+    grid = figure.subplots(rows, columns, squeeze=False)
+    for row, (kind, sizes) in zip(grid, waits.items(), strict=True):
+        for axes, (size_mb, runs) in zip(row, sizes.items(), strict=True):
+            size = f"{size_mb / 1024:g} GB" if size_mb >= 1024 else f"{size_mb} MB"
+            _panel(axes, f"{size}: {kind}", "ms", runs, [NAMES[s] for s in runs])
+    figure.supxlabel(caption, fontsize=9)
+    figure.savefig(path, dpi=110)

@@ -1,5 +1,6 @@
 """The work on Ray: one actor for each worker, and one raylet and object store for each host."""
 
+import contextlib
 import os
 import tempfile
 import time
@@ -53,24 +54,31 @@ class Actor:
         self.player.receive(boxed[0], note)
 
 
-def run(work: Work) -> list[dict]:
+@contextlib.contextmanager
+def local_cluster(hosts: int, workers: int, store_bytes: int):
+    """An actor asks for the resource `host0`, or the like, to be placed there."""
     with tempfile.TemporaryDirectory(prefix="ray-", ignore_cleanup_errors=True) as scratch:
         os.environ["RAY_TMPDIR"] = scratch
         cluster = Cluster()
         try:
-            for host in range(work.hosts):
+            for host in range(hosts):
                 cluster.add_node(
-                    num_cpus=-(-work.workers // work.hosts),
-                    object_store_memory=1 << 30,
-                    resources={f"host{host}": work.workers},
+                    num_cpus=-(-workers // hosts),
+                    object_store_memory=store_bytes,
+                    resources={f"host{host}": workers},
                     node_ip_address="127.0.0.1",
                     include_dashboard=False,
                 )
             ray.init(address=cluster.address, logging_level="ERROR")
-            return play(work)
+            yield
         finally:
             ray.shutdown()
             cluster.shutdown()
+
+
+def run(work: Work) -> list[dict]:
+    with local_cluster(work.hosts, work.workers, store_bytes=1 << 30):
+        return play(work)
 
 
 def play(work: Work) -> list[dict]:

@@ -1,0 +1,42 @@
+"""The pair on Moorings: a put, a handoff and a fetch."""
+
+import multiprocessing
+
+from pair import Consumer, Work, main, produce
+
+import moorings
+
+TIMEOUT_S = 300
+
+
+def consume(work: Work, address: str) -> None:
+    consumer = Consumer(work)
+    with moorings.connect(address, name="consumer") as worker:
+        worker.send("producer", "ready")
+        for _ in work.plan():
+            with worker.recv(timeout=TIMEOUT_S).body as handle:
+                ended = consumer.read(handle.fetch())
+            worker.send("producer", ended)
+
+
+def run(work: Work) -> dict:
+    def exchange(array) -> float:
+        with worker.put(array) as handle:
+            worker.send("consumer", handle)
+        return worker.recv(timeout=TIMEOUT_S).body
+
+    with (
+        moorings.LocalCluster(work.hosts, memory=work.store_bytes) as cluster,
+        moorings.connect(cluster.nodes[0].address, name="producer") as worker,
+    ):
+        far = cluster.nodes[work.hosts // 2].address
+        spawn = multiprocessing.get_context("spawn")
+        (other := spawn.Process(target=consume, args=(work, far), daemon=True)).start()
+        worker.recv(timeout=TIMEOUT_S)
+        waits = produce(work, exchange)
+        other.join()
+        return waits
+
+
+if __name__ == "__main__":
+    main(run)

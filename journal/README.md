@@ -58,6 +58,7 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [Garbage](garbage.md): attacking real nodes while honest workers carry on.
 - [Changes to tests](test-changes.md): whether each is as strict as before.
 - [The order of the tests](test-schedule.md): what `make test` runs side by side, and what it keeps apart.
+- [Any machine](any-machine.md): a test that compared a spin with a sleep, and what two cores leave out.
 - [Bugs](bugs.md): each one, with the run that showed it.
 - [Measuring](measuring.md): making a load that does not flatter.
 - [A second full load](second-load.md): one written without sight of the first, and timing every kind of handoff.

@@ -1,0 +1,79 @@
+# Tests that pass on any machine
+
+## The problem
+
+On a quiet virtual machine with Linux 7.3, one test failed every time. It demanded that a fetch of 2 GB on the same host take
+under twice as long as one of 1 MB, to show that nothing is copied. They took 70 to 105 µs and 19 to 25 µs.
+
+## The cause
+
+It was not the size, and it was ours. `bench/local_fetch.py` times a fetch on each side of every size at which a worker
+changes how it waits, and counts the times that it sleeps. These are the medians of three runs each, in µs, on 32 cores with other work beside them:
+
+| bytes | at 84e6679 | sleeps a fetch | the same, all on one core (one run) | now |
+| --- | --- | --- | --- | --- |
+| 256 KB less one | 62, 59, 61 | 1 | 10 | 58, 60, 59 |
+| 256 KB | 17, 17, 23 | 0 | 7 | 18, 18, 18 |
+| 1 MB | 18, 17, 21 | 0 | 10 | 18, 18, 19 |
+| 4 MB | 20, 17, 21 | 0 | 7 | 18, 19, 19 |
+| 4 MB and one | 66, 63, 67 | 1 | 7 | 18, 18, 19 |
+| 2 GB | 58, 48, 53 | 1 | 7 | 17, 18, 20 |
+
+A worker [stayed awake for its answer](exchange-latency.md) only from 256 KB to 4 MB. So the test compared a worker that spins with one that
+sleeps, and one byte more than 4 MB cost as much as 2 GB. No size took page faults. The test also timed the letting go of
+the array, which from 64 MB wakes the node: another 11 to 14 µs.
+
+The machine decides only what a sleep costs: here about 45 µs. With everything on one core no idle core has to be woken, and the
+difference is gone. This machine's idle cores halt at once (`haltpoll.guest_halt_poll_ns=0`), so that the hypervisor has to wake them. We take that, and not
+the kernel's version, for the reason why the test had passed elsewhere, but we did not run the two settings side by side.
+
+## The cure
+
+| option | |
+| --- | --- |
+| Spin for the whole 2 ms at any size. | Not built. Every large fetch from another host would waste it, and a wasted spin stops the spinning for 1 MB too. |
+| Have the worker remember what its host has. | Not built. It would not help the first fetch, which is the usual one. |
+| **Above 4 MB, spin for 200 µs.** | Enough for a value that is here. Otherwise it wastes 200 µs of CPU, on a transfer of some milliseconds. |
+
+Values under 256 KB still sleep, since they are too many to spin for. `moorings bench sizes` still reports 2 GB over 1 MB.
+
+## What the test asserts now
+
+- Two processes' arrays lie at the same offset of the same file, which the node maps too. A second fetch gives the same address.
+- A fetch touches **no** page of that file, in the worker or the node. The test clears the marks that the processor leaves on pages, and counts them
+  afterwards. It then reads the array, to show that the count works.
+
+A fetch that was made to copy the array failed it, and so did one that read a single byte, which the comparison of speeds would have let pass.
+It no longer notices a fetch that is slow for another reason. That is for the benchmark.
+
+## Other tests that go by the clock
+
+We searched the Rust and Python tests for every use of a clock. No other divides one time by another.
+
+- **One assumed who would win a race.** `a_value_that_came_ahead_travels_once_and_from_the_source_that_sent_it` failed if a second source was asked, which a pull must do
+  after 20 ms of silence. It now accepts that only once a pull has lasted 20 ms, and still counts the bytes and the connections. With the
+  source slowed on purpose it passes, and fails without that allowance. With the order of sources reversed on purpose it failed 100 times of 100.
+  It no longer notices a value that comes ahead slowly. We could not make the old test fail by starving it: 600 runs passed, 48 at a time on one core.
+- **The rest are deadlines**, most of them promises, and are unchanged. The tightest is the second allowed in `a_source_that_falls_silent_at_any_point_is_passed_over`.
+  It [has been overrun](test-changes.md#a-proxy-that-counted-strangers-cratestransporttestssocketsproxyrs) on starved cores. That second is what it asserts, and any
+  test without it would be weaker. It passed 96 times of 96 with eight copies to a core.
+
+## Two cores
+
+Each part of `make test` but lint ran once at f7e12ab, held to two cores by `taskset`, with other work on the machine. All passed.
+
+| part | seconds | most memory seen, GiB |
+| --- | --- | --- |
+| model checks | 286 | 0.8 |
+| simulator | 102 | 0.4 |
+| `pip install` | 110 | 0.5 |
+| other Rust tests | 193 | 0.6 |
+| Python | 1,281 | 10.8 |
+| heavy Python | 273 | 13.1 |
+
+The programs had been compiled before. Memory is the processes' own and the nodes' shared pages, sampled every 2 s.
+
+- The Python tests counted the cores that they may run on, which ignores a container's quota, and the whole machine's memory. They now read the limits of
+  either version of cgroups. That is tested on files laid out like the kernel's, and was not tried in a real container. Rust's count already heeded a quota.
+- Under 16 cores the larger model checks were left out without a word, and "a thousand workers" were 128. Without etcd the Rust tests failed, where the Python ones were left out.
+  `make test` now ends with a list of all that it left out.

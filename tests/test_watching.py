@@ -216,10 +216,9 @@ def test_top_follows_the_cluster_in_a_terminal(cluster, connect, a, top):
 @pytest.mark.parametrize("columns", [100, 80, 36])
 def test_top_shows_whole_ids(a, top, columns):
     top.resize(columns, 40)
-    inner = a.put(noise(9 * MB))
-    handles = [inner, a.put(noise(2 * MB)), a.put([inner])]
-    first, second, outer = (re.escape(handle.id.split("-")[1]) for handle in handles)
-    top.await_screen(rf"(?ms)^{first} .*^{second} .*^{outer} .*^value +{outer}\b")
+    handles = [a.put(noise(size * MB)) for size in (9, 2, 1)]
+    first, second, third, holder = (re.escape(it.id.split("-")[1]) for it in (*handles, a))
+    top.await_screen(rf"(?ms)^{first} .*^{second} .*^{third} .*^worker +{holder}\b")
 
 
 @pytest.mark.parametrize("host", [0, 1], ids=["on its host", "on another host"])

@@ -36,6 +36,7 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [The 1 MB exchange](exchange-latency.md): where the wait at full load goes, and what shortened it.
 - [Fetching ahead](fetching-ahead.md): guessing from the line of code that made a put.
 - [Sending ahead](sending-ahead.md): answering a pull before it is made, and measuring a small gain in much noise.
+- [TLS](tls.md): authenticating from one secret, arrays in the clear against encrypted, and what the main job paid.
 - [Huge pages](huge-pages.md): a safeguard that had switched them off.
 - [Carrying](carrying.md): when a fetched value should travel with its handle.
 - [Slack](slack.md): letting handles that are in no hurry share packets and wake-ups.
@@ -60,7 +61,9 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [Garbage](garbage.md): attacking real nodes while honest workers carry on.
 - [Changes to tests](test-changes.md): whether each is as strict as before.
 - [The order of the tests](test-schedule.md): what `make test` runs side by side, and what it keeps apart.
+- [Any machine](any-machine.md): a test that compared a spin with a sleep, and what two cores leave out.
 - [Bugs](bugs.md): each one, with the run that showed it.
 - [Measuring](measuring.md): making a load that does not flatter.
+- [A second full load](second-load.md): one written without sight of the first, and timing every kind of handoff.
 - [The baseline](baseline.md): the figures of the first build that worked.
 - [Separate machines](separate-machines.md): the load and the faults across a real network.

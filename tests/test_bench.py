@@ -5,17 +5,19 @@ import shutil
 import subprocess
 import sys
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
-from moorings.bench import payload, plan, timing
+from moorings.bench import ensemble, handoffs, payload, plan, timing
 from support import free_port
 
 pytestmark = pytest.mark.slow
 
 SHORT = "--duration 2 --warm-up 0.5 --idle-floor 0.5 --exchanges 5 --floor-rate 5 --json"
 COUNTS = "counts --workers 20 --values 200 --handles 400 --puts 50 --rate 400"
+ENSEMBLE = "ensemble --workers 12 --values 100 --handles 300 --puts 50 --rate 600"
 
 
 def launch(words, module="moorings.bench", **how):
@@ -27,7 +29,7 @@ def result_of(process):
     output = process.communicate()[0]
     assert process.returncode == 0, output
     result = json.loads(output)
-    for key in ("exchange_ms", "loaded_floor_ms", "idle_floor_ms"):
+    for key in ("exchange_ms", "handoff_ms", "loaded_floor_ms", "idle_floor_ms"):
         for label, row in result.get(key, {}).items():
             assert row["count"] > 0 and row["unfinished"] == 0, (key, label)
     return result
@@ -38,6 +40,23 @@ def test_counts_keeps_its_handles_and_values_turning_over(workers):
     result = result_of(launch(f"{COUNTS} --nodes 4 {workers}"))
     assert [row["count"] for row in result["exchange_ms"].values()] == [10, 10]
     assert result["puts_per_s"] == pytest.approx(50, abs=1)
+    assert min(result["handles_held"]) > 0 and result["remote_fetches_per_s"] > 0
+
+
+def test_counts_times_handoffs_of_every_kind_from_send_to_recv():
+    result = result_of(launch(f"{COUNTS} --nodes 4 --timed-share 1"))
+    timed = result["handoff_ms"]["send to recv"]
+    # Of the 400 a second, 100 hand out new values and the rest pass old ones on.
+    assert timed["count"] == pytest.approx(2 * (400 + 5 * 1 + 5 * 4), rel=0.15)
+    assert timed["p50"] > 0
+
+
+def test_ensemble_holds_its_rates_and_times_its_handoffs_beside_the_floor():
+    result = result_of(launch(f"{ENSEMBLE} --nodes 4 --exchanges 10 --timed-share 1"))
+    assert list(result["exchange_ms"]) == list(result["loaded_floor_ms"])
+    # Its starts are Poisson, so these bounds are about five standard deviations wide.
+    assert result["handoff_ms"]["send to recv"]["count"] == pytest.approx(2 * 650, rel=0.25)
+    assert result["puts_per_s"] == pytest.approx(50, rel=0.5)
     assert min(result["handles_held"]) > 0 and result["remote_fetches_per_s"] > 0
 
 
@@ -90,6 +109,22 @@ def test_a_copy_of_the_benchmark_runs_on_existing_nodes_as_several_ranks(cluster
     assert [(other.communicate()[0], other.returncode) for other in others] == [("", 0)] * 2
 
 
+def test_ensemble_runs_from_outside_the_package_as_several_ranks(cluster):
+    script = Path(__file__).parents[1] / "bench" / "any_build.py"
+    words = f"{SHORT} {ENSEMBLE} --of 3 --coordinator 127.0.0.1:{free_port()}".split()
+    first, *others = (
+        subprocess.Popen(
+            [sys.executable, script, *words, "--rank", str(rank), "--node", node.address],
+            stdout=subprocess.PIPE,
+            text=True,
+        )
+        for rank, node in enumerate(cluster.nodes)
+    )
+    result = result_of(first)
+    assert len(result["machines"]) == 3 and "handoff_ms" in result
+    assert [(other.communicate()[0], other.returncode) for other in others] == [("", 0)] * 2
+
+
 def test_one_wrong_byte_is_noticed():
     data = payload.Payload(seed=1, largest=payload.MB)
     value = data.array(64, payload.MB).copy()
@@ -100,9 +135,35 @@ def test_one_wrong_byte_is_noticed():
             data.check(wrong, 64, payload.MB)
 
 
+def test_one_wrong_bit_in_a_field_of_the_ensemble_is_noticed():
+    experiment = ensemble.Experiment(
+        workers=9, nodes=3, seed=1, handoff_rate=9, put_rate=1, keep_seconds=1, news_seconds=1
+    )
+    times = SimpleNamespace(warm_up_s=1, duration_s=1, load_ends_s=2)
+    author, reader = (ensemble.Member(rank, None, [], times, experiment) for rank in (0, 1))
+    recipe = author.new_recipe(payload.MB)
+    field = author.compute(recipe)
+    reader.verify(field, recipe)
+    field.view(np.uint64)[-1] ^= 1
+    for wrong in (field, field[:-1]):
+        with pytest.raises(payload.WrongBytes):
+            reader.verify(wrong, recipe)
+
+
 def test_an_exchange_that_never_ends_counts_as_infinite():
     exchanges = plan.one_megabyte(np.random.default_rng(1), 25, (0, 1), workers=9, hosts=3)
     ends = [(number, e.paths[0][-1], e.start + 0.001) for number, e in enumerate(exchanges)]
     waits = plan.waits(exchanges, ends[1:], [{"shift": 0, "slope": 0}] * 3)
     summary = timing.summarise(wait.seconds for wait in waits)
     assert (summary["p50"], summary["p99"], summary["unfinished"]) == (1, float("inf"), 1)
+
+
+def test_a_timed_handoff_that_never_arrives_counts_as_infinite_unless_its_host_was_struck():
+    logs = [handoffs.HandoffLog(worker, duration_s=10) for worker in range(3)]
+    assert logs[0].stamp(1, now_s=-1) is None
+    logs[1].note_arrival(logs[0].stamp(1, now_s=2), now_s=2.5)
+    logs[0].stamp(2, now_s=3)
+    players = list(enumerate(log.findings() for log in logs))
+    drifts = [{"shift": shift, "slope": 0} for shift in (0, -0.25, 0)]
+    assert handoffs.waits(players, drifts, victim=None) == [0.25, float("inf")]
+    assert handoffs.waits(players, drifts, victim=2) == [0.25]

@@ -55,7 +55,10 @@ impl<'a> Placement<'a> {
     pub fn group(&mut self, owner: NodeId, most: usize) -> Option<Vec<NodeId>> {
         let is_wanted = self.load.contains_key(&owner) && self.open_groups(owner).len() < most;
         let keepers = is_wanted.then(|| self.fill(vec![owner]))?;
-        let repeats = |open: &Vec<NodeId>| keepers.iter().all(|keeper| open.contains(keeper));
+        // A put waits for all of a group's keepers, so one with more of them is no substitute.
+        let repeats = |open: &Vec<NodeId>| {
+            open.len() == keepers.len() && keepers.iter().all(|keeper| open.contains(keeper))
+        };
         let is_useful = keepers.len() >= self.view.copies_to_save()
             && !self.open_groups(owner).iter().any(repeats);
         is_useful.then(|| self.note_group(keepers))

@@ -52,6 +52,25 @@ impl Put {
         let group = self.attempts.last().map(|value| &cx.view().groups[&value.group()]);
         group.into_iter().flat_map(Group::followers).collect()
     }
+
+    /// For a put that has no group left to try: none of its attempts can be saved as the view stands,
+    /// and no other group can be opened.
+    fn why_hopeless(&self, cx: &Context) -> Option<Reason> {
+        let view = cx.view();
+        let staying = view.members.keys().filter(|node| view.is_staying(**node));
+        if self.attempts.iter().any(|value| can_save(cx, &view.groups[&value.group()])) {
+            None
+        } else if !view.is_staying(cx.me()) {
+            Some(Reason::Draining)
+        } else {
+            (staying.count() < view.copies_to_save()).then_some(Reason::NoBackup)
+        }
+    }
+}
+
+fn can_save(cx: &Context, group: &Group) -> bool {
+    group.keepers.len() >= cx.view().copies_to_save()
+        && group.keepers.iter().all(|keeper| cx.is_member(*keeper))
 }
 
 impl Puts {
@@ -158,10 +177,7 @@ impl Puts {
             let put = self.put(key);
             let has_lost_latest = !put.attempts.last().is_some_and(is_own);
             put.attempts.retain(is_own);
-            if has_lost_latest
-                || put.hedge_at.is_none()
-                || view.members.len() < view.copies_to_save()
-            {
+            if has_lost_latest || put.hedge_at.is_none() || put.why_hopeless(cx).is_some() {
                 self.attempt(cx, key);
             }
         }
@@ -207,14 +223,11 @@ impl Puts {
     }
 
     fn wait_for_a_group(&mut self, cx: &mut Context, key: CallKey) {
-        let (view, has_tried) = (cx.view(), !self.puts[&key].attempts.is_empty());
-        if !has_tried && !view.is_staying(cx.me()) {
-            return self.end(cx, key, Err(Reason::Draining));
+        let put = &self.puts[&key];
+        if let Some(reason) = put.why_hopeless(cx) {
+            return self.end(cx, key, Err(reason));
         }
-        if view.members.len() < view.copies_to_save() {
-            return self.end(cx, key, Err(Reason::NoBackup));
-        }
-        if !has_tried {
+        if put.attempts.is_empty() {
             cx.want_view();
         }
         self.set_hedge(key, None);
@@ -223,11 +236,6 @@ impl Puts {
     fn best_group(&self, cx: &Context, put: &Put) -> Option<GroupId> {
         let view = cx.view();
         let is_untried = |id: &&GroupId| put.attempts.iter().all(|value| value.group() != **id);
-        let can_save = |group: &Group| {
-            view.is_staying(cx.me())
-                && group.keepers.len() >= view.copies_to_save()
-                && group.keepers.iter().all(|keeper| cx.is_member(*keeper))
-        };
         let rank = |group: &Group| {
             let is_avoided =
                 group.followers().any(|backup| self.backups.is_avoided(backup, cx.now()));
@@ -237,7 +245,7 @@ impl Puts {
         };
         let groups = self.open_groups.iter().filter(is_untried).map(|id| (*id, &view.groups[id]));
         groups
-            .filter(|(_, group)| can_save(group))
+            .filter(|(_, group)| view.is_staying(cx.me()) && can_save(cx, group))
             .min_by_key(|(_, group)| rank(group))
             .map(|(id, _)| id)
     }

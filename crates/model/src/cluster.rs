@@ -298,12 +298,13 @@ impl Cluster {
         self.join(profile, Some(old))
     }
 
-    /// One round of the operator's command, which ends once nobody has the ticket or a doubt.
+    /// One round of the operator's command, which ends once all, in one view, have nothing to report.
     fn sweep(&mut self, ticket: TicketId) -> Result<(), Violation> {
         let mut is_done = true;
         for node in self.view().members.keys().copied().collect::<Vec<_>>() {
             is_done &= !self.give(node, &Input::CancelHere(ticket))?;
             is_done &= self.node(node).has_confirmed_ends();
+            is_done &= self.node(node).view().number == self.view().number;
         }
         let is_done =
             is_done && !self.has_value_down(&self.oracle.tickets[&ticket].ticket, self.view());

@@ -271,9 +271,9 @@ impl<'a> Cluster<'a> {
             let (mut out_of_reach, mut is_finished) = (BTreeSet::new(), true);
             for (node, answer) in cluster.ask_all(Question::Cancel(ticket)) {
                 match answer {
-                    Some(Cancellation { was_here, is_confirmed }) => {
+                    Some(Cancellation { was_here, is_confirmed, view }) => {
                         cancelled |= was_here;
-                        is_finished &= !was_here && is_confirmed;
+                        is_finished &= !was_here && is_confirmed && view == cluster.view.number;
                     }
                     None => _ = out_of_reach.insert(node),
                 }

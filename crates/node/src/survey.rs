@@ -57,6 +57,8 @@ pub struct Share<T> {
 pub struct Cancellation {
     pub was_here: bool,
     pub is_confirmed: bool,
+    /// A node that is behind may own a group without knowing it, so its word is for this view only.
+    pub view: u64,
 }
 
 pub fn answer(
@@ -80,7 +82,7 @@ pub fn answer(
             let node = host.node_mut()?;
             let was_here = node.cancel_here(ticket);
             let is_confirmed = node.has_confirmed_ends();
-            serde_json::to_vec(&Cancellation { was_here, is_confirmed })
+            serde_json::to_vec(&Cancellation { was_here, is_confirmed, view: node.view().number })
         }
         Question::IsAlive(worker) => serde_json::to_vec(&node.has_worker(worker)),
         Question::Recollect => {

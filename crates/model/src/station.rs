@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use moorings_protocol::{
-    ClusterId, Event, Host, HostEvent, Lease, Mismatch, Node, NodeId, RegistryReply,
+    ClusterId, Event, Host, HostEvent, Lease, Mismatch, Node, NodeId, Profile, RegistryReply,
     RegistryRequest, Settings, Time, View,
 };
 
@@ -66,8 +66,13 @@ pub struct Station {
 
 impl Station {
     pub fn new(number: usize, settings: &Settings) -> Self {
+        Self::with_profile(profile(number), settings)
+    }
+
+    pub fn with_profile(profile: Profile, settings: &Settings) -> Self {
+        let cluster = ClusterId(profile.store);
         Self {
-            host: Host::new(settings.clone(), profile(number), ClusterId(number as u64)),
+            host: Host::new(settings.clone(), profile, cluster),
             request: None,
             lease_until: Time::ZERO,
             expulsions: 0,

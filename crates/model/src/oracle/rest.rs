@@ -35,6 +35,8 @@ impl Cluster {
             })?;
         }
 
+        self.check_handoffs(&spending)?;
+
         // An operator asks again for as long as any member shows the ticket.
         let lingers = |facts: &&TicketFacts| {
             self.may_linger(facts) && (!facts.is_swept || self.is_shown(facts.ticket.id))
@@ -77,6 +79,20 @@ impl Cluster {
             }
         }
         Ok(held)
+    }
+
+    /// Every handoff is covered, even while its group is down, so its sender holds nothing for it.
+    fn check_handoffs(&self, spending: &[Handle]) -> Result<(), Violation> {
+        let spending = self.oracle.with_nest(spending);
+        for (_, handle) in self.promised().iter().filter(|(_, handle)| !spending.contains(handle)) {
+            for node in self.members().map(|machine| &machine.node) {
+                ensure(
+                    node.local_holds(handle.value).iter().all(|hold| hold.in_transit == 0),
+                    || format!("a handoff of {} from {} is never covered", handle.value, node.id()),
+                )?;
+            }
+        }
+        Ok(())
     }
 
     fn is_shown(&self, ticket: TicketId) -> bool {

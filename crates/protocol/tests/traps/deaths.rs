@@ -97,7 +97,7 @@ fn the_receiver_never_reads() {
     k.pass(a, c, v);
     k.settle();
     // The sender is not kept waiting, and the list shows who is to blame.
-    assert_eq!((k.node(a.node).census().entries, k.listed(v)), (0, vec![entry(c)]));
+    assert_eq!((k.node(a.node).census(&[]).entries, k.listed(v)), (0, vec![entry(c)]));
     k.begin(c, Op::Exit);
     k.assert_all_freed();
 }
@@ -108,7 +108,7 @@ fn a_send_that_fails_halfway_holds_nothing() {
     let (held, not_held) = (k.put_for(o, a), k.put(o, &[]));
     let mut node = k.node(a.node).clone();
     assert!(node.send(a, c, vec![held, not_held], Vec::new()).is_err());
-    assert_eq!((node.poll_event(), node.census()), (None, k.node(a.node).census()));
+    assert_eq!((node.poll_event(), node.census(&[])), (None, k.node(a.node).census(&[])));
 }
 
 #[test]

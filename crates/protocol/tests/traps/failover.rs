@@ -4,15 +4,16 @@ use super::*;
 
 #[test]
 fn the_old_owner_returns_while_the_value_is_held() {
-    let (mut k, [o, b, a]) = cluster();
-    let v = k.put_for(o, a);
-    k.expel(o);
-    k.settle_without(o);
-    k.step(Step::Return(o.node));
-    k.come_to_rest();
-    // Its stale copy is gone, and the two that replaced it are not.
-    assert_eq!(k.copies(v), [b.node, a.node]);
-    k.assert_last_holder(a, v);
+    for is_replaced in [true, false] {
+        let (mut k, [o, b, a]) = cluster();
+        let v = k.put_for(o, a);
+        k.expel(o);
+        k.settle_without(o);
+        is_replaced.then(|| k.come_to_rest());
+        let back = bring_back(&mut k, o);
+        assert_eq!(k.copies(v), [b.node, if is_replaced { a.node } else { back.node }]);
+        k.assert_last_holder(a, v);
+    }
 }
 
 #[test]
@@ -43,18 +44,14 @@ fn the_old_owner_cannot_free_from_its_stale_list() {
 
 #[test]
 fn the_old_owner_cannot_say_that_a_valid_ticket_has_expired() {
-    let (mut k, [o, b, a, c, _d]) = cluster();
+    let (mut k, [o, b, _c, _d, a]) = lean(&[[1, 2]]);
     let v = k.put_for(o, a);
     let first = k.make_ticket(a, TicketKind::Reusable, v);
-    // Only B and its new backup know that it has taken over. It loads the handle, and makes a ticket.
+    // A does not know that B has taken over. B loads the handle, and makes a ticket.
     k.expel(o);
     k.install(b);
     k.begin(b, Op::Load(first.clone()));
-    let backup = WorkerId { node: k.view().group_of(v.value).unwrap().backups()[0], ..c };
-    assert_ne!(backup, a);
-    k.install(backup);
-    k.deliver(b, backup);
-    k.deliver(backup, b);
+    k.repair_only(|step| !step.involves(o.node) && !step.involves(a.node));
     let second = k.ticket(b, TicketKind::Reusable, v);
     k.begin(b, Op::MakeTicket(second.clone(), None));
     // A lets go, so the old owner frees its copy, and then A asks it about B's ticket.
@@ -63,83 +60,59 @@ fn the_old_owner_cannot_say_that_a_valid_ticket_has_expired() {
     k.flush(a, o);
     k.begin(a, Op::Load(second));
     k.settle_only(|step| !matches!(step, Step::Install(..)));
+    assert_eq!((k.has_bytes(o.node, v.value), k.result(a)), (false, None));
     k.come_to_rest();
     assert_eq!(k.handles(a), [v]);
 }
 
 #[test]
 fn a_pull_for_the_old_owner_does_not_count_as_a_repair() {
-    let (mut k, [o, b, p, q]) = cluster();
-    let v = k.put(o, &[]);
-    let without_b = k.view().after([moorings_protocol::Change::Expel(b.node)]);
-    let next_backup = without_b.group_of(v.value).unwrap().keepers[1];
-    let (heir, c) = if next_backup == p.node { (p, q) } else { (q, p) };
-    k.pass(o, heir, v);
-    k.settle();
-    k.fetch(heir, v).unwrap();
-
-    // C starts to pull for the old owner. The heir never hears that it should keep the value.
+    let (mut k, [o, b, c, a]) = lean(&[[1, 2]]);
+    let v = k.put_for(o, a);
     k.expel(b);
-    k.step(Step::Drain(o.node));
-    k.install(o);
-    k.install(c);
-    k.deliver(o, c);
+    assert_eq!(recruit(&mut k, v), c);
+    k.settle();
+    k.step(Step::Propose(o.node, Health::default()));
     k.expel(o);
-    k.install(heir);
-    k.install(c);
-    k.step(Step::Pull { node: c.node, value: v.value, source: heir.node });
+    k.step(Step::Commit);
+    assert_eq!(keepers(&k, v), [o, b]);
 
-    // The heir recovers the value, while its empty inventory is still on the way to C.
-    k.step(Step::Return(o.node));
-    let returned = *k.view().members.keys().last().unwrap();
-    k.step(Step::Timer(returned));
-    let slow = [Step::Deliver(heir.node, c.node), Step::Deliver(c.node, heir.node)];
-    k.settle_only(|step| !slow.contains(step));
-    k.deliver(c, heir);
-    assert!(k.node(heir.node).listing(v.value).unwrap().under_replicated);
-    k.come_to_rest();
-    k.assert_last_holder(heir, v);
+    // C is named again, and its word from before is all that the owner has.
+    let back = come_back(&mut k, o);
+    assert_eq!(recruit(&mut k, v), c);
+    k.repair_only(|step| *step != Step::Deliver(c.node, back.node));
+    assert!(k.node(back.node).listing(v.value, &[]).unwrap().under_replicated);
+    k.assert_last_holder(a, v);
 }
 
 #[test]
 fn a_late_load_does_not_find_a_freed_container_that_a_host_brings_back() {
-    let (mut k, [o, b, a]) = cluster();
-    let leaf = k.put(a, &[]);
-    k.pass(a, o, leaf);
-    k.settle();
+    let (mut k, [o, b, a]) = lean(&[[1, 2], [3, 1]]);
+    let leaf = k.put_for(a, o);
     let v = k.put(o, &[leaf]);
-    assert!(k.has_bytes(b.node, v.value) && !k.has_bytes(b.node, leaf.value));
     let ticket = k.make_ticket(o, TicketKind::Open, v);
     k.call(o, Op::Cancel(ticket.clone())).unwrap();
     k.expel(b);
-    k.drop(o, leaf);
-    k.drop(o, v);
+    [leaf, v].into_iter().for_each(|handle| k.drop(o, handle));
     k.settle_without(b);
 
-    // One late load lists a holder, so the owner takes the copy that B offers...
+    // One late load lists a holder while B comes back with the container, and the leaf is gone.
     k.begin(a, Op::Load(ticket.clone()));
     k.deliver(a, o);
-    k.step(Step::Return(b.node));
-    k.step(Step::Timer(*k.view().members.keys().last().unwrap()));
+    let back = come_back(&mut k, b);
+    assert_eq!((k.copies(v), k.copies(leaf)), (vec![back.node], vec![]));
     k.settle_with_slow_link(a, o);
-    assert!(k.node(o.node).has_copy(v.value));
-    // ...and another must not be given it, for the leaf is gone.
-    k.begin(o, Op::Load(ticket));
-    k.come_to_rest();
-    assert_eq!(k.result(o), Some(Err(Reason::Expired)));
-    k.assert_all_freed();
+    assert_expired(&mut k, o, ticket);
+    assert_eq!(k.result(a), Some(Err(Reason::Expired)));
 }
 
 #[test]
 fn a_keeper_brings_the_value_back_after_both_were_cut_off() {
     let (mut k, [o, b, a, _c]) = cluster();
     let v = k.put_for(o, a);
-    k.expel(o);
-    k.expel(b);
-    k.settle();
-    assert_eq!(k.fetch(a, v), Err(Reason::ValueLost));
-    k.step(Step::Return(b.node));
-    k.come_to_rest();
+    cut_off(&mut k, [o, b]);
+    assert_down(&mut k, a, Op::Fetch(v));
+    bring_back(&mut k, b);
     assert_eq!(k.copies(v).len(), 2);
     k.assert_last_holder(a, v);
 }
@@ -150,12 +123,12 @@ fn a_value_is_short_of_a_backup_until_the_one_that_would_take_over_has_it() {
     let v = k.put(o, &[]);
     k.step(Step::Drain(o.node));
     k.expel(b);
-    let heir = k.view().group_of(v.value).unwrap().backups()[0];
-    k.settle_only(|step| !matches!(step, Step::Pull { node, .. } if *node == heir));
-    assert_eq!(k.copies(v).len(), 2);
-    assert!(k.node(o.node).listing(v.value).unwrap().under_replicated);
-    k.settle();
-    assert!(!k.node(o.node).listing(v.value).unwrap().under_replicated);
+    let is_short =
+        |k: &Cluster| k.node(owner(k, v).node).listing(v.value, &[]).unwrap().under_replicated;
+    k.repair_only(all_but_pulls);
+    assert!(is_short(&k));
+    k.come_to_rest();
+    assert!(!is_short(&k) && owner(&k, v) != o);
 }
 
 #[test]
@@ -165,12 +138,28 @@ fn a_load_waits_until_the_backup_has_stopped_obeying_a_drained_owner() {
     let ticket = k.make_ticket(o, TicketKind::Reusable, v);
     k.drop(o, v);
     k.step(Step::Drain(o.node));
+    recruit(&mut k, v);
     k.settle();
-    [Step::Propose(o.node), Step::Commit].into_iter().for_each(|step| k.step(step));
+    k.grant(o, &Health::default());
     k.install(b);
     k.begin(b, Op::Load(ticket.clone()));
     k.begin(o, Op::Cancel(ticket));
     k.deliver(o, c);
     assert_eq!((k.result(b), k.copies(v)), (None, vec![b.node]));
     k.assert_last_holder(b, v);
+}
+
+#[test]
+fn an_operators_cancel_is_not_over_while_the_next_owner_has_yet_to_hear_that_it_is() {
+    let mut k = Cluster::lean(4, &[[1, 2, 3]], Settings::default());
+    let [o, b, c, _d] = k.workers();
+    let (_, ticket) = only_in_ticket(&mut k, o);
+    k.begin(o, Op::Cancel(ticket.clone()));
+    k.deliver(o, c);
+    [o, b].into_iter().for_each(|keeper| k.expel(keeper));
+    // C has nothing to report in its old view, and B still has the ticket.
+    assert!(k.node(c.node).has_confirmed_ends());
+    k.install(c);
+    assert!(!k.node(c.node).has_confirmed_ends());
+    assert_expired(&mut k, c, ticket);
 }

@@ -14,34 +14,39 @@ fn a_fetch_of_an_unknown_or_freed_id_is_refused_at_once() {
     }
 }
 
+/// The two ways to lose a keeper, and what a fetch then says.
+const LOSSES: [(fn(NodeId) -> Step, Reason); 2] =
+    [(Step::Expel, Reason::Down), (Step::Dead, Reason::ValueLost)];
+
 #[test]
 fn a_fetch_that_is_waiting_fails_when_the_last_copy_is_lost() {
-    let (mut k, [o, b, _c, _d, a]) = cluster();
-    let v = k.put_for(o, a);
-    k.begin(a, Op::Fetch(v));
-    k.expel(o);
-    k.expel(b);
-    k.install(a);
-    k.come_to_rest();
-    assert_eq!(k.result(a), Some(Err(Reason::ValueLost)));
+    for (lose, reason) in LOSSES {
+        let (mut k, [o, b, _c, _d, a]) = cluster();
+        let v = k.put_for(o, a);
+        k.begin(a, Op::Fetch(v));
+        [o, b].into_iter().for_each(|keeper| k.step(lose(keeper.node)));
+        k.install(a);
+        assert_eq!(k.result(a), Some(Err(reason)));
+        k.come_to_rest();
+    }
 }
 
 #[test]
 fn a_fetch_does_not_wait_for_carried_bytes_whose_sender_was_expelled() {
-    let (mut k, [o, b, a, _c, _d]) = cluster();
-    let v = k.put(o, &[]);
-    k.send(o, a, v);
-    k.settle();
-    let carried = k.carry(o, v);
-    k.pass(o, a, carried);
-    k.deliver(o, a);
-    k.begin(a, Op::Fetch(v));
-    k.expel(o);
-    k.expel(b);
-    k.install(a);
-    assert_ne!(k.view().owner_of(v.value), Some(a.node));
-    k.come_to_rest();
-    assert_eq!(k.result(a), Some(Err(Reason::ValueLost)));
+    for (lose, reason) in LOSSES {
+        let (mut k, [o, b, a, _c, _d]) = cluster();
+        let v = k.put(o, &[]);
+        k.send(o, a, v);
+        k.settle();
+        let carried = k.carry(o, v);
+        k.pass(o, a, carried);
+        k.deliver(o, a);
+        k.begin(a, Op::Fetch(v));
+        [o, b].into_iter().for_each(|keeper| k.step(lose(keeper.node)));
+        k.install(a);
+        assert_eq!(k.result(a), Some(Err(reason)));
+        k.come_to_rest();
+    }
 }
 
 #[test]
@@ -53,7 +58,7 @@ fn a_slow_fetch_keeps_the_value_after_its_handle_is_dropped() {
     k.settle_only(|step| !matches!(step, Step::Pull { .. }));
     assert_eq!(k.listed(v), [entry(a)]);
     k.assert_all_freed();
-    assert!(matches!(k.result(a), Some(Ok(Outcome::Fetched { .. }))));
+    assert_eq!(k.result(a), Some(Ok(Outcome::Fetched(v.value))));
 }
 
 #[test]

@@ -37,17 +37,72 @@ fn a_put_goes_round_a_silent_backup() {
 }
 
 #[test]
-fn a_backup_that_a_put_went_round_holds_the_contents_until_it_hears() {
-    let (mut k, [o, b, a]) = cluster();
-    let inner = k.put_for(a, o);
+fn a_backup_that_a_put_went_round_does_not_delay_the_contents() {
+    let (mut k, [o, b, _c, p]) = lean(&[[1, 2], [1, 3], [4, 3]]);
+    let inner = k.put_for(p, o);
     k.begin(o, Op::Put(vec![inner]));
-    let first = if k.owed_steps().contains(&Step::Deliver(o.node, b.node)) { b } else { a };
-    k.settle_only(|step| !matches!(step, Step::Pull { .. }));
+    k.settle_only(all_but_pulls);
     k.step(Step::Timer(o.node));
-    k.settle_without(first);
+    k.settle_without(b);
+    assert_eq!(k.handles(o).len(), 2);
     k.handles(o).into_iter().for_each(|handle| k.drop(o, handle));
-    k.settle_without(first);
-    assert!(k.listed(inner).contains(&(first.node, Holder::Contained)));
+    k.settle_without(b);
+    assert_eq!(k.copies(inner), []);
+    k.assert_all_freed();
+}
+
+#[test]
+fn a_put_that_crosses_a_promotion_waits_for_the_new_keeper() {
+    let (mut k, [o, b, c]) = lean(&[[1, 2]]);
+    let first = k.put(o, &[]);
+    k.step(Step::Drain(b.node));
+    recruit(&mut k, first);
+    k.settle();
+    k.step(Step::Propose(o.node, Health::default()));
+    k.drop(o, first);
+    k.begin(o, Op::Put(Vec::new()));
+    k.step(Step::Commit);
+    k.settle_only(|step| !matches!(step, Step::Pull { node, .. } if *node == c.node));
+    assert_eq!(k.result(o), None);
+    k.settle();
+    let v = k.handles(o)[0];
+    assert_eq!(k.copies(v), [o.node, c.node]);
+    k.assert_last_holder(o, v);
+}
+
+#[test]
+fn a_put_whose_group_is_taken_over_is_saved_in_another() {
+    let (mut k, [o, b, c]) = lean(&[[1, 2], [1, 3]]);
+    k.begin(o, Op::Put(Vec::new()));
+    k.deliver(o, b);
+    assert!(k.grant(b, &silence_of(o)));
+    k.install(b);
+    k.settle();
+    let v = k.handles(o)[0];
+    assert_eq!(k.copies(v), [o.node, c.node]);
+    k.assert_last_holder(o, v);
+}
+
+#[test]
+fn a_put_with_three_copies_goes_on_with_the_two_hosts_that_are_left() {
+    let mut k = Cluster::new(3, Settings { copies: 3, ..Settings::default() });
+    let [o, b, c] = k.workers();
+    k.expel(c);
+    let Ok(Outcome::Handle(v)) = call_and_rest(&mut k, o, Op::Put(Vec::new())) else { panic!() };
+    assert_eq!(k.copies(v), [o.node, b.node]);
+    bring_back(&mut k, c);
+    assert_eq!(k.copies(v).len(), 3);
+    k.assert_last_holder(o, v);
+}
+
+#[test]
+fn a_put_fails_when_its_backup_is_lost_and_the_only_other_host_is_being_drained() {
+    let (mut k, [o, b, c]) = lean(&[[1, 2]]);
+    k.step(Step::Drain(c.node));
+    k.begin(o, Op::Put(Vec::new()));
+    k.expel(b);
+    k.install(o);
+    assert_eq!(k.result(o), Some(Err(Reason::NoBackup)));
     k.assert_all_freed();
 }
 

@@ -50,7 +50,7 @@ fn a_forgotten_pickle_can_be_seen_and_cancelled_even_after_a_failover() {
     k.begin(a, Op::Exit);
     k.expel(o);
     k.come_to_rest();
-    let listing = k.node(b.node).listing(v.value).unwrap();
+    let listing = k.node(b.node).listing(v.value, &[]).unwrap();
     assert_eq!((listing.holders, listing.open_tickets[0].0), (vec![], ticket.id));
     k.step(Step::Sweep(ticket.id));
     k.assert_all_freed();

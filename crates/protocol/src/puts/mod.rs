@@ -175,9 +175,10 @@ impl Puts {
         self.attempts.retain(|value, _| is_own(value));
         for key in self.keys_where(|_, _| true) {
             let put = self.put(key);
-            let has_lost_latest = !put.attempts.last().is_some_and(is_own);
+            let latest = put.attempts.last().filter(|value| is_own(value));
+            let is_under_way = latest.is_some_and(|v| can_save(cx, &view.groups[&v.group()]));
             put.attempts.retain(is_own);
-            if has_lost_latest || put.hedge_at.is_none() || put.why_hopeless(cx).is_some() {
+            if !is_under_way || put.hedge_at.is_none() {
                 self.attempt(cx, key);
             }
         }

@@ -14,6 +14,8 @@ pub struct Call {
     pub attempts: Vec<ValueId>,
     pub abandoned: bool,
     pub began: Time,
+    /// The number of its node's view then.
+    pub began_in_view: u64,
 }
 
 /// Tickets are named by their index in [`Oracle::tickets`].
@@ -33,7 +35,14 @@ pub enum Goal {
 }
 
 impl Oracle {
-    pub fn begin(&mut self, now: Time, by: WorkerId, id: CallId, goal: Goal, handles: Vec<Handle>) {
+    pub fn begin(
+        &mut self,
+        cluster: &Cluster,
+        by: WorkerId,
+        id: CallId,
+        goal: Goal,
+        handles: Vec<Handle>,
+    ) {
         let Some(machine) = self.workers.get(&by).map(|worker| worker.machine) else { return };
         self.note_touched(&handles, machine);
         match goal {
@@ -44,12 +53,40 @@ impl Oracle {
             Goal::Load(index) | Goal::Cancel(index) => self.tickets[index].spenders += 1,
             _ => {}
         }
-        let call = Call { goal, handles, attempts: Vec::new(), abandoned: false, began: now };
+        let (began, began_in_view) =
+            (cluster.now, cluster.node(machine).map_or(0, |node| node.view().number));
+        let call =
+            Call { goal, handles, attempts: Vec::new(), abandoned: false, began, began_in_view };
         self.workers.get_mut(&by).map(|worker| worker.calls.insert(id, call));
     }
 
     pub fn is_open(&self, ticket: usize) -> bool {
         self.tickets[ticket].ticket.kind == TicketKind::Open
+    }
+
+    /// No call waits for a group that is down, except a load that may have begun to spend, and a fetch
+    /// of bytes that may be coming with a carried handle.
+    pub(super) fn check_none_waits_while_down(&self, cluster: &Cluster) -> Verdict {
+        for (id, worker) in &self.workers {
+            let Some(view) = cluster.node(worker.machine).map(|node| node.view()) else { continue };
+            for call in worker.calls.values() {
+                // A group that went down later may have answered first, and the call waits for another.
+                let began_down = |handle: &Handle| {
+                    let group = view.group_of(handle.value).filter(|_| !handle.carried);
+                    group.is_some_and(|g| g.owner.is_none() && g.owner_since <= call.began_in_view)
+                };
+                let is_down = |h: &Handle| !h.carried && view.is_down(h.value.group());
+                let is_stuck = match call.goal {
+                    Goal::Put { .. } | Goal::Flush(..) | Goal::Cancel(_) => false,
+                    Goal::Fetch if self.values[&call.handles[0].value].was_carried => false,
+                    Goal::MakeTicket(index) if !self.is_open(index) => false,
+                    Goal::Load(index) if self.is_open(index) => call.handles.iter().any(began_down),
+                    _ => call.handles.iter().any(began_down) || call.handles.iter().all(is_down),
+                };
+                ensure!(!is_stuck, Progress, "{id} waits for a group that is down: {call:?}");
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn on_done(
@@ -153,7 +190,7 @@ impl Oracle {
         Ok(())
     }
 
-    fn note_spent(&mut self, index: usize) {
+    pub fn note_spent(&mut self, index: usize) {
         self.tickets[index].spent = true;
         self.ended_tickets.insert(self.tickets[index].ticket.id);
     }

@@ -99,6 +99,7 @@ pub struct Oracle {
     /// The open tickets whose load or cancel has returned.
     ended_tickets: FxHashSet<TicketId>,
     clean_up: reclaiming::CleanUp,
+    took_stock_at: Time,
 }
 
 impl Oracle {
@@ -155,6 +156,7 @@ impl Oracle {
             !letters.is_empty() && self.workers.contains_key(receiver)
         });
         self.check_silent_are_expelled(cluster)?;
+        self.check_none_waits_while_down(cluster)?;
         self.check_tickets(cluster)?;
         self.check_reclaimed(cluster)
     }

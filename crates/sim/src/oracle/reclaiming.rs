@@ -3,12 +3,15 @@
 //! A silent host or registry can't be told from a partition. So while a host is silent, the values
 //! that it keeps or may hold can wait, and so can the clean-up after an expulsion or a change of owner.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
-use moorings_protocol::{GroupId, NodeId, Time, View};
+use moorings_protocol::{GroupId, Handle, NodeId, Time, View, WorkerId};
 
 use super::{Machines, Oracle, RECLAIM_WITHIN, Verdict, ensure, roots::Certainty};
 use crate::cluster::Cluster;
+
+/// In a healthy cluster, a host that let go of a value this long ago can no longer hold it up.
+const LET_GO_WITHIN: Duration = Duration::from_secs(6);
 
 /// What the cluster has not yet had 15 healthy seconds to clean up after. That needs every member.
 #[derive(Default)]
@@ -47,6 +50,8 @@ impl Oracle {
             self.clean_up = CleanUp::default();
         }
 
+        self.forget_old_holders(cluster);
+
         let machine_of = |node: NodeId| cluster.registry.machine_of(node);
         for id in &self.stored {
             let value = self.values.get_mut(id).expect("every value was once put");
@@ -67,5 +72,42 @@ impl Oracle {
             }
         }
         Ok(())
+    }
+
+    /// Takes stock of who holds what. If all has been well since the last time, the rest have let go.
+    fn forget_old_holders(&mut self, cluster: &Cluster) {
+        let (now, last) = (cluster.now, self.took_stock_at);
+        if now < last + LET_GO_WITHIN {
+            return;
+        }
+        self.took_stock_at = now;
+        let was_well = self.clean_up.healthy_since < last
+            && self.troubles.iter().all(|trouble| trouble.during.end < last);
+        for id in &self.stored {
+            let value = self.values.get_mut(id).expect("every value was once put");
+            let lately = std::mem::take(&mut value.touched_lately);
+            value.touched = if was_well { lately } else { value.touched };
+            value.copies.clone().into_iter().for_each(|(machine, _)| value.touch(machine));
+        }
+        for machine in 0..cluster.machines.len() {
+            for id in self.reach(self.roots_on(cluster, machine), Certainty::May) {
+                self.value(id).touch(machine);
+            }
+        }
+    }
+
+    fn roots_on(&self, cluster: &Cluster, machine: usize) -> Vec<Handle> {
+        let is_here = |worker: &WorkerId| cluster.registry.machine_of(worker.node) == machine;
+        let mut roots = Vec::new();
+        for worker in self.workers.values().filter(|worker| worker.machine == machine) {
+            roots.extend(worker.held().chain(worker.calls.values().flat_map(|c| &c.handles)));
+        }
+        for (_, letters) in self.mail.iter().filter(|((from, to), _)| is_here(from) || is_here(to))
+        {
+            roots.extend(letters.iter().flat_map(|(_, bundle)| &bundle.outer));
+        }
+        let tickets = self.tickets.iter().filter(|state| self.may_hold(state, cluster.now));
+        roots.extend(tickets.filter(|t| t.kept_for.iter().any(is_here)).flat_map(|t| t.outer()));
+        roots
     }
 }

@@ -13,12 +13,22 @@ pub(super) struct Value {
     /// Each machine that has it, and since when.
     pub copies: Vec<(usize, Time)>,
     pub ever_stored_on: Machines,
-    /// Every machine that has stored it, held it or been sent it.
+    /// The machines that have stored it, held it or been sent it, and may not have said that they let go.
     pub touched: Machines,
+    /// Those that have since the oracle last took stock of who holds it.
+    pub touched_lately: Machines,
+    pub was_carried: bool,
     /// It has been put in a ticket or inside a value.
     pub was_bundled: bool,
     /// When it last had a reason to stay.
     pub excused_at: Time,
+}
+
+impl Value {
+    pub fn touch(&mut self, machine: usize) {
+        self.touched |= 1 << machine;
+        self.touched_lately |= 1 << machine;
+    }
 }
 
 impl Oracle {
@@ -27,7 +37,11 @@ impl Oracle {
     }
 
     pub fn note_touched<'a>(&mut self, handles: impl IntoIterator<Item = &'a Handle>, by: usize) {
-        handles.into_iter().for_each(|handle| self.value(handle.value).touched |= 1 << by);
+        for handle in handles {
+            let value = self.value(handle.value);
+            value.touch(by);
+            value.was_carried |= handle.carried;
+        }
     }
 
     pub(super) fn on_adopted(
@@ -50,6 +64,8 @@ impl Oracle {
             copies: Vec::new(),
             ever_stored_on: 0,
             touched: 0,
+            touched_lately: 0,
+            was_carried: false,
             was_bundled: false,
             excused_at: now,
         };
@@ -62,7 +78,7 @@ impl Oracle {
         let value = self.value(id);
         value.copies.push((machine, now));
         value.ever_stored_on |= 1 << machine;
-        value.touched |= 1 << machine;
+        value.touch(machine);
         self.stored.insert(id);
     }
 

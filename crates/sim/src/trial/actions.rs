@@ -32,12 +32,14 @@ pub enum Action {
     MakeReusable,
     Load,
     Cancel,
+    /// As `moorings cancel` does it, knowing only the id.
+    CancelAsOperator,
 }
 
 impl Action {
     pub const ESSENTIAL: [Self; 5] = [Self::Put, Self::Relay, Self::Drop, Self::Fetch, Self::Load];
 
-    pub const WEIGHTS: [(Self, f64); 18] = [
+    pub const WEIGHTS: [(Self, f64); 19] = [
         (Self::Put, 3.0),
         (Self::PutNested, 2.0),
         (Self::Wrap, 0.5),
@@ -56,6 +58,7 @@ impl Action {
         (Self::MakeReusable, 0.3),
         (Self::Load, 3.0),
         (Self::Cancel, 1.0),
+        (Self::CancelAsOperator, 0.3),
     ];
 }
 
@@ -144,6 +147,34 @@ impl Trial {
         self.call(actor, |node| node.cancel(actor.0, call, ticket))
     }
 
+    /// Asks every member in turn, until a round in one view finds nothing and all is confirmed.
+    fn cancel_as_operator(&mut self, from: usize, index: usize) -> Verdict {
+        let id = self.oracle.tickets[index].ticket.id;
+        self.log(format_args!("an operator cancels {id}"));
+        self.oracle.tickets[index].spenders += 1;
+        for _ in 0..3 {
+            let Some(view) = self.cluster.node(from).map(|node| node.view().clone()) else { break };
+            let mut is_finished = view.groups.values().all(|group| group.owner.is_some());
+            for &member in view.members.keys() {
+                self.run_until(self.cluster.now + self.shape.latency)?;
+                let machine = self.cluster.registry.machine_of(member);
+                let answers = self.cluster.is_serving(machine)
+                    && self.cluster.node(machine).is_some_and(|node| node.id() == member);
+                is_finished &= answers
+                    && self.cluster.call(machine, |node| {
+                        let was_here = node.cancel_here(id);
+                        !was_here && node.has_confirmed_ends() && node.view().number == view.number
+                    });
+                self.judge()?;
+            }
+            if is_finished {
+                self.oracle.note_spent(index);
+                break;
+            }
+        }
+        Ok(())
+    }
+
     fn start_call(&mut self, actor @ (id, _): Actor, action: Action, handle: Handle) -> Verdict {
         match action {
             Action::PutNested => {
@@ -174,6 +205,9 @@ impl Trial {
             Action::MakeReusable => self.make_ticket(actor, TicketKind::Reusable, vec![id]),
             Action::Load => self.load(actor),
             Action::Cancel => self.any_ticket(|_| true).map_or(Ok(()), |t| self.cancel(actor, t)),
+            Action::CancelAsOperator if self.steady.is_none() => {
+                self.any_ticket(|_| true).map_or(Ok(()), |t| self.cancel_as_operator(actor.1, t))
+            }
             Action::Put => self.put(actor, Vec::new()),
             _ => Ok(()),
         }
@@ -207,7 +241,7 @@ impl Trial {
     fn begin(&mut self, (id, _): Actor, goal: Goal, handles: Vec<Handle>) -> CallId {
         let call = CallId(self.next_serial());
         self.log(format_args!("{id} begins {call:?} {goal:?} {handles:?}"));
-        self.oracle.begin(self.cluster.now, id, call, goal, handles);
+        self.oracle.begin(&self.cluster, id, call, goal, handles);
         call
     }
 

@@ -144,6 +144,7 @@ struct Trial {
     next_fault: Time,
     next_ambush: Time,
     ambushes_left: u32,
+    steady: Option<steady::Steady>,
 }
 
 impl Trial {
@@ -170,6 +171,7 @@ impl Trial {
             report: Report::default(),
             ever_started: Vec::new(),
             serial: 0,
+            steady: None,
             calm_at: Time::ZERO,
             next_audit: Time::ZERO,
             next_fault: Time::ZERO,
@@ -357,6 +359,7 @@ impl Trial {
                     });
                     self.report.owners_changed += moved.count() as u64;
                     self.log(format_args!("{view:?}"));
+                    self.check_steady_change(before)?;
                     self.lay_ambush();
                 }
                 notice => self.log(format_args!("{notice:?}")),

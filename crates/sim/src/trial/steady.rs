@@ -13,74 +13,127 @@ use crate::oracle::{Goal, Verdict, ensure};
 /// A silent keeper is replaced within this, plus the time to copy and to write the views.
 const REPAIRED_WITHIN: Duration = Duration::from_secs(5);
 
-/// Shorter than an expulsion takes.
-const SILENCE: Duration = Duration::from_secs(20);
-
 /// After this, no group may change its keepers again.
 const SETTLED_WITHIN: Duration = Duration::from_secs(12);
+
+/// Shorter than an expulsion takes.
+const SILENCE: Duration = Duration::from_secs(20);
 
 /// Longer than any of the protocol's own patience.
 const LONGEST_CUT: Duration = Duration::from_secs(90);
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Steady {
+    kind: Kind,
+    victim: usize,
+    began: Time,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Steady {
+enum Kind {
     Pause,
     Crash,
     Isolation,
-    /// The victim still reaches the registry.
+    /// The victim still reaches the registry, as everyone does in the rest.
     CutFromPeers,
-    CutFromOne(usize),
+    CutFromOne,
+    /// Any pairs at all, so nobody is plainly at fault.
+    Tangle,
+}
+
+impl Kind {
+    const ALL: [Self; 6] = [
+        Self::Pause,
+        Self::Crash,
+        Self::Isolation,
+        Self::CutFromPeers,
+        Self::CutFromOne,
+        Self::Tangle,
+    ];
+
+    fn stops_renewals(self) -> bool {
+        matches!(self, Self::Pause | Self::Crash | Self::Isolation)
+    }
+
+    fn silences_the_victim(self) -> bool {
+        self.stops_renewals() || self == Self::CutFromPeers
+    }
 }
 
 impl Trial {
     pub(super) fn hold_a_fault_steady(&mut self) -> Verdict {
-        let (began, machines) = (self.cluster.now, self.shape.machines);
-        let victim = self.rng.usize(..machines);
-        let other = (victim + self.rng.usize(1..machines)) % machines;
-        let silences = [Steady::Pause, Steady::Crash, Steady::Isolation];
-        let cuts = [Steady::CutFromPeers, Steady::CutFromOne(other), Steady::CutFromOne(other)];
-        let fault = [silences, cuts].as_flattened()[self.rng.usize(..6)];
-        let until = began + if silences.contains(&fault) { SILENCE } else { LONGEST_CUT };
-        self.log(format_args!("steady {fault:?} of machine {victim} until {until:?}"));
-        self.start_steady(fault, victim, until)?;
+        let (kind, began) = (Kind::ALL[self.rng.usize(..Kind::ALL.len())], self.cluster.now);
+        let steady = Steady { kind, victim: self.rng.usize(..self.shape.machines), began };
+        let length = if kind.stops_renewals() { SILENCE } else { LONGEST_CUT };
+        self.log(format_args!("{steady:?} for {length:?}"));
+        (self.steady, self.next_fault, self.ambushes_left) = (Some(steady), Time::MAX, 0);
+        self.start_steady(steady, began + length)?;
 
-        // The load goes on, with a fifth as many actions as there were among the random faults.
-        self.shape.action_gap = self
-            .shape
-            .action_gap
-            .mul_f64(5.0 * (until - began).div_duration_f64(self.shape.length));
-        (self.next_fault, self.ambushes_left) = (Time::MAX, 0);
-        let mut before = self.cluster.registry.view.clone();
-        while self.cluster.now + LOOK_EVERY + self.shape.action_gap * 4 < until {
+        // There are a fifth as many actions as there were among the random faults.
+        let stretch = 5.0 * length.div_duration_f64(self.shape.length);
+        self.shape.action_gap = self.shape.action_gap.mul_f64(stretch);
+        while self.cluster.now + LOOK_EVERY + self.shape.action_gap * 4 < began + length {
             self.work_until(self.cluster.now + LOOK_EVERY)?;
-            self.check_changes(fault, victim, &before, self.cluster.now - began)?;
-            if !matches!(fault, Steady::CutFromOne(_)) {
-                self.check_is_replaced(victim, began)?;
-            }
-            before = self.cluster.registry.view.clone();
+            self.check_others_go_on(steady)?;
+        }
+        self.steady = None;
+        Ok(())
+    }
+
+    /// Only a silent host loses a group that it owns, and soon no group changes any more.
+    pub(super) fn check_steady_change(&self, before: &View) -> Verdict {
+        let Some(steady @ Steady { kind, victim, began }) = self.steady else { return Ok(()) };
+        let registry = &self.cluster.registry;
+        let may_be_deposed = |owner: NodeId| {
+            kind == Kind::Tangle
+                || !before.is_staying(owner)
+                || (kind.silences_the_victim() && registry.machine_of(owner) == victim)
+        };
+        for (id, new) in &registry.view.groups {
+            let Some(old) = before.groups.get(id).filter(|old| *old != new) else { continue };
+            let is_seized = old.owner != new.owner && !old.owner.is_some_and(may_be_deposed);
+            ensure!(!is_seized, Cause, "in {steady:?}, {id:?} became {new:?} from {old:?}");
+            let is_late = self.cluster.now > began + SETTLED_WITHIN + self.time_to_repair();
+            ensure!(!is_late, Progress, "late in {steady:?}, {id:?} became {new:?} from {old:?}");
         }
         Ok(())
     }
 
-    fn start_steady(&mut self, fault: Steady, victim: usize, until: Time) -> Verdict {
-        let ways = [(true, true), (true, false), (false, true)][self.rng.usize(..3)];
-        let others = (0..self.shape.machines).filter(|machine| *machine != victim);
+    fn start_steady(&mut self, Steady { kind, victim, .. }: Steady, until: Time) -> Verdict {
+        let machines = self.shape.machines;
+        let others = (1..machines).map(|step| (victim + step) % machines);
         self.report.faults += 1;
-        match fault {
-            Steady::Pause => self.pause(victim, until),
-            Steady::Crash => self.crash(victim, until),
-            Steady::Isolation => {
+        match kind {
+            Kind::Pause => self.pause(victim, until),
+            Kind::Crash => self.crash(victim, until),
+            Kind::Isolation => {
                 others.for_each(|other| self.cut(victim, other, (true, true), until));
                 self.cut_from_registry(victim, until);
             }
-            Steady::CutFromPeers => others.for_each(|other| self.cut(victim, other, ways, until)),
-            Steady::CutFromOne(other) => self.cut(victim, other, ways, until),
+            Kind::CutFromPeers => {
+                let ways = self.any_ways();
+                others.for_each(|other| self.cut(victim, other, ways, until));
+            }
+            Kind::CutFromOne => {
+                let (other, ways) =
+                    ((victim + self.rng.usize(1..machines)) % machines, self.any_ways());
+                self.cut(victim, other, ways, until);
+            }
+            Kind::Tangle => {
+                let share = 0.7 * self.rng.f64();
+                for (one, other) in (0..machines).flat_map(|a| (0..a).map(move |b| (a, b))) {
+                    if self.rng.f64() < share {
+                        let ways = self.any_ways();
+                        self.cut(one, other, ways, until);
+                    }
+                }
+            }
         }
         self.judge()?;
         // Only a lease shows silence by itself. A cut is found by those who have something to say.
-        if matches!(fault, Steady::CutFromPeers | Steady::CutFromOne(_)) {
+        if !kind.stops_renewals() {
             let workers = self.oracle.workers.iter().map(|(id, worker)| (*id, worker.machine));
             let workers: Vec<_> = workers.collect();
             for (from, to) in workers.iter().flat_map(|a| workers.iter().map(move |b| (*a, *b))) {
@@ -90,54 +143,42 @@ impl Trial {
         Ok(())
     }
 
-    /// Only the victim loses a group, and not for a cut that just one other host can see.
-    fn check_changes(&self, fault: Steady, victim: usize, before: &View, age: Duration) -> Verdict {
-        let registry = &self.cluster.registry;
-        let may_be_deposed = |owner: NodeId| {
-            !before.is_staying(owner)
-                || registry.machine_of(owner) == victim && !matches!(fault, Steady::CutFromOne(_))
-        };
-        for (id, new) in &registry.view.groups {
-            let Some(old) = before.groups.get(id).filter(|old| *old != new) else { continue };
-            let is_seized = old.owner != new.owner && !old.owner.is_some_and(may_be_deposed);
-            ensure!(!is_seized, Cause, "{fault:?} of {victim} made {id:?} {new:?} from {old:?}");
-            let is_late = age > SETTLED_WITHIN + self.time_to_repair();
-            ensure!(
-                !is_late,
-                Progress,
-                "{age:?} into {fault:?} of {victim}, {id:?} became {new:?}"
-            );
-        }
-        Ok(())
+    fn any_ways(&mut self) -> (bool, bool) {
+        [(true, true), (true, false), (false, true)][self.rng.usize(..3)]
     }
 
-    /// If the others can do without the victim, they soon do, and their open tickets wait no longer.
-    fn check_is_replaced(&mut self, victim: usize, began: Time) -> Verdict {
+    /// If the others can do without the victim they soon do, and their calls wait no longer.
+    fn check_others_go_on(&mut self, Steady { kind, victim, began }: Steady) -> Verdict {
         let (now, registry) = (self.cluster.now, &self.cluster.registry);
         let (view, copies) = (&registry.view, self.cluster.settings.copies);
         let is_victim = |node: &NodeId| registry.machine_of(*node) == victim;
-        let fit = view.members.keys().filter(|node| view.is_staying(**node) && !is_victim(node));
-        let needs_victim = |group: &Group| group.keepers.iter().any(is_victim);
-        let is_alone_with_it = |group: &Group| group.keepers.iter().all(is_victim);
-        if fit.count() < copies.max(2) || view.groups.values().any(is_alone_with_it) {
+        let fit = view.members.keys().filter(|n| view.is_staying(**n) && !is_victim(n)).count();
+        if kind == Kind::Tangle || fit < 2 {
             return Ok(());
         }
+        let is_alone_with_it = |group: &Group| group.keepers.iter().all(is_victim);
+        let is_replaceable = kind.silences_the_victim()
+            && fit >= copies
+            && !view.groups.values().any(is_alone_with_it);
+
         let limit = REPAIRED_WITHIN + self.time_to_repair();
-        if let Some((id, group)) = view.groups.iter().find(|(_, group)| needs_victim(group)) {
+        let needs_it = view.groups.iter().find(|(_, group)| group.keepers.iter().any(is_victim));
+        if let Some((id, group)) = needs_it.filter(|_| is_replaceable) {
             self.report.slowest_repair = self.report.slowest_repair.max(now - began);
-            ensure!(
-                now < began + limit,
-                Progress,
-                "{id:?} still needs machine {victim}: {group:?}"
-            );
+            ensure!(now < began + limit, Progress, "{id:?} still needs {victim}: {group:?}");
         }
         for (id, worker) in self.oracle.workers.iter().filter(|(_, w)| w.machine != victim) {
-            for call in worker.calls.values() {
-                if let Goal::MakeTicket(index) | Goal::Load(index) | Goal::Cancel(index) = call.goal
-                {
-                    let is_late = self.oracle.is_open(index) && now > call.began + limit;
-                    ensure!(!is_late, Progress, "{id} still waits for {call:?}");
-                }
+            for call in worker.calls.values().filter(|call| now > call.began + limit) {
+                let may_wait = match call.goal {
+                    Goal::Put { .. } => !view.is_staying(id.node),
+                    Goal::Fetch => !is_replaceable,
+                    Goal::MakeTicket(index) | Goal::Cancel(index) => {
+                        !is_replaceable || !self.oracle.is_open(index)
+                    }
+                    Goal::Load(_) => !is_replaceable,
+                    Goal::Flush(..) => true,
+                };
+                ensure!(may_wait, Progress, "{kind:?} of {victim} holds up {id}: {call:?}");
             }
         }
         Ok(())

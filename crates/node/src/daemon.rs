@@ -10,7 +10,7 @@ use std::{
 };
 
 use mio::{Events, Poll};
-use moorings_protocol::{ClusterId, Host, NodeId, Profile};
+use moorings_protocol::{ClusterId, Host, NodeId, Profile, Settings};
 use moorings_shm::{Doorbell, Store, boottime};
 use moorings_transport::{self as transport, Transport};
 use tokio::{io::unix::AsyncFd, task, time};
@@ -73,7 +73,8 @@ impl Daemon {
         let random = || getrandom::u64().map_err(|error| io::Error::other(error.to_string()));
         let profile =
             Profile { address, rack: config.rack.clone(), token: random()?, store: random()? };
-        let host = Host::new(config.settings.clone(), profile, ClusterId(random()?));
+        let settings = Settings { capacity: config.memory_bytes, ..config.settings.clone() };
+        let host = Host::new(settings, profile, ClusterId(random()?));
         let records = Records::new(&config);
         let names = Names::start(records.clone(), inbox.clone())?;
         let registry = registry::start(records.clone(), inbox.clone())?;

@@ -31,6 +31,8 @@ pub(crate) enum Signal {
 
     /// The reasons for having this value's bytes have changed.
     Review(ValueId),
+    /// A repair has no room for this fetched copy, and its fetches have been answered.
+    PullAgain(ValueId),
     CarriedBytesArrived,
     /// This node keeps the value, so it needs the bytes.
     Keep(Handle, Purpose),

@@ -5,8 +5,14 @@
 //!
 //! Invariant: a copy that is kept, fetched or carried is never discarded. A complete copy with none of
 //! those reasons is a *spare*, which stays while anyone here holds the value, unless it is evicted.
+//!
+//! A repair keeps a copy only within the host's capacity. The room beyond that is for fetches, and a
+//! kept copy would never leave it.
 
-use std::{collections::BTreeMap, mem::take};
+use std::{
+    collections::BTreeMap,
+    mem::{replace, take},
+};
 
 use smallvec::smallvec;
 
@@ -22,6 +28,8 @@ pub(crate) struct Copies {
     copies: Table<ValueId, Box<LocalCopy>>,
     /// Each holds its handle in transit.
     fetches: BTreeMap<CallKey, Handle>,
+    /// The size of all the copies that are [`Keeping::Kept`].
+    kept_bytes: u64,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -71,16 +79,18 @@ impl Copies {
         let copy =
             LocalCopy { size: handle.size, bytes: Bytes::Here, keeping, ..LocalCopy::default() };
         assert!(self.copies.insert(handle.value, Box::new(copy)).is_none(), "an id was used twice");
+        self.kept_bytes += if handle.carried { 0 } else { handle.size };
     }
 
     /// Leads to [`Signal::Arrived`].
     pub fn keep(&mut self, cx: &mut Context, handle: Handle, purpose: Purpose) {
-        self.copy_of(handle).keeping = Keeping::Awaited(purpose);
+        self.copy_of(handle);
+        self.set_keeping(handle.value, Keeping::Awaited(purpose));
         cx.signal(Signal::Review(handle.value));
     }
 
     pub fn unkeep(&mut self, cx: &mut Context, value: ValueId) {
-        self.copies.entry(value).and_modify(|copy| copy.keeping = Keeping::No);
+        self.set_keeping(value, Keeping::No);
         cx.signal(Signal::Review(value));
     }
 
@@ -131,6 +141,14 @@ impl Copies {
         }
     }
 
+    fn set_keeping(&mut self, value: ValueId, keeping: Keeping) {
+        let Some(copy) = self.copies.get_mut(&value) else { return };
+        let size = copy.size;
+        let kept = |keeping| if keeping == Keeping::Kept { size } else { 0 };
+        self.kept_bytes += kept(keeping);
+        self.kept_bytes -= kept(replace(&mut copy.keeping, keeping));
+    }
+
     fn copy_of(&mut self, handle: Handle) -> &mut LocalCopy {
         let new = || Box::new(LocalCopy { size: handle.size, ..LocalCopy::default() });
         self.copies.entry(handle.value).or_insert_with(new)
@@ -168,12 +186,28 @@ impl Copies {
         self.review(cx, value, || false);
     }
 
+    /// Gives up a fetched copy, so that its repair waits for room like any other.
+    pub fn pull_again(&mut self, cx: &mut Context, value: ValueId) {
+        if let Some(copy) = self.copies.get_mut(&value)
+            && (&copy.bytes, copy.keeping) == (&Bytes::Here, Keeping::Awaited(Purpose::Repair))
+            && !copy.is_awaited_by_a_worker()
+        {
+            copy.bytes = Bytes::Wanted;
+            cx.emit(Event::Discard(value));
+            self.seek(cx, value);
+        }
+    }
+
     fn serve_waiting(&mut self, cx: &mut Context, value: ValueId) {
-        let copy = self.copies.get_mut(&value).expect("the caller has seen it");
-        if let Keeping::Awaited(_) = copy.keeping {
-            copy.keeping = Keeping::Kept;
+        let copy = &self.copies[&value];
+        let lacks_room = copy.keeping == Keeping::Awaited(Purpose::Repair)
+            && !copy.carriers.is_held()
+            && self.kept_bytes.saturating_add(copy.size) > cx.settings().capacity;
+        if matches!(copy.keeping, Keeping::Awaited(_)) && !lacks_room {
+            self.set_keeping(value, Keeping::Kept);
             cx.signal(Signal::Arrived(value));
         }
+        let copy = self.copies.get_mut(&value).expect("the caller has seen it");
         if !copy.arriving.is_empty() {
             take(&mut copy.arriving)
                 .into_iter()
@@ -182,6 +216,9 @@ impl Copies {
         }
         for key in take(&mut copy.fetches) {
             self.end_fetch(cx, key, Ok(Outcome::Fetched(value)));
+        }
+        if lacks_room {
+            cx.signal(Signal::PullAgain(value));
         }
     }
 
@@ -299,7 +336,7 @@ pub(crate) fn keepers_to_ask(cx: &Context, value: ValueId) -> Vec<NodeId> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Change, fixture::*};
+    use crate::{Change, Settings, fixture::*};
 
     #[test]
     fn a_fetch_follows_the_keepers_and_is_lost_only_by_their_deaths() {
@@ -319,6 +356,34 @@ mod tests {
         assert_eq!(fetch_after(&[Change::Expel(A)]), (vec![pull], None));
         assert_eq!(fetch_after(&[Change::Dead(B)]), failed(Reason::Down));
         assert_eq!(fetch_after(&[Change::Dead(A)]), failed(Reason::ValueLost));
+    }
+
+    #[test]
+    fn a_repair_keeps_a_fetched_copy_only_within_the_capacity() {
+        let settings = Settings { capacity: 150, ..Settings::default() };
+        let (mut copies, mut cx) =
+            (Copies::default(), Context::new(D, context(D).view().clone(), settings));
+        let mut fetch_and_keep = |copies: &mut Copies, handle: Handle| {
+            copies.fetch(&mut cx, CALL, handle);
+            copies.keep(&mut cx, handle, Purpose::Repair);
+            copies.pulled(&mut cx, handle.value);
+            copies.review(&mut cx, handle.value, || true);
+            let signals = cx.signals();
+            assert!(signals.iter().any(|signal| matches!(signal, Signal::Done(_, Ok(_)))));
+            if signals.contains(&Signal::PullAgain(handle.value)) {
+                copies.pull_again(&mut cx, handle.value);
+            }
+            (signals.contains(&Signal::Arrived(handle.value)), cx.events())
+        };
+        assert_eq!(fetch_and_keep(&mut copies, handle(1)), (true, vec![]));
+        let (value, sources) = (handle(2).value, vec![A, B]);
+        let pull = Event::Pull { value, size: 100, sources, purpose: Purpose::Repair };
+        assert_eq!(
+            fetch_and_keep(&mut copies, handle(2)),
+            (false, vec![Event::Discard(value), pull])
+        );
+        copies.unkeep(&mut context(D), handle(1).value);
+        assert_eq!(fetch_and_keep(&mut copies, handle(2)), (true, vec![]));
     }
 
     #[test]

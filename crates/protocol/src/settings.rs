@@ -10,6 +10,8 @@ pub struct Settings {
     pub copies: usize,
     /// How long a keeper may be silent before its groups are copied elsewhere.
     pub repair_after: Duration,
+    /// This host's room for values, in bytes. Fetches may go beyond it, and repairs may not.
+    pub capacity: u64,
     /// Whether arrays are encrypted between hosts, as all else is. The whole cluster must agree on it.
     pub encrypts_values: bool,
     /// How long changes to holder lists are gathered. Zero sends each one at once.
@@ -31,6 +33,7 @@ impl Default for Settings {
             expel_after: Duration::from_secs(30),
             copies: 2,
             repair_after: Duration::from_secs(2),
+            capacity: u64::MAX,
             encrypts_values: false,
             window: Duration::from_millis(250),
             large_size: 16 << 20,

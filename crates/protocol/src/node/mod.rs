@@ -270,6 +270,7 @@ impl Node {
             }
             Signal::Cover(handoff, size) => self.holdings.cover(cx, handoff, size),
             Signal::Review(value) => self.copies.review(cx, value, || self.holdings.is_held(value)),
+            Signal::PullAgain(value) => self.copies.pull_again(cx, value),
             Signal::CarriedBytesArrived => {
                 self.mail.open_held_back(cx, |value| self.copies.has(value))
             }

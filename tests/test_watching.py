@@ -19,6 +19,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 import moorings
+from faults import Saved, keepers
 from support import MB, MOORINGS, await_empty, command, eventually, leave_out, noise, script
 
 MARKUP = "<img src=x onerror=document.title='taken'></script>"
@@ -83,11 +84,15 @@ def test_the_page_shows_what_is_wrong(start, connect, tmp_path):
         cluster.nodes[2].kill()
         eventually(lambda: "sleeper" in request(node, "/snapshot")[1])
         text = words_of(browse(node.page, tmp_path))
-        assert "2 silent hosts" in text
+        assert "2 silent hosts" in text and "1 value short of a backup" in text
+        assert re.search(rf"1\.0 MiB {node.id} n\d \(silent\)", text)
         assert re.search(r"1 (silent worker|worker expelled) sleeper", text)
 
         for other in cluster.nodes[1:]:
             command("expel", other.id, node=node)
+        assert "2 absent keepers" in words_of(browse(node.page, tmp_path))
+        for other in cluster.nodes[1:]:
+            command("expel", other.id, "--dead", node=node)
         eventually(lambda: json.loads(request(node, "/snapshot")[1])["status"]["expelled"], 40)
         text = words_of(browse(node.page, tmp_path))
     assert "1 worker expelled sleeper" in text and "1 value short of a backup" in text
@@ -154,6 +159,34 @@ def test_prometheus_can_read_the_metrics(cluster, a):
     cluster.nodes[2].kill()
     eventually(lambda: metric("host_up") == {first: 1, second: 1, third: 0})
     assert third not in metric("handoffs_total")
+
+
+def test_the_metrics_the_page_and_top_tell_unavailable_values_from_lost_ones(
+    cluster, connect, top, tmp_path
+):
+    """The watched hosts are the first and the third, and only the other two keep the value."""
+
+    def counts():
+        time.sleep(1.1)  # the node serves an answer again for a second
+        families = text_string_to_metric_families(request(node, "/metrics")[1])
+        values = {family.name: family.samples[0].value for family in families}
+        return [values[f"moorings_{n}"] for n in ("unavailable_values", "lost_values")]
+
+    node, doomed = cluster.nodes[0], [cluster.add_node(), cluster.nodes[1]]
+    writer, holder = connect(doomed[0]), connect(node)
+    tries = (Saved.put(writer, MB).hand(writer, holder) for _ in range(20))
+    saved = next(saved for saved in tries if keepers(saved.handle, cluster) == doomed)
+    assert counts() == [0, 0]
+    for keeper in doomed:
+        keeper.kill()
+    assert counts() == [1, 0] and "1 value unavailable" in words_of(browse(node.page, tmp_path))
+    top.await_screen("Unavailable values: 1")
+    for keeper in doomed:
+        command("expel", keeper.id, "--dead", node=node)
+    assert counts() == [0, 1] and "1 value lost" in words_of(browse(node.page, tmp_path))
+    top.await_screen("Lost values: 1")
+    saved.handle.drop()
+    eventually(lambda: counts() == [0, 0])
 
 
 def test_up_serves_the_page():

@@ -129,11 +129,14 @@ def fill(workers, holder, bytes_a_host):
     return [(hand(worker.put(data), worker, holder), data) for worker, data in pairs]
 
 
-def choose_probes(workers, holder, victim, asked):
-    """For each kind of ticket and each role of the victim, a few handles with different keepers."""
+def choose_probes(workers, holder, candidates, asked):
+    """The victim, and for each kind of ticket and each of its roles, a few handles."""
     plain = [(w, w.put(bytes(PROBE_BYTES))) for w in workers for _ in range(12)]
     nests = [(w, w.put([inner]), inner) for w, inner in plain for _ in range(3)]
     keepers = keepers_by_value(asked)
+    # The last host to join may be nobody's backup.
+    backed_up = collections.Counter(backup for _, backup in keepers.values())
+    victim = max(candidates, key=lambda node: backed_up[node.id])
 
     def role(handle):
         owner, *backups = keepers[handle.id]
@@ -146,9 +149,8 @@ def choose_probes(workers, holder, victim, asked):
             found[kind].setdefault(keepers[handle.id], (worker, handle))
     assert len(found) == 6, f"only {list(found)} turned up"
     chosen = {kind: list(each.values())[:PROBES_OF_EACH_KIND] for kind, each in found.items()}
-    return [
-        (kind, hand(h, worker, holder)) for kind in sorted(chosen) for worker, h in chosen[kind]
-    ]
+    probes = [(kind, hand(h, w, holder)) for kind in sorted(chosen) for w, h in chosen[kind]]
+    return victim, probes
 
 
 def longest_wait(maker, loader, handle, until):
@@ -191,11 +193,11 @@ def ticket_waits(start, fault, bytes_a_host, seconds=40):
         network = stack.enter_context(Network(start, HOSTS, **settings)) if fault == "cut" else None
         nodes = (network.cluster if network else start(HOSTS, **settings)).nodes
         workers = [stack.enter_context(moorings.connect(node.address)) for node in nodes]
-        maker, loader, victim = workers[0], workers[1], nodes[3]
+        maker, loader = workers[:2]
         time.sleep(2)
-        probes = choose_probes(workers, maker, victim, nodes[0])
+        victim, probes = choose_probes(workers, maker, nodes[2:], nodes[0])
         held = [handle for handle, _ in fill(workers, maker, bytes_a_host)]
-        workers[3].close()
+        workers[nodes.index(victim)].close()
         time.sleep(2)
 
         until = time.monotonic() + 1 + seconds

@@ -14,6 +14,7 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [The protocol in parts](protocol-parts.md): private state, one context, and one place where effects leave.
 - [Keepers and copies](keepers.md): one list of keepers and one way to pull, in place of four mechanisms.
 - [A new backup that never answers](new-backups.md): which backups can be replaced, and three ways to get that wrong.
+- [What a failed host costs](repair-figures.md): ticket calls and second deaths, before and after repairs began early.
 - [Membership](membership.md): polling leases, and where 30 s really falls.
 - [Losing both keepers](losing-both-keepers.md): how contents and open tickets come back with a value.
 - [Nests](nests.md): why the holder of a container holds all that is inside it, and what that costs.
@@ -60,6 +61,7 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [The audit](audit.md): every promise, what checks it, what that found, a trial as a new user, and what is still unchecked.
 - [Garbage](garbage.md): attacking real nodes while honest workers carry on.
 - [Changes to tests](test-changes.md): whether each is as strict as before.
+- [Changes to the tests on real processes](test-changes-operators.md): the outcomes that the in-sync rules changed.
 - [The order of the tests](test-schedule.md): what `make test` runs side by side, and what it keeps apart.
 - [Any machine](any-machine.md): a test that compared a spin with a sleep, and what two cores leave out.
 - [Bugs](bugs.md): each one, with the run that showed it.

@@ -190,6 +190,30 @@ def test_ranks_on_every_host_find_their_node_and_outlive_anothers(hosts):
     assert "the node on ahoy has stopped" in errors
 
 
+def test_the_other_hosts_are_told_that_a_node_which_has_ended_is_dead(hosts):
+    """Otherwise its only copy would be unavailable for good, and never lost."""
+    program = """
+        import os, socket, moorings, pytest
+        rank = int(os.environ["OMPI_COMM_WORLD_RANK"])
+        worker = moorings.connect(name=f"rank/{rank}")
+        if rank == 0:
+            worker.send("rank/1", worker.put(bytes(100_000)))
+            worker.flush()
+            with socket.socket(socket.AF_UNIX) as probe:
+                probe.connect(os.environ["MOORINGS_NODE"])
+                os.kill(probe.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED), 9)
+        elif rank == 1:
+            handle = worker.recv(timeout=60).body
+            while len(worker.stats()["hosts"]) > 2:
+                pass
+            with pytest.raises(moorings.ValueLost):
+                handle.fetch(timeout=10)
+    """
+    mpirun = ["mpirun", "--host", ",".join(HOSTS)]
+    code, _, errors = run(*hosts, "--copies", "1", "--", *mpirun, *python(program))
+    assert code == 0, errors
+
+
 def test_the_secret_is_on_no_command_line_and_hidden_from_the_command(hosts):
     with launched(*hosts, "--", *python(WAITER)) as launcher:
         _, command = launcher.stdout.readline().split()

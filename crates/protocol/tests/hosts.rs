@@ -1,12 +1,16 @@
 //! Links and membership through the real [`Host`](moorings_protocol::Host), with a clock. It includes
 //! the traps of other systems that need those.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use moorings_model::{Station, Store};
+use moorings_model::{Station, Store, profile};
 use moorings_protocol::{
-    CallId, Change, Event, Handle, LinkError, Mismatch, NodeId, Outcome, RegistryReply, Settings,
-    Silence, Stall, Time, WorkerId, wire,
+    CallId, Change, Event, Group, Handle, LinkError, Mismatch, NodeId, Outcome, Profile, Reason,
+    RegistryReply, Settings, Silence, Stall, Ticket, TicketId, TicketKind, Time, ValueId, View,
+    WorkerId, wire,
 };
 
 const STEP: Duration = Duration::from_millis(25);
@@ -24,15 +28,22 @@ struct Hosts {
     /// Writers and readers between which no bytes move.
     stalled: BTreeSet<(usize, usize)>,
     registry_is_down: bool,
+    /// The sources of each pull of each host.
+    pulls: BTreeMap<(usize, ValueId), Vec<NodeId>>,
+    are_pulls_held: bool,
 }
 
 impl Hosts {
     fn new(count: usize) -> Self {
-        let (mut all, store) = Station::joined(count, &Settings::default());
+        Self::with(count, &Settings::default())
+    }
+
+    fn with(count: usize, settings: &Settings) -> Self {
+        let (mut all, store) = Station::joined(count, settings);
         all.iter_mut().for_each(|station| _ = station.node_mut().add_worker());
-        let (paused, stalled) = Default::default();
+        let (now, paused, stalled, registry_is_down, pulls, are_pulls_held) = Default::default();
         let mut hosts =
-            Self { all, store, now: Time::ZERO, paused, stalled, registry_is_down: false };
+            Self { all, store, now, paused, stalled, registry_is_down, pulls, are_pulls_held };
         hosts.run(seconds(1));
         hosts
     }
@@ -55,7 +66,14 @@ impl Hosts {
         }
     }
 
-    /// Pulls succeed at once, since nothing here is about bytes.
+    /// Calls `watch` after every step.
+    fn run_watching(&mut self, duration: Duration, mut watch: impl FnMut(&mut Self)) {
+        for _ in 0..duration.as_millis() / STEP.as_millis() {
+            self.run(STEP);
+            watch(self);
+        }
+    }
+
     fn work(&mut self, index: usize) {
         let station = &mut self.all[index];
         station.tick(self.now);
@@ -65,11 +83,32 @@ impl Hosts {
         station.use_registry(&mut self.store);
         for event in std::mem::take(&mut station.events) {
             match event {
-                Event::Pull { value, .. } => station.node_mut().pulled(value),
+                Event::Pull { value, sources, .. } => {
+                    _ = self.pulls.insert((index, value), sources)
+                }
+                Event::Discard(value) => _ = self.pulls.remove(&(index, value)),
                 other => station.events.push(other),
             }
         }
-        station.take_events();
+        for ((_, value), sources) in self.pulls.clone().into_iter().filter(|pull| pull.0.0 == index)
+        {
+            if sources.into_iter().any(|source| self.can_pull(index, source, value)) {
+                self.pulls.remove(&(index, value));
+                self.all[index].node_mut().pulled(value);
+            }
+        }
+        self.all[index].take_events();
+    }
+
+    /// A pull takes no time, but needs a source that is awake, has the bytes and can be reached.
+    fn can_pull(&self, index: usize, source: NodeId, value: ValueId) -> bool {
+        let source = self.all.iter().position(|station| station.id() == Some(source));
+        source.is_some_and(|source| {
+            let is_cut =
+                [(index, source), (source, index)].iter().any(|way| self.stalled.contains(way));
+            !(self.are_pulls_held || is_cut || self.paused.contains(&source))
+                && self.has_copy(source, value)
+        })
     }
 
     fn write(&mut self, from: usize, to: usize) -> Vec<u8> {
@@ -97,7 +136,7 @@ impl Hosts {
     }
 
     fn put(&mut self, index: usize) -> Handle {
-        self.all[index].node_mut().put(worker(index), CallId(0), 1000, Vec::new()).unwrap();
+        self.all[index].node_mut().put(worker(index), CallId(0), 1000).unwrap();
         self.run(seconds(1));
         match self.all[index].events.pop() {
             Some(Event::Done { result: Ok(Outcome::Handle(handle)), .. }) => handle,
@@ -119,8 +158,59 @@ impl Hosts {
     }
 
     fn holders(&self, owner: usize, handle: Handle) -> Vec<NodeId> {
-        let listing = self.all[owner].host.node().unwrap().listing(handle.value);
+        let listing = self.all[owner].host.node().unwrap().listing(handle.value, &[]);
         listing.into_iter().flat_map(|listing| listing.holders).map(|entry| entry.0).collect()
+    }
+
+    fn has_copy(&self, index: usize, value: ValueId) -> bool {
+        self.all[index].host.node().is_some_and(|node| node.has_copy(value))
+    }
+
+    fn view(&self) -> &View {
+        self.store.view.as_ref().unwrap()
+    }
+
+    fn group(&self, handle: Handle) -> &Group {
+        self.view().group_of(handle.value).unwrap()
+    }
+
+    /// How the host's latest call ended, if it has since this was last asked.
+    fn take_result(&mut self, index: usize) -> Option<Result<Outcome, Reason>> {
+        std::mem::take(&mut self.all[index].events).into_iter().rev().find_map(
+            |event| match event {
+                Event::Done { result, .. } => Some(result),
+                _ => None,
+            },
+        )
+    }
+
+    /// Makes an open ticket for a container and its nest, and drops the handles.
+    fn leave_in_ticket(&mut self, index: usize, handles: &[Handle]) -> Ticket {
+        let id = TicketId { maker: worker(index), serial: handles[0].value.serial() };
+        let ticket = Ticket { id, kind: TicketKind::Open, handles: handles.to_vec() };
+        self.all[index]
+            .node_mut()
+            .make_ticket(id.maker, CallId(0), ticket.clone(), 1, None)
+            .unwrap();
+        self.run(seconds(1));
+        assert_eq!(self.take_result(index), Some(Ok(Outcome::Nothing)));
+        handles.iter().for_each(|handle| self.drop(index, *handle));
+        ticket
+    }
+
+    fn load_within(
+        &mut self,
+        duration: Duration,
+        index: usize,
+        ticket: Ticket,
+    ) -> Option<Result<Outcome, Reason>> {
+        self.all[index].node_mut().load(worker(index), CallId(0), ticket, 1).unwrap();
+        self.run(duration);
+        self.take_result(index)
+    }
+
+    fn cut(&mut self, one: usize, other: usize) {
+        self.stalled.extend([(one, other), (other, one)]);
     }
 
     fn members(&self) -> Vec<u32> {
@@ -138,6 +228,15 @@ fn worker(index: usize) -> WorkerId {
 
 fn node(index: usize) -> NodeId {
     NodeId(index as u32 + 1)
+}
+
+fn index(node: NodeId) -> usize {
+    node.0 as usize - 1
+}
+
+#[cfg(debug_assertions)]
+fn flawed(flaw: moorings_protocol::Flaw) -> Settings {
+    moorings_model::settings(Some(flaw))
 }
 
 mod links {
@@ -393,7 +492,7 @@ mod membership {
     #[test]
     fn a_host_with_other_settings_is_refused() {
         let mut hosts = Hosts::new(2);
-        hosts.all.push(Station::new(3, &Settings { backups: false, ..Settings::default() }));
+        hosts.all.push(Station::new(3, &Settings { copies: 1, ..Settings::default() }));
         hosts.run(seconds(1));
         assert_eq!(
             (hosts.all[2].mismatch, hosts.members()),
@@ -407,6 +506,42 @@ mod membership {
         hosts.all[1].host.order(Change::Expel(node(1)));
         hosts.run(seconds(5));
         assert_eq!((hosts.members(), hosts.all[1].id()), (vec![1, 3], None));
+    }
+
+    fn restart(hosts: &mut Hosts, index: usize, settings: &Settings) {
+        let profile = Profile { address: profile(index + 1).address, ..profile(index + 100) };
+        hosts.all[index] = Station::with_profile(profile, settings);
+        hosts.run(seconds(2));
+    }
+
+    /// The owner is restarted while its backup is expelled and has the only other copy.
+    fn restart_the_owner(settings: &Settings) {
+        let mut hosts = Hosts::with(3, settings);
+        let v = hosts.put(0);
+        hosts.send(0, 2, &[v], Vec::new());
+        hosts.run(seconds(1));
+        hosts.are_pulls_held = true;
+        hosts.pause_for([1], seconds(33));
+        hosts.paused.insert(1);
+        restart(&mut hosts, 0, settings);
+        (hosts.are_pulls_held, hosts.paused) = Default::default();
+        hosts.run(seconds(2));
+        hosts.all[2].node_mut().fetch(worker(2), CallId(0), v).unwrap();
+        hosts.run(seconds(1));
+        let fetched = Some(Ok(Outcome::Fetched(v.value)));
+        assert_eq!(hosts.take_result(2), fetched, "an empty store is believed");
+    }
+
+    #[test]
+    fn a_new_process_at_a_keepers_address_does_not_take_its_place() {
+        restart_the_owner(&Settings::default());
+    }
+
+    #[test]
+    #[cfg(debug_assertions)]
+    #[should_panic(expected = "an empty store is believed")]
+    fn a_store_must_be_named_by_more_than_its_address() {
+        restart_the_owner(&flawed(moorings_protocol::Flaw::SameStoreAfterRestart));
     }
 
     #[test]
@@ -432,7 +567,7 @@ fn a_view_written_just_before_the_registry_fails_reaches_the_others_from_its_wri
     assert_eq!(hosts.all[1].node_mut().view().number, old);
 
     hosts.registry_is_down = true;
-    hosts.all[0].node_mut().put(worker(0), CallId(0), 1000, Vec::new()).unwrap();
+    hosts.all[0].node_mut().put(worker(0), CallId(0), 1000).unwrap();
     hosts.run(seconds(3));
     assert!(matches!(hosts.all[0].events.pop(), Some(Event::Done { result: Ok(_), .. })));
 }
@@ -441,74 +576,297 @@ fn a_view_written_just_before_the_registry_fails_reaches_the_others_from_its_wri
 fn a_put_whose_every_backup_is_silent_gets_another_long_before_they_are_expelled() {
     let mut hosts = Hosts::new(7);
     let view = hosts.all[0].node_mut().view().clone();
-    let own = view.groups.values().filter(|group| group.owner() == NodeId(1));
-    hosts.paused.extend(own.map(|group| group.backups()[0].0 as usize - 1));
+    let own = view.groups.values().filter(|group| group.owner == Some(node(0)));
+    hosts.paused.extend(own.map(|group| index(group.keepers[1])));
     assert_eq!(hosts.paused.len(), 3);
 
-    hosts.all[0].node_mut().put(worker(0), CallId(0), 1000, Vec::new()).unwrap();
+    hosts.all[0].node_mut().put(worker(0), CallId(0), 1000).unwrap();
     hosts.run(seconds(2));
-    // The attempts that lost are discarded after it.
     let events = &hosts.all[0].events;
     assert!(events.iter().any(|e| matches!(e, Event::Done { result: Ok(_), .. })), "{events:?}");
     assert_eq!(hosts.all[0].node_mut().view().groups.len(), view.groups.len() + 1);
 }
 
-mod new_backups {
+#[test]
+fn a_put_with_three_copies_goes_round_the_third_of_three_hosts_long_before_it_is_expelled() {
+    let mut hosts = Hosts::with(3, &Settings { copies: 3, ..Settings::default() });
+    assert!(hosts.view().groups.values().all(|group| group.keepers.len() == 3));
+    hosts.paused.insert(2);
+    hosts.all[0].node_mut().put(worker(0), CallId(0), 1000).unwrap();
+    hosts.run(seconds(4));
+    assert!(matches!(hosts.take_result(0), Some(Ok(_))));
+}
+
+mod newcomers {
     use super::*;
 
-    fn backup_of(hosts: &Hosts, handle: Handle) -> usize {
-        let view = hosts.all[0].host.node().unwrap().view();
-        view.group_of(handle.value).unwrap().backups()[0].0 as usize - 1
-    }
-
     fn is_repaired(hosts: &Hosts, handle: Handle) -> bool {
-        !hosts.all[0].host.node().unwrap().listing(handle.value).unwrap().under_replicated
+        !hosts.all[0].host.node().unwrap().listing(handle.value, &[]).unwrap().under_replicated
     }
 
     /// Host 0 puts a value, and its backup is expelled. Nothing more has yet come from any peer.
-    fn bereaved(count: usize) -> (Hosts, Handle) {
+    /// Also returns the newcomer that it has named.
+    fn bereaved(count: usize) -> (Hosts, Handle, NodeId) {
         let mut hosts = Hosts::new(count);
         let v = hosts.put(0);
-        let lost = backup_of(&hosts, v);
-        hosts.paused.insert(lost);
+        let lost = hosts.group(v).keepers[1];
+        hosts.paused.insert(index(lost));
         hosts.stalled.extend((1..count).map(|peer| (peer, 0)));
-        hosts.all[0].host.order(Change::Expel(node(lost)));
-        hosts.run(seconds(2));
-        assert_ne!(backup_of(&hosts, v), lost);
-        (hosts, v)
+        hosts.all[0].host.order(Change::Expel(lost));
+        let named = named_within(&mut hosts, seconds(2), v);
+        assert_eq!(named.len(), 1);
+        (hosts, v, named[0])
+    }
+
+    /// The newcomers that the value's group has, in turn.
+    fn named_within(hosts: &mut Hosts, duration: Duration, handle: Handle) -> Vec<NodeId> {
+        let mut named = Vec::new();
+        hosts.run_watching(duration, |hosts| named.push(hosts.group(handle).newcomer));
+        named.dedup();
+        named.into_iter().flatten().collect()
     }
 
     #[test]
     fn one_that_is_silent_is_passed_over_within_five_seconds() {
-        let (mut hosts, v) = bereaved(5);
+        let (mut hosts, v, first) = bereaved(5);
         hosts.stalled.clear();
-        hosts.paused.insert(backup_of(&hosts, v));
+        hosts.paused.insert(index(first));
         hosts.run(seconds(3));
         assert!(is_repaired(&hosts, v));
     }
 
     #[test]
     fn an_owner_that_hears_from_nobody_asks_for_nobody() {
-        let (mut hosts, v) = bereaved(5);
-        let backup = backup_of(&hosts, v);
-        hosts.run(seconds(20));
-        assert_eq!(backup_of(&hosts, v), backup);
+        let (mut hosts, v, first) = bereaved(5);
+        assert!(named_within(&mut hosts, seconds(20), v).iter().all(|named| *named == first));
     }
 
     #[test]
-    fn an_owner_that_nobody_hears_tries_each_host_once() {
-        let (mut hosts, v) = bereaved(5);
+    fn an_owner_that_nobody_hears_tries_no_host_twice() {
+        let (mut hosts, v, first) = bereaved(5);
         hosts.stalled = (1..5).map(|peer| (0, peer)).collect();
-        let mut tried = vec![backup_of(&hosts, v)];
-        hosts.stalled.insert((tried[0], 0));
-        for _ in 0..120 {
-            hosts.run(seconds(1));
-            tried.push(backup_of(&hosts, v));
-        }
-        tried.dedup();
-        assert_eq!((tried.len(), BTreeSet::from_iter(&tried).len()), (3, 3));
+        hosts.stalled.insert((index(first), 0));
+        let tried = named_within(&mut hosts, seconds(120), v);
+        assert_eq!(tried.len(), BTreeSet::from_iter(&tried).len(), "{tried:?}");
         hosts.stalled.clear();
         hosts.run(seconds(2));
         assert!(is_repaired(&hosts, v));
+    }
+}
+
+/// A keeper that is silent is replaced long before anybody is expelled.
+mod early_repair {
+    use super::*;
+
+    /// Each host puts a value in each of its groups.
+    fn put_everywhere(hosts: &mut Hosts) -> Vec<Handle> {
+        let owners: Vec<NodeId> =
+            hosts.view().groups.values().flat_map(|group| group.owner).collect();
+        owners.into_iter().map(|owner| hosts.put(index(owner))).collect()
+    }
+
+    fn owners(hosts: &Hosts, values: &[Handle]) -> Vec<Option<NodeId>> {
+        values.iter().map(|v| hosts.group(*v).owner).collect()
+    }
+
+    fn replace_slowly(settings: &Settings, silent: usize) {
+        let mut hosts = Hosts::with(4, settings);
+        let v = hosts.put(0);
+        hosts.send(0, 3, &[v], Vec::new());
+        hosts.run(seconds(1));
+        hosts.are_pulls_held = true;
+        hosts.paused.insert(silent);
+        hosts.run_watching(seconds(20), |hosts| {
+            assert_eq!(hosts.group(v).keepers, [node(0), node(1)], "a member is dropped early");
+        });
+        let newcomer = hosts.group(v).newcomer.unwrap();
+        hosts.are_pulls_held = false;
+        hosts.run(seconds(1));
+        assert_eq!(hosts.group(v).keepers, [node(1 - silent), newcomer]);
+        assert!(hosts.has_copy(index(newcomer), v.value) && hosts.members() == [1, 2, 3, 4]);
+    }
+
+    #[test]
+    fn a_keeper_that_is_a_member_is_dropped_only_once_its_replacement_has_everything() {
+        (0..2).for_each(|silent| replace_slowly(&Settings::default(), silent));
+    }
+
+    #[test]
+    #[cfg(debug_assertions)]
+    #[should_panic(expected = "a member is dropped early")]
+    fn dropping_it_sooner_is_noticed() {
+        replace_slowly(&flawed(moorings_protocol::Flaw::DropEarly), 1);
+    }
+
+    #[test]
+    fn a_keeper_that_answers_again_in_time_stays_and_the_newcomer_goes() {
+        let mut hosts = Hosts::new(4);
+        let v = hosts.put(0);
+        hosts.are_pulls_held = true;
+        hosts.pause_for([1], seconds(10));
+        assert!(hosts.group(v).newcomer.is_some());
+        hosts.run(seconds(2));
+        assert_eq!(hosts.group(v).named().collect::<Vec<_>>(), [node(0), node(1)]);
+        assert!(hosts.pulls.is_empty());
+    }
+
+    #[test]
+    fn keepers_that_cannot_reach_each_other_do_not_depose_each_other() {
+        for count in 2..6 {
+            for ways in [&[(0, 1), (1, 0)][..], &[(0, 1)], &[(1, 0)]] {
+                let mut hosts = Hosts::new(count);
+                let values = put_everywhere(&mut hosts);
+                let before = owners(&hosts, &values);
+                hosts.stalled.extend(ways);
+                [(0, 1), (1, 0)]
+                    .into_iter()
+                    .for_each(|(from, to)| hosts.send(from, to, &[], Vec::new()));
+                hosts.run(seconds(5));
+                let repaired = hosts.view().clone();
+                hosts.run(seconds(60));
+                assert_eq!(
+                    (hosts.view(), owners(&hosts, &values)),
+                    (&repaired, before),
+                    "{count} {ways:?}"
+                );
+                let has_both = |v: &Handle| (0..2).all(|host| hosts.group(*v).names(node(host)));
+                assert_eq!(values.iter().any(has_both), count == 2, "{count} {ways:?}");
+            }
+        }
+    }
+
+    /// Host 1 still has the registry.
+    fn isolate_a_backup(settings: &Settings, count: usize) {
+        let mut hosts = Hosts::with(count, settings);
+        let mut values = put_everywhere(&mut hosts);
+        values.retain(|v| hosts.group(*v).owner != Some(node(1)));
+        let before = owners(&hosts, &values);
+        (0..count).for_each(|peer| hosts.cut(1, peer));
+        hosts.send(1, 0, &[], Vec::new());
+        hosts.run_watching(seconds(60), |hosts| {
+            assert_eq!(owners(hosts, &values), before, "a healthy group is seized");
+        });
+    }
+
+    #[test]
+    fn an_isolated_backup_seizes_nothing() {
+        (3..6).for_each(|count| isolate_a_backup(&Settings::default(), count));
+    }
+
+    #[test]
+    #[cfg(debug_assertions)]
+    #[should_panic(expected = "a healthy group is seized")]
+    fn it_would_if_it_needed_nobodys_agreement() {
+        isolate_a_backup(&flawed(moorings_protocol::Flaw::SeizeAlone), 4);
+    }
+
+    #[test]
+    fn a_promotion_is_not_starved_by_other_changes_to_the_view() {
+        let mut hosts = Hosts::new(5);
+        let v = hosts.put(0);
+        hosts.paused.insert(1);
+        // At every step, a group of two other hosts is made or changes hands.
+        let churn = |hosts: &mut Hosts| {
+            let is_theirs = |group: &Group| group.keepers == [node(3), node(4)];
+            let change = match hosts.view().groups.iter().find(|(_, group)| is_theirs(group)) {
+                Some((&group, found)) => {
+                    let step = moorings_protocol::Step::TakeOver(found.followers().next().unwrap());
+                    Change::Step { group, epoch: found.epoch, step }
+                }
+                None => Change::Open(vec![node(3), node(4)]),
+            };
+            hosts.store.view = Some(hosts.view().after([change]).into());
+        };
+        hosts.are_pulls_held = true;
+        hosts.run_watching(seconds(5), churn);
+        let (epoch, newcomer) = (hosts.group(v).epoch, hosts.group(v).newcomer.unwrap());
+        hosts.are_pulls_held = false;
+        hosts.run_watching(seconds(1), churn);
+        assert!(hosts.view().number > epoch + 40);
+        assert_eq!(hosts.group(v).keepers, [node(0), newcomer]);
+    }
+
+    #[test]
+    fn two_deaths_ten_seconds_apart_lose_nothing() {
+        for (first, second) in (0..16).map(|n| (n / 4, n % 4)).filter(|(one, other)| one != other) {
+            let mut hosts = Hosts::new(5);
+            let values = put_everywhere(&mut hosts);
+            values
+                .iter()
+                .for_each(|v| hosts.send(index(hosts.group(*v).keepers[0]), 4, &[*v], Vec::new()));
+            // The cluster is idle, so only the leases show that anybody has gone.
+            hosts.run(seconds(2));
+            for dead in [first, second] {
+                hosts.paused.insert(dead);
+                hosts.run(seconds(10));
+            }
+            for v in values {
+                let keepers = hosts.group(v).keepers.iter().map(|keeper| index(*keeper));
+                let living =
+                    keepers.filter(|k| !hosts.paused.contains(k) && hosts.has_copy(*k, v.value));
+                assert_eq!(living.count(), 2, "{first} {second}");
+            }
+            assert_eq!(hosts.members().len(), 5);
+        }
+    }
+}
+
+/// A group's owner is lost, and the next is cut off from one host that is no keeper of it. These are
+/// the races of seeds 201 and 202 in `journal/audit.md`.
+mod a_new_owner_that_one_host_cannot_reach {
+    use super::*;
+
+    const LOADER: usize = 6;
+
+    /// Each bystander, with the old owner expelled at once or only silent.
+    fn cases() -> impl Iterator<Item = (usize, bool)> {
+        (2..LOADER).flat_map(|bystander| [(bystander, true), (bystander, false)])
+    }
+
+    fn fail_over(hosts: &mut Hosts, bystander: usize, is_expelled: bool) {
+        hosts.cut(1, bystander);
+        hosts.paused.insert(0);
+        if is_expelled {
+            hosts.all[LOADER].host.order(Change::Expel(node(0)));
+        }
+        hosts.run(STEP * 2);
+    }
+
+    #[test]
+    fn says_within_ten_seconds_that_a_cancelled_ticket_has_expired() {
+        for (bystander, is_expelled) in cases() {
+            let mut hosts = Hosts::new(7);
+            // The last shares the first's group, and keeps it from being retired.
+            let [v, .., neighbour] = [(); 4].map(|()| hosts.put(0));
+            assert_eq!(v.value.group(), neighbour.value.group());
+            hosts.send(0, LOADER, &[neighbour], Vec::new());
+            let ticket = hosts.leave_in_ticket(0, &[v]);
+            hosts.all[0].node_mut().cancel(worker(0), CallId(0), ticket.clone()).unwrap();
+            hosts.run(seconds(1));
+            fail_over(&mut hosts, bystander, is_expelled);
+            let result = hosts.load_within(seconds(10), LOADER, ticket);
+            assert_eq!(result, Some(Err(Reason::Expired)), "{bystander} {is_expelled}");
+        }
+    }
+
+    #[test]
+    fn loads_a_containers_open_ticket_within_ten_seconds() {
+        for ((bystander, is_expelled), inner_owner) in
+            cases().flat_map(|case| (0..4).map(move |n| (case, n)))
+        {
+            let mut hosts = Hosts::new(7);
+            let (outer, inner) = (hosts.put(0), hosts.put(inner_owner));
+            hosts.send(inner_owner, 0, &[inner], Vec::new());
+            hosts.drop(inner_owner, inner);
+            hosts.run(seconds(1));
+            let ticket = hosts.leave_in_ticket(0, &[outer, inner]);
+            fail_over(&mut hosts, bystander, is_expelled);
+            let result = hosts.load_within(seconds(10), LOADER, ticket);
+            assert_eq!(
+                result,
+                Some(Ok(Outcome::Nothing)),
+                "{bystander} {is_expelled} {inner_owner}"
+            );
+        }
     }
 }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use moorings_protocol::{
-    Books, CallId, Content, Fate, Gap, GroupId, Handle, Holder, Message, NodeId, Parcel, TicketId,
-    TicketOffer, TicketOp, ValueId, WorkerId,
+    Books, CallId, Content, GroupId, Handle, Holder, Message, NodeId, Parcel, TicketId, TicketOp,
+    ValueId, WorkerId,
     wire::{self, Frame, MAX_BODY_LEN, Malformed},
 };
 use proptest::{collection::vec, prelude::*, sample::Index};
@@ -51,11 +51,9 @@ fn number() -> impl Strategy<Value = u64> {
 /// Any kind of message, with its lists filled from the numbers.
 fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
     let value = |n: u64| ValueId::new(GroupId(n as u32 >> 8), n);
-    let handle =
-        |n: u64| Handle { value: value(n), size: n, nested: n & 1 > 0, carried: n & 2 > 0 };
+    let handle = |n: u64| Handle { value: value(n), size: n, carried: n & 2 > 0 };
     let (small, call, ttl) = (n as u32, CallId(n), Some(Duration::from_nanos(n)));
     let ticket = TicketId { maker: WorkerId { node: NodeId(small), index: small }, serial: n };
-    let gap = Some(Gap { ended: [ticket].into(), unknown: vec![0..1, 2..n] });
     let (token, op, group) = (n, TicketOp::Save(ticket, ttl), GroupId(small));
     let handles: Vec<_> = list.iter().map(|n| handle(*n)).collect();
     let parcel = |content| {
@@ -63,7 +61,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
     };
     let books = Books {
         adds: list.iter().map(|n| (value(*n), Holder::Worker(*n as u32))).collect(),
-        deletes: list.iter().map(|n| (value(*n), Holder::Contained)).collect(),
+        deletes: list.iter().map(|n| (value(*n), Holder::Ticket(small))).collect(),
         stand_ins: list.iter().map(|n| (value(*n), NodeId(small))).collect(),
         acknowledged: small,
         covered: list.to_vec(),
@@ -80,44 +78,26 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::Congested { receiver: small, congested: true },
         Message::Gone { worker: small },
         Message::Books(books),
-        Message::Keep { handle: handle(n), was_absent: n.is_multiple_of(2) },
+        Message::Inventory { group, values: handles.clone(), puts: vec![handle(n)], tickets },
+        Message::Synced(group),
+        Message::NoRoomForInventory(group),
+        Message::Keep(handle(n)),
         Message::Kept(value(n)),
         Message::NoRoom(value(n)),
-        Message::Free(value(n)),
-        Message::Inventory {
-            token,
-            group,
-            values: handles.iter().map(|h| (*h, h.nested)).collect(),
-            tickets,
-            gap: gap.clone(),
-        },
-        Message::Offer(handles.clone()),
-        Message::OfferTickets(TicketOffer {
-            group,
-            keepers_since: token,
-            gap,
-            tickets: handles.iter().map(|h| (h.value, ticket, ttl)).collect(),
-        }),
-        Message::Witness { value: value(n), inner: handles.clone() },
-        Message::Watch { value: value(n), tickets: vec![(ticket, ttl)], has_stepped_in: true },
-        Message::StepBack(value(n)),
-        Message::Briefing { value: value(n), tickets: vec![(ticket, ttl)] },
-        Message::WitnessTicket { token: Some(token), value: value(n), op: TicketOp::Spend(ticket) },
-        Message::Witnessed { token },
-        Message::Dismiss(value(n)),
-        Message::Unwanted(list.iter().map(|n| value(*n)).collect()),
-        Message::AskContents(value(n)),
-        Message::Contents { value: value(n), inner: Some(handles.clone()) },
-        Message::Ask { token, handle: handle(n), op, is_repeat: true },
-        Message::Answer { token, fate: Fate::Lost },
-        Message::Mirror { token, value: value(n), op },
-        Message::Mirrored { token },
-        Message::AskView,
         Message::Pulling,
-        Message::HasStranded(list.iter().map(|n| value(*n)).collect()),
-        Message::AskIfLost(value(n)),
-        Message::IsLost { value: value(n), is_lost: true },
-        Message::Retract { token, group: value(n).group() },
+        Message::Free(value(n)),
+        Message::Ask { token, op, handles: handles.clone() },
+        Message::Ask { token, op: TicketOp::Check, handles: handles.clone() },
+        Message::Answer { token, are_there: n.is_multiple_of(2) },
+        Message::Mirror {
+            group,
+            op: TicketOp::End(ticket),
+            values: list.iter().map(|n| value(*n)).collect(),
+        },
+        Message::Mirror { group, op: TicketOp::Prepare, values: Vec::new() },
+        Message::Mirrored(group),
+        Message::AskView,
+        Message::Doubts(list.iter().map(|n| NodeId(*n as u32)).collect()),
     ];
     messages.get(kind % (messages.len() + 1)).cloned()
 }
@@ -152,7 +132,7 @@ proptest! {
 
     #[test]
     fn random_bodies_with_good_checksums_do_no_harm(
-        kind in 0..20u8,
+        kind in 0..22u8,
         rest in vec(prop_oneof![0..3u8, any::<u8>()], 0..200),
     ) {
         prop_assert_ne!(decode(&framed(&[&[0, 1, 1, 1, kind], &rest[..]].concat())), Ok(None));
@@ -178,7 +158,11 @@ fn a_list_that_claims_to_be_huge_is_an_error() {
         received: 0,
         sent: 1,
         view: 1,
-        message: Some(Message::Offer(Vec::new())),
+        message: Some(Message::Mirror {
+            group: GroupId(1),
+            op: TicketOp::Check,
+            values: Vec::new(),
+        }),
     })
     .split_off(HEADER_LEN);
     assert_eq!(body.pop(), Some(0));

@@ -14,9 +14,10 @@ fn a_fetch_of_an_unknown_or_freed_id_is_refused_at_once() {
     }
 }
 
+type Loss = fn(NodeId) -> Step;
+
 /// The two ways to lose a keeper, and what a fetch then says.
-const LOSSES: [(fn(NodeId) -> Step, Reason); 2] =
-    [(Step::Expel, Reason::Down), (Step::Dead, Reason::ValueLost)];
+const LOSSES: [(Loss, Reason); 2] = [(Step::Expel, Reason::Down), (Step::Dead, Reason::ValueLost)];
 
 #[test]
 fn a_fetch_that_is_waiting_fails_when_the_last_copy_is_lost() {

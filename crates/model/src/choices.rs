@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use moorings_protocol::{Handle, Health, Message, TicketKind, WorkerId};
+use moorings_protocol::{Change, Handle, Health, Message, TicketKind, WorkerId};
 
 use crate::{Cluster, Model, Op, Step, Violation};
 
@@ -73,14 +73,14 @@ impl Budget {
             Step::Work(_, Op::MakeTicket(..)) => &mut self.tickets,
             Step::Work(_, Op::Load(_)) => &mut self.loads,
             Step::Work(_, Op::Cancel(_)) => &mut self.cancels,
-            Step::Expel(_) => &mut self.expulsions,
+            Step::Expel(_) | Step::CommitAnd(Change::Expel(_)) => &mut self.expulsions,
             Step::Return(_) => &mut self.returns,
             Step::Join => &mut self.joins,
             Step::Drain(_) => &mut self.drains,
             Step::Timer(_) => &mut self.early_timers,
             Step::NoRoom(..) => &mut self.full_stores,
             Step::Evict(..) => &mut self.evictions,
-            Step::Dead(_) | Step::Restart(_) => &mut self.deaths,
+            Step::Dead(_) | Step::CommitAnd(_) | Step::Restart(_) => &mut self.deaths,
             Step::Propose(_, health) if *health != Health::default() => &mut self.false_alarms,
             Step::Sweep(_) => &mut self.early_sweeps,
             _ => return None,
@@ -189,6 +189,10 @@ impl Exploration {
             steps.push(Step::Restart(id));
             steps.extend(view.members.keys().any(|other| *other != id).then_some(Step::Dead(id)));
         }
+        if !self.cluster.registry.proposal.is_empty() && view.members.len() > 1 {
+            let losses = view.members.keys().flat_map(|id| [Change::Expel(*id), Change::Dead(*id)]);
+            steps.extend(losses.map(Step::CommitAnd));
+        }
         let made = self.cluster.oracle.tickets.values().filter(|facts| facts.is_made);
         steps.extend(made.map(|facts| Step::Sweep(facts.ticket.id)));
         if self.left.false_alarms > 0 {
@@ -250,7 +254,9 @@ impl Model for Exploration {
                 format!("{to} gets from {from}, in view {view}: {message:?}")
             }
             Step::Work(worker, op) => format!("{worker}: {op:?}"),
-            Step::Commit => format!("Commit: {:?}", self.cluster.registry.proposal),
+            Step::Commit | Step::CommitAnd(_) => {
+                format!("{step:?}: {:?}", self.cluster.registry.proposal)
+            }
             other => format!("{other:?}"),
         }
     }

@@ -47,6 +47,8 @@ pub enum Step {
     Expel(NodeId),
     /// An operator says that the node is dead. That may be wrong, so it runs on as if expelled.
     Dead(NodeId),
+    /// The proposal and an expulsion or a death are in one view, as when one host writes both.
+    CommitAnd(Change),
     /// An expelled node finds out, and joins again with its store.
     Return(NodeId),
     /// The node's process ends, and a new one joins from the same address.
@@ -132,10 +134,8 @@ impl Cluster {
                 self.check_proposal(node, &changes)?;
                 self.registry.edit(|registry| registry.proposal = changes);
             }
-            Step::Commit => {
-                let changes = self.registry.edit(|registry| std::mem::take(&mut registry.proposal));
-                self.publish(changes, None)?;
-            }
+            Step::Commit => self.commit(None)?,
+            Step::CommitAnd(ref change) => self.commit(Some(change.clone()))?,
             Step::Expel(node) => self.publish(vec![Change::Expel(node)], None)?,
             Step::Dead(node) => self.publish(vec![Change::Dead(node)], Some(node))?,
             Step::Return(node) => self.rejoin(node)?,
@@ -334,6 +334,13 @@ impl Cluster {
         let mut calls = self.oracle.calls.iter().filter(|((worker, _), _)| worker.node == node);
         calls.any(|(_, op)| matches!(op, Op::Put(_) | Op::Resave(_)))
             && self.node(node).next_timer().is_none()
+    }
+
+    fn commit(&mut self, other: Option<Change>) -> Result<(), Violation> {
+        let dead = if let Some(Change::Dead(node)) = other { Some(node) } else { None };
+        let mut changes = self.registry.edit(|registry| std::mem::take(&mut registry.proposal));
+        changes.extend(other);
+        self.publish(changes, dead)
     }
 
     /// `dead` is the node, if any, whose death the changes report.

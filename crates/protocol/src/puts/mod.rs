@@ -187,8 +187,10 @@ impl Puts {
     /// More groups, if this node has too few or a put has tried them all.
     pub fn wanted_changes(&self, cx: &Context, health: &Health) -> Vec<Change> {
         let open = self.open_groups.len();
+        // Those that can't save don't count towards the limit, since there may be no host to mend them.
+        let unusable = self.open_groups.iter().filter(|id| !can_save(cx, &cx.view().groups[id]));
         let most = match self.puts.values().any(|put| put.hedge_at.is_none()) {
-            true => (open + 1).clamp(GROUPS_PER_NODE, MOST_GROUPS_PER_NODE),
+            true => (open + 1).clamp(GROUPS_PER_NODE, MOST_GROUPS_PER_NODE + unusable.count()),
             false => GROUPS_PER_NODE,
         };
         if open >= most || health.is_isolated {

@@ -1,5 +1,7 @@
 # Fetching a value before it is asked for
 
+*This guess was removed when a put could [name its consumer](aimed-puts.md). It is last in 84e6679.*
+
 [Timing each step](exchange-latency.md#a-second-look-at-each-step) showed 0.4 ms between a handle's arrival at a node and the start of its pull, in an exchange
 of 4.4 ms. That is the worker's waking, reading the message and asking. A real rank is often computing when the handle comes, and then the whole transfer could be hidden.
 

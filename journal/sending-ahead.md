@@ -1,5 +1,7 @@
 # Sending the bytes with the handle
 
+*This guess was removed when a put could [name its consumer](aimed-puts.md). It is last in 84e6679.*
+
 [Fetching ahead](fetching-ahead.md) starts a pull as soon as a handle arrives. The request still has to go back to the owner and wake it, which
 [the timestamps](exchange-latency.md#a-second-look-at-each-step) put at 0.25 ms of 3.2. On a real network it is a whole round trip.
 

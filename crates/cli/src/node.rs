@@ -58,10 +58,6 @@ pub struct Options {
     /// After a fetch, a value up to this size travels with its handle.
     #[arg(long, value_name = "SIZE", default_value = "16KiB")]
     carry_limit: ByteSize,
-    /// A value up to this size is fetched as soon as its handle arrives, if this host's workers often
-    /// fetch what the same line of code puts.
-    #[arg(long, value_name = "SIZE", default_value = "4MiB")]
-    fetch_ahead_limit: ByteSize,
     /// How long changes to holder lists are gathered before they are sent.
     #[arg(long, value_name = "SECONDS", default_value = "0.25", value_parser = seconds)]
     window: Duration,
@@ -213,7 +209,6 @@ impl Options {
                 .memory
                 .map_or_else(|| memory::default_bytes(self.nodes_here), |size| size.0),
             carry_limit: self.carry_limit.0,
-            fetch_ahead_limit: self.fetch_ahead_limit.0,
             slack_limit: self.slack_limit,
             rack: self.rack,
             settings: Settings {

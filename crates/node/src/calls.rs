@@ -19,9 +19,6 @@ const ROOM_WAIT: Duration = Duration::from_secs(20);
 /// How long a put that has no backup waits to see if one has joined without this node's knowing.
 const BACKUP_WAIT: Duration = Duration::from_secs(2);
 
-/// A fetch holds its value, and nobody may ever want this one.
-const LONGEST_FETCH_AHEAD: Duration = Duration::from_secs(1);
-
 /// A call is given time to move its bytes at this rate.
 const SLOWEST_BYTES_PER_S: u64 = 5 << 20;
 
@@ -58,8 +55,6 @@ pub enum Waiting {
         size: u64,
         part: Option<Part>,
     },
-    /// The node's own fetch in a worker's name, which is never answered.
-    FetchingAhead,
     /// The node is bringing a part by itself. `pull` is absent while there is no room.
     Part {
         handle: Handle,
@@ -85,7 +80,6 @@ pub struct Calls {
     expel_after: Duration,
     by_worker: FxHashMap<WorkerId, FxHashMap<CallId, OpenCall>>,
     count: usize,
-    own_calls: u64,
     pulls: FxHashMap<PullId, CallKey>,
     /// The calls that wait for room, by when they began.
     for_room: BTreeSet<(Time, CallKey)>,
@@ -94,7 +88,7 @@ pub struct Calls {
 impl Calls {
     pub fn new(expel_after: Duration) -> Self {
         let (by_worker, pulls, for_room) = Default::default();
-        Self { expel_after, by_worker, count: 0, own_calls: 0, pulls, for_room }
+        Self { expel_after, by_worker, count: 0, pulls, for_room }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -135,7 +129,6 @@ impl Calls {
             Waiting::Fetching { size, .. } => moving(size + incoming_bytes),
             Waiting::View { call: Call::Put { .. } | Call::Resave(_), .. } => BACKUP_WAIT,
             Waiting::View { .. } | Waiting::Peers(_) => moving(0),
-            Waiting::FetchingAhead => LONGEST_FETCH_AHEAD,
         };
         calls.insert(id, OpenCall { waiting, deadline: now + patience });
         self.count += 1;
@@ -155,12 +148,6 @@ impl Calls {
 
     pub fn close_all(&mut self) {
         *self = Self::new(self.expel_after);
-    }
-
-    /// Workers count their calls up from 0, and the node counts its own down.
-    pub fn new_own_id(&mut self) -> CallId {
-        self.own_calls += 1;
-        CallId(u64::MAX - self.own_calls)
     }
 
     /// Gives a call that waits for a part its pull.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use moorings_ipc::{Address, Call, Failure, Notice, Outcome, Pin};
 use moorings_protocol::{
-    self as protocol, Handle, Host, Misuse, NodeId, Reason, Time, ValueId, View, WorkerId,
+    self as protocol, Host, Misuse, NodeId, Reason, Time, ValueId, View, WorkerId,
 };
 use moorings_registry::Error;
 use moorings_shm::Blob;
@@ -14,15 +14,11 @@ use crate::{
     calls::{CallKey, Calls, NextPut, Part, Waiting},
     copies::Copies,
     failures,
-    foresight::{Foresight, Mark},
     names::Names,
     peers,
     session::PinUse,
     workers::Workers,
 };
-
-/// For one message.
-const MOST_FETCHED_AHEAD: usize = 8;
 
 /// All that a call can need, borrowed for one step. The lender then acts on the protocol's events.
 pub struct Clerk<'a> {
@@ -31,7 +27,6 @@ pub struct Clerk<'a> {
     pub workers: &'a mut Workers,
     pub copies: &'a mut Copies,
     pub names: &'a mut Names,
-    pub foresight: &'a mut Foresight,
     pub view: Option<&'a View>,
     pub now: Time,
 }
@@ -75,7 +70,6 @@ impl Clerk<'_> {
             }
             Call::Fetch { handle, range: None } => {
                 node.fetch(worker, id, handle)?;
-                self.foresight.on_fetch(&handle);
                 Waiting::Fetching { size: handle.size, part: None }
             }
             Call::Fetch { handle, range: Some((start, end)) } => {
@@ -111,26 +105,6 @@ impl Clerk<'_> {
         Ok(())
     }
 
-    /// Starts to bring the values that a worker is being handed, if it is likely to fetch them.
-    pub fn fetch_ahead(&mut self, worker: WorkerId, handles: &[Handle], mark: Mark) {
-        // These get their room only once the protocol's events are acted on.
-        let mut begun_bytes = 0;
-        for &handle in handles.iter().take(MOST_FETCHED_AHEAD) {
-            let is_due = self.foresight.concerns(&handle)
-                && self.copies.blob(handle.value).is_none()
-                && self.foresight.on_arrival(handle.value, mark, self.now)
-                && self.copies.can_spare(begun_bytes + handle.size);
-            let key @ (_, id) = (worker, self.calls.new_own_id());
-            if is_due
-                && !self.calls.is_open(key)
-                && self.host.node_mut().is_some_and(|node| node.fetch(worker, id, handle).is_ok())
-            {
-                self.wait(key, Waiting::FetchingAhead);
-                begun_bytes += handle.size;
-            }
-        }
-    }
-
     /// Takes a call as far as it can go, if it waits on this node rather than on the protocol.
     pub fn advance(&mut self, key: CallKey) {
         let view = self.view_number();
@@ -154,12 +128,7 @@ impl Clerk<'_> {
     pub fn abandon(&mut self, key @ (worker, id): CallKey) {
         let failure = match self.calls.waiting(key) {
             None => return,
-            Some(
-                Waiting::Saving { .. }
-                | Waiting::Fetching { .. }
-                | Waiting::FetchingAhead
-                | Waiting::Peers(_),
-            ) => {
+            Some(Waiting::Saving { .. } | Waiting::Fetching { .. } | Waiting::Peers(_)) => {
                 if let Some(node) = self.host.node_mut() {
                     node.abandon(worker, id);
                 }
@@ -200,9 +169,6 @@ impl Clerk<'_> {
 
     pub fn on_done(&mut self, key: CallKey, result: Result<protocol::Outcome, Reason>) {
         match result {
-            _ if matches!(self.calls.waiting(key), Some(Waiting::FetchingAhead)) => {
-                _ = self.calls.close(key)
-            }
             Ok(protocol::Outcome::Nothing) => self.answer(key, Ok(Outcome::Nothing)),
             Ok(protocol::Outcome::Handle(handle)) => self.answer(key, Ok(Outcome::Handle(handle))),
             Ok(protocol::Outcome::Fetched(value)) => self.on_fetched(key, value),

@@ -14,8 +14,6 @@ use tokio::sync::watch;
 
 use crate::{allocator::Allocator, peers, repairs::Repairs};
 
-const MOST_INCOMING_TO_SPARE: u64 = 16 << 20;
-
 pub struct Copies {
     pub allocator: Allocator,
     transport: Arc<Transport>,
@@ -36,7 +34,6 @@ pub struct Copies {
 pub struct Origin {
     pub site: Arc<str>,
     pub put_at: Time,
-    was_sent_ahead: bool,
 }
 
 struct Wanted {
@@ -88,12 +85,6 @@ impl Copies {
         self.wanted_bytes
     }
 
-    /// Whether a value that may never be read would leave plenty of room, and delay no other.
-    pub fn can_spare(&self, bytes: u64) -> bool {
-        self.wanted_bytes < MOST_INCOMING_TO_SPARE
-            && self.allocator.usage().used + bytes <= self.allocator.capacity() / 2
-    }
-
     pub fn is_waiting(&self) -> bool {
         !self.without_room.is_empty()
     }
@@ -126,16 +117,10 @@ impl Copies {
         site: Arc<str>,
         now: Time,
     ) {
-        self.origins.insert(value, Origin { site, put_at: now, was_sent_ahead: false });
+        self.origins.insert(value, Origin { site, put_at: now });
         let Some(written) = written else { return self.publish(value, blob) };
         self.transport.publish_growing(value, written);
         self.blobs.insert(value, blob);
-    }
-
-    /// Only once, since a value that many hosts want is better passed along a line.
-    pub fn send_ahead(&mut self, value: ValueId, to: NodeId) -> bool {
-        self.origins.get_mut(&value).is_some_and(|o| !replace(&mut o.was_sent_ahead, true))
-            && self.transport.send_ahead(value, to)
     }
 
     pub fn discard(&mut self, value: ValueId, host: &mut Host) {

@@ -16,14 +16,12 @@ mod daemon;
 mod dispatcher;
 mod door;
 mod failures;
-mod foresight;
 mod inbox;
 mod links;
 mod names;
 mod operations;
 mod peers;
 mod poller;
-mod preface;
 mod registry;
 mod repairs;
 pub mod report;
@@ -51,8 +49,6 @@ pub struct Config {
     pub memory_bytes: u64,
     /// After a whole fetch, a value up to this size travels with its handle.
     pub carry_limit: u64,
-    /// A value up to this size is fetched when its handle arrives, if its like usually are.
-    pub fetch_ahead_limit: u64,
     /// The most that a crowded host delays a message whose handles have lain idle.
     pub slack_limit: Duration,
     pub rack: Option<String>,

@@ -1,6 +1,5 @@
 //! The client library against real node processes.
 
-mod ahead;
 mod cluster;
 mod faults;
 mod garbage;

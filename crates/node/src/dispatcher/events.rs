@@ -7,10 +7,7 @@ use moorings_protocol::{Event, HostEvent, NodeId, View, WorkerId};
 use tracing::{info, warn};
 
 use super::Dispatcher;
-use crate::{
-    peers,
-    preface::{Forecast, Preface},
-};
+use crate::peers;
 
 impl Dispatcher {
     pub(super) fn on_event(&mut self, event: HostEvent) {
@@ -34,15 +31,7 @@ impl Dispatcher {
         match event {
             Event::Send { .. } => unreachable!("the host puts messages on its links"),
             Event::Deliver { receiver, sender, handles, body } => {
-                let Some((Preface { wake_ms, forecast }, body)) = Preface::split(&body) else {
-                    return;
-                };
-                if let Some(Forecast { mark, is_sent_ahead }) = forecast {
-                    if is_sent_ahead && let Some(value) = self.foresight.first_concerned(&handles) {
-                        self.transport.expect_ahead(value, sender.node);
-                    }
-                    self.clerk().fetch_ahead(receiver, &handles, mark);
-                }
+                let Some((&wake_ms, body)) = body.split_first() else { return };
                 self.workers.deliver(
                     receiver,
                     &Delivery { sender, handles, body },

@@ -24,7 +24,6 @@ use crate::{
     calls::Calls,
     clerk::Clerk,
     copies::Copies,
-    foresight::Foresight,
     inbox::Input,
     links::Links,
     names::Names,
@@ -48,7 +47,6 @@ pub struct Dispatcher {
     copies: Copies,
     names: Names,
     slack: Slack,
-    foresight: Foresight,
     /// The view that everything outside the protocol has been brought up to.
     view: Option<Arc<View>>,
     now: Time,
@@ -77,7 +75,6 @@ impl Dispatcher {
             calls: Calls::new(config.settings.expel_after),
             copies: Copies::new(Allocator::new(store), transport.clone()),
             slack: Slack::new(config.slack_limit),
-            foresight: Foresight::new(config.fetch_ahead_limit),
             view: None,
             now: boottime(),
             next_chores: Time::ZERO,
@@ -161,8 +158,8 @@ impl Dispatcher {
     }
 
     fn clerk(&mut self) -> Clerk<'_> {
-        let Self { host, calls, workers, copies, names, foresight, view, now, .. } = self;
-        Clerk { host, calls, workers, copies, names, foresight, view: view.as_deref(), now: *now }
+        let Self { host, calls, workers, copies, names, view, now, .. } = self;
+        Clerk { host, calls, workers, copies, names, view: view.as_deref(), now: *now }
     }
 
     fn tick(&mut self) {
@@ -191,7 +188,6 @@ impl Dispatcher {
         self.links.mend(&self.host, self.now);
         if self.next_tidying <= self.now {
             self.next_tidying = self.now + TIDY_INTERVAL;
-            self.foresight.end_old_samples(self.now);
             self.workers.free_buffers();
         }
     }

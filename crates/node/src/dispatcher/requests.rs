@@ -3,14 +3,10 @@
 use std::{mem::take, time::Duration};
 
 use moorings_ipc::{Request, frame};
-use moorings_protocol::{Misuse, NodeId, RUN, ValueId, View, WorkerId};
+use moorings_protocol::{Body, Misuse, RUN, WorkerId};
 use smallvec::SmallVec;
 
 use super::{Dispatcher, steps::Step};
-use crate::{
-    foresight,
-    preface::{Forecast, Preface},
-};
 
 impl Dispatcher {
     pub(super) fn on_worker_socket(&mut self, worker: WorkerId) {
@@ -90,23 +86,14 @@ impl Dispatcher {
             _ if !self.workers.is_member(worker) => {}
             (Request::Send { to, handles, body, .. }, Some(node)) => {
                 self.workers.tally.handoffs += handles.len() as u64;
-                let forecast = self.foresight.first_concerned(&handles).and_then(|value| {
-                    let mark = foresight::mark_of(&self.copies.origin(value)?.site);
-                    let is_sent_ahead = self.foresight.expects_fetch(mark)
-                        && would_pull(node.view(), to.node, value)
-                        && self.copies.send_ahead(value, to.node);
-                    Some(Forecast { mark, is_sent_ahead })
-                });
-                node.send(worker, to, handles, Preface { wake_ms, forecast }.before(body))?;
+                // The receiver's node needs to know how long it may leave the receiver asleep.
+                node.send(worker, to, handles, Body::concat(&[wake_ms], body))?;
             }
             (Request::Written { pin, len, sums }, _) => {
                 self.workers.note_written(worker, pin, len, sums)?
             }
             (Request::AllowInClear(pin), _) => self.workers.allow_in_clear(worker, pin)?,
-            (Request::Drop(handle), Some(node)) => {
-                self.foresight.on_drop(&handle);
-                node.drop_handle(worker, handle)?;
-            }
+            (Request::Drop(handle), Some(node)) => node.drop_handle(worker, handle)?,
             (Request::Duplicate(handle), Some(node)) => node.duplicate(worker, handle)?,
             (Request::Carry(handle), Some(node)) => node.carry(worker, handle)?,
             (Request::Call(id, call), _) => self.clerk().on_call((worker, id), call)?,
@@ -120,8 +107,4 @@ impl Dispatcher {
             self.step(Step::MailboxFull(worker, is_full));
         }
     }
-}
-
-fn would_pull(view: &View, node: NodeId, value: ValueId) -> bool {
-    view.members.contains_key(&node) && view.group_of(value).is_some_and(|group| !group.names(node))
 }

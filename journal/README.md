@@ -35,6 +35,7 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [The backup of a long put](long-puts.md): telling one that has stopped from one that is slow.
 - [A value that everyone fetches](broadcast.md): passing it on from host to host, chunk by chunk.
 - [The 1 MB exchange](exchange-latency.md): where the wait at full load goes, and what shortened it.
+- [Aimed puts](aimed-puts.md): one transfer that both saves and delivers, in place of two guesses.
 - [Fetching ahead](fetching-ahead.md): guessing from the line of code that made a put.
 - [Sending ahead](sending-ahead.md): answering a pull before it is made, and measuring a small gain in much noise.
 - [TLS](tls.md): authenticating from one secret, arrays in the clear against encrypted, and what the main job paid.

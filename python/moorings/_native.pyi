@@ -7,7 +7,7 @@ from typing import Any, Self, TypeAlias, final
 import numpy
 
 _Bytes: TypeAlias = bytes | bytearray | memoryview
-_Packed: TypeAlias = tuple[list[Any], list[Handle], bytes, str]
+_Packed: TypeAlias = tuple[list[Any], list[Handle], bytes, str, Sequence[str | Worker]]
 
 VERSION: str
 
@@ -37,6 +37,8 @@ class Handle:
         """Whether the bytes go wherever this handle goes, as a small value's do after a fetch."""
     def fetch(self, *, timeout: float | None = None) -> Any:
         """A read-only array, a read-only memoryview of bytes, or the object. It outlives `drop`."""
+    def fetch_async(self) -> Future[Any]:
+        """Starts a `fetch`."""
     def fetch_rows(
         self, start: int | None, stop: int | None, *, timeout: float | None = None
     ) -> Any:
@@ -117,7 +119,9 @@ class Buffer:
 @final
 class Draft:
     def __buffer__(self, flags: int, /) -> memoryview: ...
-    def seal(self, meta: bytes, site: str, timeout: float | None) -> Handle: ...
+    def seal(
+        self, meta: bytes, site: str, to: Sequence[str | Worker], timeout: float | None
+    ) -> Handle: ...
 
 @final
 class Collector:

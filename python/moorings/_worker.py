@@ -6,7 +6,7 @@ import math
 import os
 import sys
 import threading
-from typing import TYPE_CHECKING, Any, Literal, NoReturn, Self
+from typing import TYPE_CHECKING, Any, Literal, NoReturn, Self, TypeAlias
 
 from . import _native, _values
 from ._native import Handle
@@ -17,6 +17,8 @@ if TYPE_CHECKING:
     from concurrent.futures import Future
 
     from numpy.typing import DTypeLike, NDArray
+
+    _Workers: TypeAlias = "str | Worker | Iterable[str | Worker] | None"
 
 # Oldest first. A worker stays in the cluster until it is closed, even if nothing refers to it.
 _workers: list[Worker] = []
@@ -62,16 +64,21 @@ class Worker(_native.Worker):
             "and call moorings.connect or moorings.current_worker in the other process"
         )
 
-    def put(self, value: object, *, timeout: float | None = None) -> Handle:
+    def put(self, value: object, *, to: _Workers = None, timeout: float | None = None) -> Handle:
         """Stores bytes, an array or any picklable object, and returns once two hosts have it.
 
         Whoever holds the value holds the handles inside it too. Arrays keep their dtype, their
         shape, and C or Fortran order. Arrays of objects, and subclasses such as masked arrays,
         are pickled.
-        """
-        return self._put((*_values.pack(value), _site()), timeout)
 
-    def put_async(self, value: object, *, timeout: float | None = None) -> Future[Handle]:
+        `to` names the worker or workers that will fetch the value, so its bytes go there at once.
+        It is only a hint: the handle must still be sent, and an unknown or slow one is no error.
+        """
+        return self._put((*_values.pack(value), _site(), _as_list(to)), timeout)
+
+    def put_async(
+        self, value: object, *, to: _Workers = None, timeout: float | None = None
+    ) -> Future[Handle]:
         """Like `put`, but returns as soon as the value has been copied.
 
         Only the copy, which may have to wait for room, is subject to `timeout`.
@@ -80,7 +87,7 @@ class Worker(_native.Worker):
 
         future: Future[Handle] = Future()
         future.set_running_or_notify_cancel()
-        self._put_async((*_values.pack(value), _site()), timeout, future)
+        self._put_async((*_values.pack(value), _site(), _as_list(to)), timeout, future)
         return future
 
     def create(
@@ -89,9 +96,13 @@ class Worker(_native.Worker):
         dtype: DTypeLike = float,
         *,
         order: Literal["C", "F"] = "C",
+        to: _Workers = None,
         timeout: float | None = None,
     ) -> Draft:
-        """An array of zeros in shared memory, to be filled in and then sealed without a copy."""
+        """An array of zeros in shared memory, to be filled in and then sealed without a copy.
+
+        `to` is as in `put`, and takes effect at `seal`.
+        """
         import numpy
 
         dtype = numpy.dtype(dtype)
@@ -101,13 +112,13 @@ class Worker(_native.Worker):
         if min(lengths, default=0) < 0 or order not in ("C", "F"):
             raise Refused(f"no array has shape {shape} and order {order!r}")
         memory = self._create(math.prod(lengths) * dtype.base.itemsize, timeout)
-        return Draft(memory, _values.array_on(memory, lengths, dtype.base, order))
+        return Draft(memory, _values.array_on(memory, lengths, dtype.base, order), _as_list(to))
 
     def dumps(
         self,
         obj: object,
         *,
-        to: str | Worker | Iterable[str | Worker] | None = None,
+        to: _Workers = None,
         reusable: bool = False,
         ttl: float | None = None,
         timeout: float | None = None,
@@ -121,7 +132,7 @@ class Worker(_native.Worker):
         """
         if ttl is not None and ttl < 0:
             raise Refused(f"a ticket can't last {ttl} seconds; give a positive ttl")
-        audience = None if to is None else [to] if isinstance(to, str | Worker) else list(to)
+        audience = None if to is None else _as_list(to)
         return self._dumps(obj, audience, reusable, ttl, timeout)
 
     def stats(self, *, timeout: float | None = None) -> dict[str, Any]:
@@ -136,11 +147,18 @@ class Worker(_native.Worker):
         return json.loads(self._stats(timeout))
 
 
+def _as_list(workers: _Workers) -> list[str | Worker]:
+    if workers is None:
+        return []
+    return [workers] if isinstance(workers, str | Worker) else list(workers)
+
+
 class Draft:
     """A value that is being written in place. `Worker.create` makes one."""
 
-    def __init__(self, memory: _native.Draft, array: NDArray[Any]) -> None:
+    def __init__(self, memory: _native.Draft, array: NDArray[Any], to: list[str | Worker]) -> None:
         self._memory = memory
+        self._to = to
         self._array = array
         self._meta = _values.describe(array.shape, array.dtype, _values.in_fortran_order(array))
 
@@ -161,7 +179,7 @@ class Draft:
         `array` becomes read-only. Writes through an older view of it no longer reach the value.
         """
         self._array.flags.writeable = False
-        return self._memory.seal(self._meta, _site(), timeout)
+        return self._memory.seal(self._meta, _site(), self._to, timeout)
 
 
 def connect(

@@ -49,7 +49,7 @@ pub unsafe extern "C" fn moorings_put(
         // SAFETY: the caller's promise.
         let (bytes, site) = unsafe { (items(data.cast::<u8>(), nbytes, "data")?, c_string(site)) };
         let site = site.map(CStr::to_string_lossy).unwrap_or_default();
-        let value = Value { parts: &[bytes], inner: &[], meta: &meta, site: &site };
+        let value = Value { parts: &[bytes], inner: &[], meta: &meta, site: &site, to: &[] };
         Ok(moorings_handle::new(worker.get()?.put(value, wait(timeout))?))
     })
 }

@@ -1,9 +1,19 @@
 //! Finding a worker by its name or id.
 
+use std::time::{Duration, Instant};
+
 use moorings_ipc::{Address, Call, Outcome};
-use moorings_types::WorkerId;
+use moorings_types::{NodeId, WorkerId};
 
 use crate::{Error, ErrorKind, Result, Wait, Worker, error::nonsense, session::Peers};
+
+/// How long a put waits to learn where a consumer is. That takes one read of the registry, and a put
+/// waits again, up to this many times, while that has not been answered.
+const LOOK_FOR_A_CONSUMER: Duration = Duration::from_millis(25);
+const MOST_LOOKS: usize = 10;
+
+/// How long puts then do without looking, if that was in vain.
+const REST_AFTER_A_VAIN_LOOK: Duration = Duration::from_secs(2);
 
 /// A worker to address.
 #[derive(Clone, Copy, Debug)]
@@ -65,6 +75,35 @@ impl Worker {
             peers.by_text.insert(text.into(), id);
         }
         Ok(id)
+    }
+
+    /// The hosts of those of these workers that can be found at once.
+    pub(crate) fn hosts_of(&self, workers: &[To]) -> Vec<NodeId> {
+        let mut hosts: Vec<NodeId> = workers.iter().filter_map(|to| self.host_of(*to)).collect();
+        hosts.sort_unstable();
+        hosts.dedup();
+        hosts
+    }
+
+    fn host_of(&self, to: To) -> Option<NodeId> {
+        let peers = || self.session().notices();
+        if let Some(id) = peers().peers.find(to) {
+            return Some(id.node);
+        }
+        if let Address::Id(id) = self.address_of(to).ok()? {
+            return Some(id.node);
+        }
+        if peers().peers.next_look.is_some_and(|at| Instant::now() < at) {
+            return None;
+        }
+        let is_unanswered =
+            |error: &Error| matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Timeout);
+        let mut looks =
+            (0..MOST_LOOKS).map(|_| self.resolve(to, Wait::at_most(LOOK_FOR_A_CONSUMER)));
+        let found =
+            looks.find(|look| !look.as_ref().is_err_and(is_unanswered)).and_then(Result::ok);
+        peers().peers.next_look = found.is_none().then(|| Instant::now() + REST_AFTER_A_VAIN_LOOK);
+        found.map(|id| id.node)
     }
 
     fn address_of(&self, to: To) -> Result<Address> {

@@ -31,6 +31,23 @@ impl Handle {
         self.receive_whole(self.start_fetch(None)?.spin(self.nbytes()).finish(WHAT, wait)?, inner)
     }
 
+    /// Starts a fetch, which goes on even if this handle is dropped. If it returns `Ok`, `done` is
+    /// called exactly once, on a thread that the worker keeps for the purpose.
+    pub fn fetch_async(
+        &self,
+        wait: Wait,
+        done: impl FnOnce(Result<Fetched>) + Send + 'static,
+    ) -> Result<()> {
+        self.worker().admit(&[self], wait)?;
+        let (inner, worker, nbytes) = (self.contents()?, self.worker().clone(), self.nbytes());
+        let complete = move |answer: Result<Outcome>| {
+            let buffer = answer.and_then(|outcome| receive(&worker, outcome)?.truncate(nbytes));
+            done(buffer.map(|buffer| Fetched { buffer, inner }));
+        };
+        let call = || Ok(Call::Fetch { handle: self.held()?, range: None });
+        self.worker().call_in_background(call, Box::new(complete))
+    }
+
     /// Moves only these bytes.
     pub fn fetch_range(&self, range: Range<u64>, wait: Wait) -> Result<Buffer> {
         self.worker().admit(&[self], wait)?;
@@ -39,24 +56,24 @@ impl Handle {
             return Err(refused(format!("bytes {range:?} are not within a value of {nbytes}")));
         }
         let outcome = self.start_fetch(Some((range.start, range.end)))?.finish(WHAT, wait)?;
-        self.receive(outcome)?.truncate(range.end - range.start)
+        receive(self.worker(), outcome)?.truncate(range.end - range.start)
     }
 
     fn start_fetch(&self, range: Option<(u64, u64)>) -> Result<Pending<'_>> {
         self.session().start(|| Ok(Call::Fetch { handle: self.held()?, range }))
     }
 
-    fn receive(&self, outcome: Outcome) -> Result<Buffer> {
-        match outcome {
-            Outcome::Pinned(pin) => Buffer::new(self.worker().session(), pin),
-            _ => Err(nonsense("the node's answer to a fetch")),
-        }
-    }
-
     fn receive_whole(&self, outcome: Outcome, inner: Vec<Handle>) -> Result<Fetched> {
-        let buffer = self.receive(outcome)?;
+        let buffer = receive(self.worker(), outcome)?;
         self.carry_if_small();
         Ok(Fetched { buffer: buffer.truncate(self.nbytes())?, inner })
+    }
+}
+
+fn receive(worker: &Worker, outcome: Outcome) -> Result<Buffer> {
+    match outcome {
+        Outcome::Pinned(pin) => Buffer::new(worker.session(), pin),
+        _ => Err(nonsense("the node's answer to a fetch")),
     }
 }
 

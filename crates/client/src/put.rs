@@ -14,7 +14,7 @@ use moorings_ipc::{Call, Outcome, Pin, Request};
 use moorings_shm::{Piece, Window, Writable, page_bytes, sums};
 
 use crate::{
-    Description, Error, ErrorKind, Handle, Result, Wait, Worker,
+    Description, Error, ErrorKind, Handle, Result, To, Wait, Worker,
     error::{nonsense, refused},
     handle::private_copies,
     label::Label,
@@ -44,6 +44,8 @@ pub struct Value<'a> {
     pub meta: &'a [u8],
     /// The line of code that made the put, for whoever asks later what is using the memory.
     pub site: &'a str,
+    /// The workers that will fetch it, so that its bytes go there at once. It is only a hint.
+    pub to: &'a [To<'a>],
 }
 
 impl<'a> Value<'a> {
@@ -89,7 +91,7 @@ impl Worker {
             let saved = answer.and_then(|outcome| Handle::from_outcome(&worker, outcome, &label));
             done(saved.and_then(|handle| handle.containing(inner)));
         };
-        self.call_in_background(call, Box::new(complete))
+        self.call_in_background(|| Ok(call), Box::new(complete))
     }
 
     /// Room for `len` bytes, all zero, to be written in place and then sealed.
@@ -117,14 +119,16 @@ impl Worker {
         let mut room = self.allocate(total_len(value.parts), wait)?;
         allow_in_clear_if_array(room.pin(), value.meta);
         copy_in(&mut room, value.parts, wait, None)?;
-        let call = Call::Put { pin: room.pin().id(), site: value.site.into() };
+        let (site, to) = (value.site.into(), self.hosts_of(value.to));
+        let call = Call::Put { pin: room.pin().id(), site, to };
         Ok((room, call))
     }
 
     fn copy_while_saving(&self, value: Value, wait: Wait) -> Result<(Room, Pending<'_>)> {
         let (session, len, site) = (self.session(), total_len(value.parts), value.site.into());
+        let to = self.hosts_of(value.to);
         let [allocating, saving] =
-            session.start_two(|put| Ok(Call::AllocateAndPut { len, put, site }))?;
+            session.start_two(|put| Ok(Call::AllocateAndPut { len, put, site, to }))?;
         let mut room = self.await_room(allocating.spin(len), len, wait)?;
         let pin = room.pin().id();
         let tell = |len, sums| session.tell(&Request::Written { pin, len: len as u64, sums }, true);
@@ -300,6 +304,11 @@ impl Draft {
     /// Saves the bytes without copying them. Later writes to the draft stay private to it.
     /// There is only one try, whether or not it succeeds.
     pub fn seal(&self, meta: &[u8], site: &str, wait: Wait) -> Result<Handle> {
+        self.seal_for(&[], meta, site, wait)
+    }
+
+    /// The same, with the hint of [`Value::to`].
+    pub fn seal_for(&self, to: &[To], meta: &[u8], site: &str, wait: Wait) -> Result<Handle> {
         let had_lease = self.worker.session().has_lease();
         self.worker.admit(&[], wait)?;
         if self.sealed.swap(true, Relaxed) {
@@ -307,7 +316,11 @@ impl Draft {
         }
         self.window.detach().map_err(no_memory)?;
         allow_in_clear_if_array(self.window.pin(), meta);
-        let call = Call::Put { pin: self.window.pin().id(), site: site.into() };
+        let call = Call::Put {
+            pin: self.window.pin().id(),
+            site: site.into(),
+            to: self.worker.hosts_of(to),
+        };
         let outcome = await_saved(self.worker.session().start(|| Ok(call))?, had_lease, wait)?;
         let padding_bytes = (self.padded_len - self.len) as u32;
         Handle::from_outcome(&self.worker, outcome, &new_label(padding_bytes, meta))

@@ -103,7 +103,11 @@ impl Worker {
         &self.0.session
     }
 
-    pub(crate) fn call_in_background(&self, call: Call, done: Completion) -> Result<()> {
+    pub(crate) fn call_in_background(
+        &self,
+        call: impl FnOnce() -> Result<Call>,
+        done: Completion,
+    ) -> Result<()> {
         self.0.completer.call(self.session(), call, done)
     }
 }

@@ -13,11 +13,11 @@ pub mod frame;
 
 use std::{path::PathBuf, time::Duration};
 
-use moorings_types::{CallId, ClusterId, Handle, Handles, Ticket, WorkerId};
+use moorings_types::{CallId, ClusterId, Handle, Handles, NodeId, Ticket, WorkerId};
 use serde::{Deserialize, Serialize};
 
 /// Changes whenever anything in this crate, or the layout of a session, does.
-pub const VERSION: u32 = 9;
+pub const VERSION: u32 = 10;
 
 /// A longer message body travels as a [`Call::Wrap`]ped value, so that it delays nobody else.
 pub const MAX_INLINE_BODY: usize = 32 << 10;
@@ -142,10 +142,11 @@ pub enum Call {
     Create { len: u64 },
     /// Saves an allocation as a value. Gives `Handle`.
     /// The pin remains the worker's to unpin. `site` is the line of code that made the put.
-    Put { pin: u64, site: String },
+    /// `to` has the hosts of the workers that will fetch it, if the program has said.
+    Put { pin: u64, site: String, to: Vec<NodeId> },
     /// An `Allocate`, and at once a `Put` of it as the call `put`, so that the backup gets ready while
     /// the worker wakes and writes. Both are answered. Nothing counts as [`Request::Written`] yet.
-    AllocateAndPut { len: u64, put: CallId, site: String },
+    AllocateAndPut { len: u64, put: CallId, site: String, to: Vec<NodeId> },
     /// Makes an allocation into a value that is carried from birth, with no backup. Gives `Handle`.
     Wrap { pin: u64 },
     /// Saves a carried value on two hosts again. Gives a new listed `Handle`, under a new value id.

@@ -69,6 +69,7 @@ pub enum Waiting {
 pub struct NextPut {
     pub id: CallId,
     pub site: String,
+    pub to: Vec<NodeId>,
 }
 
 struct OpenCall {

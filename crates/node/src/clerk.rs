@@ -49,12 +49,12 @@ impl Clerk<'_> {
             }
             Call::Allocate { len } => room(len, PinUse::Put, None),
             Call::Create { len } => room(len, PinUse::Array, None),
-            Call::AllocateAndPut { len, put, site } => {
-                room(len, PinUse::Put, Some(NextPut { id: put, site }))
+            Call::AllocateAndPut { len, put, site, to } => {
+                room(len, PinUse::Put, Some(NextPut { id: put, site, to }))
             }
-            Call::Put { pin, ref site } => {
+            Call::Put { pin, ref site, ref to } => {
                 let blob = self.workers.pinned_blob(worker, pin).ok_or(Misuse)?;
-                node.put(worker, id, blob.len())?;
+                node.put_to(worker, id, blob.len(), to)?;
                 Waiting::Saving { blob, site: site.as_str().into(), retry: Some((view, call)) }
             }
             Call::Wrap { pin } => {
@@ -239,9 +239,9 @@ impl Clerk<'_> {
         self.workers.notify(worker, &Notice::Done(id, answer));
     }
 
-    fn begin_put(&mut self, worker: WorkerId, NextPut { id, site }: NextPut, pin: Pin) {
+    fn begin_put(&mut self, worker: WorkerId, NextPut { id, site, to }: NextPut, pin: Pin) {
         let begun = (self.workers.note_written(worker, pin.id, 0, Vec::new()))
-            .and_then(|()| self.on_call((worker, id), Call::Put { pin: pin.id, site }));
+            .and_then(|()| self.on_call((worker, id), Call::Put { pin: pin.id, site, to }));
         if begun.is_err() {
             self.workers.notify(worker, &Notice::Done(id, Err(failures::dropped_meanwhile())));
         }

@@ -107,8 +107,8 @@ impl Copies {
         self.pulls.get(&pull).copied()
     }
 
-    /// Takes a value that was put on this host. If its worker is still writing it, only the backup
-    /// can ask for it meanwhile: nobody else has a handle until the worker's put has returned.
+    /// Takes a value that was put on this host. If its worker is still writing it, only its backups
+    /// and the hosts that it is aimed at can ask for it: nobody has a handle until the put has returned.
     pub fn adopt(
         &mut self,
         value: ValueId,
@@ -187,7 +187,7 @@ impl Copies {
     pub fn seek(&mut self, value: ValueId, unsaved_bytes: u64, host: &mut Host) {
         let Some(wanted) = self.wanted.get(&value) else { return };
         match wanted.purpose {
-            Purpose::Fetch => self.start_pull(value, Room::Fetched, host),
+            Purpose::Fetch | Purpose::Prefetch => self.start_pull(value, Room::Fetched, host),
             Purpose::Backup => self.start_pull(value, Room::Overdrawn(unsaved_bytes), host),
             Purpose::Repair => {
                 let sources = wanted.sources.clone();
@@ -250,6 +250,9 @@ impl Copies {
             if wanted.purpose == Purpose::Repair {
                 return self.repairs.found_no_room(value, wanted.size);
             }
+            if wanted.purpose == Purpose::Prefetch {
+                return host.node_mut().into_iter().for_each(|node| node.evict(value));
+            }
             self.without_room.push(value);
             if !replace(&mut wanted.lacks_room, true)
                 && wanted.purpose == Purpose::Backup
@@ -261,7 +264,7 @@ impl Copies {
         };
         let peers = peers::among(&wanted.sources, host);
         let pull = match wanted.purpose {
-            Purpose::Fetch => self.transport.pull_in_line(value, room, peers),
+            Purpose::Fetch | Purpose::Prefetch => self.transport.pull_in_line(value, room, peers),
             Purpose::Backup | Purpose::Repair => self.transport.pull(value, 0, room, peers),
         };
         self.pulls.insert(pull.id(), value);

@@ -33,6 +33,8 @@ pub(crate) enum Signal {
     Review(ValueId),
     /// A repair has no room for this fetched copy, and its fetches have been answered.
     PullAgain(ValueId),
+    /// The last holder on this node has let go of it.
+    Unheld(ValueId),
     CarriedBytesArrived,
     /// This node keeps the value, so it needs the bytes.
     Keep(Handle, Purpose),

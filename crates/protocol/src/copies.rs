@@ -4,7 +4,8 @@
 //! for a review, which does whatever the reasons together call for.
 //!
 //! Invariant: a copy that is kept, fetched or carried is never discarded. A complete copy with none of
-//! those reasons is a *spare*, which stays while anyone here holds the value, unless it is evicted.
+//! those reasons is a *spare*, which stays while anyone here holds the value or is expected to,
+//! unless it is evicted.
 //!
 //! A repair keeps a copy only within the host's capacity. The room beyond that is for fetches, and a
 //! kept copy would never leave it.
@@ -41,6 +42,8 @@ struct LocalCopy {
     fetches: Vec<CallKey>,
     /// Handoffs of carried handles, which will be covered when the bytes are here.
     arriving: Vec<Handoff>,
+    /// The member that aimed a put at this host. It says when it no longer has the value.
+    expected_from: Option<NodeId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -92,6 +95,16 @@ impl Copies {
     pub fn unkeep(&mut self, cx: &mut Context, value: ValueId) {
         self.set_keeping(value, Keeping::No);
         cx.signal(Signal::Review(value));
+    }
+
+    pub fn expect(&mut self, cx: &mut Context, handle: Handle, from: NodeId) {
+        self.copy_of(handle).expected_from = Some(from);
+        cx.signal(Signal::Review(handle.value));
+    }
+
+    /// The caller reviews the value.
+    pub fn unexpect(&mut self, value: ValueId) {
+        self.copies.get_mut(&value).into_iter().for_each(|copy| copy.expected_from = None);
     }
 
     /// The caller has acquired the handle in transit. The end of the fetch releases it.
@@ -162,7 +175,8 @@ impl Copies {
         match (copy.is_needed(), copy.bytes == Bytes::Here) {
             (true, true) => self.serve_waiting(cx, value),
             (true, false) => self.seek(cx, value),
-            (false, true) if is_held() => {}
+            (false, false) if copy.expected_from.is_some() => self.seek(cx, value),
+            (false, true) if copy.expected_from.is_some() || is_held() => {}
             (false, _) => self.discard(cx, value),
         }
     }
@@ -175,14 +189,19 @@ impl Copies {
         cx.signal(Signal::Review(value));
     }
 
-    /// Any pull may have other sources in a new view.
+    /// Any pull may have other sources in a new view, and an expelled node takes nothing back.
     pub fn install(&mut self, cx: &mut Context) {
+        let is_orphan =
+            |copy: &LocalCopy| copy.expected_from.is_some_and(|node| !cx.is_member(node));
+        let orphans = self.copies.keys_where(|_, copy| is_orphan(copy));
+        orphans.iter().for_each(|value| self.unexpect(*value));
         let incomplete = self.copies.keys_where(|_, copy| copy.bytes != Bytes::Here);
-        incomplete.into_iter().for_each(|value| cx.signal(Signal::Review(value)));
+        orphans.into_iter().chain(incomplete).for_each(|value| cx.signal(Signal::Review(value)));
     }
 
-    /// Discards a copy if it is a spare.
+    /// Discards a copy if it is a spare, or is only expected.
     pub fn evict(&mut self, cx: &mut Context, value: ValueId) {
+        self.unexpect(value);
         self.review(cx, value, || false);
     }
 
@@ -227,7 +246,7 @@ impl Copies {
         let keepers = match copy.keeping {
             // Only the owner is sure to have a value that is being put.
             Keeping::Awaited(Purpose::Backup) => Vec::from_iter(cx.view().owner_of(value)),
-            Keeping::No if copy.fetches.is_empty() => Vec::new(),
+            Keeping::No if copy.fetches.is_empty() => Vec::from_iter(copy.expected_from),
             _ => keepers_to_ask(cx, value),
         };
         let mut sources = Vec::new();
@@ -247,7 +266,8 @@ impl Copies {
 
         let purpose = match copy.keeping {
             Keeping::Awaited(purpose) if !copy.is_awaited_by_a_worker() => purpose,
-            _ => Purpose::Fetch,
+            _ if copy.is_needed() => Purpose::Fetch,
+            _ => Purpose::Prefetch,
         };
         let pulling = Bytes::Pulling(sources.clone(), purpose);
         if copy.bytes != pulling {

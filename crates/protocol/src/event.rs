@@ -64,6 +64,8 @@ pub enum Purpose {
     Backup,
     /// A saved value is short of a copy. Nobody is waiting, so the driver can pace it.
     Repair,
+    /// A worker is expected to want the bytes. If there is no room, [`crate::Node::evict`] the value.
+    Prefetch,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

@@ -51,6 +51,10 @@ pub enum Message {
     /// Follower to owner, again and again: the pull of a long put is going well.
     Pulling,
     Free(ValueId),
+    /// To a host that a put was aimed at, and that does not keep it: a worker there will want this.
+    Expect(Handle),
+    /// The sender no longer has a value that it said to expect.
+    Unexpect(ValueId),
 
     /// To the owner of these values, which are all of one group.
     Ask {

@@ -15,7 +15,7 @@ pub(crate) struct Placement<'a> {
     view: &'a View,
     /// How many groups name each member that may be chosen.
     load: BTreeMap<NodeId, usize>,
-    /// The keepers of each member's open groups.
+    /// The keepers of each member's open groups. Aimed groups count in neither.
     open: BTreeMap<NodeId, Vec<Vec<NodeId>>>,
 }
 
@@ -25,7 +25,7 @@ impl<'a> Placement<'a> {
         let eligible = members.filter(|node| view.is_staying(*node) && !avoided.contains(node));
         let mut load: BTreeMap<NodeId, usize> = eligible.map(|node| (node, 0)).collect();
         let mut open: BTreeMap<NodeId, Vec<Vec<NodeId>>> = BTreeMap::new();
-        for group in view.groups.values() {
+        for group in view.groups.values().filter(|group| group.aim.is_none()) {
             group.named().for_each(|node| _ = load.entry(node).and_modify(|load| *load += 1));
             if let Some(owner) = group.owner.filter(|_| group.is_open) {
                 open.entry(owner).or_default().push(group.keepers.clone());
@@ -62,6 +62,12 @@ impl<'a> Placement<'a> {
         let is_useful = keepers.len() >= self.view.copies_to_save()
             && !self.open_groups(owner).iter().any(repeats);
         is_useful.then(|| self.note_group(keepers))
+    }
+
+    /// Chooses the keepers of a group for the owner's puts that are aimed at this consumer.
+    pub fn aimed_group(&self, owner: NodeId, consumer: NodeId) -> Option<Vec<NodeId>> {
+        let are_eligible = self.load.contains_key(&owner) && self.load.contains_key(&consumer);
+        are_eligible.then(|| self.fill(vec![owner, consumer]))
     }
 
     /// Backups that the owner does not use yet come first, since they are what a put goes round to.

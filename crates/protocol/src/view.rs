@@ -65,6 +65,8 @@ pub struct Group {
     pub newcomer: Option<NodeId>,
     /// Its first owner still owns it. Only that node puts values in it, so no id is repeated.
     pub is_open: bool,
+    /// If it was opened for the puts that are aimed at one of its keepers, that node.
+    pub aim: Option<NodeId>,
     /// The view in which the owner last changed.
     pub owner_since: u64,
     /// The view in which anything above last changed. What was said of the group before is void.
@@ -72,6 +74,11 @@ pub struct Group {
 }
 
 impl Group {
+    /// An aimed group is of no more use once it has lost the keeper that it was opened for.
+    pub fn takes_puts(&self) -> bool {
+        self.is_open && self.aim.is_none_or(|node| self.keepers.contains(&node))
+    }
+
     /// The keepers, and then the newcomer.
     pub fn named(&self) -> impl Iterator<Item = NodeId> {
         self.keepers.iter().copied().chain(self.newcomer)
@@ -98,6 +105,8 @@ pub enum Change {
     Drain(NodeId),
     /// A new, empty group with these keepers, of which the first owns it.
     Open(Vec<NodeId>),
+    /// The same, for the puts that are aimed at the second.
+    OpenAimed(Vec<NodeId>),
     /// Has no effect unless the group is still in this epoch.
     Step {
         group: GroupId,
@@ -180,7 +189,7 @@ impl View {
     /// The groups that this node can put values in.
     pub fn open_groups_of(&self, node: NodeId) -> impl Iterator<Item = (GroupId, &Group)> {
         let groups = self.groups.iter().map(|(id, group)| (*id, group));
-        groups.filter(move |(_, group)| group.is_open && group.owner == Some(node))
+        groups.filter(move |(_, group)| group.takes_puts() && group.owner == Some(node))
     }
 
     pub fn spans_racks(&self, keepers: &[NodeId]) -> bool {
@@ -204,7 +213,7 @@ impl View {
         next.absent.retain(|node, _| keepers.contains(node));
         for joined in (self.next_node..next.next_node).map(NodeId) {
             let groups = placement::groups_for_a_join(&next, joined);
-            groups.into_iter().for_each(|keepers| next.open(keepers));
+            groups.into_iter().for_each(|keepers| next.open(keepers, None));
         }
         next.assert_invariants();
         next
@@ -218,7 +227,8 @@ impl View {
             Change::Drain(node) => {
                 self.members.entry(node).and_modify(|member| member.draining = true);
             }
-            Change::Open(keepers) => self.open(keepers),
+            Change::Open(keepers) => self.open(keepers, None),
+            Change::OpenAimed(keepers) => self.open(keepers.clone(), keepers.get(1).copied()),
             Change::Step { group, epoch, step } => {
                 if self.groups.get(&group).is_some_and(|group| group.epoch == epoch) {
                     self.take_step(group, step);
@@ -264,7 +274,7 @@ impl View {
         self.edit_groups_naming(node, |group| group.keepers.retain(|keeper| *keeper != node));
     }
 
-    fn open(&mut self, keepers: Vec<NodeId>) {
+    fn open(&mut self, keepers: Vec<NodeId>, aim: Option<NodeId>) {
         if keepers.iter().all(|keeper| self.is_staying(*keeper)) {
             let (id, since) = (self.new_group_id(), self.number);
             let group = Group {
@@ -272,6 +282,7 @@ impl View {
                 keepers,
                 newcomer: None,
                 is_open: true,
+                aim,
                 owner_since: since,
                 epoch: since,
             };

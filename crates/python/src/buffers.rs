@@ -95,8 +95,16 @@ impl Draft {
         unsafe { export(&this, view, flags, memory, sealed.load(Relaxed)) }
     }
 
-    fn seal(&self, py: Python, meta: &[u8], site: &str, timeout: Option<f64>) -> PyResult<Handle> {
+    fn seal(
+        &self,
+        py: Python,
+        meta: &[u8],
+        site: &str,
+        to: Vec<Bound<PyAny>>,
+        timeout: Option<f64>,
+    ) -> PyResult<Handle> {
+        let to = crate::worker::addressees(&to)?;
         self.sealed.store(true, Relaxed);
-        blocking(py, timeout, |wait| self.draft.seal(meta, site, wait)).map(Handle)
+        blocking(py, timeout, |wait| self.draft.seal_for(&to, meta, site, wait)).map(Handle)
     }
 }

@@ -76,6 +76,25 @@ impl Handle {
         self.unpack(py, blocking(py, timeout, |wait| self.0.fetch(wait))?)
     }
 
+    /// Starts a `fetch`, and returns a `concurrent.futures.Future` of its result.
+    fn fetch_async<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
+        let py = this.py();
+        let future = py.import("concurrent.futures")?.call_method0("Future")?;
+        future.call_method0("set_running_or_notify_cancel")?;
+        let (handle, to_settle) = (this.clone().unbind(), future.clone().unbind());
+        let done = move |fetched: client::Result<client::Fetched>| {
+            Python::try_attach(|py| {
+                let handle = handle.into_bound(py);
+                let value =
+                    fetched.map_err(crate::errors::raise).and_then(|f| handle.get().unpack(py, f));
+                crate::worker::settle(to_settle.into_bound(py), value);
+            });
+        };
+        let own = &this.get().0;
+        blocking(py, None, |wait| own.fetch_async(wait, done))?;
+        Ok(future)
+    }
+
     /// `fetch()[start:stop]` of an array or of bytes, moving only that part.
     ///
     /// Rows in Fortran order are scattered, so they are gathered into a copy, one transfer for each

@@ -150,8 +150,10 @@ impl Worker {
         timeout: Option<f64>,
         future: Py<PyAny>,
     ) -> PyResult<()> {
-        let done = move |saved| {
-            Python::try_attach(|py| settle(future.into_bound(py), saved));
+        let done = move |saved: client::Result<client::Handle>| {
+            Python::try_attach(|py| {
+                settle(future.into_bound(py), saved.map(Handle).map_err(raise))
+            });
         };
         packed.lend(py, &self.worker, timeout, |value| {
             blocking(py, timeout, |wait| self.worker.put_async(value, wait, done))
@@ -170,8 +172,7 @@ impl Worker {
         ttl: Option<f64>,
         timeout: Option<f64>,
     ) -> PyResult<Bound<'py, PyBytes>> {
-        let to: Option<Vec<To>> =
-            to.as_ref().map(|to| to.iter().map(addressee).collect()).transpose()?;
+        let to = to.as_deref().map(addressees).transpose()?;
         let terms = Terms { to: to.as_deref(), reusable, ttl: duration(ttl)? };
         dumps(&self.worker, object, terms, timeout)
     }
@@ -221,9 +222,15 @@ impl Worker {
     }
 }
 
-/// A value as `moorings._values.pack` gives it: its parts, inner handles and meta; then its site.
+/// A value as `moorings._values.pack` gives it: its parts, inner handles and meta; then its site, and its consumers.
 #[derive(FromPyObject)]
-struct Packed<'py>(Vec<Bound<'py, PyAny>>, Vec<Bound<'py, Handle>>, Bound<'py, PyBytes>, String);
+struct Packed<'py>(
+    Vec<Bound<'py, PyAny>>,
+    Vec<Bound<'py, Handle>>,
+    Bound<'py, PyBytes>,
+    String,
+    Vec<Bound<'py, PyAny>>,
+);
 
 impl Packed<'_> {
     fn lend<T>(
@@ -233,19 +240,20 @@ impl Packed<'_> {
         timeout: Option<f64>,
         put: impl FnOnce(Value) -> PyResult<T>,
     ) -> PyResult<T> {
-        let Self(parts, inner, meta, site) = self;
+        let Self(parts, inner, meta, site, to) = self;
+        let to = addressees(to)?;
         let parts = parts.iter().map(Borrowed::new).collect::<PyResult<Vec<_>>>()?;
         let parts: Vec<_> = parts.iter().map(Borrowed::bytes).collect();
         with_own(py, worker, inner, timeout, |inner| {
-            put(Value { parts: &parts, inner, meta: meta.as_bytes(), site })
+            put(Value { parts: &parts, inner, meta: meta.as_bytes(), site, to: &to })
         })
     }
 }
 
-fn settle(future: Bound<PyAny>, saved: client::Result<client::Handle>) {
-    let settled = match saved {
-        Ok(handle) => future.call_method1("set_result", (Handle(handle),)),
-        Err(error) => future.call_method1("set_exception", (raise(error),)),
+pub fn settle<'py>(future: Bound<'py, PyAny>, result: PyResult<impl IntoPyObject<'py>>) {
+    let settled = match result {
+        Ok(value) => future.call_method1("set_result", (value,)),
+        Err(error) => future.call_method1("set_exception", (error,)),
     };
     if let Err(error) = settled {
         error.write_unraisable(future.py(), Some(&future));
@@ -263,6 +271,10 @@ pub fn dumps<'py>(
         blocking(py, timeout, |wait| worker.dumps(&bytes, handles, terms, wait))
     })?;
     Ok(PyBytes::new(py, &ticket))
+}
+
+pub fn addressees<'a>(to: &'a [Bound<PyAny>]) -> PyResult<Vec<To<'a>>> {
+    to.iter().map(addressee).collect()
 }
 
 fn addressee<'a>(to: &'a Bound<PyAny>) -> PyResult<To<'a>> {

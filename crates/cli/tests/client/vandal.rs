@@ -52,6 +52,11 @@ fn number(random: &mut Rng) -> u64 {
     }
 }
 
+/// Members, itself and strangers, some of them twice.
+fn hosts(seed: u64) -> Vec<NodeId> {
+    (0..seed % 5).map(|index| NodeId((seed.wrapping_mul(index) % 7) as u32)).collect()
+}
+
 fn seldom(random: &mut Rng) -> bool {
     random.u8(..16) == 0
 }
@@ -169,7 +174,7 @@ impl Vandal {
         let call = match (random.u8(..16), pin) {
             (0, _) => Call::Resolve(Address::Id(self.worker(random))),
             (1, _) => Call::Resolve(Address::Name("/".repeat(random.usize(..300)))),
-            (2 | 3, Some(pin)) => Call::Put { pin, site: String::new() },
+            (2 | 3, Some(pin)) => Call::Put { pin, site: String::new(), to: hosts(pin) },
             (4, Some(pin)) => Call::Wrap { pin },
             (5, _) if usable => Call::Resave(handle),
             (6, _) if usable => Call::Fetch { handle, range: None },
@@ -200,6 +205,7 @@ impl Vandal {
             },
             _ if seldom(random) => Call::Allocate { len: number(random) | 1 << 40 },
             (15, _) if random.bool() => Call::AllocateAndPut {
+                to: hosts(self.pins.len() as u64),
                 len: number(random) % 20_000,
                 put: match seldom(random) {
                     true => CallId(self.calls + random.u64(..4)),

@@ -16,12 +16,17 @@ use crate::{Error, ErrorKind, Result, Wait};
 pub(crate) struct Completer(Mutex<Option<mpsc::Sender<()>>>);
 
 impl Completer {
-    pub fn call(&self, session: &Arc<Session>, call: Call, done: Completion) -> Result<()> {
+    pub fn call(
+        &self,
+        session: &Arc<Session>,
+        call: impl FnOnce() -> Result<Call>,
+        done: Completion,
+    ) -> Result<()> {
         let tokens = self.tokens(session)?;
         let id = session.new_call_id();
         // Locked throughout, so that the answer can't come before there is a place for it.
         let mut notices = session.notices();
-        session.send_call(id, || Ok(call))?;
+        session.send_call(id, call)?;
         notices.in_background.insert(id, done);
         tokens.send(()).expect("the thread outlives its senders");
         Ok(())
@@ -38,7 +43,7 @@ impl Completer {
             .name("moorings-done".into())
             .spawn(move || queue.iter().for_each(|()| session.complete_one()))
             .map_err(|error| {
-                Error::new(ErrorKind::NotSaved, format!("could not start a thread: {error}"))
+                Error::new(ErrorKind::Unavailable, format!("could not start a thread: {error}"))
             })?;
         Ok(started.insert(tokens).clone())
     }
@@ -47,12 +52,12 @@ impl Completer {
 impl Session {
     /// Waits for any one call in the background to end, and tells whoever made it.
     fn complete_one(&self) {
-        let next = self.wait_for("a put", Wait::FOREVER, || {
+        let next = self.wait_for("a call in the background", Wait::FOREVER, || {
             let next = self.next_completed();
             Ok(next.map_or(Step::Await(self.shared.notice_signal()), Step::Ready))
         });
         let (completion, answer) = next.expect("there is no deadline");
-        // The panic has been reported, and other puts still need this thread.
+        // The panic has been reported, and other calls still need this thread.
         let _ = catch_unwind(AssertUnwindSafe(|| completion(answer)));
     }
 

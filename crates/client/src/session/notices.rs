@@ -34,6 +34,8 @@ pub(crate) struct Peers {
     pub live: FxHashSet<WorkerId>,
     /// The names and written ids of live peers.
     pub by_text: FxHashMap<Box<str>, WorkerId>,
+    /// When a put may next look for a consumer that it does not know.
+    pub next_look: Option<std::time::Instant>,
     pub throttled: FxHashSet<WorkerId>,
     /// A receiver that a message has missed since the last flush.
     pub bounced: Option<WorkerId>,

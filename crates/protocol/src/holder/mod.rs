@@ -165,7 +165,7 @@ impl Holdings {
             if standing != Standing::Listed {
                 self.cover_awaiting(cx, value, size);
             }
-            cx.signal(Signal::Review(value));
+            cx.signal(Signal::Unheld(value));
         }
     }
 

@@ -50,7 +50,7 @@ impl<'a> Repair<'a> {
 
     pub fn step_as_owner(&mut self, group: &Group, situation: &Situation) -> Option<Step> {
         let (view, me) = (self.cx.view(), self.cx.me());
-        if situation.is_empty && !(group.is_open && view.is_staying(me)) {
+        if situation.is_empty && !(group.takes_puts() && view.is_staying(me)) {
             return Some(Step::Retire);
         }
         if group.keepers.iter().filter(|keeper| self.is_fit(**keeper)).count() >= view.copies {

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use super::Node;
 use crate::{
-    Body, CallId, Content, Flaw, Handle, Handles, Holder, Message, Misuse, Outcome, Parcel, Reason,
-    WorkerId, context::CallKey, holder::Grip,
+    Body, CallId, Content, Flaw, Handle, Handles, Holder, Message, Misuse, NodeId, Outcome, Parcel,
+    Reason, WorkerId, context::CallKey, holder::Grip,
 };
 
 impl Node {
@@ -49,8 +49,19 @@ impl Node {
 
     /// Saves bytes that the driver has. Ends with a new handle.
     pub fn put(&mut self, worker: WorkerId, call: CallId, size: u64) -> Result<(), Misuse> {
+        self.put_to(worker, call, size, &[])
+    }
+
+    /// The same, and gets the bytes to these hosts at once if it can. They may be any nodes at all.
+    pub fn put_to(
+        &mut self,
+        worker: WorkerId,
+        call: CallId,
+        size: u64,
+        consumers: &[NodeId],
+    ) -> Result<(), Misuse> {
         let key = self.check_call(worker, call, &[])?;
-        self.puts.begin(&mut self.cx, key, size);
+        self.puts.begin(&mut self.cx, key, size, consumers);
         self.route_signals();
         Ok(())
     }

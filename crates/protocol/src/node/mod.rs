@@ -212,6 +212,8 @@ impl Node {
                 self.puts.on_kept(cx, from);
                 self.keeper.receive(cx, from, view, message);
             }
+            Message::Expect(handle) => self.copies.expect(cx, handle, from),
+            Message::Unexpect(value) => self.unexpect(value),
             Message::Pulling => self.puts.on_pulling(cx, from),
             Message::NoRoom(value) => self.puts.on_no_room(cx, from, value),
             Message::Answer { token, are_there } => {
@@ -271,11 +273,15 @@ impl Node {
             Signal::Cover(handoff, size) => self.holdings.cover(cx, handoff, size),
             Signal::Review(value) => self.copies.review(cx, value, || self.holdings.is_held(value)),
             Signal::PullAgain(value) => self.copies.pull_again(cx, value),
+            Signal::Unheld(value) => self.unexpect(value),
             Signal::CarriedBytesArrived => {
                 self.mail.open_held_back(cx, |value| self.copies.has(value))
             }
             Signal::Keep(handle, purpose) => self.copies.keep(cx, handle, purpose),
-            Signal::Unkeep(value) => self.copies.unkeep(cx, value),
+            Signal::Unkeep(value) => {
+                self.puts.on_unkept(cx, value);
+                self.copies.unkeep(cx, value);
+            }
             Signal::Arrived(value) => self.keeper.on_arrived(cx, value),
             Signal::BeginPut(handle) => {
                 self.copies.adopt(handle);
@@ -288,6 +294,11 @@ impl Node {
             }
             Signal::EndHeldTicket(worker, ticket) => self.held_tickets.end(cx, worker, ticket),
         }
+    }
+
+    fn unexpect(&mut self, value: ValueId) {
+        self.copies.unexpect(value);
+        self.copies.review(&mut self.cx, value, || self.holdings.is_held(value));
     }
 
     /// A listed handle is a hold on the value, and a carried one on this host's copy.

@@ -7,6 +7,7 @@
 //! Invariants: no id is used twice. Each attempt is in a group that is open and that this node owns,
 //! and ends with one [`Signal::EndPut`], unless the group is taken from this node first.
 
+mod aims;
 mod backups;
 
 use std::{
@@ -17,7 +18,10 @@ use std::{
 use smallvec::smallvec;
 
 pub use self::backups::LONG_PUT_BYTES;
-use self::backups::{Backups, patience};
+use self::{
+    aims::Aims,
+    backups::{Backups, patience},
+};
 use crate::{
     Change, Event, Group, GroupId, Handle, Health, Holder, NodeId, Outcome, Reason, Time, ValueId,
     context::{CallKey, Context, Signal},
@@ -33,12 +37,15 @@ pub(crate) struct Puts {
     hedges: BTreeSet<(Time, CallKey)>,
     open_groups: Vec<GroupId>,
     backups: Backups,
+    aims: Aims,
     last_serial: u64,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
 struct Put {
     size: u64,
+    /// The other members that it is aimed at, until its first attempt.
+    consumers: Vec<NodeId>,
     attempts: Vec<ValueId>,
     /// Absent once it has tried every group, and waits for another.
     hedge_at: Option<Time>,
@@ -78,9 +85,17 @@ impl Puts {
         Self { last_serial, ..Self::default() }
     }
 
-    pub fn begin(&mut self, cx: &mut Context, key: CallKey, size: u64) {
-        self.puts.insert(key, Put { size, ..Put::default() });
+    pub fn begin(&mut self, cx: &mut Context, key: CallKey, size: u64, consumers: &[NodeId]) {
+        let others =
+            consumers.iter().copied().filter(|node| *node != cx.me() && cx.is_member(*node));
+        let consumers = others.collect::<BTreeSet<_>>().into_iter().collect();
+        self.puts.insert(key, Put { size, consumers, ..Put::default() });
         self.attempt(cx, key);
+    }
+
+    /// This node has freed the value, or no longer keeps its group.
+    pub fn on_unkept(&mut self, cx: &mut Context, value: ValueId) {
+        self.aims.withdraw(cx, value);
     }
 
     /// Makes a new id, and has the driver serve the call's bytes under it.
@@ -171,6 +186,7 @@ impl Puts {
         let view = cx.view().clone();
         self.backups.install(cx);
         self.open_groups = view.open_groups_of(cx.me()).map(|(id, _)| id).collect();
+        self.aims.install(cx);
         let is_own = |value: &ValueId| view.group_of(*value).is_some_and(|group| group.is_open);
         self.attempts.retain(|value, _| is_own(value));
         for key in self.keys_where(|_, _| true) {
@@ -184,9 +200,13 @@ impl Puts {
         }
     }
 
-    /// More groups, if this node has too few or a put has tried them all.
     pub fn wanted_changes(&self, cx: &Context, health: &Health) -> Vec<Change> {
-        let open = self.open_groups.len();
+        [self.wanted_groups(cx, health), self.aims.wanted_groups(cx, health)].concat()
+    }
+
+    /// More groups, if this node has too few or a put has tried them all.
+    fn wanted_groups(&self, cx: &Context, health: &Health) -> Vec<Change> {
+        let open = self.open_groups.iter().filter(|id| cx.view().groups[id].aim.is_none()).count();
         // Those that can't save don't count towards the limit, since there may be no host to mend them.
         let unusable = self.open_groups.iter().filter(|id| !can_save(cx, &cx.view().groups[id]));
         let most = match self.puts.values().any(|put| put.hedge_at.is_none()) {
@@ -206,7 +226,7 @@ impl Puts {
 
     /// Entries in every table.
     pub fn len(&self) -> usize {
-        self.puts.len() + self.attempts.len() + self.hedges.len()
+        self.puts.len() + self.attempts.len() + self.hedges.len() + self.aims.len()
     }
 
     fn attempt(&mut self, cx: &mut Context, key: CallKey) {
@@ -214,7 +234,11 @@ impl Puts {
         let Some(group) = self.best_group(cx, put) else { return self.wait_for_a_group(cx, key) };
         let size = put.size;
         let value = self.name_value(cx, key, group);
-        cx.signal(Signal::BeginPut(Handle { value, size, carried: false }));
+        let handle = Handle { value, size, carried: false };
+        cx.signal(Signal::BeginPut(handle));
+        let mut consumers = std::mem::take(&mut self.put(key).consumers);
+        consumers.retain(|node| !self.backups.is_avoided(*node, cx.now()));
+        self.aims.deliver(cx, handle, consumers);
         cx.view().groups[&group]
             .followers()
             .for_each(|backup| self.backups.note_sent(backup, size));
@@ -244,7 +268,10 @@ impl Puts {
                 group.followers().any(|backup| self.backups.is_avoided(backup, cx.now()));
             let bytes_sent = group.followers().map(|backup| self.backups.bytes_sent(backup)).max();
             // A group with a newcomer is being repaired, and should be left to finish.
-            (is_avoided, group.newcomer.is_some(), !view.spans_racks(&group.keepers), bytes_sent)
+            let is_worse =
+                (is_avoided, group.newcomer.is_some(), !view.spans_racks(&group.keepers));
+            let misses = !put.consumers.iter().any(|consumer| group.keepers.contains(consumer));
+            (is_worse, misses, group.aim.is_some(), bytes_sent)
         };
         let groups = self.open_groups.iter().filter(is_untried).map(|id| (*id, &view.groups[id]));
         groups
@@ -313,7 +340,7 @@ mod tests {
     fn a_stuck_put_tries_another_backup_and_the_first_to_be_saved_wins() {
         let (mut puts, mut cx) = (Puts::new(0), context(A));
         puts.install(&mut cx);
-        puts.begin(&mut cx, CALL, 100);
+        puts.begin(&mut cx, CALL, 100, &[]);
         cx.set_time(puts.next_timer().unwrap());
         puts.advance(&mut cx, |_| &[]);
         let [Signal::BeginPut(first), Signal::BeginPut(second)] = cx.signals()[..] else {

@@ -7,7 +7,7 @@ use crate::{NodeId, View};
 /// How many groups a node has to choose between for a put.
 pub(crate) const GROUPS_PER_NODE: usize = 3;
 
-/// A node whose backups all let it down can ask for more, up to this many.
+/// A node whose backups all let it down can ask for more, until this many answer.
 pub(crate) const MOST_GROUPS_PER_NODE: usize = 12;
 
 /// Makes a series of choices in one view, each of which counts as load for the next.

@@ -204,15 +204,18 @@ impl Puts {
         [self.wanted_groups(cx, health), self.aims.wanted_groups(cx, health)].concat()
     }
 
-    /// More groups, if this node has too few or a put has tried them all.
+    /// More groups, if this node has too few, or one more if a put has tried them all. Only groups whose
+    /// keepers all answer count against that, so the limit never leaves a put with none to try.
     fn wanted_groups(&self, cx: &Context, health: &Health) -> Vec<Change> {
-        let open = self.open_groups.iter().filter(|id| cx.view().groups[id].aim.is_none()).count();
-        // Those that can't save don't count towards the limit, since there may be no host to mend them.
-        let unusable = self.open_groups.iter().filter(|id| !can_save(cx, &cx.view().groups[id]));
-        let most = match self.puts.values().any(|put| put.hedge_at.is_none()) {
-            true => (open + 1).clamp(GROUPS_PER_NODE, MOST_GROUPS_PER_NODE + unusable.count()),
-            false => GROUPS_PER_NODE,
+        let groups = self.open_groups.iter().map(|id| &cx.view().groups[id]);
+        let ordinary = groups.filter(|group| group.aim.is_none());
+        let answers = |group: &&Group| {
+            can_save(cx, group) && !group.named().any(|node| health.unheard.contains(&node))
         };
+        let (open, answering) = (ordinary.clone().count(), ordinary.filter(answers).count());
+        let is_stuck = self.puts.values().any(|put| put.hedge_at.is_none());
+        let needs_one_more = is_stuck && answering < MOST_GROUPS_PER_NODE;
+        let most = GROUPS_PER_NODE.max(open + usize::from(needs_one_more));
         if open >= most || health.is_isolated {
             return Vec::new();
         }

@@ -4,6 +4,8 @@ The times are this thread's own processor time, so they leave out the nodes and 
 """
 
 import collections
+import dataclasses
+import datetime
 import statistics
 import time
 
@@ -15,11 +17,27 @@ BATCH = 500
 BATCHES = 101
 
 Step = collections.namedtuple("Step", "number sst")
+
+
+@dataclasses.dataclass
+class Output:
+    step: int
+    variable: str
+    mean: float
+    data: moorings.Handle
+
+
 BODIES = {
     "h": lambda handle, number: handle,
     "(h, 17)": lambda handle, number: (handle, number),
     '{"step": 3, "sst": h}': lambda handle, number: {"step": number, "sst": handle},
     "namedtuple": lambda handle, number: Step(number, handle),
+    "dataclass": lambda handle, number: Output(number, "sst", 15.0, handle),
+    "(h, np.int64)": lambda handle, number: (handle, np.int64(number)),
+    "all three": lambda handle, number: Step(
+        np.int64(number), Output(number, "sst", np.float64(15), handle)
+    ),
+    "(h, date)": lambda handle, number: (handle, datetime.date(2000, 1, 1)),
     "namedtuple of 200 floats": lambda handle, number: Step([number / 7] * 200, handle),
 }
 

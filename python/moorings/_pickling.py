@@ -1,10 +1,8 @@
 """Pickles whose handles travel beside them, and so need no ticket."""
 
-import copyreg
 import io
 import pickle
 import sys
-import threading
 from collections.abc import Callable, Iterable
 from typing import Any
 
@@ -39,41 +37,11 @@ class Unpickler(pickle.Unpickler):
     __slots__ = ("persistent_load",)
 
 
-class MessagePickler(Pickler):
-    """Kept between messages. It writes a NumPy number without its dtype, which is slow to load."""
-
-    def __init__(self) -> None:
-        self.file, self.collector = io.BytesIO(), Collector()
-        self.persistent_id = self.collector.persistent_id  # type: ignore[method-assign]
-        reducers = dict(copyreg.dispatch_table)
-        if numpy := sys.modules.get("numpy"):
-            for number in (numpy.int32, numpy.int64, numpy.float64):
-                reducers[number] = lambda value: (type(value), (value.item(),))
-        self.dispatch_table = reducers
-        super().__init__(self.file, 5)
-
-    def dumps(self, value: object) -> tuple[bytes, list[Handle]]:
-        self.dump(value)
-        self.clear_memo()
-        data = self.file.getvalue()
-        self.file.seek(0)
-        self.file.truncate()
-        return data, self.collector.take()
-
-
-_idle = threading.local()
-
-
 def dump(
     value: object, out_of_band: Callable[[pickle.PickleBuffer], None] | None = None
 ) -> tuple[bytes, list[Handle]]:
-    if not out_of_band:
-        kept = vars(_idle).pop("pickler", None) or MessagePickler()
-        result = kept.dumps(value)
-        _idle.pickler = kept
-        return result
     file, collector = io.BytesIO(), Collector()
-    pickler = Pickler.__new__(ValuePickler)
+    pickler = Pickler.__new__(ValuePickler if out_of_band else Pickler)
     pickler.persistent_id = collector.persistent_id  # type: ignore[method-assign]
     Pickler.__init__(pickler, file, 5, buffer_callback=out_of_band)
     pickler.dump(value)

@@ -24,6 +24,12 @@ pub enum Token<'a> {
     Dict(usize),
     /// The next of the handles that travel beside the bytes.
     Handle,
+    /// A NumPy scalar of this dtype, whose `Bytes` follow. From here on, tokens are Python's alone.
+    Scalar(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// An instance of the class that this pickle names. This many arguments follow, then its state.
+    Instance(#[serde(with = "serde_bytes")] &'a [u8], usize),
+    /// An instance's usual state: a value follows for each field that was named with its class.
+    Fields,
 }
 
 impl<'a> Token<'a> {
@@ -47,7 +53,7 @@ mod tests {
 
     #[test]
     fn tokens_keep_the_bytes_that_other_programs_were_built_with() {
-        let cases: [(Token, &[u8]); 11] = [
+        let cases: [(Token, &[u8]); 14] = [
             (None, &[0]),
             (False, &[1]),
             (True, &[2]),
@@ -59,6 +65,9 @@ mod tests {
             (List(300), &[8, 0xac, 2]),
             (Dict(1), &[9, 1]),
             (Handle, &[10]),
+            (Scalar(b"a"), &[11, 1, b'a']),
+            (Instance(b"a", 2), &[12, 1, b'a', 2]),
+            (Fields, &[13]),
         ];
         for (token, mut bytes) in cases {
             let mut written = Vec::new();

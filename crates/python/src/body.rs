@@ -12,13 +12,13 @@ use crate::{buffers::Borrowed, errors::BadMessage, handle::Handle, plain};
 const PICKLE: u8 = PLAIN + 1;
 
 /// Room for a typical body, so that it takes one allocation.
-const USUAL_BYTES: usize = 128;
+const USUAL_BYTES: usize = 512;
 
 pub fn encode<'py>(body: &Bound<'py, PyAny>) -> PyResult<(Vec<u8>, Vec<Bound<'py, Handle>>)> {
     static DUMP: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
     let mut bytes = Vec::with_capacity(USUAL_BYTES);
     bytes.push(PLAIN);
-    if let Some(handles) = plain::encode(body, &mut bytes) {
+    if let Some(handles) = plain::encode(body, &mut bytes)? {
         return Ok((bytes, handles));
     }
     let dump = DUMP.import(body.py(), "moorings._pickling", "dump")?;
@@ -35,7 +35,9 @@ pub fn decode<'py>(
     static LOAD: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
     let handles = handles.into_iter().map(Handle);
     match bytes {
-        [PLAIN, rest @ ..] => plain::decode(py, rest, handles),
+        [PLAIN, rest @ ..] => {
+            plain::decode(py, rest, handles).map_err(|cause| unpickling_failed(py, cause))
+        }
         [PICKLE, rest @ ..] => LOAD
             .import(py, "moorings._pickling", "load")?
             .call1((PyBytes::new(py, rest), handles.collect::<Vec<_>>()))
@@ -45,7 +47,7 @@ pub fn decode<'py>(
 }
 
 fn unpickling_failed(py: Python, cause: PyErr) -> PyErr {
-    if !cause.is_instance_of::<PyException>(py) {
+    if !cause.is_instance_of::<PyException>(py) || cause.is_instance_of::<BadMessage>(py) {
         return cause;
     }
     let error = BadMessage::new_err(format!(

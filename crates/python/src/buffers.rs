@@ -34,6 +34,21 @@ impl Borrowed {
     }
 }
 
+/// Shows `read` the bytes of a NumPy scalar. [`Borrowed`] would allocate, and ask for a shape.
+pub fn with_bytes_of(scalar: &Bound<PyAny>, read: impl FnOnce(&[u8])) -> PyResult<()> {
+    let mut view = ffi::Py_buffer::new();
+    // SAFETY: a simple buffer is `len` contiguous bytes, which stay until it is released. No
+    // scalar is empty, so the pointer is not null.
+    unsafe {
+        if ffi::PyObject_GetBuffer(scalar.as_ptr(), &mut view, ffi::PyBUF_SIMPLE) != 0 {
+            return Err(PyErr::fetch(scalar.py()));
+        }
+        read(std::slice::from_raw_parts(view.buf.cast(), view.len as usize));
+        ffi::PyBuffer_Release(&mut view);
+    }
+    Ok(())
+}
+
 /// # Safety
 /// `view` must be Python's to fill, and the memory must stay valid for as long as `owner` lives.
 unsafe fn export(

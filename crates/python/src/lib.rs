@@ -1,10 +1,11 @@
 //! `moorings._native`: the part of the Python package that every handoff goes through.
 //!
-//! It knows nothing of NumPy or pickle. `python/moorings` builds those on top, and
+//! It links to neither NumPy nor pickle. `python/moorings` builds those on top, and
 //! `_native.pyi` there gives the types.
 
 mod body;
 mod buffers;
+mod classes;
 mod errors;
 mod exit;
 mod handle;

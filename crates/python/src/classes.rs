@@ -1,0 +1,208 @@
+//! What `moorings._classes` has found out about the classes in messages.
+//!
+//! A program may change or replace a class at any time, and pickle would notice. So whatever is
+//! remembered here is checked before each use, and found out again if it no longer holds.
+
+use std::{
+    borrow::Borrow,
+    collections::HashMap,
+    hash::Hash,
+    sync::{Arc, Mutex},
+};
+
+use pyo3::{
+    intern,
+    prelude::*,
+    pybacked::PyBackedBytes,
+    sync::PyOnceLock,
+    types::{PyBytes, PyDict, PyString, PyTuple, PyType},
+};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+use crate::lock;
+
+const HELPERS: &str = "moorings._classes";
+
+/// A class, and where pickle looks for it.
+pub struct Name {
+    pub class: Py<PyType>,
+    module: Py<PyString>,
+    qualname: Py<PyString>,
+    /// The parts of `qualname`.
+    path: Vec<Py<PyString>>,
+    /// The keys that most instances' `__dict__` will have.
+    pub fields: Vec<Py<PyString>>,
+}
+
+impl<'py> FromPyObject<'_, 'py> for Name {
+    type Error = PyErr;
+
+    fn extract(name: Borrowed<'_, 'py, PyAny>) -> PyResult<Self> {
+        let py = name.py();
+        let (class, module, qualname, fields): (_, _, Py<PyString>, Vec<String>) =
+            name.extract()?;
+        let intern = |text: &str| PyString::intern(py, text).unbind();
+        let path = qualname.to_str(py)?.split('.').map(intern).collect();
+        let fields = fields.iter().map(|field| intern(field)).collect();
+        Ok(Self { class, module, qualname, path, fields })
+    }
+}
+
+impl Name {
+    fn still_finds_class(&self, py: Python) -> PyResult<bool> {
+        static MODULES: PyOnceLock<Py<PyDict>> = PyOnceLock::new();
+        let module = MODULES.import(py, "sys", "modules")?.get_item(&self.module)?;
+        let found = self.path.iter().fold(module, |outer, part| outer?.getattr(part).ok());
+        Ok(found.is_some_and(|found| found.is(&self.class)))
+    }
+}
+
+/// The fields are explained in `moorings._classes.Plan`.
+#[derive(FromPyObject)]
+pub struct Plan {
+    pub name: Name,
+    pub pickled_name: PyBackedBytes,
+    pub is_tuple: bool,
+    pub has_dict: bool,
+    pub get_slots: Option<Py<PyAny>>,
+    mro: Py<PyTuple>,
+    hooks: Vec<Hook>,
+}
+
+/// A namespace, a name, and what it had under that name.
+#[derive(FromPyObject)]
+struct Hook(Py<PyAny>, Py<PyString>, Option<Py<PyAny>>);
+
+impl Plan {
+    fn still_holds(&self, py: Python) -> PyResult<bool> {
+        for Hook(namespace, name, hook) in &self.hooks {
+            let is_unchanged = match hook {
+                None => !namespace.bind(py).contains(name)?,
+                Some(hook) => namespace.bind(py).get_item(name).is_ok_and(|now| now.is(hook)),
+            };
+            if !is_unchanged {
+                return Ok(false);
+            }
+        }
+        let class = self.name.class.bind(py);
+        Ok(class.getattr(intern!(py, "__mro__"))?.is(&self.mro)
+            && class.getattr(intern!(py, "__module__"))?.is(&self.name.module)
+            && class.getattr(intern!(py, "__qualname__"))?.is(&self.name.qualname)
+            && self.name.still_finds_class(py)?)
+    }
+}
+
+/// How a class's instances are written.
+pub enum Form {
+    Pickled,
+    /// With this dtype.
+    Scalar(PyBackedBytes),
+    Instance(Plan),
+}
+
+pub struct Sendable {
+    class: Py<PyType>,
+    pub form: Form,
+}
+
+impl Sendable {
+    fn new(instance: &Bound<PyAny>) -> PyResult<Self> {
+        let (class, helpers) = (instance.get_type(), instance.py().import(HELPERS)?);
+        let form = if has_reducer(&class)? {
+            Form::Pickled
+        } else if let Some(dtype) = helpers.call_method1("scalar_code", (instance,))?.extract()? {
+            Form::Scalar(dtype)
+        } else {
+            let plan: Option<Plan> = helpers.call_method1("plan_for", (instance,))?.extract()?;
+            plan.map_or(Form::Pickled, Form::Instance)
+        };
+        Ok(Self { class: class.unbind(), form })
+    }
+
+    pub fn is_class_of(&self, instance: &Bound<PyAny>) -> bool {
+        self.class.as_ptr() == instance.get_type_ptr().cast()
+    }
+
+    fn still_holds(&self, py: Python) -> PyResult<bool> {
+        Ok(match &self.form {
+            Form::Pickled => true,
+            Form::Scalar(_) => !has_reducer(self.class.bind(py))?,
+            Form::Instance(plan) => !has_reducer(self.class.bind(py))? && plan.still_holds(py)?,
+        })
+    }
+}
+
+fn has_reducer(class: &Bound<PyType>) -> PyResult<bool> {
+    static REDUCERS: PyOnceLock<Py<PyDict>> = PyOnceLock::new();
+    REDUCERS.import(class.py(), "copyreg", "dispatch_table")?.contains(class)
+}
+
+/// Whether an instance with these attributes has its own say in how it is pickled.
+pub fn has_hooks(attributes: &Bound<PyDict>) -> PyResult<bool> {
+    static HOOKS: PyOnceLock<Py<PyTuple>> = PyOnceLock::new();
+    let mut hooks = HOOKS.import(attributes.py(), HELPERS, "HOOKS")?.iter();
+    hooks.try_fold(false, |found, hook| Ok(found || attributes.contains(hook)?))
+}
+
+pub fn of(instance: &Bound<PyAny>) -> PyResult<Arc<Sendable>> {
+    // An entry keeps its class alive, so no other can have that address.
+    static BY_ADDRESS: Cache<usize, Sendable> = Cache::new();
+    let address = instance.get_type_ptr().addr();
+    match BY_ADDRESS.get(&address) {
+        Some(class) if class.still_holds(instance.py())? => Ok(class),
+        _ => Ok(BY_ADDRESS.insert(address, Sendable::new(instance)?)),
+    }
+}
+
+/// This process's class for a sender's [`Plan::pickled_name`].
+pub fn named(py: Python, pickled_name: &[u8]) -> PyResult<Arc<Name>> {
+    static NAMES: Cache<Box<[u8]>, Name> = Cache::new();
+    match NAMES.get(pickled_name) {
+        Some(name) if name.still_finds_class(py)? => Ok(name),
+        _ => {
+            let name = py.import("pickle")?.call_method1("loads", (pickled_name,))?;
+            Ok(NAMES.insert(pickled_name.into(), name.extract()?))
+        }
+    }
+}
+
+pub fn scalar<'py>(py: Python<'py>, dtype: &[u8], bytes: &[u8]) -> PyResult<Bound<'py, PyAny>> {
+    static MAKERS: Cache<Box<[u8]>, [Py<PyAny>; 2]> = Cache::new();
+    let maker = match MAKERS.get(dtype) {
+        Some(maker) => maker,
+        None => {
+            let maker = py.import(HELPERS)?.call_method1("scalar_maker", (dtype,))?;
+            MAKERS.insert(dtype.into(), maker.extract()?)
+        }
+    };
+    let [make, dtype] = &*maker;
+    make.bind(py).call1((dtype, PyBytes::new(py, bytes)))
+}
+
+/// Starts again when it is full, since a program may make classes without end.
+struct Cache<K, V>(Mutex<FxHashMap<K, Arc<V>>>);
+
+impl<K: Hash + Eq, V> Cache<K, V> {
+    const CAPACITY: usize = 1024;
+
+    const fn new() -> Self {
+        Self(Mutex::new(HashMap::with_hasher(FxBuildHasher)))
+    }
+
+    fn get<Q: Hash + Eq + ?Sized>(&self, key: &Q) -> Option<Arc<V>>
+    where
+        K: Borrow<Q>,
+    {
+        lock(&self.0).get(key).cloned()
+    }
+
+    fn insert(&self, key: K, value: V) -> Arc<V> {
+        let value = Arc::new(value);
+        let mut entries = lock(&self.0);
+        let _forgotten = (entries.len() >= Self::CAPACITY).then(|| std::mem::take(&mut *entries));
+        let _replaced = entries.insert(key, value.clone());
+        // First, because dropping an entry may run Python.
+        drop(entries);
+        value
+    }
+}

@@ -1,0 +1,155 @@
+//! Reading a body. An instance is made by the same steps as pickle's `NEWOBJ` and `BUILD`.
+
+use std::iter::once;
+
+use moorings_client::plain::Token;
+use pyo3::{
+    exceptions::PyTypeError,
+    intern,
+    prelude::*,
+    sync::PyOnceLock,
+    types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple},
+};
+use smallvec::SmallVec;
+
+use super::{Items, MAX_DEPTH, malformed};
+use crate::{classes, handle::Handle};
+
+/// If this fails, the handles are dropped.
+pub fn decode<'py>(
+    py: Python<'py>,
+    bytes: &[u8],
+    handles: impl Iterator<Item = Handle>,
+) -> PyResult<Bound<'py, PyAny>> {
+    let mut decoder = Decoder { py, bytes, handles, placed: SmallVec::new() };
+    // They would otherwise last as long as the traceback of a class's own code.
+    decoder.object(0).inspect_err(|_| decoder.placed.iter().for_each(|it| it.get().0.release()))
+}
+
+struct Decoder<'a, 'py, Handles> {
+    py: Python<'py>,
+    bytes: &'a [u8],
+    handles: Handles,
+    placed: SmallVec<[Bound<'py, Handle>; 4]>,
+}
+
+impl<'py, Handles: Iterator<Item = Handle>> Decoder<'_, 'py, Handles> {
+    fn object(&mut self, depth: usize) -> PyResult<Bound<'py, PyAny>> {
+        let py = self.py;
+        Ok(match Token::read(&mut self.bytes).ok_or_else(malformed)? {
+            _ if depth > MAX_DEPTH => return Err(malformed()),
+            Token::None => py.None().into_bound(py),
+            Token::False => PyBool::new(py, false).to_owned().into_any(),
+            Token::True => PyBool::new(py, true).to_owned().into_any(),
+            Token::Int(int) => PyInt::new(py, int).into_any(),
+            Token::Float(float) => PyFloat::new(py, float).into_any(),
+            Token::Str(text) => PyString::from_bytes(py, text)?.into_any(),
+            Token::Bytes(bytes) => PyBytes::new(py, bytes).into_any(),
+            Token::Tuple(len) => PyTuple::new(py, self.items(len, depth)?)?.into_any(),
+            Token::List(len) => PyList::new(py, self.items(len, depth)?)?.into_any(),
+            Token::Dict(len) => {
+                let dict = PyDict::new(py);
+                for _ in 0..len {
+                    dict.set_item(self.object(depth + 1)?, self.object(depth + 1)?)?;
+                }
+                dict.into_any()
+            }
+            Token::Handle => {
+                let handle = Bound::new(py, self.handles.next().ok_or_else(malformed)?)?;
+                self.placed.push(handle.clone());
+                handle.into_any()
+            }
+            Token::Scalar(dtype) => match Token::read(&mut self.bytes) {
+                Some(Token::Bytes(bytes)) => classes::scalar(py, dtype, bytes)?,
+                _ => return Err(malformed()),
+            },
+            Token::Instance(name, arguments) => self.instance(name, arguments, depth)?,
+            Token::Fields => return Err(malformed()),
+        })
+    }
+
+    fn items(&mut self, len: usize, depth: usize) -> PyResult<Items<'py>> {
+        let mut items = Items::new();
+        for _ in 0..len {
+            items.push(self.object(depth + 1)?);
+        }
+        Ok(items)
+    }
+
+    #[inline(never)]
+    fn instance(
+        &mut self,
+        name: &[u8],
+        arguments: usize,
+        depth: usize,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let py = self.py;
+        let name = classes::named(py, name)?;
+        let class = name.class.bind(py);
+        let arguments: Items =
+            once(class.clone().into_any()).chain(self.items(arguments, depth)?).collect();
+        let instance =
+            class.getattr(intern!(py, "__new__"))?.call1(PyTuple::new(py, arguments)?)?;
+        let mut rest = self.bytes;
+        if Token::read(&mut rest) != Some(Token::Fields) {
+            set_state(&instance, &self.object(depth + 1)?)?;
+            return Ok(instance);
+        }
+        self.bytes = rest;
+        let values = self.items(name.fields.len(), depth + 1)?;
+        let fill = |dict: &Bound<PyAny>| {
+            name.fields.iter().zip(&values).try_for_each(|(key, value)| dict.set_item(key, value))
+        };
+        match own_setter(&instance)? {
+            None => fill(&instance.getattr(intern!(py, "__dict__"))?)?,
+            Some(setter) => {
+                let state = PyDict::new(py);
+                fill(&state)?;
+                setter.call1((state,))?;
+            }
+        }
+        Ok(instance)
+    }
+}
+
+fn set_state(instance: &Bound<PyAny>, state: &Bound<PyAny>) -> PyResult<()> {
+    static INTERN: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    let py = instance.py();
+    if state.is_none() {
+        return Ok(());
+    }
+    if let Some(setter) = own_setter(instance)? {
+        return setter.call1((state,)).map(drop);
+    }
+    let (attributes, slots) = match state.cast::<PyTuple>() {
+        Ok(pair) if pair.len() == 2 => (pair.get_item(0)?, Some(pair.get_item(1)?)),
+        _ => (state.clone(), None),
+    };
+    if !attributes.is_none() {
+        let (attributes, dict) =
+            (as_dict(&attributes)?, instance.getattr(intern!(py, "__dict__"))?);
+        for (mut key, value) in attributes {
+            if key.is_exact_instance_of::<PyString>() {
+                key = INTERN.import(py, "sys", "intern")?.call1((key,))?;
+            }
+            dict.set_item(key, value)?;
+        }
+    }
+    let Some(slots) = slots else { return Ok(()) };
+    as_dict(&slots)?
+        .iter()
+        .try_for_each(|(key, value)| instance.setattr(key.cast::<PyString>()?, value))
+}
+
+fn as_dict<'a, 'py>(state: &'a Bound<'py, PyAny>) -> PyResult<&'a Bound<'py, PyDict>> {
+    state.cast().map_err(|_| PyTypeError::new_err("state is not a dictionary"))
+}
+
+/// Through Python's `getattr`, which alone can find nothing without making an exception.
+fn own_setter<'py>(instance: &Bound<'py, PyAny>) -> PyResult<Option<Bound<'py, PyAny>>> {
+    static GETATTR: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    let py = instance.py();
+    let (getattr, missing) = (GETATTR.import(py, "builtins", "getattr")?, py.NotImplemented());
+    let setter = getattr.call1((instance, intern!(py, "__setstate__"), &missing))?;
+    Ok((!setter.is(&missing)).then_some(setter))
+}

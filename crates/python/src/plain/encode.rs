@@ -1,0 +1,229 @@
+//! Writing a body. This runs none of the program's code, so pickle can start afresh at any point.
+
+use std::sync::Arc;
+
+use moorings_client::plain::Token;
+use pyo3::{
+    exceptions::PyException,
+    intern,
+    prelude::*,
+    types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple},
+};
+use rustc_hash::FxHashSet;
+use smallvec::SmallVec;
+
+use super::{Items, MAX_DEPTH};
+use crate::{
+    buffers::with_bytes_of,
+    classes::{self, Form, Plan, Sendable},
+    handle::Handle,
+};
+
+/// Repeating a longer string could make the encoding far larger than the object.
+const MAX_REPEATED_BYTES: usize = 256;
+/// Room for a typical body's containers, so that recording them takes one allocation.
+const USUAL_CONTAINERS: usize = 14;
+/// There is only one of each, as there is only one empty tuple, so they stay shared by themselves.
+const NUMPY_BOOL: &[u8] = b"|b1";
+
+/// Appends `body` to `out` and returns its handles, or `None` if it needs pickle.
+pub fn encode<'py>(
+    body: &Bound<'py, PyAny>,
+    out: &mut Vec<u8>,
+) -> PyResult<Option<Vec<Bound<'py, Handle>>>> {
+    let mut encoder = Encoder {
+        out,
+        handles: Vec::new(),
+        seen: FxHashSet::default(),
+        states: Vec::new(),
+        classes: SmallVec::new(),
+    };
+    match encoder.object(body, 0) {
+        Ok(()) => Ok(Some(encoder.handles)),
+        Err(Stop::Raised(error)) if !error.is_instance_of::<PyException>(body.py()) => Err(*error),
+        // If something is wrong with the body, pickle will say so in its own words.
+        Err(_) => Ok(None),
+    }
+}
+
+enum Stop {
+    NeedsPickle,
+    Raised(Box<PyErr>),
+}
+
+impl From<PyErr> for Stop {
+    fn from(error: PyErr) -> Self {
+        Self::Raised(Box::new(error))
+    }
+}
+
+fn require(condition: bool) -> Result<(), Stop> {
+    condition.then_some(()).ok_or(Stop::NeedsPickle)
+}
+
+struct Encoder<'a, 'py> {
+    out: &'a mut Vec<u8>,
+    handles: Vec<Bound<'py, Handle>>,
+    seen: FxHashSet<usize>,
+    /// Made for this body, and kept so that nothing else is seen at their addresses.
+    states: Vec<Bound<'py, PyAny>>,
+    /// Those that have been checked for this body.
+    classes: SmallVec<[Arc<Sendable>; 8]>,
+}
+
+impl<'py> Encoder<'_, 'py> {
+    fn object(&mut self, object: &Bound<'py, PyAny>, depth: usize) -> Result<(), Stop> {
+        if let Ok(handle) = object.cast_exact::<Handle>() {
+            Token::Handle.write(self.out);
+            self.handles.push(handle.clone());
+        } else if let Ok(text) = object.cast_exact::<PyString>() {
+            Token::Str(self.string(text.to_str()?.as_bytes(), object, depth)?).write(self.out);
+        } else if let Ok(int) = object.cast_exact::<PyInt>() {
+            Token::Int(int.extract()?).write(self.out);
+        } else if let Ok(float) = object.cast_exact::<PyFloat>() {
+            Token::Float(float.value()).write(self.out);
+        } else if object.is_none() {
+            Token::None.write(self.out);
+        } else if let Ok(flag) = object.cast_exact::<PyBool>() {
+            if flag.is_true() { Token::True } else { Token::False }.write(self.out);
+        } else if let Ok(bytes) = object.cast_exact::<PyBytes>() {
+            Token::Bytes(self.string(bytes.as_bytes(), object, depth)?).write(self.out);
+        } else if let Ok(tuple) = object.cast_exact::<PyTuple>() {
+            if !tuple.is_empty() {
+                self.first_visit(object, depth)?;
+            }
+            Token::Tuple(tuple.len()).write(self.out);
+            self.items(tuple.len(), tuple.iter(), depth)?;
+        } else if let Ok(list) = object.cast_exact::<PyList>() {
+            self.first_visit(object, depth)?;
+            Token::List(list.len()).write(self.out);
+            self.items(list.len(), list.iter(), depth)?;
+        } else if let Ok(dict) = object.cast_exact::<PyDict>() {
+            self.first_visit(object, depth)?;
+            self.dict(dict, depth)?;
+        } else {
+            self.other(object, depth)?;
+        }
+        Ok(())
+    }
+
+    /// Another thread may run while a class is looked at, and shorten a list.
+    fn items(
+        &mut self,
+        len: usize,
+        mut items: impl Iterator<Item = Bound<'py, PyAny>>,
+        depth: usize,
+    ) -> Result<(), Stop> {
+        (0..len).try_for_each(|_| self.object(&items.next().ok_or(Stop::NeedsPickle)?, depth + 1))
+    }
+
+    fn dict(&mut self, dict: &Bound<'py, PyDict>, depth: usize) -> Result<(), Stop> {
+        let (len, mut entries) = (dict.len(), dict.iter());
+        Token::Dict(len).write(self.out);
+        (0..len).try_for_each(|_| {
+            // Or the iterator would panic.
+            require(dict.len() == len)?;
+            let (key, value) = entries.next().ok_or(Stop::NeedsPickle)?;
+            self.object(&key, depth + 1)?;
+            self.object(&value, depth + 1)
+        })
+    }
+
+    #[inline(never)]
+    fn other(&mut self, object: &Bound<'py, PyAny>, depth: usize) -> Result<(), Stop> {
+        let class = match self.classes.iter().find(|class| class.is_class_of(object)) {
+            Some(class) => class.clone(),
+            None => {
+                let class = classes::of(object)?;
+                self.classes.push(class.clone());
+                class
+            }
+        };
+        match &class.form {
+            Form::Pickled => Err(Stop::NeedsPickle),
+            Form::Scalar(dtype) => {
+                if dtype != NUMPY_BOOL {
+                    self.first_visit(object, depth)?;
+                }
+                Token::Scalar(dtype).write(self.out);
+                Ok(with_bytes_of(object, |bytes| Token::Bytes(bytes).write(self.out))?)
+            }
+            Form::Instance(plan) => self.instance(object, plan, depth),
+        }
+    }
+
+    fn instance(
+        &mut self,
+        object: &Bound<'py, PyAny>,
+        plan: &Plan,
+        depth: usize,
+    ) -> Result<(), Stop> {
+        let py = object.py();
+        self.first_visit(object, depth)?;
+        if plan.is_tuple {
+            let tuple = object.cast::<PyTuple>().map_err(PyErr::from)?;
+            Token::Instance(&plan.pickled_name, tuple.len()).write(self.out);
+            self.items(tuple.len(), tuple.iter(), depth)?;
+        } else {
+            Token::Instance(&plan.pickled_name, 0).write(self.out);
+        }
+        if plan.has_dict {
+            self.attributes(&object.getattr(intern!(py, "__dict__"))?, plan, depth + 1)
+        } else if let Some(get_slots) = &plan.get_slots {
+            let state = get_slots.bind(py).call1((object,))?;
+            self.states.push(state.clone());
+            self.object(&state, depth + 1)
+        } else {
+            Token::None.write(self.out);
+            Ok(())
+        }
+    }
+
+    fn attributes(
+        &mut self,
+        dict: &Bound<'py, PyAny>,
+        plan: &Plan,
+        depth: usize,
+    ) -> Result<(), Stop> {
+        self.first_visit(dict, depth)?;
+        let dict = dict.cast_exact::<PyDict>().map_err(PyErr::from)?;
+        if dict.is_empty() {
+            Token::None.write(self.out);
+            return Ok(());
+        }
+        let usual =
+            dict.iter().zip(&plan.name.fields).take_while(|((key, _), field)| key.is(field));
+        let values: Items = usual.map(|((_, value), _)| value).collect();
+        if values.len() == dict.len() && values.len() == plan.name.fields.len() {
+            Token::Fields.write(self.out);
+            values.iter().try_for_each(|value| self.object(value, depth + 1))
+        } else {
+            require(!classes::has_hooks(dict)?)?;
+            self.dict(dict, depth)
+        }
+    }
+
+    fn string<'b>(
+        &mut self,
+        bytes: &'b [u8],
+        of: &Bound<PyAny>,
+        depth: usize,
+    ) -> Result<&'b [u8], Stop> {
+        if bytes.len() > MAX_REPEATED_BYTES {
+            self.first_visit(of, depth)?;
+        }
+        Ok(bytes)
+    }
+
+    /// The root is not recorded, which spares a flat body the allocation. A cycle through the root
+    /// is caught on its second lap.
+    fn first_visit(&mut self, object: &Bound<PyAny>, depth: usize) -> Result<(), Stop> {
+        if depth == 0 {
+            return Ok(());
+        }
+        if self.seen.is_empty() {
+            self.seen.reserve(USUAL_CONTAINERS);
+        }
+        require(depth < MAX_DEPTH && self.seen.insert(object.as_ptr().addr()))
+    }
+}

@@ -1,0 +1,23 @@
+//! A direct encoding for the commonest bodies: trees of `None`, `bool`, `int`, `float`, `str`,
+//! `bytes`, `tuple`, `list`, `dict`, handles, NumPy's numbers, and instances of classes that leave
+//! their pickling to Python, such as dataclasses and named tuples.
+//!
+//! What arrives is what pickle would give. Anything else, or anything that is reached twice and so
+//! has an identity to keep, is left to pickle. See `journal/python-messages.md`.
+
+mod decode;
+mod encode;
+
+use pyo3::prelude::*;
+use smallvec::SmallVec;
+
+pub use self::{decode::decode, encode::encode};
+use crate::errors::BadMessage;
+
+const MAX_DEPTH: usize = 32;
+
+type Items<'py> = SmallVec<[Bound<'py, PyAny>; 12]>;
+
+pub fn malformed() -> PyErr {
+    BadMessage::new_err("the body is malformed; check that its sender runs this version")
+}

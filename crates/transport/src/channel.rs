@@ -10,11 +10,9 @@
 use std::{
     cell::Cell,
     io::{self, IoSlice, IoSliceMut},
-    ops::Range,
 };
 
-use moorings_shm::store::Prefix;
-use rustix::net::{RecvFlags, SendFlags};
+use rustix::net::RecvFlags;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, Interest},
@@ -103,29 +101,6 @@ impl Channel {
         let outcome = self.write(&room[..bytes.len()], &tag).await;
         SPARE.set(room);
         outcome
-    }
-
-    /// An experiment, and not safe to use: see `send_piece`. The tag is left queued.
-    pub async fn lend_piece(&mut self, so_far: &Prefix, part: Range<usize>) -> io::Result<()> {
-        while !self.queued.is_empty() {
-            let flags = SendFlags::MORE | SendFlags::NOSIGNAL;
-            let send = || Ok(rustix::net::send(&self.socket, &self.queued, flags)?);
-            let count = within(STALL_LIMIT, self.socket.async_io(Interest::WRITABLE, send)).await?;
-            self.queued.drain(..count);
-        }
-        let ((file, offset), mut sent) = (so_far.place(), part.start);
-        while sent < part.end {
-            let (from, len) = (offset + sent as u64, part.end - sent);
-            let send = || Ok(rustix::fs::sendfile(&self.socket, file, Some(&mut { from }), len)?);
-            let send = self.socket.async_io(Interest::WRITABLE, send);
-            sent += not_ended(within(STALL_LIMIT, send).await?)?;
-        }
-        let tag = self.sending.sign(&so_far.as_slice()[part.clone()]);
-        self.queued.extend(tag);
-        match part.end == so_far.as_slice().len() {
-            true => self.write(&[], &[]).await,
-            false => Ok(()),
-        }
     }
 
     async fn write(&mut self, bytes: &[u8], tag: &[u8]) -> io::Result<()> {

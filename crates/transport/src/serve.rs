@@ -146,15 +146,7 @@ async fn send_part(
         };
         let sum = if end == chunk.end { kept_sum(&so_far, &chunk) } else { None };
         channel.queue(&Next::Some(Piece { len: (end - start) as u32, cover, sum }));
-        if cfg!(feature = "lend")
-            && cover == Cover::Clear
-            && part.len() >= MOST_PIECE_BYTES
-            && part.end as u64 == so_far.whole_len()
-        {
-            channel.lend_piece(&so_far, start..end).await?;
-        } else {
-            channel.send_piece(&so_far.as_slice()[start..end], cover).await?;
-        }
+        channel.send_piece(&so_far.as_slice()[start..end], cover).await?;
         if end == part.end {
             return Ok(());
         }

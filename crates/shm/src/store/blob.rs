@@ -3,7 +3,6 @@
 use std::{
     fmt,
     ops::Range,
-    os::fd::BorrowedFd,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -208,11 +207,6 @@ impl Prefix {
 
     pub fn is_allowed_in_clear(&self) -> bool {
         self.lease.is_allowed_in_clear.load(Relaxed)
-    }
-
-    /// The file that it is in, and where.
-    pub fn place(&self) -> (BorrowedFd<'_>, u64) {
-        (self.lease.store.shared().file.fd(), self.lease.offset)
     }
 
     /// How long it will be.

@@ -17,7 +17,7 @@ from pathlib import Path
 from compare import HERE, HOSTS, ROOT, last_line_of
 from draw import draw_sizes
 
-SYSTEMS = ("moorings", "ray", "mpi", "sockets")
+SYSTEMS = ("moorings", "aimed", "ray", "mpi", "sockets")
 KINDS = {
     "back to back": "back to back",
     "rested": "after 6 s of rest",
@@ -49,7 +49,7 @@ def run(options: argparse.Namespace, prefix: list[str], system: str, size_mb: in
     work = {"seed": secrets.randbits(32), "size": size_mb << 20, "hosts": HOSTS}
     work["store_bytes"] = options.store_mb << 20
     work |= {"back_to_back": min(max(2048 // size_mb, 5), 201), "rested": options.rests}
-    python = options.moorings_python if system == "moorings" else sys.executable
+    python = options.moorings_python if system in ("moorings", "aimed") else sys.executable
     launcher = OVER_TCP if system == "mpi" else []
     load = os.getloadavg()[0]
     waits = last_line_of([*prefix, *launcher, python, HERE / f"pair_{system}.py"], work)

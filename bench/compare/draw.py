@@ -8,7 +8,13 @@ from matplotlib.figure import Figure
 
 OURS, OTHERS = "#1b6ca8", "#9aa5ad"
 UNDER_LOAD = ("moorings", "ray", "dask")
-NAMES = {"moorings": "Moorings", "ray": "Ray", "mpi": "MPI", "sockets": "One socket"}
+NAMES = {
+    "moorings": "Moorings",
+    "aimed": "Moorings, aimed",
+    "ray": "Ray",
+    "mpi": "MPI",
+    "sockets": "One socket",
+}
 
 
 def _span(values: list[float]) -> str:
@@ -21,7 +27,10 @@ def _panel(axes, title: str, unit: str, runs: dict[str, list[float]], names: lis
     for row, (system, values) in enumerate(runs.items()):
         median, drawn = statistics.median(values), [min(value, edge) for value in values]
         axes.barh(
-            row, min(median, edge), color=OURS if system == "moorings" else OTHERS, height=0.6
+            row,
+            min(median, edge),
+            color=OURS if system in ("moorings", "aimed") else OTHERS,
+            height=0.6,
         )
         axes.plot(drawn, [row] * len(drawn), "o", color="black", markersize=3)
         text = f"{median:,.0f}" if median >= 100 else f"{median:.1f}"

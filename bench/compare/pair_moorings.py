@@ -19,9 +19,9 @@ def consume(work: Work, address: str) -> None:
             worker.send("producer", ended)
 
 
-def run(work: Work) -> dict:
+def run(work: Work, **aim: str) -> dict:
     def exchange(array) -> float:
-        with worker.put(array) as handle:
+        with worker.put(array, **aim) as handle:
             worker.send("consumer", handle)
         return worker.recv(timeout=TIMEOUT_S).body
 

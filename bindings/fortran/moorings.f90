@@ -25,11 +25,12 @@ module moorings
     module procedure worker_id, value_id
   end interface
 
-  !> call moorings_put(worker, array, handle [, c_order, site, timeout, stat])
+  !> call moorings_put(worker, array, handle [, c_order, site, timeout, stat, to])
   !>
   !> Copies a scalar or an array of any rank into the store, and returns once two hosts have it.
   !> Python sees the same shape in Fortran order; with `c_order`, the reversed shape in C order.
-  !> `site` is what `moorings ls` shows as the value's origin.
+  !> `site` is what `moorings ls` shows as the value's origin. `to` lists the workers that will
+  !> fetch it, so that the bytes go there at once; the handle must still be sent.
   interface moorings_put
     module procedure put_bool, put_int8, put_int16, put_int32, put_int64, put_float32, &
       put_float64, put_complex64, put_complex128
@@ -218,17 +219,20 @@ contains
 
   include "moorings_kinds.inc"
 
-  subroutine put(worker, data, dtype, extents, handle, c_order, site, timeout, stat)
+  subroutine put(worker, data, dtype, extents, handle, c_order, site, timeout, stat, to)
     type(moorings_worker), intent(in) :: worker
     type(c_ptr), intent(in) :: data
     integer(c_int), intent(in) :: dtype
     integer(c_int64_t), intent(in) :: extents(:)
     type(moorings_handle), intent(out) :: handle
     logical, intent(in), optional :: c_order
-    character(*), intent(in), optional :: site
+    character(*), intent(in), optional :: site, to(:)
     real(c_double), intent(in), optional :: timeout
     integer, intent(out), optional :: stat
     character(:, c_char), allocatable, target :: site_text
+    type(moorings_message), target :: names
+    type(c_ptr), allocatable :: name_starts(:)
+    integer(c_size_t) :: count
     type(c_ptr) :: site_start
     type(layout_t) :: layout
 
@@ -239,7 +243,12 @@ contains
       if (c_order) layout%shape(:layout%rank) = extents(size(extents):1:-1)
     end if
     call to_c(site, site_text, site_start)
-    call report(c_put(worker, data, layout, site_start, seconds(timeout), handle), stat)
+    allocate(name_starts(1))
+    count = 0
+    if (present(to)) call all_to_c(to, names%text, name_starts)
+    if (present(to)) count = size(to)
+    call report(c_put(worker, data, layout, name_starts, count, site_start, seconds(timeout), &
+      handle), stat)
   end subroutine
 
   !> `data` is null if it fails.

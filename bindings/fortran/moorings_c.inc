@@ -107,12 +107,14 @@ interface
     type(moorings_worker), value :: worker
   end subroutine
 
-  integer(c_int) function c_put(worker, data, layout, site, timeout, handle) &
-      bind(c, name="moorings_put")
+  integer(c_int) function c_put(worker, data, layout, to, to_count, site, timeout, handle) &
+      bind(c, name="moorings_put_to")
     import
     type(moorings_worker), value :: worker
     type(c_ptr), value :: data, site
     type(layout_t), intent(in) :: layout
+    type(c_ptr), intent(in) :: to(*)
+    integer(c_size_t), value :: to_count
     real(c_double), value :: timeout
     type(moorings_handle), intent(out) :: handle
   end function

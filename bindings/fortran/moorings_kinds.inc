@@ -1,6 +1,6 @@
 ! moorings_put and moorings_fetch, once for each kind.
 
-  subroutine put_bool(worker, array, handle, c_order, site, timeout, stat)
+  subroutine put_bool(worker, array, handle, c_order, site, timeout, stat, to)
     logical(c_bool), intent(in), target, contiguous :: array(..)
     integer(c_int), parameter :: dtype = dtype_bool
     include "moorings_put.inc"
@@ -12,7 +12,7 @@
     include "moorings_fetch.inc"
   end subroutine
 
-  subroutine put_int8(worker, array, handle, c_order, site, timeout, stat)
+  subroutine put_int8(worker, array, handle, c_order, site, timeout, stat, to)
     integer(c_int8_t), intent(in), target, contiguous :: array(..)
     integer(c_int), parameter :: dtype = dtype_int8
     include "moorings_put.inc"
@@ -24,7 +24,7 @@
     include "moorings_fetch.inc"
   end subroutine
 
-  subroutine put_int16(worker, array, handle, c_order, site, timeout, stat)
+  subroutine put_int16(worker, array, handle, c_order, site, timeout, stat, to)
     integer(c_int16_t), intent(in), target, contiguous :: array(..)
     integer(c_int), parameter :: dtype = dtype_int16
     include "moorings_put.inc"
@@ -36,7 +36,7 @@
     include "moorings_fetch.inc"
   end subroutine
 
-  subroutine put_int32(worker, array, handle, c_order, site, timeout, stat)
+  subroutine put_int32(worker, array, handle, c_order, site, timeout, stat, to)
     integer(c_int32_t), intent(in), target, contiguous :: array(..)
     integer(c_int), parameter :: dtype = dtype_int32
     include "moorings_put.inc"
@@ -48,7 +48,7 @@
     include "moorings_fetch.inc"
   end subroutine
 
-  subroutine put_int64(worker, array, handle, c_order, site, timeout, stat)
+  subroutine put_int64(worker, array, handle, c_order, site, timeout, stat, to)
     integer(c_int64_t), intent(in), target, contiguous :: array(..)
     integer(c_int), parameter :: dtype = dtype_int64
     include "moorings_put.inc"
@@ -60,7 +60,7 @@
     include "moorings_fetch.inc"
   end subroutine
 
-  subroutine put_float32(worker, array, handle, c_order, site, timeout, stat)
+  subroutine put_float32(worker, array, handle, c_order, site, timeout, stat, to)
     real(c_float), intent(in), target, contiguous :: array(..)
     integer(c_int), parameter :: dtype = dtype_float32
     include "moorings_put.inc"
@@ -72,7 +72,7 @@
     include "moorings_fetch.inc"
   end subroutine
 
-  subroutine put_float64(worker, array, handle, c_order, site, timeout, stat)
+  subroutine put_float64(worker, array, handle, c_order, site, timeout, stat, to)
     real(c_double), intent(in), target, contiguous :: array(..)
     integer(c_int), parameter :: dtype = dtype_float64
     include "moorings_put.inc"
@@ -84,7 +84,7 @@
     include "moorings_fetch.inc"
   end subroutine
 
-  subroutine put_complex64(worker, array, handle, c_order, site, timeout, stat)
+  subroutine put_complex64(worker, array, handle, c_order, site, timeout, stat, to)
     complex(c_float_complex), intent(in), target, contiguous :: array(..)
     integer(c_int), parameter :: dtype = dtype_complex64
     include "moorings_put.inc"
@@ -96,7 +96,7 @@
     include "moorings_fetch.inc"
   end subroutine
 
-  subroutine put_complex128(worker, array, handle, c_order, site, timeout, stat)
+  subroutine put_complex128(worker, array, handle, c_order, site, timeout, stat, to)
     complex(c_double_complex), intent(in), target, contiguous :: array(..)
     integer(c_int), parameter :: dtype = dtype_complex128
     include "moorings_put.inc"

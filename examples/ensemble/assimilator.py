@@ -21,7 +21,7 @@ def serve(worker, message, fatal_cycle):
             result = ocean.analyse(cycle, start, members)
         case "join", _:
             result = np.concatenate(worker.fetch_many(handles))
-    with worker.put(result) as answer:
+    with worker.put(result, to=message.sender) as answer:
         worker.send(message.sender, (task, answer))
 
 

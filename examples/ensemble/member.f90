@@ -36,7 +36,8 @@ contains
     type(moorings_handle) :: state
 
     ! Python sees sst(x, y) as sst[y, x], so a band of its rows is one stretch of memory.
-    call moorings_put(team%worker, sst, state, c_order=.true., site="member.f90")
+    call moorings_put(team%worker, sst, state, c_order=.true., site="member.f90", &
+      to=team%ids(lead:lead))
     call moorings_mpi_send(team, lead, 0, state)
     call moorings_drop(state)
   end subroutine

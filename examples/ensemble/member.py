@@ -61,7 +61,7 @@ class Assimilators:
 
 def hand_in(team, sst):
     """Gives the lead a handle to each member's state."""
-    with team.worker.put(sst) as state:
+    with team.put(sst, to=LEAD) as state:
         request = team.isend(state, LEAD)
     states = [team.recv(rank) for rank in range(team.size)] if team.rank == LEAD else None
     request.Wait()

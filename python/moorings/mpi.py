@@ -1,7 +1,7 @@
 """Handles in MPI messages, through mpi4py.
 
     with moorings.mpi.connect(MPI.COMM_WORLD) as team:
-        handle = team.bcast(team.worker.put(field) if team.rank == 0 else None)
+        handle = team.bcast(team.put(field, to=range(team.size)) if team.rank == 0 else None)
 
 mpi4py's own `bcast` pickles a handle once for all ranks, and a pickle keeps its value alive only
 until the first has loaded it. Here each message is a ticket addressed to all who will receive it.
@@ -16,7 +16,8 @@ from typing import Any, Self
 import numpy
 from mpi4py import MPI
 
-from . import _worker
+from . import _values, _worker
+from ._native import Handle
 from ._worker import Worker
 from .errors import Refused
 
@@ -80,6 +81,13 @@ class Team:
     def close(self) -> None:
         """Closes this rank's worker. What it has sent stays alive for its receivers."""
         self.worker.close()
+
+    def put(self, value: object, *, to: int | Iterable[int] = ()) -> Handle:
+        """`worker.put`, with the rank or ranks that will fetch the value. It is not collective."""
+        ranks = [to] if isinstance(to, int | numpy.integer) else to
+        ids = [self._id(rank) for rank in ranks if rank != MPI.PROC_NULL]
+        # Not through `worker.put`, which would name this line as the value's origin.
+        return self.worker._put((*_values.pack(value), _worker._site(), ids), None)
 
     def send(self, obj: object, dest: int, tag: int = 0) -> None:
         self.comm.Send([self._ticket(obj, dest), MPI.BYTE], dest, tag)
@@ -153,9 +161,12 @@ class Team:
     def _ticket(self, obj: object, dest: int) -> bytes:
         if dest == MPI.PROC_NULL:
             return b""
-        if not 0 <= dest < self.size:
-            raise Refused(f"{dest} is not a rank of a communicator of size {self.size}")
-        return self.worker.dumps(obj, to=self.ids[dest])
+        return self.worker.dumps(obj, to=self._id(dest))
+
+    def _id(self, rank: int) -> str:
+        if not 0 <= rank < self.size:
+            raise Refused(f"{rank} is not a rank of a communicator of size {self.size}")
+        return self.ids[rank]
 
     def _collective(
         self, make: Callable[[], bytes], exchange: Callable[[bytes], Sequence[bytes | bytearray]]

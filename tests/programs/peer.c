@@ -127,6 +127,7 @@ static void misuse(void) {
     BAD_PUT("x", "can't have", .rank = 1, .shape = {UINT64_MAX});
     BAD_PUT(NULL, "`data`", .rank = 1, .shape = {1});
     FAILS(moorings_put(worker, "x", NULL, NULL, 1, &handle), MOORINGS_REFUSED, "`layout`");
+    FAILS(moorings_put_to(worker, "x", NULL, NULL, 1, NULL, 1, &handle), MOORINGS_REFUSED, "`to`");
     FAILS(moorings_fetch(handle, 1, &array), MOORINGS_BAD_HANDLE, "never set");
     FAILS(moorings_recv(worker, 0, &message), MOORINGS_TIMEOUT, "a message");
     FAILS(moorings_loads(worker, "junk", 4, 1, &message), MOORINGS_BAD_HANDLE, "ticket");

@@ -28,7 +28,7 @@ program ranks
     call check(root)
   end do
 
-  call moorings_put(team%worker, field(team%rank), handle)
+  call moorings_put(team%worker, field(team%rank), handle, to=team%ids(right:right))
   call moorings_mpi_send(team, right, 5, handle)
   call moorings_mpi_send(team, MPI_PROC_NULL, 5, handle)
   call moorings_dumps(team%worker, ticket, handle, to=[team%ids(right)])

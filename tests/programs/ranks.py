@@ -39,9 +39,12 @@ def point_to_point(team):
     request.Wait()
     comm.Barrier()
     # So long that MPI buffers none of it.
-    _, handle = team.sendrecv((bytes(1 << 20), put(field(rank))), left, source=right)
+    _, handle = team.sendrecv((bytes(1 << 20), team.put(field(rank), to=left)), left, source=right)
     check(handle, right)
-    assert team.sendrecv(put(b"edge"), MPI.PROC_NULL, source=MPI.PROC_NULL) is None
+    assert (
+        team.sendrecv(team.put(b"edge", to=MPI.PROC_NULL), MPI.PROC_NULL, source=MPI.PROC_NULL)
+        is None
+    )
     with pytest.raises(moorings.Refused, match="not a rank"):
         team.send(put(b"lost"), size)
 

@@ -219,6 +219,17 @@ moorings_status moorings_put(moorings_worker worker,
                              double timeout,
                              moorings_handle *handle);
 
+// The same, with the names or ids of the workers that will fetch it, so that the bytes go there at
+// once. That is only a hint: the handle must still be sent, and an unknown worker is no error.
+moorings_status moorings_put_to(moorings_worker worker,
+                                const void *data,
+                                const moorings_layout *layout,
+                                const char *const *to,
+                                size_t to_count,
+                                const char *site,
+                                double timeout,
+                                moorings_handle *handle);
+
 // The value's type and shape, without a fetch. MOORINGS_REFUSED if only Python can read it.
 moorings_status moorings_describe(moorings_handle handle, moorings_layout *layout);
 

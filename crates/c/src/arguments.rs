@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use moorings_client::Wait;
+use moorings_client::{To, Wait};
 
 use crate::status::{Result, refused};
 
@@ -44,4 +44,12 @@ pub unsafe fn items<'a, T>(start: *const T, count: usize, name: &str) -> Result<
     }
     // SAFETY: the caller's promise, and the checks above.
     Ok(unsafe { slice::from_raw_parts(start, count) })
+}
+
+/// The names or ids in the argument `to`.
+pub unsafe fn workers<'a>(to: *const *const c_char, count: usize) -> Result<Vec<To<'a>>> {
+    // SAFETY: the caller's promise.
+    let names = unsafe { items(to, count, "to")? };
+    // SAFETY: the same.
+    names.iter().map(|&name| required(unsafe { text(name, "to")? }, "to").map(To::Text)).collect()
 }

@@ -11,7 +11,7 @@ use std::{
 use moorings_client::{Handle, Terms, To};
 
 use crate::{
-    arguments::{items, required, text, wait},
+    arguments::{items, required, text, wait, workers},
     body,
     status::{Error, Result, answer, guard, moorings_status, refused},
     tables::{moorings_handle, moorings_id, moorings_pin, moorings_worker},
@@ -175,10 +175,7 @@ unsafe fn addressees(terms: &moorings_terms) -> Result<Option<Vec<To<'_>>>> {
         return Ok(None);
     }
     // SAFETY: the caller's promise.
-    let names = unsafe { items(terms.to, terms.to_count, "to")? };
-    // SAFETY: the same.
-    let read = |&name| required(unsafe { text(name, "to")? }, "to").map(To::Text);
-    names.iter().map(read).collect::<Result<_>>().map(Some)
+    unsafe { workers(terms.to, terms.to_count) }.map(Some)
 }
 
 fn unpack(

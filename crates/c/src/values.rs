@@ -8,7 +8,7 @@ use std::{
 use moorings_client::{Buffer, Value};
 
 use crate::{
-    arguments::{c_string, items, required, wait},
+    arguments::{c_string, items, required, wait, workers},
     layout::moorings_layout,
     status::{answer, guard, moorings_status, refused},
     tables::{moorings_handle, moorings_id, moorings_pin, moorings_worker},
@@ -43,13 +43,32 @@ pub unsafe extern "C" fn moorings_put(
     timeout: f64,
     handle: Option<&mut MaybeUninit<moorings_handle>>,
 ) -> moorings_status {
+    // SAFETY: the caller's promise.
+    unsafe { moorings_put_to(worker, data, layout, std::ptr::null(), 0, site, timeout, handle) }
+}
+
+/// The same, with the names or ids of the workers that will fetch it, so that the bytes go there at
+/// once. That is only a hint: the handle must still be sent, and an unknown worker is no error.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn moorings_put_to(
+    worker: moorings_worker,
+    data: *const c_void,
+    layout: Option<&moorings_layout>,
+    to: *const *const c_char,
+    to_count: usize,
+    site: *const c_char,
+    timeout: f64,
+    handle: Option<&mut MaybeUninit<moorings_handle>>,
+) -> moorings_status {
     answer(handle, || {
+        // SAFETY: the caller's promise.
+        let to = unsafe { workers(to, to_count)? };
         let layout = required(layout, "layout")?;
         let (meta, nbytes) = (layout.description()?.to_meta(), layout.nbytes()? as usize);
         // SAFETY: the caller's promise.
         let (bytes, site) = unsafe { (items(data.cast::<u8>(), nbytes, "data")?, c_string(site)) };
         let site = site.map(CStr::to_string_lossy).unwrap_or_default();
-        let value = Value { parts: &[bytes], inner: &[], meta: &meta, site: &site, to: &[] };
+        let value = Value { parts: &[bytes], inner: &[], meta: &meta, site: &site, to: &to };
         Ok(moorings_handle::new(worker.get()?.put(value, wait(timeout))?))
     })
 }

@@ -319,8 +319,9 @@ class Member:
             first, *route = exchange.paths[0]
             recipe = self.new_recipe(MB)
             values = self.compute(recipe)
+            aim = self.script.aim(exchange.paths, name_of)
             self.sleep_until(exchange.start)
-            with self.log.noting_errors(), self.worker.put(values) as data:
+            with self.log.noting_errors(), self.worker.put(values, **aim) as data:
                 self.post(first, Boundary(exchange.kind, recipe, data, route, number))
 
     def read_boundary(self, boundary: Boundary) -> None:

@@ -38,6 +38,7 @@ def _parser() -> argparse.ArgumentParser:
     add("workload", choices=list(_DEFAULTS))
     add("--json", action="store_true", help="print JSON instead of a table")
     add("--save", metavar="FILE", help="write the JSON to this file as well")
+    add("--aimed", action="store_true", help="each timed exchange's put names its consumers")
     add("--native", action="store_true", help="Rust workers instead of Python")
     add("--seed", type=int, default=secrets.randbits(32), help="default: a new one for each run")
 
@@ -100,6 +101,8 @@ def parse(arguments: list[str] | None = None) -> argparse.Namespace:
     options = parser.parse_args(arguments)
     if options.of > 1 and not (options.node and options.coordinator):
         parser.error("--of needs --node and --coordinator")
+    if options.aimed and (options.native or options.workload == "sizes"):
+        parser.error("--aimed is for the exchanges of Python workers; leave it out")
     if options.native and options.workload == "sizes":
         parser.error("sizes has no native workers; leave out --native")
     if options.native and options.workload == "relay" and options.fault:

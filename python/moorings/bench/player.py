@@ -25,6 +25,7 @@ class Script:
     hosts: int
     workers: int
     payload: Payload
+    is_aimed: bool
     warm_up_s: float
     duration_s: float
     load_ends_s: float
@@ -33,6 +34,10 @@ class Script:
     watched: set[int]  # The exchanges whose values are followed until they are freed.
     frees: Frees
     timed_share: float  # Of a full load's handoffs.
+
+    def aim(self, paths: tuple, address_of) -> dict:
+        """The arguments that aim an exchange's put. An older build takes none."""
+        return {"to": [address_of(path[-1]) for path in paths]} if self.is_aimed else {}
 
 
 class Player:
@@ -78,7 +83,8 @@ class Player:
         number, (_, _, size, offset, _, paths) = numbered
         watched = number in self.script.watched
         array = self.script.payload.array(offset, size)
-        with self.worker.put(array, timeout=PATIENCE_S) as handle:
+        aim = self.script.aim(paths, self.ids.__getitem__)
+        with self.worker.put(array, timeout=PATIENCE_S, **aim) as handle:
             for path in paths:
                 self.send(path[0], [handle, number, size, offset, watched, path[1:]])
                 watched = False

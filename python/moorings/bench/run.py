@@ -121,6 +121,7 @@ class Run:
             hosts=stage.hosts,
             workers=workers,
             payload=self.payload,
+            is_aimed=options.aimed,
             warm_up_s=options.warm_up,
             duration_s=options.duration,
             load_ends_s=options.duration + workloads.GRACE_S,

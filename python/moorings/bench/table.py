@@ -22,6 +22,7 @@ def heading(result: dict) -> str:
     first = machines[0]
     link = f"round trip up to {result['round_trip_ms']:.2f} ms" if len(machines) > 1 else "loopback"
     kind = "native" if options["native"] else "Python"
+    kind += ", aiming" if options.get("aimed") else ""
     return (
         f"{options['workload']}: {result['workers']} {kind} workers on {result['hosts']} hosts, "
         f"seed {options['seed']}\n{len(machines)} x {first['cores']} cores ({first['cpu']}), "

@@ -63,7 +63,7 @@ def strips_running(cluster, days):
 def follow(leader, days):
     """Checks each report against a serial run. Returns the last state, and the reports' handles."""
     geography = model.geography()
-    with leader.put(geography) as handle:
+    with leader.put(geography, to=[f"strip-{rank}" for rank in range(STRIPS)]) as handle:
         for rank in range(STRIPS):
             leader.send(f"strip-{rank}", ("geography", handle), timeout=strip.PATIENCE_S)
 

@@ -268,7 +268,9 @@ impl<'a> Cluster<'a> {
         let mut cancelled = false;
         for _ in 0..CANCEL_POLLS {
             let cluster = Self::reach(self.inbox)?;
-            let (mut out_of_reach, mut is_finished) = (BTreeSet::new(), true);
+            // A view from before the ticket's maker joined may name none of the hosts that keep it.
+            let mut is_finished = cluster.view.knows_node(ticket.maker.node);
+            let mut out_of_reach = BTreeSet::new();
             for (node, answer) in cluster.ask_all(Question::Cancel(ticket)) {
                 match answer {
                     Some(Cancellation { was_here, is_confirmed, view }) => {

@@ -154,7 +154,8 @@ impl Trial {
         self.oracle.tickets[index].spenders += 1;
         for _ in 0..3 {
             let Some(view) = self.cluster.node(from).map(|node| node.view().clone()) else { break };
-            let mut is_finished = view.groups.values().all(|group| group.owner.is_some());
+            let mut is_finished = view.knows_node(id.maker.node)
+                && view.groups.values().all(|group| group.owner.is_some());
             for &member in view.members.keys() {
                 self.run_until(self.cluster.now + self.shape.latency)?;
                 let machine = self.cluster.registry.machine_of(member);

@@ -62,6 +62,7 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [The audit](audit.md): every promise, what checks it, what that found, a trial as a new user, and what is still unchecked.
 - [Garbage](garbage.md): attacking real nodes while honest workers carry on.
 - [Changes to tests](test-changes.md): whether each is as strict as before.
+- [Changes to the model and the scripted races](test-changes-model.md): each story's outcome under the in-sync rules.
 - [Changes to the tests on real processes](test-changes-operators.md): the outcomes that the in-sync rules changed.
 - [The order of the tests](test-schedule.md): what `make test` runs side by side, and what it keeps apart.
 - [Any machine](any-machine.md): a test that compared a spin with a sleep, and what two cores leave out.

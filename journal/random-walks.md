@@ -1,5 +1,7 @@
 # Random walks through the model
 
+The figures here are from the design with witnesses. [Model checking](model-checking.md) has those for the in-sync rules.
+
 Nearly every campaign of the simulator had found one more fault among nests, open tickets and two losses, at about one seed in 100,000. Two more were
 known from reading, and no seed hit them. So the simulator was a poor way to look there.
 

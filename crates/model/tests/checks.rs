@@ -308,8 +308,15 @@ part!(both_keepers_lost {
         },
         nodes!(Start::InOpenTicket { nodes: 2 }, loads: 1, expulsions: 2, returns: 2),
         nodes!(Start::InOpenTicket { nodes: 2 }, loads: 1, deaths: 2),
+        nodes!(Start::InOpenTicket { nodes: 2 }, cancels: 1, expulsions: 2, returns: 1,
+            early_repairs: true),
+        nodes!(IN_TICKET, expulsions: 2, returns: 1),
+        nodes!(Start::Pair, joins: 1, expulsions: 2),
     ],
     large: [
+        nodes!(AT_THIRD, expulsions: 2, returns: 1, fetches: 1, early_timers: 1),
+        nodes!(Start::Nest, sends: 1, expulsions: 2),
+        nodes!(Start::NestInOpenTicket, expulsions: 2, returns: 1),
         nodes!(AT_THIRD, deaths: 2, fetches: 1),
         nodes!(AT_THIRD, deaths: 1, expulsions: 1, returns: 1),
         nodes!(Start::Nest, expulsions: 2, returns: 1),
@@ -321,6 +328,7 @@ part!(both_keepers_lost {
         nodes!(Start::Down, sends: 1, returns: 1),
         nodes!(IN_TICKET, expulsions: 2, returns: 1, loads: 1),
         nodes!(IN_TICKET, deaths: 2, loads: 1),
+        nodes!(AT_THIRD, expulsions: 2, returns: 1, early_repairs: true),
     ],
 });
 
@@ -353,6 +361,7 @@ part!(joins_and_drains {
             a_follower_must_obey_the_inventory: NoReconcile;
             a_store_must_wipe_a_group_that_does_not_name_it: KeepDisowned;
         },
+        nodes!(AT_OWNER, drains: 1, early_repairs: true),
         nodes!(Start::EmptyInDrain, early_repairs: true, deaths: 1),
         nodes!(Start::Held { nodes: 2, by: 1 }, joins: 1, sends: 1, expulsions: 1),
         nodes!(Start::Unpruned { nodes: 2, copies: 2 }, joins: 1, expulsions: 1),
@@ -362,6 +371,7 @@ part!(joins_and_drains {
     large: [
         nodes!(AT_THIRD, drains: 1, early_repairs: true, expulsions: 1),
         nodes!(IN_TICKET, drains: 1, early_repairs: true, loads: 1),
+        nodes!(Start::Unpruned { nodes: 2, copies: 2 }, joins: 1, sends: 1, expulsions: 1),
     ],
     largest: [
         nodes!(AT_THIRD, drains: 1, early_repairs: true, sends: 1),
@@ -369,6 +379,7 @@ part!(joins_and_drains {
             loads: 1),
         nodes!(Start::Held { nodes: 2, by: 1 }, joins: 1, drains: 1, early_repairs: true, expulsions: 1),
         nodes!(AT_OWNER, joins: 1, sends: 1, expulsions: 1),
+        nodes!(AT_THIRD, drains: 1, early_repairs: true, ticket_kind: Kind::Open, tickets: 1, loads: 1),
     ],
 });
 

@@ -1,0 +1,178 @@
+# Changes to the model and the scripted races
+
+The in-sync rules replaced witnesses, gaps, settling and probation, so their scripts tell the same faults with the new outcomes.
+No script was dropped or merged. Those not listed changed only in how they call the protocol. The old ones are in commit 84e6679.
+
+Every script is also judged at each step by the model's oracle, which is stricter than it was.
+
+## The oracle
+
+| before | now |
+| --- | --- |
+| A held value is on its owner, and on two hosts if it has lost no keeper. Five states of health excused the rest. | It is on **every** keeper in the latest view, expelled ones too. Nothing is excused. |
+| An ended ticket is not on the owner. A live one comes back if enough hosts do. | An ended ticket is on no keeper, and a live one is on all. Once one has expired, some value of it is on no keeper. |
+| `ValueLost` after two expulsions. Any error on an expelled node. | `ValueLost` only when the last keeper has died. On an expelled node, only `ValueLost` and `Expired` need no cause. |
+| Nothing | A group shrinks only by a keeper that died or was expelled. At rest every handoff is covered. |
+| At rest no call waits, and every table is empty if nothing is held. | **Two exceptions, both only while a ticket's group is down:** the load of an open ticket may wait, and a node may remember an end that it owes. Two scripts in `down.rs` show that only a load that has begun to spend waits. |
+| A ticket may linger if its loader exited while a value was lost. | The same for a loader or canceller that exited, if one of its groups has been down. |
+
+## The searches
+
+A repair is now a series of views, which multiplies the states. So owners propose only at rest, unless a check has `early_repairs` or `false_alarms`.
+
+To shorten `make test`, most searches of over 1.5 million states moved to the bounds that run only when asked for, and the walks are about a tenth as many.
+The former largest bounds are mostly gone, and the starts with a passed-over backup gave way to `false_alarms`. **That is less checking on each run than before**, of fewer rules.
+
+## `hosts.rs`
+
+A pull now needs a source that is awake, reachable and has the bytes. It used to succeed at once.
+
+| before | now |
+| --- | --- |
+| `new_backups::*` watched the backup | `newcomers::*` watch the newcomer, at every step, with the same times. |
+| `an_owner_that_hears_from_nobody_asks_for_nobody`: the backup stays | No other is named. The first may be withdrawn. |
+| `an_owner_that_nobody_hears_tries_each_host_once`: exactly three | `..._tries_no_host_twice`. An isolated owner starts no repair, so it may try fewer. It must still repair within 2 s of the cut's end. |
+
+## `traps/`
+
+`Down` is the protocol's word for `Unavailable`. A name that is left blank is the same.
+
+### From `failover.rs`
+
+| before | now | outcome |
+| --- | --- | --- |
+| `the_old_owner_returns_while_the_value_is_held` | | As before if it was replaced. Otherwise it must have its place again. |
+| `the_old_owner_cannot_say_that_a_valid_ticket_has_expired` | | The same outcome, with the repair now granted by hand. |
+| `a_pull_for_the_old_owner_does_not_count_as_a_repair` | | The same outcome. The old owner's promotion must also have no effect. |
+| `a_late_load_does_not_find_a_freed_container_that_a_host_brings_back` | | Both loads must now say `Expired`. |
+| `a_keeper_brings_the_value_back_after_both_were_cut_off` | | `Down` in place of `ValueLost` meanwhile. |
+| `a_value_is_short_of_a_backup_until_the_one_that_would_take_over_has_it` | | The same outcome, with one newcomer at a time. |
+
+### From `fetching.rs`
+
+| before | now | outcome |
+| --- | --- | --- |
+| `a_fetch_that_is_waiting_fails_when_the_last_copy_is_lost` | | `Down` after expulsions, and still `ValueLost` after deaths. |
+| `a_fetch_does_not_wait_for_carried_bytes_whose_sender_was_expelled` | | The same. |
+
+### From `gaps.rs`
+
+| before | now | outcome |
+| --- | --- | --- |
+| `a_load_that_finds_the_value_lost_works_once_either_keeper_returns` | `down::a_load_that_finds_the_group_down_works_once_either_keeper_returns` | `Down` at once, in place of `ValueLost`. |
+| `a_gap_that_a_drain_has_handed_on_closes_for_the_same_keeper` | `down::a_cancelled_ticket_expires_when_a_keeper_returns_to_a_cluster_of_other_hosts` | The same outcome. A down group has no heir, so it must be `Down` until then. |
+| `such_a_load_does_not_spend_the_tickets_other_values` | `down::a_load_that_finds_one_group_down_does_not_spend_the_tickets_other_values` | `Down` in place of `ValueLost`. |
+| `a_ticket_that_is_cancelled_meanwhile_stays_cancelled_through_a_failover` | `down::a_cancel_is_refused_meanwhile_and_the_next_lasts_through_a_failover` | A cancel is now refused while the group is down. The one that succeeds must last through a failover and a return. |
+| `so_does_one_that_only_the_backup_had_time_to_hear_of` | `down::a_cancel_that_only_the_backup_had_time_to_hear_of_lasts_whichever_returns` | The same outcome, for a cancel that begins before the losses. |
+| `after_one_loss_a_returning_keeper_is_not_believed` | `down::a_keeper_that_was_replaced_does_not_bring_back_a_spent_ticket` | Unchanged. |
+| `hosts_that_never_return_do_not_make_the_view_grow` | `down::hosts_that_never_return_leave_only_their_own_groups_until_they_are_called_dead` | **Weaker in one way.** No timeout removes a keeper, so the cap of 64 is gone: only the down groups may stay, and none once the hosts are called dead. |
+| `a_ticket_that_ends_on_a_lone_host_stays_ended_when_that_host_is_lost` | in `down.rs` | The old backup must have nothing, and say `Down` until the lone host is back. |
+| `a_lone_host_makes_no_open_ticket_since_its_old_backup_would_not_know_it` | `down::a_lone_host_makes_an_open_ticket_only_once_its_old_backup_is_no_keeper` | It waits in place of `NoBackup`, until that backup is dropped. The ticket must then outlast the lone host. |
+| `a_returning_keeper_remembers_its_tickets_until_the_new_backup_has_them` | `down::a_returning_keeper_has_its_tickets_though_the_other_is_lost_at_once` | Unchanged. |
+| `a_gap_that_was_waiting_only_for_a_report_closes_under_its_next_owner` | `down::a_cancelled_ticket_expires_through_a_return_and_a_drain_while_a_member_is_silent` | `Expired` must now come while the member is still silent. |
+| `keepers_that_never_heard_of_being_named_do_not_keep_a_gap_open` | `successions::newcomers_that_never_heard_of_being_named_do_not_keep_a_ticket_from_expiring` | The same outcome, with a neighbour that keeps the group from being retired. |
+| `keepers_that_did_hear_keep_it_open_for_the_tickets_that_they_made` | `successions::a_former_keeper_does_not_answer_for_a_ticket_that_its_successors_made` | `Down` in place of `ValueLost`. |
+| `a_backup_that_had_yet_to_get_the_bytes_does_not_close_it_without_their_tickets` | `successions::a_newcomer_that_had_yet_to_get_the_bytes_does_not_bring_the_group_up` | The same outcome, and `Down` in between. |
+| `nor_one_that_had_a_container_and_not_yet_its_contents` | `successions::a_newcomer_that_had_a_container_and_not_yet_its_contents_does_not_either` | Unchanged. |
+| `a_ticket_that_only_a_backup_without_the_bytes_knows_holds_them_when_they_return` | `successions::a_ticket_is_not_made_while_only_a_newcomer_without_the_bytes_shares_it` | Such a ticket is no longer confirmed. The call must fail with `Down`, and the maker's own handle must last. |
+
+### From `losses.rs`
+
+| before | now | outcome |
+| --- | --- | --- |
+| `a_fetch_on_any_host_waits_for_the_copy_that_has_come_back` | `returns::a_fetch_on_any_host_uses_the_copy_that_has_come_back` | It must now succeed with no timer and no repair. |
+| `so_does_the_load_of_an_open_ticket` | `returns::the_load_of_an_open_ticket_waits_for_the_repair` | Unchanged. |
+| `so_does_the_making_of_one_and_it_is_not_saved_once_it_has_been_abandoned` | `returns::the_making_of_a_ticket_waits_for_the_repair_and_leaves_nothing_if_abandoned` | Unchanged. |
+| `the_value_is_lost_after_all_if_that_host_goes_again` | `returns::the_group_is_down_again_if_that_host_goes_again` | `Down` in place of `ValueLost`, and the value must come back a second time. |
+| `questions_that_are_abandoned_while_a_host_is_silent_do_not_pile_up_at_the_owner` | `returns::calls_about_a_down_group_do_not_pile_up_while_a_member_is_silent` | Nothing waits now: each call must fail at once, and leave no entry anywhere. |
+| `a_fetch_uses_the_copy_that_has_come_back_while_the_owner_is_still_silent` | in `returns.rs` | It must now succeed with no timer. |
+| `an_offer_that_is_only_on_its_way_is_not_named_to_everyone` | `returns::a_host_that_returns_to_find_itself_replaced_tells_nobody_of_its_copies` | There are no offers. It must send each member one report and set no timer. |
+
+### From `pairs.rs`
+
+| before | now | outcome |
+| --- | --- | --- |
+| `a_gap_closes_although_its_keepers_were_expelled_in_successive_views` | `pairs::a_cancelled_ticket_expires_although_its_keepers_were_expelled_in_successive_views` | `Down` in place of `ValueLost`. |
+| `a_cancel_that_a_new_backup_has_not_confirmed_frees_no_contents` | `pairs::an_unconfirmed_cancel_leaves_the_whole_nest_or_nothing` | A cancel that has begun may now take effect in part. The load must give the whole nest, or `Expired` and free the rest if the contents' group was retired. |
+| `nor_does_one_whose_backup_was_expelled_before_it_could` | `pairs::so_does_a_cancel_whose_backup_was_expelled_before_it_could_confirm` | The same. |
+| `nor_one_that_the_view_has_recorded_and_the_new_backup_has_not_heard_of` | `pairs::a_cancel_that_has_retired_a_group_stands_however_little_the_newcomer_has_heard` | It allowed either outcome, and now demands `Expired`. |
+
+### From `probation.rs`
+
+| before | now | outcome |
+| --- | --- | --- |
+| `a_load_and_the_second_copy_do_not_wait_for_it` | in `newcomers.rs` | Unchanged. |
+| `one_that_has_confirmed_anything_stays` | `newcomers::one_that_is_heard_stays_for_as_long_as_it_takes_to_fill` | It must be neither replaced nor promoted. |
+| `one_that_answers_too_late_is_heard_again_if_another_view_comes_first` | `newcomers::one_that_answers_after_its_replacement_was_proposed_is_promoted_or_replaced_safely` | Its answers always count now. If the proposal lands all the same, the put must end on its successor. |
+| `one_that_is_named_again_does_not_trust_its_first_inventory` | in `newcomers.rs` | The same outcome. It becomes a keeper only by promotion, and may skip the views in between. |
+| `one_that_was_briefed_on_a_container_must_hear_that_its_ticket_has_ended` | `newcomers::one_that_had_a_containers_ticket_does_not_delay_its_end_or_keep_it` | The cancel must no longer wait for it, and it must keep nothing. |
+| `the_backup_before_it_still_closes_the_gap` | `newcomers::the_backup_before_it_is_still_a_keeper` | `Down` in place of `ValueLost`. |
+
+### From `putting.rs`
+
+| before | now | outcome |
+| --- | --- | --- |
+| `a_backup_that_a_put_went_round_holds_the_contents_until_it_hears` | `putting::a_backup_that_a_put_went_round_does_not_delay_the_contents` | Copies hold nothing, so the contents must be freed while it is still silent. |
+
+### From `revivals.rs`
+
+| before | now | outcome |
+| --- | --- | --- |
+| `a_late_load_does_not_revive_a_value_whose_group_is_about_to_be_retired` | in `late_loads.rs` | The same outcome. The answer must also wait until the stale copy is gone. |
+| `nor_a_container_once_its_backup_has_taken_over` | `late_loads::a_late_load_does_not_revive_a_container_whose_group_changes_hands` | The same outcome, after a drain and now also after a take-over by the stale keeper. |
+| `nor_a_carried_container_from_the_returning_hosts_own_copy` | `late_loads::a_late_load_does_not_revive_a_carried_container_from_the_returning_hosts_own_copy` | Unchanged. |
+| `a_witness_does_not_bring_back_a_half_cancelled_ticket_without_the_contents` | `late_loads::a_half_cancelled_ticket_does_not_come_back_without_the_contents` | The cancel has freed the contents, so the load must say `Expired` and free the container, where it gave the whole nest. |
+| `a_container_comes_back_whole_though_the_contents_owner_had_just_been_named_its_backup` | `late_loads::a_container_whose_newcomer_owns_its_contents_comes_back_whole_or_not_at_all` | The same change. With no cancel it must come back whole. |
+| `a_new_reusable_ticket_for_a_value_that_came_back_loads_at_once` | in `late_loads.rs` | Unchanged. |
+| `a_new_owner_puts_off_its_answer_until_the_tickets_maker_has_reported` | `late_loads::a_new_owner_answers_a_load_before_the_tickets_maker_has_reported` | The load must now succeed while the maker is still silent. |
+| `a_reusable_ticket_whose_value_is_lost_has_not_expired` | `late_loads::a_reusable_ticket_whose_group_is_down_has_not_expired` | `Down` in place of `ValueLost`. |
+| `an_operators_cancel_frees_no_contents_before_the_new_backup_has_heard` | `late_loads::an_operators_cancel_that_no_other_keeper_has_heard_of_leaves_that_keeper_the_whole_nest` | The owner frees at once, so it is the expelled keeper that must still have the whole nest. |
+| `an_operators_cancel_is_unconfirmed_until_the_new_backup_has_heard` | in `late_loads.rs` | Unchanged. |
+| `the_entry_of_a_ticket_that_has_ended_does_not_vouch_for_a_freed_container` | in `late_loads.rs` | The contents are no longer held for such an entry, so the load must say `Expired` where it gave the whole nest. |
+
+### From `settling.rs`
+
+| before | now | outcome |
+| --- | --- | --- |
+| `a_keeper_that_missed_the_end_of_a_ticket_does_not_revive_it` | in `successions.rs` | The same outcome. The load waits for the repair where it waited for a record. |
+| `it_would_if_it_were_believed_once_the_group_had_settled` | `successions::it_would_if_the_load_did_not_wait_for_an_absent_keeper` | Another flaw, and it must fail with the right words. |
+| `a_ticket_that_no_leaver_can_know_ends_without_the_registry` | `successions::a_ticket_that_is_made_after_a_failover_waits_for_the_repair_and_then_needs_no_registry` | Making it now waits for the repair. Ending it must still need no view. |
+| `one_that_the_last_owner_had_begun_to_make_is_not_such_a_ticket` | `successions::a_ticket_that_the_last_owner_had_begun_to_make_stays_cancelled_when_it_returns` | The wait is for the repair. The ticket must also stay ended when that owner returns. |
+| `a_returning_keeper_keeps_its_tickets_until_others_have_the_bytes_too` | `successions::a_returning_keeper_keeps_its_tickets_through_another_expulsion` | The same outcome, once that keeper is back again. |
+| `keepers_that_had_a_gap_bring_back_what_they_had_been_given` | `successions::a_ticket_outlasts_two_rounds_of_losing_every_keeper` | Unchanged. |
+| `a_ticket_that_a_witness_heard_of_before_the_next_owner_is_not_recorded_as_ended` | `successions::a_containers_ticket_whose_making_crosses_a_failover_loads` | It must load whole, where it had only to be missing from a record. |
+| `a_keeper_that_has_handed_a_ticket_to_a_lone_owner_no_longer_closes_a_gap` | `successions::a_ticket_outlasts_a_keeper_that_returns_to_be_drained_and_the_loss_of_its_newcomer` | The same outcome. The drained keeper must keep its copy until it is replaced. |
+| `a_gap_closes_in_whichever_order_keepers_with_gaps_of_their_own_return` | `successions::the_group_is_up_when_a_present_keeper_returns_whichever_former_ones_come_first` | The same outcome. It must be `Down` until a present keeper is back. |
+| `a_load_waits_for_a_member_that_has_the_ticket_although_another_has_brought_the_bytes` | `successions::a_load_waits_for_a_slow_keeper_although_a_former_one_has_returned_too` | The same outcome. The former keeper must have wiped its copy. |
+
+### From `witnesses.rs`
+
+| before | now | outcome |
+| --- | --- | --- |
+| `the_contents_outlast_the_keepers_even_if_the_holder_was_never_listed` | in `nests.rs` | `Down` in place of `ValueLost`. |
+| `the_contents_are_freed_when_the_lost_container_is_dropped` | `nests::the_contents_are_freed_when_a_container_is_dropped_while_its_group_is_down` | Unchanged. |
+| `a_deep_nest_comes_back_though_its_levels_had_the_same_owner` | in `nests.rs` | Unchanged. |
+| `a_witness_stays_one_after_it_has_passed_the_container_on` | `nests::the_contents_go_with_a_container_that_is_passed_on` | The same outcome. Only the new holder may be listed. |
+| `a_loader_becomes_a_witness` | `nests::a_loader_holds_the_contents` | Unchanged. |
+| `a_new_backup_is_a_witness_until_it_has_its_copy` | `nests::a_newcomer_that_is_handed_the_container_holds_the_contents_without_its_copy` | Unchanged. |
+| `a_witness_that_is_lost_is_replaced` | `nests::the_contents_outlast_a_former_holder_and_then_the_keepers` | Unchanged. |
+| `the_lost_containers_new_owner_is_lost_too` | `nests::the_contents_outlast_any_third_host_that_is_lost_while_the_group_is_down` | A down group has no owner, so each other host is lost in a run of its own. |
+| `a_silent_witness_does_not_delay_the_contents` | `nests::a_silent_former_holder_does_not_delay_the_contents` | Unchanged. |
+| `a_witness_steps_back_once_the_new_owner_has_the_container` | `nests::only_the_containers_holder_is_listed_for_the_contents_before_and_after_a_return` | The holder, and nobody else, must be listed throughout. |
+| `a_container_that_only_an_open_ticket_holds_comes_back_whole` | in `nests.rs` | `Down` in place of `ValueLost`. |
+| `cancelling_that_ticket_frees_the_contents_though_no_keeper_returns` | `nests::cancelling_a_containers_ticket_frees_the_contents_though_no_keeper_returns` | A later cancel is `Down` until the keepers are called dead, and must free the contents then. |
+| `a_ticket_whose_witness_leaves_while_it_is_being_made_waits_for_the_next` | `nests::a_ticket_whose_contents_lose_a_keeper_while_it_is_being_made_waits_for_the_next` | The third host that it waits for is now a keeper of the contents. |
+| `a_dead_workers_ticket_does_not_wait_for_a_silent_witness` | `nests::a_dead_workers_ticket_does_not_hold_the_container_while_the_contents_owner_is_silent` | The silent host is now the contents' owner. |
+| `a_ticket_that_was_given_up_does_not_wait_for_its_witness_to_be_freed` | `nests::a_ticket_that_was_given_up_does_not_hold_the_container_while_the_contents_owner_is_silent` | The same. |
+| `a_ticket_whose_end_the_backup_has_not_heard_does_not_bring_back_an_empty_container` | in `nests.rs` | The cancel has freed the contents, so the load must say `Expired` and free the container, where it gave the whole nest. |
+| `nor_does_one_whose_cancel_by_an_operator_reached_only_the_witness` | `nests::an_operators_cancel_that_reached_only_a_third_host_leaves_the_whole_nest_or_nothing` | The same outcome, unless that host owns the contents. Then it must be `Expired`. |
+| `a_ticket_outlasts_its_witness_too_and_so_do_the_contents_if_a_keeper_is_back_in_time` | `nests::a_ticket_and_its_contents_outlast_a_third_host_however_late_a_keeper_is_back` | The contents must now last however late the keeper is. |
+| `a_keeper_that_returns_before_the_witness_has_reported_does_not_lose_the_ticket` | `nests::a_keeper_that_returns_before_the_contents_owner_has_reported_does_not_lose_the_ticket` | Unchanged. |
+| `with_no_third_host_a_new_backup_is_the_witness_until_it_has_its_copy` | `nests::with_no_third_host_a_containers_ticket_waits_until_the_newcomer_has_the_whole_nest` | The ticket must now wait for the copy, and then outlast the owner. |
+| `a_container_that_came_back_takes_a_carried_handle_only_once_its_contents_are_listed` | `nests::a_host_that_returns_with_a_container_holds_its_contents_when_it_is_handed_it_carried` | Unchanged. |
+| `with_backups_off_a_slow_witness_does_not_bring_back_a_cancelled_ticket` | `nests::with_one_copy_a_slow_former_holder_does_not_bring_back_a_cancelled_ticket` | The cancel is `Down` until the keeper returns. The rest is the same. |
+| `a_late_load_does_not_call_a_ticket_expired_while_its_witness_could_bring_it_back` | `nests::a_late_load_does_not_call_a_ticket_expired_while_a_backup_could_bring_it_back` | The host that could bring it back is now the backup. |
+| `a_cancel_still_waits_for_the_witness_when_the_backup_is_replaced` | `nests::a_cancel_still_waits_for_the_contents_owner_when_the_containers_backup_is_replaced` | It waits for the contents' owner. |
+| `a_freed_container_that_comes_back_does_not_revive_its_contents` | in `nests.rs` | Unchanged. |
+| `contents_that_a_drain_moved_outlast_both_hosts_of_a_cluster_of_two` | in `pairs.rs` | Unchanged. |
+| `so_do_those_of_a_container_inside_it_that_the_newcomer_has_yet_to_pull` | `pairs::a_deep_nest_outlasts_both_hosts_while_the_newcomer_has_only_its_innermost_value` | The same outcome. A half-filled newcomer now keeps nothing meanwhile. |

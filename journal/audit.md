@@ -11,6 +11,8 @@ unless we say otherwise, the real limits of 30 s and 15 s.
 | [Three series of faults at once](#three-series-of-faults-at-once), in a harsher mix that loses up to five hosts of nine in about a minute | `8f04e34` | **[Three runs of 16 were broken](#the-verdicts-that-stand), and those verdicts stand.** In two, a load waited. In one, a nested value was lost after three hosts were. Each fits a documented limit. |
 | [One keeper after another is cut off](#one-keeper-after-another), in random stories | `8f04e34` | No ticket came back or was lost. A container's contents can be, as documented. |
 
+Recovery has since been [redesigned](in-sync-keepers.md), and [those 16 runs were repeated](harsher-mix.md). This page describes the design before that.
+
 None of these saw a wrong byte. Every round of checking has found a bug that the one before had missed, and [some things remain unchecked](#what-remains-unchecked).
 
 ## Each promise, and what checks it

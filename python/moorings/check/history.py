@@ -166,6 +166,7 @@ class History:
         self.memory: dict[int, list[tuple[float, int]]] = defaultdict(list)
         self.listings: list[tuple[float, float, int, dict[str, list[str]]]] = []  # began, ended
         self.groups: dict[str, list[Listed]] = defaultdict(list)
+        self.named: list[tuple[float, str, list[int]]] = []  # groups' keepers, answering or not
         self.open_tickets: list[tuple[float, int, list[str]]] = []  # the values that they held
         self.capacity: dict[int, int] = {}
         self.counts: Counter[str] = Counter()
@@ -175,6 +176,7 @@ class History:
         self._ended_tags, self._ended_at = array("q"), array("d")
         self._ups: list[tuple[float, int]] = []
         self._workers_of_nodes: set[tuple[str, str]] = set()
+        self._nodes_named: list[tuple[float, str, str]] = []
         self._known_of: dict[str, tuple[int, float]] = {}
         paths = [path for folder in folders for path in sorted(folder.rglob("*.jsonl"))]
         clocks = {path: name for path in paths if (name := clock_name(path))}
@@ -228,6 +230,9 @@ class History:
     def _find_keepers(self) -> None:
         pairs = self._workers_of_nodes
         host_of = {node: self.workers[id].host for node, id in pairs if id in self.workers}
+        for at, group, nodes in self._nodes_named:
+            if all(node in host_of for node in nodes.split()):
+                self.named.append((at, group, [host_of[node] for node in nodes.split()]))
         self.listings.sort(key=lambda listing: listing[0])
         for began, ended, asker, by_keepers in self.listings:
             for nodes, ids in by_keepers.items():
@@ -326,6 +331,9 @@ class Reader:
         began += self.correction_s
         self.history.listings.append((began, at, self.host, by_keepers))
         self.history._workers_of_nodes.update(worker_of.items())
+        for nodes, ids in [*by_keepers.items(), *(short or {}).items()]:
+            groups = set(map(group_of, ids)) if nodes else ()
+            self.history._nodes_named += ((began, group, nodes) for group in groups)
 
     def on_open(self, at: float, began: float, ids: list[str]) -> None:
         self.history.open_tickets.append((began + self.correction_s, self.host, ids))

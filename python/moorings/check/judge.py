@@ -2,14 +2,14 @@
 
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
-from itertools import pairwise, permutations, product
+from itertools import pairwise, permutations
 from math import inf
 from statistics import median_low
 from typing import Any
 
 from . import values
 from .causes import WAITS, Causes
-from .client import TICKET_CALLS, TIMEOUT_S
+from .client import REPAIR_S, TICKET_CALLS, TIMEOUT_S
 from .history import Failure, History, Oddity, Worker
 from .holding import missing_from_listings
 from .reclaiming import Reclaiming
@@ -213,18 +213,19 @@ class Judge:
 
     def count_groups_hit(self) -> None:
         """Faults of two hosts show little if those had no value in common."""
-        counts, keepers = self.verdict.counts, self.causes.keepers
         deaths = [fault for fault in self.history.faults if fault.kind == "kill-node"]
-        cuts = [fault for fault in self.history.faults if fault.others]
-        for fault, group in product(deaths + cuts, keepers.listed):
-            if listed := keepers.last_listed(group, fault.start):
-                soon = (f for f in deaths if fault.start <= f.start <= fault.start + IN_TURN_S)
-                dead = {host for death in soon for host in death.hosts}
-                parted = any(fault.faces(*pair) for pair in permutations(listed.hosts, 2))
-                if fault.others and parted:
-                    counts["groups whose keepers were parted"] += 1
-                elif not fault.others and dead.issuperset(listed.hosts):
-                    counts["groups whose keepers died within 15 s"] += 1
+        hit: dict[str, set[str]] = defaultdict(set)
+        for fault in deaths + [fault for fault in self.history.faults if fault.others]:
+            soon = (f for f in deaths if fault.start <= f.start <= fault.start + IN_TURN_S)
+            dead = {host for death in soon for host in death.hosts}
+            for at, group, hosts in self.history.named:
+                if abs(at - fault.start) > REPAIR_S:
+                    continue
+                if fault.others and any(fault.faces(*pair) for pair in permutations(hosts, 2)):
+                    hit["groups whose keepers were parted"].add(group)
+                elif not fault.others and dead.issuperset(hosts):
+                    hit["groups whose keepers died within 15 s"].add(group)
+        self.verdict.counts.update({name: len(groups) for name, groups in hit.items()})
 
     def count(self) -> None:
         history, verdict = self.history, self.verdict

@@ -1,7 +1,6 @@
 //! The `moorings` command.
 
 mod inspect;
-mod memory;
 mod node;
 mod secret;
 mod watch;

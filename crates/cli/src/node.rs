@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use moorings_node::{Config, Daemon, Stopper};
+use moorings_node::{Config, Daemon, Stopper, memory::Limits};
 use moorings_protocol::Settings;
 use moorings_registry::{Registry, Tls};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -22,7 +22,7 @@ use signal_hook::{
 };
 use tracing_subscriber::EnvFilter;
 
-use crate::{memory, secret, watch::http};
+use crate::{secret, watch::http};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -41,6 +41,10 @@ pub struct Options {
     /// Room for values, such as 16GiB [default: half of this host's memory]
     #[arg(long, value_name = "SIZE", value_parser = store_size)]
     memory: Option<ByteSize>,
+    /// Keep this much of that room ready from the start, and never give it back. Large values are
+    /// then as quick after a long rest as back to back.
+    #[arg(long, value_name = "SIZE", value_parser = store_size)]
+    reserve: Option<ByteSize>,
     /// How many nodes on this machine share that default.
     #[arg(long, default_value = "1", hide = true)]
     nodes_here: NonZeroU64,
@@ -205,9 +209,11 @@ impl Options {
             secret: secret::read(secret_file)?,
             registry: Registry::open(&self.registry, tls)?,
             socket: self.socket,
-            memory_bytes: self
-                .memory
-                .map_or_else(|| memory::default_bytes(self.nodes_here), |size| size.0),
+            memory_bytes: self.memory.map_or_else(
+                || Limits::of_this_process().default_bytes(self.nodes_here),
+                |size| size.0,
+            ),
+            reserve_bytes: self.reserve.map_or(0, |size| size.0),
             carry_limit: self.carry_limit.0,
             slack_limit: self.slack_limit,
             rack: self.rack,

@@ -1,12 +1,32 @@
 //! Who gets room in the store, and how much is missing.
 
-use std::{mem::take, time::Duration};
+use std::{io, mem::take, time::Duration};
 
 use moorings_protocol::{CallId, Time, WorkerId};
-use moorings_shm::{BlobMut, Room, Store, store::Usage};
+use moorings_shm::{
+    BlobMut, Room, Store,
+    store::{Usage, Warmth},
+};
+
+use crate::{Config, memory::Limits};
 
 /// How long a large put may keep smaller ones from the room that comes free. It may never fit.
 const LONGEST_HOLD: Duration = Duration::from_secs(5);
+
+/// Memory must be back 15 s after the last drop. Learning of that takes a few windows, and warm pages
+/// may have the rest of this. What is left is for a busy host, and for links that must open again.
+const BACK_WITHIN: Duration = Duration::from_secs(10);
+const WINDOWS_TO_FREE: u32 = 4;
+
+pub fn open_store(config: &Config) -> io::Result<Store> {
+    let limits = Limits::of_this_process();
+    let warmth = Warmth {
+        reserve_bytes: config.reserve_bytes,
+        lasts: BACK_WITHIN.saturating_sub(config.settings.window * WINDOWS_TO_FREE),
+        is_memory_short: Box::new(move || limits.is_memory_short()),
+    };
+    Store::with_warmth(config.memory_bytes, warmth)
+}
 
 pub struct Allocator {
     store: Store,

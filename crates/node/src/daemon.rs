@@ -11,12 +11,12 @@ use std::{
 
 use mio::{Events, Poll};
 use moorings_protocol::{ClusterId, Host, NodeId, Profile, Settings};
-use moorings_shm::{Doorbell, Store, boottime};
+use moorings_shm::{Doorbell, boottime};
 use moorings_transport::{self as transport, Transport};
 use tokio::{io::unix::AsyncFd, task, time};
 
 use crate::{
-    Config,
+    Config, allocator,
     dispatcher::Dispatcher,
     door::Door,
     inbox::{Inbox, Input},
@@ -57,7 +57,7 @@ impl Daemon {
         let (poller, doorbell) = (Poller::of(&poll)?, Doorbell::new()?);
         poller.watch(&doorbell, Source::Bell)?;
 
-        let store = Store::new(config.memory_bytes)?;
+        let store = allocator::open_store(&config)?;
         let (for_store, for_transport) = (inbox.clone(), inbox.clone());
         store.on_release(move || for_store.send(Input::RoomFreed));
         let transport = Arc::new(Transport::start(

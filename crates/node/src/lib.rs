@@ -18,6 +18,7 @@ mod door;
 mod failures;
 mod inbox;
 mod links;
+pub mod memory;
 mod names;
 mod operations;
 mod peers;
@@ -47,6 +48,8 @@ pub struct Config {
     /// Where workers connect.
     pub socket: PathBuf,
     pub memory_bytes: u64,
+    /// How much of that is kept ready from the start, and never given back.
+    pub reserve_bytes: u64,
     /// After a whole fetch, a value up to this size travels with its handle.
     pub carry_limit: u64,
     /// The most that a crowded host delays a message whose handles have lain idle.

@@ -8,12 +8,16 @@ use std::{
         fd::{AsFd, AsRawFd},
         unix::fs::{FileExt, MetadataExt},
     },
-    sync::{Arc, mpsc},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc,
+    },
     thread,
     time::{Duration, Instant},
 };
 
-use moorings_shm::{Arena, Blob, Room, Store};
+use moorings_shm::{Arena, Blob, Room, Store, store::Warmth};
 use proptest::prelude::*;
 
 const MIB: u64 = 1 << 20;
@@ -99,7 +103,8 @@ proptest! {
         }
         drop(live);
         prop_assert_eq!(store.usage().used, 0);
-        within(10, || resident(&store) <= MIB / 10);
+        store.empty_pool();
+ within(10, || resident(&store) == 0);
     }
 }
 
@@ -183,11 +188,52 @@ fn warm_pages_are_reused_first_even_for_a_longer_value() {
 }
 
 #[test]
-fn memory_goes_back_at_once_to_a_tenth_and_when_idle_to_4_mb() {
+fn freed_pages_wait_for_the_next_value_and_are_back_within_10_s() {
     let store = Store::new(200 * MIB).unwrap();
     drop(saved(&store, 200 * MIB));
-    within(2, || resident(&store) <= 20 * MIB);
-    within(10, || resident(&store) <= 4_000_000);
+    thread::sleep(Duration::from_secs(7));
+    assert_eq!(resident(&store), 200 * MIB);
+    within(3, || resident(&store) <= 4_000_000);
+}
+
+#[test]
+fn they_go_at_once_when_memory_is_short() {
+    static IS_SHORT: AtomicBool = AtomicBool::new(false);
+    let is_memory_short = Box::new(|| IS_SHORT.load(Relaxed));
+    let warmth = Warmth { is_memory_short, ..Warmth::default() };
+    let store = Store::with_warmth(200 * MIB, warmth).unwrap();
+    drop(saved(&store, 200 * MIB));
+    thread::sleep(Duration::from_secs(1));
+    assert_eq!(resident(&store), 200 * MIB);
+    IS_SHORT.store(true, Relaxed);
+    within(2, || resident(&store) <= 16 * MIB);
+    drop(saved(&store, 200 * MIB));
+    within(2, || resident(&store) <= 16 * MIB);
+}
+
+#[test]
+fn and_so_do_those_that_keep_a_store_beyond_its_capacity() {
+    let store = Store::new(100 * MIB).unwrap();
+    let _full = saved(&store, 100 * MIB);
+    drop(filled(&store, 100 * MIB, Room::Fetched, 1).unwrap());
+    within(2, || resident(&store) <= 110 * MIB);
+}
+
+#[test]
+fn a_reserve_is_there_from_the_start_and_is_all_that_stays() {
+    let (reserve_bytes, is_memory_short) = (33 * MIB, Box::new(|| true));
+    let warmth = Warmth { reserve_bytes, lasts: Duration::from_secs(1), is_memory_short };
+    let store = Store::with_warmth(200 * MIB, warmth).unwrap();
+    assert_eq!(resident(&store), reserve_bytes);
+    let fitting = saved(&store, 30 * MIB);
+    assert_eq!(resident(&store), reserve_bytes);
+    drop((saved(&store, 100 * MIB), fitting));
+    within(5, || resident(&store) <= reserve_bytes + 4_000_000);
+    thread::sleep(Duration::from_secs(2));
+    let first_hole = rustix::fs::seek(&store, rustix::fs::SeekFrom::Hole(0)).unwrap();
+    assert!(first_hole >= reserve_bytes);
+    store.empty_pool();
+    assert_eq!(resident(&store), 0);
 }
 
 #[test]
@@ -273,6 +319,6 @@ fn a_fence_keeps_addresses_but_no_memory() {
     fenced.whole().0.write(&[&vec![9; 63 * MIB as usize]], |_| ()).unwrap();
     assert!([&neighbour, &next].iter().all(|blob| blob.as_slice().iter().all(|&byte| byte == 1)));
     drop((next, fence));
-    within(5, || resident(&store) <= 8 * MIB);
+    within(10, || resident(&store) <= 8 * MIB);
     assert!(saved(&store, 100).fence().is_none());
 }

@@ -54,7 +54,15 @@ def parse_arguments() -> argparse.Namespace:
 def node_settings(options: argparse.Namespace, hosts: int) -> dict[str, Any]:
     if hosts == 1 and options.copies != 1:
         say("one host, so there are NO BACKUPS: each value has one copy, lost if the node dies")
-    names = ("memory", "encrypt_values", "expel_after", "carry_limit", "http", "log_directory")
+    names = (
+        "memory",
+        "reserve",
+        "encrypt_values",
+        "expel_after",
+        "carry_limit",
+        "http",
+        "log_directory",
+    )
     copies = options.copies if hosts > 1 else 1
     return {name: getattr(options, name) for name in names} | {"copies": copies}
 

@@ -4,7 +4,7 @@ use std::{
     io,
     ops::Range,
     os::fd::{AsFd, BorrowedFd, OwnedFd},
-    ptr,
+    ptr, thread,
     time::Duration,
 };
 
@@ -18,12 +18,15 @@ use rustix::{
 use crate::{
     boottime,
     claim::claim,
-    mapping::{Mapping, READ_WRITE},
+    mapping::{HUGE_PAGE_BYTES, Mapping, READ_WRITE},
 };
 
 /// Huge pages that are made ahead of need may take a hundredth of a core, saved up for a minute.
 const SHARES_OF_A_CORE: u32 = 100;
 const LONGEST_SAVING: Duration = Duration::from_secs(60);
+
+/// For bringing in the reserve.
+const MOST_THREADS: usize = 8;
 
 /// Counts CPU time. On a busy host most of the making is waiting for other cores, which is free.
 #[derive(Default)]
@@ -103,6 +106,27 @@ impl MappedFile {
 
     pub fn has_memory_in(&self, pages: &Range<u64>) -> bool {
         fs::seek(&self.fd, SeekFrom::Data(pages.start)).is_ok_and(|found| found < pages.end)
+    }
+
+    /// Brings in the first `len` bytes, as huge pages however long those take.
+    pub fn reserve(&self, len: u64) -> io::Result<()> {
+        let (len, threads) =
+            (len as usize, thread::available_parallelism()?.get().min(MOST_THREADS));
+        let bring_in = |first| {
+            (first..len).step_by(threads * HUGE_PAGE_BYTES).try_for_each(|start| {
+                let end = len.min(start + HUGE_PAGE_BYTES);
+                if end - start == HUGE_PAGE_BYTES {
+                    self.mapping.make_huge_page(start);
+                }
+                self.mapping.populate_small(start..end)
+            })
+        };
+        thread::scope(|scope| {
+            let firsts = (0..len).step_by(HUGE_PAGE_BYTES).take(threads);
+            let all: Vec<_> = firsts.map(|first| scope.spawn(move || bring_in(first))).collect();
+            all.into_iter().try_for_each(|one| one.join().expect("this does not panic"))
+        })
+        .map_err(|error| io::Error::other(format!("no memory for the reserve ({error}): lower it")))
     }
 
     /// Brings in one huge page's worth that nobody waits for yet.

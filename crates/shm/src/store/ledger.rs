@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use super::{Room, Usage, stretches::Stretches};
+use super::{Room, Usage, ages::Ages, stretches::Stretches};
 
 /// Values of at most half a page share pages, cut into slots of 64, 128 ... 2048 bytes.
 const SLOT_SIZES: usize = 6;
@@ -11,6 +11,8 @@ const SMALLEST_SLOT_BYTES: u64 = 64;
 const PAGE_BYTES: u64 = 4096;
 /// The warm pool that is never too old to keep.
 const IDLE_POOL_BYTES: u64 = 4_000_000;
+/// The system takes pages back at 6 to 8 GB/s, so a large pool must begin to go sooner.
+const BYTES_PUNCHED_IN_A_SWEEP: u64 = 2 << 30;
 const HUGE_PAGE_BYTES: u64 = crate::mapping::HUGE_PAGE_BYTES as u64;
 /// A store smaller than this warms nothing ahead of need.
 const LEAST_CAPACITY_TO_WARM: u64 = 256 << 20;
@@ -25,10 +27,11 @@ pub(super) struct Ledger {
     free: Stretches,
     /// The part of `free` that may be resident.
     warm: Stretches,
-    /// The part of `warm` that has lain unused since the last sweep.
-    unused: Stretches,
-    /// The part of `unused` that had lain unused for a whole period at the last sweep.
-    stale: Stretches,
+    /// The pages below this offset stay warm for good.
+    reserve: u64,
+    /// The rest of `warm`.
+    ages: Ages,
+    is_memory_short: bool,
     /// The part of `free` that the system would not take back, until the next sweep.
     stuck: Stretches,
     /// Bytes that are out of `free` while the system takes them back, or brings them in.
@@ -40,7 +43,8 @@ pub(super) struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(capacity: u64, span_bytes: u64, page_bytes: u64) -> Self {
+    /// Warm pages are given back once `sweeps` calls of [`Self::sweep`] have found them unused.
+    pub fn new(capacity: u64, span_bytes: u64, page_bytes: u64, sweeps: usize) -> Self {
         let mut free = Stretches::default();
         free.insert(0..span_bytes);
         Self {
@@ -50,13 +54,20 @@ impl Ledger {
             excused: 0,
             free,
             warm: Stretches::default(),
-            unused: Stretches::default(),
-            stale: Stretches::default(),
+            reserve: 0,
+            ages: Ages::up_to(sweeps),
+            is_memory_short: false,
             stuck: Stretches::default(),
             set_aside: 0,
             wants_warming: false,
             vacancies: Default::default(),
         }
+    }
+
+    /// For a new ledger, whose first `bytes` have been brought in.
+    pub fn reserve(&mut self, bytes: u64) {
+        self.reserve = bytes;
+        self.add_to_pool(0..bytes, 0);
     }
 
     pub fn usage(&self) -> Usage {
@@ -167,54 +178,65 @@ impl Ledger {
     /// The second half. They may have been written to in between, so they count as warm.
     pub fn reopen(&mut self, pages: Range<u64>) {
         self.free.insert(pages.clone());
+        self.add_to_pool(pages, 0);
+    }
+
+    fn add_to_pool(&mut self, pages: Range<u64>, age: usize) {
+        self.ages.insert(pages.start.max(self.reserve)..pages.end, age);
         self.warm.insert(pages);
     }
 
     fn remove_from_free(&mut self, pages: &Range<u64>) {
-        let Self { free, warm, unused, stale, stuck, .. } = self;
-        for set in [free, warm, unused, stale, stuck] {
+        for set in [&mut self.free, &mut self.warm, &mut self.stuck] {
             set.remove(pages);
         }
+        self.ages.remove(pages);
     }
 
-    /// Bytes that the pool must lose at once.
-    pub fn excess(&self) -> u64 {
-        self.warm.bytes().saturating_sub(self.capacity / 10)
+    /// It holds until the next sweep.
+    pub fn set_memory_short(&mut self, is_short: bool) {
+        self.is_memory_short = is_short;
+    }
+
+    /// Whether some of the pool must go at once. It may fill the room that no value has, and a
+    /// store that is full needs some too.
+    pub fn has_excess(&self) -> bool {
+        let is_too_large =
+            self.used + self.warm.bytes() > self.capacity && self.ages.bytes() > self.capacity / 10;
+        is_too_large || (self.is_memory_short && self.surplus() > 0)
     }
 
     /// Bytes that the pool must lose unless they are reused soon.
     pub fn surplus(&self) -> u64 {
-        self.warm.bytes().saturating_sub(IDLE_POOL_BYTES)
+        self.ages.bytes().saturating_sub(IDLE_POOL_BYTES)
     }
 
     pub fn needs_sweeping(&self) -> bool {
         self.surplus() > 0 || self.stuck.bytes() > 0
     }
 
-    /// Condemns the warm pages that nobody has used since the last call, and the stuck ones again.
+    /// Makes the warm pages older, and condemns the stuck ones again.
     pub fn sweep(&mut self) {
-        while let Some(pages) = self.stuck.longest() {
-            self.stuck.remove(&pages);
-            self.warm.insert(pages.clone());
-            self.unused.insert(pages);
+        self.ages.sweep();
+        self.is_memory_short = false;
+        while let Some(pages) = self.stuck.pop() {
+            self.add_to_pool(pages, self.ages.greatest());
         }
-        self.stale = std::mem::replace(&mut self.unused, self.warm.clone());
     }
 
     /// Sets aside the next pages to give back, until [`Self::finish_punch`]. They can't be allocated
     /// meanwhile, so it goes one huge page at a time.
     pub fn begin_punch(&mut self) -> Option<Range<u64>> {
-        // From the top, because allocation works upwards.
-        let top = |set: &Stretches, wanted: u64| {
-            let last = set.last_starting_before(u64::MAX).filter(|_| wanted > 0)?;
-            Some(last.start.max((last.end - 1) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES)..last.end)
-        };
-        let pages = top(&self.stale, self.surplus()).or_else(|| top(&self.warm, self.excess()))?;
+        let (oldest, age) = self.ages.oldest()?;
+        let sweeps_needed = (self.surplus() / BYTES_PUNCHED_IN_A_SWEEP) as usize;
+        let is_due = self.surplus() > 0 && age + sweeps_needed >= self.ages.greatest();
+        (is_due || self.has_excess()).then_some(())?;
+        let start = (oldest.end - 1) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+        let pages = oldest.start.max(start)..oldest.end;
         // The kernel can't free part of a huge page that a socket still refers to, so some may be
         // stuck. It can always free the whole.
-        let start = pages.start - pages.start % HUGE_PAGE_BYTES;
         let whole = start..start + HUGE_PAGE_BYTES;
-        let is_all_free = self.free.overlap(&whole) == HUGE_PAGE_BYTES;
+        let is_all_free = start >= self.reserve && self.free.overlap(&whole) == HUGE_PAGE_BYTES;
         // It counts as resident meanwhile, which a tiny store can't afford.
         let is_widened = is_all_free && self.capacity >= 16 * HUGE_PAGE_BYTES;
         Some(self.set_aside(if is_widened { whole } else { pages }))
@@ -254,7 +276,7 @@ impl Ledger {
 
     pub fn finish_warming(&mut self, pages: Range<u64>) {
         self.finish_punch(pages.clone());
-        self.warm.insert(pages);
+        self.add_to_pool(pages, 0);
         self.wants_warming = false;
     }
 

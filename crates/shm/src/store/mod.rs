@@ -2,8 +2,9 @@
 //!
 //! All of a host's values lie in one sparse file, which every worker maps once. Fresh shared pages
 //! are several times slower to fill than used ones, so freed pages wait in a *warm pool* and are reused
-//! first. A background thread punches holes to keep that pool small and recent.
+//! first. A background thread punches out those that wait too long, or that the host needs.
 
+mod ages;
 mod blob;
 mod file;
 mod ledger;
@@ -24,8 +25,11 @@ use ledger::Ledger;
 
 use crate::mapping::HUGE_PAGE_BYTES;
 
-/// Warm pages go back to the system after lying unused for one to two of these.
-const SWEEP_PERIOD: Duration = Duration::from_secs(3);
+/// The unit in which warm pages age.
+const SWEEP_PERIOD: Duration = Duration::from_millis(500);
+/// How often a pool that is worth taking back is checked against the host's need for it.
+const LOOK_PERIOD: Duration = Duration::from_millis(100);
+const LEAST_BYTES_TO_LOOK: u64 = 8 << 20;
 /// Addresses cost nothing, so there are enough that fragmentation does not use them up.
 const SPAN_PER_CAPACITY: u64 = 16;
 const LEAST_SPAN_BYTES: u64 = 4 << 30;
@@ -56,6 +60,26 @@ pub struct Usage {
     pub capacity: u64,
 }
 
+/// How long free pages stay warm.
+pub struct Warmth {
+    /// This much of the store is brought in at the start, and never goes back.
+    pub reserve_bytes: u64,
+    /// Any other page has gone back this long after it was freed, unless it was used again.
+    pub lasts: Duration,
+    /// While this says so, they go back at once. It is asked only while there are some.
+    pub is_memory_short: Box<dyn Fn() -> bool + Send>,
+}
+
+impl Default for Warmth {
+    fn default() -> Self {
+        Self {
+            reserve_bytes: 0,
+            lasts: Duration::from_secs(9),
+            is_memory_short: Box::new(|| false),
+        }
+    }
+}
+
 /// A host's shared memory. Clones are the same store, which lasts until its last blob is dropped.
 #[derive(Clone)]
 pub struct Store(Arc<StopOnDrop>);
@@ -82,6 +106,16 @@ struct State {
 
 impl Store {
     pub fn new(capacity: u64) -> io::Result<Self> {
+        Self::with_warmth(capacity, Warmth::default())
+    }
+
+    pub fn with_warmth(capacity: u64, warmth: Warmth) -> io::Result<Self> {
+        let Warmth { reserve_bytes, lasts, is_memory_short } = warmth;
+        if reserve_bytes > capacity {
+            let problem = "the reserve is part of the node's memory, and can't be more than that: \
+                           lower --reserve or raise --memory";
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, problem));
+        }
         if capacity > GREATEST_CAPACITY {
             let problem = "a node can manage at most 2 TiB: give it less memory";
             return Err(io::Error::new(io::ErrorKind::InvalidInput, problem));
@@ -89,10 +123,16 @@ impl Store {
         let page_bytes = rustix::param::page_size() as u64;
         let span =
             (capacity * SPAN_PER_CAPACITY).max(LEAST_SPAN_BYTES).next_multiple_of(page_bytes);
+        let sweeps = lasts.div_duration_f64(SWEEP_PERIOD) as usize;
+        let mut ledger = Ledger::new(capacity, span, page_bytes, sweeps);
+        let file = MappedFile::new(span)?;
+        let reserve_bytes = reserve_bytes.next_multiple_of(page_bytes);
+        file.reserve(reserve_bytes)?;
+        ledger.reserve(reserve_bytes);
         let shared = Arc::new(Shared {
-            file: MappedFile::new(span)?,
+            file,
             state: Mutex::new(State {
-                ledger: Ledger::new(capacity, span, page_bytes),
+                ledger,
                 to_clear: Vec::new(),
                 dormant: false,
                 refused: false,
@@ -102,7 +142,8 @@ impl Store {
             wake_reclaimer: Condvar::new(),
         });
         let reclaimer = shared.clone();
-        thread::Builder::new().name("reclaimer".into()).spawn(move || reclaimer.reclaim())?;
+        let reclaim = move || reclaimer.reclaim(&is_memory_short);
+        thread::Builder::new().name("reclaimer".into()).spawn(reclaim)?;
         Ok(Self(Arc::new(StopOnDrop(shared))))
     }
 
@@ -115,7 +156,7 @@ impl Store {
         let mut state = self.shared().lock();
         let offset = state.ledger.allocate(len, room);
         state.refused |= offset.is_none();
-        if state.ledger.wants_warming() {
+        if state.ledger.wants_warming() || state.ledger.has_excess() {
             self.shared().wake_reclaimer.notify_one();
         }
         Some(BlobMut::new(self.clone(), offset?, len))
@@ -177,7 +218,7 @@ impl Shared {
     }
 
     fn on_pool_grown(&self, state: MutexGuard<'_, State>) {
-        if state.ledger.excess() > 0 || (state.dormant && state.ledger.surplus() > 0) {
+        if state.ledger.has_excess() || (state.dormant && state.ledger.surplus() > 0) {
             self.wake_reclaimer.notify_one();
         }
         announce_room(state);
@@ -202,16 +243,24 @@ impl Shared {
     }
 
     /// The background thread. It has no timer while the pool is small enough to keep for ever.
-    fn reclaim(&self) {
+    fn reclaim(&self, is_memory_short: &dyn Fn() -> bool) {
         let mut state = self.lock();
         let (mut next_sweep, mut allowance) = (Instant::now(), Allowance::default());
+        let mut next_look = next_sweep;
         while !state.stopped {
             let now = Instant::now();
             if next_sweep <= now {
                 state.ledger.sweep();
                 next_sweep = now + SWEEP_PERIOD;
             }
-            if let Some(fence) = state.to_clear.pop() {
+            let is_worth_a_look = state.ledger.surplus() > LEAST_BYTES_TO_LOOK;
+            if is_worth_a_look && next_look <= now {
+                drop(state);
+                let is_short = is_memory_short();
+                state = self.lock();
+                state.ledger.set_memory_short(is_short);
+                next_look = now + LOOK_PERIOD;
+            } else if let Some(fence) = state.to_clear.pop() {
                 drop(state);
                 self.clear(fence);
                 state = self.lock();
@@ -232,8 +281,8 @@ impl Shared {
                 announce_room(state);
                 state = self.lock();
             } else if state.ledger.needs_sweeping() {
-                state =
-                    self.wake_reclaimer.wait_timeout(state, next_sweep - now).expect(POISONED).0;
+                let until = if is_worth_a_look { next_sweep.min(next_look) } else { next_sweep };
+                state = self.wake_reclaimer.wait_timeout(state, until - now).expect(POISONED).0;
             } else {
                 state.dormant = true;
                 state = self.wake_reclaimer.wait(state).expect(POISONED);

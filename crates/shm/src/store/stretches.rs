@@ -19,6 +19,9 @@ impl Stretches {
 
     /// Adds offsets that are not in the set yet.
     pub fn insert(&mut self, mut new: Range<u64>) {
+        if new.is_empty() {
+            return;
+        }
         if let Some(before) = self.last_starting_before(new.end) {
             assert!(before.end <= new.start, "{new:?} was freed twice");
             if before.end == new.start {
@@ -40,6 +43,10 @@ impl Stretches {
             self.list(hit.start..gone.start);
             self.list(gone.end..hit.end);
         }
+    }
+
+    pub fn pop(&mut self) -> Option<Range<u64>> {
+        self.longest().inspect(|stretch| self.unlist(stretch.clone()))
     }
 
     /// How many offsets of `range` are in the set.

@@ -1,0 +1,193 @@
+//! How much memory this process may use, and whether that is running out.
+//!
+//! The host has a limit, and so may each control group that the process is in: a container's is at
+//! the root, and a batch job's further in.
+
+use std::{
+    fs,
+    num::NonZeroU64,
+    path::{Path, PathBuf},
+};
+
+const MIB: u64 = 1 << 20;
+const LEAST_MIB: u64 = 64;
+
+/// Memory is short once less than one of this many parts of any limit is left.
+const PARTS: u64 = 10;
+
+/// Where one version of control groups says what.
+struct Version {
+    controller: &'static str,
+    limits: &'static [&'static str],
+    usage: &'static str,
+    /// Cached files count as used, but the kernel drops them when it needs the room.
+    caches: [&'static str; 2],
+}
+
+const VERSIONS: [Version; 2] = [
+    Version {
+        controller: "memory",
+        limits: &["memory.limit_in_bytes"],
+        usage: "memory.usage_in_bytes",
+        caches: ["total_active_file", "total_inactive_file"],
+    },
+    Version {
+        controller: "",
+        limits: &["memory.max", "memory.high"],
+        usage: "memory.current",
+        caches: ["active_file", "inactive_file"],
+    },
+];
+
+/// As they were when the node started.
+pub struct Limits {
+    meminfo: PathBuf,
+    host_bytes: u64,
+    groups: Vec<Group>,
+}
+
+struct Group {
+    folder: PathBuf,
+    version: &'static Version,
+    limit: u64,
+}
+
+impl Limits {
+    pub fn of_this_process() -> Self {
+        Self::under(Path::new("/"))
+    }
+
+    fn under(root: &Path) -> Self {
+        let meminfo = root.join("proc/meminfo");
+        let host_bytes = field(&read(&meminfo), "MemTotal:").map_or(u64::MAX, |kib| kib << 10);
+        let membership = read(&root.join("proc/self/cgroup"));
+        let mut groups = Vec::new();
+        for version in &VERSIONS {
+            let marker = format!(":{}:/", version.controller);
+            let own = membership.lines().find_map(|line| Some(line.split_once(&marker)?.1));
+            for level in Path::new(own.unwrap_or("")).ancestors() {
+                let folder = root.join("sys/fs/cgroup").join(version.controller).join(level);
+                let limit = version.limits.iter().filter_map(|name| number(&folder.join(name)));
+                let limit = limit.min().filter(|limit| *limit < host_bytes);
+                groups.extend(limit.map(|limit| Group { folder, version, limit }));
+            }
+        }
+        Self { meminfo, host_bytes, groups }
+    }
+
+    /// A node's room for values when it is not told: half, shared among the nodes on this machine.
+    pub fn default_bytes(&self, nodes: NonZeroU64) -> u64 {
+        let least = self.groups.iter().map(|group| group.limit).fold(self.host_bytes, u64::min);
+        (least / 2 / nodes / MIB).max(LEAST_MIB) * MIB
+    }
+
+    pub fn is_memory_short(&self) -> bool {
+        let available_kib = field(&read(&self.meminfo), "MemAvailable:");
+        available_kib.is_some_and(|kib| kib << 10 < self.host_bytes / PARTS)
+            || self.groups.iter().any(Group::is_short)
+    }
+}
+
+impl Group {
+    fn is_short(&self) -> bool {
+        let most = self.limit - self.limit / PARTS;
+        let used = number(&self.folder.join(self.version.usage)).unwrap_or(0);
+        let cached = || {
+            let statistics = read(&self.folder.join("memory.stat"));
+            self.version.caches.iter().filter_map(|name| field(&statistics, name)).sum::<u64>()
+        };
+        used > most && used > most + cached()
+    }
+}
+
+fn read(path: &Path) -> String {
+    fs::read_to_string(path).unwrap_or_default()
+}
+
+fn number(path: &Path) -> Option<u64> {
+    read(path).trim().parse().ok()
+}
+
+fn field(text: &str, name: &str) -> Option<u64> {
+    text.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().next()?.parse().ok())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GIB: u64 = 1 << 30;
+
+    struct Machine(tempfile::TempDir);
+
+    impl Machine {
+        fn of_100_gib(membership: &str) -> Self {
+            let machine = Self(tempfile::tempdir().unwrap());
+            machine.write("proc/self/cgroup", membership);
+            machine.leave_available(50);
+            machine
+        }
+
+        fn write(&self, path: &str, text: impl std::fmt::Display) {
+            let path = self.0.path().join(path);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, format!("{text}\n")).unwrap();
+        }
+
+        fn leave_available(&self, gib: u64) {
+            let text = format!("MemTotal:  {} kB\nMemAvailable:  {} kB", 100 << 20, gib << 20);
+            self.write("proc/meminfo", text);
+        }
+
+        fn limits(&self) -> Limits {
+            Limits::under(self.0.path())
+        }
+    }
+
+    #[test]
+    fn the_least_limit_of_a_batch_job_and_its_container_counts() {
+        let machine = Machine::of_100_gib("1:cpu:/other\n0::/slurm/job/step");
+        let default_gib = || machine.limits().default_bytes(NonZeroU64::MIN) / GIB;
+        assert_eq!(default_gib(), 50);
+        machine.write("sys/fs/cgroup/memory.max", 18 * GIB);
+        machine.write("sys/fs/cgroup/slurm/memory.max", "max");
+        machine.write("sys/fs/cgroup/slurm/job/memory.max", 10 * GIB);
+        assert_eq!(default_gib(), 5);
+        machine.write("sys/fs/cgroup/memory.max", 8 * GIB);
+        assert_eq!(default_gib(), 4);
+    }
+
+    #[test]
+    fn memory_is_short_when_under_a_tenth_of_the_hosts_is_left() {
+        let machine = Machine::of_100_gib("");
+        let limits = machine.limits();
+        for (gib, is_short) in [(11, false), (9, true)] {
+            machine.leave_available(gib);
+            assert_eq!(limits.is_memory_short(), is_short);
+        }
+    }
+
+    #[test]
+    fn or_of_a_jobs_in_either_version_not_counting_cached_files() {
+        for (membership, folder, limit, usage, cache) in [
+            ("0::/job/step", "job", "max", "current", "inactive_file"),
+            (
+                "4:memory:/job",
+                "memory/job",
+                "limit_in_bytes",
+                "usage_in_bytes",
+                "total_active_file",
+            ),
+        ] {
+            let machine = Machine::of_100_gib(membership);
+            let path = |name| format!("sys/fs/cgroup/{folder}/memory.{name}");
+            machine.write(&path(limit), 20 * GIB);
+            let limits = machine.limits();
+            for (used, cached, is_short) in [(17, 0, false), (19, 0, true), (20, 3, false)] {
+                machine.write(&path(usage), used * GIB);
+                machine.write(&path("stat"), format!("shmem 7\n{cache} {}", cached * GIB));
+                assert_eq!(limits.is_memory_short(), is_short);
+            }
+        }
+    }
+}

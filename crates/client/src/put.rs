@@ -102,7 +102,7 @@ impl Worker {
         let creating = self.session().start(|| Ok(Call::Create { len: padded_len as u64 }))?;
         let room = self.await_room(creating, padded_len as u64, wait)?;
         room.pin().take()?;
-        let window = room.into_window().map_err(no_memory)?;
+        let window = room.into_window(threads_for(len)).map_err(no_memory)?;
         Ok(Draft { window, padded_len, worker: self.clone(), len, sealed: AtomicBool::new(false) })
     }
 
@@ -228,25 +228,28 @@ fn copy_in_pieces(
     };
     let copy = |between_pieces: &mut dyn FnMut() -> Result<()>| loop {
         let Some((index, (place, piece))) = next() else { return Ok(()) };
-        let piece_len = total_len(piece) as usize;
-        // Before the pages are unmapped, which takes a while.
-        let on_written = |so_far: &[u8]| _ = (so_far.len() == piece_len).then(|| finish(index));
         // The pages of an expelled worker's put have gone back, and it must not bring them in again.
         (session.check())
             .and_then(|()| between_pieces())
-            .and_then(|()| place.write(piece, on_written).map_err(no_memory))
+            .and_then(|()| place.write_uncached(piece).map_err(no_memory))
             .inspect_err(|_| while next().is_some() {})?;
+        finish(index);
     };
-    let cores = thread::available_parallelism().map_or(1, usize::from);
-    let threads = (len / BYTES_FOR_A_THREAD).min(MAX_COPYING_THREADS).min(cores);
     thread::scope(|scope| {
         // A thread that can't be started just leaves more for the others.
         let start = |_| thread::Builder::new().spawn_scoped(scope, || copy(&mut || Ok(()))).ok();
-        let others: Vec<_> = (1..threads).filter_map(start).collect();
+        let others: Vec<_> = (1..threads_for(len)).filter_map(start).collect();
         let mut timer = wait.with_grace().start();
         copy(&mut || timer.next_sleep("a value to be copied").map(drop))?;
         others.into_iter().try_for_each(|other| other.join().expect("copying does not panic"))
     })
+}
+
+fn threads_for(len: usize) -> usize {
+    match (len / BYTES_FOR_A_THREAD).min(MAX_COPYING_THREADS) {
+        0 | 1 => 1,
+        wanted => wanted.min(thread::available_parallelism().map_or(1, usize::from)),
+    }
 }
 
 /// Every piece but the last has exactly `PIECE_BYTES`.

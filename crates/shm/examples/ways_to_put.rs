@@ -1,4 +1,4 @@
-//! Compares three ways for workers, each a process, to copy 1 MB into one arena.
+//! Compares four ways for workers, each a process, to copy 1 MB into one arena.
 //!
 //! Run with `cargo run --release -p moorings-shm --example ways_to_put`.
 
@@ -16,7 +16,7 @@ use std::{
 
 use rustix::{
     fs::{MemfdFlags, memfd_create},
-    mm::{self, Advice, MapFlags, ProtFlags},
+    mm::{self, Advice, MapFlags, MprotectFlags, ProtFlags},
 };
 
 const VALUE_BYTES: usize = 1 << 20;
@@ -27,9 +27,10 @@ enum Way {
     Pwrite,
     MapForEachPut,
     KeepMapped,
+    OpenForEachPut,
 }
 
-const WAYS: [Way; 3] = [Way::Pwrite, Way::MapForEachPut, Way::KeepMapped];
+const WAYS: [Way; 4] = [Way::Pwrite, Way::MapForEachPut, Way::KeepMapped, Way::OpenForEachPut];
 
 fn map(file: &File, offset: usize, len: usize) -> *mut u8 {
     let access = ProtFlags::READ | ProtFlags::WRITE;
@@ -55,6 +56,14 @@ fn write_twice(file: &File, writer: usize, way: Way) -> [Vec<u128>; 2] {
         // SAFETY: `at` is the start of one of this writer's own places in the mapping.
         Way::KeepMapped => unsafe {
             ptr::copy_nonoverlapping(value.as_ptr(), kept.add(at), VALUE_BYTES)
+        },
+        // SAFETY: as above.
+        Way::OpenForEachPut => unsafe {
+            let place = kept.add(at).cast();
+            mm::mprotect(place, VALUE_BYTES, MprotectFlags::READ | MprotectFlags::WRITE).unwrap();
+            let _ = mm::madvise(place, VALUE_BYTES, Advice::LinuxPopulateRead);
+            ptr::copy_nonoverlapping(value.as_ptr(), place.cast(), VALUE_BYTES);
+            mm::mprotect(place, VALUE_BYTES, MprotectFlags::READ).unwrap();
         },
     };
     let timed = |index: usize| {

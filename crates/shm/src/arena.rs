@@ -39,7 +39,7 @@
 //! fn twice(mut room: moorings_shm::Writable<()>) { drop((room.whole(), room.whole())) }
 //! ```
 //! ```compile_fail,E0382
-//! fn both(mut room: moorings_shm::Writable<()>) { drop((room.into_window(), room.whole())) }
+//! fn both(mut room: moorings_shm::Writable<()>) { drop((room.into_window(1), room.whole())) }
 //! ```
 //!
 //! Nor keep what a write shows it, for the next to change:
@@ -55,8 +55,9 @@ use std::{
     io,
     ops::{Deref, Range},
     os::fd::{AsFd, OwnedFd},
-    ptr, slice,
-    sync::Arc,
+    slice,
+    sync::{Arc, Mutex},
+    thread,
 };
 
 use rustix::mm::ProtFlags;
@@ -64,13 +65,21 @@ use rustix::mm::ProtFlags;
 use crate::{
     claim::Claim,
     fork,
-    mapping::{HUGE_PAGE_BYTES, Mapping, READ_WRITE},
+    mapping::{Mapping, READ_WRITE},
+    uncached,
 };
 
 /// A write can be followed in steps of this size, each still in the cache when it is shown.
 const STEP_BYTES: usize = 256 << 10;
 
-/// The whole arena, mapped once and read-only, so that a stray write can't reach any value.
+/// A longer window is cleared in parts, and past the caches.
+const BYTES_CLEARED_AT_ONCE: usize = 16 << 20;
+
+/// A shorter write costs as little through a mapping of its own.
+const LEAST_BYTES_TO_OPEN: usize = 64 << 10;
+
+/// The whole arena, mapped once and read-only, so that a stray write can't reach any value. Only the
+/// pages that are being copied into are writable, and only during the copy.
 pub struct Arena {
     file: OwnedFd,
     mapping: Mapping,
@@ -195,15 +204,34 @@ impl<P> Writable<P> {
     }
 
     /// Maps the stretch for writing, and fills it with zeros. It must start on a page's edge.
-    pub fn into_window(self) -> io::Result<Window<P>> {
+    pub fn into_window(self, threads: usize) -> io::Result<Window<P>> {
         let Stretch { pin, arena, offset, len } = self.0;
         let pages = fork::watched(|| {
             let mapping = Mapping::shared(arena.file.as_fd(), offset, len, READ_WRITE)?;
             Ok(Pages { mapping, arena, offset })
         })?;
-        pages.mapping.populate(0..len)?;
-        let mut window = Window { pages, pin };
-        window.bytes_mut().fill(0);
+        let mut window = Window { pages: pages.clone(), pin };
+        if len <= BYTES_CLEARED_AT_ONCE {
+            pages.mapping.populate(0..len)?;
+            window.bytes_mut().fill(0);
+            return Ok(window);
+        }
+        let unstarted =
+            Mutex::new(window.bytes_mut().chunks_mut(BYTES_CLEARED_AT_ONCE).enumerate());
+        let next = || unstarted.lock().expect("clearing does not panic").next();
+        let clear = || {
+            std::iter::from_fn(next).try_for_each(|(index, part)| {
+                let start = index * BYTES_CLEARED_AT_ONCE;
+                pages.mapping.populate(start..start + part.len()).map(|()| uncached::zero(part))
+            })
+        };
+        thread::scope(|scope| {
+            // A thread that can't be started just leaves more for the others.
+            let start = |_| thread::Builder::new().spawn_scoped(scope, clear).ok();
+            let others: Vec<_> = (1..threads).filter_map(start).collect();
+            clear()?;
+            others.into_iter().try_for_each(|other| other.join().expect("clearing does not panic"))
+        })?;
         Ok(window)
     }
 }
@@ -226,46 +254,64 @@ impl<'a> Piece<'a> {
         })
     }
 
-    /// Copies `parts`, end to end, through a mapping that lasts only as long as the copy. `pwrite`
-    /// would be as safe, but the kernel lets only one process at a time use it. `on_written` is
-    /// shown all that is in place after each step, and at the end.
+    /// Copies `parts`, end to end. `on_written` is shown all that is in place after each step, and
+    /// at the end.
     ///
     /// # Panics
     /// If the parts don't fit.
     pub fn write(self, parts: &[&[u8]], mut on_written: impl FnMut(&[u8])) -> io::Result<()> {
-        let Self { arena, offset, .. } = self;
-        let len = parts.iter().map(|part| part.len()).fold(0, usize::saturating_add);
-        assert!(len <= self.len, "{len} bytes don't fit in {}", self.len);
-        if len == 0 {
-            on_written(&[]);
-            return Ok(());
-        }
-        // One fault maps a whole huge page, where part of one takes an entry for every small page.
-        let grain = if len < STEP_BYTES { page_bytes() } else { HUGE_PAGE_BYTES };
-        let (lead, wanted_end) = (offset as usize % grain, offset as usize + len);
-        let end = wanted_end.next_multiple_of(grain).min(arena.mapping.len());
-        let start = offset as usize - lead;
-        let pages = Mapping::shared(arena.file.as_fd(), start as u64, end - start, READ_WRITE)?;
-        pages.populate(lead..lead + len)?;
-        let mut written = 0;
-        for mut part in parts.iter().copied() {
-            while !part.is_empty() {
-                let step;
-                (step, part) = part.split_at(part.len().min(STEP_BYTES - written % STEP_BYTES));
-                // SAFETY: the parts fit in the piece, which nothing else can reach, so none is in it.
-                // The slice is of the bytes that have been written, and ends with this step.
-                let in_place = unsafe {
-                    let first = pages.start().add(lead);
-                    ptr::copy_nonoverlapping(step.as_ptr(), first.add(written), step.len());
+        self.with_room_for(parts, |room| {
+            let mut written = 0;
+            for mut part in parts.iter().copied() {
+                while !part.is_empty() {
+                    let step;
+                    (step, part) = part.split_at(part.len().min(STEP_BYTES - written % STEP_BYTES));
+                    room[written..][..step.len()].copy_from_slice(step);
                     written += step.len();
-                    slice::from_raw_parts(first, written)
-                };
-                if written % STEP_BYTES == 0 || written == len {
-                    on_written(in_place);
+                    if written % STEP_BYTES == 0 && written < room.len() {
+                        on_written(&room[..written]);
+                    }
                 }
             }
+            on_written(room);
+        })
+    }
+
+    /// The same for a piece of a value that is too large for the caches.
+    pub fn write_uncached(self, parts: &[&[u8]]) -> io::Result<()> {
+        self.with_room_for(parts, |mut room| {
+            for part in parts {
+                let place;
+                (place, room) = room.split_at_mut(part.len());
+                uncached::copy(place, part);
+            }
+        })
+    }
+
+    /// The room can be written to only during the call. `pwrite` would be as safe, but the kernel
+    /// lets only one process at a time use it.
+    fn with_room_for(self, parts: &[&[u8]], write: impl FnOnce(&mut [u8])) -> io::Result<()> {
+        let (arena, offset) = (self.arena, self.offset as usize);
+        let len = parts.iter().map(|part| part.len()).fold(0, usize::saturating_add);
+        assert!(len <= self.len, "{len} bytes don't fit in {}", self.len);
+        let write_through = |mapping: &Mapping, start| {
+            mapping.populate(start..start + len)?;
+            // SAFETY: this is the start of the piece, which nothing else can reach.
+            write(unsafe { slice::from_raw_parts_mut(mapping.start().add(start), len) });
+            Ok(())
+        };
+        let lead = offset % page_bytes();
+        if len == 0 {
+            return write_through(&arena.mapping, 0);
         }
-        Ok(())
+        if lead == 0 && len >= LEAST_BYTES_TO_OPEN {
+            // SAFETY: pieces don't overlap, so no two that start on a page can share one.
+            let _opening = unsafe { arena.mapping.open(offset..offset + len) }?;
+            return write_through(&arena.mapping, offset);
+        }
+        let own =
+            Mapping::shared(arena.file.as_fd(), (offset - lead) as u64, lead + len, READ_WRITE)?;
+        write_through(&own, lead)
     }
 }
 

@@ -16,6 +16,7 @@ mod session;
 pub mod socket;
 pub mod store;
 pub mod sums;
+mod uncached;
 
 use std::time::Duration;
 

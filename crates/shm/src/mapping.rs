@@ -14,7 +14,7 @@ use std::{
 use rustix::{
     fs::{self, MemfdFlags, SealFlags},
     io::Errno,
-    mm::{self, Advice, MapFlags, ProtFlags},
+    mm::{self, Advice, MapFlags, MprotectFlags, ProtFlags},
 };
 
 use crate::boottime;
@@ -127,13 +127,23 @@ impl Mapping {
     fn try_huge_page(&self, offset: usize) {
         static PAUSED_UNTIL_S: AtomicU64 = AtomicU64::new(0);
         let began = boottime();
-        if began.as_secs() < PAUSED_UNTIL_S.load(Relaxed) {
+        // Warm pages are quicker as they are: even for one that is huge already, the kernel would
+        // stop every core.
+        if began.as_secs() < PAUSED_UNTIL_S.load(Relaxed) || self.is_resident(offset) {
             return;
         }
         let took = self.make_huge_page(offset);
         if took > SLOWEST_HUGE_PAGE {
             PAUSED_UNTIL_S.store((began + took * PAUSE_PER_TIME_TAKEN).as_secs(), Relaxed);
         }
+    }
+
+    /// Whether the file has the page that starts here, mapped or not.
+    fn is_resident(&self, offset: usize) -> bool {
+        let mut found = 0;
+        // SAFETY: the kernel writes one byte for the one page.
+        unsafe { libc::mincore(self.start.wrapping_byte_add(offset), 1, &raw mut found) };
+        found & 1 == 1
     }
 
     /// Only a hint. Says how long the kernel took over it.
@@ -146,6 +156,20 @@ impl Mapping {
         // SAFETY: the range is ours, and this advice changes no contents.
         unsafe { libc::madvise(self.start.with_addr(address), HUGE_PAGE_BYTES, MADV_COLLAPSE) };
         boottime() - began
+    }
+
+    /// Makes the pages of these bytes writable for a while, in a mapping that is read-only. They stay
+    /// mapped afterwards, so the next write or read of them takes no faults.
+    ///
+    /// # Safety
+    /// `bytes` starts on a page, and none of its pages is in another opening.
+    pub unsafe fn open(&self, bytes: Range<usize>) -> io::Result<Opening<'_>> {
+        assert!(bytes.start <= bytes.end && bytes.end <= self.len);
+        let start = self.start.wrapping_byte_add(bytes.start);
+        let opening = Opening { start, len: bytes.len(), mapping: PhantomData };
+        // SAFETY: the range is ours, and can still be read.
+        unsafe { mm::mprotect(start, bytes.len(), MprotectFlags::READ | MprotectFlags::WRITE) }?;
+        Ok(opening)
     }
 
     /// Swaps in a copy-on-write mapping of the stretch that this one was made from.
@@ -161,6 +185,19 @@ impl Drop for Mapping {
     fn drop(&mut self) {
         // SAFETY: the range is ours, and every borrow of it has ended.
         let _ = unsafe { mm::munmap(self.start, self.len) };
+    }
+}
+
+pub(crate) struct Opening<'a> {
+    start: *mut c_void,
+    len: usize,
+    mapping: PhantomData<&'a Mapping>,
+}
+
+impl Drop for Opening<'_> {
+    fn drop(&mut self) {
+        // SAFETY: the range is the mapping's, and its only writer has finished.
+        let _ = unsafe { mm::mprotect(self.start, self.len, MprotectFlags::READ) };
     }
 }
 

@@ -102,7 +102,7 @@ fn a_write_cannot_run_past_its_piece() {
 fn a_window_starts_as_zeros_and_stops_writing_through_once_detached() {
     let arena = arena();
     room(&arena, 0, 3).unwrap().whole().0.write(&[b"old"], |_| ()).unwrap();
-    let mut window = room(&arena, 0, page_bytes() as u64).unwrap().into_window().unwrap();
+    let mut window = room(&arena, 0, page_bytes() as u64).unwrap().into_window(1).unwrap();
     window.bytes_mut()[0] = 1;
     window.detach().unwrap();
     window.bytes_mut()[1] = 2;
@@ -113,7 +113,7 @@ fn a_window_starts_as_zeros_and_stops_writing_through_once_detached() {
 #[test]
 fn a_child_cannot_write_through_its_parents_window() {
     let arena = arena();
-    let mut window = room(&arena, 0, page_bytes() as u64).unwrap().into_window().unwrap();
+    let mut window = room(&arena, 0, page_bytes() as u64).unwrap().into_window(1).unwrap();
     forked(|| window.bytes_mut()[0] = 9, || ());
     window.bytes_mut()[1] = 1;
     assert_eq!(copy_of(&arena, 0, 2).unwrap(), [0, 1]);

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use crate::{Message, NodeId, Time, context::Context};
+use crate::{Message, NodeId, Time, ValueId, context::Context};
 
 /// From this size, the backup's driver must call [`crate::Node::note_pull`] while it pulls.
 pub const LONG_PUT_BYTES: u64 = 8 << 20;
@@ -28,7 +28,11 @@ const SLOWEST_PULL_BYTES_PER_S: f64 = 5e6;
 const AVOID_FOR: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, Default, Hash)]
-pub(super) struct Backups(BTreeMap<NodeId, Record>);
+pub(super) struct Backups {
+    records: BTreeMap<NodeId, Record>,
+    /// The size of each long value that has not been freed, and who was asked to keep it.
+    long_values: BTreeMap<ValueId, (u64, Vec<NodeId>)>,
+}
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
 struct Record {
@@ -37,20 +41,38 @@ struct Record {
     /// The other way round: when this node may next tell the peer that it is pulling.
     next_report: Time,
     avoid_until: Time,
-    /// How many bytes this node has asked it to keep, so that puts spread evenly.
-    bytes_sent: u64,
+    /// Of all the short values that this node has ever asked it to keep.
+    short_bytes: u64,
+    /// Of the long ones that have not been freed.
+    long_bytes: u64,
 }
 
 impl Backups {
     pub fn install(&mut self, cx: &Context) {
-        self.0.retain(|node, _| cx.is_member(*node));
-        cx.view().members.keys().for_each(|member| _ = self.0.entry(*member).or_default());
+        self.records.retain(|node, _| cx.is_member(*node));
+        cx.view().members.keys().for_each(|member| _ = self.records.entry(*member).or_default());
     }
 
-    pub fn note_sent(&mut self, backup: NodeId, size: u64) {
-        self.update(backup, |record| {
-            record.bytes_sent = record.bytes_sent.saturating_add(size.max(1))
-        });
+    pub fn note_sent(&mut self, value: ValueId, size: u64, to: impl Iterator<Item = NodeId>) {
+        if size < LONG_PUT_BYTES {
+            return to.for_each(|backup| self.update(backup, |r| r.short_bytes += size.max(1)));
+        }
+        let to: Vec<_> = to.collect();
+        for &backup in &to {
+            self.update(backup, |r| r.long_bytes = r.long_bytes.saturating_add(size));
+        }
+        self.long_values.insert(value, (size, to));
+    }
+
+    pub fn note_freed(&mut self, value: ValueId) {
+        let Some((size, backups)) = self.long_values.remove(&value) else { return };
+        for backup in backups {
+            self.update(backup, |r| r.long_bytes = r.long_bytes.saturating_sub(size));
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.long_values.len()
     }
 
     pub fn note_kept(&mut self, backup: NodeId, now: Time) {
@@ -78,8 +100,11 @@ impl Backups {
         self.get(backup).avoid_until > now
     }
 
-    pub fn bytes_sent(&self, backup: NodeId) -> u64 {
-        self.get(backup).bytes_sent
+    /// A value of this size goes where this is least. Short values take turns. A long one goes where
+    /// the fewest are kept, which is as even, and is where the last was freed and left warm pages.
+    pub fn burden(&self, backup: NodeId, size: u64) -> u64 {
+        let record = self.get(backup);
+        if size < LONG_PUT_BYTES { record.short_bytes } else { record.long_bytes }
     }
 
     /// Whether it has saved anything lately. One that is working through a queue is not stuck.
@@ -89,18 +114,18 @@ impl Backups {
 
     /// When a long put that asked this backup at `since` should go round it.
     pub fn deadline(&self, cx: &Context, backup: NodeId, size: u64, since: Time) -> Time {
-        let Some(record) = self.0.get(&backup) else { return Time::ZERO };
+        let Some(record) = self.records.get(&backup) else { return Time::ZERO };
         let slowest = Duration::from_secs_f64(size as f64 / SLOWEST_PULL_BYTES_PER_S);
         let kept_at = since.max(record.last_kept_at);
         (kept_at.max(record.last_pulling_at) + patience(cx, size)).min(kept_at + slowest)
     }
 
     fn get(&self, backup: NodeId) -> Record {
-        self.0.get(&backup).copied().unwrap_or_default()
+        self.records.get(&backup).copied().unwrap_or_default()
     }
 
     fn update(&mut self, backup: NodeId, update: impl FnOnce(&mut Record)) {
-        self.0.entry(backup).and_modify(update);
+        self.records.entry(backup).and_modify(update);
     }
 }
 

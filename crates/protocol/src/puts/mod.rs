@@ -96,6 +96,7 @@ impl Puts {
     /// This node has freed the value, or no longer keeps its group.
     pub fn on_unkept(&mut self, cx: &mut Context, value: ValueId) {
         self.aims.withdraw(cx, value);
+        self.backups.note_freed(value);
     }
 
     /// Makes a new id, and has the driver serve the call's bytes under it.
@@ -229,7 +230,11 @@ impl Puts {
 
     /// Entries in every table.
     pub fn len(&self) -> usize {
-        self.puts.len() + self.attempts.len() + self.hedges.len() + self.aims.len()
+        self.puts.len()
+            + self.attempts.len()
+            + self.hedges.len()
+            + self.aims.len()
+            + self.backups.len()
     }
 
     fn attempt(&mut self, cx: &mut Context, key: CallKey) {
@@ -242,9 +247,7 @@ impl Puts {
         let mut consumers = std::mem::take(&mut self.put(key).consumers);
         consumers.retain(|node| !self.backups.is_avoided(*node, cx.now()));
         self.aims.deliver(cx, handle, consumers);
-        cx.view().groups[&group]
-            .followers()
-            .for_each(|backup| self.backups.note_sent(backup, size));
+        self.backups.note_sent(value, size, cx.view().groups[&group].followers());
         self.attempts.insert(value, key);
         let put = self.put(key);
         put.attempts.push(value);
@@ -269,12 +272,13 @@ impl Puts {
         let rank = |group: &Group| {
             let is_avoided =
                 group.followers().any(|backup| self.backups.is_avoided(backup, cx.now()));
-            let bytes_sent = group.followers().map(|backup| self.backups.bytes_sent(backup)).max();
+            let burden =
+                group.followers().map(|backup| self.backups.burden(backup, put.size)).max();
             // A group with a newcomer is being repaired, and should be left to finish.
             let is_worse =
                 (is_avoided, group.newcomer.is_some(), !view.spans_racks(&group.keepers));
             let misses = !put.consumers.iter().any(|consumer| group.keepers.contains(consumer));
-            (is_worse, misses, group.aim.is_some(), bytes_sent)
+            (is_worse, misses, group.aim.is_some(), burden)
         };
         let groups = self.open_groups.iter().filter(is_untried).map(|id| (*id, &view.groups[id]));
         groups
@@ -338,6 +342,24 @@ impl Puts {
 mod tests {
     use super::*;
     use crate::fixture::*;
+
+    #[test]
+    fn a_long_value_goes_where_the_last_was_freed_and_those_that_stay_are_spread() {
+        let (mut puts, mut cx) = (Puts::new(0), context(A));
+        puts.install(&mut cx);
+        let mut put = |is_freed| {
+            puts.begin(&mut cx, CALL, LONG_PUT_BYTES, &[]);
+            let value = puts.puts[&CALL].attempts[0];
+            puts.on_saved(&mut cx, value);
+            if is_freed {
+                puts.on_unkept(&mut cx, value);
+            }
+            value.group()
+        };
+        let groups = [true, true, false, true, true, false].map(&mut put);
+        assert_ne!(groups[0], groups[3]);
+        assert_eq!(groups, [0, 0, 0, 3, 3, 3].map(|same_as| groups[same_as]));
+    }
 
     #[test]
     fn a_stuck_put_tries_another_backup_and_the_first_to_be_saved_wins() {

@@ -45,6 +45,8 @@ is left alone, and so are the buffers.
 
 ## `sendfile` lost, and then won
 
+It has since [lost again](tls.md#lending-pages-lost-again).
+
 The first version lent the store's pages to the socket (0dbf1a1, removed in 9f492e6). The socket refers
 to them after the call returns, so the source had to keep the value until the puller sent a receipt.
 
@@ -107,6 +109,8 @@ test of slow sources passed with that doubling removed; a second one fails witho
 A source that trickles steadily is never replaced, however slow it is.
 
 ## Trust
+
+This has been replaced by [TLS](tls.md).
 
 Both ends prove the secret with HMAC-SHA256 over two nonces, the cluster, both nodes and the purpose. The
 dialer goes first, so connecting to a node yields nothing to guess the secret from. After that, CRCs catch

@@ -15,6 +15,7 @@ The first two were ruled out on paper and not built. Each host runs a small depu
 launcher once. That one connection proves the secret, carries the node's registry calls, and by
 closing tells the deputy to stop its node and remove its directory. So the node needs only a third
 backend of about 60 lines, over a Unix socket, and a killed launcher leaves nothing.
+(Since [TLS](tls.md), a deputy whose connection closes calls again, and stops once it has been refused for 5 s.)
 
 With 60 deputies on one busy machine (a shell loop in place of `srun`, one run), the command began
 2.2 s after the launcher. The idle cluster cost the launcher 2% of a core, and a deputy has 19 MB.

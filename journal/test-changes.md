@@ -517,3 +517,18 @@ A third person read these four narrowings, and found that each excuses less than
 | The judge, of freeing | Contents could wait for a backup that their container's put had gone round. | They can't. They can wait for a host that held the container. |
 | The judge, of an ended ticket | It must not hold its value again. | Nor any value in its nest. |
 | The vandal | It put values with forged handles inside. | That call has gone, and it forges `required` in a load. Its seeds are the same, but they now draw other sequences. |
+
+## The transport's tests, when [TLS](tls.md) replaced the handshake
+
+These named places in the old handshake, or spoke it. No time limit or seed was changed.
+
+| test | the change |
+| --- | --- |
+| `a_flipped_bit_anywhere_is_caught` | Flips every third byte of the new handshake and the first frames, as before, and runs both ways of sending. Around each end it flips four bytes where it flipped nine, but does so for every piece and not only for every chunk. |
+| `a_source_that_falls_silent_at_any_point…`, `a_stalled_puller…`, `answers_come_back_in_order…` | The same point in the exchange, found by measuring the handshake. |
+| `a_source_that_is_idle_again…` | Allows two handshakes' bytes, which were 256. |
+| `a_recorded_handshake_is_worthless` | Replays both sides of TLS, and mirrors the dialer. |
+| `another_version_gets_only_a_greeting` | Now `another_version_is_told_so_and_gets_nothing`. |
+| `garbage_before_or_after_the_handshake…` | An outsider can no longer make a frame that passes, so it sends what looks like one, and no answer at all may be believed. Frames that pass are sent by the new `senseless_frames_under_a_good_seal…`. |
+| `a_link_is_a_clean_socket…` | Now `a_link_is_encrypted…`. |
+| `listening_beyond_loopback_needs_a_secret` | Removed: the transport always has one. `tests/test_security.py` still checks the refusal on a real node. |

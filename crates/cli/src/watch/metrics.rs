@@ -24,7 +24,9 @@ const FOR_HOSTS_THAT_ANSWERED: &[Metric] = &[
     ("used_bytes", "Copies, and whatever else programs have pinned.", |h| h.counts.used_bytes),
     ("stored_bytes", "Copies of values.", |h| h.counts.stored_bytes),
     ("pinned_bytes", "Behind arrays that programs have now.", |h| h.counts.pinned_bytes),
-    ("warm_bytes", "Free, and kept for reuse for a few seconds, or for good if reserved.", |h| h.counts.warm_bytes),
+    ("warm_bytes", "Free, and kept for reuse for a few seconds, or for good if reserved.", |h| {
+        h.counts.warm_bytes
+    }),
     ("values", "Values that it owns, or backs up for a silent owner.", |h| h.counts.values),
     ("under_replicated_values", "Values short of a backup.", |h| h.counts.under_replicated),
     ("handles", "Handles that the host's workers hold.", |h| h.counts.handles),

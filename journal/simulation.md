@@ -9,7 +9,79 @@ cargo run --release -p moorings-sim -- replay 17            # all that happens i
 cargo run --release -p moorings-sim -- load                 # Tidewater's load, and what it costs
 ```
 
-## How it judges
+## Under the in-sync rules
+
+The oracle must share no logic with the protocol, so it does not count references. It **traces** them from the workers' own handles, the mail
+and the tickets, as a garbage collector would, and finds the nests for itself. It then checks one statement, which has no exceptions (`oracle/keeping.rs`):
+
+1. Every keeper that is alive has the bytes of every saved value that is held, and every open ticket that was made and not ended. It has no ticket that has ended.
+2. A saved value is lost only if all its keepers died, and then for good.
+3. Only a death or an expulsion leaves a group with fewer keepers.
+
+The keepers are those of the registry's latest view, even if they have not heard of it or are expelled. So a flaw shows when a copy is first missing,
+with no need for the deaths that would make it matter. A keeper that an operator calls dead counts as dead for 2 and 3.
+It also checks the cause of every error, promise 5, and that at rest every group is whole and every table empty.
+
+Safety does not depend on who is thought silent, so random faults can't judge those verdicts: `SeizeAlone` passed all 900 seeds that had only those.
+`--steady` therefore holds one fault for 20 or 90 s: a pause, a crash, a host cut from all or from one (either way or both), or any tangle of cuts.
+A silent keeper must be replaced within 5 s, plus the time to copy and to write the views, and calls between the others may wait no longer.
+Nobody else may lose a group, except in a tangle. After 12 s and the same allowance, no group may change at all.
+
+All 31 flaws of the protocol are caught, and two in the simulated client. `AnswerBeforeInventory` passed 1,200 seeds, and needed a plot of its own.
+`ReusePinned` and `NeverExpel` are the daemon's. [The changed rules and tests](test-changes-sim.md) are listed for a second reader.
+
+### What it found
+
+None broke statement 1. Each has a seed in `failed_seeds.txt` or a scripted test.
+
+| bug | the rule now |
+| --- | --- |
+| One view promoted a newcomer in place of a healthy keeper, and then struck it as dead. With one copy that loses the group. | Steps come last in a view, so an expulsion voids them. |
+| A put waited for ever when every other host was being drained. The model found that too. | It fails if no attempt can be saved and no group can be opened. |
+| A put whose backup was called dead never tried another group. | It tries again whenever its group can't save it. |
+| For 250 ms after a paused owner woke, its backups took over each group that it opened. One put of 2 GB made eleven attempts. | An acknowledgement ends a doubt at once. |
+| `moorings cancel` found no ticket, among hosts that had been cut off since before its maker joined. | A round counts only if its view knows the maker. |
+
+Views are written one at a time, and each owner writes its own. So repair is slower far from the registry: at 27 ms each way, seven hosts took 5.4 s over one silence.
+
+### The campaign
+
+On `643dfcf`, with `cargo run --profile test -p moorings-sim -- seeds` and these options. It took six minutes on 13 cores of a busy machine.
+
+| `--first` | `--count` | options | failed | faults | hosts expelled | groups lost to deaths | handoffs |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 200000 | 20000 | | 0 | 180,173 | 48,838 | 16,225 | 38.8 million |
+| 220000 | 20000 | `--ambush --plots` | 0 | 270,095 | 108,937 | 49,296 | 11.2 million |
+| 240000 | 20000 | `--losses --actions 1000` | 0 | 81,569 | 143,950 | 17,909 | 1.4 million |
+| 260000 | 20000 | `--steady --actions 1000` | 0 | 200,713 | 52,315 | 15,988 | 8.5 million |
+| 280000 | 20000 | `--ambush --plots --losses --steady` | 0 | 235,238 | 108,436 | 43,795 | 12.6 million |
+| 300000 | 1000 | `--actions 120000 --ambush` | 0 | 14,708 | 3,346 | 2,253 | 29.9 million |
+
+The campaign before it ran seeds 100,000 to 119,999 in each of the first five mixes, on `2be976b`. **Seed 117108 failed**, with the last bug above.
+
+### Six hundred hosts again
+
+The commands of [the first run](#ten-times-the-cluster), just after the port. The larger took 21 minutes of one core.
+
+| for each host, each second | 60 hosts | 600 hosts | |
+| --- | --- | --- | --- |
+| bookkeeping messages | 303 | 2,441 | 4 for each peer, as before |
+| bookkeeping bytes | 46 kB | 118 kB | about 38 kB, and 130 bytes for each peer; it was 100 |
+| p99 from last drop to free | 443 ms | 483 ms | |
+
+With `--hosts 600 --workers 10000 --seconds 1 --faults`, 500 workers crashed, 3 hosts died and 3 paused. Nothing was freed early, and the slowest free took 527 ms once it was due.
+The messages about who is doubted were not counted. Each change of a host's doubts goes to every peer, so one silence should cost about 360,000.
+
+### What it does not see
+
+- A store is full for a time, not by its contents, so `Settings::capacity` and the repair that pulls a fetched copy again are not simulated.
+- With three copies, a group that is opened while a host is silent may have two keepers from the start. Statement 3 is about groups that shrink.
+- A host that already has a lost value's bytes still serves its own fetches. What is final is the group's loss.
+- It has at most seven hosts, and clocks that differ but run at the same rate.
+
+The rest of this page is of the design before, with witnesses.
+
+## How it judged
 
 The oracle must share no logic with the protocol, so it does not count references. It **traces** them from
 the workers, the mail and the tickets, as a garbage collector would. It traces what *must* be alive whenever a

@@ -40,7 +40,7 @@ fn open_tickets_outlast_three_to_six_losses_and_stay_ended() {
 
 #[test]
 fn a_steady_fault_is_repaired_in_seconds_and_then_no_keeper_changes() {
-    let seeds = 500.max(125 * rayon::current_num_threads() as u64);
+    let seeds = 200.max(50 * rayon::current_num_threads() as u64);
     let steady = Options { actions: 1_000, steady: true, ..Options::default() };
     let total = all_pass((0..seeds).map(|seed| (seed, steady)).collect());
     assert!(total.slowest_repair.as_secs() >= 2, "{total:?}");

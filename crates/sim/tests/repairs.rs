@@ -65,17 +65,12 @@ fn a_put_fails_at_once_if_it_has_no_group_and_every_other_member_is_being_draine
 }
 
 #[test]
-fn a_put_goes_round_a_backup_that_is_called_dead_when_nobody_can_replace_it() {
-    let mut cluster = Cluster::started(0, 3, Settings::default());
-    for machine in [1, 2] {
-        let drain = Change::Drain(node(&cluster, machine));
-        cluster.order(PUTTER, drain);
-    }
-    wait(&mut cluster);
+fn a_put_goes_round_a_backup_that_is_called_dead_and_does_not_wait_for_the_repair() {
+    let mut cluster = Cluster::started(0, 4, Settings::default());
     let first = begin_put(&mut cluster).unwrap();
     let backup = cluster.registry.view.group_of(first).unwrap().followers().next().unwrap();
     cluster.crash(cluster.registry.machine_of(backup));
 
     order_and_wait(&mut cluster, Change::Dead(backup));
-    assert!(matches!(result(&cluster), Some(Ok(Outcome::Handle(_)))));
+    assert!(matches!(result(&cluster), Some(Ok(Outcome::Handle(saved))) if saved.value != first));
 }

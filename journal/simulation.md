@@ -46,7 +46,7 @@ Views are written one at a time, and each owner writes its own. So repair is slo
 
 ### The campaign
 
-On `643dfcf`, with `cargo run --profile test -p moorings-sim -- seeds` and these options. It took six minutes on 13 cores of a busy machine.
+On the protocol and simulator of `51356e6`, with `cargo run --profile test -p moorings-sim -- seeds` and these options. It took six minutes on 13 cores of a busy machine.
 
 | `--first` | `--count` | options | failed | faults | hosts expelled | groups lost to deaths | handoffs |
 | --- | --- | --- | --- | --- | --- | --- | --- |

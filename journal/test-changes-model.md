@@ -16,6 +16,10 @@ Every script is also judged at each step by the model's oracle, which is stricte
 | At rest no call waits, and every table is empty if nothing is held. | **Two exceptions, both only while a ticket's group is down:** the load of an open ticket may wait, and a node may remember an end that it owes. Two scripts in `down.rs` show that only a load that has begun to spend waits. |
 | A ticket may linger if its loader exited while a value was lost. | The same for a loader or canceller that exited, if one of its groups has been down. |
 
+**One new check was itself wrong, and was replaced.** The check that every handoff is covered leaves out the values that a waiting load holds. It compared whole
+handles, so it blamed that load's hold if a worker also *carried* the value. One of the 50,000 walks from `Nest` with `OpenWithTtl` did that. It now leaves out
+only the listed holds of those values, and checks their carried holds in every case. The same walks were then run again.
+
 ## The searches
 
 A repair is now a series of views, which multiplies the states. So owners propose only at rest, unless a check has `early_repairs` or `false_alarms`.

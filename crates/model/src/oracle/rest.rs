@@ -84,11 +84,14 @@ impl Cluster {
     /// Every handoff is covered, even while its group is down, so its sender holds nothing for it.
     fn check_handoffs(&self, spending: &[Handle]) -> Result<(), Violation> {
         let spending = self.oracle.with_nest(spending);
-        for (_, handle) in self.promised().iter().filter(|(_, handle)| !spending.contains(handle)) {
+        for (_, Handle { value, .. }) in self.promised() {
+            // A waiting load holds its listed handles in the same way.
+            let is_loading = spending.iter().any(|handle| handle.value == value);
             for node in self.members().map(|machine| &machine.node) {
+                let mut holds = node.local_holds(value).into_iter();
                 ensure(
-                    node.local_holds(handle.value).iter().all(|hold| hold.in_transit == 0),
-                    || format!("a handoff of {} from {} is never covered", handle.value, node.id()),
+                    holds.all(|hold| hold.in_transit == 0 || is_loading && !hold.carried),
+                    || format!("a handoff of {value} from {} is never covered", node.id()),
                 )?;
             }
         }

@@ -41,7 +41,7 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [TLS](tls.md): authenticating from one secret, arrays in the clear against encrypted, and what the main job paid.
 - [Huge pages](huge-pages.md): a safeguard that had switched them off.
 - [Carrying](carrying.md): when a fetched value should travel with its handle.
-- [Slack](slack.md): letting handles that are in no hurry share packets and wake-ups.
+- [Slack](slack.md): letting handles that are in no hurry share packets and wake-ups. Removed.
 
 ## Languages and tools
 

@@ -1,5 +1,7 @@
 # Slack: handles that are in no hurry
 
+Slack has been removed: it made a message up to 0.2 s late on a guess at the program's intent.
+
 ## The problem
 
 The baseline held full load, but used 27.5 cores of 32 to do it: 66 µs in the nodes and 70 µs in the workers for

@@ -65,10 +65,6 @@ pub struct Options {
     /// How long changes to holder lists are gathered before they are sent.
     #[arg(long, value_name = "SECONDS", default_value = "0.25", value_parser = seconds)]
     window: Duration,
-    /// On a crowded host, a message whose handles have lain idle may be late by 1% of that time, up
-    /// to this, to share a packet and a wake-up with others.
-    #[arg(long, value_name = "SECONDS", default_value = "0.2", value_parser = seconds)]
-    slack_limit: Duration,
     /// How many hosts keep each value. The same on every host.
     #[arg(long, value_name = "N", default_value = "2", value_parser = clap::value_parser!(u8).range(1..=8))]
     copies: u8,
@@ -215,7 +211,6 @@ impl Options {
             ),
             reserve_bytes: self.reserve.map_or(0, |size| size.0),
             carry_limit: self.carry_limit.0,
-            slack_limit: self.slack_limit,
             rack: self.rack,
             settings: Settings {
                 expel_after: self.expel_after,

@@ -2,7 +2,7 @@
 
 use std::{
     fmt,
-    sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use moorings_ipc::{Call, Outcome, Request};
@@ -28,18 +28,12 @@ pub struct Handle {
     /// Until it is dropped, this handle is a user of its contents in the worker's [`Nests`].
     is_container: bool,
     // These change only under the outbox's lock.
-    idle_since_ms: AtomicU32,
     carried: AtomicBool,
     dropped: AtomicBool,
 }
 
 // Millions are live at once.
 const _: () = assert!(size_of::<Handle>() <= 72);
-
-/// Wraps round every 49 days, which at worst makes one message hurry.
-fn clock_ms() -> u32 {
-    moorings_shm::boottime().as_millis() as u32
-}
 
 impl Handle {
     /// Takes charge of a handle that the node has given to `worker`.
@@ -52,7 +46,6 @@ impl Handle {
             meta: Meta::from_slice(label.meta),
             padding_bytes: label.padding_bytes,
             is_container: false,
-            idle_since_ms: AtomicU32::new(clock_ms()),
             carried: AtomicBool::new(held.carried),
             dropped: AtomicBool::new(false),
         }
@@ -252,12 +245,6 @@ impl Handle {
     /// only while the outbox is locked.
     pub(crate) fn held(&self) -> Result<protocol::Handle> {
         if self.is_dropped() { Err(self.dropped_error()) } else { Ok(self.as_held()) }
-    }
-
-    /// The handle is being sent. Says for how many milliseconds it has lain idle.
-    pub(crate) fn end_idleness(&self) -> u32 {
-        let now = clock_ms();
-        now.wrapping_sub(self.idle_since_ms.swap(now, Relaxed))
     }
 
     fn as_held(&self) -> protocol::Handle {

@@ -102,8 +102,7 @@ impl Worker {
             session.disconnect();
             session.check().expect_err("it has just ended")
         };
-        let was_ready = inbox.reader.is_ready();
-        if !was_ready {
+        if !inbox.reader.is_ready() {
             inbox.inlet.read(inbox.reader.buffer()).map_err(|_| garbled())?;
         }
         let Some(Delivery { sender, mut handles, body }) =
@@ -112,7 +111,7 @@ impl Worker {
             return Ok(Step::Await(session.shared.delivery_signal()));
         };
         let has_nests = body.first().is_some_and(|form| form & NESTS != 0);
-        let step = if let [0 | NESTS, bytes @ ..] = body {
+        if let [0 | NESTS, bytes @ ..] = body {
             self.adopt(&handles, bytes, has_nests).map(|(handles, body)| {
                 Step::Ready(Message { sender, body: Body(Bytes::Copied(body.to_vec())), handles })
             })
@@ -125,12 +124,7 @@ impl Worker {
         } else {
             session.drop_all(&handles);
             Err(nonsense("a message"))
-        };
-        // The node wakes nobody for what has left the ring, and this thread may not come back.
-        if !was_ready && (inbox.reader.is_ready() || inbox.unwrapping.is_some()) {
-            session.shared.delivery_signal().notify();
         }
-        step
     }
 
     fn adopt<'a>(

@@ -22,9 +22,6 @@ pub(crate) const NESTS: u8 = 2;
 /// This many handles and the longest inline body are sure to fit in the ring together.
 const MAX_HANDLES_AT_ONCE: usize = 1024;
 
-/// A message may be late by 1% of the time since any of its handles arrived or was last sent.
-const IDLE_MS_PER_SLACK_MS: u32 = 100;
-
 /// All that one message takes along.
 #[derive(Clone, Copy)]
 struct Parcel<'a> {
@@ -186,19 +183,15 @@ fn offer_encoded(
     wrapper: Option<&Handle>,
 ) -> Result<Offer> {
     let mut held = Handles::new();
-    let mut idle_ms = None;
     for handle in parcel.handles {
         held.push(handle.held()?);
-        idle_ms = Some(handle.end_idleness().min(idle_ms.unwrap_or(u32::MAX)));
     }
     // No container has been dropped, so the worker still holds these.
     parcel.nests.held.iter().for_each(|&inner| held.push(inner));
     if let Some(wrapper) = wrapper {
         held.push(wrapper.held()?);
-        idle_ms = Some(wrapper.end_idleness().min(idle_ms.unwrap_or(u32::MAX)));
     }
-    let slack_ms = u8::try_from(idle_ms.unwrap_or(0) / IDLE_MS_PER_SLACK_MS).unwrap_or(u8::MAX);
-    if !outbox.offer(&Request::Send { to, handles: held, body, slack_ms })? {
+    if !outbox.offer(&Request::Send { to, handles: held, body })? {
         return Ok(Offer::NoRoom);
     }
     outbox.messages += 1;

@@ -17,13 +17,10 @@ use moorings_types::{CallId, ClusterId, Handle, Handles, NodeId, Ticket, WorkerI
 use serde::{Deserialize, Serialize};
 
 /// Changes whenever anything in this crate, or the layout of a session, does.
-pub const VERSION: u32 = 10;
+pub const VERSION: u32 = 11;
 
 /// A longer message body travels as a [`Call::Wrap`]ped value, so that it delays nobody else.
 pub const MAX_INLINE_BODY: usize = 32 << 10;
-
-/// A message with no more slack than this is never delayed.
-pub const LEAST_SLACK_MS: u8 = 4;
 
 /// The node closes the connection of a worker that announces a longer frame.
 pub const MAX_FRAME: usize = 64 << 20;
@@ -92,8 +89,6 @@ pub enum Request<'a> {
         handles: Handles,
         #[serde(with = "serde_bytes")]
         body: &'a [u8],
-        /// By how much a crowded host may delay it.
-        slack_ms: u8,
     },
     Drop(Handle),
     /// Makes one more handle like this one.

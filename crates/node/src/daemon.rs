@@ -133,9 +133,7 @@ impl Daemon {
             if may_have_events {
                 self.poll.poll(&mut events, Some(Duration::ZERO))?;
             }
-            if let Some(is_crowded) = self.dispatcher.take_turn(&events, &self.inputs) {
-                self.doorbell.set_crowded(is_crowded);
-            }
+            self.dispatcher.take_turn(&events, &self.inputs);
             if let Some(node) = self.dispatcher.joined_as()
                 && let Some(on_joined) = on_joined.take()
             {

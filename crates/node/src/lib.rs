@@ -28,11 +28,10 @@ mod repairs;
 pub mod report;
 mod restore;
 mod session;
-mod slack;
 mod survey;
 mod workers;
 
-use std::{net::SocketAddr, path::PathBuf, time::Duration};
+use std::{net::SocketAddr, path::PathBuf};
 
 pub use daemon::{Daemon, Stopper};
 use moorings_protocol::Settings;
@@ -52,8 +51,6 @@ pub struct Config {
     pub reserve_bytes: u64,
     /// After a whole fetch, a value up to this size travels with its handle.
     pub carry_limit: u64,
-    /// The most that a crowded host delays a message whose handles have lain idle.
-    pub slack_limit: Duration,
     pub rack: Option<String>,
     pub settings: Settings,
 }

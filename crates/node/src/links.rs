@@ -23,7 +23,6 @@ use tracing::{debug, info, warn};
 use crate::{
     peers,
     poller::{Poller, Source},
-    slack::{self, Deferred},
 };
 
 /// With no acknowledgement for this long, a new connection is tried. After a partition, TCP would
@@ -43,10 +42,9 @@ pub struct Links {
     poller: Poller,
     connections: FxHashMap<u32, Connection>,
     routes: FxHashMap<NodeId, Route>,
-    /// Links with bytes from this turn, with bytes from earlier turns, and with bytes that can wait.
+    /// Links with bytes from this turn, and with bytes from earlier turns.
     fresh: Vec<NodeId>,
     backlog: VecDeque<NodeId>,
-    writes: Deferred<NodeId>,
     next_id: u32,
     scratch: Vec<u8>,
     /// Some link has unacknowledged messages.
@@ -92,15 +90,10 @@ impl Links {
             routes: FxHashMap::default(),
             fresh: Vec::new(),
             backlog: VecDeque::new(),
-            writes: Deferred::default(),
             next_id: 0,
             scratch: Vec::new(),
             waiting: false,
         }
-    }
-
-    pub fn next_write(&self) -> Option<Time> {
-        self.writes.next()
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -108,7 +101,7 @@ impl Links {
     }
 
     pub fn has_backlog(&self) -> bool {
-        !self.backlog.is_empty()
+        !self.backlog.is_empty() || !self.fresh.is_empty()
     }
 
     pub fn forget(&mut self, peer: NodeId) {
@@ -201,34 +194,28 @@ impl Links {
         }
     }
 
-    /// Says how long all that the protocol has sent since the last call may wait.
-    pub fn schedule(&mut self, delay: Duration, host: &mut Host, now: Time) {
-        while let Some(peer) = host.poll_transmit() {
-            self.waiting = true;
-            if !delay.is_zero() {
-                self.writes.defer(peer, now + delay);
-            } else if !self.fresh.contains(&peer) {
-                self.fresh.push(peer);
-            }
-        }
-    }
-
     pub fn write(&mut self, host: &mut Host, now: Time) {
-        self.schedule(Duration::ZERO, host, now);
-        let (mut peers, due) = (take(&mut self.fresh), self.writes.take_due(now));
-        for peer in peers.drain(WRITES_PER_TURN.min(peers.len())..).chain(due) {
+        self.note_unwritten(host);
+        let mut peers = take(&mut self.fresh);
+        for peer in peers.drain(WRITES_PER_TURN.min(peers.len())..) {
             if !self.backlog.contains(&peer) {
                 self.backlog.push_back(peer);
             }
         }
         peers.extend(self.backlog.drain(..WRITES_PER_TURN.min(self.backlog.len())));
-        for peer in peers.drain(..) {
-            self.writes.cancel(peer);
-            self.write_to(peer, host, now);
-        }
+        peers.drain(..).for_each(|peer| self.write_to(peer, host, now));
         self.fresh = peers;
         // A connection that closed meanwhile has left its link to be written again.
-        self.schedule(slack::TICK, host, now);
+        self.note_unwritten(host);
+    }
+
+    fn note_unwritten(&mut self, host: &mut Host) {
+        while let Some(peer) = host.poll_transmit() {
+            self.waiting = true;
+            if !self.fresh.contains(&peer) {
+                self.fresh.push(peer);
+            }
+        }
     }
 
     /// Dials again for each link that has no connection, or one that has stalled.

@@ -58,8 +58,6 @@ pub struct Session {
     carried: VecDeque<(u64, u64)>,
     carried_bytes: u64,
     mailbox_full: bool,
-    /// Among the unwritten deliveries is one with no slack.
-    hurried: bool,
 }
 
 /// Bytes on their way into a ring.
@@ -106,7 +104,6 @@ impl Session {
             carried: VecDeque::new(),
             carried_bytes: 0,
             mailbox_full: false,
-            hurried: false,
         })
     }
 
@@ -126,8 +123,7 @@ impl Session {
         frame::encode(notice, &mut self.notices.bytes);
     }
 
-    pub fn deliver(&mut self, delivery: &Delivery, is_in_a_hurry: bool) {
-        self.hurried |= is_in_a_hurry;
+    pub fn deliver(&mut self, delivery: &Delivery) {
         let carried: u64 = delivery.handles.iter().filter(|h| h.carried).map(|h| h.size).sum();
         let backlog = &mut self.deliveries;
         frame::encode(delivery, &mut backlog.bytes);
@@ -223,12 +219,7 @@ impl Session {
     /// Writes what fits. Returns whether the mailbox is full, if that has changed.
     pub fn write(&mut self, carried_limit: u64) -> Option<bool> {
         self.notices.write(|bytes| self.shared.write_notices(bytes));
-        self.deliveries.write(|bytes| self.shared.leave_deliveries(bytes));
-        // What did not fit has no timer, so its worker is woken now and when the rest is written.
-        let is_behind = self.deliveries.len() > 0;
-        if std::mem::replace(&mut self.hurried, is_behind) || is_behind {
-            self.shared.wake_for_deliveries();
-        }
+        self.deliveries.write(|bytes| self.shared.write_deliveries(bytes));
         while let Some(&(end, size)) = self.carried.front()
             && end <= self.shared.deliveries_read()
         {

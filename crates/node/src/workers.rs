@@ -18,7 +18,6 @@ use tracing::warn;
 use crate::{
     poller::{Poller, Source},
     session::{PinUse, Session},
-    slack::Deferred,
 };
 
 /// Senders are throttled once this much of carried values waits for a worker, or this share of a
@@ -43,8 +42,6 @@ pub struct Workers {
     lease: Time,
     /// Sessions that have something new to write.
     written_to: Vec<WorkerId>,
-    /// Workers that have been given messages without being woken.
-    wakes: Deferred<WorkerId>,
     /// For each forked child, a pipe that closes when it ends, and what it inherited.
     forks: FxHashMap<u32, (OwnedFd, Vec<Arc<Blob>>)>,
     next_fork: u32,
@@ -70,7 +67,6 @@ impl Workers {
             next_look: Time::ZERO,
             lease: Time::ZERO,
             written_to: Vec::new(),
-            wakes: Deferred::default(),
             forks: FxHashMap::default(),
             next_fork: 0,
         }
@@ -220,14 +216,11 @@ impl Workers {
         }
     }
 
-    /// The receiver may be left asleep for `wake_ms`.
-    pub fn deliver(&mut self, to: WorkerId, delivery: &Delivery, wake_ms: u8, now: Time) {
-        let Some(session) = self.member(to) else { return };
-        session.deliver(delivery, wake_ms == 0);
-        if wake_ms > 0 {
-            self.wakes.defer(to, now + Duration::from_millis(wake_ms.into()));
+    pub fn deliver(&mut self, to: WorkerId, delivery: &Delivery) {
+        if let Some(session) = self.member(to) {
+            session.deliver(delivery);
+            self.written_to.push(to);
         }
-        self.written_to.push(to);
     }
 
     /// Writes to the rings, as far as the first mailbox that has become full or ceased to be.
@@ -238,16 +231,6 @@ impl Workers {
             if let Some(is_full) = session.and_then(|s| s.write(self.mailbox_carried_bytes)) {
                 return Some((worker, is_full));
             }
-        }
-    }
-
-    pub fn next_wake(&self) -> Option<Time> {
-        self.wakes.next()
-    }
-
-    pub fn wake_those_due(&mut self, now: Time) {
-        for worker in self.wakes.take_due(now) {
-            self.sessions.get(&worker).inspect(|session| session.shared.wake_for_deliveries());
         }
     }
 

@@ -32,7 +32,6 @@ pub enum Wake {
 struct Sleep {
     /// The low bits are a [`Wake`], or zero while the node is awake. The rest count its sleeps.
     state: AtomicU32,
-    crowded: AtomicU32,
 }
 
 const WAKE_BITS: u32 = 0b11;
@@ -73,11 +72,6 @@ impl Doorbell {
         self.sleep.state.store(self.sleep.state.load(Relaxed) & !WAKE_BITS, Relaxed);
     }
 
-    /// Tells workers that the node looks every few milliseconds anyway.
-    pub fn set_crowded(&self, crowded: bool) {
-        self.sleep.crowded.store(crowded.into(), Relaxed);
-    }
-
     /// Makes the descriptor unready again. An edge-triggered poller need not call this.
     pub fn clear(&self) {
         let _ = rustix::io::read(&self.event, &mut [0; 8]);
@@ -101,10 +95,6 @@ impl Bellpull {
     pub fn open([event, sleep_file]: [OwnedFd; 2]) -> io::Result<Self> {
         let sleep = Shared::open(sleep_file.as_fd(), ProtFlags::READ)?;
         Ok(Self { event, sleep, last_rung: AtomicU32::new(0) })
-    }
-
-    pub(crate) fn is_crowded(&self) -> bool {
-        self.sleep.crowded.load(Relaxed) != 0
     }
 
     /// Makes a system call only if the node sleeps, wants to hear, and has not been told yet.

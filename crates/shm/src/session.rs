@@ -82,30 +82,12 @@ impl NodeSession {
     /// Writes as much as fits. After a short write, the worker's making room counts as work until
     /// a write (even an empty one) is taken whole.
     pub fn write_deliveries(&mut self, bytes: &[u8]) -> usize {
-        let len = self.leave_deliveries(bytes);
-        self.wake_for_deliveries();
-        len
-    }
-
-    /// The same, but a worker that is asleep stays asleep.
-    pub fn leave_deliveries(&mut self, bytes: &[u8]) -> usize {
         self.write(DELIVERIES, bytes)
-    }
-
-    /// Does nothing if the worker has read them all by itself.
-    pub fn wake_for_deliveries(&self) {
-        if self.deliveries_read() < self.written[DELIVERIES] {
-            self.shared.to_worker[DELIVERIES].reader.signal.notify();
-        }
     }
 
     /// Like [`write_deliveries`](Self::write_deliveries).
     pub fn write_notices(&mut self, bytes: &[u8]) -> usize {
-        let len = self.write(NOTICES, bytes);
-        if len > 0 {
-            self.shared.to_worker[NOTICES].reader.signal.notify();
-        }
-        len
+        self.write(NOTICES, bytes)
     }
 
     fn write(&mut self, which: usize, bytes: &[u8]) -> usize {
@@ -119,6 +101,9 @@ impl NodeSession {
         });
         self.stalled[which] = len < bytes.len();
         ring.writer.stalled.store(self.stalled[which].into(), Relaxed);
+        if len > 0 {
+            ring.reader.signal.notify();
+        }
         len
     }
 
@@ -257,11 +242,6 @@ impl Outlet {
     /// It raises the flag before its last look, so a write that finds the flag down does count.
     pub fn was_cut_off(&self) -> bool {
         (1..=self.written).contains(&self.session.shared.standing.expelled.load(Acquire))
-    }
-
-    /// Whether the node looks at this ring every few milliseconds, without being woken.
-    pub fn is_node_crowded(&self) -> bool {
-        self.session.bell.is_crowded()
     }
 
     /// Makes all that has been written urgent.

@@ -12,12 +12,9 @@ pub type Handles = SmallVec<[Handle; 1]>;
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Body(SmallVec<[u8; 40]>);
 
-impl Body {
-    pub fn concat(head: &[u8], rest: &[u8]) -> Self {
-        let mut bytes = SmallVec::with_capacity(head.len() + rest.len());
-        bytes.extend(head.iter().copied());
-        bytes.extend_from_slice(rest);
-        Self(bytes)
+impl From<&[u8]> for Body {
+    fn from(bytes: &[u8]) -> Self {
+        Self(SmallVec::from_slice(bytes))
     }
 }
 
@@ -43,6 +40,6 @@ impl Serialize for Body {
 
 impl<'a> Deserialize<'a> for Body {
     fn deserialize<D: Deserializer<'a>>(from: D) -> Result<Self, D::Error> {
-        <&[u8]>::deserialize(from).map(|bytes| Self(SmallVec::from_slice(bytes)))
+        <&[u8]>::deserialize(from).map(Self::from)
     }
 }

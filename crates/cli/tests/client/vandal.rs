@@ -138,7 +138,6 @@ impl Vandal {
                 to: self.worker(random),
                 handles: self.some_handles(random, others).into(),
                 body: &body[..random.usize(..40)],
-                slack_ms: number(random) as _,
             },
             4 => {
                 let at = self.handles.iter().position(|held| *held == handle);

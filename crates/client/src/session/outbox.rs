@@ -1,6 +1,6 @@
 //! Requests on their way to the node, in order, without ever blocking.
 
-use moorings_ipc::{LEAST_SLACK_MS, MAX_FRAME, Request, frame};
+use moorings_ipc::{MAX_FRAME, Request, frame};
 use moorings_shm::{Outlet, RING_BYTES};
 use moorings_types::{Handle, WorkerId};
 use rustc_hash::FxHashMap;
@@ -70,9 +70,7 @@ impl Outbox {
             self.outlet.hurry();
             return Ok(false);
         }
-        let has_slack =
-            matches!(request, Request::Send { slack_ms, .. } if *slack_ms > LEAST_SLACK_MS);
-        self.write(!(has_slack && self.outlet.is_node_crowded()));
+        self.write(true);
         Ok(true)
     }
 

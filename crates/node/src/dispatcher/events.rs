@@ -31,13 +31,7 @@ impl Dispatcher {
         match event {
             Event::Send { .. } => unreachable!("the host puts messages on its links"),
             Event::Deliver { receiver, sender, handles, body } => {
-                let Some((&wake_ms, body)) = body.split_first() else { return };
-                self.workers.deliver(
-                    receiver,
-                    &Delivery { sender, handles, body },
-                    wake_ms,
-                    self.now,
-                );
+                self.workers.deliver(receiver, &Delivery { sender, handles, body: &body });
             }
             Event::Done { worker, call, result } => self.clerk().on_done((worker, call), result),
             Event::Adopt { worker, call, value } => self.clerk().on_adopt((worker, call), value),

@@ -28,7 +28,6 @@ use crate::{
     links::Links,
     names::Names,
     poller::{Poller, Source},
-    slack::{self, Slack},
     workers::Workers,
 };
 
@@ -46,7 +45,6 @@ pub struct Dispatcher {
     calls: Calls,
     copies: Copies,
     names: Names,
-    slack: Slack,
     /// The view that everything outside the protocol has been brought up to.
     view: Option<Arc<View>>,
     now: Time,
@@ -74,7 +72,6 @@ impl Dispatcher {
             workers: Workers::new(&config.settings, config.memory_bytes, poller),
             calls: Calls::new(config.settings.expel_after),
             copies: Copies::new(Allocator::new(store), transport.clone()),
-            slack: Slack::new(config.slack_limit),
             view: None,
             now: boottime(),
             next_chores: Time::ZERO,
@@ -115,14 +112,10 @@ impl Dispatcher {
             || !self.calls.is_empty()
             || self.workers.have_a_full_mailbox();
         let chores = if is_waiting { self.next_chores } else { self.workers.next_look() };
-        let look = self.slack.crowded.then(|| self.now + slack::TICK);
-        let deferred = [look, self.links.next_write(), self.workers.next_wake()];
-        let timers = [self.host.next_tick(), self.stop_at].into_iter().chain(deferred);
-        timers.flatten().fold(chores, Time::min)
+        [self.host.next_tick(), self.stop_at].into_iter().flatten().fold(chores, Time::min)
     }
 
-    /// Returns whether the node is crowded, if that has changed.
-    pub fn take_turn(&mut self, events: &Events, inputs: &mpsc::Receiver<Input>) -> Option<bool> {
+    pub fn take_turn(&mut self, events: &Events, inputs: &mpsc::Receiver<Input>) {
         self.tick();
         for event in events {
             match event.token().into() {
@@ -146,8 +139,6 @@ impl Dispatcher {
         }
         self.write_to_workers();
         self.step(Step::WriteLinks);
-        self.workers.wake_those_due(self.now);
-        self.slack.review(self.now).then_some(self.slack.crowded)
     }
 
     /// After the last turn.

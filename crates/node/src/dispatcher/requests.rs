@@ -1,6 +1,6 @@
 //! What workers ask for, and their going.
 
-use std::{mem::take, time::Duration};
+use std::mem::take;
 
 use moorings_ipc::{Request, frame};
 use moorings_protocol::{Body, Misuse, RUN, WorkerId};
@@ -58,36 +58,20 @@ impl Dispatcher {
             self.host.node().inspect(|node| node.expect(values));
             for request in run.drain(..) {
                 let request = request.map_err(|_| Misuse)?;
-                let (link_delay, wake_ms) = match request {
-                    Request::Send { slack_ms, .. } => self.slack.share_out(slack_ms),
-                    _ => (Duration::ZERO, 0),
-                };
-                if !link_delay.is_zero() {
-                    self.links.schedule(Duration::ZERO, &mut self.host, self.now);
-                }
-                self.try_step(Step::Request { worker, request, wake_ms }).map_err(|_| Misuse)?;
-                if !link_delay.is_zero() {
-                    self.links.schedule(link_delay, &mut self.host, self.now);
-                }
+                self.try_step(Step::Request { worker, request }).map_err(|_| Misuse)?;
             }
         }
     }
 
-    pub(super) fn on_request(
-        &mut self,
-        worker: WorkerId,
-        request: Request,
-        wake_ms: u8,
-    ) -> Result<(), Misuse> {
+    pub(super) fn on_request(&mut self, worker: WorkerId, request: Request) -> Result<(), Misuse> {
         match (request, self.host.node_mut()) {
             (Request::Unpin(pin), _) => self.workers.unpin(worker, pin),
             (Request::Fork, _) => self.workers.pin_for_child(worker)?,
             (_, None) => {}
             _ if !self.workers.is_member(worker) => {}
-            (Request::Send { to, handles, body, .. }, Some(node)) => {
+            (Request::Send { to, handles, body }, Some(node)) => {
                 self.workers.tally.handoffs += handles.len() as u64;
-                // The receiver's node needs to know how long it may leave the receiver asleep.
-                node.send(worker, to, handles, Body::concat(&[wake_ms], body))?;
+                node.send(worker, to, handles, Body::from(body))?;
             }
             (Request::Written { pin, len, sums }, _) => {
                 self.workers.note_written(worker, pin, len, sums)?

@@ -14,27 +14,15 @@ use crate::{calls::CallKey, inbox::Input, links::Reading};
 pub(super) enum Step<'a> {
     Tick,
     Frame(NodeId, Frame),
-    EndReading {
-        reading: Reading,
-        outcome: io::Result<()>,
-        is_writable: bool,
-    },
+    EndReading { reading: Reading, outcome: io::Result<()>, is_writable: bool },
     WriteLinks,
     Input(Input),
-    /// The receiver of a send may be left asleep for `wake_ms`.
-    Request {
-        worker: WorkerId,
-        request: Request<'a>,
-        wake_ms: u8,
-    },
+    Request { worker: WorkerId, request: Request<'a> },
     MailboxFull(WorkerId, bool),
     RemoveWorker(WorkerId),
     Advance(CallKey),
     Abandon(CallKey),
-    SeekRoom {
-        value: ValueId,
-        unsaved_bytes: u64,
-    },
+    SeekRoom { value: ValueId, unsaved_bytes: u64 },
     ReviewPulls,
     Evict(ValueId),
 }
@@ -73,9 +61,7 @@ impl Dispatcher {
             }
             Step::WriteLinks => self.links.write(host, now),
             Step::Input(input) => self.on_input(input),
-            Step::Request { worker, request, wake_ms } => {
-                self.on_request(worker, request, wake_ms)?
-            }
+            Step::Request { worker, request } => self.on_request(worker, request)?,
             Step::MailboxFull(worker, is_full) => {
                 host.node_mut().into_iter().for_each(|node| node.set_mailbox_full(worker, is_full));
             }

@@ -265,7 +265,8 @@ impl Copies {
         let peers = peers::among(&wanted.sources, host);
         let pull = match wanted.purpose {
             Purpose::Fetch | Purpose::Prefetch => self.transport.pull_in_line(value, room, peers),
-            Purpose::Backup | Purpose::Repair => self.transport.pull(value, 0, room, peers),
+            Purpose::Backup => self.transport.pull_at_head(value, room, peers),
+            Purpose::Repair => self.transport.pull(value, 0, room, peers),
         };
         self.pulls.insert(pull.id(), value);
         wanted.pull = Some(pull);

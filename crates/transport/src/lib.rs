@@ -47,6 +47,7 @@ use crate::{
     handshake::{Complaints, Purpose},
     line::{LEAST_PASSED_ON_BYTES, Lines},
     peers::{Lane, Membership},
+    pull::Place,
 };
 pub use crate::{
     link::LinkStream,
@@ -121,17 +122,28 @@ struct Shared {
     membership: Mutex<Option<Arc<Membership>>>,
     view: AtomicU64,
     published: Mutex<Table<ValueId, Published>>,
-    /// What has arrived of the values that are being passed on.
-    arriving: Mutex<HashMap<(ValueId, PullId), watch::Receiver<Prefix>>>,
+    /// What has arrived of each stripe of the values that are being passed on.
+    arriving: Mutex<HashMap<(ValueId, PullId), Stripes>>,
     lines: Lines,
     complaints: Complaints,
 }
+
+type Stripes = Vec<watch::Receiver<Prefix>>;
 
 /// A value's bytes, as peers can pull them.
 #[derive(Clone)]
 enum Published {
     Whole(Blob),
     Growing(watch::Receiver<Prefix>),
+}
+
+impl Published {
+    fn watch(&self) -> watch::Receiver<Prefix> {
+        match self {
+            Self::Whole(blob) => watch::channel(blob.prefix(blob.len())).1,
+            Self::Growing(written) => written.clone(),
+        }
+    }
 }
 
 impl Shared {
@@ -157,7 +169,10 @@ impl Transport {
         config: Config,
         on_event: impl Fn(Event) + Send + Sync + 'static,
     ) -> io::Result<Self> {
-        let (short, long) = (Threads::start("transport", 1)?, Threads::start("transport-long", 2)?);
+        // Enough to send one value's stripes while another's arrive. Idle threads only sleep.
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let (short, long) =
+            (Threads::start("transport", 1)?, Threads::start("transport-long", cores.clamp(2, 8))?);
         let listener = {
             let _context = long.handle.enter();
             socket::listen(config.listen)?
@@ -241,31 +256,19 @@ impl Transport {
 
     /// Starts to send a short value that `to` is about to pull, which saves it a round trip. The
     /// bytes wait in the connection, and are thrown away if the next pull is of anything else.
-    /// Returns whether it has begun. If so, `to` should be told to [`Self::expect_ahead`].
+    /// Returns whether it has begun.
     pub fn send_ahead(&self, value: ValueId, to: NodeId) -> bool {
-        let published = lock(&self.shared.published).get(&value).cloned();
-        let blob = match published {
-            Some(Published::Whole(blob)) => Some(blob),
-            Some(Published::Growing(written)) => written.borrow().whole(),
-            None => None,
-        };
-        let blob = blob.filter(|blob| serve::SUMMED_BYTES.contains(&blob.len()));
-        blob.zip(self.shared.membership())
-            .is_some_and(|(blob, membership)| membership.pool(to).send_ahead(value, blob))
-    }
-
-    /// Makes a pull of `value` ask this source first.
-    pub fn expect_ahead(&self, value: ValueId, from: NodeId) {
-        if let Some(membership) = self.shared.membership() {
-            membership.pool(from).expect_ahead(value);
-        }
+        let is_short = |len| len > 0 && Lane::for_len(len) == Lane::Short;
+        let here = lock(&self.shared.published).get(&value).map(Published::watch);
+        (here.filter(|here| is_short(here.borrow().whole_len())).zip(self.shared.membership()))
+            .is_some_and(|(here, membership)| membership.pool(to).send_ahead(value, here))
     }
 
     /// Fills `into` with the bytes of `value` from `offset` on, from whichever source delivers,
     /// preferring the first. It ends with [`Event::Pulled`], and never gives up by itself. A source
     /// whose copy is too short counts as lacking the value.
     pub fn pull(&self, value: ValueId, offset: u64, into: BlobMut, sources: Vec<Peer>) -> Pull {
-        self.start_pull(value, offset, into, sources, false)
+        self.start_pull(value, offset, into, sources, Place::Alone)
     }
 
     /// Like [`Self::pull`], for a whole value that other hosts may want at the same time. A busy
@@ -273,8 +276,15 @@ impl Transport {
     /// fails or falls silent, the rest comes from `sources`. Publish before dropping the [`Pull`],
     /// so that those behind find the one or the other.
     pub fn pull_in_line(&self, value: ValueId, into: BlobMut, sources: Vec<Peer>) -> Pull {
-        let in_line = into.len() >= LEAST_PASSED_ON_BYTES;
-        self.start_pull(value, 0, into, sources, in_line)
+        let place = if into.len() >= LEAST_PASSED_ON_BYTES { Place::InLine } else { Place::Alone };
+        self.start_pull(value, 0, into, sources, place)
+    }
+
+    /// The same for a backup. Other hosts may be sent here for a long value, but it waits for none.
+    pub fn pull_at_head(&self, value: ValueId, into: BlobMut, sources: Vec<Peer>) -> Pull {
+        let place =
+            if Lane::for_len(into.len()) == Lane::Long { Place::AtHead } else { Place::Alone };
+        self.start_pull(value, 0, into, sources, place)
     }
 
     fn start_pull(
@@ -283,7 +293,7 @@ impl Transport {
         offset: u64,
         into: BlobMut,
         sources: Vec<Peer>,
-        in_line: bool,
+        place: Place,
     ) -> Pull {
         let id = PullId(self.next_pull.fetch_add(1, Ordering::Relaxed));
         let lane = Lane::for_len(into.len());
@@ -291,7 +301,7 @@ impl Transport {
             Lane::Short => &self.shared.short_runtime,
             Lane::Long => &self.shared.long_runtime,
         };
-        let order = pull::Order { shared: self.shared.clone(), id, value, offset, lane, in_line };
+        let order = pull::Order { shared: self.shared.clone(), id, value, offset, lane, place };
         order.start(runtime, into, sources)
     }
 

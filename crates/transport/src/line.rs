@@ -18,7 +18,7 @@ use crate::{PullId, lock, wire::CHUNK_BYTES};
 pub const LEAST_PASSED_ON_BYTES: u64 = 256 << 10;
 /// A chain uses each link once, but each host in it adds one chunk's time. Shorter values are
 /// better off in a binary tree.
-const LEAST_CHAINED_BYTES: u64 = 32 * CHUNK_BYTES as u64;
+pub const LEAST_CHAINED_BYTES: u64 = 32 * CHUNK_BYTES as u64;
 /// A short value is in the socket's buffer long before it has left the host.
 const LINGER: Duration = Duration::from_millis(20);
 
@@ -34,10 +34,13 @@ pub fn longest_wait_for_chunk(len: u64) -> Duration {
     patience(len) * 4
 }
 
+/// A value, and where one of its stripes starts.
+pub type Stripe = (ValueId, u64);
+
 pub type Place = (NodeId, PullId);
 
 #[derive(Default)]
-pub struct Lines(Mutex<HashMap<ValueId, Line>>);
+pub struct Lines(Mutex<HashMap<Stripe, Line>>);
 
 /// It lasts while the source is busy with its head.
 struct Line {
@@ -52,15 +55,15 @@ pub enum Turn<'a> {
 }
 
 /// Keeps the line open.
-pub struct Serving<'a>(&'a Lines, ValueId);
+pub struct Serving<'a>(&'a Lines, Stripe);
 
 impl Lines {
-    pub fn join(&self, value: ValueId, len: u64, place: Place) -> Turn<'_> {
+    pub fn join(&self, stripe: Stripe, len: u64, place: Place) -> Turn<'_> {
         let now = Instant::now();
         let mut lines = lock(&self.0);
         lines.retain(|_, line| line.being_served > 0 || now < line.served_at + LINGER);
         let new = || Line { places: Vec::new(), being_served: 0, served_at: now };
-        let line = lines.entry(value).or_insert_with(new);
+        let line = lines.entry(stripe).or_insert_with(new);
         // A request is repeated if its connection breaks.
         let index = line.places.iter().position(|other| *other == place).unwrap_or_else(|| {
             line.places.push(place);
@@ -71,7 +74,7 @@ impl Lines {
             Some(ahead) => Turn::Behind(line.places[ahead]),
             None => {
                 line.being_served += 1;
-                Turn::Now { _serving: Serving(self, value) }
+                Turn::Now { _serving: Serving(self, stripe) }
             }
         }
     }

@@ -7,10 +7,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use moorings_shm::Blob;
+use moorings_shm::store::Prefix;
 use moorings_types::{ClusterId, NodeId, ValueId};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -24,7 +24,7 @@ use crate::{
 
 const SHORT_PULL_BYTES: u64 = 4 << 20;
 const SHORT_PULLS_AT_ONCE: usize = 8;
-const LONG_PULLS_AT_ONCE: usize = 4;
+const LONG_STRIPES_AT_ONCE: usize = 16;
 const LEAST_PATIENCE: Duration = Duration::from_millis(20);
 pub const MOST_PATIENCE: Duration = Duration::from_millis(250);
 /// How long a peer that let a pull down is tried last, unless it delivers meanwhile.
@@ -64,7 +64,8 @@ impl Membership {
         let new = || {
             Arc::new(Pool {
                 closed: self.ended.child_token(),
-                turns: [SHORT_PULLS_AT_ONCE, LONG_PULLS_AT_ONCE].map(|n| Semaphore::new(n).into()),
+                turns: [SHORT_PULLS_AT_ONCE, LONG_STRIPES_AT_ONCE]
+                    .map(|n| Semaphore::new(n).into()),
                 warming: Semaphore::new(1),
                 state: Mutex::default(),
             })
@@ -117,9 +118,7 @@ struct PoolState {
     /// has grown.
     idle: [Vec<(Box<Channel>, Instant)>; 2],
     /// The other way round: the short connections on which the peer might ask next, latest last.
-    awaiting_requests: Vec<oneshot::Sender<(ValueId, Blob)>>,
-    /// What the peer has last said that it is sending ahead.
-    coming_ahead: Option<ValueId>,
+    awaiting_requests: Vec<oneshot::Sender<(ValueId, watch::Receiver<Prefix>)>>,
     /// A moving average of the time from a request to its reply.
     reply_time: Duration,
     let_down_at: Option<Instant>,
@@ -208,7 +207,7 @@ impl Pool {
     }
 
     /// For a short connection on which this peer is served, while it has no request.
-    pub fn next_to_send_ahead(&self) -> oneshot::Receiver<(ValueId, Blob)> {
+    pub fn next_to_send_ahead(&self) -> oneshot::Receiver<(ValueId, watch::Receiver<Prefix>)> {
         let (sender, receiver) = oneshot::channel();
         let awaiting = &mut lock(&self.state).awaiting_requests;
         awaiting.retain(|other| !other.is_closed());
@@ -217,22 +216,13 @@ impl Pool {
     }
 
     /// Uses the connection that was used last, as the peer will. False if all are busy.
-    pub fn send_ahead(&self, value: ValueId, blob: Blob) -> bool {
+    pub fn send_ahead(&self, value: ValueId, here: watch::Receiver<Prefix>) -> bool {
         let latest = {
             let awaiting = &mut lock(&self.state).awaiting_requests;
             awaiting.retain(|other| !other.is_closed());
             awaiting.pop()
         };
-        latest.is_some_and(|connection| connection.send((value, blob)).is_ok())
-    }
-
-    pub fn expect_ahead(&self, value: ValueId) {
-        lock(&self.state).coming_ahead = Some(value);
-    }
-
-    /// Lower is better.
-    pub fn rank_as_source_of(&self, value: ValueId) -> (bool, bool) {
-        (self.is_suspected(), lock(&self.state).coming_ahead != Some(value))
+        latest.is_some_and(|connection| connection.send((value, here)).is_ok())
     }
 
     /// One short connection stays, since only a long pull can afford a handshake. But none stays

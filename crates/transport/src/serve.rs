@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use moorings_shm::{Blob, store::Prefix};
+use moorings_shm::store::Prefix;
 use moorings_types::NodeId;
 use tokio::{sync::watch, time::timeout};
 use tokio_util::sync::CancellationToken;
@@ -23,7 +23,7 @@ use crate::{
 
 const STILL_WAITING_EVERY: Duration = Duration::from_millis(50);
 
-/// Values of these sizes keep their checksums, and may be sent ahead.
+/// Values of these sizes keep their checksums.
 pub const SUMMED_BYTES: RangeInclusive<u64> = 256 << 10..=4 << 20;
 
 /// A worker that takes longer to write the start of one has been held up.
@@ -55,14 +55,13 @@ async fn next_request(
     lane: Lane,
     pool: &Pool,
 ) -> io::Result<Option<Request>> {
-    let (value, blob) = tokio::select! {
+    let (value, here) = tokio::select! {
         biased;
         Ok(ahead) = async { pool.next_to_send_ahead().await }, if lane == Lane::Short => ahead,
         request = channel.receive() => return request.map(Some),
     };
-    let len = blob.len();
-    channel.queue(&Reply::Ahead(value, len));
-    Box::pin(send_part(shared, channel, all_of(blob), 0..len as usize)).await?;
+    let len = here.borrow().whole_len();
+    Box::pin(send_reply(shared, channel, &Reply::Ahead(value, len), here, 0..len as usize)).await?;
     let request: Request = channel.receive().await?;
     Ok((!request.is_for_all_of(value, len)).then_some(request))
 }
@@ -76,7 +75,9 @@ async fn answer(
 ) -> io::Result<()> {
     let part = offset as usize..offset.saturating_add(len) as usize;
     if let Route::Behind(pull) = route {
-        let arriving = lock(&shared.arriving).get(&(value, pull)).cloned();
+        let stripes = lock(&shared.arriving).get(&(value, pull)).cloned().unwrap_or_default();
+        let arriving =
+            stripes.into_iter().rfind(|stripe| stripe.borrow().range().start <= part.start);
         if let Some(arriving) = arriving {
             channel.send(&Reply::Sending).await?;
             return send_part(shared, channel, arriving, part).await;
@@ -84,26 +85,8 @@ async fn answer(
     }
     // Read first: the puller may conclude that the value was missing in this view or later.
     let view = shared.view.load(Ordering::SeqCst);
-    let published = lock(&shared.published).get(&value).cloned();
-    let blob = match published {
-        None => None,
-        Some(Published::Whole(blob)) => Some(blob),
-        Some(Published::Growing(mut written)) => {
-            let whole = written.borrow().whole();
-            if whole.is_none() {
-                // A reply that goes with the first bytes saves the puller a wake-up.
-                let has_begun = SUMMED_BYTES.contains(&len)
-                    && timeout(LONGEST_STEP, reaching(&mut written, 1)).await.is_ok();
-                match has_begun {
-                    true => channel.queue(&Reply::Sending),
-                    false => channel.send(&Reply::Sending).await?,
-                }
-                return send_part(shared, channel, written, part).await;
-            }
-            whole
-        }
-    };
-    let Some(blob) = blob.filter(|blob| part.end as u64 <= blob.len()) else {
+    let here = lock(&shared.published).get(&value).map(Published::watch);
+    let Some(here) = here.filter(|here| part.end as u64 <= here.borrow().whole_len()) else {
         // What a node withdraws after it has given up its identity was not lost under that identity.
         if closed.is_cancelled() {
             return Err(io::ErrorKind::ConnectionAborted.into());
@@ -111,18 +94,31 @@ async fn answer(
         return channel.send(&Reply::Lacking { view }).await;
     };
     let turn = match route {
-        Route::InLine(pull) => Some(shared.lines.join(value, len, (puller, pull))),
+        Route::InLine(pull) | Route::AtHead(pull) => {
+            Some(shared.lines.join((value, offset), len, (puller, pull)))
+        }
         Route::Direct | Route::Behind(_) => None,
     };
-    if let Some(Turn::Behind((node, pull))) = turn {
-        return channel.send(&Reply::Follow(node, pull)).await;
+    if let (Some(Turn::Behind((node, pull))), Route::InLine(_)) = (&turn, route) {
+        return channel.send(&Reply::Follow(*node, *pull)).await;
     }
-    channel.queue(&Reply::Sending);
-    send_part(shared, channel, all_of(blob), part).await
+    send_reply(shared, channel, &Reply::Sending, here, part).await
 }
 
-fn all_of(blob: Blob) -> watch::Receiver<Prefix> {
-    watch::channel(blob.prefix(blob.len())).1
+/// A reply that goes with the first bytes saves the puller a wake-up, so it waits a moment for them.
+async fn send_reply(
+    shared: &Shared,
+    channel: &mut Channel,
+    reply: &Reply,
+    mut here: watch::Receiver<Prefix>,
+    part: Range<usize>,
+) -> io::Result<()> {
+    let first = part.end.min(part.start + 1);
+    match timeout(LONGEST_STEP, reaching(&mut here, first)).await {
+        Ok(_) => channel.queue(reply),
+        Err(_) => channel.send(reply).await?,
+    }
+    send_part(shared, channel, here, part).await
 }
 
 /// Sends each piece once it is here: written, or pulled and checked. Fails if that is cancelled.
@@ -139,14 +135,15 @@ async fn send_part(
         let chunk = chunk_start..part.end.min(chunk_start.saturating_add(CHUNK_BYTES));
         let least = chunk.end.min(start.saturating_add(1));
         let so_far = await_bytes(channel, &mut here, least, longest_wait).await?;
-        let end = so_far.as_slice().len().min(chunk.end).min(start + MOST_PIECE_BYTES);
+        let end = so_far.range().end.min(chunk.end).min(start + MOST_PIECE_BYTES);
         let cover = match so_far.is_allowed_in_clear() && !shared.encrypts_values {
             true => Cover::Clear,
             false => Cover::Encrypted,
         };
         let sum = if end == chunk.end { kept_sum(&so_far, &chunk) } else { None };
         channel.queue(&Next::Some(Piece { len: (end - start) as u32, cover, sum }));
-        channel.send_piece(&so_far.as_slice()[start..end], cover).await?;
+        let origin = so_far.range().start;
+        channel.send_piece(&so_far.as_slice()[start - origin..end - origin], cover).await?;
         if end == part.end {
             return Ok(());
         }
@@ -166,15 +163,18 @@ fn kept_sum(so_far: &Prefix, chunk: &Range<usize>) -> Option<u64> {
     blob.sums().filter(|_| is_own)?.get(chunk.start / CHUNK_BYTES).copied()
 }
 
-/// Does not wait for long, since other pulls may be waiting for the connection.
+/// Does not wait for long on a writer that has stopped, since other pulls may be waiting for the connection.
 async fn await_bytes(
     channel: &mut Channel,
     here: &mut watch::Receiver<Prefix>,
     len: usize,
     longest_wait: Duration,
 ) -> io::Result<Prefix> {
-    let waiting_since = Instant::now();
+    let (mut waiting_since, mut written) = (Instant::now(), 0);
     loop {
+        if std::mem::replace(&mut written, here.borrow().range().end) < written {
+            waiting_since = Instant::now();
+        }
         match timeout(STILL_WAITING_EVERY, reaching(here, len)).await {
             Ok(so_far) => return so_far,
             Err(late) if waiting_since.elapsed() > longest_wait => return Err(late.into()),
@@ -184,6 +184,6 @@ async fn await_bytes(
 }
 
 async fn reaching(here: &mut watch::Receiver<Prefix>, len: usize) -> io::Result<Prefix> {
-    let enough = here.wait_for(|so_far| so_far.as_slice().len() >= len).await;
+    let enough = here.wait_for(|so_far| so_far.range().end >= len).await;
     Ok(enough.map_err(io::Error::other)?.clone())
 }

@@ -33,6 +33,8 @@ pub enum Route {
     Direct,
     /// The puller will pass on what this pull of its gets, and may be sent to another that does.
     InLine(PullId),
+    /// The same, but it is never sent to another.
+    AtHead(PullId),
     /// From this pull of the source's, or from its copy if that pull has ended.
     Behind(PullId),
 }

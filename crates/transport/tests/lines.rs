@@ -120,6 +120,19 @@ fn each_host_sends_a_large_value_once_and_before_it_has_it_all() {
 }
 
 #[test]
+fn each_stripe_of_a_very_large_value_has_a_chain_that_outlasts_a_lie() {
+    let slow = || Lane { rest: Duration::from_millis(2), ..Lane::default() };
+    let lane = |host| Lane { flip_at: (host > 0).then_some(50 * MIB), ..slow() };
+    let crowd = Crowd::new(4, 136 * MIB + 5, lane);
+    let pulls: Vec<_> = (1..4).map(|host| crowd.pull(host)).collect();
+    (1..4).for_each(|host| crowd.expect_bytes(host));
+    // One copy, and part of a stripe again for each host whose bytes were altered.
+    assert!((1.0..1.8).contains(&crowd.copies_sent(0)), "{}", crowd.copies_sent(0));
+    drop(pulls);
+    crowd.expect_no_memory_kept();
+}
+
+#[test]
 fn a_shorter_value_spreads_in_a_tree() {
     let crowd =
         Crowd::new(8, 24 * MIB, |_| Lane { rest: Duration::from_millis(2), ..Lane::default() });

@@ -34,7 +34,14 @@ impl Dispatcher {
                 self.workers.deliver(receiver, &Delivery { sender, handles, body: &body });
             }
             Event::Done { worker, call, result } => self.clerk().on_done((worker, call), result),
-            Event::Adopt { worker, call, value } => self.clerk().on_adopt((worker, call), value),
+            Event::Adopt { worker, call, value } => {
+                self.clerk().on_adopt((worker, call), value);
+                // They are about to be told to keep it, and would then have to ask for it.
+                let group = self.view.as_ref().and_then(|view| view.group_of(value));
+                for follower in group.into_iter().flat_map(|group| group.followers()) {
+                    self.transport.send_ahead(value, follower);
+                }
+            }
             Event::Pull { value, size, sources, purpose } => {
                 self.copies.want(value, size, sources, purpose, &mut self.host);
             }

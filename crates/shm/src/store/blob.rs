@@ -65,14 +65,19 @@ pub struct BlobMut(Arc<Lease>);
 #[derive(Clone)]
 pub struct Blob(Arc<Lease>);
 
-/// A stretch that is written from the front, and whose finished part can be read meanwhile.
-pub struct Filling(Prefix);
+/// A stretch, or one stripe of it, that is written from the front. Its finished part can be read
+/// meanwhile.
+pub struct Filling {
+    finished: Prefix,
+    end: usize,
+}
 
-/// The part of a stretch that was finished at some moment.
+/// The part of a stretch or a stripe that was finished at some moment.
 #[derive(Clone)]
 pub struct Prefix {
     lease: Arc<Lease>,
-    len: usize,
+    start: usize,
+    end: usize,
 }
 
 /// Lets another thread take a [`BlobMut`]'s page faults ahead of the writer. It keeps the stretch
@@ -128,8 +133,14 @@ impl BlobMut {
         Prefaulter(self.0.clone())
     }
 
-    pub fn fill(self) -> Filling {
-        Filling(Prefix { lease: self.0, len: 0 })
+    /// Cuts it into stripes of this length that can be written side by side. There is at least one.
+    pub fn fill(self, stripe_len: usize) -> Vec<Filling> {
+        let len = self.0.len as usize;
+        let stripe = |start: usize| Filling {
+            finished: Prefix { lease: self.0.clone(), start, end: start },
+            end: len.min(start.saturating_add(stripe_len)),
+        };
+        (0..len.max(1)).step_by(stripe_len).map(stripe).collect()
     }
 
     /// Ends the writing. If a worker was given this stretch, read only what it has finished.
@@ -159,7 +170,7 @@ impl Blob {
 
     /// For a stretch of which a worker has written only the first `len` bytes so far.
     pub fn prefix(&self, len: u64) -> Prefix {
-        Prefix { lease: self.0.clone(), len: len.min(self.0.len) as usize }
+        Prefix { lease: self.0.clone(), start: 0, end: len.min(self.0.len) as usize }
     }
 
     /// For a stretch that another process may yet write to, but will never read. Its memory comes
@@ -180,22 +191,31 @@ impl Blob {
 
 impl Filling {
     pub fn finished(&self) -> &Prefix {
-        &self.0
+        &self.finished
     }
 
     pub fn unfinished(&mut self) -> &mut [u8] {
-        let (Lease { store, offset, len, .. }, finished) = (&*self.0.lease, self.0.len as u64);
-        // SAFETY: as for a `BlobMut`, which this replaces. No `Prefix` reaches beyond `finished`.
-        unsafe { &mut *store.shared().file.pointer(offset + finished, len - finished) }
+        let (Lease { store, offset, .. }, start) = (&*self.finished.lease, self.finished.end);
+        // SAFETY: as for a `BlobMut`, which the stripes replace. They don't overlap, and no `Prefix`
+        // reaches beyond what its stripe has finished.
+        unsafe {
+            &mut *store.shared().file.pointer(offset + start as u64, (self.end - start) as u64)
+        }
     }
 
     /// Finishes the next `count` bytes, or all that are left.
     pub fn advance(&mut self, count: usize) {
-        self.0.len += count.min(self.0.lease.len as usize - self.0.len);
+        self.finished.end += count.min(self.end - self.finished.end);
     }
 
-    pub fn freeze(self) -> Blob {
-        Blob(self.0.lease)
+    /// Ends the writing. It takes all the stripes of one stretch, in order, so that none can go on.
+    pub fn freeze(stripes: Vec<Self>) -> Blob {
+        let lease = stripes[0].finished.lease.clone();
+        let end = stripes.iter().try_fold(0, |start, Self { finished, end }| {
+            (Arc::ptr_eq(&finished.lease, &lease) && finished.start == start).then_some(*end)
+        });
+        assert_eq!(end, Some(lease.len as usize), "these are not the stripes of one stretch");
+        Blob(lease)
     }
 }
 
@@ -215,13 +235,20 @@ impl Prefix {
     }
 
     pub fn whole(&self) -> Option<Blob> {
-        (self.len as u64 == self.lease.len).then(|| Blob(self.lease.clone()))
+        (self.range() == (0..self.lease.len as usize)).then(|| Blob(self.lease.clone()))
+    }
+
+    /// Where it lies in the stretch.
+    pub fn range(&self) -> Range<usize> {
+        self.start..self.end
     }
 
     pub fn as_slice(&self) -> &[u8] {
         let Lease { store, offset, .. } = &*self.lease;
         // SAFETY: the lease keeps the stretch mapped, and its writer has left this part for good.
-        unsafe { &*store.shared().file.pointer(*offset, self.len as u64) }
+        unsafe {
+            &*store.shared().file.pointer(offset + self.start as u64, self.range().len() as u64)
+        }
     }
 }
 

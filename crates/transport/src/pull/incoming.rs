@@ -1,4 +1,5 @@
-//! Reading one source's reply into the blob, which is finished one whole chunk at a time.
+//! Reading one source's reply into a stripe. A short blob is finished a chunk at a time, as its
+//! checksums are, and a long one a piece at a time, so that it is passed on sooner.
 
 use std::io;
 
@@ -50,7 +51,7 @@ impl Incoming {
             return Ok(false);
         }
         (self.piece, self.arrived) = (None, end);
-        if end < chunk.len() {
+        if end < chunk.len() && blob.finished().whole_len() <= *SUMMED_BYTES.end() {
             return Ok(false);
         }
         if sum.is_some() || SUMMED_BYTES.contains(&blob.finished().whole_len()) {

@@ -2,6 +2,9 @@
 //!
 //! A pull asks one source, and after each spell of silence one more. Asking another never abandons
 //! the earlier ones: the first to deliver wins. So impatience costs a request, never progress.
+//!
+//! One stream is as fast as one core. So a long value is cut into stripes, each of which is pulled in
+//! that way by itself, on its own connection.
 
 mod incoming;
 mod prefault;
@@ -30,6 +33,11 @@ use crate::{
     socket::STALL_LIMIT,
     wire::{Reply, Request, Route},
 };
+
+/// Every host must cut a value alike, since each stripe is passed on by itself.
+const MOST_STRIPES: u64 = 4;
+/// Shorter stripes gain little, and lie so largely in sockets' buffers that their lines end too soon.
+const LONGEST_UNSTRIPED_BYTES: u64 = 64 << 20;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(2);
 const LAST_BACKOFF: Duration = Duration::from_millis(500);
@@ -79,34 +87,82 @@ impl Pull {
     }
 }
 
+/// Whether other hosts may follow this pull, and it may follow them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Place {
+    Alone,
+    InLine,
+    /// It is never sent behind another, since a put is waiting for it.
+    AtHead,
+}
+
 /// What was asked for.
+#[derive(Clone)]
 pub struct Order {
     pub shared: Arc<Shared>,
     pub id: PullId,
     pub value: ValueId,
     pub offset: u64,
     pub lane: Lane,
-    pub in_line: bool,
+    pub place: Place,
 }
 
 impl Order {
     pub fn start(self, runtime: &runtime::Handle, into: BlobMut, sources: Vec<Peer>) -> Pull {
-        let (sender, updates) = watch::channel(sources.clone());
-        let offer = self.in_line.then(|| (self.shared.clone(), self.value));
+        let (sender, updates) = watch::channel(sources);
+        let offer = (self.place != Place::Alone).then(|| (self.shared.clone(), self.value));
         let heard_at = Arc::new(Mutex::new(Instant::now()));
         let pull = Pull { id: self.id, sources: sender, heard_at: heard_at.clone(), offer };
-        let (len, prefaulter, into) = (into.len(), into.prefaulter(), into.fill());
-        let followers = self.in_line.then(|| {
-            let (followers, arriving) = watch::channel(into.finished().clone());
-            lock(&self.shared.arriving).insert((self.value, self.id), arriving);
+
+        let _context = runtime.enter();
+        let (prefaulter, stripe_len) = (Arc::new(into.prefaulter()), stripe_len(into.len()));
+        let mut races = into.fill(stripe_len).into_iter().map(|mut stripe| {
+            let race = self.race(&mut stripe, updates.borrow().clone(), heard_at.clone());
+            race.run(stripe, prefaulter.clone(), updates.clone())
+        });
+        let first = races.next().expect("there is at least one stripe");
+        let others: Vec<_> = races.map(|race| runtime.spawn(race)).collect();
+        drop(prefaulter);
+        runtime.spawn(async move {
+            let (first, sums) = first.await?;
+            let mut stripes = vec![first];
+            for other in others {
+                stripes.push(other.await.ok()??.0);
+            }
+            let blob = Filling::freeze(stripes);
+            if serve::SUMMED_BYTES.contains(&blob.len()) {
+                blob.set_sums(sums);
+            }
+            (self.shared.on_event)(Event::Pulled { pull: self.id, blob });
+            Some(())
+        });
+        pull
+    }
+
+    fn race(
+        &self,
+        stripe: &mut Filling,
+        sources: Vec<Peer>,
+        heard_at: Arc<Mutex<Instant>>,
+    ) -> Race {
+        let followers = (self.place != Place::Alone).then(|| {
+            let (followers, arriving) = watch::channel(stripe.finished().clone());
+            lock(&self.shared.arriving).entry((self.value, self.id)).or_default().push(arriving);
             followers
         });
         let mut race = Race {
-            next_route: if self.in_line { Route::InLine(self.id) } else { Route::Direct },
+            next_route: match self.place {
+                Place::Alone => Route::Direct,
+                Place::InLine => Route::InLine(self.id),
+                Place::AtHead => Route::AtHead(self.id),
+            },
             ahead: None,
             followers,
-            order: self,
-            len,
+            order: Order {
+                offset: self.offset + stripe.finished().range().start as u64,
+                ..self.clone()
+            },
+            len: stripe.unfinished().len() as u64,
             checked: 0,
             heard_at,
             sources,
@@ -119,23 +175,31 @@ impl Order {
             patience_factor: 1,
             backoff: FIRST_BACKOFF,
         };
-        let _context = runtime.enter();
         race.ask_next();
-        // This sends the request now, rather than after all else that the caller has to do.
-        if let Some(Some((source, outcome))) = race.replies.next().now_or_never() {
+        // This sends a short pull's request now, rather than after all else that the caller has to do.
+        // A long one's may need a handshake.
+        if self.lane == Lane::Short
+            && let Some(Some((source, outcome))) = race.replies.next().now_or_never()
+        {
             race.on_reply(source, outcome);
         }
-        runtime.spawn(race.run(into, prefaulter, updates));
-        pull
+        race
     }
+}
+
+/// A whole number of huge pages, and long enough to be passed along a chain.
+fn stripe_len(len: u64) -> usize {
+    let stripes = if len > LONGEST_UNSTRIPED_BYTES { len / line::LEAST_CHAINED_BYTES } else { 1 };
+    len.div_ceil(stripes.min(MOST_STRIPES)).max(1).next_multiple_of(2 << 20) as usize
 }
 
 type Outcome = (NodeId, io::Result<(Connection, Reply)>);
 
+/// The pull of one stripe.
 struct Race {
     order: Order,
     len: u64,
-    /// The blob is right up to here. Every open request starts here.
+    /// The stripe is right up to here. Every open request starts here.
     checked: usize,
     heard_at: Arc<Mutex<Instant>>,
     sources: Vec<Peer>,
@@ -149,7 +213,7 @@ struct Race {
     /// The sources of `replies`.
     awaited: Vec<NodeId>,
     replies: FuturesUnordered<BoxFuture<'static, Outcome>>,
-    /// The one reply that may write to the blob.
+    /// The one reply that may write to the stripe.
     incoming: Option<Incoming>,
     /// When to ask another source, unless bytes arrive first.
     ask_at: Instant,
@@ -160,26 +224,29 @@ struct Race {
 }
 
 impl Race {
+    /// Gives the stripe and its checksums, unless the pull is cancelled.
     async fn run(
         mut self,
         mut into: Filling,
-        prefaulter: Prefaulter,
+        prefaulter: Arc<Prefaulter>,
         mut updates: watch::Receiver<Vec<Peer>>,
-    ) {
+    ) -> Option<(Filling, Vec<u64>)> {
         let (mut prefaulter, mut prefaulting) = (Some(prefaulter), None);
         loop {
             // A short pull's pages come in while its request is on its way. A long one waits for a
             // reply, which may have come before this task began.
             let is_due = self.order.lane == Lane::Short || self.incoming.is_some();
             if let Some(prefaulter) = prefaulter.take_if(|_| is_due) {
-                prefaulting = Some(Prefaulting::start(prefaulter, self.len));
+                let start = into.finished().range().start as u64;
+                prefaulting =
+                    Some(Prefaulting::start(prefaulter, start..start + self.len, self.order.lane));
             }
             tokio::select! {
                 // Timers come last: after a pause of our own, what has arrived counts first.
                 biased;
                 update = updates.changed() => match update {
                     Ok(()) => self.set_sources(updates.borrow_and_update().clone()),
-                    Err(_cancelled) => return,
+                    Err(_cancelled) => return None,
                 },
                 read = read(&mut self.incoming, &mut into) => match read {
                     Ok(true) => break,
@@ -191,22 +258,18 @@ impl Race {
             }
         }
         self.pass_on(into.finished());
-        let blob = into.freeze();
-        if let Some(Incoming { source, connection, sums, .. }) = self.incoming {
-            connection.recycle();
-            if self.met_silence && self.order.lane == Lane::Short {
-                // The losers' connections were closed, and without one they would lose again.
-                let losers = self.sources.into_iter().filter(|peer| peer.node != source);
-                losers.for_each(|peer| self.order.shared.warm(peer));
-            }
-            if serve::SUMMED_BYTES.contains(&self.len) {
-                blob.set_sums(sums);
-            }
+        let Incoming { source, connection, sums, .. } =
+            self.incoming.expect("it has just been read");
+        connection.recycle();
+        if self.met_silence && self.order.lane == Lane::Short {
+            // The losers' connections were closed, and without one they would lose again.
+            let losers = self.sources.into_iter().filter(|peer| peer.node != source);
+            losers.for_each(|peer| self.order.shared.warm(peer));
         }
         if let Some(prefaulting) = prefaulting {
             prefaulting.stop().await;
         }
-        (self.order.shared.on_event)(Event::Pulled { pull: self.order.id, blob });
+        Some((into, sums))
     }
 
     fn pass_on(&self, checked: &Prefix) {
@@ -224,6 +287,8 @@ impl Race {
     fn be_patient_with(&mut self, node: NodeId) {
         let patience = match self.ahead == Some(node) {
             true => line::patience(self.len),
+            // It may need a handshake, and shares its link with the other stripes.
+            false if self.order.lane == Lane::Long => MOST_PATIENCE,
             false => self.pool(node).map_or(LAST_BACKOFF, |pool| pool.patience()),
         };
         self.ask_at = Instant::now() + (patience * self.patience_factor).min(STALL_LIMIT);
@@ -240,8 +305,7 @@ impl Race {
             let fresh = |peer: &&Peer| {
                 !self.tried.contains(&peer.node) && self.engaged().all(|node| node != peer.node)
             };
-            let rank =
-                |peer: &&Peer| membership.pool(peer.node).rank_as_source_of(self.order.value);
+            let rank = |peer: &&Peer| membership.pool(peer.node).is_suspected();
             let peer = self.sources.iter().filter(fresh).min_by_key(rank)?.clone();
             Some((membership, peer))
         });
@@ -253,10 +317,6 @@ impl Race {
         };
         let route = std::mem::replace(&mut self.next_route, Route::Direct);
         self.ask(membership, peer, route);
-        if let (Route::InLine(_), Lane::Long) = (route, self.order.lane) {
-            // This may need a handshake, and a second source would serve it out of line.
-            self.ask_at = Instant::now() + MOST_PATIENCE;
-        }
     }
 
     fn follow(&mut self, node: NodeId, pull: PullId) {

@@ -49,29 +49,13 @@ impl Pair {
 }
 
 #[test]
-fn a_value_that_came_ahead_travels_once_and_from_the_source_that_sent_it() {
-    /// Only after this much silence may a pull ask a second source, and then prefer it for a while.
-    const LEAST_PATIENCE: Duration = Duration::from_millis(20);
-    let (pair, other) = (Pair::new(Lane::default()), Host::new(3));
-    let mut may_ask_other = false;
+fn a_value_that_came_ahead_travels_once() {
+    let pair = Pair::new(Lane::default());
     for serial in 1..=3 {
         let (id, bytes) = pair.send_ahead(serial, MIB);
+        // The source would now say that it lacks the value, if it were asked.
         pair.source.transport.withdraw(id);
-        pair.puller.transport.expect_ahead(id, pair.source.id);
-        let began = Instant::now();
-        let pull = pair.puller.pull(id, 0, MIB, &[other.peer(), pair.proxy.peer.clone()]);
-        // Either host would say that it lacks the value, if it were asked.
-        let blob = loop {
-            let event = pair.puller.event();
-            may_ask_other |= began.elapsed() >= LEAST_PATIENCE;
-            match event {
-                Event::Pulled { blob, .. } => break blob,
-                Event::Lacking { source, .. } if source == other.id && may_ask_other => {}
-                event => panic!("{event:?}"),
-            }
-        };
-        assert!(blob.as_slice() == bytes);
-        drop(pull);
+        pair.fetch(id, &bytes);
     }
     assert!(pair.proxy.passed() < 3 * MIB + 10_000);
     assert_eq!(pair.proxy.connections.load(SeqCst), 1);
@@ -175,7 +159,6 @@ fn a_source_that_lost_a_race_can_send_ahead_again() {
     pair.fetch(id, &bytes);
     quicker.publish(id, &bytes);
     pair.proxy.hold();
-    pair.puller.transport.expect_ahead(id, pair.source.id);
     pair.puller.fetch(id, &bytes, &[pair.proxy.peer.clone(), quicker.peer()]);
     eventually(|| pair.proxy.connections.load(SeqCst) == 2);
     pair.proxy.release();

@@ -299,6 +299,22 @@ fn sources_can_be_replaced() {
 }
 
 #[test]
+fn a_very_large_value_comes_on_several_connections_and_only_a_broken_stripe_comes_again() {
+    let len = 130 * MIB + 3;
+    let ([puller, source, _], id, bytes) = three_hosts(len);
+    let faults = Lane { flip_at: Some(30 * MIB), cut_at: Some(90 * MIB), ..Lane::default() };
+    let proxy = Proxy::on_replies(source.peer(), faults);
+    let sources = std::slice::from_ref(&proxy.peer);
+    puller.expect_bytes(puller.pull(id, 0, len, sources), &bytes);
+    assert!(proxy.connections.load(SeqCst) >= 4 && proxy.passed() < len + 40 * MIB);
+    puller.expect_bytes(puller.pull(id, 7, len - 9, sources), &bytes[7..len - 2]);
+
+    proxy.hold();
+    drop(puller.pull(id, 0, len, sources));
+    eventually(|| puller.store.usage().used == 0);
+}
+
+#[test]
 fn a_withdrawn_value_is_kept_until_its_transfer_ends() {
     // The short one lies whole in socket buffers when its pages are reused.
     for len in [MIB / 8, 64 * MIB] {
@@ -373,7 +389,8 @@ fn a_node_never_answers_under_an_identity_that_it_has_lost() {
 fn a_pull_follows_a_writer_and_never_gets_what_is_not_yet_written() {
     for len in [MIB, 9 * MIB + 7] {
         let ((id, bytes), puller, source) = (value(1, len), Host::new(1), Host::new(2));
-        let mut filling = source.store.allocate(len as u64, Room::Saved).unwrap().fill();
+        let mut filling =
+            source.store.allocate(len as u64, Room::Saved).unwrap().fill(len).remove(0);
         let (progress, written) = watch::channel(filling.finished().clone());
         source.transport.publish_growing(id, written);
         let pull = puller.pull(id, 0, len, &[source.peer()]);

@@ -13,7 +13,7 @@ use crate::harness::*;
 /// Publishes a value of which all but the last `unwritten` bytes are in place.
 fn begin(source: &Host, seed: u64, len: usize, unwritten: usize) -> watch::Sender<Prefix> {
     let (id, bytes) = value(seed, len);
-    let mut filling = source.store.allocate(len as u64, Room::Saved).unwrap().fill();
+    let mut filling = source.store.allocate(len as u64, Room::Saved).unwrap().fill(len).remove(0);
     filling.unfinished().copy_from_slice(&bytes);
     filling.advance(len - unwritten);
     let (progress, written) = watch::channel(filling.finished().clone());

@@ -15,6 +15,7 @@ No episode, seed, load or time limit of an existing run changed. Nodes now join 
 | Any cut of 25 s excused `Expelled`. | Only a cut from the registry does. | Only narrower. |
 | A load's `ValueLost` left an open ticket unspent. | It ends the ticket, so the next load may raise `HandleExpired`. | The ticket must then leave the listings, and the rest of its nest be freed. |
 | A value was due to be freed 15 s after its hosts' expulsion. | With no keeper left, a listing may show it for 15 s after one returns. | **Wider**: that store now keeps its bytes. Memory has no such allowance, and one keeper that is well cancels it. |
+| A loader counted as a holder if it was paused, or its node died, during the load. | Or if its host was cut off from all during a load that then timed out. | **Wider, and [added after a red run](harsher-mix.md#what-went-red).** Promise 5 lets a value wait for a silent host that may hold it. A load that began after the cut excuses nothing. |
 | A put could fail if every other host was silent. | Or if too few answer for `--copies`. | The same with two copies. |
 | Nothing | A held value must be in every listing while one keeper answers. | New. |
 

@@ -150,6 +150,24 @@ def test_a_loader_whose_node_dies_holds_a_value_only_if_its_load_was_under_way(
     assert found.count("still listed") == late
 
 
+@pytest.mark.parametrize(
+    ("host", "cut_at", "listed_at", "late"),
+    [(2, 2.2, 50, False), (2, 2.2, 51, True), (2, 1.9, 30, True), (3, 2.2, 30, True)],
+)
+def test_a_loader_that_is_cut_off_holds_a_value_only_if_its_load_was_under_way(
+    violations, host, cut_at, listed_at, late
+):
+    made = [*put(1), [1, "ticket", "t", KEY, "expiring", None, 2], [1, "issued", "t", True]]
+    subject = {"id": "t", "key": KEY, "kind": "expiring", "turn": "first"}
+    events = {
+        0: [*made, [1, "drop", KEY]],
+        1: [listed(at, {"n0 n1": ["v1"]}) for at in (1.5, listed_at)],
+        2: [[12, "fail", "loads", subject, 2, "Timeout", ""]],
+    }
+    found = violations(events, [cut_off(host, cut_at, 60)])
+    assert found.count("still listed") == late
+
+
 INNER = "0-128-00000000002b"
 
 

@@ -128,19 +128,26 @@ class Reclaiming:
         return released
 
     def unfinished_loads(self) -> Iterator[tuple[Worker, Value, float, float]]:
-        """A worker that is paused or loses its node in a load may be a holder, and not know it."""
+        """A worker that is paused, cut off or loses its node in a load may be a listed holder."""
         for worker, host, _, call, subject, began, ended, error, _ in self.history.failures:
             if worker and call == "loads" and subject["turn"] != "stranger":
                 value = self.history.values.get(subject["key"])
                 # A node that refuses a load lets go at once, unless it is paused itself.
                 listed = error in (*WAITS, "Expelled") or self.causes.isolated(host, began, ended)
                 cut_short = error == "Expelled" and self.died_between(host, began, ended)
+                cut_short |= error in WAITS and self.cut_off_between(host, began, ended)
                 if value and (cut_short or listed and self.causes.stalled(worker, began, ended)):
                     yield worker, value, began, ended
 
     def died_between(self, host: int, began: float, ended: float) -> bool:
         deaths = (trouble.fault for trouble in self.causes.on_host[host] if trouble.fatal)
         return any(began - f.slack_s <= f.start <= ended + f.slack_s for f in deaths)
+
+    def cut_off_between(self, host: int, began: float, ended: float) -> bool:
+        """Its add may have got out just before, and its delete then can't."""
+        troubles = self.causes.on_host[host]
+        cuts = (t.fault for t in troubles if t.fault.kind == "cut" and not t.partial)
+        return any(began - f.slack_s <= f.start <= ended + f.slack_s for f in cuts)
 
     def lost_from_crowds(self) -> Iterator[tuple[Value, float]]:
         """A handle that was never seen to end went with a worker that stopped in its lifetime."""

@@ -38,6 +38,7 @@ BODIES = {
         np.int64(number), Output(number, "sst", np.float64(15), handle)
     ),
     "(h, date)": lambda handle, number: (handle, datetime.date(2000, 1, 1)),
+    "(h, small array)": lambda handle, number: (handle, np.arange(3)),
     "namedtuple of 200 floats": lambda handle, number: Step([number / 7] * 200, handle),
 }
 

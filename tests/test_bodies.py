@@ -18,7 +18,7 @@ import numpy as np
 import pytest
 
 import moorings
-from moorings import _pickling
+from moorings import _classes, _pickling
 from support import await_empty
 
 calls = []  # Of the classes' own code, which must run exactly as often as under pickle.
@@ -143,6 +143,33 @@ class Depth(np.float64):
 
 class Tide(enum.Enum):
     EBB = 1
+    FLOOD = (2, "rising")
+
+
+class Mask(enum.IntFlag):
+    LAND = 1
+    ICE = 2
+
+
+class ByName(enum.Enum):
+    ONLY = 1
+
+    def __reduce_ex__(self, protocol):
+        calls.append("by name")
+        return getattr, (ByName, self.name)
+
+
+class Holiday(datetime.date):
+    pass
+
+
+class Zone(datetime.tzinfo):
+    def __getinitargs__(self):
+        calls.append("getinitargs")
+        return ()
+
+    def __repr__(self):
+        return "Zone"
 
 
 DIRECT = [Bag, Record, Frozen, Slotted, FrozenSlotted, Pair, PairWithDict, Outer.Abstract, Generic]
@@ -154,14 +181,31 @@ NUMBERS = ["i1", "i2", "i4", "i8", "u1", "u2", "u4", "u8", "f2", "f4", "f8", "c8
 def odd_leaf(rng):
     return rng.choice(
         [
-            *(Tide.EBB, Depth(1), np.longlong(1), np.datetime64("2000-01"), np.str_("a"), 2**70),
-            *(np.arange(3), datetime.date(2000, 1, 1), Record, len, {1}, 1j, "\ud800", object()),
+            *(ByName.ONLY, Depth(1), np.longlong(1), np.datetime64("2000-01"), np.str_("a"), 2**70),
+            *(np.arange(3), Holiday(2000, 1, 1), Record, len, 1j, "\ud800", object()),
             *(BareTuple((1, 2)), Rows([1]), ValueError(1), types.SimpleNamespace(a=1)),
+            *(datetime.time(1, tzinfo=Zone()), datetime.time(1, tzinfo=datetime.UTC), Tide.FLOOD),
+        ]
+    )
+
+
+def standard_leaf(rng):
+    span = datetime.timedelta(minutes=rng.randint(1, 1000))
+    zone = rng.choice([None, datetime.timezone(span, "local")])
+    moment = datetime.datetime(2000, 1, 1, tzinfo=zone, fold=rng.randrange(2)) + span
+    members = rng.sample(range(1000), rng.randrange(20))
+    return rng.choice(
+        [
+            *(Tide.EBB, Mask(rng.randrange(4)), span, moment, moment.date(), moment.timetz()),
+            *(set(members), frozenset([1, *members]), range(1, 9, 2), slice(None, [1])),
+            moment.replace(fold=1),
         ]
     )
 
 
 def leaf(rng):
+    if rng.random() < 0.2:
+        return standard_leaf(rng)
     if rng.random() < 0.4:
         dtype = np.dtype(rng.choice(NUMBERS))
         return np.frombuffer(rng.randbytes(dtype.itemsize), dtype)[0]
@@ -223,8 +267,8 @@ def outline(node, seen):
     seen[id(node)] = len(seen), node
     if isinstance(node, np.generic | np.ndarray):
         return type(node), node.dtype, node.tobytes()
-    if isinstance(node, enum.Enum | datetime.date | set | Exception):
-        return repr(node)
+    if isinstance(node, enum.Enum | Exception | Holiday) or type(node) in _classes.CALLED:
+        return type(node), repr(node)
     if isinstance(node, dict):
         return [(outline(key, seen), outline(value, seen)) for key, value in node.items()]
     items = [node[i] for i in range(len(node))] if isinstance(node, tuple | list) else []
@@ -266,7 +310,7 @@ def module(monkeypatch):
     """One whose classes can be defined again."""
     module = types.ModuleType("changing")
     module.define = lambda source: exec(source, vars(module))
-    module.define("import dataclasses, typing")
+    module.define("import dataclasses, enum, typing")
     monkeypatch.setitem(sys.modules, "changing", module)
     return module
 
@@ -328,6 +372,17 @@ def test_a_class_that_its_name_no_longer_finds_is_refused(by_message, module, ch
         by_message(module.thing)
 
 
+def test_a_member_that_the_receivers_enumeration_lacks_is_a_bad_message(a, b, by_message, module):
+    module.define("class Kind(enum.Enum): OLD = 1; GONE = 2")
+    by_message(module.Kind.OLD)
+    a.send("b", module.Kind.OLD)
+    a.send("b", module.Kind.GONE)
+    module.define("class Kind(enum.Enum): OLD = 1")
+    assert b.recv(timeout=10).body is module.Kind.OLD
+    with pytest.raises(moorings.BadMessage):
+        b.recv(timeout=10)
+
+
 VERSIONS = [
     "@dataclasses.dataclass\nclass Thing: a: int; b: int",
     "@dataclasses.dataclass(frozen=True)\nclass Thing: b: int; c: int; d: int = 4",
@@ -338,6 +393,7 @@ VERSIONS = [
     "class Thing(typing.NamedTuple): a: int",
     "class Thing:\n def __setstate__(self, state): self.state = state",
     "class Thing:\n a = property(lambda self: 0)",
+    "Thing = enum.Enum('Thing', 'a b', module='changing')",
     "def Thing(*arguments): return arguments",
     "del Thing",
 ]
@@ -353,7 +409,7 @@ def test_the_receivers_class_may_differ_or_be_missing(a, b, by_message, module, 
         module.define(receivers)
         try:
             expected = pickle.loads(pickled)
-        except (AttributeError, TypeError, pickle.UnpicklingError):
+        except (AttributeError, TypeError, ValueError, pickle.UnpicklingError):
             with pytest.raises(moorings.BadMessage):
                 b.recv(timeout=10)
         else:

@@ -8,8 +8,9 @@ import abc
 import collections
 import copyreg
 import dataclasses
+import datetime
+import enum
 import pickle
-import sys
 import types
 from typing import Any, NamedTuple
 
@@ -21,8 +22,16 @@ HOOKS = (
 TUPLE_HOOKS = (*HOOKS, "__iter__", "__len__")
 NUMBER_KINDS = "biufc"
 
+# These reduce themselves to a call of their class, as the members of an enumeration do.
+CALLED = (
+    *(datetime.date, datetime.time, datetime.datetime, datetime.timedelta, datetime.timezone),
+    *(set, frozenset, range, slice),
+)
+
 _NAMED_TUPLE_ARGUMENTS = vars(collections.namedtuple("_", ""))["__getnewargs__"].__code__
 _FROZEN_SLOTS_STATE = getattr(dataclasses, "_dataclass_getstate", object.__getstate__)
+
+Hook = tuple[Any, str, Any]
 
 
 class Name(NamedTuple):
@@ -38,13 +47,16 @@ class Name(NamedTuple):
 class Plan(NamedTuple):
     name: Name
     pickled_name: bytes
-    is_tuple: bool
-    has_dict: bool
-    get_slots: Any
-    """Gives the state of an instance that has slots."""
     mro: tuple[type, ...]
-    hooks: list[tuple[Any, str, Any]]
+    hooks: list[Hook]
     """The plan is good while each of these namespaces has this, or nothing, under this name."""
+    is_called: bool = False
+    """Whether an instance's `__reduce_ex__` is the standard library's, and may be used."""
+    is_singleton: bool = False
+    is_tuple: bool = False
+    has_dict: bool = False
+    get_slots: Any = None
+    """Gives the state of an instance that has slots."""
 
 
 def scalar_code(value: Any) -> bytes | None:
@@ -72,41 +84,57 @@ def scalar_maker(code: bytes) -> tuple[Any, Any]:
 def plan_for(value: Any) -> Plan | None:
     """How to write instances of this one's class. None leaves them to pickle."""
     cls = type(value)
-    if type(cls) not in (type, abc.ABCMeta) or issubclass(cls, (type, list, dict)):
-        return None
-    is_tuple = issubclass(cls, tuple)
-    spaces = [vars(base) for base in cls.__mro__ if base not in (object, tuple)]
-    names = TUPLE_HOOKS if is_tuple else HOOKS
-    hooks = [(space, name, space.get(name)) for space in spaces for name in names]
-    if not all(_is_harmless(name, hook) for space, name, hook in hooks if name in space):
-        return None
-    if is_tuple != any(name == "__getnewargs__" and hook for _, name, hook in hooks):
-        return None
-    if any(map(_disguises_instances, spaces)):
-        return None
     try:
-        return _plan(value, is_tuple, hooks)
+        if type(cls) is enum.EnumType:
+            return _plan_for_member(cls)
+        if type(cls) not in (type, abc.ABCMeta):
+            return None
+        return _plan(cls, [], is_called=True) if cls in CALLED else _plan_for_instance(value)
     except (pickle.PicklingError, TypeError, AttributeError):
         return None  # Pickle will say what is wrong.
 
 
-def _plan(value: Any, is_tuple: bool, hooks: list[tuple[Any, str, Any]]) -> Plan | None:
+def _plan_for_member(cls: Any) -> Plan | None:
+    if cls.__reduce_ex__ is not enum.Enum.__reduce_ex__:
+        return None
+    return _plan(cls, _hooks(cls, ("__reduce_ex__",)), is_called=True, is_singleton=True)
+
+
+def _plan_for_instance(value: Any) -> Plan | None:
     cls = type(value)
-    has_dict = cls.__dictoffset__ != 0
+    is_tuple, has_dict = issubclass(cls, tuple), cls.__dictoffset__ != 0
+    hooks = _hooks(cls, TUPLE_HOOKS if is_tuple else HOOKS)
+    present = [(name, hook) for namespace, name, hook in hooks if name in namespace]
+    if not all(_is_harmless(name, hook) for name, hook in present):
+        return None
+    if is_tuple != ("__getnewargs__" in dict(present)) or issubclass(cls, type | list | dict):
+        return None
+    if any(map(_disguises_instances, _namespaces(cls))):
+        return None
     slots = copyreg._slotnames(cls)  # type: ignore[attr-defined]
     if not all(isinstance(getattr(cls, slot), types.MemberDescriptorType) for slot in slots):
         return None
-    get_slots = cls.__getstate__ if slots or cls.__getstate__ is not object.__getstate__ else None
+    get_slots = cls.__getstate__ if slots or "__getstate__" in dict(present) else None
     if has_dict and get_slots:
         return None
-    fields = tuple(vars(value)) if has_dict else ()
-    if not all(type(field) is str and field not in HOOKS for field in fields):
+    fields = tuple(key for key in list(vars(value) if has_dict else ()) if type(key) is str)
+    if any(field in HOOKS for field in fields):
         return None
     value.__reduce_ex__(5)  # Refuses a class that keeps part of its state in C.
-    name = Name(cls, cls.__module__, cls.__qualname__, tuple(map(sys.intern, fields)))
-    return Plan(
-        name, pickle.dumps(tuple(name), 5), is_tuple, has_dict, get_slots, cls.__mro__, hooks
-    )
+    return _plan(cls, hooks, fields, is_tuple=is_tuple, has_dict=has_dict, get_slots=get_slots)
+
+
+def _plan(cls: type, hooks: list[Hook], fields: tuple[str, ...] = (), **form: Any) -> Plan:
+    name = Name(cls, cls.__module__, cls.__qualname__, fields)
+    return Plan(name, pickle.dumps(tuple(name), 5), cls.__mro__, hooks, **form)
+
+
+def _namespaces(cls: type) -> list[Any]:
+    return [vars(base) for base in cls.__mro__ if base not in (object, tuple)]
+
+
+def _hooks(cls: type, names: tuple[str, ...]) -> list[Hook]:
+    return [(space, name, space.get(name)) for space in _namespaces(cls) for name in names]
 
 
 def _is_harmless(name: str, hook: Any) -> bool:

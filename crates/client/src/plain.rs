@@ -30,6 +30,8 @@ pub enum Token<'a> {
     Instance(#[serde(with = "serde_bytes")] &'a [u8], usize),
     /// An instance's usual state: a value follows for each field that was named with its class.
     Fields,
+    /// What the class that this pickle names returns. This many arguments follow.
+    Call(#[serde(with = "serde_bytes")] &'a [u8], usize),
 }
 
 impl<'a> Token<'a> {
@@ -53,7 +55,7 @@ mod tests {
 
     #[test]
     fn tokens_keep_the_bytes_that_other_programs_were_built_with() {
-        let cases: [(Token, &[u8]); 14] = [
+        let cases: [(Token, &[u8]); 15] = [
             (None, &[0]),
             (False, &[1]),
             (True, &[2]),
@@ -68,6 +70,7 @@ mod tests {
             (Scalar(b"a"), &[11, 1, b'a']),
             (Instance(b"a", 2), &[12, 1, b'a', 2]),
             (Fields, &[13]),
+            (Call(b"a", 2), &[14, 1, b'a', 2]),
         ];
         for (token, mut bytes) in cases {
             let mut written = Vec::new();

@@ -62,6 +62,8 @@ impl Name {
 pub struct Plan {
     pub name: Name,
     pub pickled_name: PyBackedBytes,
+    pub is_called: bool,
+    pub is_singleton: bool,
     pub is_tuple: bool,
     pub has_dict: bool,
     pub get_slots: Option<Py<PyAny>>,
@@ -85,10 +87,12 @@ impl Plan {
             }
         }
         let class = self.name.class.bind(py);
-        Ok(class.getattr(intern!(py, "__mro__"))?.is(&self.mro)
-            && class.getattr(intern!(py, "__module__"))?.is(&self.name.module)
-            && class.getattr(intern!(py, "__qualname__"))?.is(&self.name.qualname)
-            && self.name.still_finds_class(py)?)
+        // Built-in classes have no hooks to watch, and can't be changed.
+        let is_unchanged = self.hooks.is_empty()
+            || class.getattr(intern!(py, "__mro__"))?.is(&self.mro)
+                && class.getattr(intern!(py, "__module__"))?.is(&self.name.module)
+                && class.getattr(intern!(py, "__qualname__"))?.is(&self.name.qualname);
+        Ok(is_unchanged && self.name.still_finds_class(py)?)
     }
 }
 

@@ -64,6 +64,10 @@ impl<'py, Handles: Iterator<Item = Handle>> Decoder<'_, 'py, Handles> {
                 _ => return Err(malformed()),
             },
             Token::Instance(name, arguments) => self.instance(name, arguments, depth)?,
+            Token::Call(name, arguments) => {
+                let name = classes::named(py, name)?;
+                name.class.bind(py).call1(PyTuple::new(py, self.items(arguments, depth)?)?)?
+            }
             Token::Fields => return Err(malformed()),
         })
     }

@@ -148,8 +148,25 @@ impl<'py> Encoder<'_, 'py> {
                 Token::Scalar(dtype).write(self.out);
                 Ok(with_bytes_of(object, |bytes| Token::Bytes(bytes).write(self.out))?)
             }
+            Form::Instance(plan) if plan.is_called => self.call(object, plan, depth),
             Form::Instance(plan) => self.instance(object, plan, depth),
         }
+    }
+
+    fn call(&mut self, object: &Bound<'py, PyAny>, plan: &Plan, depth: usize) -> Result<(), Stop> {
+        if plan.is_singleton {
+            require(depth < MAX_DEPTH)
+        } else {
+            self.first_visit(object, depth)
+        }?;
+        let reduced = object.call_method1(intern!(object.py(), "__reduce_ex__"), (5,))?;
+        let parts: Vec<Bound<PyAny>> = reduced.extract()?;
+        let [class, arguments, state @ ..] = &parts[..] else { return Err(Stop::NeedsPickle) };
+        require(class.is(&plan.name.class) && state.iter().all(|part| part.is_none()))?;
+        let arguments = arguments.cast_exact::<PyTuple>().map_err(PyErr::from)?;
+        self.states.push(reduced);
+        Token::Call(&plan.pickled_name, arguments.len()).write(self.out);
+        self.items(arguments.len(), arguments.iter(), depth)
     }
 
     fn instance(

@@ -1,6 +1,6 @@
 //! A direct encoding for the commonest bodies: trees of `None`, `bool`, `int`, `float`, `str`,
-//! `bytes`, `tuple`, `list`, `dict`, handles, NumPy's numbers, and instances of classes that leave
-//! their pickling to Python, such as dataclasses and named tuples.
+//! `bytes`, `tuple`, `list`, `dict`, handles, NumPy's numbers, enumerations, dates, sets, and
+//! instances of classes that leave their pickling to Python, such as dataclasses and named tuples.
 //!
 //! What arrives is what pickle would give. Anything else, or anything that is reached twice and so
 //! has an identity to keep, is left to pickle. See `journal/python-messages.md`.

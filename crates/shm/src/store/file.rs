@@ -108,17 +108,13 @@ impl MappedFile {
         fs::seek(&self.fd, SeekFrom::Data(pages.start)).is_ok_and(|found| found < pages.end)
     }
 
-    /// Brings in the first `len` bytes, as huge pages however long those take.
+    /// Brings in the first `len` bytes.
     pub fn reserve(&self, len: u64) -> io::Result<()> {
         let (len, threads) =
             (len as usize, thread::available_parallelism()?.get().min(MOST_THREADS));
         let bring_in = |first| {
             (first..len).step_by(threads * HUGE_PAGE_BYTES).try_for_each(|start| {
-                let end = len.min(start + HUGE_PAGE_BYTES);
-                if end - start == HUGE_PAGE_BYTES {
-                    self.mapping.make_huge_page(start);
-                }
-                self.mapping.populate_small(start..end)
+                self.mapping.populate(start..len.min(start + HUGE_PAGE_BYTES))
             })
         };
         thread::scope(|scope| {

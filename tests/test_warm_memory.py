@@ -40,6 +40,17 @@ def test_a_draft_in_warm_pages_is_all_zeros(start, connect):
     assert not worker.create(SIZE - 5, np.uint8).array.any()
 
 
+def test_a_large_draft_cannot_be_changed_once_it_is_sealed(start, connect):
+    worker = connect(start(1, memory=2 * SIZE, copies=1).nodes[0])
+    draft, expected = worker.create(SIZE, np.uint8), noise(SIZE)
+    older_view = draft.array[:]
+    older_view[:] = expected
+    with draft.seal() as handle:
+        assert np.array_equal(older_view, expected)
+        older_view[:] = 0
+        assert np.array_equal(handle.fetch(), expected) and not older_view.any()
+
+
 def test_nothing_stays_writable_after_a_put(start, connect):
     worker = connect(start(1, memory=2 * SIZE, copies=1).nodes[0])
     handles = [worker.put(noise(size)) for size in (100, 5000, MB + 1, SIZE + 1)]

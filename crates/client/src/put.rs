@@ -317,15 +317,14 @@ impl Draft {
         if self.sealed.swap(true, Relaxed) {
             return Err(refused("this draft has been sealed already; create another"));
         }
+        self.window.detach().map_err(no_memory)?;
         allow_in_clear_if_array(self.window.pin(), meta);
         let call = Call::Put {
             pin: self.window.pin().id(),
             site: site.into(),
             to: self.worker.hosts_of(to),
         };
-        let start_saving = || self.worker.session().start(|| Ok(call));
-        let saving = self.window.detach_and(start_saving).map_err(no_memory)??;
-        let outcome = await_saved(saving, had_lease, wait)?;
+        let outcome = await_saved(self.worker.session().start(|| Ok(call))?, had_lease, wait)?;
         let padding_bytes = (self.padded_len - self.len) as u32;
         Handle::from_outcome(&self.worker, outcome, &new_label(padding_bytes, meta))
     }

@@ -343,12 +343,8 @@ impl<P> Window<P> {
     }
 
     /// The same addresses keep the same bytes, but from now on writes go to private copies.
-    /// Unmapping many pages is slow, so that comes after `meanwhile`, which can start other work.
-    pub fn detach_and<T>(&self, meanwhile: impl FnOnce() -> T) -> io::Result<T> {
-        let Pages { mapping, offset, .. } = &*self.pages;
-        let is_long = mapping.len() > BYTES_CLEARED_AT_ONCE;
-        let _unmapped_last = is_long.then(|| mapping.move_page_tables(*offset));
-        self.pages.detach().map(|()| meanwhile())
+    pub fn detach(&self) -> io::Result<()> {
+        self.pages.detach()
     }
 }
 

@@ -4,7 +4,6 @@ use std::{
     ffi::c_void,
     io,
     marker::PhantomData,
-    mem::ManuallyDrop,
     ops::{Deref, Range},
     os::fd::{AsFd, BorrowedFd, OwnedFd},
     ptr,
@@ -15,7 +14,7 @@ use std::{
 use rustix::{
     fs::{self, MemfdFlags, SealFlags},
     io::Errno,
-    mm::{self, Advice, MapFlags, MprotectFlags, MremapFlags, ProtFlags},
+    mm::{self, Advice, MapFlags, MprotectFlags, ProtFlags},
 };
 
 use crate::boottime;
@@ -171,17 +170,6 @@ impl Mapping {
         // SAFETY: the range is ours, and can still be read.
         unsafe { mm::mprotect(start, bytes.len(), MprotectFlags::READ | MprotectFlags::WRITE) }?;
         Ok(opening)
-    }
-
-    /// Moves the page tables to a new mapping, which is quick. This one works as before, but has
-    /// nothing left to unmap. Linux 5.13 and later.
-    pub fn move_page_tables(&self, offset: u64) -> io::Result<Self> {
-        // After a failure these addresses may be ours no longer.
-        let place = ManuallyDrop::new(Self::reserve_in_step_with(offset, self.len)?);
-        let flags = MremapFlags::MAYMOVE | MremapFlags::DONTUNMAP;
-        // SAFETY: both ranges are ours, and this one still leads to the same pages of the file.
-        unsafe { mm::mremap_fixed(self.start, self.len, self.len, flags, place.start) }?;
-        Ok(ManuallyDrop::into_inner(place))
     }
 
     /// Swaps in a copy-on-write mapping of the stretch that this one was made from.

@@ -18,6 +18,8 @@ is much faster on pages that were used before:
 We expected a factor of ten. On this kernel it is about 3.5 for a receiver and less for a writer. That is
 still over half a millisecond, twice in each exchange.
 
+The pool has since become [larger and longer-lived](warm-memory.md).
+
 ## What it does
 
 - **One sparse memfd**, 16 times the capacity and at least 4 GiB, sealed against resizing. A worker

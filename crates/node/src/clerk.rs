@@ -196,7 +196,11 @@ impl Clerk<'_> {
         let answer = answer.map(|holder| holder.filter(|&holder| !self.is_gone(holder)));
         let callers =
             self.calls.note_name(&name, matches!(answer, Ok(None) | Err(Error::Invalid(_))));
-        match answer.unwrap_or(None).filter(|holder| self.knows_node(holder.node)) {
+        match answer.unwrap_or(None) {
+            Some(holder) if !self.knows_node(holder.node) => {
+                self.host.catch_up();
+                self.names.not_found(&name, self.now);
+            }
             Some(holder) => {
                 callers.into_iter().for_each(|key| self.introduce(key, holder));
                 self.names.found(name, holder);

@@ -24,5 +24,7 @@ Only the last two were built, and both are needed: the spare copy also serves a 
   may answer a put while the request is on its way, and a saved value would go with the group.
 - **A spare copy has no timer.** We first gave it 5 s. That throws away a 2 GB copy on a slow link, and a time long enough for that breaks promise 5.
   The owner says when it frees the value.
+- **A consumer that is avoided as a backup still gets its spare copy.** At first it did not, and a test lost one consumer in about fifteen new clusters. We blamed
+  slow look-ups, and then a stale view, and mended both to no effect. A host that has just joined may refuse its first connection, and is then avoided for 3 s.
 - **A name that can't be found** costs a put 25 ms, and then nothing for 2 s. That was at first the whole limit, and on a starved machine one put in
   about twenty then lost a consumer whose look-up was merely slow. A put now waits up to 250 ms for the registry's first answer.

@@ -244,8 +244,7 @@ impl Puts {
         let value = self.name_value(cx, key, group);
         let handle = Handle { value, size, carried: false };
         cx.signal(Signal::BeginPut(handle));
-        let mut consumers = std::mem::take(&mut self.put(key).consumers);
-        consumers.retain(|node| !self.backups.is_avoided(*node, cx.now()));
+        let consumers = std::mem::take(&mut self.put(key).consumers);
         self.aims.deliver(cx, handle, consumers);
         self.backups.note_sent(value, size, cx.view().groups[&group].followers());
         self.attempts.insert(value, key);

@@ -58,6 +58,23 @@ def test_a_secret_file_that_is_open_to_others_is_refused(start, tmp_path, mode):
         start(1, secret_file=secret)
 
 
+@pytest.mark.parametrize("mode, owner", [(0o777, None), (0o770, None), (0o755, NOBODY)])
+def test_a_registry_directory_that_others_can_write_is_refused(start, tmp_path, mode, owner):
+    """A link there would have a node clear out any directory of its user's."""
+    if owner and os.geteuid() != 0:
+        pytest.skip("only root can give a directory away")
+    registry, papers = tmp_path / "registry", tmp_path / "papers"
+    papers.mkdir()
+    (papers / "thesis").touch()
+    registry.mkdir()
+    (registry / "view.key").symlink_to(papers)
+    registry.chmod(mode)
+    os.chown(registry, owner or -1, -1)
+    with pytest.raises(moorings.Refused, match="other users can write to the registry"):
+        start(1, registry=f"file://{registry}")
+    assert os.listdir(papers) == ["thesis"]
+
+
 def test_clusters_on_a_given_registry_share_the_users_own_secret(
     start, connect, tmp_path, monkeypatch
 ):

@@ -20,7 +20,7 @@ use std::ffi::OsString;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -45,12 +45,20 @@ pub(crate) struct Directory {
 
 impl Directory {
     pub(crate) fn create(root: PathBuf) -> Result<Directory, Error> {
-        DirBuilder::new().recursive(true).mode(0o700).create(&root).map_err(|error| {
+        let name = root.display();
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(&root);
+        let found = made.and_then(|()| fs::metadata(&root)).map_err(|error| {
             Error::Invalid(format!(
-                "can't create the registry {}: {error}; choose a directory that you can write",
-                root.display()
+                "can't create the registry {name}: {error}; choose a directory that you can write"
             ))
         })?;
+        // A link in place of a key would have step 2 clear out whatever directory it led to.
+        if found.uid() != rustix::process::geteuid().as_raw() || found.mode() & 0o022 != 0 {
+            return Err(Error::Invalid(format!(
+                "other users can write to the registry {name}; choose a new directory, in one of \
+                 your own"
+            )));
+        }
         Ok(Directory { root })
     }
 

@@ -7,6 +7,8 @@ use moorings_registry::{Error, Registry};
 use crate::{conformance, racing};
 
 pub fn url(dir: &Path) -> String {
+    // Under some umasks a temporary directory is open to its group, and would be refused.
+    _ = fs::set_permissions(dir, fs::Permissions::from_mode(0o700));
     format!("file://{}", dir.display())
 }
 

@@ -8,6 +8,7 @@ import subprocess
 import time
 import urllib.request
 import uuid
+from pathlib import Path
 
 import pytest
 
@@ -21,6 +22,7 @@ EXPEL_AFTER_SECONDS = 6
 # Every lease has run out by then, and a node that was taken for silent has been expelled.
 STALL_SECONDS = EXPEL_AFTER_SECONDS + 2
 SEAL_BYTES = 32
+RUBBISH_BYTES = 128 * MB
 
 
 class Intruder:
@@ -164,6 +166,27 @@ def test_traffic_outlasts_a_registry_that_is_emptied_again_and_again(scene, intr
             scene.restore()
             traffic.await_progress()
     scene.check_whole()
+
+
+def test_heaps_of_rubbish_do_not_use_up_a_nodes_memory(start, connect, tmp_path):
+    """The kernel would kill the node, and its values with it."""
+
+    def peak_bytes():
+        status = Path(f"/proc/{scene.cluster.nodes[0].pid}/status").read_text()
+        return int(status.partition("VmHWM:")[2].split()[0]) << 10
+
+    with Etcd(tmp_path / "etcd", 1) as etcd:
+        intruder = Intruder(etcd.url.removeprefix("etcd://"))
+        scene = Scene(start(3, registry=intruder.url), connect)
+        before = peak_bytes()
+        for number in range(RUBBISH_BYTES // MB):
+            intruder.write({f"leases/rubbish{number}": bytes(MB)})
+        time.sleep(3)
+        assert peak_bytes() - before < RUBBISH_BYTES
+        assert "delete everything under" in scene.restore(check=False).stderr
+        intruder.empty()
+        eventually(lambda: scene.restore(check=False).returncode == 0)
+        scene.check_whole()
 
 
 def test_restoring_a_sound_registry_changes_nothing(scene):

@@ -21,6 +21,10 @@ pub(super) type Failure = Box<dyn std::error::Error + Send + Sync>;
 
 /// Before each message: a byte that says "not compressed", and the length.
 const FRAME_HEADER_BYTES: usize = 5;
+/// Room for 100,000 names. Without a bound, whoever can write to etcd could use up a node's memory.
+const MOST_ANSWER_BYTES: usize = 16 << 20;
+const TOO_MUCH: &str = "it holds far more than the nodes have written; delete everything under the \
+    cluster's prefix, and run `moorings restore`";
 
 /// Clones share the connection, which closes when the last one goes.
 #[derive(Clone, Debug)]
@@ -77,6 +81,9 @@ impl Connection {
         let mut frame = Vec::new();
         while let Some(chunk) = incoming.data().await.transpose()? {
             incoming.flow_control().release_capacity(chunk.len())?;
+            if frame.len() + chunk.len() > MOST_ANSWER_BYTES {
+                return Err(TOO_MUCH.into());
+            }
             frame.extend_from_slice(&chunk);
         }
         // A refusal has its status among the headers, and no trailers.

@@ -4,6 +4,7 @@ import concurrent.futures
 import os
 import pickle
 import resource
+import socket
 import subprocess
 import sys
 import time
@@ -12,7 +13,8 @@ import numpy as np
 import pytest
 
 import moorings
-from network import SWITCH, Attacker, Capture, Strangers, add_host, isolated
+from moorings.run.deputy import REFUSED_SECONDS
+from network import SWITCH, Attacker, Capture, Strangers, add_host, in_background, isolated
 from support import MB, MOORINGS, await_empty, eventually, noise
 
 PORT = 7400
@@ -220,3 +222,39 @@ def test_a_jobs_registry_is_hidden_and_its_nodes_outlast_tampering(tmp_path, kin
     _, errors = job.communicate(b"\n", timeout=60)
     assert job.returncode == 0 and b"has reconnected to the launcher" in errors
     assert not any(os.path.exists(f"/run/h{number}") for number in range(HOSTS))
+
+
+@isolated
+def test_one_forged_refusal_after_a_break_does_not_stop_a_jobs_node(tmp_path):
+    def launcher():
+        with open("/run/port") as port:
+            return SWITCH, int(port.read())
+
+    def pass_on_one_call():
+        near = listener.accept()[0]
+        in_background(Attacker("none", 0).join, near, launcher)
+        return near
+
+    enter, address = [add_host(0)[1]], (SWITCH, PORT)
+    srun = tmp_path / "srun"
+    srun.write_text(LAUNCHER.format(python=sys.executable, switch=SWITCH, port=PORT, enter=enter))
+    srun.chmod(0o755)
+    words = [MOORINGS, "run", f"--launcher={srun}", "--no-backups", "sh", "-c", "echo; read _"]
+    pipes = dict.fromkeys(["stdin", "stdout"], subprocess.PIPE)
+    with socket.create_server(address) as listener:
+        job = subprocess.Popen(words, env=os.environ | {"SLURM_JOB_NUM_NODES": "1"}, **pipes)
+        call = pass_on_one_call()
+        assert job.stdout.readline()
+        worker = moorings.connect("/run/h0/node.sock")
+        handle = worker.put(noise(MB, seed=1))
+        call.shutdown(socket.SHUT_RDWR)
+        until = time.monotonic() + REFUSED_SECONDS + 1
+        while time.monotonic() < until:
+            listener.accept()[0].close()
+    time.sleep(0.5)
+    with socket.create_server(address) as listener:
+        listener.settimeout(10)
+        pass_on_one_call()
+    assert np.array_equal(handle.fetch(timeout=PATIENCE_SECONDS), noise(MB, seed=1))
+    job.communicate(b"\n", timeout=60)
+    assert job.returncode == 0

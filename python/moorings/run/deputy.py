@@ -57,7 +57,7 @@ class Launcher:
         say(f"{HOST} has reconnected to the launcher: {why}")
 
     def _call(self, refused_seconds: float, unreachable_seconds: float) -> Channel:
-        began = time.monotonic()
+        began = unrefused_at = time.monotonic()
         while True:
             channel, has_answered = Channel(socket.socket(), self._secret, accepted=False), False
             try:
@@ -68,11 +68,14 @@ class Launcher:
                 return channel
             except OSError as error:
                 channel.stream.close()
-                is_refused = isinstance(error, ConnectionRefusedError)
-                limit = refused_seconds if is_refused else unreachable_seconds
+                now = time.monotonic()
+                if not isinstance(error, ConnectionRefusedError):
+                    unrefused_at = now
+                elif now - unrefused_at >= refused_seconds:
+                    raise
                 if has_answered and isinstance(error, TimeoutError):
-                    began = time.monotonic()  # It is only paused.
-                elif time.monotonic() - began >= limit:
+                    began = now  # It is only paused.
+                elif now - began >= unreachable_seconds:
                     raise
             time.sleep(0.1)
 

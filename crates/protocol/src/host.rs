@@ -176,6 +176,9 @@ impl Host {
             self.budget_whole_at = self.budget_whole_at.max(now) + second / rate;
             node.flush(peer);
         }
+        while let Some(peer) = node.next_full_peer() {
+            node.flush(peer);
+        }
         if self.settings.window.is_zero() {
             (0..TURNS).for_each(|_| self.take_turn());
         } else if self.next_turn <= now {

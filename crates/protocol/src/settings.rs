@@ -20,6 +20,9 @@ pub struct Settings {
     pub large_size: u64,
     /// ...up to this many times a second.
     pub early_flushes_per_s: u32,
+    /// Nor does bookkeeping for a peer once it concerns this many values, or handoffs. A node does
+    /// nothing else while it makes or applies a batch, which takes about 1 µs for each.
+    pub batch_limit: usize,
     /// How long a put waits on a backup that makes no progress before it tries another too.
     pub hedge_after: Duration,
     /// Does not exist in a release build.
@@ -38,6 +41,7 @@ impl Default for Settings {
             window: Duration::from_millis(250),
             large_size: 16 << 20,
             early_flushes_per_s: 40,
+            batch_limit: 128,
             hedge_after: Duration::from_millis(100),
             #[cfg(debug_assertions)]
             flaw: None,

@@ -74,6 +74,13 @@ impl Account {
         self.in_flight.len() < BATCHES_IN_FLIGHT
     }
 
+    /// Whether there is so much to say that it should not wait for the window.
+    pub fn is_full(&self, limit: usize) -> bool {
+        self.changed.len() >= limit && self.has_room_for_a_batch()
+            || self.covered.len() >= limit
+            || self.batches_owed as usize >= BATCHES_IN_FLIGHT / 2
+    }
+
     pub fn next_batch_number(&self) -> u32 {
         self.batches_acknowledged.wrapping_add(self.in_flight.len() as u32 + 1)
     }

@@ -172,6 +172,11 @@ impl Entries {
         self.0.is_empty()
     }
 
+    /// Reads a word from each cache line, up to a point. The result means nothing.
+    pub fn sample(&self) -> u32 {
+        self.0.iter().step_by(5).take(8).fold(0, |sum, entry| sum ^ entry.worker)
+    }
+
     pub fn describe(&self, carried: bool) -> impl Iterator<Item = LocalHold> {
         self.0.iter().filter(|entry| entry.is_held()).map(move |entry| LocalHold {
             holder: entry.holder(),

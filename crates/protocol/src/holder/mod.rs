@@ -45,6 +45,8 @@ pub(crate) struct Holdings {
     accounts: BTreeMap<NodeId, Account>,
     /// Peers with bookkeeping about a large value.
     hurried: BTreeSet<NodeId>,
+    /// Peers with enough bookkeeping to fill a message.
+    full: BTreeSet<NodeId>,
     /// This node has bookkeeping for itself, which waits for no window.
     has_own_books: bool,
 }
@@ -189,6 +191,9 @@ impl Holdings {
         } else if is_hurried {
             self.hurried.insert(peer);
         }
+        if peer != cx.me() && self.account(peer).is_full(cx.settings().batch_limit) {
+            self.full.insert(peer);
+        }
     }
 
     fn account(&mut self, member: NodeId) -> &mut Account {
@@ -230,6 +235,10 @@ impl Holdings {
         self.hurried.pop_first()
     }
 
+    pub fn next_full_peer(&mut self) -> Option<NodeId> {
+        self.full.pop_first()
+    }
+
     /// Takes a peer's books, whose batch has been applied.
     pub fn on_books(&mut self, cx: &mut Context, from: NodeId, books: Books) {
         if books.has_batch() {
@@ -257,12 +266,13 @@ impl Holdings {
 
     /// A hint that the next inputs concern these values. It makes a run of them quicker.
     pub fn expect(&self, values: impl IntoIterator<Item = ValueId>) {
-        let read = |value| self.holds.get(&value).map(|hold| (hold.batch, hold.entries.is_empty()));
+        let read = |value| self.holds.get(&value).map(|hold| hold.entries.sample());
         read_ahead(values.into_iter().map(read));
     }
 
     fn send_books(&mut self, cx: &mut Context, to: NodeId, extent: Extent) {
         let is_hurried = self.hurried.remove(&to);
+        self.full.remove(&to);
         let Some(account) = self.accounts.get_mut(&to) else { return };
         let (mut books, is_report) = (account.take_replies(), matches!(extent, Extent::Report(_)));
         match extent {

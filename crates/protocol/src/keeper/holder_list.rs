@@ -62,10 +62,10 @@ impl HolderList {
         self.0.is_empty()
     }
 
-    /// Reads something from each cache line of a short list, and from the middle of a long one.
-    pub fn sample(&self) -> [Option<NodeId>; 3] {
-        let len = self.0.len();
-        [0, len / 2, len.wrapping_sub(1)].map(|index| Some(self.0.get(index)?.node))
+    /// Reads a word from each cache line, or from a few of a long list. The result means nothing.
+    pub fn sample(&self) -> u32 {
+        let stride = (self.0.len() / 24).max(5);
+        self.0.iter().step_by(stride).fold(0, |sum, entry| sum ^ entry.worker)
     }
 
     fn find(&self, (node, holder): (NodeId, Holder)) -> Result<usize, usize> {

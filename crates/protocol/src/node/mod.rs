@@ -123,6 +123,11 @@ impl Node {
         self.holdings.next_hurried_peer()
     }
 
+    /// A peer that has a whole message of bookkeeping waiting.
+    pub fn next_full_peer(&mut self) -> Option<NodeId> {
+        self.holdings.next_full_peer()
+    }
+
     /// A hint that the next inputs concern these values. It makes a run of them quicker.
     pub fn expect(&self, values: impl IntoIterator<Item = ValueId>) {
         self.holdings.expect(values);

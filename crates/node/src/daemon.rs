@@ -4,16 +4,13 @@ use std::{
     io,
     mem::ManuallyDrop,
     net::SocketAddr,
-    pin::pin,
     sync::{Arc, mpsc},
-    time::Duration,
 };
 
 use mio::{Events, Poll};
 use moorings_protocol::{ClusterId, Host, NodeId, Profile, Settings};
 use moorings_shm::{Doorbell, boottime};
 use moorings_transport::{self as transport, Transport};
-use tokio::{io::unix::AsyncFd, task, time};
 
 use crate::{
     Config, allocator,
@@ -26,7 +23,6 @@ use crate::{
 };
 
 const MOST_EVENTS: usize = 256;
-const ALARM_GRAIN: Duration = Duration::from_millis(1);
 
 /// Makes the node leave the cluster and [`Daemon::run`] return.
 #[derive(Clone)]
@@ -53,7 +49,7 @@ impl Daemon {
     pub fn start(config: Config) -> io::Result<Self> {
         moorings_shm::ask_for_short_turns();
         let poll = Poll::new()?;
-        let (inbox, inputs) = Inbox::new();
+        let (inbox, inputs) = Inbox::new(&poll)?;
         let (poller, doorbell) = (Poller::of(&poll)?, Doorbell::new()?);
         poller.watch(&doorbell, Source::Bell)?;
 
@@ -93,46 +89,16 @@ impl Daemon {
     }
 
     /// Runs until stopped, calling `on_joined` once. The process should exit when this returns.
-    pub fn run(self, on_joined: impl FnOnce(NodeId) + Send + 'static) -> io::Result<()> {
-        let thread = self.transport.thread();
+    pub fn run(self, on_joined: impl FnOnce(NodeId)) -> io::Result<()> {
         // Dropping the daemon would free its blobs under the arrays that workers still have.
-        let mut daemon = ManuallyDrop::new(self);
-        thread.block_on(thread.spawn(async move { daemon.take_turns(on_joined).await }))?
+        ManuallyDrop::new(self).take_turns(on_joined)
     }
 
-    async fn take_turns(&mut self, on_joined: impl FnOnce(NodeId)) -> io::Result<()> {
+    fn take_turns(&mut self, on_joined: impl FnOnce(NodeId)) -> io::Result<()> {
         let mut on_joined = Some(on_joined);
         let mut events = Events::with_capacity(MOST_EVENTS);
-        let poller = self.poll.registry().try_clone()?;
-        #[allow(deprecated, reason = "it is unsound only for a descriptor that it does not own")]
-        let poller = AsyncFd::with_interest(poller, tokio::io::Interest::READABLE)?;
-        let mut alarm = pin!(time::sleep(Duration::ZERO));
         while self.dispatcher.is_running() {
-            let rest = self.prepare_to_sleep();
-            let may_have_events = if rest.is_zero() || events.iter().count() == MOST_EVENTS {
-                task::yield_now().await;
-                true
-            } else {
-                // Setting the alarm can take a system call, and waking early does no harm.
-                let wake_at = time::Instant::now() + rest;
-                if alarm.is_elapsed() || wake_at + ALARM_GRAIN < alarm.deadline() {
-                    alarm.as_mut().reset(wake_at);
-                }
-                tokio::select! {
-                    biased;
-                    ready = poller.readable() => {
-                        ready?.clear_ready();
-                        true
-                    }
-                    () = self.inbox.arrival() => false,
-                    () = &mut alarm => false,
-                }
-            };
-            self.doorbell.disarm();
-            events.clear();
-            if may_have_events {
-                self.poll.poll(&mut events, Some(Duration::ZERO))?;
-            }
+            self.await_work(&mut events)?;
             self.dispatcher.take_turn(&events, &self.inputs);
             if let Some(node) = self.dispatcher.joined_as()
                 && let Some(on_joined) = on_joined.take()
@@ -144,12 +110,17 @@ impl Daemon {
         self.dispatcher.finish()
     }
 
-    /// Says for how long.
-    fn prepare_to_sleep(&mut self) -> Duration {
+    fn await_work(&mut self, events: &mut Events) -> io::Result<()> {
         let wake = self.dispatcher.wakes_for();
         self.doorbell.arm(wake);
-        let until = self.dispatcher.next_turn(wake);
-        if until.is_zero() { Duration::ZERO } else { until.saturating_sub(boottime()) }
+        let rest = self.dispatcher.next_turn(wake).saturating_sub(boottime());
+        if rest.is_zero() {
+            self.doorbell.disarm();
+        }
+        let outcome = self.poll.poll(events, Some(rest));
+        self.doorbell.disarm();
+        // A process that has been stopped and continued finds its wait interrupted.
+        outcome.or_else(|e| if e.kind() == io::ErrorKind::Interrupted { Ok(()) } else { Err(e) })
     }
 }
 

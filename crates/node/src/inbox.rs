@@ -1,14 +1,15 @@
 //! How other threads reach the loop.
 
 use std::{
+    io,
     os::unix::net::UnixStream,
     sync::{Arc, mpsc},
 };
 
+use mio::{Poll, Waker};
 use moorings_protocol::{Change, NodeId, RegistryReply, View, WorkerId};
-use tokio::sync::Notify;
 
-use crate::{survey::Question, workers::Attached};
+use crate::{poller::Source, survey::Question, workers::Attached};
 
 pub enum Input {
     Transport(moorings_transport::Event),
@@ -41,25 +42,21 @@ pub type Answers = Vec<(NodeId, Option<Vec<u8>>)>;
 #[derive(Clone)]
 pub struct Inbox {
     sender: mpsc::Sender<Input>,
-    /// Costs no system call when the sender is a pull on the loop's own thread.
-    arrival: Arc<Notify>,
+    waker: Arc<Waker>,
 }
 
 impl Inbox {
-    pub fn new() -> (Self, mpsc::Receiver<Input>) {
+    /// Each input wakes whoever sleeps on `poll`.
+    pub fn new(poll: &Poll) -> io::Result<(Self, mpsc::Receiver<Input>)> {
         let (sender, inputs) = mpsc::channel();
-        (Self { sender, arrival: Arc::default() }, inputs)
+        let waker = Arc::new(Waker::new(poll.registry(), Source::Bell.into())?);
+        Ok((Self { sender, waker }, inputs))
     }
 
     pub fn send(&self, input: Input) {
-        // It fails only once the loop has ended.
+        // These fail only once the loop has ended.
         _ = self.sender.send(input);
-        self.arrival.notify_one();
-    }
-
-    /// Ends once something has been sent since it last did.
-    pub async fn arrival(&self) {
-        self.arrival.notified().await;
+        _ = self.waker.wake();
     }
 
     /// Sends an input, and waits for its reply.

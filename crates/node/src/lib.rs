@@ -1,9 +1,8 @@
 //! The daemon on each host: sockets and memory around the protocol.
 //!
 //! One thread owns the protocol and never blocks. It reads workers' rings and peers' links, and acts
-//! on the protocol's events. Between its turns it moves values of up to a few megabytes, since waking
-//! another thread would cost as much. All else has other threads, which reach it as an `Input`: the
-//! registry, long transfers, and each new connection to the Unix socket.
+//! on the protocol's events. All else has other threads, which reach it as an `Input`: every transfer
+//! of a value, the registry, and each new connection to the Unix socket.
 //!
 //! `daemon` sleeps and `dispatcher` takes a turn. Each other module has one type that owns its state,
 //! and knows nothing of those two.

@@ -30,7 +30,7 @@ impl Poller {
 /// What a descriptor in the poller is.
 #[derive(Clone, Copy)]
 pub enum Source {
-    /// The doorbell. The rings are looked at on every turn anyway.
+    /// The doorbell or the inbox. The rings and the inputs are looked at on every turn anyway.
     Bell,
     Worker(WorkerId),
     Link(u32),

@@ -114,7 +114,7 @@ struct Shared {
     local_addr: SocketAddr,
     endpoint: moorings_tls::Endpoint,
     encrypts_values: bool,
-    /// Runs short transfers. One thread, because a second costs wake-ups.
+    /// Runs short transfers. With two threads, a host can send one while it receives another.
     short_runtime: runtime::Handle,
     /// Runs all that could keep a short transfer waiting: long ones, new callers and questions.
     long_runtime: runtime::Handle,
@@ -172,7 +172,7 @@ impl Transport {
         // Enough to send one value's stripes while another's arrive. Idle threads only sleep.
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let (short, long) =
-            (Threads::start("transport", 1)?, Threads::start("transport-long", cores.clamp(2, 8))?);
+            (Threads::start("transport", 2)?, Threads::start("transport-long", cores.clamp(2, 8))?);
         let listener = {
             let _context = long.handle.enter();
             socket::listen(config.listen)?
@@ -194,12 +194,6 @@ impl Transport {
         long.handle.spawn(accept::run(shared.clone(), listener));
         long.handle.spawn(peers::sweep_pools(shared.clone()));
         Ok(Self { shared, _threads: [short, long], next_pull: AtomicU64::default() })
-    }
-
-    /// The thread that runs short pulls. A task on it starts them, and hears of their end, without
-    /// waking another thread. It must never block.
-    pub fn thread(&self) -> runtime::Handle {
-        self.shared.short_runtime.clone()
     }
 
     pub fn local_addr(&self) -> SocketAddr {

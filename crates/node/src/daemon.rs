@@ -76,7 +76,7 @@ impl Daemon {
         let registry = registry::start(records.clone(), inbox.clone())?;
         let door = Door::open(&config, records, &store, &doorbell, inbox.clone())?;
         let dispatcher =
-            Dispatcher::new(&config, host, store, transport.clone(), registry, names, poller);
+            Dispatcher::new(&config, host, store, transport.clone(), registry, names, poller)?;
         Ok(Self { dispatcher, transport, poll, inbox, inputs, doorbell, door })
     }
 

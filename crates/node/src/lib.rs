@@ -28,6 +28,7 @@ pub mod report;
 mod restore;
 mod session;
 mod survey;
+mod waker;
 mod workers;
 
 use std::{net::SocketAddr, path::PathBuf};

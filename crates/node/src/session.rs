@@ -16,6 +16,8 @@ use moorings_shm::{Blob, Fence, NodeSession, PinIds, Wake, socket, store::Prefix
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 
+use crate::waker::Waker;
+
 /// Senders are throttled once this much waits for a worker, until half of it has gone.
 const MAILBOX_BYTES: u64 = 16 << 20;
 
@@ -217,9 +219,13 @@ impl Session {
     }
 
     /// Writes what fits. Returns whether the mailbox is full, if that has changed.
-    pub fn write(&mut self, carried_limit: u64) -> Option<bool> {
+    pub fn write(&mut self, carried_limit: u64, waker: &mut Waker) -> Option<bool> {
         self.notices.write(|bytes| self.shared.write_notices(bytes));
-        self.deliveries.write(|bytes| self.shared.write_deliveries(bytes));
+        self.deliveries.write(|bytes| {
+            let (len, sleeper) = self.shared.write_deliveries(bytes);
+            waker.add(sleeper);
+            len
+        });
         while let Some(&(end, size)) = self.carried.front()
             && end <= self.shared.deliveries_read()
         {

@@ -18,6 +18,7 @@ use tracing::warn;
 use crate::{
     poller::{Poller, Source},
     session::{PinUse, Session},
+    waker::Waker,
 };
 
 /// Senders are throttled once this much of carried values waits for a worker, or this share of a
@@ -35,6 +36,7 @@ pub struct Workers {
     pub tally: Tally,
     settings: Settings,
     poller: Poller,
+    waker: Waker,
     mailbox_carried_bytes: u64,
     sessions: FxHashMap<WorkerId, Session>,
     silence: Silence<WorkerId>,
@@ -56,11 +58,12 @@ pub struct Tally {
 }
 
 impl Workers {
-    pub fn new(settings: &Settings, memory_bytes: u64, poller: Poller) -> Self {
-        Self {
+    pub fn new(settings: &Settings, memory_bytes: u64, poller: Poller) -> io::Result<Self> {
+        Ok(Self {
             tally: Tally::default(),
             settings: settings.clone(),
             poller,
+            waker: Waker::start()?,
             mailbox_carried_bytes: MAILBOX_CARRIED_BYTES.min(memory_bytes / MAILBOX_SHARE_OF_STORE),
             sessions: FxHashMap::default(),
             silence: Silence::new(settings),
@@ -69,7 +72,7 @@ impl Workers {
             written_to: Vec::new(),
             forks: FxHashMap::default(),
             next_fork: 0,
-        }
+        })
     }
 
     pub fn attach(
@@ -225,13 +228,16 @@ impl Workers {
 
     /// Writes to the rings, as far as the first mailbox that has become full or ceased to be.
     pub fn write(&mut self) -> Option<(WorkerId, bool)> {
-        loop {
-            let worker = self.written_to.pop()?;
+        while let Some(worker) = self.written_to.pop() {
             let session = self.sessions.get_mut(&worker);
-            if let Some(is_full) = session.and_then(|s| s.write(self.mailbox_carried_bytes)) {
+            if let Some(is_full) =
+                session.and_then(|s| s.write(self.mailbox_carried_bytes, &mut self.waker))
+            {
                 return Some((worker, is_full));
             }
         }
+        self.waker.wake_all();
+        None
     }
 
     /// Keeps a blob in place for a member to write.

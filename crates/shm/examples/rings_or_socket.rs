@@ -77,7 +77,7 @@ fn node(use_rings: bool) -> io::Result<()> {
         let deliveries = SEND.repeat(records().filter(|&record| record == SEND).count());
         input.drain(..input.len() / RECORD_BYTES * RECORD_BYTES);
         if use_rings {
-            assert_eq!(session.write_deliveries(&deliveries), deliveries.len());
+            assert_eq!(session.write_deliveries(&deliveries).0, deliveries.len());
         } else {
             stream.write_all(&deliveries)?;
         }

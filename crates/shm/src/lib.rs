@@ -26,7 +26,7 @@ pub use doorbell::{Bellpull, Doorbell, Wake};
 pub use pins::PinIds;
 pub use ring::{Corrupt, RING_BYTES, Signal};
 use rustix::time::{ClockId, clock_gettime};
-pub use session::{Inlet, NodeSession, Outlet, WorkerEnds, WorkerSession};
+pub use session::{Inlet, NodeSession, Outlet, Sleeper, WorkerEnds, WorkerSession};
 pub use store::{Blob, BlobMut, Fence, Room, Store, Usage};
 
 /// About what a node takes to move a megabyte.

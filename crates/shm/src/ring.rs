@@ -45,6 +45,12 @@ impl Signal {
         let _ = futex::wait(&self.0, futex::Flags::empty(), key, timeout.as_ref());
     }
 
+    /// Whether a change that has been made needs [`notify`](Self::notify), now or later.
+    pub(crate) fn has_listeners(&self) -> bool {
+        fence(SeqCst);
+        self.0.load(Relaxed) & 1 == 1
+    }
+
     /// Call this after making the change.
     pub fn notify(&self) {
         fence(SeqCst);

@@ -53,17 +53,27 @@ impl Layout {
 
 /// The node's end of a session. Nothing that the worker writes can make it panic, block or spin.
 pub struct NodeSession {
-    shared: Shared<Layout>,
+    shared: Arc<Shared<Layout>>,
     read: u64,
     written: [u64; 2],
     stalled: [bool; 2],
     corrupt: bool,
 }
 
+/// A worker that sleeps although it has deliveries. Dropping this wakes it, which takes a system call.
+pub struct Sleeper(Arc<Shared<Layout>>);
+
+impl Drop for Sleeper {
+    fn drop(&mut self) {
+        self.0.to_worker[DELIVERIES].reader.signal.notify();
+    }
+}
+
 impl NodeSession {
     /// Also gives the descriptor to pass to the worker. The lease starts out expired.
     pub fn create() -> io::Result<(Self, OwnedFd)> {
         let (shared, file) = Shared::create("moorings-session")?;
+        let shared = Arc::new(shared);
         Ok((Self { shared, read: 0, written: [0; 2], stalled: [false; 2], corrupt: false }, file))
     }
 
@@ -81,13 +91,19 @@ impl NodeSession {
 
     /// Writes as much as fits. After a short write, the worker's making room counts as work until
     /// a write (even an empty one) is taken whole.
-    pub fn write_deliveries(&mut self, bytes: &[u8]) -> usize {
-        self.write(DELIVERIES, bytes)
+    pub fn write_deliveries(&mut self, bytes: &[u8]) -> (usize, Option<Sleeper>) {
+        let len = self.write(DELIVERIES, bytes);
+        let is_asleep = len > 0 && self.shared.to_worker[DELIVERIES].reader.signal.has_listeners();
+        (len, is_asleep.then(|| Sleeper(self.shared.clone())))
     }
 
-    /// Like [`write_deliveries`](Self::write_deliveries).
+    /// Like [`write_deliveries`](Self::write_deliveries), but wakes the worker itself.
     pub fn write_notices(&mut self, bytes: &[u8]) -> usize {
-        self.write(NOTICES, bytes)
+        let len = self.write(NOTICES, bytes);
+        if len > 0 {
+            self.shared.to_worker[NOTICES].reader.signal.notify();
+        }
+        len
     }
 
     fn write(&mut self, which: usize, bytes: &[u8]) -> usize {
@@ -101,9 +117,6 @@ impl NodeSession {
         });
         self.stalled[which] = len < bytes.len();
         ring.writer.stalled.store(self.stalled[which].into(), Relaxed);
-        if len > 0 {
-            ring.reader.signal.notify();
-        }
         len
     }
 

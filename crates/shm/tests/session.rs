@@ -57,7 +57,7 @@ fn echo(bell: &Doorbell, mut node: NodeSession, total: usize) {
         assert!(node.has_work(Wake::Urgent) || rings_within(bell, STUCK), "the node was not woken");
         bell.disarm();
         node.read_requests(&mut queue).unwrap();
-        let len = node.write_deliveries(&queue);
+        let len = node.write_deliveries(&queue).0;
         queue.drain(..len);
         echoed += len;
     }
@@ -120,7 +120,7 @@ fn nothing_that_a_worker_writes_harms_the_node() {
         let limit = 1 << (random() % 31);
         let garbage: Vec<u8> = (0..words).flat_map(|_| (random() % limit).to_le_bytes()).collect();
         file.write_all_at(&garbage, 0).unwrap();
-        assert!(node.write_deliveries(&garbage) <= RING_BYTES);
+        assert!(node.write_deliveries(&garbage).0 <= RING_BYTES);
         assert!(node.write_notices(&garbage) <= RING_BYTES);
         match node.read_requests(&mut Vec::new()) {
             Ok(len) => assert!(len <= RING_BYTES),

@@ -66,10 +66,10 @@ impl Dispatcher {
         registry: mpsc::Sender<RegistryRequest>,
         names: Names,
         poller: Poller,
-    ) -> Self {
-        Self {
+    ) -> io::Result<Self> {
+        Ok(Self {
             links: Links::new(transport.clone(), poller.clone()),
-            workers: Workers::new(&config.settings, config.memory_bytes, poller),
+            workers: Workers::new(&config.settings, config.memory_bytes, poller)?,
             calls: Calls::new(config.settings.expel_after),
             copies: Copies::new(Allocator::new(store), transport.clone()),
             view: None,
@@ -84,7 +84,7 @@ impl Dispatcher {
             transport,
             registry,
             names,
-        }
+        })
     }
 
     /// This node's id, once it can answer workers.

@@ -18,6 +18,7 @@ mod failures;
 mod inbox;
 mod links;
 pub mod memory;
+mod moderation;
 mod names;
 mod operations;
 mod peers;

@@ -9,7 +9,7 @@ use std::{
 
 use mio::{Events, Poll};
 use moorings_protocol::{ClusterId, Host, NodeId, Profile, Settings};
-use moorings_shm::{Doorbell, Wake, boottime};
+use moorings_shm::{Doorbell, boottime};
 use moorings_transport::{self as transport, Transport};
 
 use crate::{
@@ -111,13 +111,9 @@ impl Daemon {
     }
 
     fn await_work(&mut self, events: &mut Events) -> io::Result<()> {
-        let nap = self.dispatcher.nap();
-        let wake = if nap.is_some() { Wake::Calls } else { self.dispatcher.wakes_for() };
+        let wake = self.dispatcher.wakes_for();
         self.doorbell.arm(wake);
-        let mut rest = self.dispatcher.next_turn(wake).saturating_sub(boottime());
-        if let Some(nap) = nap.filter(|_| !rest.is_zero()) {
-            self.doorbell.wait(nap.min(std::mem::take(&mut rest)));
-        }
+        let rest = self.dispatcher.next_turn(wake).saturating_sub(boottime());
         if rest.is_zero() {
             self.doorbell.disarm();
         }

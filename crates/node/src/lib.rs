@@ -18,7 +18,6 @@ mod failures;
 mod inbox;
 mod links;
 pub mod memory;
-mod moderation;
 mod names;
 mod operations;
 mod peers;

@@ -11,11 +11,10 @@ use std::{
         Ordering::{Relaxed, SeqCst},
         fence,
     },
-    time::Duration,
 };
 
 use rustix::{
-    event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll},
+    event::{EventfdFlags, eventfd},
     mm::ProtFlags,
 };
 
@@ -24,11 +23,9 @@ use crate::mapping::{Shareable, Shared};
 /// What a sleeping node wants to be woken for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wake {
-    /// It will look again within a millisecond, so messages can wait too.
-    Calls = 1,
     /// It will look again soon anyway, so drops and unpins can wait.
-    Urgent = 2,
-    Anything = 3,
+    Urgent = 1,
+    Anything = 2,
 }
 
 #[repr(C)]
@@ -75,14 +72,6 @@ impl Doorbell {
         self.sleep.state.store(self.sleep.state.load(Relaxed) & !WAKE_BITS, Relaxed);
     }
 
-    /// Returns once a worker has rung, since this last returned, or the time is up.
-    pub fn wait(&self, timeout: Duration) {
-        let mut polled = [PollFd::new(&self.event, PollFlags::IN)];
-        if poll(&mut polled, Timespec::try_from(timeout).ok().as_ref()) == Ok(1) {
-            self.clear();
-        }
-    }
-
     /// Makes the descriptor unready again. An edge-triggered poller need not call this.
     pub fn clear(&self) {
         let _ = rustix::io::read(&self.event, &mut [0; 8]);
@@ -109,9 +98,10 @@ impl Bellpull {
     }
 
     /// Makes a system call only if the node sleeps, wants to hear, and has not been told yet.
-    pub(crate) fn ring(&self, least: Wake) {
+    pub(crate) fn ring(&self, urgent: bool) {
         fence(SeqCst);
         let sleep = self.sleep.state.load(Relaxed);
+        let least = if urgent { Wake::Urgent } else { Wake::Anything };
         if sleep & WAKE_BITS >= least as u32 && self.last_rung.swap(sleep, Relaxed) != sleep {
             let _ = rustix::io::write(&self.event, &1u64.to_ne_bytes());
         }

@@ -246,18 +246,8 @@ impl Outlet {
         if urgent || self.room()? < RING_BYTES / 2 {
             self.hurry();
         } else {
-            self.session.bell.ring(Wake::Anything);
+            self.session.bell.ring(false);
         }
-        Ok(len)
-    }
-
-    /// Like an urgent write, but a node that is about to look anyway is not woken.
-    pub fn write_message(&mut self, bytes: &[u8]) -> Result<usize, Corrupt> {
-        let ring = &self.session.shared.requests;
-        let len = ring.write(&mut self.written, bytes)?;
-        ring.writer.urgent.store(self.written, Relaxed);
-        let is_half_full = self.room()? < RING_BYTES / 2;
-        self.session.bell.ring(if is_half_full { Wake::Calls } else { Wake::Urgent });
         Ok(len)
     }
 
@@ -270,7 +260,7 @@ impl Outlet {
     /// Makes all that has been written urgent.
     pub fn hurry(&self) {
         self.session.shared.requests.writer.urgent.store(self.written, Relaxed);
-        self.session.bell.ring(Wake::Calls);
+        self.session.bell.ring(true);
     }
 }
 
@@ -290,7 +280,7 @@ impl Inlet {
             // Pairs with the fence in `arm`: either we see the stall, or the node sees the room.
             fence(SeqCst);
             if ring.writer.stalled.load(Relaxed) != 0 {
-                self.session.bell.ring(Wake::Calls);
+                self.session.bell.ring(true);
             }
         }
         Ok(len)

@@ -21,8 +21,6 @@ pub(crate) struct Outbox {
     /// Reused by each send, so that it allocates nothing.
     pub spare_body: Vec<u8>,
     pub nests: Nests,
-    /// The next message may have the handle of a value that has just been put.
-    follows_a_call: bool,
 }
 
 impl Outbox {
@@ -35,14 +33,12 @@ impl Outbox {
             unflushed: FxHashMap::default(),
             spare_body: Vec::new(),
             nests: Nests::default(),
-            follows_a_call: false,
         }
     }
 
     /// Queues the request behind whatever is waiting for room.
     pub fn push(&mut self, request: &Request, urgent: bool) -> Result<()> {
         self.encode(request)?;
-        self.follows_a_call |= matches!(request, Request::Call(..));
         self.write(urgent);
         Ok(())
     }
@@ -74,12 +70,7 @@ impl Outbox {
             self.outlet.hurry();
             return Ok(false);
         }
-        if std::mem::take(&mut self.follows_a_call) {
-            self.write(true);
-        } else {
-            let written = self.outlet.write_message(&self.queue[self.sent..]);
-            self.note_written(written.unwrap_or(0));
-        }
+        self.write(true);
         Ok(true)
     }
 
@@ -108,12 +99,7 @@ impl Outbox {
 
     fn write(&mut self, urgent: bool) {
         // An overwritten ring takes nothing more. The heartbeat thread notices, and gives up.
-        let written = self.outlet.write(&self.queue[self.sent..], urgent);
-        self.note_written(written.unwrap_or(0));
-    }
-
-    fn note_written(&mut self, len: usize) {
-        self.sent += len;
+        self.sent += self.outlet.write(&self.queue[self.sent..], urgent).unwrap_or(0);
         if self.sent == self.queue.len() {
             self.sent = 0;
             self.queue.clear();

@@ -26,7 +26,6 @@ use crate::{
     copies::Copies,
     inbox::Input,
     links::Links,
-    moderation::Moderation,
     names::Names,
     poller::{Poller, Source},
     workers::Workers,
@@ -46,7 +45,6 @@ pub struct Dispatcher {
     calls: Calls,
     copies: Copies,
     names: Names,
-    moderation: Moderation,
     /// The view that everything outside the protocol has been brought up to.
     view: Option<Arc<View>>,
     now: Time,
@@ -74,7 +72,6 @@ impl Dispatcher {
             workers: Workers::new(&config.settings, config.memory_bytes, poller)?,
             calls: Calls::new(config.settings.expel_after),
             copies: Copies::new(Allocator::new(store), transport.clone()),
-            moderation: Moderation::default(),
             view: None,
             now: boottime(),
             next_chores: Time::ZERO,
@@ -97,12 +94,6 @@ impl Dispatcher {
 
     pub fn is_running(&self) -> bool {
         self.stop_at.is_none_or(|at| self.now < at)
-    }
-
-    /// How long the node may ignore messages. Not at all while a put or a fetch is under way.
-    pub fn nap(&mut self) -> Option<Duration> {
-        let nap = self.moderation.nap(self.workers.tally.handoffs, self.now);
-        nap.filter(|_| self.calls.is_empty() && self.copies.wanted_bytes() == 0)
     }
 
     /// Which of the workers' requests should end a sleep.

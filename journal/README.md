@@ -47,6 +47,7 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 ## Languages and tools
 
 - [Python messages](python-messages.md): four ways to find the handles in a body.
+- [Classes in a message](python-classes.md): dataclasses, named tuples and NumPy scalars without pickle, and with its results.
 - [C and Fortran](c-and-fortran.md): why a handle is a number and not a pointer.
 - [Handles over MPI](handles-over-mpi.md): addressed tickets against open ones.
 - [Dask](dask.md): who holds a handle that may be loaded twice, or never.

@@ -42,5 +42,5 @@ unpickler, and only leaving pickle out removes that.
 
 ## What is left
 
-A NumPy scalar or a namedtuple anywhere in a body sends all of it to pickle, at about ten times the
-cost. A live handle takes 105 bytes of the process, its slot in a list included.
+A NumPy scalar or a namedtuple anywhere in a body sent all of it to pickle, at about ten times the
+cost, [until they were encoded directly too](python-classes.md). A live handle takes 105 bytes of the process, its slot in a list included.

@@ -3,7 +3,7 @@
 //! instances of classes that leave their pickling to Python, such as dataclasses and named tuples.
 //!
 //! What arrives is what pickle would give. Anything else, or anything that is reached twice and so
-//! has an identity to keep, is left to pickle. See `journal/python-messages.md`.
+//! has an identity to keep, is left to pickle. See `journal/python-classes.md`.
 
 mod decode;
 mod encode;

@@ -36,9 +36,9 @@ class Saved:
         self.handle, self.seed = handle, seed
 
     @classmethod
-    def put(cls, worker, nbytes, timeout=10):
+    def put(cls, worker, nbytes, timeout=10, to=None):
         seed = int.from_bytes(os.urandom(7))
-        return cls(worker.put(noise(nbytes, seed), timeout=timeout), seed)
+        return cls(worker.put(noise(nbytes, seed), to=to, timeout=timeout), seed)
 
     def matches(self, array):
         return np.array_equal(array, noise(self.handle.nbytes, self.seed))

@@ -1,4 +1,4 @@
-"""Bytes that were sent ahead of a fetch, when something fails before anyone has read them."""
+"""Bytes sent ahead to a put's consumer, when something fails before anyone has read them."""
 
 import itertools
 import os
@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from faults import Saved, await_pools_only, keepers, paused
+from faults import Saved, await_pools_only, paused
 from support import MB, RECLAIM_SECONDS, await_empty, eventually
 
 pytestmark = pytest.mark.slow
@@ -21,8 +21,8 @@ def unread_bytes(node):
     return sum(int(row[4].split(":")[1], 16) for row in rows if f"socket:[{row[9]}]" in own)
 
 
-def teach(workers):
-    """Every host learns that what `Saved.put` stores is fetched at once."""
+def exchange_all_ways(workers):
+    """Uses every connection that bytes can be sent ahead on."""
     for sender, receiver in itertools.permutations(workers, 2):
         # In a row, so that the receiver is not the backup of them all.
         for _ in range(12):
@@ -35,14 +35,13 @@ def teach(workers):
 def test_they_are_right_or_unseen_and_leave_nothing(start, connect, fate):
     cluster = start(3, expel_after=EXPEL_AFTER_SECONDS)
     workers = {node: connect(node) for node in cluster.nodes}
-    teach(workers.values())
+    exchange_all_ways(workers.values())
     sender = workers[cluster.nodes[0]]
-    saved = Saved.put(sender, MB)
-    owner, backup = keepers(saved.handle, cluster)
-    (host,) = set(cluster.nodes) - {owner, backup}
+    owner, backup, host = cluster.nodes
     receiver = workers[host]
 
     with paused(host.pid):
+        saved = Saved.put(sender, MB, to=receiver)
         with saved.handle:
             sender.send(receiver.id, saved.handle)
         # A node that is paused has asked for nothing.
@@ -60,6 +59,6 @@ def test_they_are_right_or_unseen_and_leave_nothing(start, connect, fate):
     # Values of the same size now take the same room, and the same connections.
     survivors = [node for node in cluster.nodes if node.running]
     eventually(lambda: len(workers[backup].stats()["hosts"]) == len(survivors), 2 * RECLAIM_SECONDS)
-    teach([connect(node) for node in survivors])
+    exchange_all_ways([connect(node) for node in survivors])
     await_empty(workers[backup])
     await_pools_only(*survivors)

@@ -47,6 +47,7 @@ def network() -> tuple[list[str], str]:
 
 def run(options: argparse.Namespace, prefix: list[str], system: str, size_mb: int) -> dict:
     work = {"seed": secrets.randbits(32), "size": size_mb << 20, "hosts": HOSTS}
+    work["consumer_host"] = 0 if options.same_host else HOSTS // 2
     work["store_bytes"] = options.store_mb << 20
     work |= {"back_to_back": min(max(2048 // size_mb, 5), 201), "rested": options.rests}
     python = options.moorings_python if system in ("moorings", "aimed") else sys.executable
@@ -100,6 +101,7 @@ def main() -> None:
     parser.add_argument("--moorings-python", default=ROOT / ".venv/bin/python")
     parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS)
     parser.add_argument("--sizes", nargs="+", type=int, default=[1, 16, 128, 2048], metavar="MB")
+    parser.add_argument("--same-host", action="store_true", help="for Moorings and Ray")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--rests", type=int, default=3, help="exchanges after a rest, in each run")
     parser.add_argument("--store-mb", type=int, default=8192, help="of each host")

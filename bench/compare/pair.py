@@ -23,6 +23,7 @@ class Work:
     seed: int
     size: int
     hosts: int
+    consumer_host: int  # The producer's is 0.
     store_bytes: int
     back_to_back: int
     rested: int

@@ -29,7 +29,7 @@ def run(work: Work, **aim: str) -> dict:
         moorings.LocalCluster(work.hosts, memory=work.store_bytes) as cluster,
         moorings.connect(cluster.nodes[0].address, name="producer") as worker,
     ):
-        far = cluster.nodes[work.hosts // 2].address
+        far = cluster.nodes[work.consumer_host].address
         spawn = multiprocessing.get_context("spawn")
         (other := spawn.Process(target=consume, args=(work, far), daemon=True)).start()
         worker.recv(timeout=TIMEOUT_S)

@@ -19,7 +19,7 @@ class End:
 
 def run(work: Work) -> dict:
     with local_cluster(work.hosts, workers=2, store_bytes=work.store_bytes):
-        hosts = 0, work.hosts // 2
+        hosts = 0, work.consumer_host
         producer, consumer = (End.options(resources={f"host{h}": 1}).remote() for h in hosts)
         return ray.get(producer.produce.remote(work, consumer))
 

@@ -17,6 +17,8 @@ pub struct Budget {
     pub carries: u8,
     /// A worker that holds a handle may put it inside the value, or save it again if it is carried.
     pub puts: u8,
+    /// Each is aimed at one other member, or at them all.
+    pub aimed_puts: u8,
     pub abandons: u8,
     pub exits: u8,
     pub tickets: u8,
@@ -68,6 +70,7 @@ impl Budget {
             Step::Work(_, Op::Fetch(_)) => &mut self.fetches,
             Step::Work(_, Op::Carry(_)) => &mut self.carries,
             Step::Work(_, Op::Put(_) | Op::Resave(_)) => &mut self.puts,
+            Step::Work(_, Op::PutTo(_)) => &mut self.aimed_puts,
             Step::Work(_, Op::Abandon(_)) => &mut self.abandons,
             Step::Work(_, Op::Exit) => &mut self.exits,
             Step::Work(_, Op::MakeTicket(..)) => &mut self.tickets,
@@ -151,6 +154,11 @@ impl Exploration {
         if handles.is_empty() && self.can_put(worker) {
             ops.push(Op::Put(Vec::new()));
         }
+        if self.left.aimed_puts > 0 && self.can_put(worker) {
+            let hosts: Vec<_> = self.addressees(worker).map(|consumer| consumer.node).collect();
+            ops.extend(hosts.iter().map(|host| Op::PutTo(vec![*host])));
+            ops.extend((hosts.len() > 1).then_some(Op::PutTo(hosts)));
+        }
         handles.into_iter().for_each(|handle| self.uses_of(worker, handle, &mut ops));
         for facts in oracle.tickets.values().filter(|facts| facts.is_made) {
             ops.extend((self.left.loads > 0).then(|| Op::Load(facts.ticket.clone())));
@@ -159,7 +167,8 @@ impl Exploration {
             ops.extend(may_cancel.then(|| Op::Cancel(facts.ticket.clone())));
         }
         for (&(caller, call), op) in &oracle.calls {
-            let can_end = matches!(op, Op::Put(_) | Op::Resave(_) | Op::Fetch(_) | Op::Load(_))
+            let can_end = op.is_put()
+                || matches!(op, Op::Fetch(_) | Op::Load(_))
                 || matches!(op, Op::MakeTicket(ticket, _) if ticket.kind == TicketKind::Open);
             if caller == worker && can_end {
                 ops.push(Op::Abandon(call));

@@ -166,7 +166,7 @@ impl Cluster {
             let later = self.registry.views[view.number as usize..].iter();
             let later = later.filter(|view| view.members.contains_key(&node));
             steps.extend(later.map(|view| Step::Install(node, view.number)));
-            for (&value, sources) in &machine.pulls {
+            for (&value, (sources, _)) in &machine.pulls {
                 steps.extend(sources.iter().map(|&source| Step::Pull { node, value, source }));
             }
         }
@@ -324,6 +324,7 @@ impl Cluster {
             Change::Step { group, epoch, .. } => {
                 self.view().groups.get(group).is_some_and(|group| group.epoch == *epoch)
             }
+            Change::OpenAimed(_) => is_current,
             _ => groups_allowed.checked_sub(1).map(|left| groups_allowed = left).is_some(),
         });
         changes
@@ -332,8 +333,7 @@ impl Cluster {
     /// A put that has a group left to try has a timer.
     fn has_put_out_of_groups(&self, node: NodeId) -> bool {
         let mut calls = self.oracle.calls.iter().filter(|((worker, _), _)| worker.node == node);
-        calls.any(|(_, op)| matches!(op, Op::Put(_) | Op::Resave(_)))
-            && self.node(node).next_timer().is_none()
+        calls.any(|(_, op)| op.is_put()) && self.node(node).next_timer().is_none()
     }
 
     fn commit(&mut self, other: Option<Change>) -> Result<(), Violation> {

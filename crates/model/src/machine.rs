@@ -9,8 +9,8 @@ use std::{
 };
 
 use moorings_protocol::{
-    CallId, Change, Event, Handle, Health, Message, Misuse, Node, NodeId, Ticket, TicketId, Time,
-    ValueId, View, WorkerId,
+    CallId, Change, Event, Handle, Health, Message, Misuse, Node, NodeId, Purpose, Ticket,
+    TicketId, Time, ValueId, View, WorkerId,
 };
 
 use crate::{fingerprint, shared::Shared};
@@ -29,6 +29,8 @@ const LONG_WAIT: Duration = Duration::from_secs(61);
 pub enum Op {
     /// With the handles that go inside the value.
     Put(Vec<Handle>),
+    /// A put with nothing inside, aimed at these hosts.
+    PutTo(Vec<NodeId>),
     Resave(Handle),
     Wrap,
     Send(WorkerId, Vec<Handle>),
@@ -42,6 +44,12 @@ pub enum Op {
     Cancel(Ticket),
     Abandon(CallId),
     Exit,
+}
+
+impl Op {
+    pub(crate) fn is_put(&self) -> bool {
+        matches!(self, Self::Put(_) | Self::PutTo(_) | Self::Resave(_))
+    }
 }
 
 /// A message, and the view in which it was made.
@@ -68,8 +76,8 @@ pub(crate) enum Input<'a> {
 pub(crate) struct Machine {
     pub node: Node,
     pub bytes: BTreeSet<ValueId>,
-    /// The sources of each value that is being pulled.
-    pub pulls: BTreeMap<ValueId, Vec<NodeId>>,
+    /// The sources of each value that is being pulled, and why.
+    pub pulls: BTreeMap<ValueId, (Vec<NodeId>, Purpose)>,
     pub now: Time,
     /// How much of that time was spent in long waits.
     pub waited: Duration,
@@ -155,7 +163,9 @@ impl Machine {
                     letters.push((to, Shared::new((view, message))));
                 }
                 Event::Adopt { value, .. } => _ = self.bytes.insert(value),
-                Event::Pull { value, sources, .. } => _ = self.pulls.insert(value, sources),
+                Event::Pull { value, sources, purpose, .. } => {
+                    _ = self.pulls.insert(value, (sources, purpose))
+                }
                 Event::Discard(value) => {
                     self.bytes.remove(&value);
                     self.pulls.remove(&value);
@@ -183,7 +193,10 @@ impl Machine {
                 self.bytes.insert(value);
                 node.pulled(value);
             }
-            Input::NoRoom(value) => node.no_room(value),
+            Input::NoRoom(value) => match self.pulls.get(&value) {
+                Some((_, Purpose::Prefetch)) => node.evict(value),
+                _ => node.no_room(value),
+            },
             Input::Evict(value) => node.evict(value),
             Input::NextTimer => {
                 self.now = node.next_timer().map_or(self.now, |at| at.max(self.now));
@@ -214,6 +227,7 @@ fn work(
         |ticket: &Ticket| Ticket { handles: [&ticket.handles, nest].concat(), ..ticket.clone() };
     match op {
         Op::Put(_) => node.put(worker, call, SIZE)?,
+        Op::PutTo(consumers) => node.put_to(worker, call, SIZE, &consumers)?,
         Op::Resave(handle) => node.resave(worker, call, handle)?,
         Op::Wrap => node.wrap(worker, call, SIZE)?,
         Op::Send(to, outer) => {

@@ -25,9 +25,8 @@ impl Cluster {
         let mut needed = match (op, self.nest_flaw) {
             (Op::Send(..), Some(NestFlaw::NoNestInParcel))
             | (Op::MakeTicket(..) | Op::Load(_) | Op::Cancel(_), Some(NestFlaw::NoNestInTicket))
-            | (Op::Wrap | Op::FlushMail(_) | Op::Carry(_) | Op::Abandon(_) | Op::Exit, _) => {
-                Vec::new()
-            }
+            | (Op::PutTo(_) | Op::Wrap | Op::FlushMail(_) | Op::Carry(_), _)
+            | (Op::Abandon(_) | Op::Exit, _) => Vec::new(),
             (Op::Load(ticket) | Op::Cancel(ticket), _) => return nest(&ticket.handles),
             (Op::Put(inner), _) => self.oracle.with_nest(inner),
             (Op::Send(_, handles), _) => nest(handles),

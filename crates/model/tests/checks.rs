@@ -295,6 +295,33 @@ part!(puts_and_backups {
     ],
 });
 
+const ONE_GROUP: Start = Start::OneGroup { nodes: 3 };
+
+part!(aimed_puts {
+    small: [
+        nodes!(ONE_GROUP, aimed_puts: 1, full_stores: 1, abandons: 1, early_timers: 1) => {
+            an_owner_must_withdraw_what_is_expected: NoUnexpect;
+        },
+        nodes!(ONE_GROUP, aimed_puts: 1, expulsions: 1) => {
+            nothing_must_be_expected_from_the_expelled: ExpectFromExpelled;
+        },
+        nodes!(Start::AimedGroup, aimed_puts: 1, early_timers: 1, full_stores: 1),
+        nodes!(Start::AimedGroup, aimed_puts: 1, deaths: 1),
+        nodes!(Start::AimedGroup, aimed_puts: 1, false_alarms: 1),
+        nodes!(Start::Expected, sends: 1, fetches: 1, carries: 1, evictions: 1),
+        nodes!(Start::Expected, false_alarms: 1, full_stores: 1),
+    ],
+    large: [
+        nodes!(Start::Expected, sends: 1, fetches: 1, expulsions: 1),
+        nodes!(ONE_GROUP, aimed_puts: 2, early_repairs: true),
+        nodes!(Start::AimedGroup, aimed_puts: 1, early_timers: 1, expulsions: 1),
+    ],
+    largest: [
+        nodes!(Start::AimedGroup, aimed_puts: 1, expulsions: 1, returns: 1),
+        nodes!(Start::OneGroup { nodes: 4 }, aimed_puts: 1, early_timers: 1, deaths: 1),
+    ],
+});
+
 part!(both_keepers_lost {
     small: [
         nodes!(AT_THIRD, expulsions: 2, returns: 1) => {
@@ -450,6 +477,7 @@ part!(everything_at_random {
         walks!(10_000, AT_OWNER, sends: 4, expulsions: 1) => {
             a_walk_finds_a_missing_stand_in: NoStandIn;
         },
+        everything!(300, Start::OneGroup { nodes: 4 }, Open, aimed_puts: 4, full_stores: 2),
     ],
     large: [
         everything!(2_000, Start::Nest, Addressed),
@@ -470,6 +498,8 @@ part!(everything_at_random {
         everything!(50_000, Start::NestInOpenTicket, Open),
         everything!(50_000, Start::Pair, Open, drains: 2),
         everything!(10_000, Start::Unpruned { nodes: 4, copies: 3 }, Open),
+        everything!(20_000, Start::OneGroup { nodes: 4 }, Open, aimed_puts: 4, full_stores: 2),
+        everything!(10_000, Start::Ticketed { nodes: 5, copies: 3 }, Open, aimed_puts: 4),
     ],
 });
 

@@ -191,9 +191,8 @@ impl Copies {
 
     /// Any pull may have other sources in a new view, and an expelled node takes nothing back.
     pub fn install(&mut self, cx: &mut Context) {
-        let is_orphan =
-            |copy: &LocalCopy| copy.expected_from.is_some_and(|node| !cx.is_member(node));
-        let orphans = self.copies.keys_where(|_, copy| is_orphan(copy));
+        let has_gone = |node| !cx.is_member(node) && !cx.has(Flaw::ExpectFromExpelled);
+        let orphans = self.copies.keys_where(|_, copy| copy.expected_from.is_some_and(has_gone));
         orphans.iter().for_each(|value| self.unexpect(*value));
         let incomplete = self.copies.keys_where(|_, copy| copy.bytes != Bytes::Here);
         orphans.into_iter().chain(incomplete).for_each(|value| cx.signal(Signal::Review(value)));

@@ -121,6 +121,10 @@ pub enum Flaw {
     SeizeAlone,
     /// A carried handle is delivered and covered before its bytes have arrived.
     CarriedWithoutBytes,
+    /// An owner frees a value without telling those that expect it.
+    NoUnexpect,
+    /// A host goes on expecting a value from a node that has been expelled.
+    ExpectFromExpelled,
     /// A worker's handles stay held after it has gone.
     DeadWorkerHolds,
     /// A link forgets a frame when it is written rather than when it is acknowledged.

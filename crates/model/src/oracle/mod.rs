@@ -157,7 +157,9 @@ impl Cluster {
             (Op::Put(inner), Outcome::Handle(new)) => {
                 self.note_saved(worker, *new, inner.clone())?
             }
-            (Op::Wrap, Outcome::Handle(new)) => self.note_saved(worker, *new, Vec::new())?,
+            (Op::PutTo(_) | Op::Wrap, Outcome::Handle(new)) => {
+                self.note_saved(worker, *new, Vec::new())?
+            }
             (Op::Resave(old), Outcome::Handle(new)) => {
                 self.note_saved(worker, *new, self.oracle.contents(*old).to_vec())?;
             }
@@ -218,8 +220,8 @@ impl Cluster {
             // Its holds have ended, so what it held may have been freed.
             (_, Reason::ValueLost | Reason::Expired) if !self.is_member(worker.node) => true,
             (_, Reason::Behind) => view.number < self.view().number,
-            (Op::Put(_) | Op::Resave(_), Reason::NoBackup) => staying() < view.copies.min(2),
-            (Op::Put(_) | Op::Resave(_), Reason::Draining) => view.members[&worker.node].draining,
+            (_, Reason::NoBackup) if op.is_put() => staying() < view.copies.min(2),
+            (_, Reason::Draining) if op.is_put() => view.members[&worker.node].draining,
             (_, Reason::Abandoned | Reason::BackupFull) => {
                 self.oracle.abandoned.contains(&(worker, call))
             }

@@ -58,7 +58,7 @@ impl Cluster {
             let is_used = || self.node(owner).described_values(&[]).any(|(v, _)| v.group() == **id);
             fit < view.copies.min(staying)
                 || group.newcomer.is_some()
-                || !(group.is_open || is_used())
+                || !(group.takes_puts() || is_used())
         });
         unrepaired.map(|(id, _)| *id)
     }

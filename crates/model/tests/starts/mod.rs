@@ -1,7 +1,7 @@
 //! Where a search begins. Node 1 owns the first value, and node 2 backs it up.
 
-use moorings_model::{Cluster, Step};
-use moorings_protocol::{NodeId, Settings, TicketKind};
+use moorings_model::{Cluster, Op, Step};
+use moorings_protocol::{NodeId, Outcome, Settings, TicketKind};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Start {
@@ -11,6 +11,12 @@ pub enum Start {
     HeldBesideNeighbour,
     /// Nothing is stored. Node 1 can put with node 2 or node 3 as its backup.
     Empty,
+    /// Nothing is stored, among so many nodes. Node 1 can put only with node 2 as its backup.
+    OneGroup { nodes: usize },
+    /// The same among three, and node 1 has an aimed group with node 3 too.
+    AimedGroup,
+    /// Node 1 holds a value that it aimed at node 3, which has yet to be told to expect it.
+    Expected,
     /// Nothing is stored. Node 2 has been expelled, and node 3 is the newcomer in its place.
     EmptyInRepair,
     /// Among four nodes, node 3 holds. Both keepers have been expelled, and nobody has heard yet.
@@ -47,7 +53,18 @@ impl Start {
         let mut k = self.empty_cluster(settings);
         let workers @ [first, second, third, fourth, ..] = k.workers::<6>();
         let inner = match self {
-            Self::Empty => return k,
+            Self::Empty | Self::OneGroup { .. } => return k,
+            Self::AimedGroup | Self::Expected => {
+                k.begin(first, Op::PutTo(vec![third.node]));
+                k.settle_without(third);
+                let Some(Ok(Outcome::Handle(value))) = k.result(first) else { panic!("unsaved") };
+                if matches!(self, Self::AimedGroup) {
+                    k.drop(first, value);
+                    k.assert_all_freed();
+                    assert!(k.view().groups.values().any(|group| group.aim == Some(third.node)));
+                }
+                return k;
+            }
             Self::EmptyInRepair => {
                 k.expel(second);
                 k.settle();
@@ -70,6 +87,9 @@ impl Start {
             Self::Held { by: 1, .. }
             | Self::Unpruned { .. }
             | Self::Empty
+            | Self::OneGroup { .. }
+            | Self::AimedGroup
+            | Self::Expected
             | Self::EmptyInRepair
             | Self::EmptyInDrain => {}
             Self::Held { by, .. } => k.pass(first, workers[by - 1], value),
@@ -123,14 +143,17 @@ impl Start {
         match self {
             Self::Ticketed { nodes, copies: 1 } => Cluster::lean(nodes, &[[1]], settings),
             Self::Held { nodes, .. }
+            | Self::OneGroup { nodes }
             | Self::InOpenTicket { nodes }
             | Self::Ticketed { nodes, copies: 2 } => Cluster::lean(nodes, &[[1, 2]], settings),
             Self::ThreeCopies { nodes } | Self::Ticketed { nodes, .. } => {
                 Cluster::lean(nodes, &[[1, 2, 3]], settings)
             }
-            Self::HeldBesideNeighbour | Self::EmptyInRepair | Self::EmptyInDrain => {
-                Cluster::lean(3, &[[1, 2]], settings)
-            }
+            Self::HeldBesideNeighbour
+            | Self::AimedGroup
+            | Self::Expected
+            | Self::EmptyInRepair
+            | Self::EmptyInDrain => Cluster::lean(3, &[[1, 2]], settings),
             Self::Empty => Cluster::lean(3, &[[1, 2], [1, 3]], settings),
             Self::Nest | Self::CarriedNest | Self::NestInOpenTicket => {
                 Cluster::lean(3, &[[1, 2], [3, 2]], settings)

@@ -10,7 +10,8 @@ use std::collections::BTreeSet;
 
 use super::LONG_PUT_BYTES;
 use crate::{
-    Change, Handle, Health, Message, NodeId, Table, ValueId, context::Context, placement::Placement,
+    Change, Flaw, Handle, Health, Message, NodeId, Table, ValueId, context::Context,
+    placement::Placement,
 };
 
 /// Every node reads the whole view, so it has at most this many aimed groups...
@@ -59,7 +60,8 @@ impl Aims {
     }
 
     pub fn withdraw(&mut self, cx: &mut Context, value: ValueId) {
-        for consumer in self.expecting.remove(&value).unwrap_or_default() {
+        let consumers = self.expecting.remove(&value).filter(|_| !cx.has(Flaw::NoUnexpect));
+        for consumer in consumers.unwrap_or_default() {
             cx.tell(consumer, Message::Unexpect(value));
         }
     }

@@ -34,6 +34,7 @@ CLEAN = {
 }
 CROWD = ["--handles", 1000 * CORES, "--forwards", 100 * CORES]
 CROWD += ["--faults", ",".join(["restart,isolate-long,partial,pause-host-33", *WORKER_FAULTS])]
+AIMED = ["restart", "pause-host-33", "isolate", "partial", "drain"]
 BROKEN = {
     "SavedWithoutBackup": ("1", "restart,delay"),
     "ReusePinned": ("2", "crash"),
@@ -42,10 +43,11 @@ BROKEN = {
     "DeadWorkerHolds": ("5", "crash"),
     "KeepDisowned": ("5", "isolate"),
     "WipeWhenExpelled": ("1", "isolate-two"),
+    "NoUnexpect": ("5", "crash"),
 }
 # A run's seed is its place here, so new ones go last.
 RUNS = [*list(CLEAN)[:4], *list(BROKEN)[:5], "crowd"]
-RUNS += ["KeepDisowned", "early-repair", "WipeWhenExpelled", "copies"]
+RUNS += ["KeepDisowned", "early-repair", "WipeWhenExpelled", "copies", "aimed", "NoUnexpect"]
 
 
 def debug_build():
@@ -68,6 +70,9 @@ def verdict_of(tmp_path_factory):
         runs[flaw] += ["--puts", 60, "--handoffs", 50]
     runs["crowd"] = ["--seconds", CLEAN_SECONDS, *CROWD]
     runs["copies"] = [*runs["two-at-once"], "--copies", 3]
+    runs["aimed"] = ["--seconds", CLEAN_SECONDS, "--faults", ",".join(AIMED + WORKER_FAULTS)]
+    runs["aimed"] += ["--aimed", 0.7, "--fill"]
+    runs["NoUnexpect"] += ["--aimed", 1, "--puts", 60, "--handoffs", 50]
     folder = tmp_path_factory.mktemp("check")
     processes = {}
 
@@ -175,12 +180,14 @@ def test_a_broken_build_is_caught(verdict_of, flaw):
     assert promise in broken(verdict_of(flaw))
 
 
-@pytest.mark.parametrize("name", [*CLEAN, "crowd", "copies"])
+@pytest.mark.parametrize("name", [*CLEAN, "crowd", "copies", "aimed"])
 def test_every_promise_holds(verdict_of, name):
     verdict = verdict_of(name)
     assert (broken(verdict), verdict["untested"]) == ({}, [])
     assert {"kill-worker", "pause-worker 29 s", "pause-worker 33 s"} <= set(verdict["faults"])
     assert verdict["counts"]["uses of an expelled worker's handles"]
+    if name == "aimed":
+        assert {"aimed puts", "background fetches", "hosts filled"} <= set(verdict["counts"])
     if name == "early-repair":
         hit = {"groups whose keepers were parted", "groups whose keepers died within 15 s"}
         assert hit <= set(verdict["counts"])
@@ -188,5 +195,5 @@ def test_every_promise_holds(verdict_of, name):
 
 def test_the_clean_runs_have_time_for_every_kind_of_fault():
     assert sorted(sum(CLEAN.values(), WORKER_FAULTS)) == sorted(plan.NAMES)
-    for names in CLEAN.values():
+    for names in [*CLEAN.values(), AIMED]:
         assert plan.WARM_UP_S + sum(plan.EPISODES[n].lasts_s for n in names) <= CLEAN_SECONDS

@@ -45,6 +45,8 @@ def parser() -> argparse.ArgumentParser:
     add("--forwards", type=float, default=0, help="handoffs a second of those handles (0)")
     add("--memory", type=size, default="512M", help="each node's (512M)")
     add("--copies", type=int, default=2, help="of each value: the nodes' own --copies (2)")
+    add("--aimed", type=float, default=0, help="the share of puts that name their consumers (0)")
+    add("--fill", action="store_true", help="leave one host after another with no room for 3 s")
     binary = argparse.ArgumentParser(add_help=False)
     binary.add_argument("--binary", default=machine.moorings_command(), help="the moorings command")
     one = argparse.ArgumentParser(add_help=False)
@@ -91,6 +93,7 @@ def make_plan(options: argparse.Namespace, names: list[str], series: int = 1) ->
     shape = options.hosts, options.workers, options.puts, options.handoffs
     crowd = options.handles, options.forwards
     new = Plan(options.seed, *shape, *crowd, begin=0, stop=options.seconds, copies=options.copies)
+    new.aimed, new.fills = options.aimed, options.fill
     plan.draw_faults(new, names, series)
     return new
 

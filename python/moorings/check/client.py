@@ -32,14 +32,17 @@ class Held:
     key: str
     form: str  # "array", "bytes", or "object": a dict of an array and the handles nested in it
     handle: moorings.Handle
+    aimed_at: tuple[str, ...] = ()
 
     def packed(self) -> tuple[str, str, moorings.Handle]:
         return self.key, self.form, self.handle
 
 
 class Client:
-    def __init__(self, worker: moorings.Worker, host: int, log: Log, rng: random.Random):
+    def __init__(self, worker: moorings.Worker, host: int, log: Log, rng: random.Random, aimed=0.0):
         self.worker, self.host, self.log, self.rng = worker, host, log, rng
+        # A stream of its own, so that a load with no aimed puts draws what it always has.
+        self.aimed, self.aims = aimed, random.Random(hash(rng.getstate()[1]))
         self.held: set[Held] = set()
         self.agenda: list[tuple[float, int, Callable[..., object], tuple]] = []
         self.order = itertools.count()
@@ -85,23 +88,33 @@ class Client:
         form = style if style in ("bytes", "object") else "array"
         words = values.contents(key)
         self.log("make", key, [held.key for held in inner])
+        consumers = self.pick_consumers()
+        if consumers:
+            self.log("aim", key, list(consumers))
+        to = [f"check-{slot}" if self.aims.random() < 0.2 else id for slot, id in consumers.items()]
+        arguments = words, style, inner, to[0] if len(to) == 1 else to or None
         began = self.log.stamp()
-        handle = self.call("put", key, self._store, words, style, inner, timed=style != "async")
+        handle = self.call("put", key, self._store, *arguments, timed=style != "async")
         if handle is FAILED:
             self.log("drop", key)
             return None
         self.log("saved", key, handle.id, began)
-        held = Held(key, form, handle)
+        held = Held(key, form, handle, tuple(consumers.values()))
         self.held.add(held)
         return held
 
-    def _store(self, words: numpy.ndarray, style: str, inner: tuple[Held, ...], timeout):
+    def pick_consumers(self) -> dict[int, str]:
+        """By slot. They are picked whether or not they answer, so that every fault meets some."""
+        count = self.aims.choice([1, 1, 1, 2, 4]) if self.aims.random() < self.aimed else 0
+        return dict(self.aims.sample(list(self.peers.items()), min(count, len(self.peers))))
+
+    def _store(self, words: numpy.ndarray, style: str, inner: tuple[Held, ...], to, timeout):
         if style == "async":
-            future = self.worker.put_async(words, timeout=timeout)
+            future = self.worker.put_async(words, to=to, timeout=timeout)
             words[:] = 0  # it has been copied, so this must not show
             return future.result()
         if style == "draft":
-            draft = self.worker.create(words.shape, words.dtype, timeout=timeout)
+            draft = self.worker.create(words.shape, words.dtype, to=to, timeout=timeout)
             view = draft.array[:]
             view[:] = words
             handle = draft.seal(timeout=timeout)
@@ -110,8 +123,8 @@ class Client:
             return handle
         if style == "object":
             nested = {"words": words, "inner": [held.packed() for held in inner]}
-            return self.worker.put(nested, timeout=timeout)
-        return self.worker.put(words.tobytes() if style == "bytes" else words, timeout=timeout)
+            return self.worker.put(nested, to=to, timeout=timeout)
+        return self.worker.put(words.tobytes() if style == "bytes" else words, to=to, timeout=timeout)
 
     def hold(self, key: str, form: str, handle: moorings.Handle) -> Held:
         self.log("hold", key)
@@ -130,6 +143,8 @@ class Client:
         if self.rng.random() < 0.1:
             data = self.call("fetch", held.key, self.worker.fetch_many, [held.handle] * 2)
             data = data if data is FAILED else data[1]
+        elif self.aims.random() < self.aimed / 4:
+            data = self.call("fetch", held.key, self._fetch_async, held.handle, timed=False)
         else:
             data = self.call("fetch", held.key, held.handle.fetch)
         if data is FAILED:
@@ -139,6 +154,10 @@ class Client:
             data, inner = data["words"], [self.hold(*packed) for packed in data["inner"]]
         self.log("read", held.key, began, values.difference(held.key, data))
         return data, inner
+
+    def _fetch_async(self, handle: moorings.Handle, timeout: None) -> object:
+        self.log("fetch-async")
+        return handle.fetch_async().result()
 
     def read_rows(self, held: Held) -> None:
         start, stop = sorted(self.rng.sample(range(values.words_in(held.key) + 1), 2))

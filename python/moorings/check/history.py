@@ -55,6 +55,7 @@ class Value:
     crowd: int = 0  # how many handles wandered
     ended: int = 0  # and how many of those were seen to end
     keepers: set[int] | None = None  # all that were ever listed
+    consumers: frozenset[int] = frozenset()  # the slots that its put was aimed at
 
     @property
     def nbytes(self) -> int:
@@ -163,6 +164,7 @@ class History:
         self.failures: list[Failure] = []
         self.oddities: list[Oddity] = []
         self.kept: list[tuple[int, str, float, float | None, Worker]] = []
+        self.fills: list[tuple[int, float]] = []
         self.memory: dict[int, list[tuple[float, int]]] = defaultdict(list)
         self.listings: list[tuple[float, float, int, dict[str, list[str]]]] = []  # began, ended
         self.groups: dict[str, list[Listed]] = defaultdict(list)
@@ -376,6 +378,12 @@ class Reader:
     def on_make(self, at: float, key: str, inner: list[str]) -> None:
         self.use(at, key).inner = inner or None
         self.worker.holds[key] += 1
+
+    def on_aim(self, at: float, key: str, slots: list[int]) -> None:
+        self.use(at, key).consumers = frozenset(slots)
+
+    def on_filling(self, at: float) -> None:
+        self.history.fills.append((self.host, at))
 
     def on_saved(self, at: float, key: str, id: str, began: float) -> None:
         value = self.use(at, key)

@@ -239,6 +239,8 @@ class Judge:
             "corrupted": "bits flipped on the wire",
             "join": "workers",
         }
+        aimed = {"aim": "aimed puts", "fetch-async": "background fetches", "full": "hosts filled"}
+        events.update({kind: name for kind, name in aimed.items() if history.counts[kind]})
         verdict.counts.update({name: history.counts[kind] for kind, name in events.items()})
         verdict.counts["changes of keepers"] = sum(
             set(one.hosts) != set(next.hosts)

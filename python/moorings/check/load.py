@@ -47,14 +47,17 @@ class Load:
             self.client.send(peer, "value", held.packed(), wait_s, key=held.key)
         self.client.drop(held)
 
-    def some_peers(self) -> set[str]:
+    def some_peers(self, held: Held) -> set[str]:
+        """Mostly its consumers, if it has any. Otherwise they expect what never comes."""
+        if held.aimed_at and self.client.aims.random() < 0.8:
+            return set(held.aimed_at)
         return {self.client.pick_peer() for _ in range(self.rng.choice([1, 1, 1, 2, 3]))}
 
     def start_exchange(self) -> None:
         if held := self.make():
             if self.rng.random() < 0.3:
                 self.client.read(held)  # from now on a small value is carried
-            self.hand_over(held, self.some_peers())
+            self.hand_over(held, self.some_peers(held))
 
     def make_nest(self) -> Held | None:
         held = self.make()
@@ -66,7 +69,7 @@ class Load:
 
     def start_nested(self) -> None:
         if held := self.make_nest():
-            self.hand_over(held, self.some_peers())
+            self.hand_over(held, self.some_peers(held))
 
     def on_value(self, held: Held, wait_s: float) -> None:
         self.client.later(wait_s or self.linger_s(), self.use, held)
@@ -130,7 +133,7 @@ class Load:
         if not (held := self.make_nest() if self.rng.random() < 0.25 else self.make()):
             return
         kind = self.rng.choice(TICKET_KINDS)
-        peers = self.some_peers() if kind in ("addressed", "reusable") else set()
+        peers = self.some_peers(held) if kind in ("addressed", "reusable") else set()
         peers = peers or {self.client.pick_peer()}
         if self.rng.random() < 0.2:
             for inner in self.client.read(held)[1]:

@@ -10,6 +10,8 @@ from .record import Fault
 FINISH_S = 10  # after the load stops, for what is under way to arrive
 IDLE_S = 30  # then, for memory to come back and the nodes to fall idle
 WARM_UP_S = 8
+FILL_S = 3  # so short that a full host excuses no error and no wait
+FILL_EVERY_S = 10
 STAGGER_S = 10  # the most by which one series of episodes starts after another
 
 
@@ -25,6 +27,8 @@ class Plan:
     begin: float
     stop: float
     copies: int = 2
+    aimed: float = 0  # the share of puts that name their consumers
+    fills: bool = False
     faults: list[Fault] = field(default_factory=list)
 
     @property
@@ -40,6 +44,11 @@ class Plan:
 
     def slots_on(self, host: int) -> range:
         return range(host, self.workers, self.hosts)
+
+    def fills_of(self, host: int) -> list[float]:
+        """When it is to have no room. The hosts take turns."""
+        turns = range(WARM_UP_S, int(self.stop - self.begin) - FILL_EVERY_S, FILL_EVERY_S)
+        return [self.begin + at for at in turns[host :: self.hosts] if self.fills]
 
     def neighbours(self, slot: int) -> set[int]:
         """A dozen or so slots, one step of them on the same host. The relation is mutual."""

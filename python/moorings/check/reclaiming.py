@@ -13,6 +13,7 @@ from .causes import EXPELLED_BY_S, RECLAIM_S, WAITS, Causes
 from .crowd import LIFE_S
 from .history import History, Ticket, Value, Worker
 from .load import RELAY_NOTE_S
+from .plan import FILL_S
 from .trouble import SETTLE_S
 from .worker import DRAFT_BYTES
 
@@ -263,6 +264,7 @@ class Reclaiming:
         for value, deadline in self.deadline.items():
             nbytes, places = footprint(value.key), self.places(value)
             in_all.add(value.born, deadline, nbytes * self.copies(value, deadline))
+            places = places and places | self.aimed_hosts(value)
             for timeline in [anywhere] if places is None else [stored[host] for host in places]:
                 timeline.add(value.born, deadline, nbytes)
         for timeline in stored.values():
@@ -270,6 +272,8 @@ class Reclaiming:
         for host, key, since, until, worker in history.kept:
             until = until or max(self.gone[worker.id], worker.last_seen)
             private[host].add(since - 1, until + RECLAIM_S, footprint(key))
+        for host, since in history.fills:
+            private[host].add(since, since + FILL_S + RECLAIM_S, history.capacity[host])
         for worker in history.workers.values():
             until = min(worker.replaced + 10, worker.last_seen + EXPELLED_BY_S) + RECLAIM_S
             private[worker.host].add(worker.joined, until, DRAFT_BYTES + PAGE_BYTES)
@@ -304,9 +308,14 @@ class Reclaiming:
                 has, allowed = megabytes(total[late]), megabytes(allowed_in_all[late])
                 yield at, f"too much memory in all: {has} beyond the pools, and may have {allowed}"
 
+    def aimed_hosts(self, value: Value) -> set[int]:
+        """Each may have a copy. One that never held it is no excuse for a later deadline."""
+        return {slot % self.history.hosts for slot in value.consumers}
+
     def copies(self, value: Value, deadline: float) -> int:
-        """The backups, one for each host that held it, and a new one after each fault."""
+        """The backups, one for each host that held or expected it, and another after each fault."""
         if value.carried_far:
             return self.history.hosts
         faults = sum(t.start <= deadline and value.born <= t.end for t in self.causes.troubles)
-        return min(self.history.hosts, self.history.copies - 1 + len(value.hosts) + faults)
+        hosts = value.hosts | self.aimed_hosts(value)
+        return min(self.history.hosts, self.history.copies - 1 + len(hosts) + faults)

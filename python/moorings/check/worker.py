@@ -17,7 +17,7 @@ from .client import FAILED, TIMEOUT_S, Client, Held
 from .crowd import Crowd
 from .load import Load
 from .machine import node_pid
-from .plan import FINISH_S, Plan
+from .plan import FILL_S, FINISH_S, Plan
 from .record import Fault, Log
 
 LONG_SILENCE_S = 20
@@ -42,7 +42,7 @@ def run(plan: Plan, slot: int, address: str, log: Log) -> None:
             time.sleep(1)
             continue
         log("join", worker.id)
-        life = Life(plan, slot, address, Client(worker, slot % plan.hosts, log, rng))
+        life = Life(plan, slot, address, Client(worker, slot % plan.hosts, log, rng, plan.aimed))
         try:
             life.live(earlier)
         except Left:
@@ -71,6 +71,8 @@ class Life:
 
     def live(self, earlier: "Life | None") -> None:
         threading.Thread(target=self.greet, daemon=True).start()
+        if self.slot == self.first_slot_spared(self.client.host):
+            threading.Thread(target=self.fill_host_in_turn, daemon=True).start()
         if earlier:
             for seconds in (0, 2, 8):
                 self.client.later(seconds, earlier.try_old_handles, self.client.worker)
@@ -252,6 +254,24 @@ class Life:
         """Something large to die with, so that the operating system's count shows a leak."""
         if not self.load.finishing and (held := self.client.put(values.BALLAST_BYTES, "array")):
             self.load.on_value(held, seconds)
+
+    def fill_host_in_turn(self) -> None:
+        """In a thread of its own, since the worker's puts wait for the room too."""
+        for start in self.plan.fills_of(self.client.host):
+            if start > self.log.now() and not self.over.wait(start - self.log.now()):
+                self.log("filling")
+                with contextlib.suppress(moorings.Error):  # the main thread meets it too
+                    self.take_all_room(start + FILL_S)
+
+    def take_all_room(self, until: float) -> None:
+        drafts, nbytes = [], values.BALLAST_BYTES
+        while self.log.now() < until:
+            try:
+                drafts.append(self.client.worker.create(nbytes, "u1", timeout=0.05))
+            except moorings.StoreFull:
+                if nbytes == DRAFT_BYTES:
+                    self.log("full")
+                nbytes = max(nbytes // 8, 1 << 10)
 
     def hold_the_gil(self, seconds: int) -> None:
         start = self.log.now()

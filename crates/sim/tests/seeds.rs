@@ -47,13 +47,30 @@ fn a_steady_fault_is_repaired_in_seconds_and_then_no_keeper_changes() {
 }
 
 #[test]
+fn aimed_puts_keep_every_promise_while_their_consumers_fail() {
+    let seeds = 200.max(40 * rayon::current_num_threads() as u64);
+    let aimed = Options { actions: 1_500, aimed: true, ..Options::default() };
+    let options = |seed: u64| match seed % 5 {
+        0 => Options { ambush: true, ..aimed },
+        1 => Options { plots: true, losses: true, ..aimed },
+        2 => Options { steady: true, ..aimed },
+        3 => Options { tight: true, ..aimed },
+        _ => aimed,
+    };
+    let total = all_pass((0..seeds).map(|seed| (seed, options(seed))).collect());
+    assert!(total.aimed_groups > 5 * seeds, "{total:?}");
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed_seeds.txt").lines().filter(|line| !line.starts_with('#'));
     let trials = lines.filter_map(|line| line.split_once(':')).flat_map(|(how, seeds)| {
         let actions = how.split(' ').next().unwrap().parse().unwrap();
         let (ambush, plots) = (how.contains("ambush"), how.contains("plots"));
         let (losses, steady) = (how.contains("losses"), how.contains("steady"));
-        let options = Options { actions, ambush, plots, losses, steady, ..Options::default() };
+        let (aimed, tight) = (how.contains("aimed"), how.contains("tight"));
+        let options =
+            Options { actions, ambush, plots, losses, steady, aimed, tight, ..Options::default() };
         seeds.split_whitespace().map(move |seed| (seed.parse().unwrap(), options))
     });
     // The older seeds failed with the plain ending, and the newer ones with the other.

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use moorings_protocol::{CallId, LONG_PUT_BYTES, NodeId, Purpose, Time, ValueId, WorkerId};
+use moorings_protocol::{CallId, LONG_PUT_BYTES, Node, NodeId, Purpose, Time, ValueId, WorkerId};
 
-use super::{Cluster, Happening, Input, Notice};
+use super::{Cluster, Happening, Input, Machine, Notice};
 
 /// A puller's wait before it asks the next source.
 const RETRY_AFTER: Duration = Duration::from_millis(200);
@@ -67,6 +67,9 @@ impl Cluster {
         sources: Vec<NodeId>,
         purpose: Purpose,
     ) {
+        if purpose == Purpose::Prefetch && !self.has_room(machine, size, purpose) {
+            return self.process(machine).host.node_mut().into_iter().for_each(|n| n.evict(value));
+        }
         let id = self.rng.u64(..);
         let pull = Pull { id, size, sources, purpose, attempts: 0, heard_until: self.now };
         self.process(machine).pulls.insert(value, pull);
@@ -113,12 +116,16 @@ impl Cluster {
 
     pub(super) fn on_pull_answered(&mut self, request: Request, answer: Answer) {
         let Request { machine, value, .. } = request;
-        let is_full = self.machines[machine].full_until > self.now;
+        let pull = self.process(machine).pulls.get(&value).filter(|p| p.id == request.pull);
+        let Some(purpose) = pull.map(|pull| pull.purpose) else { return };
+        // A prefetch took its room when it began.
+        let lacks_room = matches!(answer, Answer::Bytes(_))
+            && purpose != Purpose::Prefetch
+            && !self.has_room(machine, request.size, purpose);
         let process = self.process(machine);
-        let Some(pull) = process.pulls.get(&value).filter(|p| p.id == request.pull) else { return };
         let Some(node) = process.host.node_mut() else { return };
         match answer {
-            Answer::Bytes(_) if is_full && pull.purpose != Purpose::Fetch => node.no_room(value),
+            Answer::Bytes(_) if lacks_room => node.no_room(value),
             Answer::Bytes(bytes) => {
                 process.pulls.remove(&value);
                 process.store.insert(value, bytes);
@@ -128,6 +135,28 @@ impl Cluster {
             Answer::None => {}
         }
         self.ask_next_source(machine, value, RETRY_AFTER);
+    }
+
+    /// As in the daemon, spares make way for a repair, and a prefetch may go a quarter beyond the
+    /// capacity. The capacity does not stop a backup, since nothing holds this driver's puts to it.
+    fn has_room(&mut self, machine: usize, size: u64, purpose: Purpose) -> bool {
+        let (now, capacity) = (self.now, self.settings.capacity);
+        let Machine { process, full_until, .. } = &mut self.machines[machine];
+        let Some(node) = process.as_mut().and_then(|p| p.host.node_mut()) else { return false };
+        let fits =
+            |node: &Node, room| capacity == u64::MAX || node.census(&[]).copy_bytes + size <= room;
+        match purpose {
+            Purpose::Fetch => true,
+            _ if *full_until > now => false,
+            Purpose::Backup => true,
+            Purpose::Prefetch => fits(node, capacity.saturating_add(capacity / 4)),
+            Purpose::Repair if fits(node, capacity) => true,
+            Purpose::Repair => {
+                node.spares().into_iter().for_each(|value| node.evict(value));
+                *full_until = now;
+                false
+            }
+        }
     }
 
     fn ask_next_source(&mut self, machine: usize, value: ValueId, after: Duration) {

@@ -18,6 +18,8 @@ pub struct Registry {
     pub failure_chance: f64,
     /// How many leases have been read, which is the registry's greatest load.
     pub leases_read: u64,
+    /// Each is a whole view on the wire, and only one that is first is written.
+    pub views_proposed: u64,
     leases: BTreeMap<NodeId, Lease>,
     /// The machine and the process of every node that there has been.
     homes: FxHashMap<NodeId, (usize, u64)>,
@@ -42,6 +44,7 @@ impl Registry {
             failing_until: Time::ZERO,
             failure_chance: 0.0,
             leases_read: 0,
+            views_proposed: 0,
             leases: BTreeMap::new(),
             homes: FxHashMap::default(),
         }
@@ -119,6 +122,7 @@ impl Cluster {
 
     fn swap_view(&mut self, from: Option<Arc<View>>, to: Arc<View>) -> bool {
         let registry = &mut self.registry;
+        registry.views_proposed += 1;
         if from.map_or(registry.view.number > 0, |from| from != registry.view) {
             return false;
         }

@@ -268,7 +268,8 @@ impl Trial {
         let (bytes, size) = self.new_bytes();
         let call = self.begin_put(actor, bytes, size, false, inner);
         self.hold_nests(actor, Unpacking::default())?;
-        self.call(actor, |node| node.put(actor.0, call, size))
+        let consumers = self.aim(actor.1, size);
+        self.call(actor, |node| node.put_to(actor.0, call, size, &consumers))
     }
 
     pub(super) fn fetch(&mut self, actor: Actor, handle: Handle) -> Verdict {

@@ -64,7 +64,8 @@ impl Fault {
 impl Trial {
     pub(super) fn inject_any(&mut self) -> Verdict {
         let fault = pick(&mut self.rng, &self.shape.faults);
-        self.inject(fault);
+        let machine = self.rng.usize(..self.shape.machines);
+        self.inject(fault, machine);
         self.judge()
     }
 
@@ -79,8 +80,7 @@ impl Trial {
         }
     }
 
-    fn inject(&mut self, fault: Fault) {
-        let machine = self.rng.usize(..self.shape.machines);
+    pub(super) fn inject(&mut self, fault: Fault, machine: usize) {
         let until = self.cluster.now + self.fault_length();
         let serving = self.cluster.node(machine).filter(|_| self.cluster.is_serving(machine));
         let serving = serving.map(Node::id);

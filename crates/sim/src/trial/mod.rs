@@ -1,6 +1,7 @@
 //! One seed's run: load with faults, then healing, then letting go of everything.
 
 mod actions;
+mod aims;
 mod client;
 mod faults;
 mod losses;
@@ -16,7 +17,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     Promise, Violation,
-    cluster::{Cluster, Notice},
+    cluster::{Cluster, Machine, Notice},
     oracle::{Oracle, RECLAIM_WITHIN, Verdict, Worker, ensure},
 };
 use actions::Actor;
@@ -52,6 +53,12 @@ pub struct Options {
     /// After those faults, hold one more steady, and check who is replaced and how soon.
     #[arg(long)]
     pub steady: bool,
+    /// Aim most puts, among more machines, and add faults that strike their consumers.
+    #[arg(long)]
+    pub aimed: bool,
+    /// Give each host room for only a few of the largest values.
+    #[arg(long)]
+    pub tight: bool,
     /// End without loading open tickets first, as trials did when the older failed seeds were found.
     #[arg(long)]
     pub plain_ending: bool,
@@ -73,6 +80,8 @@ impl Default for Options {
             plots: false,
             losses: false,
             steady: false,
+            aimed: false,
+            tight: false,
             plain_ending: false,
             flaw: None,
             client_flaw: None,
@@ -93,6 +102,7 @@ pub struct Report {
     pub nodes_expelled: u64,
     pub groups_lost: u64,
     pub owners_changed: u64,
+    pub aimed_groups: u64,
     /// The longest that a group needed a steadily silent host, if it could do without.
     pub slowest_repair: Duration,
     pub simulated: Duration,
@@ -108,6 +118,7 @@ impl std::ops::AddAssign for Report {
         self.nodes_expelled += other.nodes_expelled;
         self.groups_lost += other.groups_lost;
         self.owners_changed += other.owners_changed;
+        self.aimed_groups += other.aimed_groups;
         self.slowest_repair = self.slowest_repair.max(other.slowest_repair);
         self.simulated += other.simulated;
     }
@@ -144,6 +155,8 @@ struct Trial {
     next_fault: Time,
     next_ambush: Time,
     ambushes_left: u32,
+    strike: Option<aims::Strike>,
+    no_strike_until: Time,
     steady: Option<steady::Steady>,
 }
 
@@ -153,6 +166,12 @@ impl Trial {
         let mut shape = Shape::draw(&mut rng, options.actions);
         if options.losses {
             shape.suit_to_losses(&mut rng);
+        }
+        if options.aimed {
+            shape.suit_to_aims(&mut rng);
+        }
+        if options.tight {
+            shape.tighten(&mut rng);
         }
         let mut cluster = Cluster::new(rng.u64(..), shape.machines, shape.settings.clone());
         #[cfg(debug_assertions)]
@@ -176,6 +195,8 @@ impl Trial {
             next_audit: Time::ZERO,
             next_fault: Time::ZERO,
             next_ambush: Time::MAX,
+            strike: None,
+            no_strike_until: Time::ZERO,
             ambushes_left: if options.ambush { AMBUSHES } else { 0 },
         };
         trial.log(format_args!("{:?}", trial.shape));
@@ -246,6 +267,11 @@ impl Trial {
         if self.oracle.check_groups_are_whole(&self.cluster).is_err() {
             self.outwait_shunning()?;
         }
+        // Only letting go makes room, and the groups are judged again after that.
+        let has_lacked_room = |m: &Machine| m.full_until + SHUNNED_FOR > self.cluster.now;
+        if self.shape.is_tight() && self.cluster.machines.iter().any(has_lacked_room) {
+            return Ok(());
+        }
         self.oracle.check_groups_are_whole(&self.cluster)
     }
 
@@ -308,9 +334,14 @@ impl Trial {
             ensure!(worker.throttled.is_empty(), Progress, "{id} is still throttled");
         }
         for (id, group) in &self.cluster.registry.view.groups {
-            ensure!(group.is_open, Reclaimed, "the view still has {id:?}: {group:?}");
+            ensure!(group.takes_puts(), Reclaimed, "the view still has {id:?}: {group:?}");
         }
-        self.cluster.check_empty()
+        self.cluster.check_empty()?;
+        if self.shape.is_tight() {
+            self.outwait_shunning()?;
+            self.oracle.check_groups_are_whole(&self.cluster)?;
+        }
+        Ok(())
     }
 
     fn wait_for_calm(&mut self, last_action: Time) -> Verdict {
@@ -326,8 +357,14 @@ impl Trial {
 
     fn run_until(&mut self, until: Time) -> Verdict {
         loop {
-            while self.cluster.step(until.min(self.next_audit).min(self.next_ambush)) {
+            let next_strike = self.strike.map_or(Time::MAX, |strike| strike.at);
+            let next_stop = until.min(self.next_audit).min(next_strike);
+            while self.cluster.step(next_stop.min(self.next_ambush)) {
                 self.judge()?;
+            }
+            if self.cluster.now >= next_strike {
+                self.strike()?;
+                continue;
             }
             if self.cluster.now >= self.next_ambush {
                 self.next_ambush = Time::MAX;
@@ -358,6 +395,8 @@ impl Trial {
                         view.groups.get(id).is_some_and(|new| new.owner != old.owner)
                     });
                     self.report.owners_changed += moved.count() as u64;
+                    let opened = view.groups.iter().filter(|(id, _)| !before.knows_group(**id));
+                    self.report.aimed_groups += opened.filter_map(|(_, g)| g.aim).count() as u64;
                     self.log(format_args!("{view:?}"));
                     self.check_steady_change(before)?;
                     self.lay_ambush();

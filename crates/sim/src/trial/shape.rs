@@ -30,6 +30,7 @@ pub struct Shape {
     pub largest_value: f64,
     /// The chance that a message is large enough to help fill a link.
     pub large_bodies: f64,
+    pub is_aimed: bool,
 }
 
 impl Shape {
@@ -54,6 +55,7 @@ impl Shape {
             mailbox_limit: log_uniform(rng, 2.0, 64.0) as usize,
             largest_value: log_uniform(rng, 1e5, 2e9),
             large_bodies: if rng.u8(..20) == 0 { 0.005 } else { 0.0 },
+            is_aimed: false,
         }
     }
 
@@ -62,6 +64,22 @@ impl Shape {
         self.machines = if rng.u8(..4) > 0 { rng.usize(3..=5) } else { self.machines };
         self.settings.copies = if rng.u8(..10) > 0 { self.settings.copies } else { 1 };
         self.length = self.length.min(Duration::from_secs(40));
+    }
+
+    /// A node needs an aimed group only among five or more, and asks for all at once only among 13.
+    pub fn suit_to_aims(&mut self, rng: &mut Rng) {
+        self.is_aimed = true;
+        self.machines = pick(rng, &[(self.machines, 4.0), (6, 8.0), (8, 3.0), (14, 1.0)]);
+        let puts = self.actions.iter_mut().filter(|(action, _)| *action == Action::Put);
+        puts.for_each(|(_, weight)| *weight *= 4.0);
+    }
+
+    pub fn tighten(&mut self, rng: &mut Rng) {
+        self.settings.capacity = (self.largest_value * log_uniform(rng, 1.0, 8.0)) as u64;
+    }
+
+    pub fn is_tight(&self) -> bool {
+        self.settings.capacity < u64::MAX
     }
 }
 

@@ -55,7 +55,8 @@ struct Replica {
     epoch: u64,
     values: Table<ValueId, Stored>,
     role: Role,
-    /// When each member that had no room for the group may be tried again.
+    /// When each member that had no room for the group may be tried again. A keeper is here until it
+    /// confirms an inventory.
     full_until: BTreeMap<NodeId, Time>,
 }
 
@@ -144,7 +145,10 @@ impl Keeper {
         let change = |(&id, replica): (&GroupId, &Replica)| {
             let group = &cx.view().groups[&id];
             let step = if let Role::Owner(owner) = &replica.role {
-                let full = replica.full_until.iter().filter(|(_, until)| cx.now() < **until);
+                let full = replica
+                    .full_until
+                    .iter()
+                    .filter(|(node, until)| cx.now() < **until || group.keepers.contains(node));
                 let situation = Situation {
                     is_empty: replica.values.is_empty(),
                     is_newcomer_ready: owner.is_newcomer_ready(),
@@ -176,7 +180,9 @@ impl Keeper {
         };
         let replica = self.replicas.get_mut(&id).expect("the caller has made it");
         (replica.epoch, replica.role) = (group.epoch, role);
-        replica.full_until.retain(|node, until| cx.is_member(*node) && cx.now() < *until);
+        replica.full_until.retain(|node, until| {
+            cx.is_member(*node) && (cx.now() < *until || group.keepers.contains(node))
+        });
     }
 }
 
@@ -391,7 +397,10 @@ impl Keeper {
         }
         match (&mut replica.role, message) {
             (Role::Owner(owner), Message::Kept(value)) => owner.on_kept(cx, from, value),
-            (Role::Owner(owner), Message::Synced(_)) => owner.on_synced(cx, from),
+            (Role::Owner(owner), Message::Synced(_)) => {
+                replica.full_until.remove(&from);
+                owner.on_synced(cx, from);
+            }
             (Role::Owner(owner), Message::Mirrored(_)) => owner.on_mirrored(cx, from),
             (Role::Owner(_), Message::NoRoomForInventory(_)) => {
                 replica.full_until.insert(from, cx.now() + FULL_FOR);

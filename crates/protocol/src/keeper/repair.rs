@@ -1,8 +1,8 @@
 //! What a keeper asks of the view, so that its group has enough keepers that answer.
 //!
-//! A keeper is *fit* if it is a member, is not being drained, and is heard from. A group that is
-//! short of fit keepers gets a newcomer, which replaces an unfit one once it has everything. So a
-//! false alarm costs only copying.
+//! A keeper is *fit* if it is a member, is not being drained, is heard from, and has room for its
+//! inventory. A group that is short of fit keepers gets a newcomer, which replaces an unfit one once
+//! it has everything. So a false alarm costs only copying.
 //!
 //! Invariant: no step leaves a group with fewer keepers, except to drop one that has been expelled
 //! when a ticket call waits for it and no member has room to replace it.
@@ -17,7 +17,7 @@ pub(super) struct Situation {
     pub is_empty: bool,
     pub is_newcomer_ready: bool,
     pub has_waiting_answers: bool,
-    /// The members that lately had no room for it.
+    /// The members that lately had no room for it, and the keepers that still have none.
     pub full: BTreeSet<NodeId>,
 }
 
@@ -53,24 +53,25 @@ impl<'a> Repair<'a> {
         if situation.is_empty && !(group.takes_puts() && view.is_staying(me)) {
             return Some(Step::Retire);
         }
-        if group.keepers.iter().filter(|keeper| self.is_fit(**keeper)).count() >= view.copies {
+        if self.fit_keepers(group, situation).len() >= view.copies {
             return group.newcomer.map(|_| Step::Recruit(None));
         }
 
         let newcomer = group.newcomer.filter(|node| self.is_fit(*node));
         if newcomer.is_some() && (situation.is_newcomer_ready || self.cx.has(Flaw::PromoteEarly)) {
-            let replacing = self.least_fit(group).filter(|_| group.keepers.len() >= view.copies);
+            let replacing =
+                self.least_fit(group, situation).filter(|_| group.keepers.len() >= view.copies);
             return Some(Step::Promote { replacing });
         }
         if self.cx.has(Flaw::DropEarly)
-            && let Some(unfit) = self.least_fit(group).filter(|k| *k != me)
+            && let Some(unfit) = self.least_fit(group, situation).filter(|k| *k != me)
         {
             return Some(Step::Drop(unfit));
         }
         if newcomer.is_some_and(|node| !situation.full.contains(&node)) {
             return None;
         }
-        if let Some(candidate) = self.candidate(group, &situation.full) {
+        if let Some(candidate) = self.candidate(group, situation) {
             return Some(Step::Recruit(Some(candidate)));
         }
         if newcomer != group.newcomer {
@@ -84,20 +85,27 @@ impl<'a> Repair<'a> {
         self.cx.view().is_staying(node) && !self.health.unheard.contains(&node)
     }
 
-    /// An absent keeper goes first, then one that is unheard, then one that is being drained.
-    fn least_fit(&self, group: &Group) -> Option<NodeId> {
-        let unfit = group.keepers.iter().copied().filter(|keeper| !self.is_fit(*keeper));
+    /// A keeper can lack a value that an earlier owner freed. Answers wait until it has that again.
+    fn fit_keepers(&self, group: &Group, situation: &Situation) -> Vec<NodeId> {
+        let is_fit = |keeper: &NodeId| self.is_fit(*keeper) && !situation.full.contains(keeper);
+        group.keepers.iter().copied().filter(is_fit).collect()
+    }
+
+    /// An absent keeper goes first, then one that is unheard, then one that is full or being drained.
+    fn least_fit(&self, group: &Group, situation: &Situation) -> Option<NodeId> {
+        let fit = self.fit_keepers(group, situation);
+        let unfit = group.keepers.iter().copied().filter(|keeper| !fit.contains(keeper));
         unfit.min_by_key(|keeper| {
             (self.cx.is_member(*keeper), !self.health.unheard.contains(keeper))
         })
     }
 
     /// A node that hears few others is more likely at fault than they are, so it starts no repair.
-    fn candidate(&mut self, group: &Group, full: &BTreeSet<NodeId>) -> Option<NodeId> {
+    fn candidate(&mut self, group: &Group, situation: &Situation) -> Option<NodeId> {
         if self.health.is_isolated {
             return None;
         }
-        let fit: Vec<NodeId> = group.keepers.iter().copied().filter(|k| self.is_fit(*k)).collect();
+        let (fit, full) = (self.fit_keepers(group, situation), &situation.full);
         let (view, unheard) = (self.cx.view(), &self.health.unheard);
         let placement = self.placement.get_or_insert_with(|| Placement::new(view, unheard));
         placement.newcomer(self.cx.me(), &fit, |node| !full.contains(&node))
@@ -134,6 +142,15 @@ mod tests {
         assert_eq!(step(&cx, &[B], &Situation::default()), None);
         assert_eq!(step(&cx, &[], &ready), Some(Step::Recruit(None)));
         assert_eq!(step(&cx, &[B], &ready), Some(Step::Promote { replacing: Some(B) }));
+    }
+
+    #[test]
+    fn a_keeper_with_no_room_for_its_inventory_is_replaced() {
+        let (mut cx, full) = (context(A), Situation { full: [B].into(), ..Situation::default() });
+        assert_eq!(step(&cx, &[C], &full), Some(Step::Recruit(Some(D))));
+        cx.step(Step::Recruit(Some(D)));
+        let ready = Situation { is_newcomer_ready: true, ..full };
+        assert_eq!(step(&cx, &[], &ready), Some(Step::Promote { replacing: Some(B) }));
     }
 
     #[test]

@@ -50,6 +50,19 @@ impl<'a> Placement<'a> {
         Some(chosen)
     }
 
+    /// The same for an aimed group. Dozens of owners choose at once, and would all find the same member
+    /// least loaded, so each pair of owner and consumer has an order of its own.
+    pub fn aimed_newcomer(
+        &self,
+        pair: (NodeId, NodeId),
+        keepers: &[NodeId],
+        is_allowed: impl Fn(NodeId) -> bool,
+    ) -> Option<NodeId> {
+        (self.load.keys().copied())
+            .filter(|node| !keepers.contains(node) && is_allowed(*node))
+            .min_by_key(|&node| (self.shares_rack(node, keepers), scramble(pair, node)))
+    }
+
     /// Chooses the keepers of one more group for the owner, unless it has `most` already, or every
     /// choice would repeat one that it has.
     pub fn group(&mut self, owner: NodeId, most: usize) -> Option<Vec<NodeId>> {
@@ -67,7 +80,13 @@ impl<'a> Placement<'a> {
     /// Chooses the keepers of a group for the owner's puts that are aimed at this consumer.
     pub fn aimed_group(&self, owner: NodeId, consumer: NodeId) -> Option<Vec<NodeId>> {
         let are_eligible = self.load.contains_key(&owner) && self.load.contains_key(&consumer);
-        are_eligible.then(|| self.fill(vec![owner, consumer]))
+        let mut keepers = are_eligible.then(|| vec![owner, consumer])?;
+        while keepers.len() < self.view.copies
+            && let Some(next) = self.aimed_newcomer((owner, consumer), &keepers, |_| true)
+        {
+            keepers.push(next);
+        }
+        Some(keepers)
     }
 
     /// Backups that the owner does not use yet come first, since they are what a put goes round to.
@@ -101,6 +120,12 @@ impl<'a> Placement<'a> {
         let rack = |node| self.view.members.get(node).and_then(|m| m.profile.rack.as_ref());
         rack(&node).is_some_and(|own| keepers.iter().any(|keeper| rack(keeper) == Some(own)))
     }
+}
+
+fn scramble((owner, consumer): (NodeId, NodeId), node: NodeId) -> u32 {
+    // A checksum is linear, so alone it would give many pairs the same order.
+    let sum = crc32fast::hash([owner, consumer, node].map(|n| n.0.to_le_bytes()).as_flattened());
+    sum.wrapping_mul(0x9e37_79b9)
 }
 
 /// The keepers of the groups to open when a node joins, so that nobody's first put has to wait.

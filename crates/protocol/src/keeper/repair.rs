@@ -108,7 +108,11 @@ impl<'a> Repair<'a> {
         let (fit, full) = (self.fit_keepers(group, situation), &situation.full);
         let (view, unheard) = (self.cx.view(), &self.health.unheard);
         let placement = self.placement.get_or_insert_with(|| Placement::new(view, unheard));
-        placement.newcomer(self.cx.me(), &fit, |node| !full.contains(&node))
+        let (me, has_room) = (self.cx.me(), |node| !full.contains(&node));
+        match group.aim {
+            Some(consumer) => placement.aimed_newcomer((me, consumer), &fit, has_room),
+            None => placement.newcomer(me, &fit, has_room),
+        }
     }
 
     fn keeper_to_give_up(&self, group: &Group, situation: &Situation) -> Option<NodeId> {

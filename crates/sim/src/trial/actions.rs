@@ -75,7 +75,7 @@ const TICKET_LIMIT: usize = 24;
 const NEST_LIMIT: usize = 16;
 
 impl Trial {
-    pub(super) fn act(&mut self, actor @ (id, machine): Actor, action: Action) -> Verdict {
+    pub(super) fn act(&mut self, actor @ (id, _): Actor, action: Action) -> Verdict {
         self.read_mail(actor)?;
         while self.worker(id).handles.len() > self.shape.handle_limit {
             self.drop_any(actor)?;
@@ -102,15 +102,18 @@ impl Trial {
                 Ok(())
             }),
             Action::Abandon => {
-                let calls = self.worker(id).calls.iter_mut();
-                let Some((&call, state)) = calls.last() else { return Ok(()) };
-                state.abandoned = true;
-                self.cluster.call(machine, |node| node.abandon(id, call));
-                self.judge()
+                let call = self.worker(id).calls.keys().last().copied();
+                call.map_or(Ok(()), |call| self.abandon(actor, call))
             }
             _ if is_busy => Ok(()),
             _ => self.start_call(actor, action, handle),
         }
+    }
+
+    pub(super) fn abandon(&mut self, (id, machine): Actor, call: CallId) -> Verdict {
+        self.worker(id).calls.entry(call).and_modify(|state| state.abandoned = true);
+        self.cluster.call(machine, |node| node.abandon(id, call));
+        self.judge()
     }
 
     pub(super) fn read_mail(&mut self, actor @ (id, _): Actor) -> Verdict {

@@ -12,13 +12,13 @@ mod steady;
 use std::{collections::BTreeSet, fmt, panic, time::Duration};
 
 use fastrand::Rng;
-use moorings_protocol::{Event, Flaw, Handle, TicketKind, Time, WorkerId};
+use moorings_protocol::{Event, Flaw, Group, Handle, NodeId, TicketKind, Time, WorkerId};
 use rustc_hash::FxHashMap;
 
 use crate::{
     Promise, Violation,
-    cluster::{Cluster, Machine, Notice},
-    oracle::{Oracle, RECLAIM_WITHIN, Verdict, Worker, ensure},
+    cluster::{Cluster, Notice},
+    oracle::{Goal, Oracle, RECLAIM_WITHIN, Verdict, Worker, ensure},
 };
 use actions::Actor;
 pub use client::ClientFlaw;
@@ -262,17 +262,44 @@ impl Trial {
     /// Waits until the faults are over and the cluster has had its 15 s.
     fn heal(&mut self) -> Verdict {
         self.wait_for_calm(self.cluster.now)?;
+        self.give_up_for_want_of_room()?;
         self.oracle.check_healed(&self.cluster)?;
         self.oracle.check_covered(&self.cluster)?;
         if self.oracle.check_groups_are_whole(&self.cluster).is_err() {
             self.outwait_shunning()?;
         }
         // Only letting go makes room, and the groups are judged again after that.
-        let has_lacked_room = |m: &Machine| m.full_until + SHUNNED_FOR > self.cluster.now;
-        if self.shape.is_tight() && self.cluster.machines.iter().any(has_lacked_room) {
+        if (0..self.shape.machines).any(|machine| self.is_short_of_room(machine)) {
             return Ok(());
         }
         self.oracle.check_groups_are_whole(&self.cluster)
+    }
+
+    fn is_short_of_room(&self, machine: usize) -> bool {
+        let refused_at = self.cluster.machines[machine].full_until;
+        self.shape.is_tight()
+            && !refused_at.is_zero()
+            && refused_at + SHUNNED_FOR > self.cluster.now
+    }
+
+    /// A load waits for a keeper that has no room, if no other member has any. Its worker times out.
+    fn give_up_for_want_of_room(&mut self) -> Verdict {
+        let (registry, view) = (&self.cluster.registry, &self.cluster.registry.view);
+        let is_short = |node: &NodeId| self.is_short_of_room(registry.machine_of(*node));
+        let is_stuck = |group: &Group| {
+            let others = view.members.keys().filter(|node| !group.keepers.contains(node));
+            group.keepers.iter().any(is_short)
+                && others.filter(|n| view.is_staying(**n)).all(is_short)
+        };
+        let mut stuck = Vec::new();
+        for (id, worker) in &self.oracle.workers {
+            for (call, state) in worker.calls.iter().filter(|c| matches!(c.1.goal, Goal::Load(_))) {
+                let mut groups = state.handles.iter().filter_map(|h| view.group_of(h.value));
+                stuck.extend(groups.any(is_stuck).then_some(((*id, worker.machine), *call)));
+            }
+        }
+        stuck.iter().try_for_each(|(actor, call)| self.abandon(*actor, *call))?;
+        if stuck.is_empty() { Ok(()) } else { self.wait_for_calm(self.cluster.now) }
     }
 
     fn outwait_shunning(&mut self) -> Verdict {
@@ -308,6 +335,7 @@ impl Trial {
         {
             self.run_until(self.cluster.now + AUDIT_EVERY)?;
         }
+        self.give_up_for_want_of_room()?;
         self.oracle.check_healed(&self.cluster)
     }
 

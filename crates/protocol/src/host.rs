@@ -15,6 +15,7 @@ use crate::{
     context::QUEUE_KEPT,
     link::Link,
     membership::{Finding, Membership},
+    petitions::Petitions,
     reach::{LOOK_EVERY, Reach},
     wire::Frame,
 };
@@ -51,6 +52,7 @@ pub struct Host {
     membership: Membership,
     /// What the operator has asked for, until a view shows it.
     orders: Vec<Change>,
+    petitions: Petitions,
     node: Option<Node>,
     /// What the last membership kept, until the next begins.
     store: Store,
@@ -81,6 +83,7 @@ impl Host {
             settings,
             now: Time::ZERO,
             orders: Vec::new(),
+            petitions: Petitions::default(),
             node: None,
             store: Store::default(),
             reach: Reach::default(),
@@ -356,7 +359,14 @@ impl Host {
         let was_asked = link.view_asked_for > own.number;
         let is_for_host = matches!(
             link.incoming.back(),
-            Some((_, Message::AskView | Message::View(_) | Message::Doubts(_)))
+            Some((
+                _,
+                Message::AskView
+                    | Message::View(_)
+                    | Message::Doubts(_)
+                    | Message::Petition(_)
+                    | Message::Settled
+            ))
         );
         match is_for_host.then(|| link.incoming.pop_back()).flatten() {
             Some((_, Message::AskView)) => self.transmit(from, 0, Some(Message::View(own.clone()))),
@@ -365,6 +375,11 @@ impl Host {
                 self.membership.note(&view);
                 self.install(me, &view)
             }
+            Some((_, Message::Petition(changes))) => {
+                self.petitions.receive(self.now, from, changes);
+                self.look_out_for_petitions();
+            }
+            Some((_, Message::Settled)) => self.membership.hurry(),
             Some((_, Message::Doubts(doubts))) => {
                 doubts.iter().for_each(|peer| self.probe(*peer));
                 self.reach.on_doubts(from, doubts);
@@ -465,8 +480,31 @@ impl Host {
         }
         let Some(node) = &self.node else { return };
         let mut changes = node.wanted_changes(self.reach.health());
+        self.pool_changes(me, &view, &mut changes);
         changes.extend(self.orders.iter().cloned());
         self.membership.propose(changes);
+    }
+
+    /// Petitions go to the first member that answers.
+    fn pool_changes(&mut self, me: NodeId, view: &View, changes: &mut Vec<Change>) {
+        let first = view.members.keys().copied().find(|node| !self.reach.doubts().contains(node));
+        if let Some(petition) = self.petitions.send(self.now, view, changes) {
+            match first.filter(|first| *first != me) {
+                Some(first) => self.transmit(first, 0, Some(Message::Petition(petition))),
+                None => self.petitions.receive(self.now, me, petition),
+            }
+        }
+        for node in self.petitions.settle(view).into_iter().filter(|node| *node != me) {
+            self.transmit(node, 0, Some(Message::Settled));
+        }
+        let others = self.petitions.gathered(self.now);
+        changes.retain(|change| !others.contains(change));
+        changes.extend(others);
+        self.look_out_for_petitions();
+    }
+
+    fn look_out_for_petitions(&mut self) {
+        self.petitions.next_timer(self.now).into_iter().for_each(|at| self.membership.hurry_by(at));
     }
 
     fn end_membership(&mut self, why: HostEvent) {
@@ -484,6 +522,7 @@ impl Host {
         }
         self.reach = Reach::default();
         self.orders.clear();
+        self.petitions = Petitions::default();
         self.events.push_back(why);
     }
 }

@@ -41,6 +41,7 @@ mod mail;
 mod membership;
 mod message;
 mod node;
+mod petitions;
 mod placement;
 mod puts;
 mod reach;

@@ -140,6 +140,11 @@ impl Membership {
         self.next_round = Time::ZERO;
     }
 
+    /// Starts the next round by then.
+    pub fn hurry_by(&mut self, at: Time) {
+        self.next_round = self.next_round.min(at);
+    }
+
     pub fn stop(&mut self) {
         self.stopped = true;
     }

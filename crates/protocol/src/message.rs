@@ -7,7 +7,9 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Body, CallId, GroupId, Handle, Handles, Holder, NodeId, TicketId, ValueId, View};
+use crate::{
+    Body, CallId, Change, GroupId, Handle, Handles, Holder, NodeId, TicketId, ValueId, View,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Message {
@@ -81,6 +83,10 @@ pub enum Message {
     View(Arc<View>),
     /// All the peers that the sender has stopped hearing from.
     Doubts(BTreeSet<NodeId>),
+    /// For the host: changes to aimed groups, to be proposed with those of other members.
+    Petition(Vec<Change>),
+    /// For the host: the latest view leaves nothing of its petition.
+    Settled,
 }
 
 impl Message {

@@ -94,7 +94,7 @@ impl Group {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Change {
     Join(Profile),
     /// Ends the node's workers and holds. Its store keeps its place.
@@ -116,7 +116,7 @@ pub enum Change {
 }
 
 /// What a group's keepers can ask for it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Step {
     /// Names a newcomer, or none, in place of any that there is.
     Recruit(Option<NodeId>),

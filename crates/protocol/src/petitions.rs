@@ -1,0 +1,133 @@
+//! Changes to aimed groups go through one member, which writes many in one view.
+//!
+//! A host has an aimed group with every other, so they all want a view when it fails. If each
+//! proposed its own, one would win each race and the rest would read and try again.
+//!
+//! Invariant: nothing relies on that member. A node proposes for itself whatever is not soon done,
+//! and a step that comes late or twice is void, because its epoch is over.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use crate::{Change, NodeId, Step, Time, View};
+
+/// How long the member gathers petitions before it proposes them.
+const GATHER_FOR: Duration = Duration::from_millis(50);
+
+/// How long a node waits for that.
+const PATIENCE: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(crate) struct Petitions {
+    /// What this node still wants, and when it stops waiting for each.
+    sent: Vec<(Change, Time)>,
+    received: BTreeMap<NodeId, Vec<Change>>,
+    /// When to propose those. Absent while there are none.
+    due: Option<Time>,
+}
+
+impl Petitions {
+    /// Takes from `wanted` what may yet be left to the member. Returns that, if any of it is new.
+    pub fn send(
+        &mut self,
+        now: Time,
+        view: &View,
+        wanted: &mut Vec<Change>,
+    ) -> Option<Vec<Change>> {
+        self.sent.retain(|(change, _)| wanted.contains(change));
+        if self.sent.iter().any(|(_, until)| *until <= now) {
+            return None;
+        }
+        let petition: Vec<Change> = wanted.extract_if(.., |c| can_wait(view, c)).collect();
+        let is_new = |change: &&Change| self.sent.iter().all(|(sent, _)| sent != *change);
+        let new: Vec<_> = petition.iter().filter(is_new).cloned().collect();
+        self.sent.extend(new.iter().map(|change| (change.clone(), now + PATIENCE)));
+        (!new.is_empty()).then_some(petition)
+    }
+
+    /// It replaces that node's last.
+    pub fn receive(&mut self, now: Time, from: NodeId, changes: Vec<Change>) {
+        self.received.insert(from, changes);
+        self.due.get_or_insert(now + GATHER_FOR);
+    }
+
+    /// Forgets what this view has done or made void. Returns the nodes that have nothing left.
+    pub fn settle(&mut self, view: &View) -> Vec<NodeId> {
+        self.received.retain(|node, _| !view.has_expelled(*node));
+        self.received.values_mut().for_each(|changes| changes.retain(|c| is_pending(view, c)));
+        let settled = self.received.iter().filter(|(_, changes)| changes.is_empty());
+        let settled = settled.map(|(node, _)| *node).collect();
+        self.received.retain(|_, changes| !changes.is_empty());
+        self.due = self.due.filter(|_| !self.received.is_empty());
+        settled
+    }
+
+    /// What to propose now for others.
+    pub fn gathered(&mut self, now: Time) -> Vec<Change> {
+        if self.due.is_none_or(|due| now < due) {
+            return Vec::new();
+        }
+        self.due = Some(now + GATHER_FOR);
+        self.received.values().flatten().cloned().collect()
+    }
+
+    /// When the view should next be read.
+    pub fn next_timer(&self, now: Time) -> Option<Time> {
+        self.sent.iter().map(|(_, until)| *until).filter(|at| *at > now).chain(self.due).min()
+    }
+}
+
+/// A keeper is dropped only if the view has nobody to replace it, so that step is never left to wait.
+fn can_wait(view: &View, change: &Change) -> bool {
+    match change {
+        Change::OpenAimed(_) => true,
+        Change::Step { step: Step::Drop(_), .. } => false,
+        Change::Step { group, .. } => view.groups.get(group).is_some_and(|g| g.aim.is_some()),
+        _ => false,
+    }
+}
+
+/// The petition may be from a later view than this.
+fn is_pending(view: &View, change: &Change) -> bool {
+    match change {
+        Change::OpenAimed(keepers) if keepers.len() > 1 => {
+            keepers.iter().all(|keeper| view.is_staying(*keeper))
+                && view.open_groups_of(keepers[0]).all(|(_, group)| group.aim != Some(keepers[1]))
+        }
+        Change::Step { group, epoch, .. } => {
+            *epoch > view.number || view.groups.get(group).is_some_and(|g| g.epoch == *epoch)
+        }
+        _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::*;
+
+    #[test]
+    fn a_node_proposes_for_itself_what_the_member_has_not_done_in_time() {
+        let (mut petitions, cx) = (Petitions::default(), context(B));
+        let (plain, aimed) = (Change::Open(vec![B, C]), Change::OpenAimed(vec![B, D]));
+        let mut round = |now| {
+            let mut wanted = vec![plain.clone(), aimed.clone()];
+            (petitions.send(now, cx.view(), &mut wanted), wanted.len())
+        };
+        assert_eq!(round(Time::ZERO), (Some(vec![aimed.clone()]), 1));
+        assert_eq!((round(PATIENCE / 2), round(PATIENCE)), ((None, 1), (None, 2)));
+    }
+
+    #[test]
+    fn the_member_proposes_many_petitions_at_once_and_none_twice() {
+        let (mut petitions, mut cx) = (Petitions::default(), context(A));
+        for owner in [B, C] {
+            petitions.receive(Time::ZERO, owner, vec![Change::OpenAimed(vec![owner, D])]);
+        }
+        assert_eq!((petitions.settle(cx.view()), petitions.gathered(Time::ZERO)), (vec![], vec![]));
+        cx.change(petitions.gathered(GATHER_FOR));
+        assert_eq!(
+            (petitions.settle(cx.view()), petitions.next_timer(PATIENCE)),
+            (vec![B, C], None)
+        );
+    }
+}

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import time
+from contextlib import ExitStack
 
 import numpy as np
 import pytest
@@ -101,6 +102,23 @@ def test_a_full_consumer_is_gone_round(start, workers_of):
     with takes(at_most=5):
         handle = maker.put(noise(16 * MB), to=consumer)
     assert cluster.nodes[1] not in keepers(handle, cluster) and ballast.array.size
+
+
+def test_bytes_that_are_expected_from_a_paused_host_give_up_their_room(start, workers_of):
+    cluster = start(HOSTS, memory=64 * MB)
+    maker, *others = workers_of(cluster)
+    backups = [keepers(maker.put(b"x"), cluster)[1] for _ in range(6)]
+    nodes = zip(others, cluster.nodes[1:], strict=True)
+    consumer, node = next(pair for pair in nodes if pair[1] not in backups)
+    maker.send(consumer, "so that their link is open")
+    consumer.recv(timeout=10)
+    with ExitStack() as pauses:
+        with paused(node.pid):
+            handle = maker.put(noise(40 * MB), to=consumer)
+            pauses.enter_context(paused(cluster.nodes[0].pid))
+        time.sleep(0.5)
+        assert consumer.create(40 * MB, np.uint8, timeout=1).array.size
+    handle.drop()
 
 
 def test_background_fetches_mix_with_puts_and_outlive_their_handles(start, workers_of):

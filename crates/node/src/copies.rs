@@ -64,9 +64,12 @@ impl Copies {
         self.blobs.get(&value).cloned()
     }
 
-    /// Its size, if it is here and no worker is using it.
+    /// Its size, if it has room here and no worker is using it. A prefetch has its room from the start,
+    /// and would keep it for as long as its source was silent.
     pub fn unused_bytes(&self, value: ValueId) -> Option<u64> {
-        self.blobs.get(&value).filter(|blob| Arc::strong_count(blob) == 1).map(|blob| blob.len())
+        let blob = self.blobs.get(&value).filter(|blob| Arc::strong_count(blob) == 1);
+        let prefetch = self.wanted.get(&value).filter(|w| w.purpose == Purpose::Prefetch);
+        blob.map(|blob| blob.len()).or(prefetch.map(|wanted| wanted.size))
     }
 
     pub fn origin(&self, value: ValueId) -> Option<&Origin> {

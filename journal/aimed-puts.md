@@ -28,3 +28,46 @@ Only the last two were built, and both are needed: the spare copy also serves a 
   slow look-ups, and then a stale view, and mended both to no effect. A host that has just joined may refuse its first connection, and is then avoided for 3 s.
 - **A name that can't be found** costs a put 25 ms, and then nothing for 2 s. That was at first the whole limit, and on a starved machine one put in
   about twenty then lost a consumer whose look-up was merely slow. A put now waits up to 250 ms for the registry's first answer.
+
+## Trying to break them
+
+Someone who had not written aimed puts added them to all three checks, as new mixes, so that the older seeds draw what they did.
+
+| check | what is new | result |
+| --- | --- | --- |
+| model | `aimed_puts`: one consumer or all, with an expulsion, a death, a false alarm, a hedge or no room at every step. It catches `NoUnexpect` and `ExpectFromExpelled`. | Nothing found. |
+| simulator | `--aimed`: 2 to 14 hosts, and a crash, pause, cut or full store for the consumer (or the owner) at a random point of a put. `--tight`: `Settings.capacity` holds a few values. | 1 below. |
+| `tests/aimed_views.rs` | What the view costs. | 2 and 3. |
+| `moorings check --aimed --fill` | Every style of put, by id and by name, one consumer or several, and `fetch_async`. | Every promise held. It catches `NoUnexpect`. |
+| reading the daemon | | 4. |
+
+1. **A keeper with no room held up its group's tickets for good** (seed 248, `--aimed --tight`; it needs no aim). A new owner had a value that the old one had freed, so a keeper had to copy it again.
+   Answers wait for that, and the waiting load was all that held the value. Such a keeper is now unfit, and is replaced. If no member has room the load still waits (seed 1009),
+   and `--tight` then lets it time out. For the same reason it judges whether groups are whole only after everything has been dropped, if a host has lately lacked room.
+2. **One host got most of the copying.** Aimed groups counted as no load, so every owner chose the same one. With `--copies 3` on 20 hosts it was in 276 groups, and the others in 35 to 52.
+   Counting them would not do, once many owners choose from one view. Each pair of owner and consumer now has its own order of members.
+3. **Owners raced for the view.** Each race has one winner, and each loser has sent a whole view and reads another. The simulator's registry takes no longer for that, so its times hid it: the repair below was
+   3,851 proposals of 47 kB, or 180 MB before the reads. Changes to aimed groups now go to one member as petitions. Ordinary groups are few, and still race.
+   Backing off after a lost race was not built: it would leave the 199 views, each of which holds up every link.
+4. **A prefetch from a silent host kept its room,** since only complete copies were evicted. The consumer's own puts got `StoreFull`.
+
+With every host aiming at every other, and then one killed while a ticket call waits in each group that it backed up:
+
+| simulated, one seed | 60 hosts, before | 60 hosts | 60 hosts, each aiming at one | 600 hosts |
+| --- | --- | --- | --- | --- |
+| aimed groups | 3,360 | 3,360 | 56 | 3,600 |
+| the view | 47 kB | 47 kB | 4 kB | 111 kB, from 46 |
+| views to open them, and proposals | 61 of 1,472 | 3 of 3 | | 1 of 1 |
+| views to repair, and proposals | 199 of 3,851 | 20 of 45 | 17 of 19 | 18 of 48 |
+| until no group named the dead host | 1.9 s | 1.9 s | 3.0 s | 2.6 s |
+| the slowest ticket call | 1.9 s | 1.8 s | 2.2 s | 2.0 s |
+| the most groups that one host took on | 45 of 118 | 6 of 118 | 2 of 9 | 3 of 20 |
+
+It is 3,360 and not 3,540 because three of each host's consumers are its ordinary backups. Simulating the opening for 600 hosts took 154 s on a busy machine, and was stopped after 400 s without petitions.
+So `make test` has 100 hosts, and the 600 run with `--ignored`.
+
+Still so:
+
+- An aimed group stays while its two hosts do. Among 600 hosts each has six, and a seventh consumer only ever gets a spare copy.
+- A share is not taken back when the cluster grows, so one that grows from 60 hosts to 600 while all aim can have about 13,000 aimed groups. That is reckoned, and was not run.
+- If the first member answers but can't write the view, each step of an aimed group's repair waits 500 ms and then races.

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use moorings_protocol::{
-    Books, CallId, Content, GroupId, Handle, Holder, Message, NodeId, Parcel, TicketId, TicketOp,
-    ValueId, WorkerId,
+    Books, CallId, Change, Content, GroupId, Handle, Holder, Message, NodeId, Parcel, Step,
+    TicketId, TicketOp, ValueId, WorkerId,
     wire::{self, Frame, MAX_BODY_LEN, Malformed},
 };
 use proptest::{collection::vec, prelude::*, sample::Index};
@@ -97,6 +97,10 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::Mirror { group, op: TicketOp::Prepare, values: Vec::new() },
         Message::Mirrored(group),
         Message::AskView,
+        Message::Expect(Handle { value: value(n), size: n, carried: false }),
+        Message::Unexpect(value(n)),
+        Message::Petition(vec![Change::Step { group, epoch: n, step: Step::Retire }]),
+        Message::Settled,
         Message::Doubts(list.iter().map(|n| NodeId(*n as u32)).collect()),
     ];
     messages.get(kind % (messages.len() + 1)).cloned()

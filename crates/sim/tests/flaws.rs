@@ -54,6 +54,8 @@ caught! {
     keep_disowned: KeepDisowned breaks Reclaimed;
     seize_alone: SeizeAlone breaks Cause with steady;
     carried_without_bytes: CarriedWithoutBytes breaks NotFreedEarly;
+    no_unexpect: NoUnexpect breaks Reclaimed with aimed;
+    expect_from_expelled: ExpectFromExpelled breaks Reclaimed with aimed;
     dead_worker_holds: DeadWorkerHolds breaks Reclaimed;
     forget_when_sent: ForgetWhenSent breaks OnceInOrder;
     accept_duplicates: AcceptDuplicates breaks OnceInOrder;

@@ -124,7 +124,9 @@ class Client:
         if style == "object":
             nested = {"words": words, "inner": [held.packed() for held in inner]}
             return self.worker.put(nested, to=to, timeout=timeout)
-        return self.worker.put(words.tobytes() if style == "bytes" else words, to=to, timeout=timeout)
+        return self.worker.put(
+            words.tobytes() if style == "bytes" else words, to=to, timeout=timeout
+        )
 
     def hold(self, key: str, form: str, handle: moorings.Handle) -> Held:
         self.log("hold", key)

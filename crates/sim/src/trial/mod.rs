@@ -282,7 +282,7 @@ impl Trial {
             && refused_at + SHUNNED_FOR > self.cluster.now
     }
 
-    /// A load waits for a keeper that has no room, if no other member has any. Its worker times out.
+    /// A ticket call waits for a keeper that has no room, if no other member has any, and times out.
     fn give_up_for_want_of_room(&mut self) -> Verdict {
         let (registry, view) = (&self.cluster.registry, &self.cluster.registry.view);
         let is_short = |node: &NodeId| self.is_short_of_room(registry.machine_of(*node));
@@ -291,9 +291,11 @@ impl Trial {
             group.keepers.iter().any(is_short)
                 && others.filter(|n| view.is_staying(**n)).all(is_short)
         };
+        let is_for_ticket = |goal: &Goal| matches!(goal, Goal::Load(_) | Goal::MakeTicket(_));
         let mut stuck = Vec::new();
         for (id, worker) in &self.oracle.workers {
-            for (call, state) in worker.calls.iter().filter(|c| matches!(c.1.goal, Goal::Load(_))) {
+            for (call, state) in worker.calls.iter().filter(|(_, state)| is_for_ticket(&state.goal))
+            {
                 let mut groups = state.handles.iter().filter_map(|h| view.group_of(h.value));
                 stuck.extend(groups.any(is_stuck).then_some(((*id, worker.machine), *call)));
             }

@@ -11,11 +11,12 @@ machine. No way was found to run code, read a pickle, deliver a wrong byte or jo
 | A writer to the registry can only stall, expel or roll back | Another user makes the `file://` directory first, with `view.key` as a link to a directory of the victim's | The node joined, and **deleted the file that was there**, which it took for a rival's proposal | A directory that is another's, or that others can write to, is refused |
 | A writer to the registry can't stop a node | 150 MB of rubbish under `leases/` in etcd | A node's peak memory went from 14 to 513 MB, with nothing to bound it. etcd holds 2 GB, so the kernel could be made to kill every node | An answer is cut off at 16 MiB. The price: `restore` used to remove all that rubbish, and now asks for the prefix to be emptied first |
 | Stopping a job's node takes forged refusals for 5 s on end | Break its connection to the launcher for 6 s, and then refuse for half a second | The node stopped. The 5 s were counted from the break | They are counted from the last call that was not refused |
-| Rolling back concerns nodes that start or were paused, and only "mixes histories" | Pause four nodes, put back the first view, let four honest nodes start on it, and resume | The four obeyed the other history's later view. Three took themselves for expelled and emptied their stores: **12 of 18 saved values**, held by a live worker, were gone, and their fetches timed out | Not mended. The page says so |
+| Rolling back concerns nodes that start or were paused, and only "mixes histories" | Pause four nodes, put back the first view, let four honest nodes start on it, and resume | The four obeyed the other history's later view. Three took themselves for expelled and emptied their stores: **12 of 18 saved values**, held by a live worker, were gone, and their fetches timed out | Partly: a later view that gives out an id a second time now stalls the node. The page says what is left |
 
 The first three each have a test that failed before. The last is left to etcd's access control by design. Twice without the pause, every node saw
-both views of one number, stalled and kept its values. But whoever is on the path to etcd needs no pause to hide a view. A node could
-notice more: a later view that gives its own id to another store, or does not know that id, is of another history. That would not catch every fork.
+both views of one number, stalled and kept its values. But whoever is on the path to etcd needs no pause to hide a view. So a node now
+checks that a later view can follow from its own: counters of ids don't go back, and no id names another store. That does not catch every fork.
+A chain of digests in the view would, up to its length, but the model's states with different pasts would no longer merge.
 
 Smaller corrections to the page: a starting node waits on a forged lease, and does not exit; cutting off both keepers makes a value unavailable, and not lost;
 a job's node also stops after 15 minutes without its launcher; what `dumps` gives is protected only by the user's own channel.

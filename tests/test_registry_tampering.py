@@ -260,6 +260,25 @@ def test_two_views_of_one_number_stall_every_node_whatever_follows(scene, intrud
     scene.check_whole()
 
 
+def test_a_node_that_slept_through_a_rollback_does_not_obey_the_other_history(scene, intruder):
+    before = intruder.read()
+    scene.cluster.add_node()
+    time.sleep(1)
+    with paused(*(node.pid for node in scene.cluster.nodes)):
+        intruder.write({"view": before["view"], "leases/n4": None})
+        words = {"registry": intruder.url, "expel_after": EXPEL_AFTER_SECONDS}
+        with stray_node(scene.cluster, **words):
+            eventually(lambda: "leases/n4" in intruder.read())
+            with stray_node(scene.cluster, **words):
+                eventually(lambda: "leases/n5" in intruder.read())
+    scene.await_logs("rolled back and built on")
+    time.sleep(STALL_SECONDS)
+    assert "empty the registry" in scene.restore(check=False).stderr
+    intruder.empty()
+    scene.restore()
+    scene.check_whole()
+
+
 @contextlib.contextmanager
 def stray_node(cluster, registry, expel_after):
     words = [MOORINGS, "node", "--listen=127.0.0.1:0", f"--registry={registry}"]

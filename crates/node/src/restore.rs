@@ -83,6 +83,14 @@ impl Plan {
             )
             .into());
         }
+        let newest = &*self.newest.view;
+        if found.as_ref().is_some_and(|v| v.number > newest.number && !v.can_follow(newest))
+            && !self.newest.is_disputed
+        {
+            return Err("other nodes have built on an older view; stop them, empty the registry, \
+                        and try again"
+                .into());
+        }
         removed += own.remove_forgeries_in(LEASES)? + own.remove_forgeries_in(names::FOLDER)?;
 
         let mut written = 0;

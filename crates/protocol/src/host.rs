@@ -371,7 +371,9 @@ impl Host {
         match is_for_host.then(|| link.incoming.pop_back()).flatten() {
             Some((_, Message::AskView)) => self.transmit(from, 0, Some(Message::View(own.clone()))),
             // Only the registry can tell a node that it has been expelled.
-            Some((_, Message::View(view))) if was_asked && view.members.contains_key(&me) => {
+            Some((_, Message::View(view)))
+                if was_asked && view.members.contains_key(&me) && view.can_follow(own) =>
+            {
                 self.membership.note(&view);
                 self.install(me, &view)
             }

@@ -68,6 +68,10 @@ pub enum Stall {
     OldLease(NodeId),
     #[error("the registry holds the view of another cluster")]
     OtherCluster,
+    #[error(
+        "the registry's view does not follow from this node's: it was rolled back and built on"
+    )]
+    OtherHistory,
     /// A later view might follow from either, so only an operator can end this one.
     #[error("the registry has shown two different views with the number {0}")]
     TwoViews(u64),
@@ -254,6 +258,8 @@ impl Membership {
             Some(Stall::OldView)
         } else if view.number == seen.number && view != seen {
             Some(Stall::TwoViews(view.number))
+        } else if !view.can_follow(seen) {
+            Some(Stall::OtherHistory)
         } else if self.awaited_lease().is_some_and(|(me, lease)| leases.get(&me) != Some(&lease)) {
             self.stall
         } else {

@@ -176,6 +176,17 @@ impl View {
         self.knows_node(node) && !self.members.contains_key(&node)
     }
 
+    /// False if the two are plainly of different histories: an id is never given out twice.
+    pub fn can_follow(&self, earlier: &View) -> bool {
+        let is_same = |(node, member): (&NodeId, &Member)| match earlier.members.get(node) {
+            Some(before) => before.profile == member.profile,
+            None => !earlier.knows_node(*node),
+        };
+        self.next_node >= earlier.next_node
+            && self.next_group >= earlier.next_group
+            && self.members.iter().all(is_same)
+    }
+
     /// Whether the node is a member that is not being drained.
     pub fn is_staying(&self, node: NodeId) -> bool {
         self.members.get(&node).is_some_and(|member| !member.draining)

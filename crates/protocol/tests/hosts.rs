@@ -490,6 +490,28 @@ mod membership {
     }
 
     #[test]
+    fn a_host_does_not_obey_a_later_view_that_gives_its_id_to_another() {
+        let mut hosts = Hosts::new(3);
+        let mut fork = Hosts::new(1).store.view.unwrap().after([]);
+        let genuine = hosts.store.clone();
+        let seen = genuine.view.clone().unwrap();
+        fork.cluster = seen.cluster;
+        for stranger in 10..14 {
+            let address = format!("stranger-{stranger}");
+            let profile = Profile { address, rack: None, token: stranger, store: stranger };
+            fork = fork.after([Change::Join(profile)]);
+        }
+        fork.number += seen.number;
+        hosts.store.view = Some(fork.into());
+        hosts.run(seconds(60));
+        let is_stalled = |s: &Station| s.host.stall() == Some(Stall::OtherHistory);
+        assert!(hosts.all.iter().all(|s| is_stalled(s) && s.expulsions == 0));
+        hosts.store = genuine;
+        hosts.run(seconds(1));
+        assert!(hosts.all.iter().all(|station| station.host.stall().is_none()));
+    }
+
+    #[test]
     fn a_host_with_other_settings_is_refused() {
         let mut hosts = Hosts::new(2);
         hosts.all.push(Station::new(3, &Settings { copies: 1, ..Settings::default() }));

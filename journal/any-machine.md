@@ -77,3 +77,11 @@ The programs had been compiled before. Memory is the processes' own and the node
   either version of cgroups. That is tested on files laid out like the kernel's, and was not tried in a real container. Rust's count already heeded a quota.
 - Under 16 cores the larger model checks were left out without a word, and "a thousand workers" were 128. Without etcd the Rust tests failed, where the Python ones were left out.
   `make test` now ends with a list of all that it left out.
+
+### A machine that really has two
+
+`taskset` on a large machine had flattered us. On a quiet virtual machine with two cores and 8 GB, 13 of the 17 tests in `tests/test_check.py` failed, because it
+started fourteen clusters at once. The load average passed 60, and most of them could not start their nodes in time. In another the judge reported a ticket
+that ended early. The raw record shows that it was cancelled a second before it was loaded: the judge had aligned two clocks 2.1 s wrongly, from messages that all waited for a core.
+
+One cluster now runs for each core. No run's seed, load, length or limits changed, and with sixteen cores they still all start together.

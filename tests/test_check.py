@@ -1,6 +1,6 @@
 """`moorings check` with the real 30 s and 15 s limits: clean on this build, and not on broken ones.
 
-The runs mostly wait, so they all start together, and each test takes the verdict of one.
+The runs mostly wait, so one runs for each core, and each test takes the verdict of one.
 """
 
 import json
@@ -8,6 +8,7 @@ import os
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import replace
 
@@ -74,22 +75,28 @@ def verdict_of(tmp_path_factory):
     runs["aimed"] += ["--aimed", 0.7, "--fill"]
     runs["NoUnexpect"] += ["--aimed", 1, "--puts", 60, "--handoffs", 50]
     folder = tmp_path_factory.mktemp("check")
-    processes = {}
+    processes = []
+
+    def run(name):
+        seed = RUNS.index(name) + 1
+        options = [*runs[name], "--seed", seed, "--etcd", etcd, "--record", folder / name]
+        command = [*CHECK, *LOAD, "--json", *map(str, options)]
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+            processes.append(process)
+            return process.communicate()[0]
 
     def verdict(name):
-        output, _ = processes[name].communicate()
         print(f"To see why: moorings check judge {folder / name}")
-        return json.loads(output)
+        return json.loads(outputs[name].result())
 
-    with ExitStack() as cleanup:
-        for seed, name in enumerate(RUNS, 1):
-            options = [*runs[name], "--seed", seed, "--etcd", etcd, "--record", folder / name]
-            command = [*CHECK, *LOAD, "--json", *map(str, options)]
-            processes[name] = cleanup.enter_context(
-                subprocess.Popen(command, stdout=subprocess.PIPE)
-            )
-            cleanup.callback(processes[name].kill)
+    # Each is a cluster of its own, and sixteen of them on two cores can't even start.
+    with ThreadPoolExecutor(available_cores()) as pool:
+        as_tested = sorted(runs, key=lambda name: name not in BROKEN)
+        outputs = {name: pool.submit(run, name) for name in as_tested}
         yield verdict
+        pool.shutdown(wait=False, cancel_futures=True)
+        for process in processes:
+            process.kill()
 
 
 def judge(*arguments):

@@ -6,6 +6,7 @@ import socket
 import struct
 import subprocess
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -59,6 +60,24 @@ def test_a_put_without_a_timeout_does_not_wait_for_room_for_ever(start, connect)
     with takes(at_most=120), pytest.raises(moorings.StoreFull):
         worker.put(noise(8 * MB))
     assert np.array_equal(handles[0].fetch(), noise(8 * MB, 0))
+
+
+@pytest.mark.slow
+def test_a_put_waits_20_s_in_all_for_room_here_and_on_its_backups(start, connect):
+    cluster = start(3, memory=64 * MB)
+    a, b, c = map(connect, cluster.nodes)
+    elsewhere = [worker.create(64 * MB, "u1") for worker in (b, c)]
+    here = [a.create(64 * MB, "u1")]
+    threading.Timer(8, here.clear).start()
+
+    def put(nbytes):
+        with takes(at_least=19, at_most=24), pytest.raises(moorings.StoreFull, match="back up"):
+            a.put(noise(nbytes))
+
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(put, [MB // 8, 8 * MB]))
+    elsewhere.clear()
+    await_empty(a)
 
 
 def test_a_full_host_can_fetch_what_other_hosts_keep(start, connect):

@@ -13,8 +13,9 @@ use crate::session::PinUse;
 /// Beyond the time to expel a silent host: enough to fail over, and for memory to come back.
 const TIME_TO_RECOVER: Duration = Duration::from_secs(15);
 
-/// Longer than any memory that has been let go can take to come back.
-const ROOM_WAIT: Duration = Duration::from_secs(20);
+/// Longer than any memory that has been let go can take to come back. It covers a put's wait for
+/// room here and its wait for room on a backup together.
+pub const ROOM_WAIT: Duration = Duration::from_secs(20);
 
 /// How long a put that has no backup waits to see if one has joined without this node's knowing.
 const BACKUP_WAIT: Duration = Duration::from_secs(2);
@@ -47,6 +48,8 @@ pub enum Waiting {
     Saving {
         blob: Arc<Blob>,
         site: Arc<str>,
+        /// From then on it waits no longer for a backup to have room.
+        room_by: Time,
         /// The view that it began in, and the call to make again if that has no backup for it.
         retry: Option<(u64, Call)>,
     },

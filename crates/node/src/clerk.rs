@@ -1,6 +1,6 @@
 //! Answers workers' calls: each exactly once, and none that can be stopped waits for ever.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use moorings_ipc::{Address, Call, Failure, Notice, Outcome, Pin};
 use moorings_protocol::{
@@ -11,7 +11,7 @@ use moorings_shm::Blob;
 
 use crate::{
     allocator::Claim,
-    calls::{CallKey, Calls, NextPut, Part, Waiting},
+    calls::{CallKey, Calls, NextPut, Part, ROOM_WAIT, Waiting},
     copies::Copies,
     failures,
     names::Names,
@@ -42,31 +42,39 @@ impl Clerk<'_> {
         let node = self.host.node_mut().filter(|_| !self.calls.is_open(key)).ok_or(Misuse)?;
         let view = node.view().number;
         let room = |len, purpose, then| Waiting::Room { len, since: self.now, then, purpose };
+        let (for_put, room_by) =
+            (PinUse::Put { waited_for_room: Duration::ZERO }, self.now + ROOM_WAIT);
         let waiting = match call {
             Call::Resolve(address) => {
                 self.resolve(key, address);
                 return Ok(());
             }
-            Call::Allocate { len } => room(len, PinUse::Put, None),
+            Call::Allocate { len } => room(len, for_put, None),
             Call::Create { len } => room(len, PinUse::Array, None),
             Call::AllocateAndPut { len, put, site, to } => {
-                room(len, PinUse::Put, Some(NextPut { id: put, site, to }))
+                room(len, for_put, Some(NextPut { id: put, site, to }))
             }
             Call::Put { pin, ref site, ref to } => {
                 let blob = self.workers.pinned_blob(worker, pin).ok_or(Misuse)?;
                 node.put_to(worker, id, blob.len(), to)?;
-                Waiting::Saving { blob, site: site.as_str().into(), retry: Some((view, call)) }
+                let room_by = room_by.saturating_sub(self.workers.waited_for_room(worker, pin));
+                Waiting::Saving {
+                    blob,
+                    site: site.as_str().into(),
+                    room_by,
+                    retry: Some((view, call)),
+                }
             }
             Call::Wrap { pin } => {
                 let blob = self.workers.pinned_blob(worker, pin).ok_or(Misuse)?;
                 node.wrap(worker, id, blob.len())?;
-                Waiting::Saving { blob, site: "a long message".into(), retry: None }
+                Waiting::Saving { blob, site: "a long message".into(), room_by, retry: None }
             }
             Call::Resave(handle) => {
                 let blob = self.copies.blob(handle.value).ok_or(Misuse)?;
                 node.resave(worker, id, handle)?;
                 let site = "a carried value, saved again".into();
-                Waiting::Saving { blob, site, retry: Some((view, call)) }
+                Waiting::Saving { blob, site, room_by, retry: Some((view, call)) }
             }
             Call::Fetch { handle, range: None } => {
                 node.fetch(worker, id, handle)?;
@@ -114,6 +122,9 @@ impl Clerk<'_> {
             }
             Some(&mut Waiting::Part { handle, part, .. }) => {
                 self.fetch_part(key, handle.value, part)
+            }
+            Some(Waiting::Saving { room_by, .. }) if *room_by <= self.now => {
+                self.host.node_mut().into_iter().for_each(|n| n.abandon_if_refused(key.0, key.1));
             }
             Some(Waiting::View { after, .. }) if *after < view => self.call_again(key),
             Some(Waiting::Name { name, .. }) => {
@@ -266,8 +277,11 @@ impl Clerk<'_> {
         self.answer(key, Err(failure));
     }
 
-    fn find_room(&mut self, claim: Claim, purpose: PinUse) {
-        let Claim { call: key, len, .. } = claim;
+    fn find_room(&mut self, claim: Claim, mut purpose: PinUse) {
+        let Claim { call: key, len, since } = claim;
+        if let PinUse::Put { waited_for_room } = &mut purpose {
+            *waited_for_room = self.now.saturating_sub(since);
+        }
         if len > self.copies.allocator.capacity() {
             return self.answer(key, Err(self.store_full(len)));
         }

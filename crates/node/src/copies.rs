@@ -265,6 +265,9 @@ impl Copies {
             }
             return;
         };
+        if take(&mut wanted.lacks_room) && wanted.purpose == Purpose::Backup {
+            host.node_mut().into_iter().for_each(|node| node.found_room(value));
+        }
         let peers = peers::among(&wanted.sources, host);
         let pull = match wanted.purpose {
             Purpose::Fetch | Purpose::Prefetch => self.transport.pull_in_line(value, room, peers),

@@ -9,6 +9,7 @@ use std::{
     mem::take,
     os::{fd::OwnedFd, unix::net::UnixStream},
     sync::Arc,
+    time::Duration,
 };
 
 use moorings_ipc::{Delivery, Notice, Pin, frame};
@@ -29,7 +30,7 @@ pub enum PinUse {
     /// The program will see it, as what a fetch returns or as a draft.
     Array,
     /// The library copies a value into it, and nothing that it reads there matters once it is expelled.
-    Put,
+    Put { waited_for_room: Duration },
 }
 
 /// An offset and a length. The offset alone would confuse every empty blob with the store's first.
@@ -162,6 +163,13 @@ impl Session {
         self.pins.get(&pin).map(|(blob, _)| blob)
     }
 
+    pub fn waited_for_room(&self, pin: u64) -> Duration {
+        match self.pins.get(&pin) {
+            Some((_, PinUse::Put { waited_for_room })) => *waited_for_room,
+            _ => Duration::ZERO,
+        }
+    }
+
     pub fn pinned(&self) -> impl Iterator<Item = &Arc<Blob>> {
         self.pins.values().map(|(blob, _)| blob)
     }
@@ -175,7 +183,9 @@ impl Session {
         self.writing.clear();
         self.pins.retain(|&pin, (blob, purpose)| match purpose {
             PinUse::Array => pin <= self.shared.last_taken_in_slot_of(pin),
-            PinUse::Put => blob.fence().map(|fence| self.fences.insert(pin, fence)).is_none(),
+            PinUse::Put { .. } => {
+                blob.fence().map(|fence| self.fences.insert(pin, fence)).is_none()
+            }
         });
     }
 

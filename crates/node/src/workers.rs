@@ -282,6 +282,10 @@ impl Workers {
         self.sessions.get(&worker)?.pinned_blob(pin).cloned()
     }
 
+    pub fn waited_for_room(&self, worker: WorkerId, pin: u64) -> Duration {
+        self.sessions.get(&worker).map_or(Duration::ZERO, |session| session.waited_for_room(pin))
+    }
+
     /// Every blob that a worker or a forked child has pinned, with repeats.
     pub fn pinned(&self) -> impl Iterator<Item = &Arc<Blob>> {
         let inherited = self.forks.values().flat_map(|(_, blobs)| blobs);

@@ -50,6 +50,8 @@ pub enum Message {
     Kept(ValueId),
     /// The follower will keep the value, but has no room for it yet.
     NoRoom(ValueId),
+    /// It has room after all, and is pulling.
+    FoundRoom(ValueId),
     /// Follower to owner, again and again: the pull of a long put is going well.
     Pulling,
     Free(ValueId),

@@ -84,6 +84,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::Keep(handle(n)),
         Message::Kept(value(n)),
         Message::NoRoom(value(n)),
+        Message::FoundRoom(value(n)),
         Message::Pulling,
         Message::Free(value(n)),
         Message::Ask { token, op, handles: handles.clone() },

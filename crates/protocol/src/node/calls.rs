@@ -164,6 +164,14 @@ impl Node {
         }
     }
 
+    /// Ends a put if all that it waits for is room on its backups. One that is moving goes on.
+    pub fn abandon_if_refused(&mut self, worker: WorkerId, call: CallId) {
+        if self.has_worker(worker) {
+            self.puts.abandon_if_refused(&mut self.cx, (worker.index, call));
+            self.route_signals();
+        }
+    }
+
     /// Posts a parcel to each receiver whose host is a member. The call ends when all have arrived.
     pub(super) fn post_for_receipts(
         &mut self,

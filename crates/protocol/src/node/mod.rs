@@ -164,6 +164,14 @@ impl Node {
         self.route_signals();
     }
 
+    /// The driver has begun to pull a put's value, after [`Self::no_room`].
+    pub fn found_room(&mut self, value: ValueId) {
+        if let Some(owner) = self.view().owner_of(value) {
+            self.cx.tell(owner, Message::FoundRoom(value));
+            self.route_signals();
+        }
+    }
+
     /// The driver is pulling a long put's value, and that began or last heard from the owner
     /// `quiet_for` ago. Call it several times in each `hedge_after`.
     pub fn note_pull(&mut self, value: ValueId, quiet_for: Duration) {
@@ -221,6 +229,7 @@ impl Node {
             Message::Unexpect(value) => self.unexpect(value),
             Message::Pulling => self.puts.on_pulling(cx, from),
             Message::NoRoom(value) => self.puts.on_no_room(cx, from, value),
+            Message::FoundRoom(value) => self.puts.on_found_room(from, value),
             Message::Answer { token, are_there } => {
                 self.ticket_calls.on_answer(cx, token, are_there)
             }

@@ -52,12 +52,22 @@ struct Put {
     /// Only for a long put: when its latest attempt began.
     long_since: Option<Time>,
     backup_was_full: bool,
+    /// Each attempt for which a backup still has no room, and that backup.
+    refusals: BTreeSet<(ValueId, NodeId)>,
 }
 
 impl Put {
     fn latest_backups(&self, cx: &Context) -> Vec<NodeId> {
         let group = self.attempts.last().map(|value| &cx.view().groups[&value.group()]);
         group.into_iter().flat_map(Group::followers).collect()
+    }
+
+    fn waits_only_for_room(&self, cx: &Context) -> bool {
+        let is_refused = |value: &ValueId| {
+            let mut backups = cx.view().groups[&value.group()].followers();
+            backups.any(|backup| self.refusals.contains(&(*value, backup)))
+        };
+        !self.attempts.is_empty() && self.attempts.iter().all(is_refused)
     }
 
     /// For a put that has no group left to try: none of its attempts can be saved as the view stands,
@@ -128,6 +138,12 @@ impl Puts {
         }
     }
 
+    pub fn abandon_if_refused(&mut self, cx: &mut Context, key: CallKey) {
+        if self.puts.get(&key).is_some_and(|put| put.waits_only_for_room(cx)) {
+            self.abandon(cx, key);
+        }
+    }
+
     pub fn abandon_all_of(&mut self, cx: &mut Context, worker: u32) {
         self.keys_where(|key, _| key.0 == worker).into_iter().for_each(|key| self.abandon(cx, key));
     }
@@ -149,9 +165,16 @@ impl Puts {
         if let Some(&key) = self.attempts.get(&value) {
             let put = self.put(key);
             put.backup_was_full = true;
+            put.refusals.insert((value, backup));
             if put.attempts.last() == Some(&value) {
                 self.attempt(cx, key);
             }
+        }
+    }
+
+    pub fn on_found_room(&mut self, backup: NodeId, value: ValueId) {
+        if let Some(&key) = self.attempts.get(&value) {
+            self.put(key).refusals.remove(&(value, backup));
         }
     }
 
@@ -358,6 +381,27 @@ mod tests {
         let groups = [true, true, false, true, true, false].map(&mut put);
         assert_ne!(groups[0], groups[3]);
         assert_eq!(groups, [0, 0, 0, 3, 3, 3].map(|same_as| groups[same_as]));
+    }
+
+    #[test]
+    fn a_put_is_refused_only_while_every_attempt_lacks_room() {
+        let (mut puts, mut cx) = (Puts::new(0), context(A));
+        puts.install(&mut cx);
+        puts.begin(&mut cx, CALL, 100, &[]);
+        let mut refused = Vec::new();
+        while let Some(&value) = puts.puts[&CALL].attempts.get(refused.len()) {
+            puts.abandon_if_refused(&mut cx, CALL);
+            let backup = puts.puts[&CALL].latest_backups(&cx)[0];
+            puts.on_no_room(&mut cx, backup, value);
+            refused.push((backup, value));
+        }
+        let (backup, value) = refused[0];
+        puts.on_found_room(backup, value);
+        puts.abandon_if_refused(&mut cx, CALL);
+        assert!(refused.len() > 1 && puts.is_open(CALL));
+        puts.on_no_room(&mut cx, backup, value);
+        puts.abandon_if_refused(&mut cx, CALL);
+        assert_eq!(cx.signals().pop(), Some(Signal::Done(CALL, Err(Reason::BackupFull))));
     }
 
     #[test]

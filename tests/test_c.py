@@ -60,6 +60,18 @@ def test_a_slice_is_along_the_slowest_axis(echo, a):
     assert parts[2].fetch() == b"bc"
 
 
+def test_a_slab_is_along_every_axis_whether_or_not_its_host_has_the_value(echo, a, c):
+    for order in "CF":
+        array = np.arange(60.0).reshape((4, 3, 5), order=order)
+        handle = a.put(array)
+        for _ in "perhaps far", "near":
+            assert_same(echo((b"slab", handle))[1][0].fetch(), array[1:4:2, :, 2:5:2].copy(order))
+            a.send("c", handle)
+            c.recv(timeout=10).body.fetch()
+    assert re.match(b"11: .* axis 2, whose length is 4", echo((b"slab", a.put(array[..., :4])))[0])
+    assert re.match(b"11: the value has rank 2, not 3", echo((b"slab", a.put(array[0])))[0])
+
+
 @pytest.mark.parametrize("order", "CF")
 @pytest.mark.parametrize("shape", [(5, 1), (1, 5), (1, 5, 1)])
 def test_one_row_or_column_keeps_its_order(a, shape, order):

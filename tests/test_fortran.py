@@ -94,6 +94,14 @@ def test_sections_expressions_and_slices(tools, peer, cluster, a):
     assert "peer.f90:sections" in command("ls", "--json", node=cluster.nodes[0]).stdout
 
 
+@pytest.mark.parametrize("host", range(3))
+def test_a_section_is_fetched_along_any_index(tools, peer, cluster, a, host):
+    field = counting("i4", (6, 5, 4))
+    with tools.start(peer, "slabs", node=cluster.nodes[host]) as process:
+        a.send("peer", [a.put(field), a.put(field.T)])
+        assert process.wait(60) == 0
+
+
 def test_neither_language_copies_what_it_fetches(tools, peer, cluster, a):
     field = counting("f8", (300, 400))
     with tools.start(peer, "in_place", node=cluster.nodes[0]) as process:

@@ -36,11 +36,12 @@ module moorings
       put_float64, put_complex64, put_complex128
   end interface
 
-  !> call moorings_fetch(handle, array, pin [, first, last, timeout, stat])
+  !> call moorings_fetch(handle, array, pin [, first, last, timeout, stat, lower, upper, step])
   !>
   !> Points `array`, which must have the value's kind and rank, at read-only shared memory. It stays
   !> valid until moorings_unpin(pin). A value in C order has its shape reversed. With `first` or
-  !> `last`, only that range of the last index is moved.
+  !> `last`, only that range of the last index is moved. With `lower`, `upper` or `step`, which have
+  !> one number for each index, only a(lower(1):upper(1):step(1), ...) is. Steps are positive.
   interface moorings_fetch
     module procedure fetch_bool, fetch_int8, fetch_int16, fetch_int32, fetch_int64, fetch_float32, &
       fetch_float64, fetch_complex64, fetch_complex128
@@ -252,11 +253,12 @@ contains
   end subroutine
 
   !> `data` is null if it fails.
-  subroutine fetch(handle, dtype, rank, first, last, timeout, stat, data, extents, pin)
+  subroutine fetch(handle, dtype, rank, first, last, lower, upper, step, timeout, stat, data, &
+      extents, pin)
     type(moorings_handle), intent(in) :: handle
     integer(c_int), intent(in) :: dtype
     integer, intent(in) :: rank
-    integer, intent(in), optional :: first, last
+    integer, intent(in), optional :: first, last, lower(:), upper(:), step(:)
     real(c_double), intent(in), optional :: timeout
     integer, intent(out), optional :: stat
     type(c_ptr), intent(out) :: data
@@ -269,7 +271,13 @@ contains
 
     status = c_describe(handle, layout)
     if (status == moorings_ok) status = check_fits(layout, dtype, rank)
-    if (status == moorings_ok .and. (present(first) .or. present(last))) then
+    if (status == moorings_ok .and. (present(lower) .or. present(upper) .or. present(step))) then
+      if (present(first) .or. present(last)) then
+        status = c_refuse("give either first and last, or lower, upper and step" // c_null_char)
+      else
+        status = fetch_section(handle, layout, lower, upper, step, timeout, array)
+      end if
+    else if (status == moorings_ok .and. (present(first) .or. present(last))) then
       start = 0
       stop = layout%shape(merge(1, max(rank, 1), layout%order == order_c))
       if (present(first)) start = int(first, c_int64_t) - 1
@@ -283,6 +291,43 @@ contains
     extents(:array%layout%rank) = shape_in_fortran(array%layout)
     pin = array%pin
   end subroutine
+
+  integer(c_int) function fetch_section(handle, layout, lower, upper, step, timeout, array) &
+      result(status)
+    type(moorings_handle), intent(in) :: handle
+    type(layout_t), intent(in) :: layout
+    integer, intent(in), optional :: lower(:), upper(:), step(:)
+    real(c_double), intent(in), optional :: timeout
+    type(array_t), intent(out) :: array
+    integer(c_int64_t), allocatable :: lengths(:), from(:), to(:), by(:)
+    character(200) :: message
+    integer :: i, rank
+
+    rank = layout%rank
+    allocate(lengths, to, source=shape_in_fortran(layout))
+    allocate(from(rank), by(rank), source=1_c_int64_t)
+    if (present(lower)) from = lower
+    if (present(upper)) to = upper
+    if (present(step)) by = step
+    if (any([size(from), size(to), size(by)] /= rank)) then
+      write (message, "(a, i0)") "give lower, upper and step one number for each index: ", rank
+      status = c_refuse(trim(message) // c_null_char)
+      return
+    end if
+    do i = 1, rank
+      if (from(i) >= 1 .and. to(i) >= from(i) - 1 .and. to(i) <= lengths(i) .and. by(i) >= 1) cycle
+      write (message, "(i0, ':', i0, ':', i0, a, i0, a, i0)") from(i), to(i), by(i), &
+        " must ascend, and index ", i, " is from 1 to ", lengths(i)
+      status = c_refuse(trim(message) // c_null_char)
+      return
+    end do
+    if (layout%order == order_c) then
+      from = from(rank:1:-1)
+      to = to(rank:1:-1)
+      by = by(rank:1:-1)
+    end if
+    status = c_fetch_slab(handle, int(rank, c_size_t), from - 1, to, by, seconds(timeout), array)
+  end function
 
   integer(c_int) function check_fits(layout, dtype, rank) result(status)
     type(layout_t), intent(in) :: layout

@@ -147,6 +147,16 @@ interface
     type(array_t), intent(out) :: array
   end function
 
+  integer(c_int) function c_fetch_slab(handle, rank, start, stop, step, timeout, array) &
+      bind(c, name="moorings_fetch_slab")
+    import
+    type(moorings_handle), value :: handle
+    integer(c_size_t), value :: rank
+    integer(c_int64_t), intent(in) :: start(*), stop(*), step(*)
+    real(c_double), value :: timeout
+    type(array_t), intent(out) :: array
+  end function
+
   subroutine c_unpin(pin) bind(c, name="moorings_unpin")
     import
     type(moorings_pin), value :: pin

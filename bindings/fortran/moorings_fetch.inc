@@ -1,14 +1,15 @@
 ! The part of moorings_fetch that is the same for every kind.
 type(moorings_handle), intent(in) :: handle
 type(moorings_pin), intent(out) :: pin
-integer, intent(in), optional :: first, last
+integer, intent(in), optional :: first, last, lower(:), upper(:), step(:)
 real(c_double), intent(in), optional :: timeout
 integer, intent(out), optional :: stat
 type(c_ptr) :: data
 integer(c_int64_t) :: extents(max_rank)
 logical :: found
 
-call fetch(handle, dtype, rank(array), first, last, timeout, stat, data, extents, pin)
+call fetch(handle, dtype, rank(array), first, last, lower, upper, step, timeout, stat, data, &
+  extents, pin)
 found = c_associated(data)
 select rank (array)
 rank (0)

@@ -6,7 +6,7 @@
     include "moorings_put.inc"
   end subroutine
 
-  subroutine fetch_bool(handle, array, pin, first, last, timeout, stat)
+  subroutine fetch_bool(handle, array, pin, first, last, timeout, stat, lower, upper, step)
     logical(c_bool), intent(out), pointer :: array(..)
     integer(c_int), parameter :: dtype = dtype_bool
     include "moorings_fetch.inc"
@@ -18,7 +18,7 @@
     include "moorings_put.inc"
   end subroutine
 
-  subroutine fetch_int8(handle, array, pin, first, last, timeout, stat)
+  subroutine fetch_int8(handle, array, pin, first, last, timeout, stat, lower, upper, step)
     integer(c_int8_t), intent(out), pointer :: array(..)
     integer(c_int), parameter :: dtype = dtype_int8
     include "moorings_fetch.inc"
@@ -30,7 +30,7 @@
     include "moorings_put.inc"
   end subroutine
 
-  subroutine fetch_int16(handle, array, pin, first, last, timeout, stat)
+  subroutine fetch_int16(handle, array, pin, first, last, timeout, stat, lower, upper, step)
     integer(c_int16_t), intent(out), pointer :: array(..)
     integer(c_int), parameter :: dtype = dtype_int16
     include "moorings_fetch.inc"
@@ -42,7 +42,7 @@
     include "moorings_put.inc"
   end subroutine
 
-  subroutine fetch_int32(handle, array, pin, first, last, timeout, stat)
+  subroutine fetch_int32(handle, array, pin, first, last, timeout, stat, lower, upper, step)
     integer(c_int32_t), intent(out), pointer :: array(..)
     integer(c_int), parameter :: dtype = dtype_int32
     include "moorings_fetch.inc"
@@ -54,7 +54,7 @@
     include "moorings_put.inc"
   end subroutine
 
-  subroutine fetch_int64(handle, array, pin, first, last, timeout, stat)
+  subroutine fetch_int64(handle, array, pin, first, last, timeout, stat, lower, upper, step)
     integer(c_int64_t), intent(out), pointer :: array(..)
     integer(c_int), parameter :: dtype = dtype_int64
     include "moorings_fetch.inc"
@@ -66,7 +66,7 @@
     include "moorings_put.inc"
   end subroutine
 
-  subroutine fetch_float32(handle, array, pin, first, last, timeout, stat)
+  subroutine fetch_float32(handle, array, pin, first, last, timeout, stat, lower, upper, step)
     real(c_float), intent(out), pointer :: array(..)
     integer(c_int), parameter :: dtype = dtype_float32
     include "moorings_fetch.inc"
@@ -78,7 +78,7 @@
     include "moorings_put.inc"
   end subroutine
 
-  subroutine fetch_float64(handle, array, pin, first, last, timeout, stat)
+  subroutine fetch_float64(handle, array, pin, first, last, timeout, stat, lower, upper, step)
     real(c_double), intent(out), pointer :: array(..)
     integer(c_int), parameter :: dtype = dtype_float64
     include "moorings_fetch.inc"
@@ -90,7 +90,7 @@
     include "moorings_put.inc"
   end subroutine
 
-  subroutine fetch_complex64(handle, array, pin, first, last, timeout, stat)
+  subroutine fetch_complex64(handle, array, pin, first, last, timeout, stat, lower, upper, step)
     complex(c_float_complex), intent(out), pointer :: array(..)
     integer(c_int), parameter :: dtype = dtype_complex64
     include "moorings_fetch.inc"
@@ -102,7 +102,7 @@
     include "moorings_put.inc"
   end subroutine
 
-  subroutine fetch_complex128(handle, array, pin, first, last, timeout, stat)
+  subroutine fetch_complex128(handle, array, pin, first, last, timeout, stat, lower, upper, step)
     complex(c_double_complex), intent(out), pointer :: array(..)
     integer(c_int), parameter :: dtype = dtype_complex128
     include "moorings_fetch.inc"

@@ -15,6 +15,7 @@ from ._native import Handle, Message
 from ._worker import Draft, Worker, connect, current_worker
 from .errors import (
     BadHandle,
+    BadIndex,
     BadMessage,
     Error,
     Expelled,
@@ -48,6 +49,7 @@ else:
 
 __all__ = [
     "BadHandle",
+    "BadIndex",
     "BadMessage",
     "Draft",
     "Error",

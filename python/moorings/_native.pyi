@@ -39,6 +39,10 @@ class Handle:
         """A read-only array, a read-only memoryview of bytes, or the object. It outlives `drop`."""
     def fetch_async(self) -> Future[Any]:
         """Starts a `fetch`."""
+    def __getitem__(self, index: Any, /) -> Any:
+        """`fetch()[index]` for NumPy's basic indices, moving only that part."""
+    def fetch_slab(self, index: Any, *, timeout: float | None = None) -> Any:
+        """`self[index]` with a time limit. `numpy.s_[:, -2:]` makes an index."""
     def fetch_rows(
         self, start: int | None, stop: int | None, *, timeout: float | None = None
     ) -> Any:
@@ -47,7 +51,12 @@ class Handle:
         """Lets go of the value, as garbage collection and the end of a `with` block also do."""
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> numpy.ndarray[Any, Any]:
         """The fetched array, for `numpy.asarray`, `numpy.save` and the like."""
-    def _fetch_bytes(self, start: int, stop: int, timeout: float | None) -> Buffer: ...
+    def __dlpack__(self, **options: Any) -> Any:
+        """The fetched array, for `numpy.from_dlpack` and the like."""
+    def __dlpack_device__(self) -> tuple[int, int]: ...
+    def _fetch_slab(
+        self, start: int, run_bytes: int, axes: list[tuple[int, int]], timeout: float | None
+    ) -> Buffer: ...
     def __enter__(self) -> Self: ...
     def __exit__(self, *_exception: object) -> None: ...
     def __copy__(self) -> Self: ...

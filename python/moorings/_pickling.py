@@ -22,10 +22,39 @@ def array_type() -> Any:
     return getattr(sys.modules.get("numpy"), "ndarray", None)
 
 
+def is_plainly_masked(value: Any) -> bool:
+    """Whether `masked` can make it again from `masked_parts`."""
+    if type(value) is not getattr(sys.modules.get("numpy.ma"), "MaskedArray", None):
+        return False
+    return type(value.data) is array_type() and not value.dtype.hasobject
+
+
+def masked_parts(value: Any) -> tuple[Any, Any, Any, bool]:
+    import numpy
+
+    mask = numpy.ma.getmask(value)
+    mask = None if mask is numpy.ma.nomask else numpy.asarray(mask)
+    # The property would invent a default, which need not fit the dtype.
+    return value.data, mask, value._fill_value, value.hardmask
+
+
+def masked(data: Any, mask: Any, fill_value: Any, is_hard: bool) -> Any:
+    import numpy
+
+    mask = numpy.ma.nomask if mask is None else mask
+    # A masked array changes its fill value in place.
+    fill_value = None if fill_value is None else numpy.array(fill_value)
+    return numpy.ma.MaskedArray(
+        data, mask, fill_value=fill_value, hard_mask=is_hard, keep_mask=False
+    )
+
+
 class ValuePickler(Pickler):
-    """Also keeps strided arrays and times out of band. NumPy would copy them on every load."""
+    """Also keeps masked and strided arrays, and times, out of band. NumPy would copy them."""
 
     def reducer_override(self, value: Any) -> Any:
+        if is_plainly_masked(value):
+            return masked, masked_parts(value)
         if type(value) is not array_type() or value.dtype.hasobject:
             return NotImplemented
         if value.dtype.kind in "mM":

@@ -1,10 +1,11 @@
 """How Python objects are laid out as values.
 
-Bytes and plain arrays are stored as they are, so every language can read them. Anything else is a
-table of lengths, a pickle, and then the pickle's out-of-band buffers, each aligned.
+Bytes and plain arrays are stored as they are, so every language can read them. A masked array is
+two such arrays. Anything else is a table of lengths, a pickle, and then the pickle's out-of-band
+buffers, each aligned.
 
 A handle's `meta` says which it is. Where the description that all languages share can't express
-an array's shape and dtype, a pickle of those two follows it.
+an array's shape and dtype, a pickle of its `Layout` follows it.
 """
 
 from __future__ import annotations
@@ -16,17 +17,33 @@ import struct
 import time
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
-from . import _native, _pickling
+from . import _native, _pickling, _slabs
 from ._native import Handle
-from .errors import Refused
+from .errors import BadIndex, Refused
 
 if TYPE_CHECKING:
+    from collections.abc import Callable
+
     from numpy.typing import NDArray
 
 ALIGNMENT = 64
-# Beyond these, one transfer for each column costs more than moving the bytes between them.
-MANY_COLUMNS = 4096
-SHORT_COLUMN_BYTES = 256 << 10
+
+
+class Masking(NamedTuple):
+    """The rest of a masked array's layout. Its mask follows its elements, in the same order."""
+
+    order: Literal["C", "F"]
+    mask_start: int | None
+    fill_value: Any
+    is_hard: bool
+
+    def assemble(self, read: Callable[[int, Any], NDArray[Any]], dtype: Any) -> Any:
+        """`read` gives the array of a dtype that starts at some byte."""
+        import numpy
+
+        data, start = read(0, dtype), self.mask_start
+        mask = None if start is None else read(start, numpy.ma.make_mask_descr(dtype))
+        return _pickling.masked(data, mask, self.fill_value, self.is_hard)
 
 
 class Layout(NamedTuple):
@@ -34,6 +51,7 @@ class Layout(NamedTuple):
     dtype: Any = None
     order: Literal["C", "F"] | None = None
     """None unless the value is an array's elements and nothing else."""
+    masking: Masking | None = None
 
 
 def in_fortran_order(array: NDArray[Any]) -> bool:
@@ -75,12 +93,29 @@ def pack(value: Any) -> tuple[list[Any], list[Handle], bytes]:
         return *pack_pickle(value), _native.describe_pickle()
     import numpy
 
+    if _pickling.is_plainly_masked(value):
+        return pack_masked(value)
     if type(value) not in (numpy.ndarray, numpy.memmap) or value.dtype.hasobject:
         meta = _native.describe_pickle() + pickle.dumps((value.shape, value.dtype), 5)
         return *pack_pickle(value), meta
     fortran = in_fortran_order(value)
-    parts = [value.ravel("F" if fortran else "C").view("u1")] if value.nbytes else []
-    return parts, [], describe(value.shape, value.dtype, fortran)
+    return bytes_of(value, "F" if fortran else "C"), [], describe(value.shape, value.dtype, fortran)
+
+
+def bytes_of(array: NDArray[Any], order: Literal["C", "F"]) -> list[Any]:
+    return [array.ravel(order).view("u1")] if array.nbytes else []
+
+
+def pack_masked(value: Any) -> tuple[list[Any], list[Handle], bytes]:
+    data, mask, fill_value, is_hard = _pickling.masked_parts(value)
+    order: Literal["C", "F"] = "F" if in_fortran_order(data) else "C"
+    parts = bytes_of(data, order) + ([] if mask is None else bytes_of(mask, order))
+    masking = Masking(order, None if mask is None else data.nbytes, fill_value, is_hard)
+    return (
+        parts,
+        [],
+        _native.describe_pickle() + pickle.dumps((data.shape, data.dtype, None, masking), 5),
+    )
 
 
 def pack_pickle(value: Any) -> tuple[list[Any], list[Handle]]:
@@ -99,9 +134,12 @@ def pack_pickle(value: Any) -> tuple[list[Any], list[Handle]]:
 def unpack(meta: bytes, buffer: Any, inner: list[Handle]) -> Any:
     if not meta:
         return memoryview(buffer)
-    shape, dtype, order = layout(meta)
+    shape, dtype, order, masking = layout(meta)
     if order:
         return array_on(buffer, shape, dtype, order)
+    if masking:
+        view = memoryview(buffer)
+        return masking.assemble(lambda at, of: array_on(view[at:], shape, of, masking.order), dtype)
     value = unpack_pickle(memoryview(buffer), inner)
     if shape is not None:
         value.flags.writeable = False
@@ -143,39 +181,45 @@ def as_array(handle: Handle, meta: bytes, dtype: Any, copy: bool | None) -> NDAr
     return numpy.array(handle.fetch(), dtype, copy=copy, subok=True)
 
 
+def as_dlpack(handle: Handle, meta: bytes, options: dict[str, Any] | None) -> Any:
+    if not layout(meta).order:
+        raise Refused(f"{handle.id} is not a plain array, which is all DLPack can hold; use fetch")
+    return handle.fetch().__dlpack__(**options or {})
+
+
+def fetch_slab(handle: Handle, meta: bytes, index: Any, timeout: float | None) -> Any:
+    if not meta:
+        return fetch_bytes(handle, index, timeout)
+    shape, dtype, order, masking = layout(meta)
+    if shape is None:
+        raise Refused(f"{handle.id} is neither bytes nor an array, so it has no parts; use fetch")
+    ranges, then = _slabs.select(index, shape)
+    if order:
+        return _slabs.fetch(handle, 0, (shape, dtype, order), ranges, timeout)[then]
+    if not masking:
+        return handle.fetch(timeout=timeout)[index]
+    deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+
+    def read(start: int, dtype: Any) -> NDArray[Any]:
+        stored = shape, dtype, masking.order
+        return _slabs.fetch(handle, start, stored, ranges, deadline - time.monotonic())
+
+    return masking.assemble(read, dtype)[then]
+
+
+def fetch_bytes(handle: Handle, index: Any, timeout: float | None) -> Any:
+    if index is None or index is ... or isinstance(index, tuple):
+        raise BadIndex(f"{handle.id} is bytes, so its index is one integer or one slice")
+    (elements,), (then,) = _slabs.select(index, (handle.nbytes,))
+    count = len(elements)
+    start, step = elements.start if count else 0, elements.step if count > 1 else 1
+    view = memoryview(handle._fetch_slab(start, 1, [(count, step)], timeout))
+    return (view if len(view) == count else view[::step])[then]
+
+
 def fetch_rows(
     handle: Handle, meta: bytes, start: int | None, stop: int | None, timeout: float | None
 ) -> Any:
-    shape, dtype, order = layout(meta)
-    if meta and not shape:
+    if meta and not layout(meta).shape:
         raise Refused(f"{handle.id} is neither bytes nor an array with rows; use fetch")
-    if meta and not order:
-        return handle.fetch(timeout=timeout)[start:stop]
-    start, stop, _ = slice(start, stop).indices(shape[0] if meta else handle.nbytes)
-    stop = max(start, stop)
-    if not meta:
-        return memoryview(handle._fetch_bytes(start, stop, timeout))
-    part = (stop - start, *shape[1:])
-    if order == "F" and all(part) and math.prod(shape) > max(shape):
-        return gather_columns(handle, start, stop, timeout).reshape(part, order="F")
-    row_bytes = math.prod(shape[1:]) * dtype.itemsize
-    buffer = handle._fetch_bytes(start * row_bytes, stop * row_bytes, timeout)
-    return array_on(buffer, part, dtype, order)
-
-
-def gather_columns(handle: Handle, start: int, stop: int, timeout: float | None) -> NDArray[Any]:
-    import numpy
-
-    deadline = time.monotonic() + (math.inf if timeout is None else timeout)
-    shape: Any = handle.shape
-    dtype: Any = handle.dtype
-    rows, columns, item = shape[0], math.prod(shape[1:]), dtype.itemsize
-    gathered = numpy.empty((stop - start, columns), dtype, "F")
-    step = columns if columns > MANY_COLUMNS and rows * item < SHORT_COLUMN_BYTES else 1
-    for first in range(0, columns, step):
-        span = (first * rows + start) * item, ((first + step - 1) * rows + stop) * item
-        buffer: Any = handle._fetch_bytes(*span, deadline - time.monotonic())
-        piece = numpy.ndarray((stop - start, step), dtype, buffer, 0, (item, rows * item))
-        gathered[:, first : first + step] = piece
-    gathered.flags.writeable = False
-    return gathered
+    return fetch_slab(handle, meta, slice(start, stop), timeout)

@@ -68,8 +68,8 @@ class Worker(_native.Worker):
         """Stores bytes, an array or any picklable object, and returns once two hosts have it.
 
         Whoever holds the value holds the handles inside it too. Arrays keep their dtype, their
-        shape, and C or Fortran order. Arrays of objects, and subclasses such as masked arrays,
-        are pickled.
+        shape, and C or Fortran order. Masked arrays keep their masks. Arrays of objects, and other
+        subclasses, are pickled.
 
         `to` names the worker or workers that will fetch the value, so its bytes go there at once.
         It is only a hint: the handle must still be sent, and an unknown or slow one is no error.

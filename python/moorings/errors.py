@@ -56,5 +56,9 @@ class Refused(Error, ValueError):
     """A wrong version, a name in use or a bad argument: trying again will not help."""
 
 
+class BadIndex(Refused, IndexError):
+    """An index of a handle is out of range, or is not one of NumPy's basic kinds."""
+
+
 class BadMessage(Error):
     """A message's body could not be unpickled. It is discarded; no other message is affected."""

@@ -55,18 +55,27 @@ static void types(void) {
     GIVE(float complex, COMPLEX64), GIVE(double complex, COMPLEX128);
 }
 
-// Answers with the same bytes and new copies of the values, or of their slices 1:3, or an error.
+// The slab [1:4:2, 0:3, 2:5:2] of an array of rank 3.
+static moorings_status fetch_slab(moorings_handle handle, moorings_array *array) {
+    uint64_t start[] = {1, 0, 2}, stop[] = {4, 3, 5}, step[] = {2, 1, 2};
+    return moorings_fetch_slab(handle, 3, start, stop, step, PATIENCE, array);
+}
+
+// Answers with the same bytes and new copies of the values, or of their slices 1:3, or of their
+// slabs, or with an error.
 static void echo(void) {
     for (;;) {
         moorings_message message;
         moorings_status status = moorings_recv(worker, PATIENCE, &message);
         moorings_body body = message.body;
         bool slice = body.nbytes == 5 && !memcmp(body.data, "slice", 5);
+        bool slab = body.nbytes == 4 && !memcmp(body.data, "slab", 4);
         moorings_handle copies[300];
         for (size_t i = 0; i < body.handle_count; i++) {
             moorings_array array;
-            status = slice ? moorings_fetch_slice(body.handles[i], 1, 3, PATIENCE, &array)
-                           : moorings_fetch(body.handles[i], PATIENCE, &array);
+            status = slice  ? moorings_fetch_slice(body.handles[i], 1, 3, PATIENCE, &array)
+                     : slab ? fetch_slab(body.handles[i], &array)
+                            : moorings_fetch(body.handles[i], PATIENCE, &array);
             moorings_drop(body.handles[i]);
             if (!status) copies[i] = put(array.data, array.layout);
             moorings_unpin(array.pin);

@@ -14,6 +14,8 @@ program peer
   select case (scene)
   case ("sections")
     call sections()
+  case ("slabs")
+    call slabs()
   case ("in_place")
     call in_place()
   case ("bodies")
@@ -58,6 +60,34 @@ contains
       call check(all(shape(part) == [6, 1]) .and. all(part == grid(:, 3:3)), "first")
     end do
     call moorings_drop(handles)
+  end subroutine
+
+  !> Is sent what it sees as `field`, in either order.
+  subroutine slabs()
+    integer :: field(6, 5, 4), i, stat
+    integer, pointer :: part(:, :, :)
+
+    field = reshape([(i, i = 0, 119)], shape(field))
+    call moorings_recv(worker, message, 60d0)
+    do i = 1, size(message%handles)
+      handle = message%handles(i)
+      call moorings_fetch(handle, part, pin, lower=[2, 1, 2], upper=[6, 4, 2], step=[2, 3, 1])
+      call check(all(shape(part) == [3, 2, 1]), "shape of a section")
+      call check(all(part == field(2:6:2, 1:4:3, 2:2)), "section")
+      call moorings_fetch(handle, part, pin, lower=[5, 1, 1])
+      call check(all(shape(part) == [2, 5, 4]) .and. all(part == field(5:, :, :)), "halo")
+      call moorings_fetch(handle, part, pin, upper=[6, 0, 4])
+      call check(all(shape(part) == [6, 0, 4]), "empty section")
+      call moorings_fetch(handle, part, pin, upper=[6, 6, 4], stat=stat)
+      call check(stat == moorings_refused .and. .not. associated(part), "beyond the array")
+      call check(index(moorings_last_error(), "index 2 is from 1 to 5") > 0, "its message")
+      call moorings_fetch(handle, part, pin, step=[1, -1, 1], stat=stat)
+      call check(stat == moorings_refused, "descending")
+      call moorings_fetch(handle, part, pin, lower=[1, 1], stat=stat)
+      call check(stat == moorings_refused, "too few bounds")
+      call moorings_fetch(handle, part, pin, first=1, lower=[1, 1, 1], stat=stat)
+      call check(stat == moorings_refused, "both kinds of bounds")
+    end do
   end subroutine
 
   subroutine in_place()

@@ -157,7 +157,7 @@ typedef struct {
   uint64_t shape[MOORINGS_MAX_RANK];
 } moorings_layout;
 
-// A fetched value, in this host's shared memory. Writing to it is a segmentation fault.
+// A fetched value, in this host's shared memory. It must not be written to.
 typedef struct {
   const void *data;
   size_t nbytes;
@@ -246,6 +246,17 @@ moorings_status moorings_fetch_slice(moorings_handle handle,
                                      uint64_t stop,
                                      double timeout,
                                      moorings_array *array);
+
+// Moves only the elements from `start` up to, but not including, `stop`, in steps of `step`, on every
+// axis. Each has `rank` numbers, in the order of the value's shape, and a null `step` is all ones.
+// The part is contiguous, with the value's rank and order. Unpin it after its last use.
+moorings_status moorings_fetch_slab(moorings_handle handle,
+                                    size_t rank,
+                                    const uint64_t *start,
+                                    const uint64_t *stop,
+                                    const uint64_t *step,
+                                    double timeout,
+                                    moorings_array *array);
 
 // Gives back the memory of an array, a message or a ticket. Doing so again does nothing.
 void moorings_unpin(moorings_pin pin);

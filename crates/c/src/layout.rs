@@ -2,7 +2,7 @@
 
 use std::ffi::c_int;
 
-use moorings_client::{Description, Handle, Order};
+use moorings_client::{Axis, Description, Handle, Order, Slab};
 
 use crate::status::{Result, refused};
 
@@ -125,6 +125,34 @@ impl moorings_layout {
         let axis = if self.order()? == Order::C { 0 } else { last };
         let before = std::mem::replace(&mut self.shape[axis], length);
         Ok((self, before))
+    }
+
+    /// The layout of these elements by themselves, and where they lie in a value of this layout.
+    pub fn slab(mut self, start: &[u64], stop: &[u64], step: &[u64]) -> Result<(Self, Slab)> {
+        let mut fastest_first: Vec<usize> = (0..self.lengths()?.len()).collect();
+        if self.order()? == Order::C {
+            fastest_first.reverse();
+        }
+        let element_bytes = self.element()?.1;
+        let (mut first_byte, mut stride, mut axes) = (0u64, element_bytes, Vec::new());
+        for axis in fastest_first {
+            let (start, stop, step, length) =
+                (start[axis], stop[axis], step[axis], self.shape[axis]);
+            if start > stop || stop > length || step == 0 {
+                return Err(refused(format!(
+                    "from {start} up to {stop} in steps of {step} is not within axis {axis}, \
+                    whose length is {length}"
+                )));
+            }
+            let count = (stop - start).div_ceil(step);
+            // These can overflow only where they don't count: with one element, or none.
+            first_byte = first_byte.saturating_add(start.saturating_mul(stride));
+            axes.push(Axis { count, stride_bytes: stride.saturating_mul(step) });
+            (stride, self.shape[axis]) = (stride.saturating_mul(length), count);
+        }
+        let first_byte = if axes.iter().any(|axis| axis.count == 0) { 0 } else { first_byte };
+        let slab = Slab::new(first_byte, element_bytes, axes).expect("it is within the value");
+        Ok((self, slab))
     }
 
     fn element(&self) -> Result<(&'static str, u64)> {

@@ -5,16 +5,16 @@ use std::{
     mem::MaybeUninit,
 };
 
-use moorings_client::{Buffer, Value};
+use moorings_client::{Buffer, Slab, Value};
 
 use crate::{
     arguments::{c_string, items, required, wait, workers},
-    layout::moorings_layout,
+    layout::{MOORINGS_MAX_RANK, moorings_layout},
     status::{answer, guard, moorings_status, refused},
     tables::{moorings_handle, moorings_id, moorings_pin, moorings_worker},
 };
 
-/// A fetched value, in this host's shared memory. Writing to it is a segmentation fault.
+/// A fetched value, in this host's shared memory. It must not be written to.
 #[repr(C)]
 #[derive(Default)]
 pub struct moorings_array {
@@ -28,6 +28,16 @@ impl moorings_array {
     fn new(buffer: Buffer, layout: moorings_layout) -> Self {
         let (data, nbytes) = (buffer.as_ptr().cast(), buffer.len());
         Self { data, nbytes, layout, pin: moorings_pin::new(buffer) }
+    }
+
+    /// For a slab whose whole value is on this host.
+    fn gathered(span: &[u8], slab: &Slab, layout: moorings_layout) -> Self {
+        const ALIGNMENT: usize = 64;
+        let nbytes = slab.packed_bytes() as usize;
+        let mut room = vec![0u8; nbytes + ALIGNMENT];
+        let padding = room.as_ptr().addr().wrapping_neg() % ALIGNMENT;
+        slab.gather(span, 0, &mut room[padding..][..nbytes]);
+        Self { data: room[padding..].as_ptr().cast(), nbytes, layout, pin: moorings_pin::new(room) }
     }
 }
 
@@ -125,6 +135,40 @@ pub extern "C" fn moorings_fetch_slice(
         let offset = whole.resized(start)?.0.nbytes()?;
         let buffer = handle.fetch_range(offset..offset + part.nbytes()?, wait(timeout))?;
         Ok(moorings_array::new(buffer, part))
+    })
+}
+
+/// Moves only the elements from `start` up to, but not including, `stop`, in steps of `step`, on every
+/// axis. Each has `rank` numbers, in the order of the value's shape, and a null `step` is all ones.
+/// The part is contiguous, with the value's rank and order. Unpin it after its last use.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn moorings_fetch_slab(
+    handle: moorings_handle,
+    rank: usize,
+    start: *const u64,
+    stop: *const u64,
+    step: *const u64,
+    timeout: f64,
+    array: Option<&mut MaybeUninit<moorings_array>>,
+) -> moorings_status {
+    answer(array, || {
+        let handle = handle.get()?;
+        let whole = moorings_layout::of(&handle)?;
+        if rank != whole.rank as usize {
+            return Err(refused(format!("the value has rank {}, not {rank}", whole.rank)));
+        }
+        // SAFETY: the caller's promise.
+        let (start, stop, step) = unsafe {
+            let ones = &[1; MOORINGS_MAX_RANK][..rank];
+            let step = if step.is_null() { ones } else { items(step, rank, "step")? };
+            (items(start, rank, "start")?, items(stop, rank, "stop")?, step)
+        };
+        let (part, slab) = whole.slab(start, stop, step)?;
+        let buffer = handle.fetch_slab(&slab, wait(timeout))?;
+        Ok(match buffer.len() as u64 == slab.packed_bytes() {
+            true => moorings_array::new(buffer, part),
+            false => moorings_array::gathered(&buffer, &slab, part),
+        })
     })
 }
 

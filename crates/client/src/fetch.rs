@@ -5,7 +5,7 @@ use std::{collections::VecDeque, ops::Range};
 use moorings_ipc::{Call, Outcome};
 
 use crate::{
-    Buffer, Handle, Result, Wait, Worker,
+    Buffer, Handle, Result, Slab, Wait, Worker,
     error::{nonsense, refused},
     session::Pending,
 };
@@ -44,23 +44,35 @@ impl Handle {
             let buffer = answer.and_then(|outcome| receive(&worker, outcome)?.truncate(nbytes));
             done(buffer.map(|buffer| Fetched { buffer, inner }));
         };
-        let call = || Ok(Call::Fetch { handle: self.held()?, range: None });
+        let call = || Ok(Call::Fetch { handle: self.held()?, slab: None });
         self.worker().call_in_background(call, Box::new(complete))
     }
 
     /// Moves only these bytes.
     pub fn fetch_range(&self, range: Range<u64>, wait: Wait) -> Result<Buffer> {
-        self.worker().admit(&[self], wait)?;
-        if range.start > range.end || range.end > self.nbytes() {
-            let nbytes = self.nbytes();
-            return Err(refused(format!("bytes {range:?} are not within a value of {nbytes}")));
+        if range.start > range.end {
+            return Err(refused(format!("bytes {range:?} end before they start")));
         }
-        let outcome = self.start_fetch(Some((range.start, range.end)))?.finish(WHAT, wait)?;
-        receive(self.worker(), outcome)?.truncate(range.end - range.start)
+        self.fetch_slab(&Slab::range(range), wait)
     }
 
-    fn start_fetch(&self, range: Option<(u64, u64)>) -> Result<Pending<'_>> {
-        self.session().start(|| Ok(Call::Fetch { handle: self.held()?, range }))
+    /// Moves only these bytes, and gives them packed. But if this host has the whole value, it copies
+    /// nothing and gives the slab's span of that, for [`Slab::gather`]. The length says which.
+    pub fn fetch_slab(&self, slab: &Slab, wait: Wait) -> Result<Buffer> {
+        self.worker().admit(&[self], wait)?;
+        let (span, nbytes) = (slab.span(), self.nbytes());
+        if span.end > nbytes {
+            return Err(refused(format!("bytes {span:?} are not within a value of {nbytes}")));
+        }
+        let outcome = self.start_fetch(Some(slab.clone()))?.finish(WHAT, wait)?;
+        let buffer = receive(self.worker(), outcome)?;
+        let is_either =
+            [slab.packed_bytes(), span.end - span.start].contains(&(buffer.len() as u64));
+        is_either.then_some(buffer).ok_or_else(|| nonsense("a slab's size"))
+    }
+
+    fn start_fetch(&self, slab: Option<Slab>) -> Result<Pending<'_>> {
+        self.session().start(|| Ok(Call::Fetch { handle: self.held()?, slab }))
     }
 
     fn receive_whole(&self, outcome: Outcome, inner: Vec<Handle>) -> Result<Fetched> {

@@ -146,8 +146,7 @@ impl Worker {
         let Some(answer) = answer else {
             if next.fetch.is_none() {
                 let call = *next.fetch.insert(session.new_call_id());
-                session
-                    .send_call(call, || Ok(Call::Fetch { handle: next.wrapper, range: None }))?;
+                session.send_call(call, || Ok(Call::Fetch { handle: next.wrapper, slab: None }))?;
             }
             inbox.unwrapping = Some(next);
             return Ok(Step::Await(session.shared.notice_signal()));

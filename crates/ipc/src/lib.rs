@@ -13,11 +13,11 @@ pub mod frame;
 
 use std::{path::PathBuf, time::Duration};
 
-use moorings_types::{CallId, ClusterId, Handle, Handles, NodeId, Ticket, WorkerId};
+use moorings_types::{CallId, ClusterId, Handle, Handles, NodeId, Slab, Ticket, WorkerId};
 use serde::{Deserialize, Serialize};
 
 /// Changes whenever anything in this crate, or the layout of a session, does.
-pub const VERSION: u32 = 11;
+pub const VERSION: u32 = 12;
 
 /// A longer message body travels as a [`Call::Wrap`]ped value, so that it delays nobody else.
 pub const MAX_INLINE_BODY: usize = 32 << 10;
@@ -146,8 +146,9 @@ pub enum Call {
     Wrap { pin: u64 },
     /// Saves a carried value on two hosts again. Gives a new listed `Handle`, under a new value id.
     Resave(Handle),
-    /// Gives `Pinned`: the whole value, or just the bytes from `range.0` up to `range.1`.
-    Fetch { handle: Handle, range: Option<(u64, u64)> },
+    /// Gives `Pinned`: the whole value, or just a slab. That is packed if it had to travel, and is
+    /// otherwise its span of this host's copy. The pin's length says which, where they differ.
+    Fetch { handle: Handle, slab: Option<Slab> },
     /// Gives `Nothing` once all that was sent to these workers has reached their hosts. Any
     /// [`Notice::Bounced`] for those messages comes first.
     Flush(Vec<WorkerId>),

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use moorings_ipc::Call;
-use moorings_protocol::{CallId, Handle, NodeId, Time, WorkerId};
+use moorings_protocol::{CallId, Handle, NodeId, Slab, Time, WorkerId};
 use moorings_shm::Blob;
 use moorings_transport::{Pull, PullId};
 use rustc_hash::FxHashMap;
@@ -24,9 +24,6 @@ const BACKUP_WAIT: Duration = Duration::from_secs(2);
 const SLOWEST_BYTES_PER_S: u64 = 5 << 20;
 
 pub type CallKey = (WorkerId, CallId);
-
-/// A start and a length, in bytes.
-pub type Part = (u64, u64);
 
 pub enum Waiting {
     /// `is_unused` once the registry has said that no live worker has the name.
@@ -56,12 +53,12 @@ pub enum Waiting {
     /// The protocol is bringing the whole value, of which the caller may want only a part.
     Fetching {
         size: u64,
-        part: Option<Part>,
+        part: Option<Slab>,
     },
     /// The node is bringing a part by itself. `pull` is absent while there is no room.
     Part {
         handle: Handle,
-        part: Part,
+        part: Slab,
         pull: Option<(Pull, Vec<NodeId>)>,
     },
     /// The protocol has it. A ticket's call is kept in case it must be made again in a later view.
@@ -129,7 +126,7 @@ impl Calls {
             Waiting::Room { .. } => ROOM_WAIT,
             // A put queues behind those that its worker has not waited for.
             Waiting::Saving { blob, .. } => moving(blob.len() + unsaved_bytes(calls)),
-            Waiting::Part { part: (_, len), .. } => moving(*len),
+            Waiting::Part { part, .. } => moving(part.packed_bytes()),
             Waiting::Fetching { size, .. } => moving(size + incoming_bytes),
             Waiting::View { call: Call::Put { .. } | Call::Resave(_), .. } => BACKUP_WAIT,
             Waiting::View { .. } | Waiting::Peers(_) => moving(0),

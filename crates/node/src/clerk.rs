@@ -1,17 +1,17 @@
 //! Answers workers' calls: each exactly once, and none that can be stopped waits for ever.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use moorings_ipc::{Address, Call, Failure, Notice, Outcome, Pin};
 use moorings_protocol::{
-    self as protocol, Host, Misuse, NodeId, Reason, Time, ValueId, View, WorkerId,
+    self as protocol, Host, Misuse, NodeId, Reason, Slab, Time, ValueId, View, WorkerId,
 };
 use moorings_registry::Error;
 use moorings_shm::Blob;
 
 use crate::{
     allocator::Claim,
-    calls::{CallKey, Calls, NextPut, Part, ROOM_WAIT, Waiting},
+    calls::{CallKey, Calls, NextPut, ROOM_WAIT, Waiting},
     copies::Copies,
     failures,
     names::Names,
@@ -76,14 +76,16 @@ impl Clerk<'_> {
                 let site = "a carried value, saved again".into();
                 Waiting::Saving { blob, site, room_by, retry: Some((view, call)) }
             }
-            Call::Fetch { handle, range: None } => {
+            Call::Fetch { handle, slab: None } => {
                 node.fetch(worker, id, handle)?;
                 Waiting::Fetching { size: handle.size, part: None }
             }
-            Call::Fetch { handle, range: Some((start, end)) } => {
-                let len = end.checked_sub(start).filter(|_| end <= handle.size).ok_or(Misuse)?;
+            Call::Fetch { handle, slab: Some(part) } => {
+                if part.span().end > handle.size {
+                    return Err(Misuse);
+                }
                 node.duplicate(worker, handle)?;
-                Waiting::Part { handle, part: (start, len), pull: None }
+                Waiting::Part { handle, part, pull: None }
             }
             Call::Flush(receivers) => {
                 node.flush_mail(worker, id, &receivers)?;
@@ -120,8 +122,9 @@ impl Clerk<'_> {
             Some(&mut Waiting::Room { len, since, purpose, .. }) => {
                 self.find_room(Claim { call: key, len, since }, purpose)
             }
-            Some(&mut Waiting::Part { handle, part, .. }) => {
-                self.fetch_part(key, handle.value, part)
+            Some(Waiting::Part { handle, part, .. }) => {
+                let (value, part) = (handle.value, part.clone());
+                self.fetch_part(key, value, part)
             }
             Some(Waiting::Saving { room_by, .. }) if *room_by <= self.now => {
                 self.host.node_mut().into_iter().for_each(|n| n.abandon_if_refused(key.0, key.1));
@@ -188,14 +191,15 @@ impl Clerk<'_> {
     }
 
     pub fn on_part_pulled(&mut self, key: CallKey, blob: Blob) {
-        let whole = (0, blob.len());
+        let whole = 0..blob.len();
         self.lend(key, Arc::new(blob), whole);
     }
 
     /// No keeper can be asked. Only the protocol knows what that means, so the part is to be cut from
     /// a whole fetch.
     fn fetch_whole_for_part(&mut self, key @ (worker, id): CallKey) {
-        let Some(&mut Waiting::Part { handle, part, .. }) = self.calls.waiting(key) else { return };
+        let Some(Waiting::Part { handle, part, .. }) = self.calls.waiting(key) else { return };
+        let (handle, part) = (*handle, part.clone());
         self.wait(key, Waiting::Fetching { size: handle.size, part: Some(part) });
         if let Some(node) = self.host.node_mut() {
             // The call made this handle for itself, so the worker holds it.
@@ -300,16 +304,16 @@ impl Clerk<'_> {
     fn on_fetched(&mut self, key: CallKey, value: ValueId) {
         let blob = self.copies.blob(value).expect("a fetch ends only once its copy is here");
         let part = match self.calls.waiting(key) {
-            Some(&mut Waiting::Fetching { part: Some(part), .. }) => part,
-            _ => (0, blob.len()),
+            Some(Waiting::Fetching { part: Some(part), .. }) => part.span(),
+            _ => 0..blob.len(),
         };
         self.lend(key, blob, part);
     }
 
     /// Called again for as long as the fetch waits, since room may come free or the keepers change.
-    fn fetch_part(&mut self, key: CallKey, value: ValueId, part: Part) {
+    fn fetch_part(&mut self, key: CallKey, value: ValueId, part: Slab) {
         if let Some(blob) = self.copies.blob(value) {
-            return self.lend(key, blob, part);
+            return self.lend(key, blob, part.span());
         }
         let hosts = self.host.node().map(|node| node.hosts_to_ask(value)).unwrap_or_default();
         if hosts.is_empty() {
@@ -327,8 +331,8 @@ impl Clerk<'_> {
     }
 
     /// Answers a fetch with part of a blob.
-    fn lend(&mut self, key: CallKey, blob: Arc<Blob>, (start, len): Part) {
-        if let Some(pin) = self.workers.lend(key.0, blob, start, len) {
+    fn lend(&mut self, key: CallKey, blob: Arc<Blob>, Range { start, end }: Range<u64>) {
+        if let Some(pin) = self.workers.lend(key.0, blob, start, end - start) {
             self.answer(key, Ok(Outcome::Pinned(pin)));
         }
     }

@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use moorings_protocol::{Host, LONG_PUT_BYTES, NodeId, Purpose, Table, Time, ValueId};
+use moorings_protocol::{Host, LONG_PUT_BYTES, NodeId, Purpose, Slab, Table, Time, ValueId};
 use moorings_shm::{Blob, Room, store::Prefix};
 use moorings_transport::{Peer, Pull, PullId, Transport};
 use rustc_hash::FxHashMap;
@@ -170,14 +170,9 @@ impl Copies {
     }
 
     /// Part of a value is the caller's alone, and never becomes a copy. `None` means no room.
-    pub fn pull_part(
-        &mut self,
-        value: ValueId,
-        (start, len): (u64, u64),
-        from: Vec<Peer>,
-    ) -> Option<Pull> {
-        let room = self.allocator.allocate(len, Room::Fetched)?;
-        Some(self.transport.pull(value, start, room, from))
+    pub fn pull_part(&mut self, value: ValueId, part: Slab, from: Vec<Peer>) -> Option<Pull> {
+        let room = self.allocator.allocate(part.packed_bytes(), Room::Fetched)?;
+        Some(self.transport.pull_slab(value, part, room, from))
     }
 
     /// Each should be given to [`Self::seek`] again.

@@ -2,17 +2,17 @@
 
 use std::hash::BuildHasher;
 
-use moorings_client::{self as client, Fetched};
+use moorings_client::{self as client, Axis, Fetched, Slab};
 use pyo3::{
     prelude::*,
     sync::PyOnceLock,
-    types::{PyModule, PyTuple},
+    types::{PyDict, PyModule, PyTuple},
 };
 use rustc_hash::FxBuildHasher;
 
 use crate::{
     buffers::Buffer,
-    errors::{HandleDropped, blocking, raise},
+    errors::{HandleDropped, Refused, blocking, raise},
 };
 
 /// Keeps one value alive until it is dropped.
@@ -22,7 +22,8 @@ use crate::{
 ///
 /// `pickle.dumps` makes an open ticket, as `Worker.dumps` does: the value stays alive until the
 /// first `pickle.loads`, so don't pickle a handle that nobody will load.
-#[pyclass(frozen, weakref, module = "moorings")]
+// With `mapping`, Python and NumPy don't take it for a sequence, and fetch it row by row.
+#[pyclass(frozen, mapping, weakref, module = "moorings")]
 pub struct Handle(pub client::Handle);
 
 #[pymethods]
@@ -95,10 +96,25 @@ impl Handle {
         Ok(future)
     }
 
+    fn __getitem__<'py>(
+        this: &Bound<'py, Self>,
+        index: Bound<'py, PyAny>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        Self::fetch_slab(this, index, None)
+    }
+
+    /// `handle[index]` with a time limit: `fetch()[index]` for NumPy's basic indices, moving only that
+    /// part. On a host that has the whole value, it is a view of that.
+    #[pyo3(signature = (index, *, timeout=None))]
+    fn fetch_slab<'py>(
+        this: &Bound<'py, Self>,
+        index: Bound<'py, PyAny>,
+        timeout: Option<f64>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        values(this.py())?.call_method1("fetch_slab", (this, this.get().0.meta(), index, timeout))
+    }
+
     /// `fetch()[start:stop]` of an array or of bytes, moving only that part.
-    ///
-    /// Rows in Fortran order are scattered, so they are gathered into a copy, one transfer for each
-    /// column. With over 4,096 columns of under 256 KB each, the bytes between them move too.
     #[pyo3(signature = (start, stop, *, timeout=None))]
     fn fetch_rows<'py>(
         this: &Bound<'py, Self>,
@@ -120,14 +136,33 @@ impl Handle {
         values(this.py())?.call_method1("as_array", (this, this.get().0.meta(), dtype, copy))
     }
 
-    fn _fetch_bytes(
+    /// The fetched array, for `numpy.from_dlpack` and the like.
+    #[pyo3(signature = (**options))]
+    fn __dlpack__<'py>(
+        this: &Bound<'py, Self>,
+        options: Option<Bound<'py, PyDict>>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        values(this.py())?.call_method1("as_dlpack", (this, this.get().0.meta(), options))
+    }
+
+    /// DLPack's name for the CPU.
+    fn __dlpack_device__(&self) -> (u8, u8) {
+        (1, 0)
+    }
+
+    /// Each axis is a count and a stride, the fastest first.
+    fn _fetch_slab(
         &self,
         py: Python,
         start: u64,
-        stop: u64,
+        run_bytes: u64,
+        axes: Vec<(u64, u64)>,
         timeout: Option<f64>,
     ) -> PyResult<Buffer> {
-        blocking(py, timeout, |wait| self.0.fetch_range(start..stop, wait)).map(Buffer)
+        let axes = axes.into_iter().map(|(count, stride_bytes)| Axis { count, stride_bytes });
+        let slab = Slab::new(start, run_bytes, axes.collect());
+        let slab = slab.ok_or_else(|| Refused::new_err("no array has these strides"))?;
+        blocking(py, timeout, |wait| self.0.fetch_slab(&slab, wait)).map(Buffer)
     }
 
     /// Lets go of the value. Doing so again does nothing.

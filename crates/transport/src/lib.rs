@@ -20,6 +20,7 @@ mod pull;
 mod question;
 mod seal;
 mod serve;
+mod slab;
 mod socket;
 #[cfg(test)]
 mod tests;
@@ -37,7 +38,7 @@ use std::{
 };
 
 use moorings_shm::store::{Blob, BlobMut, Prefix};
-use moorings_types::{ClusterId, NodeId, Table, ValueId};
+use moorings_types::{ClusterId, NodeId, Slab, Table, ValueId};
 use tokio::{
     runtime::{self, Runtime},
     sync::watch,
@@ -262,7 +263,13 @@ impl Transport {
     /// preferring the first. It ends with [`Event::Pulled`], and never gives up by itself. A source
     /// whose copy is too short counts as lacking the value.
     pub fn pull(&self, value: ValueId, offset: u64, into: BlobMut, sources: Vec<Peer>) -> Pull {
-        self.start_pull(value, offset, into, sources, Place::Alone)
+        self.start_pull(value, offset, None, into, sources, Place::Alone)
+    }
+
+    /// Like [`Self::pull`], for a part that need not be contiguous. It arrives packed.
+    pub fn pull_slab(&self, value: ValueId, slab: Slab, into: BlobMut, sources: Vec<Peer>) -> Pull {
+        assert_eq!(into.len(), slab.packed_bytes(), "the room must fit the slab");
+        self.start_pull(value, 0, Some(slab), into, sources, Place::Alone)
     }
 
     /// Like [`Self::pull`], for a whole value that other hosts may want at the same time. A busy
@@ -271,31 +278,33 @@ impl Transport {
     /// so that those behind find the one or the other.
     pub fn pull_in_line(&self, value: ValueId, into: BlobMut, sources: Vec<Peer>) -> Pull {
         let place = if into.len() >= LEAST_PASSED_ON_BYTES { Place::InLine } else { Place::Alone };
-        self.start_pull(value, 0, into, sources, place)
+        self.start_pull(value, 0, None, into, sources, place)
     }
 
     /// The same for a backup. Other hosts may be sent here for a long value, but it waits for none.
     pub fn pull_at_head(&self, value: ValueId, into: BlobMut, sources: Vec<Peer>) -> Pull {
         let place =
             if Lane::for_len(into.len()) == Lane::Long { Place::AtHead } else { Place::Alone };
-        self.start_pull(value, 0, into, sources, place)
+        self.start_pull(value, 0, None, into, sources, place)
     }
 
     fn start_pull(
         &self,
         value: ValueId,
         offset: u64,
+        slab: Option<Slab>,
         into: BlobMut,
         sources: Vec<Peer>,
         place: Place,
     ) -> Pull {
         let id = PullId(self.next_pull.fetch_add(1, Ordering::Relaxed));
-        let lane = Lane::for_len(into.len());
+        let lane = slab.as_ref().map_or(Lane::for_len(into.len()), slab::lane_for);
         let runtime = match lane {
             Lane::Short => &self.shared.short_runtime,
             Lane::Long => &self.shared.long_runtime,
         };
-        let order = pull::Order { shared: self.shared.clone(), id, value, offset, lane, place };
+        let (shared, slab) = (self.shared.clone(), slab.as_ref().map(slab::encode));
+        let order = pull::Order { shared, id, value, offset, slab, lane, place };
         order.start(runtime, into, sources)
     }
 

@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     Peer, Shared,
-    channel::Channel,
+    channel::{Channel, Cover},
     handshake::{self, Purpose},
     lock,
     socket::{STALL_LIMIT, within},
@@ -166,7 +166,7 @@ impl Pool {
         shared: &Shared,
         membership: &Membership,
         peer: &Peer,
-        request: Request,
+        (request, slab): (Request, Option<&[u8]>),
         lane: Lane,
     ) -> io::Result<(Connection, Reply)> {
         let turns = &self.turns[lane as usize];
@@ -184,7 +184,12 @@ impl Pool {
             };
             let asked_at = Instant::now();
             let exchange = async {
-                channel.send(&request).await?;
+                if let Some(slab) = slab {
+                    channel.queue(&request);
+                    channel.send_piece(slab, Cover::Encrypted).await?;
+                } else {
+                    channel.send(&request).await?;
+                }
                 match channel.receive().await? {
                     Reply::Ahead(value, len) if !request.is_for_all_of(value, len) => {
                         skip_value(&mut channel, len).await?;

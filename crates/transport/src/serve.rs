@@ -18,6 +18,8 @@ use crate::{
     line::{self, Turn},
     lock,
     peers::{Lane, Pool},
+    slab,
+    socket::{STALL_LIMIT, within},
     wire::{CHUNK_BYTES, Next, Piece, Reply, Request, Route},
 };
 
@@ -83,21 +85,35 @@ async fn answer(
             return send_part(shared, channel, arriving, part).await;
         }
     }
+    let slab = match route {
+        Route::Slab(len) => Some(within(STALL_LIMIT, slab::receive(channel, len)).await?),
+        _ => None,
+    };
+    let has_all = |here: &Prefix| match &slab {
+        Some(slab) => {
+            part.end as u64 <= slab.packed_bytes() && slab.span().end <= here.range().end as u64
+        }
+        None => part.end as u64 <= here.whole_len(),
+    };
     // Read first: the puller may conclude that the value was missing in this view or later.
     let view = shared.view.load(Ordering::SeqCst);
     let here = lock(&shared.published).get(&value).map(Published::watch);
-    let Some(here) = here.filter(|here| part.end as u64 <= here.borrow().whole_len()) else {
+    let Some(here) = here.filter(|here| has_all(&here.borrow())) else {
         // What a node withdraws after it has given up its identity was not lost under that identity.
         if closed.is_cancelled() {
             return Err(io::ErrorKind::ConnectionAborted.into());
         }
         return channel.send(&Reply::Lacking { view }).await;
     };
+    if let Some(slab) = &slab {
+        let here = here.borrow().clone();
+        return slab::send(channel, &here, slab, part, cover_for(shared, &here)).await;
+    }
     let turn = match route {
         Route::InLine(pull) | Route::AtHead(pull) => {
             Some(shared.lines.join((value, offset), len, (puller, pull)))
         }
-        Route::Direct | Route::Behind(_) => None,
+        Route::Direct | Route::Behind(_) | Route::Slab(_) => None,
     };
     if let (Some(Turn::Behind((node, pull))), Route::InLine(_)) = (&turn, route) {
         return channel.send(&Reply::Follow(*node, *pull)).await;
@@ -136,10 +152,7 @@ async fn send_part(
         let least = chunk.end.min(start.saturating_add(1));
         let so_far = await_bytes(channel, &mut here, least, longest_wait).await?;
         let end = so_far.range().end.min(chunk.end).min(start + MOST_PIECE_BYTES);
-        let cover = match so_far.is_allowed_in_clear() && !shared.encrypts_values {
-            true => Cover::Clear,
-            false => Cover::Encrypted,
-        };
+        let cover = cover_for(shared, &so_far);
         let sum = if end == chunk.end { kept_sum(&so_far, &chunk) } else { None };
         channel.queue(&Next::Some(Piece { len: (end - start) as u32, cover, sum }));
         let origin = so_far.range().start;
@@ -152,6 +165,13 @@ async fn send_part(
             tokio::task::yield_now().await;
         }
         start = end;
+    }
+}
+
+fn cover_for(shared: &Shared, value: &Prefix) -> Cover {
+    match value.is_allowed_in_clear() && !shared.encrypts_values {
+        true => Cover::Clear,
+        false => Cover::Encrypted,
     }
 }
 

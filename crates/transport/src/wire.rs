@@ -24,6 +24,7 @@ impl Request {
     /// Whether a value that was sent ahead answers this. Both ends must judge alike.
     pub fn is_for_all_of(&self, value: ValueId, len: u64) -> bool {
         (self.value, self.offset, self.len) == (value, 0, len)
+            && !matches!(self.route, Route::Slab(_))
     }
 }
 
@@ -37,6 +38,9 @@ pub enum Route {
     AtHead(PullId),
     /// From this pull of the source's, or from its copy if that pull has ended.
     Behind(PullId),
+    /// Like `Direct`, but the offset and length are within a packed [slab](crate::slab), which
+    /// follows in a piece of this length.
+    Slab(u16),
 }
 
 /// From the source.

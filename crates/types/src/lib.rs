@@ -7,9 +7,11 @@
 mod body;
 mod encoding;
 mod ids;
+mod slab;
 mod table;
 
 pub use body::{Body, Handles};
 pub use encoding::append;
 pub use ids::*;
+pub use slab::{Axis, Slab};
 pub use table::{Table, room_for};

@@ -74,7 +74,7 @@ class LostHandle:
     def _fail(self, *_: object, **__: object) -> NoReturn:
         raise type(self.error)(*self.error.args)
 
-    fetch = fetch_rows = _fail
+    fetch = fetch_rows = fetch_slab = __getitem__ = _fail
     id = nbytes = shape = dtype = property(_fail)
 
     def drop(self) -> None:

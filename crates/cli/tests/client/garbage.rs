@@ -16,7 +16,7 @@ use moorings_client::{Operation, Worker, operate};
 use moorings_ipc::{Call, Hello, Purpose, Request, VERSION, frame};
 use moorings_node::report::{Inventory, Status};
 use moorings_protocol::{
-    CallId, ClusterId, Handle, Message, NodeId, Ticket, TicketId, TicketKind, ValueId, wire,
+    CallId, ClusterId, Handle, Message, NodeId, Slab, Ticket, TicketId, TicketKind, ValueId, wire,
 };
 use moorings_transport::{Config, Event, Peer, Transport};
 
@@ -257,8 +257,8 @@ fn in_a_request_that_names_the_handle_of_another_worker() {
             1 => Request::Drop(handle),
             2 => Request::Duplicate(handle),
             3 => Request::Carry(handle),
-            4 => call(Call::Fetch { handle, range: None }),
-            5 => call(Call::Fetch { handle, range: Some((0, 1)) }),
+            4 => call(Call::Fetch { handle, slab: None }),
+            5 => call(Call::Fetch { handle, slab: Some(Slab::range(0..1)) }),
             _ => {
                 let ticket = Ticket { id, kind: TicketKind::Reusable, handles };
                 call(Call::MakeTicket { ticket, required: 1, ttl: None })
@@ -320,7 +320,7 @@ fn in_a_call_that_has_the_id_of_a_put_that_waits_for_room() {
     vandal.ask(&[Request::Unpin(1), call(3, Call::Allocate { len: 1 })]);
     let_windows_pass();
     for handle in vandal.handles() {
-        vandal.ask(&[call(4, Call::Fetch { handle, range: None })]);
+        vandal.ask(&[call(4, Call::Fetch { handle, slab: None })]);
     }
     let_windows_pass();
     assert_holds(&put(&cluster.worker(0, "honest"), b"tide"), b"tide");

@@ -16,7 +16,7 @@ use moorings_ipc::{
     frame,
 };
 use moorings_protocol::{
-    CallId, GroupId, Handle, NodeId, Ticket, TicketId, TicketKind, ValueId, WorkerId,
+    CallId, GroupId, Handle, NodeId, Slab, Ticket, TicketId, TicketKind, ValueId, WorkerId,
 };
 use moorings_shm::{Bellpull, WorkerEnds, WorkerSession, socket};
 
@@ -176,10 +176,10 @@ impl Vandal {
             (2 | 3, Some(pin)) => Call::Put { pin, site: String::new(), to: hosts(pin) },
             (4, Some(pin)) => Call::Wrap { pin },
             (5, _) if usable => Call::Resave(handle),
-            (6, _) if usable => Call::Fetch { handle, range: None },
+            (6, _) if usable => Call::Fetch { handle, slab: None },
             (7, _) if usable => {
                 let end = if seldom(random) { number(random) } else { random.u64(..=handle.size) };
-                Call::Fetch { handle, range: Some((random.u64(..=end), end)) }
+                Call::Fetch { handle, slab: Some(Slab::range(random.u64(..=end)..end)) }
             }
             (8, _) => Call::Flush(self.some_workers(random)),
             (9 | 10, _) => {

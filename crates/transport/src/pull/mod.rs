@@ -103,6 +103,8 @@ pub struct Order {
     pub id: PullId,
     pub value: ValueId,
     pub offset: u64,
+    /// Encoded. If there is one, the bytes are its own and not the whole value's.
+    pub slab: Option<Arc<[u8]>>,
     pub lane: Lane,
     pub place: Place,
 }
@@ -338,10 +340,13 @@ impl Race {
         self.be_patient_with(peer.node);
         let len = self.len - self.checked as u64;
         let offset = self.order.offset + self.checked as u64;
+        let slab = self.order.slab.clone();
+        let route = slab.as_ref().map_or(route, |slab| Route::Slab(slab.len() as u16));
         let request = Request { value: self.order.value, offset, len, route };
         let (shared, lane) = (self.order.shared.clone(), self.order.lane);
         self.replies.push(Box::pin(async move {
             let pool = membership.pool(peer.node);
+            let request = (request, slab.as_deref());
             (peer.node, pool.request(&shared, &membership, &peer, request, lane).await)
         }));
     }

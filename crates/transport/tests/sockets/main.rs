@@ -5,4 +5,5 @@ mod connections;
 mod harness;
 mod proxy;
 mod pulls;
+mod slabs;
 mod writers;

@@ -60,13 +60,16 @@ def test_the_page_shows_values_their_holders_and_tickets(cluster, connect, a, tm
     large, line = a.put(noise(40 * MB)), sys._getframe().f_lineno
     a.send(hostile.id, large)
     a.dumps(a.put(noise(3 * MB)))
-    eventually(lambda: hostile.id in request(cluster.nodes[0], "/snapshot")[1])
+    eventually(
+        lambda: hostile.id in str(json.loads(request(cluster.nodes[0], "/snapshot")[1])["values"])
+    )
 
     page = browse(cluster.nodes[0].page, tmp_path)
     text = words_of(page)
     assert re.search(rf"40\.0 MiB .* test_watching\.py:{line} .*{re.escape(MARKUP)}", text)
     assert re.search(r"(t[\d.]+) 3\.0 MiB anyone \d+ s moorings cancel \1", text)
     assert all(node.listen in text for node in cluster.nodes)
+    assert f"{cluster.nodes[1].listen} 1 {MARKUP} pid {os.getpid()}" in text
     assert len(re.findall(r'<path d="M[\d.,L]+" fill="none"', page)) == 3
     assert "<img" not in re.sub(r'title="[^"]*"', "", page) and "<title>Moorings" in page
 
@@ -82,7 +85,7 @@ def test_the_page_shows_what_is_wrong(start, connect, tmp_path):
         handle = connect(node).put(noise(MB))
         cluster.nodes[1].kill()
         cluster.nodes[2].kill()
-        eventually(lambda: "sleeper" in request(node, "/snapshot")[1])
+        eventually(lambda: "sleeper" in str(json.loads(request(node, "/snapshot")[1])["status"]))
         text = words_of(browse(node.page, tmp_path))
         assert "2 silent hosts" in text and "1 value short of a backup" in text
         assert re.search(rf"1\.0 MiB {node.id} n\d \(silent\)", text)

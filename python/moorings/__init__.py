@@ -12,7 +12,7 @@ A value is freed once every worker has let go of it, and no sooner.
 
 from ._native import VERSION as __version__
 from ._native import Handle, Message
-from ._worker import Draft, Worker, connect, current_worker
+from ._worker import Draft, Worker, WorkerInfo, connect, current_worker
 from .errors import (
     BadHandle,
     BadIndex,
@@ -68,6 +68,7 @@ __all__ = [
     "Unavailable",
     "ValueLost",
     "Worker",
+    "WorkerInfo",
     "__version__",
     "connect",
     "current_worker",

@@ -72,12 +72,19 @@ class Message:
     def sender(self) -> str:
         """The id of the worker that sent it."""
     @property
+    def tag(self) -> str | int | None:
+        """The tag that it was sent with."""
+    @property
     def body(self) -> Any:
         """The object that was sent. The handles in it are the receiver's own."""
 
 class Worker:
     def __new__(
-        cls, address: str | os.PathLike[str] | None, name: str | None, timeout: float | None
+        cls,
+        address: str | os.PathLike[str] | None,
+        name: str | None,
+        timeout: float | None,
+        replace: bool = False,
     ) -> Self: ...
     @property
     def id(self) -> str:
@@ -90,11 +97,31 @@ class Worker:
     @property
     def alive(self) -> bool:
         """False once it is closed or known to be expelled, and in a forked child."""
-    def send(self, to: str | Worker, body: object, *, timeout: float | None = None) -> None:
+    def send(
+        self,
+        to: str | Worker,
+        body: object,
+        *,
+        tag: str | int | None = None,
+        timeout: float | None = None,
+    ) -> None:
         """Hands an object, with the handles in it, to a worker. The sender may drop at once."""
-    def recv(self, *, timeout: float | None = None) -> Message:
-        """The next message. `timeout=0` polls, raising `Timeout` if there is none."""
-    def recv_many(self, max: int, *, timeout: float | None = None) -> list[Message]:
+    def recv(
+        self,
+        *,
+        sender: str | Worker | None = None,
+        tag: str | int | None = None,
+        timeout: float | None = None,
+    ) -> Message:
+        """The oldest message that matches. `timeout=0` polls, raising `Timeout` if none does."""
+    def recv_many(
+        self,
+        max: int,
+        *,
+        sender: str | Worker | None = None,
+        tag: str | int | None = None,
+        timeout: float | None = None,
+    ) -> list[Message]:
         """Waits for one message, and returns it with any that are already here, up to `max`."""
     def flush(self, *, timeout: float | None = None) -> None:
         """Returns once all that was sent has reached its receiver's host, or raises `PeerGone`."""
@@ -119,6 +146,8 @@ class Worker:
         ttl: float | None,
         timeout: float | None,
     ) -> bytes: ...
+    def _watch(self, worker: str | Worker, timeout: float | None, future: Future[str]) -> None: ...
+    def _workers(self, timeout: float | None) -> list[tuple[str, str | None, str, int, str]]: ...
     def _stats(self, timeout: float | None) -> str: ...
 
 @final

@@ -6,7 +6,7 @@ import math
 import os
 import sys
 import threading
-from typing import TYPE_CHECKING, Any, Literal, NoReturn, Self, TypeAlias
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple, NoReturn, Self, TypeAlias
 
 from . import _native, _values
 from ._native import Handle
@@ -38,6 +38,18 @@ def _site() -> str:
     """The line that called the caller, for `moorings ls` to show."""
     frame = sys._getframe(1).f_back
     return f"{frame.f_code.co_filename}:{frame.f_lineno}" if frame else ""
+
+
+class WorkerInfo(NamedTuple):
+    """A live worker, as `Worker.workers` lists it."""
+
+    id: str
+    name: str | None
+    host: str
+    """Its node's id, as in `stats()["hosts"]`."""
+    pid: int
+    address: str
+    """The host and port at which other nodes reach that node."""
 
 
 class Worker(_native.Worker):
@@ -135,6 +147,23 @@ class Worker(_native.Worker):
         audience = None if to is None else _as_list(to)
         return self._dumps(obj, audience, reusable, ttl, timeout)
 
+    def watch(self, worker: str | Worker, *, timeout: float | None = 0) -> Future[str]:
+        """A future that gives that worker's id when it has left or been expelled.
+
+        A name stands for its present holder. If nobody has it, or takes it within `timeout`, the
+        future has failed with `PeerGone`. It also fails if this worker ends first.
+        """
+        from concurrent.futures import Future
+
+        future: Future[str] = Future()
+        future.set_running_or_notify_cancel()
+        self._watch(worker, timeout, future)
+        return future
+
+    def workers(self, *, timeout: float | None = None) -> list[WorkerInfo]:
+        """The live workers, this one included. A host that does not answer is left out."""
+        return [WorkerInfo(*fields) for fields in self._workers(timeout)]
+
     def stats(self, *, timeout: float | None = None) -> dict[str, Any]:
         """The cluster's counts, and under `hosts` the same for each node, by its id.
 
@@ -186,15 +215,17 @@ def connect(
     address: str | os.PathLike[str] | None = None,
     *,
     name: str | None = None,
+    replace: bool = False,
     timeout: float | None = None,
 ) -> Worker:
     """Joins the cluster as a new worker, through this host's node.
 
     `address` is the node's socket: by default `$MOORINGS_NODE`, or else the usual one. Others can
-    reach the worker by its `name`, which belongs to one live worker at a time.
+    reach the worker by its `name`, which belongs to one live worker at a time. With `replace`, it
+    is taken at once from whoever has it. That worker stays in the cluster, without a name.
     """
     global _latest_address
-    worker = Worker(address, name, timeout)
+    worker = Worker(address, name, timeout, replace)
     with _lock:
         _workers[:] = [*(older for older in _workers if older.alive), worker]
         _latest_address = worker.address

@@ -10,7 +10,8 @@ use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use moorings_client::{Operation, Wait, operate};
 use moorings_node::report::{
-    self, Counts, Expulsion, Holding, HostStatus, Inventory, OutOfReach, Restored, Status, Why,
+    self, Counts, Expulsion, Holding, HostStatus, Inventory, Member, OutOfReach, Restored, Roll,
+    Status, Why,
 };
 use serde::de::DeserializeOwned;
 use tabwriter::TabWriter;
@@ -124,6 +125,23 @@ fn columns(counts: &Counts) -> String {
     let [stored, pinned, memory] =
         [counts.stored_bytes, counts.pinned_bytes, counts.memory_bytes].map(ByteSize);
     format!("{workers}\t{values}\t{handles}\t{stored}\t{pinned}\t{memory}")
+}
+
+pub fn workers(target: &Target) -> Result<()> {
+    target.print(Operation::Workers, |out, roll: Roll| {
+        writeln!(out, "WORKER\tNAME\tHOST\tADDRESS\tPID\tSTATE")?;
+        for Member { id, name, host, address, pid, silent_s } in roll.workers {
+            let name = name.unwrap_or_default().escape_debug().to_string();
+            let state =
+                silent_s.map_or("up".into(), |seconds| format!("silent for {}", age(seconds)));
+            writeln!(out, "{id}\t{name}\t{host}\t{address}\t{pid}\t{state}")?;
+        }
+        if !roll.silent_hosts.is_empty() {
+            let hosts = roll.silent_hosts.join(", ");
+            writeln!(out, "\nno answer from {hosts}, whose workers are left out")?;
+        }
+        Ok(())
+    })
 }
 
 pub fn list(target: &Target, limit: usize) -> Result<()> {

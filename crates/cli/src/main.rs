@@ -31,6 +31,8 @@ enum Command {
     Demo(InPython),
     /// Show each host's memory, values and workers.
     Status(Target),
+    /// List the live workers, with their names, hosts and processes.
+    Workers(Target),
     /// Watch memory, the largest values and their holders, live.
     Top(NodeToAsk),
     /// List the largest values and the oldest tickets.
@@ -99,6 +101,7 @@ fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Node(options) => node::run(*options),
         Command::Status(target) => inspect::status(&target),
+        Command::Workers(target) => inspect::workers(&target),
         Command::Top(node) => watch::top::run(node.socket()),
         Command::Ls { limit, target } => inspect::list(&target, limit),
         Command::Why { value, target } => inspect::why(&target, value),

@@ -2,10 +2,13 @@
 
 use std::time::{Duration, Instant};
 
-use moorings_ipc::{Address, Call, Outcome};
+use moorings_ipc::{Address, Call, MAX_NAME_BYTES, Outcome};
 use moorings_types::{NodeId, WorkerId};
 
-use crate::{Error, ErrorKind, Result, Wait, Worker, error::nonsense, session::Peers};
+use crate::{
+    Error, ErrorKind, Result, Wait, Worker,
+    error::{nonsense, refused},
+};
 
 /// How long a put waits to learn where a consumer is. That takes one read of the registry, and a put
 /// waits again, up to this many times, while that has not been answered.
@@ -41,12 +44,20 @@ impl<'a> From<&'a String> for To<'a> {
     }
 }
 
-impl Peers {
-    pub(crate) fn find(&self, to: To) -> Option<WorkerId> {
-        match to {
-            To::Id(id) => self.live.contains(&id).then_some(id),
-            To::Text(text) => self.by_text.get(text).copied(),
-        }
+pub(crate) fn worker_in(outcome: Outcome) -> Result<WorkerId> {
+    match outcome {
+        Outcome::Worker(id) => Ok(id),
+        _ => Err(nonsense("the node's answer about a worker")),
+    }
+}
+
+/// Refuses what no worker can be called.
+pub(crate) fn check_name(name: &str) -> Result<()> {
+    match name.len() {
+        1..=MAX_NAME_BYTES => Ok(()),
+        len => Err(refused(format!(
+            "no worker can have a name of {len} bytes; use a name of 1 to {MAX_NAME_BYTES}"
+        ))),
     }
 }
 
@@ -57,22 +68,37 @@ pub(crate) fn parse_id(text: &str) -> Option<(u64, WorkerId)> {
 }
 
 impl Worker {
-    /// The live worker that `to` means. The answer is remembered until that worker goes.
+    /// The live worker that `to` means. The answer is remembered until that worker goes, or loses the name.
     pub fn resolve<'a>(&self, to: impl Into<To<'a>>, wait: Wait) -> Result<WorkerId> {
-        let (to, session) = (to.into(), self.session());
-        session.check()?;
-        if let Some(id) = session.notices().peers.find(to) {
-            return Ok(id);
-        }
-        let call = Call::Resolve(self.address_of(to)?);
-        let Outcome::Worker(id) = session.call(call, "the receiver to be found", wait)? else {
-            return Err(nonsense("the node's answer about a worker"));
+        self.resolve_by(to.into(), Call::Resolve, wait)
+    }
+
+    /// The same, but does not wait for a name that nobody has. An id means itself, even if it has gone.
+    pub(crate) fn present_holder(&self, to: To, wait: Wait) -> Result<WorkerId> {
+        let call = |address| match address {
+            Address::Name(name) => Call::Holder(name),
+            id => Call::Resolve(id),
         };
-        let peers = &mut session.notices().peers;
-        if let To::Text(text) = to
-            && peers.live.contains(&id)
-        {
-            peers.by_text.insert(text.into(), id);
+        match (self.resolve_by(to, call, wait.with_grace()), self.address_of(to)?) {
+            (Err(error), Address::Id(id)) if error.kind == ErrorKind::PeerGone => Ok(id),
+            (result, _) => result,
+        }
+    }
+
+    fn resolve_by(&self, to: To, call: fn(Address) -> Call, wait: Wait) -> Result<WorkerId> {
+        let session = self.session();
+        session.check()?;
+        let doubts = {
+            let peers = &session.notices().peers;
+            if let Some(id) = peers.find(to) {
+                return Ok(id);
+            }
+            peers.doubts()
+        };
+        let call = call(self.address_of(to)?);
+        let id = worker_in(session.call(call, "a worker to be found", wait)?)?;
+        if let To::Text(text) = to {
+            session.notices().peers.learn(text, id, doubts);
         }
         Ok(id)
     }
@@ -106,11 +132,11 @@ impl Worker {
         found.map(|id| id.node)
     }
 
-    fn address_of(&self, to: To) -> Result<Address> {
+    pub(crate) fn address_of(&self, to: To) -> Result<Address> {
         match to {
             To::Id(id) => Ok(Address::Id(id)),
             To::Text(text) => match parse_id(text) {
-                None => Ok(Address::Name(text.into())),
+                None => check_name(text).map(|()| Address::Name(text.into())),
                 Some((cluster, id)) if cluster == self.cluster().0 => Ok(Address::Id(id)),
                 Some(_) => Err(Error::new(
                     ErrorKind::PeerGone,

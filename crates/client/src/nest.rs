@@ -299,7 +299,7 @@ mod tests {
     fn ladder(top: u64) -> Nests {
         let mut nests = Nests::default();
         (2..=top).for_each(|id| put(&mut nests, id, &[id - 1, id - 2]));
-        (2..top).for_each(|id| assert_eq!(release(&mut nests, id), []));
+        (2..top).for_each(|id| assert_eq!(release(&mut nests, id), [0u64; 0]));
         nests
     }
 
@@ -309,7 +309,7 @@ mod tests {
         let (mut sender, mut receiver) = (ladder(TOP), Nests::default());
         let (packed, all) = (sender.pack([value(TOP); 3].into_iter()), Vec::from_iter(0..TOP));
         assert_eq!(ids(&packed.held), all);
-        assert_eq!(receive(&mut receiver, TOP, &packed).unwrap(), []);
+        assert_eq!(receive(&mut receiver, TOP, &packed).unwrap(), [0u64; 0]);
         let inside: Vec<_> = receiver.contents(value(7)).map(|(held, _)| held).collect();
         assert_eq!(inside, [handle(6), handle(5)]);
         for nests in [&mut sender, &mut receiver] {
@@ -322,7 +322,7 @@ mod tests {
     fn nests_that_arrive_apart_share_what_they_have_in_common() {
         let (sender, mut receiver) = (ladder(5), Nests::default());
         let pack = |container| sender.pack([value(container)].into_iter());
-        assert_eq!(receive(&mut receiver, 3, &pack(3)).unwrap(), []);
+        assert_eq!(receive(&mut receiver, 3, &pack(3)).unwrap(), [0u64; 0]);
         assert_eq!(receive(&mut receiver, 5, &pack(5)).unwrap(), [0, 1, 2]);
         assert_eq!(release(&mut receiver, 5), [3, 4]);
         assert_eq!(release(&mut receiver, 3), [0, 1, 2]);

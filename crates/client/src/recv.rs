@@ -1,4 +1,4 @@
-//! Receiving messages.
+//! Receiving messages: taking the oldest that matches, and setting the others aside.
 
 use std::ops::Deref;
 
@@ -6,16 +6,17 @@ use moorings_ipc::{Call, Delivery, Outcome};
 use moorings_types::{self as protocol, WorkerId};
 
 use crate::{
-    Buffer, ErrorKind, Handle, Result, Wait, Worker,
+    Buffer, ErrorKind, Handle, Result, Select, Tag, Wait, Worker,
+    envelope::Envelope,
     error::nonsense,
-    send::{NESTS, WRAPPED},
-    session::{Inbox, Step, Unwrapping},
+    session::{Content, Filter, Inbox, Letter, Place},
 };
 
 #[derive(Debug)]
 pub struct Message {
     /// [`Worker::id_of`] writes it out.
     pub sender: WorkerId,
+    pub tag: Option<Tag>,
     pub body: Body,
     pub handles: Vec<Handle>,
 }
@@ -41,36 +42,17 @@ impl Deref for Body {
     }
 }
 
+/// What came of one look at the inbox.
+pub(crate) enum Look {
+    Found(Message),
+    /// The oldest match is long, and the node has yet to say where its body is.
+    Fetching,
+    Nothing,
+}
+
 impl Worker {
     pub fn recv(&self, wait: Wait) -> Result<Message> {
-        let session = self.session();
-        let look = || {
-            session.await_lease(wait)?;
-            self.next_message(&mut session.inbox())
-        };
-        match session.wait_for("a message", wait, look) {
-            // The message is here, so even a mere poll should get it.
-            Err(error)
-                if error.kind == ErrorKind::Timeout && session.inbox().unwrapping.is_some() =>
-            {
-                session.wait_for("a message", wait.with_grace(), look)
-            }
-            result => result,
-        }
-    }
-
-    /// The next message, if that needs no waiting. `None` does not prove that there is none: for
-    /// that, use [`Self::recv`] with no time to wait.
-    pub fn try_recv(&self) -> Result<Option<Message>> {
-        let session = self.session();
-        session.check()?;
-        if !session.has_lease() {
-            return Ok(None);
-        }
-        match self.next_message(&mut session.inbox())? {
-            Step::Ready(message) => Ok(Some(message)),
-            Step::Await(_) => Ok(None),
-        }
+        self.recv_selected(Select::default(), wait)
     }
 
     /// At least one message, and up to `max` if they are already here.
@@ -78,9 +60,9 @@ impl Worker {
         let mut messages = vec![self.recv(wait)?];
         let mut inbox = self.session().inbox();
         while messages.len() < max {
-            match self.next_message(&mut inbox) {
-                Ok(Step::Ready(message)) => messages.push(message),
-                Ok(Step::Await(_)) => break,
+            match self.look(&mut inbox, Some(&Filter::default())) {
+                Ok(Look::Found(message)) => messages.push(message),
+                Ok(_) => break,
                 Err(error) => {
                     inbox.failure = Some(error);
                     break;
@@ -90,40 +72,68 @@ impl Worker {
         Ok(messages)
     }
 
-    fn next_message(&self, inbox: &mut Inbox) -> Result<Step<'_, Message>> {
+    /// Reads the ring once at most, so that a flood can't keep it from returning. With nothing
+    /// `wanted`, it sets every message aside.
+    pub(crate) fn look(&self, inbox: &mut Inbox, wanted: Option<&Filter>) -> Result<Look> {
         if let Some(error) = inbox.failure.take() {
             return Err(error);
         }
-        if inbox.unwrapping.is_some() {
-            return self.continue_unwrapping(inbox);
+        if !inbox.aside.is_empty() {
+            self.copy_out(inbox);
+            if let Some(place) = wanted.and_then(|wanted| inbox.aside.oldest(wanted)) {
+                return self.take_from_aside(inbox, place);
+            }
         }
         let session = self.session();
         let garbled = || {
             session.disconnect();
             session.check().expect_err("it has just ended")
         };
-        if !inbox.reader.is_ready() {
-            inbox.inlet.read(inbox.reader.buffer()).map_err(|_| garbled())?;
-        }
-        let Some(Delivery { sender, mut handles, body }) =
-            inbox.reader.take().map_err(|_| garbled())?
-        else {
-            return Ok(Step::Await(session.shared.delivery_signal()));
-        };
-        let has_nests = body.first().is_some_and(|form| form & NESTS != 0);
-        if let [0 | NESTS, bytes @ ..] = body {
-            self.adopt(&handles, bytes, has_nests).map(|(handles, body)| {
-                Step::Ready(Message { sender, body: Body(Bytes::Copied(body.to_vec())), handles })
-            })
-        } else if matches!(body, [form] if form & !NESTS == WRAPPED)
-            && let Some(wrapper) = handles.pop()
-        {
-            inbox.unwrapping =
-                Some(Unwrapping { sender, handles, wrapper, has_nests, fetch: None });
-            self.continue_unwrapping(inbox)
-        } else {
-            session.drop_all(&handles);
-            Err(nonsense("a message"))
+        let mut has_read = false;
+        loop {
+            if !has_read && !inbox.reader.is_ready() {
+                inbox.inlet.read(inbox.reader.buffer()).map_err(|_| garbled())?;
+                has_read = true;
+            }
+            let (sender, mut handles, body) = match inbox.reader.take().map_err(|_| garbled())? {
+                Some(Delivery::Message { sender, handles, body }) => (sender, handles, body),
+                Some(Delivery::Exhausted(sender)) => {
+                    inbox.on_exhausted(sender);
+                    continue;
+                }
+                None => {
+                    self.copy_out(inbox);
+                    return Ok(Look::Nothing);
+                }
+            };
+            let is_whole = |(envelope, rest): &(Envelope<_>, &[u8])| {
+                !envelope.is_wrapped || rest.is_empty() && !handles.is_empty()
+            };
+            let Some((Envelope { is_wrapped, has_nests, tag, name }, bytes)) =
+                Envelope::read(body).filter(is_whole)
+            else {
+                session.drop_all(&handles);
+                return Err(nonsense("a message"));
+            };
+            if let Some(name) = name {
+                session.notices().peers.note_holder(name, sender);
+            }
+            let is_match = wanted.is_some_and(|wanted| wanted.matches(sender, &tag));
+            if is_match && !is_wrapped {
+                let (handles, body) = self.adopt(&handles, bytes, has_nests)?;
+                let body = Body(Bytes::Copied(body.to_vec()));
+                return Ok(Look::Found(Message { sender, tag, body, handles }));
+            }
+            let content = match is_wrapped.then(|| handles.pop()).flatten() {
+                Some(wrapper) => Content::Wrapped { wrapper, fetch: None },
+                None => Content::Inline(bytes.to_vec()),
+            };
+            let letter = Letter { sender, tag, handles, has_nests, content };
+            if is_match {
+                let place = inbox.aside.push(letter);
+                return self.take_from_aside(inbox, place);
+            }
+            inbox.pass_over(letter, wanted, session);
         }
     }
 
@@ -139,34 +149,65 @@ impl Worker {
         }
     }
 
-    fn continue_unwrapping(&self, inbox: &mut Inbox) -> Result<Step<'_, Message>> {
+    fn take_from_aside(&self, inbox: &mut Inbox, place: Place) -> Result<Look> {
+        let mut letter = inbox.aside.take(place).expect("the caller has just found it");
+        let body = match self.body_of(&mut letter) {
+            Ok(Some(body)) => Ok(body),
+            Err(error) if !matches!(error.kind, ErrorKind::Unavailable | ErrorKind::StoreFull) => {
+                self.session().drop_all(&letter.handles);
+                if let Content::Wrapped { wrapper, .. } = letter.content {
+                    self.session().drop_all(&[wrapper]);
+                }
+                Err(error)
+            }
+            not_yet => {
+                inbox.aside.put_back(place, letter);
+                return not_yet.map(|_| Look::Fetching);
+            }
+        };
+        let Letter { sender, tag, handles, has_nests, .. } = letter;
+        inbox.on_received(sender, self.session());
+        let body = body?;
+        let (handles, rest) = self.adopt(&handles, &body, has_nests)?;
+        let start = body.len() - rest.len();
+        let body = Body(match body.0 {
+            Bytes::Copied(mut bytes) => Bytes::Copied(bytes.split_off(start)),
+            Bytes::Pinned { buffer, .. } => Bytes::Pinned { buffer, start },
+        });
+        Ok(Look::Found(Message { sender, tag, body, handles }))
+    }
+
+    /// Takes the letter's content, if that is at hand. If not, asks the node for it.
+    fn body_of(&self, letter: &mut Letter) -> Result<Option<Body>> {
         let session = self.session();
-        let mut next = inbox.unwrapping.take().expect("the caller has checked");
-        let answer = next.fetch.and_then(|call| session.notices().answers.remove(&call));
-        let Some(answer) = answer else {
-            if next.fetch.is_none() {
-                let call = *next.fetch.insert(session.new_call_id());
-                session.send_call(call, || Ok(Call::Fetch { handle: next.wrapper, slab: None }))?;
-            }
-            inbox.unwrapping = Some(next);
-            return Ok(Step::Await(session.shared.notice_signal()));
+        let (wrapper, fetch) = match &mut letter.content {
+            Content::Inline(bytes) => return Ok(Some(Body(Bytes::Copied(std::mem::take(bytes))))),
+            Content::Wrapped { wrapper, fetch } => (*wrapper, fetch),
         };
-        let pin = match answer {
-            Ok(Outcome::Pinned(pin)) => pin,
-            Err(error) if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::StoreFull) => {
-                inbox.unwrapping = Some(Unwrapping { fetch: None, ..next });
-                return Err(error);
-            }
-            other => {
-                session.drop_all(&next.handles);
-                session.drop_all(&[next.wrapper]);
-                return Err(other.err().unwrap_or_else(|| nonsense("a long message")));
-            }
+        let Some(call) = *fetch else {
+            let call = *fetch.insert(session.new_call_id());
+            session.send_call(call, || Ok(Call::Fetch { handle: wrapper, slab: None }))?;
+            return Ok(None);
         };
-        session.drop_all(&[next.wrapper]);
-        let buffer = Buffer::new(session, pin)?.truncate(next.wrapper.size)?;
-        let (handles, rest) = self.adopt(&next.handles, &buffer, next.has_nests)?;
-        let body = Body(Bytes::Pinned { start: buffer.len() - rest.len(), buffer });
-        Ok(Step::Ready(Message { sender: next.sender, body, handles }))
+        let Some(answer) = session.notices().answers.remove(&call) else { return Ok(None) };
+        *fetch = None;
+        let Outcome::Pinned(pin) = answer? else { return Err(nonsense("a long message")) };
+        let buffer = Buffer::new(session, pin)?.truncate(wrapper.size)?;
+        session.drop_all(&[wrapper]);
+        Ok(Some(Body(Bytes::Pinned { buffer, start: 0 })))
+    }
+
+    /// Moves the long bodies that are waiting for it into this process's own memory, as far as the
+    /// node has answered. One that fails stays in the store, for its receiver to hear of that.
+    fn copy_out(&self, inbox: &mut Inbox) {
+        inbox.to_copy_out.retain(|&place| {
+            let Some(mut letter) = inbox.aside.take(place) else { return false };
+            let body = self.body_of(&mut letter);
+            if let Ok(Some(body)) = &body {
+                letter.content = Content::Inline(body.to_vec());
+            }
+            inbox.aside.put_back(place, letter);
+            matches!(body, Ok(None))
+        });
     }
 }

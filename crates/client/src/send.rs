@@ -1,8 +1,8 @@
 //! Sending messages.
 //!
-//! On the wire a body is one byte of flags, the graph of any nests, the labels of the caller's
+//! On the wire a body is an [`Envelope`], the graph of any nests, the labels of the caller's
 //! handles, and the caller's bytes. The handles are the caller's, and then those in the nests.
-//! If the body is too long, all but the flags is a value, whose handle comes last.
+//! If the body is too long, all but the envelope is a value, whose handle comes last.
 
 use std::mem;
 
@@ -10,14 +10,12 @@ use moorings_ipc::{Call, MAX_INLINE_BODY, Request};
 use moorings_types::{Handles, WorkerId};
 
 use crate::{
-    Error, ErrorKind, Handle, Result, To, Wait, Worker,
+    Error, ErrorKind, Handle, Result, Tag, To, Wait, Worker,
+    envelope::Envelope,
     handle::{labels_of, pack_nests},
     nest::Packed,
     session::{Outbox, Step},
 };
-
-pub(crate) const WRAPPED: u8 = 1;
-pub(crate) const NESTS: u8 = 2;
 
 /// This many handles and the longest inline body are sure to fit in the ring together.
 const MAX_HANDLES_AT_ONCE: usize = 1024;
@@ -25,6 +23,7 @@ const MAX_HANDLES_AT_ONCE: usize = 1024;
 /// All that one message takes along.
 #[derive(Clone, Copy)]
 struct Parcel<'a> {
+    tag: Option<&'a Tag>,
     body: &'a [u8],
     handles: &'a [&'a Handle],
     nests: &'a Packed,
@@ -49,18 +48,40 @@ impl Worker {
         handles: &[&Handle],
         wait: Wait,
     ) -> Result<()> {
-        let (to, session) = (to.into(), self.session());
-        if self.try_send(to, body, handles)? {
+        self.send_tagged(to.into(), None, body, handles, wait)
+    }
+
+    /// The same, with a tag by which the receiver can pick the message out.
+    pub fn send_tagged(
+        &self,
+        addressee: To,
+        tag: Option<&Tag>,
+        body: &[u8],
+        handles: &[&Handle],
+        wait: Wait,
+    ) -> Result<()> {
+        let session = self.session();
+        if self.try_send(addressee, tag, body, handles)? {
             return Ok(());
         }
         self.admit(handles, wait)?;
-        let to = self.resolve(to, wait)?;
-        let parcel = Parcel { body, handles, nests: &pack_nests(handles.iter().copied())? };
+        let mut doubts = session.notices().peers.doubts();
+        let mut to = self.resolve(addressee, wait)?;
+        let parcel = Parcel { tag, body, handles, nests: &pack_nests(handles.iter().copied())? };
         let mut wrapper = None;
         let offer = session.wait_for("the receiver to catch up", wait, || {
             loop {
                 session.check()?;
-                if session.notices().peers.throttled.contains(&to) {
+                let (is_throttled, doubts_now) = {
+                    let peers = &session.notices().peers;
+                    (peers.throttled.contains(&to), peers.doubts())
+                };
+                // A receiver on a silent host never catches up, but its name may be taken over.
+                if mem::replace(&mut doubts, doubts_now) != doubts_now {
+                    to = self.resolve(addressee, wait)?;
+                    continue;
+                }
+                if is_throttled {
                     return Ok(Step::Await(session.shared.notice_signal()));
                 }
                 match self.offer(to, parcel, wrapper.as_ref())? {
@@ -85,6 +106,7 @@ impl Worker {
     pub fn try_send<'a>(
         &self,
         to: impl Into<To<'a>>,
+        tag: Option<&Tag>,
         body: &[u8],
         handles: &[&Handle],
     ) -> Result<bool> {
@@ -99,7 +121,7 @@ impl Worker {
             && !handles.iter().any(|handle| handle.is_container());
         match ready {
             Some(to) if session.has_lease() && is_simple => {
-                let parcel = Parcel { body, handles, nests: &Packed::default() };
+                let parcel = Parcel { tag, body, handles, nests: &Packed::default() };
                 Ok(matches!(self.offer(to, parcel, None)?, Offer::Sent))
             }
             _ => Ok(false),
@@ -110,8 +132,15 @@ impl Worker {
         self.session().request(|outbox| {
             let mut bytes = mem::take(&mut outbox.spare_body);
             bytes.clear();
-            let nests = if parcel.nests.held.is_empty() { 0 } else { NESTS };
-            bytes.push(if wrapper.is_some() { nests | WRAPPED } else { nests });
+            let envelope = Envelope {
+                is_wrapped: wrapper.is_some(),
+                has_nests: !parcel.nests.held.is_empty(),
+                tag: parcel.tag,
+                name: self.name().filter(|_| {
+                    !outbox.unflushed.contains_key(&to) && !self.session().is_replaced()
+                }),
+            };
+            envelope.write(&mut bytes);
             let offer = if wrapper.is_some() || encode_inline(parcel, &mut bytes) {
                 offer_encoded(outbox, to, &bytes, parcel, wrapper)
             } else {
@@ -123,7 +152,7 @@ impl Worker {
         })
     }
 
-    fn wrap_body(&self, Parcel { body, handles, nests }: Parcel, wait: Wait) -> Result<Handle> {
+    fn wrap_body(&self, Parcel { body, handles, nests, .. }: Parcel, wait: Wait) -> Result<Handle> {
         self.wrap(&[&nests.graph, &labels_of(handles.iter().copied()), body], wait)
     }
 
@@ -156,7 +185,7 @@ impl Worker {
 }
 
 /// Says whether the body is short enough.
-fn encode_inline(Parcel { body, handles, nests }: Parcel, out: &mut Vec<u8>) -> bool {
+fn encode_inline(Parcel { body, handles, nests, .. }: Parcel, out: &mut Vec<u8>) -> bool {
     if nests.graph.len() > MAX_INLINE_BODY {
         return false;
     }

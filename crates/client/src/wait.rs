@@ -38,6 +38,10 @@ impl<'a> Wait<'a> {
         Self { deadline: self.deadline.and_then(|at| at.checked_add(GRACE)), ..self }
     }
 
+    pub(crate) fn without_deadline(self) -> Self {
+        Self { deadline: None, ..self }
+    }
+
     pub(crate) fn start(self) -> Timer<'a> {
         Timer { wait: self, next_check: None }
     }

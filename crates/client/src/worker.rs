@@ -12,7 +12,7 @@ use moorings_types::{ClusterId, WorkerId};
 
 use crate::{
     Result, Wait,
-    address::parse_id,
+    address::{check_name, parse_id},
     connect::{self, Greeted, default_address},
     error::refused,
     session::{Completer, Completion, Session},
@@ -37,15 +37,23 @@ impl Worker {
 
     /// Joins through this host's node. Each call makes a new worker.
     pub fn connect(address: Option<&Path>, name: Option<&str>, wait: Wait) -> Result<Self> {
-        if let Some(name) = name.filter(|name| name.is_empty() || parse_id(name).is_some()) {
-            return Err(refused(format!(
-                "{name:?} is empty or looks like an id; pick another name"
-            )));
+        Self::join(address, name, false, wait)
+    }
+
+    /// The same, but takes the name even from a worker that may be alive. That one stays, unnamed.
+    pub fn take_over(address: Option<&Path>, name: &str, wait: Wait) -> Result<Self> {
+        Self::join(address, Some(name), true, wait)
+    }
+
+    fn join(address: Option<&Path>, name: Option<&str>, replace: bool, wait: Wait) -> Result<Self> {
+        name.map(check_name).transpose()?;
+        if let Some(name) = name.filter(|name| parse_id(name).is_some()) {
+            return Err(refused(format!("{name:?} looks like an id; pick another name")));
         }
         let address = address.map_or_else(default_address, Into::into);
         let name = name.map(String::from);
         let Greeted::<Welcome> { connection, answer, descriptors } =
-            connect::greet(&address, Purpose::Work { name: name.clone() }, wait)?;
+            connect::greet(&address, Purpose::Work { name: name.clone(), replace }, wait)?;
         let descriptors = descriptors.try_into().map_err(|_| {
             refused("could not receive the node's shared memory; raise the limit on open files")
         })?;
@@ -70,8 +78,17 @@ impl Worker {
         self.session().qualify(worker)
     }
 
+    /// The name that it connected with, even if it has been replaced.
     pub fn name(&self) -> Option<&str> {
         self.0.name.as_deref()
+    }
+
+    /// Whether another worker is known to have taken this one's name.
+    pub fn is_replaced(&self) -> bool {
+        if self.check().is_ok() {
+            drop(self.session().notices());
+        }
+        self.session().is_replaced()
     }
 
     pub fn cluster(&self) -> ClusterId {
@@ -101,6 +118,10 @@ impl Worker {
 
     pub(crate) fn session(&self) -> &Arc<Session> {
         &self.0.session
+    }
+
+    pub(crate) fn completer(&self) -> &Completer {
+        &self.0.completer
     }
 
     pub(crate) fn call_in_background(

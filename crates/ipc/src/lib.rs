@@ -17,13 +17,16 @@ use moorings_types::{CallId, ClusterId, Handle, Handles, NodeId, Slab, Ticket, W
 use serde::{Deserialize, Serialize};
 
 /// Changes whenever anything in this crate, or the layout of a session, does.
-pub const VERSION: u32 = 12;
+pub const VERSION: u32 = 13;
 
 /// A longer message body travels as a [`Call::Wrap`]ped value, so that it delays nobody else.
 pub const MAX_INLINE_BODY: usize = 32 << 10;
 
 /// The node closes the connection of a worker that announces a longer frame.
 pub const MAX_FRAME: usize = 64 << 20;
+
+/// The longest name of a worker, which is as long as the registry allows.
+pub const MAX_NAME_BYTES: usize = 240;
 
 /// Where a node listens, and a worker looks, when neither is told otherwise.
 ///
@@ -40,8 +43,9 @@ pub struct Hello {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Purpose {
-    /// Become a worker. The answer is a `Result<Welcome, Failure>`.
-    Work { name: Option<String> },
+    /// Become a worker. The answer is a `Result<Welcome, Failure>`. With `replace`, the name is taken
+    /// even from a worker that may be alive.
+    Work { name: Option<String>, replace: bool },
     /// Ask one question. The answer is a `Result<String, Failure>` of JSON, and the socket closes.
     Operate(Operation),
 }
@@ -50,6 +54,7 @@ pub enum Purpose {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Operation {
     Status,
+    Workers,
     List { limit: usize },
     Why { value: String },
     Cancel { ticket: String },
@@ -64,6 +69,8 @@ pub struct Welcome {
     pub worker: WorkerId,
     /// After a whole fetch of a value up to this size, the worker sends [`Request::Carry`].
     pub carry_limit: u64,
+    /// How much of the store a worker's unread messages should take.
+    pub mailbox_bytes: u64,
     /// How often the worker must show that it is alive.
     pub heartbeat: Duration,
 }
@@ -109,6 +116,10 @@ pub enum Request<'a> {
     Unpin(u64),
     /// Keeps all that is pinned now until the descriptor just sent on the socket reads as closed.
     Fork,
+    /// Whether this sender should be throttled, because the worker has set too much of its aside.
+    Defer(WorkerId, bool),
+    /// Asks for one [`Delivery::Exhausted`] about a sender that has been resolved, or has gone.
+    Follow(WorkerId),
     /// Answered exactly once, by [`Notice::Done`].
     Call(CallId, Call),
     /// The caller has stopped waiting. A call that can be stopped fails with the reason why it was
@@ -131,6 +142,8 @@ impl Request<'_> {
 pub enum Call {
     /// Gives `Worker`, and later [`Notice::Gone`] when that worker goes. Waits for an unknown name.
     Resolve(Address),
+    /// The same for a name, but fails as soon as the registry has said that nobody has it.
+    Holder(String),
     /// Gives `Pinned` with room to write in, with any old contents. Waits while the store is full.
     Allocate { len: u64 },
     /// The same, for room that the program itself will use, and so must be taken like a fetch's.
@@ -170,14 +183,18 @@ pub enum Address {
     Name(String),
 }
 
-/// A message for the worker, which already holds its handles. These have a ring of their own, so
-/// that unread messages never stand in front of an answer.
+/// These have a ring of their own, so that unread messages never stand in front of an answer.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Delivery<'a> {
-    pub sender: WorkerId,
-    pub handles: Handles,
-    #[serde(with = "serde_bytes")]
-    pub body: &'a [u8],
+pub enum Delivery<'a> {
+    /// The worker already holds the handles.
+    Message {
+        sender: WorkerId,
+        handles: Handles,
+        #[serde(with = "serde_bytes")]
+        body: &'a [u8],
+    },
+    /// A sender that the worker follows has gone, and none of its messages comes after this.
+    Exhausted(WorkerId),
 }
 
 /// Everything else from node to worker.
@@ -194,6 +211,10 @@ pub enum Notice {
     Gone(WorkerId),
     /// A message found no receiver, so the next flush must fail. Implies `Gone`.
     Bounced(WorkerId),
+    /// A worker that was resolved may no longer have its name, so that must be resolved again.
+    NameInDoubt(WorkerId),
+    /// Another worker has taken this one's name.
+    Replaced,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

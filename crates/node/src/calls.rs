@@ -30,6 +30,8 @@ pub enum Waiting {
     Name {
         name: String,
         is_unused: bool,
+        /// Whether the call then goes on waiting.
+        is_patient: bool,
     },
     /// A call that names a node or a group of a later view than this one.
     View {
@@ -189,7 +191,7 @@ impl Calls {
         let mut callers = Vec::new();
         for (&worker, calls) in &mut self.by_worker {
             for (&id, call) in calls {
-                if let Waiting::Name { name: wanted, is_unused } = &mut call.waiting
+                if let Waiting::Name { name: wanted, is_unused, .. } = &mut call.waiting
                     && wanted == name
                 {
                     *is_unused = is_now_unused;

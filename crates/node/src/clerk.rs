@@ -49,6 +49,10 @@ impl Clerk<'_> {
                 self.resolve(key, address);
                 return Ok(());
             }
+            Call::Holder(name) => {
+                self.names.look_afresh(&name, self.now);
+                Waiting::Name { name, is_unused: false, is_patient: false }
+            }
             Call::Allocate { len } => room(len, for_put, None),
             Call::Create { len } => room(len, PinUse::Array, None),
             Call::AllocateAndPut { len, put, site, to } => {
@@ -208,6 +212,9 @@ impl Clerk<'_> {
     }
 
     pub fn on_name(&mut self, name: String, answer: Result<Option<WorkerId>, Error>) {
+        if self.names.asks_again(&name) {
+            return;
+        }
         let answer = answer.map(|holder| holder.filter(|&holder| !self.is_gone(holder)));
         let callers =
             self.calls.note_name(&name, matches!(answer, Ok(None) | Err(Error::Invalid(_))));
@@ -220,7 +227,16 @@ impl Clerk<'_> {
                 callers.into_iter().for_each(|key| self.introduce(key, holder));
                 self.names.found(name, holder);
             }
-            None => self.names.not_found(&name, self.now),
+            None => {
+                self.names.not_found(&name, self.now);
+                for key in callers {
+                    if let Some(Waiting::Name { is_unused: true, is_patient: false, .. }) =
+                        self.calls.waiting(key)
+                    {
+                        self.abandon(key);
+                    }
+                }
+            }
         }
     }
 
@@ -340,7 +356,7 @@ impl Clerk<'_> {
     fn resolve(&mut self, key: CallKey, address: Address) {
         match address {
             Address::Name(name) => {
-                self.wait(key, Waiting::Name { name, is_unused: false });
+                self.wait(key, Waiting::Name { name, is_unused: false, is_patient: true });
                 self.advance(key);
             }
             Address::Id(peer) if self.is_gone(peer) => {
@@ -352,7 +368,12 @@ impl Clerk<'_> {
     }
 
     fn introduce(&mut self, key: CallKey, peer: WorkerId) {
-        self.names.watch(key.0, peer);
+        // It may have gone before this node joined, or so long ago that it has been forgotten.
+        if self.names.watch(key.0, peer)
+            && let Some(node) = self.host.node_mut()
+        {
+            node.inquire(peer);
+        }
         self.answer(key, Ok(Outcome::Worker(peer)));
     }
 

@@ -31,6 +31,7 @@ use crate::{
     inbox::{Inbox, Input},
     names, operations,
     registry::Records,
+    workers::mailbox_carried_bytes,
 };
 
 const MAX_HELLO_BYTES: usize = 4096;
@@ -51,6 +52,7 @@ struct Porter {
     records: Records,
     settings: Settings,
     carry_limit: u64,
+    mailbox_bytes: u64,
     /// The arena and the doorbell, which every worker gets after its session.
     descriptors: [OwnedFd; 3],
 }
@@ -76,6 +78,7 @@ impl Door {
             records,
             settings: config.settings.clone(),
             carry_limit: config.carry_limit,
+            mailbox_bytes: mailbox_carried_bytes(config.memory_bytes),
             descriptors: [
                 store.as_fd().try_clone_to_owned()?,
                 bell.try_clone_to_owned()?,
@@ -142,7 +145,7 @@ impl Porter {
                 &self.records,
                 operation,
             ))),
-            Purpose::Work { name } => match self.admit(&stream, name) {
+            Purpose::Work { name, replace } => match self.admit(&stream, name, replace) {
                 Ok((cluster, worker, session)) => self.welcome(&stream, cluster, worker, &session),
                 Err(failure) => refuse(stream, failure),
             },
@@ -153,6 +156,7 @@ impl Porter {
         &self,
         stream: &UnixStream,
         name: Option<String>,
+        replace: bool,
     ) -> Result<(ClusterId, WorkerId, OwnedFd), Failure> {
         let no_resources = |error| {
             let message = format!("the node can't take another worker ({error}); raise its limits");
@@ -165,7 +169,7 @@ impl Porter {
                 self.inbox.ask(|reply| Input::Attach { socket, name: name.clone(), reply });
             match answer.ok_or_else(not_a_member)?.map_err(no_resources)? {
                 Some(attached) => {
-                    name.map(|name| self.claim(&name, attached.1)).transpose()?;
+                    name.map(|name| self.claim(name, attached.1, replace)).transpose()?;
                     return Ok(attached);
                 }
                 None if began.elapsed() > ADMIT_WITHIN => return Err(not_a_member()),
@@ -174,15 +178,23 @@ impl Porter {
         }
     }
 
-    fn claim(&self, name: &str, worker: WorkerId) -> Result<(), Failure> {
-        let began = Instant::now();
+    fn claim(&self, name: String, worker: WorkerId, replace: bool) -> Result<(), Failure> {
+        let (began, mut from) = (Instant::now(), None);
+        // A swap that gets no answer may have been made, so this is noted before each.
+        let mut may_take_from = |holder: Option<WorkerId>| {
+            from = holder;
+            replace || holder.is_none_or(|holder| !operations::may_be_alive(&self.inbox, holder))
+        };
         loop {
-            match names::claim(&self.records, &self.inbox, name, worker) {
-                Ok(None) => return Ok(()),
+            match names::claim(&self.records, &name, worker, &mut may_take_from) {
+                Ok(None) => {
+                    self.inbox.send(Input::Claimed(name, worker, from));
+                    return Ok(());
+                }
                 Ok(Some(holder)) if began.elapsed() > NAME_FREED_WITHIN => {
                     return Err(refused(format!(
-                        "the name {name:?} belongs to worker {holder}; choose another, or wait \
-                         until that worker has left or been expelled"
+                        "the name {name:?} belongs to worker {holder}; choose another, or take it \
+                         over by connecting with replace=True (moorings_take_over in C)"
                     )));
                 }
                 Err(registry::Error::Invalid(why)) => return Err(refused(why)),
@@ -203,7 +215,8 @@ impl Porter {
         session: &OwnedFd,
     ) -> io::Result<()> {
         let heartbeat = self.settings.beat() / 2;
-        let welcome = Welcome { cluster, worker, carry_limit: self.carry_limit, heartbeat };
+        let Self { carry_limit, mailbox_bytes, .. } = *self;
+        let welcome = Welcome { cluster, worker, carry_limit, mailbox_bytes, heartbeat };
         let descriptors: Vec<_> =
             [session].into_iter().chain(&self.descriptors).map(AsFd::as_fd).collect();
         socket::send(stream, &framed(&Ok::<_, Failure>(welcome)), &descriptors).map(drop)

@@ -22,6 +22,8 @@ pub enum Input {
         name: Option<String>,
         reply: mpsc::Sender<Attached>,
     },
+    /// The registry has given the name to this worker, and taken it from that one.
+    Claimed(String, WorkerId, Option<WorkerId>),
     /// Gets no reply while the node is not a member.
     Membership(mpsc::Sender<(NodeId, Arc<View>)>),
     Ask {

@@ -1,6 +1,9 @@
-//! Workers' names, and who has gone. The registry says who has each, and this node remembers until that worker goes.
+//! Workers' names, and who has gone. The registry says who has each, and this node remembers.
+//!
+//! Invariant: what is remembered of a name was read after the last claim of it that this node has
+//! heard of, and its holder is not known to have gone. Every claim is announced to every node.
 
-use std::{collections::VecDeque, io, sync::mpsc, thread, time::Duration};
+use std::{collections::VecDeque, io, mem::take, sync::mpsc, thread, time::Duration};
 
 use moorings_protocol::{Node, NodeId, Time, WorkerId};
 use moorings_registry::Error;
@@ -9,7 +12,6 @@ use tracing::warn;
 
 use crate::{
     inbox::{Inbox, Input},
-    operations,
     registry::Records,
 };
 
@@ -27,19 +29,19 @@ pub fn holder(records: &Records, name: &str) -> Result<Option<WorkerId>, Error> 
     Ok(records.own().get(&format!("{FOLDER}/{name}"))?.and_then(|bytes| parse(&bytes)))
 }
 
-/// Gives the worker that has the name, if it is another that may be alive.
+/// Gives the worker that keeps the name, if it may not be taken from that one.
 pub fn claim(
     records: &Records,
-    inbox: &Inbox,
     name: &str,
     worker: WorkerId,
+    mut may_take_from: impl FnMut(Option<WorkerId>) -> bool,
 ) -> Result<Option<WorkerId>, Error> {
     loop {
         let holder = holder(records, name)?;
         if holder == Some(worker) {
             return Ok(None);
         }
-        if holder.is_some_and(|holder| operations::may_be_alive(inbox, holder)) {
+        if !may_take_from(holder) {
             return Ok(holder);
         }
         if swap(records, name, holder, Some(worker))? {
@@ -69,11 +71,21 @@ enum Job {
     ReleaseAllOn(NodeId),
 }
 
+/// The search for one name.
+struct Lookup {
+    /// When to ask next, unless asking now.
+    due: Option<Time>,
+    pause: Duration,
+    /// The answer that is on its way may be out of date.
+    is_overtaken: bool,
+}
+
 pub struct Names {
     jobs: mpsc::Sender<Job>,
     known: FxHashMap<String, WorkerId>,
-    /// For each name that is being looked for: when to ask next, unless asking now, and the pause.
-    lookups: FxHashMap<String, (Option<Time>, Duration)>,
+    lookups: FxHashMap<String, Lookup>,
+    /// The name that each worker here has claimed, and from whom, for nodes that have yet to join.
+    claims: FxHashMap<WorkerId, (String, Option<WorkerId>)>,
     /// For each worker here, those of whose going it must be told. Sorted, which is half the size of
     /// a hash table: each of them may watch every worker in the cluster.
     watched: FxHashMap<WorkerId, Vec<WorkerId>>,
@@ -109,6 +121,7 @@ impl Names {
             jobs,
             known: FxHashMap::default(),
             lookups: FxHashMap::default(),
+            claims: FxHashMap::default(),
             watched: FxHashMap::default(),
             gone: FxHashSet::default(),
             gone_in_order: VecDeque::new(),
@@ -118,6 +131,7 @@ impl Names {
     /// A worker on this host has gone.
     pub fn release(&mut self, worker: WorkerId, name: Option<String>) {
         self.watched.remove(&worker);
+        self.claims.remove(&worker);
         if let Some(name) = name {
             _ = self.jobs.send(Job::Release(name, worker));
         }
@@ -126,6 +140,8 @@ impl Names {
     /// A node that was expelled has missed who went meanwhile.
     pub fn forget_all(&mut self) {
         self.known.clear();
+        self.lookups.values_mut().for_each(|lookup| lookup.is_overtaken = lookup.due.is_none());
+        self.claims.clear();
         self.watched.clear();
     }
 
@@ -140,12 +156,66 @@ impl Names {
     pub fn look_up(&mut self, name: &str, now: Time) -> Option<WorkerId> {
         let known = self.known.get(name).copied();
         if known.is_none() {
-            let (due, _) = self.lookups.entry(name.into()).or_insert((Some(now), FIRST_RETRY));
-            if due.take_if(|due| *due <= now).is_some() {
+            let first = Lookup { due: Some(now), pause: FIRST_RETRY, is_overtaken: false };
+            let lookup = self.lookups.entry(name.into()).or_insert(first);
+            if lookup.due.take_if(|due| *due <= now).is_some() {
                 _ = self.jobs.send(Job::LookUp(name.into()));
             }
         }
         known
+    }
+
+    /// The next answer about the name that counts will have been read from now on, and soon.
+    pub fn look_afresh(&mut self, name: &str, now: Time) {
+        if let Some(lookup) = self.lookups.get_mut(name) {
+            lookup.is_overtaken = lookup.due.is_none();
+            lookup.due = lookup.due.map(|_| now);
+        }
+    }
+
+    /// If the answer that has just come may be out of date, asks again and says so.
+    pub fn asks_again(&mut self, name: &str) -> bool {
+        let is_overtaken = self.lookups.get_mut(name).is_some_and(|l| take(&mut l.is_overtaken));
+        if is_overtaken {
+            _ = self.jobs.send(Job::LookUp(name.into()));
+        }
+        is_overtaken
+    }
+
+    /// A worker here has claimed a name.
+    pub fn announce_claim(
+        &mut self,
+        (name, worker, from): (String, WorkerId, Option<WorkerId>),
+        node: &mut Node,
+    ) {
+        let view = node.view().clone();
+        view.members.keys().for_each(|&to| node.announce(to, &name, worker, from));
+        if node.has_worker(worker) {
+            self.claims.insert(worker, (name, from));
+        }
+    }
+
+    /// It may have read the registry after it joined, and before a claim that was made in ignorance of it.
+    pub fn announce_to_newcomer(&self, newcomer: NodeId, node: &mut Node) {
+        for (&worker, (name, from)) in &self.claims {
+            node.announce(newcomer, name, worker, *from);
+        }
+    }
+
+    /// Gives the workers here that may take the name to mean another, each beside that other.
+    pub fn on_claimed(
+        &mut self,
+        name: &str,
+        claimant: WorkerId,
+        now: Time,
+    ) -> Vec<(WorkerId, WorkerId)> {
+        self.look_afresh(name, now);
+        let Some(&other) = self.known.get(name).filter(|known| **known != claimant) else {
+            return Vec::new();
+        };
+        self.known.remove(name);
+        let watchers = self.watched.iter().filter(|(_, peers)| peers.binary_search(&other).is_ok());
+        watchers.map(|(&watcher, _)| (watcher, other)).collect()
     }
 
     pub fn found(&mut self, name: String, holder: WorkerId) {
@@ -154,19 +224,18 @@ impl Names {
     }
 
     pub fn not_found(&mut self, name: &str, now: Time) {
-        if let Some((due, pause)) = self.lookups.get_mut(name) {
+        if let Some(Lookup { due, pause, .. }) = self.lookups.get_mut(name) {
             (*due, *pause) = (Some(now + *pause), (*pause * 2).min(SLOWEST_RETRY));
             // Names that nobody waits for any more would otherwise pile up.
             let stale = now.saturating_sub(SLOWEST_RETRY);
-            self.lookups.retain(|_, (due, _)| due.is_none_or(|due| due > stale));
+            self.lookups.retain(|_, lookup| lookup.due.is_none_or(|due| due > stale));
         }
     }
 
-    pub fn watch(&mut self, watcher: WorkerId, peer: WorkerId) {
+    /// Returns whether that is new.
+    pub fn watch(&mut self, watcher: WorkerId, peer: WorkerId) -> bool {
         let peers = self.watched.entry(watcher).or_default();
-        if let Err(place) = peers.binary_search(&peer) {
-            peers.insert(place, peer);
-        }
+        peers.binary_search(&peer).inspect_err(|&place| peers.insert(place, peer)).is_err()
     }
 
     /// Gives the workers that must be told.

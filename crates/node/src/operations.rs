@@ -19,8 +19,8 @@ use crate::{
     inbox::{Inbox, Input},
     registry::Records,
     report::{
-        AbsentKeeper, Counts, Expulsion, HolderKind, Holding, HostStatus, Inventory, OutOfReach,
-        Repair, Restored, Status, Ticket, Value, Why,
+        AbsentKeeper, Counts, Expulsion, HolderKind, Holding, HostStatus, Inventory, Member,
+        OutOfReach, Repair, Restored, Roll, Status, Ticket, Value, Why,
     },
     restore::Plan,
     survey::{Cancellation, Question, Share, Topic},
@@ -43,6 +43,7 @@ pub fn perform(inbox: &Inbox, records: &Records, operation: Operation) -> Result
     let mut cluster = Cluster::reach(inbox)?;
     match operation {
         Operation::Status => cluster.status().map(text),
+        Operation::Workers => Ok(text(cluster.roll())),
         Operation::List { limit } => cluster.inventory(limit).map(text),
         Operation::Why { value } => cluster.why(cluster.parse(&value)?).map(text),
         Operation::Cancel { ticket } => cluster.cancel(cluster.parse(&ticket)?).map(text),
@@ -183,6 +184,17 @@ impl<'a> Cluster<'a> {
             absent: absent.collect(),
             repairs: repairs.collect(),
         })
+    }
+
+    fn roll(&self) -> Roll {
+        let mut roll = Roll { workers: Vec::new(), silent_hosts: Vec::new() };
+        for (node, members) in self.ask_all::<Vec<Member>>(Question::Workers) {
+            match members {
+                Some(members) => roll.workers.extend(members),
+                None => roll.silent_hosts.push(node.to_string()),
+            }
+        }
+        roll
     }
 
     fn inventory(&mut self, limit: usize) -> Result<Inventory> {

@@ -1,4 +1,4 @@
-//! What operators are told. These are the JSON of `moorings status`, `ls` and `why`.
+//! What operators are told. These are the JSON of `moorings status`, `workers`, `ls` and `why`.
 
 use std::collections::BTreeMap;
 
@@ -94,6 +94,25 @@ counts! {
     pinned_bytes,
     /// Free, and kept for reuse for a few seconds.
     warm_bytes,
+}
+
+/// The live workers on the hosts that answered.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Roll {
+    pub workers: Vec<Member>,
+    /// The hosts that did not.
+    pub silent_hosts: Vec<String>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Member {
+    pub id: String,
+    pub name: Option<String>,
+    pub host: String,
+    pub address: String,
+    pub pid: u32,
+    /// For how long it has missed its heartbeats, once it has missed several.
+    pub silent_s: Option<f64>,
 }
 
 /// The largest values and the oldest tickets.

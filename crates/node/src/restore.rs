@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     inbox::Inbox,
-    names,
+    names, operations,
     registry::{self, LEASES, Records, Result, VIEW},
     report::Restored,
 };
@@ -103,7 +103,9 @@ impl Plan {
         }
         for (name, worker) in self.names {
             if names::holder(records, &name)? != Some(worker) {
-                written += usize::from(names::claim(records, inbox, &name, worker)?.is_none());
+                let is_free =
+                    |holder: Option<_>| holder.is_none_or(|h| !operations::may_be_alive(inbox, h));
+                written += usize::from(names::claim(records, &name, worker, is_free)?.is_none());
             }
         }
         Ok(Restored { view: self.newest.view.number, written, removed })

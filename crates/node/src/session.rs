@@ -41,7 +41,10 @@ fn place_of(blob: &Blob) -> Place {
 }
 
 pub struct Session {
+    /// What it connected as, until another takes the name.
     pub name: Option<String>,
+    /// Its name may yet be refused.
+    pub is_claiming: bool,
     pub pid: u32,
     pub shared: NodeSession,
     pins: FxHashMap<u64, (Arc<Blob>, PinUse)>,
@@ -91,6 +94,7 @@ impl Session {
     pub fn new(name: Option<String>, socket: UnixStream, shared: NodeSession) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
         Ok(Self {
+            is_claiming: name.is_some(),
             name,
             pid: socket::peer(&socket)?.pid,
             shared,
@@ -127,7 +131,12 @@ impl Session {
     }
 
     pub fn deliver(&mut self, delivery: &Delivery) {
-        let carried: u64 = delivery.handles.iter().filter(|h| h.carried).map(|h| h.size).sum();
+        let carried = match delivery {
+            Delivery::Message { handles, .. } => {
+                handles.iter().filter(|h| h.carried).map(|h| h.size).sum()
+            }
+            Delivery::Exhausted(_) => 0,
+        };
         let backlog = &mut self.deliveries;
         frame::encode(delivery, &mut backlog.bytes);
         if carried > 0 {

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     copies::Copies,
     report::{
-        Counts, HolderKind, Holding, HostStatus, Inventory, SilentWorker, Ticket, Value, holder_id,
+        Counts, HolderKind, Holding, HostStatus, Inventory, Member, SilentWorker, Ticket, Value,
+        holder_id,
     },
     restore::Recollection,
     workers::Workers,
@@ -30,6 +31,8 @@ pub enum Question {
     Cancel(TicketId),
     /// `bool`
     IsAlive(WorkerId),
+    /// `Vec<Member>`
+    Workers,
     /// `Recollection`
     Recollect,
 }
@@ -85,6 +88,7 @@ pub fn answer(
             serde_json::to_vec(&Cancellation { was_here, is_confirmed, view: node.view().number })
         }
         Question::IsAlive(worker) => serde_json::to_vec(&node.has_worker(worker)),
+        Question::Workers => serde_json::to_vec(&survey.members()),
         Question::Recollect => {
             serde_json::to_vec(&Recollection::new(&host.seen(), workers.names()))
         }
@@ -146,6 +150,22 @@ impl Survey<'_> {
             expelled_workers: self.workers.tally.lately_expelled.iter().cloned().collect(),
             ..HostStatus::default()
         }
+    }
+
+    /// In the order in which they connected.
+    fn members(&self) -> Vec<Member> {
+        let (host, silent) = (self.node.id(), FxHashMap::from_iter(self.workers.silent()));
+        let mut members: Vec<_> = self.workers.members().collect();
+        members.sort_unstable();
+        let describe = |(worker, name, pid): (WorkerId, Option<&str>, u32)| Member {
+            id: qualified(self.node, worker.to_string()),
+            name: name.map(String::from),
+            host: host.to_string(),
+            address: self.node.view().members[&host].profile.address.clone(),
+            pid,
+            silent_s: silent.get(&worker).map(Duration::as_secs_f64),
+        };
+        members.into_iter().map(describe).collect()
     }
 
     fn inventory(&self, limit: usize) -> Inventory {

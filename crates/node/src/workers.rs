@@ -27,6 +27,10 @@ use crate::{
 const MAILBOX_CARRIED_BYTES: u64 = 32 << 20;
 const MAILBOX_SHARE_OF_STORE: u64 = 4;
 
+pub fn mailbox_carried_bytes(memory_bytes: u64) -> u64 {
+    MAILBOX_CARRIED_BYTES.min(memory_bytes / MAILBOX_SHARE_OF_STORE)
+}
+
 const EXPELLED_REMEMBERED: usize = 16;
 
 /// The new worker and its session, or `None` while the node is not a member.
@@ -64,7 +68,7 @@ impl Workers {
             settings: settings.clone(),
             poller,
             waker: Waker::start()?,
-            mailbox_carried_bytes: MAILBOX_CARRIED_BYTES.min(memory_bytes / MAILBOX_SHARE_OF_STORE),
+            mailbox_carried_bytes: mailbox_carried_bytes(memory_bytes),
             sessions: FxHashMap::default(),
             silence: Silence::new(settings),
             next_look: Time::ZERO,
@@ -112,6 +116,23 @@ impl Workers {
     pub fn names(&self) -> Vec<(String, WorkerId)> {
         let members = self.sessions.iter().filter(|(_, session)| session.is_member());
         members.filter_map(|(worker, session)| Some((session.name.clone()?, *worker))).collect()
+    }
+
+    /// Each member, with its name and its process.
+    pub fn members(&self) -> impl Iterator<Item = (WorkerId, Option<&str>, u32)> {
+        let members = self.sessions.iter().filter(|(_, s)| s.is_member() && !s.is_claiming);
+        members.map(|(worker, session)| (*worker, session.name.as_deref(), session.pid))
+    }
+
+    pub fn confirm_name(&mut self, worker: WorkerId) {
+        self.sessions.entry(worker).and_modify(|session| session.is_claiming = false);
+    }
+
+    /// Another has claimed the name that this worker had.
+    pub fn unname(&mut self, worker: WorkerId) {
+        if self.member(worker).and_then(|session| session.name.take()).is_some() {
+            self.notify(worker, &Notice::Replaced);
+        }
     }
 
     /// Returns whether it was a member.

@@ -54,6 +54,18 @@ pub enum Event {
     },
     /// A worker, here or elsewhere, has gone. Not sent for those that go with their node.
     Gone(WorkerId),
+    /// A sender that the receiver follows has gone, and no `Deliver` of its messages is still to come.
+    Exhausted {
+        receiver: WorkerId,
+        sender: WorkerId,
+    },
+    /// A worker, here or elsewhere, has claimed a name. `from` has lost it for good, but claims that
+    /// were made on different nodes can come in any order.
+    Claimed {
+        name: Box<str>,
+        worker: WorkerId,
+        from: Option<WorkerId>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

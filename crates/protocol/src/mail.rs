@@ -2,7 +2,8 @@
 //!
 //! Invariants: the parcels from one worker to another are opened once and in order, and none before
 //! the bytes of what it carries are here. A sender that was throttled is resumed as soon as its
-//! receiver and the link have room, or the receiver is gone.
+//! receiver and the link have room, or the receiver is gone. A receiver that follows a sender is told
+//! that it is exhausted only after the last of its parcels, and as soon as that is so.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -26,6 +27,8 @@ pub(crate) struct Mail {
     /// Parcels, by receiver and sender, that wait for carried bytes or behind one that does.
     held_back: BTreeMap<(u32, WorkerId), VecDeque<Parcel>>,
     awaiting_receipts: BTreeMap<CallKey, Receipts>,
+    /// By sender and receiver, whether that sender has gone.
+    followed: BTreeMap<(WorkerId, u32), bool>,
 }
 
 /// The driver keeps the messages themselves.
@@ -48,13 +51,14 @@ impl Mailbox {
 struct Flow {
     is_link_full: bool,
     congested: BTreeSet<u32>,
-    /// Pairs of a sender here and a receiver there.
+    /// Both have pairs of a sender here and a receiver there.
+    deferred: BTreeSet<(u32, u32)>,
     throttled: BTreeSet<(u32, u32)>,
 }
 
 impl Flow {
-    fn blocks(&self, receiver: u32) -> bool {
-        self.is_link_full || self.congested.contains(&receiver)
+    fn blocks(&self, pair @ (_, receiver): (u32, u32)) -> bool {
+        self.is_link_full || self.congested.contains(&receiver) || self.deferred.contains(&pair)
     }
 }
 
@@ -81,9 +85,11 @@ impl Mail {
         }
         self.mailboxes.remove(&worker);
         self.awaiting_receipts.retain(|key, _| key.0 != worker);
+        self.followed.retain(|(_, receiver), _| *receiver != worker);
         for node in self.flows.keys().copied().collect::<Vec<_>>() {
             self.update_flow(cx, node, |flow| {
-                flow.throttled.retain(|(sender, _)| *sender != worker)
+                flow.deferred.retain(|(sender, _)| *sender != worker);
+                flow.throttled.retain(|(sender, _)| *sender != worker);
             });
             cx.tell(node, Message::Gone { worker });
         }
@@ -104,7 +110,7 @@ impl Mail {
         {
             self.take_held_back(cx, |_, sender| sender.node == node);
             self.update_flow(cx, node, |flow| {
-                (flow.is_link_full, flow.congested) = Default::default()
+                (flow.is_link_full, flow.congested, flow.deferred) = Default::default()
             });
             self.flows.remove(&node);
             self.mailboxes.values_mut().for_each(|mailbox| _ = mailbox.warned.remove(&node));
@@ -122,13 +128,14 @@ impl Mail {
             });
         }
         cx.view().members.keys().for_each(|member| _ = self.flows.entry(*member).or_default());
+        self.tell_followers(cx);
     }
 
     /// Entries in every table, but for the mailboxes.
     pub fn len(&self) -> usize {
-        let in_flows: usize =
-            self.flows.values().map(|f| f.congested.len() + f.throttled.len()).sum();
-        in_flows + self.held_back.len() + self.awaiting_receipts.len()
+        let len = |flow: &Flow| flow.congested.len() + flow.deferred.len() + flow.throttled.len();
+        let in_flows: usize = self.flows.values().map(len).sum();
+        in_flows + self.held_back.len() + self.awaiting_receipts.len() + self.followed.len()
     }
 }
 
@@ -140,7 +147,8 @@ impl Mail {
             cx.emit(Event::Bounced { sender, receiver });
             return false;
         };
-        if flow.blocks(receiver.index) && flow.throttled.insert((sender.index, receiver.index)) {
+        let pair = (sender.index, receiver.index);
+        if flow.blocks(pair) && flow.throttled.insert(pair) {
             cx.emit(Event::Throttle { sender, receiver });
         }
         true
@@ -198,9 +206,33 @@ impl Mail {
         });
     }
 
+    pub fn on_deferred(
+        &mut self,
+        cx: &mut Context,
+        sender: u32,
+        receiver: WorkerId,
+        is_deferred: bool,
+    ) {
+        let (pair, has_sender) = ((sender, receiver.index), self.has_worker(sender));
+        self.update_flow(cx, receiver.node, |flow| {
+            match is_deferred && has_sender {
+                true => flow.deferred.insert(pair),
+                false => flow.deferred.remove(&pair),
+            };
+        });
+    }
+
     pub fn on_gone(&mut self, cx: &mut Context, worker: WorkerId) {
-        self.on_congested(cx, worker, false);
+        // First, so that a sender that is resumed knows why.
         cx.emit(Event::Gone(worker));
+        self.update_flow(cx, worker.node, |flow| {
+            flow.congested.remove(&worker.index);
+            flow.deferred.retain(|(_, receiver)| *receiver != worker.index);
+        });
+        let followers = self.followed.range_mut((worker, 0)..=(worker, u32::MAX));
+        if followers.map(|(_, is_gone)| *is_gone = true).count() > 0 {
+            self.tell_followers(cx);
+        }
     }
 
     pub fn set_link_full(&mut self, cx: &mut Context, peer: NodeId, is_full: bool) {
@@ -211,7 +243,7 @@ impl Mail {
         let Some(flow) = self.flows.get_mut(&node) else { return };
         update(flow);
         let relieved: Vec<_> =
-            flow.throttled.iter().copied().filter(|p| !flow.blocks(p.1)).collect();
+            flow.throttled.iter().copied().filter(|p| !flow.blocks(*p)).collect();
         for pair @ (sender, index) in relieved {
             flow.throttled.remove(&pair);
             cx.emit(Event::Resume {
@@ -257,6 +289,33 @@ impl Mail {
                 self.held_back.insert(pair, queue);
             }
         }
+        self.tell_followers(cx);
+    }
+
+    /// `is_gone` if this node has been told so. Otherwise it asks, since it may have missed that.
+    pub fn follow(&mut self, cx: &mut Context, receiver: u32, sender: WorkerId, is_gone: bool) {
+        *self.followed.entry((sender, receiver)).or_default() |= is_gone;
+        match is_gone || !cx.is_member(sender.node) {
+            true => self.tell_followers(cx),
+            false => cx.tell(sender.node, Message::Inquire { worker: sender.index }),
+        }
+    }
+
+    pub fn on_inquiry(&self, cx: &mut Context, from: NodeId, worker: u32) {
+        if !self.has_worker(worker) {
+            cx.tell(from, Message::Gone { worker });
+        }
+    }
+
+    fn tell_followers(&mut self, cx: &mut Context) {
+        self.followed.retain(|&(sender, receiver), is_gone| {
+            let is_exhausted = (*is_gone || !cx.is_member(sender.node))
+                && !self.held_back.contains_key(&(receiver, sender));
+            if is_exhausted {
+                cx.emit(Event::Exhausted { receiver: cx.worker(receiver), sender });
+            }
+            !is_exhausted
+        });
     }
 
     pub fn set_mailbox_full(&mut self, cx: &mut Context, worker: u32, is_full: bool) {
@@ -341,7 +400,7 @@ fn return_parcel(cx: &mut Context, from: NodeId, parcel: &Parcel) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Handle, fixture::*};
+    use crate::{Change, Handle, fixture::*};
 
     #[test]
     fn a_parcel_waits_for_its_carried_bytes_and_only_its_senders_later_ones_wait_with_it() {
@@ -356,5 +415,50 @@ mod tests {
         mail.open_held_back(&mut cx, |_| true);
         let byte = |event| if let Event::Deliver { body, .. } = event { body[0] } else { 9 };
         assert_eq!((cx.events().into_iter().map(byte).collect(), mail.len()), (vec![2, 0, 1], 0));
+    }
+
+    fn mail_with_worker_7() -> (Mail, Context) {
+        let (mut mail, mut cx) = (Mail::default(), context(A));
+        mail.install(&mut cx);
+        mail.add_worker(7);
+        (mail, cx)
+    }
+
+    #[test]
+    fn a_sender_that_has_gone_is_exhausted_only_after_its_parcel_that_was_held_back() {
+        let ((mut mail, mut cx), sender) = (mail_with_worker_7(), WorkerId { node: B, index: 1 });
+        mail.follow(&mut cx, 7, sender, false);
+        assert_eq!(cx.sent_to(B), [Message::Inquire { worker: 1 }]);
+        let handles = vec![Handle { carried: true, ..handle(1) }].into();
+        let content = Content::Body(vec![0].into());
+        mail.on_parcel(&mut cx, B, Parcel { sender: 1, receiver: 7, handles, content }, |_| false);
+        mail.on_gone(&mut cx, sender);
+        assert_eq!(cx.events(), [Event::Gone(sender)]);
+        mail.open_held_back(&mut cx, |_| true);
+        assert!(matches!(cx.events()[..], [Event::Deliver { .. }, Event::Exhausted { .. }]));
+        assert_eq!(mail.len(), 0);
+    }
+
+    #[test]
+    fn a_sender_is_exhausted_when_its_host_is_expelled() {
+        let ((mut mail, mut cx), sender) = (mail_with_worker_7(), WorkerId { node: B, index: 1 });
+        mail.follow(&mut cx, 7, sender, false);
+        cx.events();
+        cx.change([Change::Expel(B)]);
+        mail.install(&mut cx);
+        assert_eq!(cx.events(), [Event::Exhausted { receiver: cx.worker(7), sender }]);
+    }
+
+    #[test]
+    fn only_the_deferred_sender_is_throttled_and_only_until_its_receiver_goes() {
+        let ((mut mail, mut cx), receiver) = (mail_with_worker_7(), WorkerId { node: B, index: 1 });
+        mail.add_worker(8);
+        mail.on_deferred(&mut cx, 7, receiver, true);
+        let (sender, other) = (cx.worker(7), cx.worker(8));
+        assert!(mail.admit(&mut cx, sender, receiver) && mail.admit(&mut cx, other, receiver));
+        assert_eq!(cx.events(), [Event::Throttle { sender, receiver }]);
+        mail.on_gone(&mut cx, receiver);
+        assert_eq!(cx.events(), [Event::Gone(receiver), Event::Resume { sender, receiver }]);
+        assert_eq!(mail.len(), 0);
     }
 }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Body, CallId, Change, GroupId, Handle, Handles, Holder, NodeId, TicketId, ValueId, View,
+    WorkerId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -29,8 +30,24 @@ pub enum Message {
         receiver: u32,
         congested: bool,
     },
+    /// Whether this receiver has passed over more of this sender's messages than it should keep.
+    Deferred {
+        sender: u32,
+        receiver: u32,
+        deferred: bool,
+    },
     Gone {
         worker: u32,
+    },
+    /// Answered by `Gone` if that is so, for a node that may have missed it.
+    Inquire {
+        worker: u32,
+    },
+    /// A worker on the sending node has claimed this name, which `from` had until then.
+    Claimed {
+        name: Box<str>,
+        worker: u32,
+        from: Option<WorkerId>,
     },
 
     Books(Books),

@@ -1,8 +1,12 @@
 //! The base class of `moorings.Worker`.
 
-use std::{ffi::OsStr, path::PathBuf, sync::Mutex};
+use std::{
+    ffi::OsStr,
+    path::{Path, PathBuf},
+    sync::Mutex,
+};
 
-use moorings_client::{self as client, Terms, To, Value};
+use moorings_client::{self as client, Select, Terms, To, Value};
 use pyo3::{
     exceptions::PyTypeError,
     prelude::*,
@@ -12,11 +16,11 @@ use pyo3::{
 use crate::{
     body,
     buffers::{Borrowed, Draft},
-    errors::{Refused, blocking, duration, raise},
+    errors::{PeerGone, Refused, blocking, duration, raise},
     exit,
     handle::Handle,
     lock,
-    message::Message,
+    message::{self, Message},
     own::with_own,
 };
 
@@ -30,14 +34,15 @@ pub struct Worker {
 #[pymethods]
 impl Worker {
     #[new]
+    #[pyo3(signature = (address, name, timeout, replace=false))]
     fn new(
         py: Python,
         address: Option<PathBuf>,
         name: Option<&str>,
         timeout: Option<f64>,
+        replace: bool,
     ) -> PyResult<Self> {
-        let worker =
-            blocking(py, timeout, |wait| client::Worker::connect(address.as_deref(), name, wait))?;
+        let worker = blocking(py, timeout, |wait| join(address.as_deref(), name, replace, wait))?;
         exit::remember(&worker);
         Ok(Self { worker, failures: Mutex::default() })
     }
@@ -48,10 +53,10 @@ impl Worker {
         self.worker.id()
     }
 
-    /// The name that it connected with.
+    /// The name that it connected with, or `None` once another worker has taken that over.
     #[getter]
     fn name(&self) -> Option<&str> {
-        self.worker.name()
+        self.worker.name().filter(|_| !self.worker.is_replaced())
     }
 
     /// Its node's socket.
@@ -71,39 +76,61 @@ impl Worker {
     /// The sender keeps its own handles, and may drop them or exit at once. Messages from one
     /// sender arrive once and in order. It waits only for a slow receiver, or for a name that is
     /// not yet known, in which case it raises `PeerGone` in the end.
-    #[pyo3(signature = (to, body, *, timeout=None))]
-    fn send(&self, to: &Bound<PyAny>, body: &Bound<PyAny>, timeout: Option<f64>) -> PyResult<()> {
-        let (py, to) = (body.py(), addressee(to)?);
+    #[pyo3(signature = (to, body, *, tag=None, timeout=None))]
+    fn send(
+        &self,
+        to: &Bound<PyAny>,
+        body: &Bound<PyAny>,
+        tag: Option<&Bound<PyAny>>,
+        timeout: Option<f64>,
+    ) -> PyResult<()> {
+        let (py, to, tag) = (body.py(), addressee(to)?, tag.map(message::tag).transpose()?);
+        let tag = tag.as_ref();
         let (bytes, handles) = body::encode(body)?;
         with_own(py, &self.worker, &handles, timeout, |handles| {
-            if self.worker.try_send(to, &bytes, handles).map_err(raise)? {
+            if self.worker.try_send(to, tag, &bytes, handles).map_err(raise)? {
                 return Ok(());
             }
-            blocking(py, timeout, |wait| self.worker.send(to, &bytes, handles, wait))
+            blocking(py, timeout, |wait| self.worker.send_tagged(to, tag, &bytes, handles, wait))
         })
     }
 
-    /// The next message. `timeout=0` polls, raising `Timeout` if there is none.
-    #[pyo3(signature = (*, timeout=None))]
-    fn recv(&self, py: Python, timeout: Option<f64>) -> PyResult<Message> {
-        match self.message_at_hand(py) {
-            Some(message) => message,
-            None => {
-                let message = blocking(py, timeout, |wait| self.worker.recv(wait))?;
-                Message::open(py, &self.worker, message)
-            }
-        }
+    /// The oldest message, or the oldest with this `sender` and `tag`. The rest stay, in order.
+    ///
+    /// `timeout=0` polls, raising `Timeout` if there is none. With a `sender`, it raises `PeerGone`
+    /// once that worker is gone and nothing of its matches.
+    #[pyo3(signature = (*, sender=None, tag=None, timeout=None))]
+    fn recv(
+        &self,
+        py: Python,
+        sender: Option<&Bound<PyAny>>,
+        tag: Option<&Bound<PyAny>>,
+        timeout: Option<f64>,
+    ) -> PyResult<Message> {
+        let (sender, tag) =
+            (sender.map(addressee).transpose()?, tag.map(message::tag).transpose()?);
+        self.next_message(py, Select { sender, tag: tag.as_ref() }, timeout)
     }
 
     /// Waits for one message, and returns it with any that are already here, up to `max`.
-    #[pyo3(signature = (max, *, timeout=None))]
-    fn recv_many(&self, py: Python, max: i64, timeout: Option<f64>) -> PyResult<Vec<Message>> {
+    #[pyo3(signature = (max, *, sender=None, tag=None, timeout=None))]
+    fn recv_many(
+        &self,
+        py: Python,
+        max: i64,
+        sender: Option<&Bound<PyAny>>,
+        tag: Option<&Bound<PyAny>>,
+        timeout: Option<f64>,
+    ) -> PyResult<Vec<Message>> {
         if max < 1 {
             return Err(Refused::new_err(format!("ask for at least one message, not {max}")));
         }
-        let mut messages = vec![self.recv(py, timeout)?];
+        let (sender, tag) =
+            (sender.map(addressee).transpose()?, tag.map(message::tag).transpose()?);
+        let select = Select { sender, tag: tag.as_ref() };
+        let mut messages = vec![self.next_message(py, select, timeout)?];
         while messages.len() < max as usize {
-            match self.message_at_hand(py) {
+            match self.message_at_hand(py, select) {
                 Some(Ok(message)) => messages.push(message),
                 Some(Err(error)) => {
                     lock(&self.failures).push(error);
@@ -119,6 +146,28 @@ impl Worker {
     #[pyo3(signature = (*, timeout=None))]
     fn flush(&self, py: Python, timeout: Option<f64>) -> PyResult<()> {
         blocking(py, timeout, |wait| self.worker.flush(wait))
+    }
+
+    /// Settles the future when that worker has gone, or at once if nobody has the name.
+    fn _watch(&self, peer: &Bound<PyAny>, timeout: Option<f64>, future: Py<PyAny>) -> PyResult<()> {
+        let (py, peer) = (peer.py(), addressee(peer)?);
+        let peer = match blocking(py, timeout, |wait| self.worker.identify(peer, wait)) {
+            Err(error) if error.is_instance_of::<PeerGone>(py) => {
+                return future.call_method1(py, "set_exception", (error,)).map(drop);
+            }
+            peer => peer?,
+        };
+        let id = self.worker.id_of(peer);
+        let done = move |gone: client::Result<()>| {
+            Python::try_attach(|py| {
+                settle(future.into_bound(py), gone.map(|()| id).map_err(raise))
+            });
+        };
+        self.worker.watch(peer, done).map_err(raise)
+    }
+
+    fn _workers(&self, py: Python, timeout: Option<f64>) -> PyResult<Vec<Listed>> {
+        Ok(listed(blocking(py, timeout, |wait| self.worker.workers(wait))?))
     }
 
     /// The values of all these handles, fetched in parallel.
@@ -212,14 +261,45 @@ impl Worker {
 }
 
 impl Worker {
+    #[inline]
+    fn next_message(&self, py: Python, select: Select, timeout: Option<f64>) -> PyResult<Message> {
+        self.message_at_hand(py, select).unwrap_or_else(|| {
+            let message = blocking(py, timeout, |wait| self.worker.recv_selected(select, wait))?;
+            Message::open(py, &self.worker, message)
+        })
+    }
+
     /// The next message, if it needs no waiting. That is quicker than letting go of the GIL.
-    fn message_at_hand(&self, py: Python) -> Option<PyResult<Message>> {
+    fn message_at_hand(&self, py: Python, select: Select) -> Option<PyResult<Message>> {
         if let Some(failure) = lock(&self.failures).pop() {
             return Some(Err(failure));
         }
-        let message = self.worker.try_recv().map_err(raise).transpose()?;
+        let message = self.worker.try_recv(select).map_err(raise).transpose()?;
         Some(message.and_then(|message| Message::open(py, &self.worker, message)))
     }
+}
+
+fn join(
+    address: Option<&Path>,
+    name: Option<&str>,
+    replace: bool,
+    wait: client::Wait,
+) -> client::Result<client::Worker> {
+    match (name, replace) {
+        (_, false) => client::Worker::connect(address, name, wait),
+        (Some(name), true) => client::Worker::take_over(address, name, wait),
+        (None, true) => Err(client::Error::new(
+            client::ErrorKind::Refused,
+            "replace=True takes over a name; give the name too",
+        )),
+    }
+}
+
+/// The fields of a `moorings.WorkerInfo`.
+type Listed = (String, Option<String>, String, u32, String);
+
+fn listed(workers: Vec<client::WorkerInfo>) -> Vec<Listed> {
+    workers.into_iter().map(|w| (w.id, w.name, w.host, w.pid, w.address)).collect()
 }
 
 /// A value as `moorings._values.pack` gives it: its parts, inner handles and meta; then its site, and its consumers.

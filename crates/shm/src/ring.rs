@@ -46,14 +46,22 @@ impl Signal {
     }
 
     /// Whether a change that has been made needs [`notify`](Self::notify), now or later.
-    pub(crate) fn has_listeners(&self) -> bool {
+    pub(crate) fn any_has_listeners(signals: [&Self; 2]) -> bool {
         fence(SeqCst);
-        self.0.load(Relaxed) & 1 == 1
+        signals.iter().any(|signal| signal.0.load(Relaxed) & 1 == 1)
     }
 
     /// Call this after making the change.
     pub fn notify(&self) {
+        Self::notify_all([self]);
+    }
+
+    pub(crate) fn notify_all<const N: usize>(signals: [&Self; N]) {
         fence(SeqCst);
+        signals.into_iter().for_each(Self::wake_listeners);
+    }
+
+    fn wake_listeners(&self) {
         let key = self.0.load(Relaxed);
         if key & 1 == 1
             && self.0.compare_exchange(key, key.wrapping_add(1), SeqCst, Relaxed).is_ok()

@@ -28,6 +28,8 @@ struct Standing {
     heartbeat: AtomicU64,
     /// Zero, or one more than the bytes of requests that the node had read when it expelled.
     expelled: AtomicU64,
+    /// For those who wait for a delivery or a notice, whichever comes first.
+    news: Signal,
 }
 
 #[repr(C)]
@@ -45,9 +47,14 @@ const NOTICES: usize = 1;
 unsafe impl Shareable for Layout {}
 
 impl Layout {
+    fn signals_of(&self, which: usize) -> [&Signal; 2] {
+        [&self.to_worker[which].reader.signal, &self.standing.news]
+    }
+
     fn wake_worker(&self) {
         self.requests.reader.signal.notify();
         self.to_worker.iter().for_each(|ring| ring.reader.signal.notify());
+        self.standing.news.notify();
     }
 }
 
@@ -65,7 +72,7 @@ pub struct Sleeper(Arc<Shared<Layout>>);
 
 impl Drop for Sleeper {
     fn drop(&mut self) {
-        self.0.to_worker[DELIVERIES].reader.signal.notify();
+        Signal::notify_all(self.0.signals_of(DELIVERIES));
     }
 }
 
@@ -93,7 +100,7 @@ impl NodeSession {
     /// a write (even an empty one) is taken whole.
     pub fn write_deliveries(&mut self, bytes: &[u8]) -> (usize, Option<Sleeper>) {
         let len = self.write(DELIVERIES, bytes);
-        let is_asleep = len > 0 && self.shared.to_worker[DELIVERIES].reader.signal.has_listeners();
+        let is_asleep = len > 0 && Signal::any_has_listeners(self.shared.signals_of(DELIVERIES));
         (len, is_asleep.then(|| Sleeper(self.shared.clone())))
     }
 
@@ -101,7 +108,7 @@ impl NodeSession {
     pub fn write_notices(&mut self, bytes: &[u8]) -> usize {
         let len = self.write(NOTICES, bytes);
         if len > 0 {
-            self.shared.to_worker[NOTICES].reader.signal.notify();
+            Signal::notify_all(self.shared.signals_of(NOTICES));
         }
         len
     }
@@ -116,7 +123,7 @@ impl NodeSession {
             0
         });
         self.stalled[which] = len < bytes.len();
-        ring.writer.stalled.store(self.stalled[which].into(), Relaxed);
+        ring.writer.stalled.store(self.stalled[which].into(), Release);
         len
     }
 
@@ -222,6 +229,11 @@ impl WorkerSession {
         &self.shared.to_worker[NOTICES].reader.signal
     }
 
+    /// Notified with each of the last two.
+    pub fn news_signal(&self) -> &Signal {
+        &self.shared.standing.news
+    }
+
     /// Wakes every thread that waits on one of the signals.
     pub fn wake_all(&self) {
         self.shared.wake_worker();
@@ -272,6 +284,12 @@ pub struct Inlet {
 }
 
 impl Inlet {
+    /// Whether the node has written more, or has more that did not fit.
+    pub fn has_more(&self) -> bool {
+        let writer = &self.session.shared.to_worker[self.which].writer;
+        writer.stalled.load(Acquire) != 0 || writer.written.load(Acquire) != self.read
+    }
+
     /// Appends what the node has written, which may end in the middle of a frame.
     pub fn read(&mut self, out: &mut Vec<u8>) -> Result<usize, Corrupt> {
         let ring = &self.session.shared.to_worker[self.which];

@@ -11,7 +11,7 @@ use std::{path::Path, thread, time::Duration};
 
 use anyhow::Result;
 use moorings_client::{Operation, Wait, operate};
-use moorings_node::report::{Inventory, Status, Ticket, Value, Why};
+use moorings_node::report::{Inventory, Member, Roll, Status, Ticket, Value, Why};
 use serde::{Serialize, de::DeserializeOwned};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(8);
@@ -27,6 +27,7 @@ struct Snapshot {
     values: Vec<Value>,
     /// The oldest.
     tickets: Vec<Ticket>,
+    workers: Vec<Member>,
 }
 
 impl Snapshot {
@@ -35,8 +36,12 @@ impl Snapshot {
         thread::scope(|scope| {
             let status =
                 thread::Builder::new().spawn_scoped(scope, || ask(node, Operation::Status))?;
+            let roll =
+                thread::Builder::new().spawn_scoped(scope, || ask(node, Operation::Workers))?;
             let Inventory { values, tickets, .. } = largest(node)?;
-            Ok(Self { status: status.join().expect("asking does not panic")?, values, tickets })
+            let Roll { workers, .. } = roll.join().expect("asking does not panic")?;
+            let status = status.join().expect("asking does not panic")?;
+            Ok(Self { status, values, tickets, workers })
         })
     }
 }

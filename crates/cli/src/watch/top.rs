@@ -114,7 +114,7 @@ impl Screen {
     }
 
     fn draw(&self, frame: &mut Frame) {
-        let Snapshot { status, values, tickets } = &self.snapshot;
+        let Snapshot { status, values, tickets, .. } = &self.snapshot;
         let heading = self.heading();
         let height = |rows: usize| rows.min(usize::from(frame.area().height) / 3) as u16 + 2;
         let [top, hosts, largest, holders, oldest, keys] =

@@ -197,7 +197,7 @@ fn on_the_socket() {
             1 => Purpose::Operate(Operation::Why { value: format!("v{a}.{b:012}") }),
             2 => Purpose::Operate(Operation::Cancel { ticket: format!("t{a}.{b}.{a}") }),
             3 => Purpose::Operate(Operation::List { limit: a as usize }),
-            _ => Purpose::Work { name: Some(text) },
+            _ => Purpose::Work { name: Some(text), replace: false },
         };
         let is_work = matches!(purpose, Purpose::Work { .. });
         let mut bytes = Vec::new();

@@ -162,7 +162,7 @@ fn a_thread_that_polls_does_not_hide_a_message_from_one_that_sleeps() {
             std::thread::sleep(Duration::from_millis(100));
             (0..2).for_each(|_| sender.send(receiver.id(), b"", &[&handle], patient()).unwrap());
             let sent = Instant::now();
-            while receiver.try_recv().unwrap().is_none() {}
+            while receiver.try_recv(Default::default()).unwrap().is_none() {}
             sleeper.join().unwrap();
             assert!(sent.elapsed() < Duration::from_secs(5), "the sleeper was not woken");
         });

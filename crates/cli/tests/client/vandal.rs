@@ -65,7 +65,7 @@ impl Vandal {
     pub fn attach(address: &Path) -> Self {
         let (mut stream, mut hello) = (UnixStream::connect(address).unwrap(), Vec::new());
         frame::encode(
-            &Hello { version: VERSION, purpose: Purpose::Work { name: None } },
+            &Hello { version: VERSION, purpose: Purpose::Work { name: None, replace: false } },
             &mut hello,
         );
         stream.write_all(&hello).unwrap();
@@ -241,7 +241,7 @@ impl Vandal {
             }
         }
         _ = self.ends.deliveries.read(self.deliveries.buffer());
-        while let Ok(Some(Delivery { handles, .. })) = self.deliveries.take() {
+        while let Ok(Some(Delivery::Message { handles, .. })) = self.deliveries.take() {
             self.handles.extend(handles);
         }
     }

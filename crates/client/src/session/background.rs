@@ -7,6 +7,7 @@ use std::{
 };
 
 use moorings_ipc::{Call, Outcome};
+use moorings_types::WorkerId;
 
 use super::{Completion, Session, Step, lock};
 use crate::{Error, ErrorKind, Result, Wait};
@@ -28,6 +29,20 @@ impl Completer {
         let mut notices = session.notices();
         session.send_call(id, call)?;
         notices.in_background.insert(id, done);
+        tokens.send(()).expect("the thread outlives its senders");
+        Ok(())
+    }
+
+    /// Completes when a peer that has been resolved is gone, which may be so already.
+    pub fn watch(&self, session: &Arc<Session>, peer: WorkerId, done: Completion) -> Result<()> {
+        let (tokens, id) = (self.tokens(session)?, session.new_call_id());
+        let mut notices = session.notices();
+        notices.in_background.insert(id, done);
+        notices.watches.entry(peer).or_default().push(id);
+        if !notices.peers.live.contains(&peer) {
+            notices.note_gone(peer, session);
+            session.shared.notice_signal().notify();
+        }
         tokens.send(()).expect("the thread outlives its senders");
         Ok(())
     }

@@ -86,8 +86,12 @@ impl Pending<'_> {
 
     /// Stays awake for a moment, if a call about so many bytes is likely to be answered in that.
     pub fn spin(self, bytes: u64) -> Self {
-        spin_until(bytes, || self.session.notices().answers.contains_key(&self.id));
+        spin_until(bytes, || self.is_answered());
         self
+    }
+
+    pub fn is_answered(&self) -> bool {
+        self.session.notices().answers.contains_key(&self.id)
     }
 
     pub fn finish(mut self, what: &str, wait: Wait) -> Result<Outcome> {

@@ -1,30 +1,90 @@
 //! Messages that the node has delivered, and nobody has yet received.
+//!
+//! Passing over messages empties the mailbox, which ends its back-pressure. So each sender has an
+//! allowance of its own here. Invariant: a sender is deferred only because of its own messages, and
+//! not while a `recv` names it and has no match.
 
-use moorings_ipc::frame;
+use std::collections::VecDeque;
+
+use moorings_ipc::{Request, frame};
 use moorings_shm::Inlet;
-use moorings_types::{self as protocol, CallId, WorkerId};
+use moorings_types::WorkerId;
+use rustc_hash::FxHashSet;
 
+use super::{Aside, Filter, Letter, Place, Session};
 use crate::Error;
+
+/// More senders than this that have gone unasked about are forgotten. Following one again finds out.
+const EXHAUSTED_REMEMBERED: usize = 4096;
+
+/// A sender may always have as much set aside as the node's mailbox would have taken.
+const LEAST_ALLOWANCE_BYTES: u64 = 16 << 20;
 
 pub(crate) struct Inbox {
     pub inlet: Inlet,
     pub reader: frame::Reader,
-    /// The next message, while its body is being fetched. It stays here if the caller gives up.
-    pub unwrapping: Option<Unwrapping>,
+    pub aside: Aside,
+    /// Long bodies to be copied out of the store, where they would take the room of the next.
+    pub to_copy_out: VecDeque<Place>,
     /// Met by `recv_many` after it had messages to return.
     pub failure: Option<Error>,
-}
-
-pub(crate) struct Unwrapping {
-    pub sender: WorkerId,
-    pub handles: protocol::Handles,
-    pub wrapper: protocol::Handle,
-    pub has_nests: bool,
-    pub fetch: Option<CallId>,
+    deferred: FxHashSet<WorkerId>,
+    followed: FxHashSet<WorkerId>,
+    exhausted: FxHashSet<WorkerId>,
 }
 
 impl Inbox {
     pub fn new(inlet: Inlet) -> Self {
-        Self { inlet, reader: frame::Reader::default(), unwrapping: None, failure: None }
+        let (reader, aside, to_copy_out, deferred, followed, exhausted) = Default::default();
+        Self { inlet, reader, aside, to_copy_out, failure: None, deferred, followed, exhausted }
     }
+
+    /// Sets aside a letter that `wanted` does not match.
+    pub fn pass_over(&mut self, letter: Letter, wanted: Option<&Filter>, session: &Session) {
+        let sender = letter.sender;
+        let (stored_before, place) = (self.aside.stored_bytes(), self.aside.push(letter));
+        if self.aside.stored_bytes() > stored_before.max(session.welcome.mailbox_bytes / 2) {
+            self.to_copy_out.push_back(place);
+        }
+        let is_awaited = wanted.is_some_and(|wanted| wanted.sender == Some(sender));
+        let is_over = self.aside.weight_of(sender) > allowance(session);
+        if is_over && !is_awaited && self.deferred.insert(sender) {
+            session.tell(&Request::Defer(sender, true), true);
+        }
+    }
+
+    /// One of this sender's letters has been received.
+    pub fn on_received(&mut self, sender: WorkerId, session: &Session) {
+        if self.aside.weight_of(sender) <= allowance(session) / 2 {
+            self.stop_deferring(sender, session);
+        }
+    }
+
+    /// A `recv` waits for this sender. Returns whether that is in vain, because it has gone.
+    pub fn await_sender(&mut self, sender: WorkerId, session: &Session) -> bool {
+        self.stop_deferring(sender, session);
+        let is_exhausted = self.exhausted.contains(&sender);
+        if !is_exhausted && self.followed.insert(sender) {
+            session.tell(&Request::Follow(sender), true);
+        }
+        is_exhausted
+    }
+
+    pub fn on_exhausted(&mut self, sender: WorkerId) {
+        if self.exhausted.len() >= EXHAUSTED_REMEMBERED {
+            self.exhausted.clear();
+        }
+        self.followed.remove(&sender);
+        self.exhausted.insert(sender);
+    }
+
+    fn stop_deferring(&mut self, sender: WorkerId, session: &Session) {
+        if self.deferred.remove(&sender) {
+            session.tell(&Request::Defer(sender, false), true);
+        }
+    }
+}
+
+fn allowance(session: &Session) -> u64 {
+    session.welcome.mailbox_bytes.max(LEAST_ALLOWANCE_BYTES)
 }

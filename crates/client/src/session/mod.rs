@@ -4,12 +4,14 @@
 //!
 //! Locks are taken in the order inbox, notices, outbox, pins. None is held while waiting.
 
+mod aside;
 mod background;
 mod call;
 mod heartbeat;
 mod inbox;
 mod notices;
 mod outbox;
+mod peers;
 mod pins;
 mod spin;
 
@@ -32,11 +34,13 @@ use moorings_types::{self as protocol, CallId};
 
 pub(crate) use self::pins::Loan;
 pub(crate) use self::{
+    aside::{Aside, Content, Filter, Letter, Place},
     background::Completer,
     call::{Pending, Undo},
-    inbox::{Inbox, Unwrapping},
-    notices::{Completion, Peers},
+    inbox::Inbox,
+    notices::Completion,
     outbox::Outbox,
+    peers::Peers,
 };
 use self::{notices::Notices, pins::Pins};
 use crate::{Error, ErrorKind, Result, Wait};
@@ -63,6 +67,8 @@ pub(crate) struct Session {
     leaving: AtomicBool,
     disconnected: AtomicBool,
     inherited: AtomicBool,
+    /// Another worker has taken this one's name.
+    replaced: AtomicBool,
     end: OnceLock<End>,
     inbox: Mutex<Inbox>,
     notices: Mutex<Notices>,
@@ -98,6 +104,7 @@ impl Session {
                 leaving: AtomicBool::new(false),
                 disconnected: AtomicBool::new(false),
                 inherited: AtomicBool::new(false),
+                replaced: AtomicBool::new(false),
                 end: OnceLock::new(),
                 inbox: Mutex::new(Inbox::new(ends.deliveries)),
                 notices: Mutex::new(Notices::new(ends.notices)),
@@ -152,6 +159,11 @@ impl Session {
 
     pub fn is_inherited(&self) -> bool {
         self.inherited.load(Relaxed)
+    }
+
+    /// As of the last look at the notices.
+    pub fn is_replaced(&self) -> bool {
+        self.replaced.load(Relaxed)
     }
 
     fn is_disconnected(&self) -> bool {

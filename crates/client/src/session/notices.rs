@@ -1,13 +1,13 @@
 //! What the node has said: answers to calls, and news of other workers.
 
-use std::{collections::VecDeque, mem::take};
+use std::{collections::VecDeque, mem::take, sync::atomic::Ordering::Relaxed};
 
 use moorings_ipc::{Call, Notice, Outcome, Request, frame};
 use moorings_shm::Inlet;
 use moorings_types::{CallId, Handle, Ticket, TicketId, TicketKind, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Session, Undo};
+use super::{Peers, Session, Undo};
 use crate::Result;
 
 pub(crate) type Completion = Box<dyn FnOnce(Result<Outcome>) + Send>;
@@ -25,29 +25,9 @@ pub(crate) struct Notices {
     /// Calls that nobody waits for, before and after their answers.
     pub in_background: FxHashMap<CallId, Completion>,
     pub completed: VecDeque<(Completion, Result<Outcome>)>,
+    /// For each live peer, the calls in the background that end when it goes. The node knows nothing of them.
+    pub watches: FxHashMap<WorkerId, Vec<CallId>>,
     pub peers: Peers,
-}
-
-#[derive(Default)]
-pub(crate) struct Peers {
-    /// Resolved, so the node will say when they go.
-    pub live: FxHashSet<WorkerId>,
-    /// The names and written ids of live peers.
-    pub by_text: FxHashMap<Box<str>, WorkerId>,
-    /// When a put may next look for a consumer that it does not know.
-    pub next_look: Option<std::time::Instant>,
-    pub throttled: FxHashSet<WorkerId>,
-    /// A receiver that a message has missed since the last flush.
-    pub bounced: Option<WorkerId>,
-}
-
-impl Peers {
-    fn forget(&mut self, peer: WorkerId) {
-        self.throttled.remove(&peer);
-        if self.live.remove(&peer) {
-            self.by_text.retain(|_, id| *id != peer);
-        }
-    }
 }
 
 impl Notices {
@@ -61,6 +41,7 @@ impl Notices {
             unclaimed: FxHashSet::default(),
             in_background: FxHashMap::default(),
             completed: VecDeque::new(),
+            watches: FxHashMap::default(),
             peers: Peers::default(),
         }
     }
@@ -86,11 +67,20 @@ impl Notices {
             Notice::Overdue(call) => _ = self.overdue.insert(call),
             Notice::Throttle(peer) => _ = self.peers.throttled.insert(peer),
             Notice::Resume(peer) => _ = self.peers.throttled.remove(&peer),
-            Notice::Gone(peer) => self.peers.forget(peer),
+            Notice::Gone(peer) => self.note_gone(peer, session),
             Notice::Bounced(peer) => {
                 self.peers.bounced = Some(peer);
-                self.peers.forget(peer);
+                self.note_gone(peer, session);
             }
+            Notice::NameInDoubt(peer) => self.peers.doubt_name_of(peer),
+            Notice::Replaced => session.replaced.store(true, Relaxed),
+        }
+    }
+
+    pub(super) fn note_gone(&mut self, peer: WorkerId, session: &Session) {
+        self.peers.forget(peer);
+        for call in self.watches.remove(&peer).unwrap_or_default() {
+            self.note_answer(call, Ok(Outcome::Nothing), session);
         }
     }
 

@@ -31,7 +31,10 @@ impl Dispatcher {
         match event {
             Event::Send { .. } => unreachable!("the host puts messages on its links"),
             Event::Deliver { receiver, sender, handles, body } => {
-                self.workers.deliver(receiver, &Delivery { sender, handles, body: &body });
+                self.workers.deliver(receiver, &Delivery::Message { sender, handles, body: &body });
+            }
+            Event::Exhausted { receiver, sender } => {
+                self.workers.deliver(receiver, &Delivery::Exhausted(sender));
             }
             Event::Done { worker, call, result } => self.clerk().on_done((worker, call), result),
             Event::Adopt { worker, call, value } => {
@@ -57,6 +60,12 @@ impl Dispatcher {
                 self.on_gone(receiver);
             }
             Event::Gone(worker) => self.on_gone(worker),
+            Event::Claimed { name, worker, from } => {
+                from.inspect(|&from| self.workers.unname(from));
+                for (watcher, other) in self.names.on_claimed(&name, worker, self.now) {
+                    self.workers.notify(watcher, &Notice::NameInDoubt(other));
+                }
+            }
         }
     }
 
@@ -77,6 +86,9 @@ impl Dispatcher {
         let was_member = |node: &NodeId| old.as_ref().is_some_and(|o| o.members.contains_key(node));
         let joined: Vec<_> = view.members.keys().copied().filter(|n| !was_member(n)).collect();
         for peer in peers::among(&joined, &self.host).into_iter().filter(|peer| peer.node != me) {
+            if let Some(node) = self.host.node_mut() {
+                self.names.announce_to_newcomer(peer.node, node);
+            }
             self.transport.warm(peer);
         }
         let old_members = old.iter().flat_map(|old| old.members.keys().copied());

@@ -80,6 +80,12 @@ impl Dispatcher {
             (Request::Drop(handle), Some(node)) => node.drop_handle(worker, handle)?,
             (Request::Duplicate(handle), Some(node)) => node.duplicate(worker, handle)?,
             (Request::Carry(handle), Some(node)) => node.carry(worker, handle)?,
+            (Request::Defer(sender, is_deferred), Some(node)) => {
+                node.defer(worker, sender, is_deferred)
+            }
+            (Request::Follow(sender), Some(node)) => {
+                node.follow(worker, sender, self.names.is_gone(sender, node))
+            }
             (Request::Call(id, call), _) => self.clerk().on_call((worker, id), call)?,
             (Request::Abandon(id), _) => self.clerk().abandon((worker, id)),
         }

@@ -47,6 +47,37 @@ impl Node {
         }
     }
 
+    /// The receiver has passed over too many of this sender's messages, or no longer has.
+    pub fn defer(&mut self, receiver: WorkerId, sender: WorkerId, deferred: bool) {
+        if self.has_worker(receiver) {
+            let message =
+                Message::Deferred { sender: sender.index, receiver: receiver.index, deferred };
+            self.cx.tell(sender.node, message);
+            self.route_signals();
+        }
+    }
+
+    /// Asks for one [`Event::Exhausted`](crate::Event::Exhausted). `is_gone` if the driver has been
+    /// told so. The sender's node must not be of a later view.
+    pub fn follow(&mut self, receiver: WorkerId, sender: WorkerId, is_gone: bool) {
+        if self.has_worker(receiver) {
+            self.mail.follow(&mut self.cx, receiver.index, sender, is_gone);
+            self.route_signals();
+        }
+    }
+
+    /// Brings an [`Event::Gone`](crate::Event::Gone) if the worker went before now.
+    pub fn inquire(&mut self, worker: WorkerId) {
+        self.cx.tell(worker.node, Message::Inquire { worker: worker.index });
+        self.route_signals();
+    }
+
+    /// Tells a node that one of this node's workers has claimed a name.
+    pub fn announce(&mut self, to: NodeId, name: &str, worker: WorkerId, from: Option<WorkerId>) {
+        self.cx.tell(to, Message::Claimed { name: name.into(), worker: worker.index, from });
+        self.route_signals();
+    }
+
     /// Saves bytes that the driver has. Ends with a new handle.
     pub fn put(&mut self, worker: WorkerId, call: CallId, size: u64) -> Result<(), Misuse> {
         self.put_to(worker, call, size, &[])

@@ -216,7 +216,14 @@ impl Node {
             Message::Congested { receiver, congested } => {
                 self.mail.on_congested(cx, there(receiver), congested);
             }
+            Message::Deferred { sender, receiver, deferred } => {
+                self.mail.on_deferred(cx, sender, there(receiver), deferred);
+            }
             Message::Gone { worker } => self.mail.on_gone(cx, there(worker)),
+            Message::Inquire { worker } => self.mail.on_inquiry(cx, from, worker),
+            Message::Claimed { name, worker, from } => {
+                cx.emit(Event::Claimed { name, worker: there(worker), from });
+            }
             Message::Books(books) => {
                 self.keeper.on_books(cx, from, view, &books);
                 self.holdings.on_books(cx, from, books);

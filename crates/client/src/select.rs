@@ -1,0 +1,181 @@
+//! Waiting for a message, from anyone or from one sender.
+//!
+//! A name stands for its present holder. While nobody has it, it stands for the last holder that this
+//! worker knows of, whose messages may still be here, until a `recv` has been told that none are.
+
+use moorings_ipc::{Address, Call};
+use moorings_types::WorkerId;
+
+use crate::{
+    Error, ErrorKind, Message, Result, Tag, To, Wait, Worker,
+    address::worker_in,
+    recv::Look,
+    session::{Filter, Step},
+};
+
+const WHAT: &str = "a message";
+
+/// Which messages to receive. `None` matches any.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Select<'a> {
+    pub sender: Option<To<'a>>,
+    pub tag: Option<&'a Tag>,
+}
+
+/// How a wait for one filter ended.
+enum Waited {
+    Found(Message),
+    Exhausted(WorkerId),
+    /// The sender's name may now mean another.
+    InDoubt,
+}
+
+impl Worker {
+    /// The oldest message that matches. The rest stay, in order. With a sender, it fails with
+    /// [`ErrorKind::PeerGone`] once that has gone and nothing of its matches.
+    pub fn recv_selected(&self, select: Select, wait: Wait) -> Result<Message> {
+        if select.sender.is_some()
+            && let Some(message) = self.try_recv(select)?
+        {
+            return Ok(message);
+        }
+        loop {
+            let doubts = select.sender.map(|_| self.session().notices().peers.doubts());
+            let sender = select.sender.map(|to| self.find_sender(to, wait)).transpose()?;
+            match self.await_match(&Filter { sender, tag: select.tag.cloned() }, doubts, wait)? {
+                Waited::Found(message) => return Ok(message),
+                Waited::Exhausted(sender) => return Err(self.report_gone(sender, select)),
+                Waited::InDoubt => {}
+            }
+        }
+    }
+
+    /// The same, if that needs no waiting. `None` does not prove that there is no such message: for
+    /// that, use [`Self::recv_selected`] with no time to wait.
+    #[inline]
+    pub fn try_recv(&self, select: Select) -> Result<Option<Message>> {
+        let session = self.session();
+        session.check()?;
+        let sender = select.sender.map(|to| self.known_sender(to)).transpose()?;
+        if !session.has_lease() || sender == Some(None) {
+            return Ok(None);
+        }
+        let filter = Filter { sender: sender.flatten(), tag: select.tag.cloned() };
+        match self.look(&mut session.inbox(), Some(&filter))? {
+            Look::Found(message) => Ok(Some(message)),
+            _ => Ok(None),
+        }
+    }
+
+    fn await_match(&self, filter: &Filter, doubts: Option<u64>, wait: Wait) -> Result<Waited> {
+        let session = self.session();
+        self.wait_for_mail(wait, |is_imminent| {
+            if doubts.is_some_and(|doubts| doubts != session.notices().peers.doubts()) {
+                return Ok(Step::Ready(Waited::InDoubt));
+            }
+            let mut inbox = session.inbox();
+            match self.look(&mut inbox, Some(filter))? {
+                Look::Found(message) => return Ok(Step::Ready(Waited::Found(message))),
+                Look::Fetching => *is_imminent = true,
+                Look::Nothing => {
+                    *is_imminent = inbox.inlet.has_more();
+                    if let Some(sender) = filter.sender {
+                        if inbox.await_sender(sender, session) {
+                            return Ok(Step::Ready(Waited::Exhausted(sender)));
+                        }
+                        *is_imminent |= !session.notices().peers.live.contains(&sender);
+                    } else if inbox.to_copy_out.is_empty() {
+                        return Ok(Step::Await(session.shared.delivery_signal()));
+                    }
+                }
+            }
+            Ok(Step::Await(session.shared.news_signal()))
+        })
+    }
+
+    /// `look` says whether its answer may be on this host already. Even a mere poll waits for that.
+    fn wait_for_mail<'a, T>(
+        &self,
+        wait: Wait,
+        mut look: impl FnMut(&mut bool) -> Result<Step<'a, T>>,
+    ) -> Result<T> {
+        let (session, mut is_imminent) = (self.session(), false);
+        let mut look = |is_imminent: &mut bool| {
+            session.await_lease(wait)?;
+            look(is_imminent)
+        };
+        let timeout = match session.wait_for(WHAT, wait, || look(&mut is_imminent)) {
+            Err(error) if error.kind == ErrorKind::Timeout && is_imminent => error,
+            result => return result,
+        };
+        session.wait_for(WHAT, wait.with_grace(), || match look(&mut is_imminent)? {
+            Step::Await(_) if !is_imminent => Err(timeout.clone()),
+            step => Ok(step),
+        })
+    }
+
+    /// Whom `to` stands for, if that is known without asking.
+    fn known_sender(&self, to: To) -> Result<Option<WorkerId>> {
+        let peers = &mut self.session().notices().peers;
+        if let Some(id) = peers.find(to) {
+            return Ok(Some(id));
+        }
+        Ok(match self.address_of(to)? {
+            Address::Id(id) => Some(id),
+            Address::Name(name) => peers.last_holder(&name).filter(|l| l.is_vacant).map(|l| l.id),
+        })
+    }
+
+    fn find_sender(&self, to: To, wait: Wait) -> Result<WorkerId> {
+        let session = self.session();
+        let (name, vacancy) = match (self.present_holder(to, wait), self.address_of(to)?) {
+            (Err(error), Address::Name(name)) if error.kind == ErrorKind::PeerGone => (name, error),
+            (result, _) => return result,
+        };
+        let last_holder = || session.notices().peers.last_holder(&name).map(|last| last.id);
+        // A worker may take the name, send and go between two of the node's looks at the registry.
+        let resolving = session.start(|| Ok(Call::Resolve(Address::Name(name.clone()))))?;
+        let heard = self.wait_for_mail(wait, |is_imminent| {
+            let mut inbox = session.inbox();
+            self.look(&mut inbox, None)?;
+            *is_imminent = inbox.inlet.has_more();
+            let heard = last_holder();
+            Ok(match heard.is_some() || resolving.is_answered() {
+                true => Step::Ready(heard),
+                false => Step::Await(session.shared.news_signal()),
+            })
+        });
+        let heard = heard.map_err(|e| if e.kind == ErrorKind::Timeout { vacancy } else { e })?;
+        let Some(heard) = heard else { return worker_in(resolving.finish(WHAT, wait)?) };
+        // It may have taken the name just now.
+        match self.present_holder(to, wait) {
+            Err(error) if error.kind == ErrorKind::PeerGone => {
+                if let Some(last) = session.notices().peers.last_holder(&name) {
+                    last.is_vacant = last.id == heard;
+                }
+                self.present_holder(To::Id(heard), wait)
+            }
+            result => result,
+        }
+    }
+
+    #[cold]
+    fn report_gone(&self, sender: WorkerId, select: Select) -> Error {
+        let session = self.session();
+        let mut called = session.qualify(sender);
+        if let Some(To::Text(name)) = select.sender
+            && name != called
+        {
+            called = format!("{name:?} ({called})");
+            let inbox = session.inbox();
+            if inbox.aside.weight_of(sender) == 0 {
+                session.notices().peers.forget_holder(name, sender);
+            }
+        }
+        let message = format!(
+            "worker {called} has left or was expelled, and no message of its matches; restart it, \
+             or receive from another"
+        );
+        Error::new(ErrorKind::PeerGone, message)
+    }
+}

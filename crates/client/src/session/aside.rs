@@ -1,0 +1,135 @@
+//! Messages that have left the ring and that nobody has received: those that a `recv` passed over,
+//! and long ones whose bodies are being fetched.
+//!
+//! Invariant: every letter here is older than any in the ring, and is indexed under each filter
+//! that matches it. So finding the oldest match takes no longer when there are many others.
+
+use std::collections::{BTreeMap, BTreeSet, hash_map::Entry};
+
+use moorings_types::{CallId, Handle, Handles, WorkerId};
+use rustc_hash::FxHashMap;
+
+use crate::Tag;
+
+/// About what a message takes in the node's mailbox, beyond its body.
+const FRAME_BYTES: u64 = 16;
+
+/// `None` matches any.
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Filter {
+    pub sender: Option<WorkerId>,
+    pub tag: Option<Tag>,
+}
+
+impl Filter {
+    #[inline]
+    pub fn matches(&self, sender: WorkerId, tag: &Option<Tag>) -> bool {
+        self.sender.is_none_or(|wanted| wanted == sender)
+            && (self.tag.is_none() || self.tag == *tag)
+    }
+}
+
+/// A message as it was delivered. The worker holds its handles.
+pub(crate) struct Letter {
+    pub sender: WorkerId,
+    pub tag: Option<Tag>,
+    pub handles: Handles,
+    pub has_nests: bool,
+    pub content: Content,
+}
+
+pub(crate) enum Content {
+    Inline(Vec<u8>),
+    /// In the store. The call stays here if its caller gives up.
+    Wrapped {
+        wrapper: Handle,
+        fetch: Option<CallId>,
+    },
+}
+
+impl Letter {
+    fn stored_bytes(&self) -> u64 {
+        if let Content::Wrapped { wrapper, .. } = self.content { wrapper.size } else { 0 }
+    }
+
+    fn weight(&self) -> u64 {
+        let carried: u64 = self.handles.iter().filter(|h| h.carried).map(|h| h.size).sum();
+        let inline = if let Content::Inline(bytes) = &self.content { bytes.len() } else { 0 };
+        FRAME_BYTES + inline as u64 + carried + self.stored_bytes()
+    }
+
+    /// All that match it, but for the one that matches anything.
+    fn filters(&self) -> impl Iterator<Item = Filter> + use<> {
+        let with_tag = |sender| self.tag.clone().map(|tag| Filter { sender, tag: Some(tag) });
+        let sender = Some(self.sender);
+        [Some(Filter { sender, tag: None }), with_tag(None), with_tag(sender)].into_iter().flatten()
+    }
+}
+
+/// A letter's number in the order of arrival.
+pub(crate) type Place = u64;
+
+#[derive(Default)]
+pub(crate) struct Aside {
+    letters: BTreeMap<Place, Letter>,
+    index: FxHashMap<Filter, BTreeSet<Place>>,
+    weights: FxHashMap<WorkerId, u64>,
+    stored_bytes: u64,
+    arrivals: Place,
+}
+
+impl Aside {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.letters.is_empty()
+    }
+
+    pub fn oldest(&self, filter: &Filter) -> Option<Place> {
+        match *filter == Filter::default() {
+            true => self.letters.keys().next().copied(),
+            false => self.index.get(filter)?.first().copied(),
+        }
+    }
+
+    /// The bytes that one sender's letters take, here and in the store.
+    pub fn weight_of(&self, sender: WorkerId) -> u64 {
+        self.weights.get(&sender).copied().unwrap_or(0)
+    }
+
+    /// The bytes that everyone's long bodies take in the store.
+    pub fn stored_bytes(&self) -> u64 {
+        self.stored_bytes
+    }
+
+    pub fn push(&mut self, letter: Letter) -> Place {
+        self.arrivals += 1;
+        self.put_back(self.arrivals, letter);
+        self.arrivals
+    }
+
+    pub fn put_back(&mut self, place: Place, letter: Letter) {
+        letter.filters().for_each(|filter| _ = self.index.entry(filter).or_default().insert(place));
+        *self.weights.entry(letter.sender).or_default() += letter.weight();
+        self.stored_bytes += letter.stored_bytes();
+        assert!(self.letters.insert(place, letter).is_none(), "a place has one letter");
+    }
+
+    pub fn take(&mut self, place: Place) -> Option<Letter> {
+        let letter = self.letters.remove(&place)?;
+        for filter in letter.filters() {
+            let Entry::Occupied(mut places) = self.index.entry(filter) else {
+                unreachable!("every letter is indexed")
+            };
+            places.get_mut().remove(&place);
+            if places.get().is_empty() {
+                places.remove();
+            }
+        }
+        match self.weight_of(letter.sender) - letter.weight() {
+            0 => self.weights.remove(&letter.sender),
+            left => self.weights.insert(letter.sender, left),
+        };
+        self.stored_bytes -= letter.stored_bytes();
+        Some(letter)
+    }
+}

@@ -1,0 +1,94 @@
+//! What a worker knows of the others.
+//!
+//! Invariant: a text is known only for a live peer, and the node will say when either ceases to be so.
+
+use std::time::Instant;
+
+use moorings_types::WorkerId;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::{To, address::parse_id};
+
+/// Beyond this many, one is forgotten for each that is learned.
+const LAST_HOLDERS_REMEMBERED: usize = 64 << 10;
+
+#[derive(Default)]
+pub(crate) struct Peers {
+    /// Resolved, so the node will say when they go.
+    pub live: FxHashSet<WorkerId>,
+    /// The names and written ids of live peers.
+    by_text: FxHashMap<Box<str>, WorkerId>,
+    /// How often a name has come into doubt. An answer about a name is good while this stays the same.
+    doubts: u64,
+    last_holders: FxHashMap<Box<str>, LastHolder>,
+    /// When a put may next look for a consumer that it does not know.
+    pub next_look: Option<Instant>,
+    pub throttled: FxHashSet<WorkerId>,
+    /// A receiver that a message has missed since the last flush.
+    pub bounced: Option<WorkerId>,
+}
+
+/// The latest worker that is known to have had a name. Its messages may outlive it.
+#[derive(Clone, Copy)]
+pub(crate) struct LastHolder {
+    pub id: WorkerId,
+    /// The registry has since said that nobody has the name.
+    pub is_vacant: bool,
+}
+
+impl Peers {
+    #[inline]
+    pub fn find(&self, to: To) -> Option<WorkerId> {
+        match to {
+            To::Id(id) => self.live.contains(&id).then_some(id),
+            To::Text(text) => self.by_text.get(text).copied(),
+        }
+    }
+
+    pub fn doubts(&self) -> u64 {
+        self.doubts
+    }
+
+    /// Notes the answer to a question that was asked when there had been so many doubts.
+    pub fn learn(&mut self, text: &str, id: WorkerId, doubts: u64) {
+        if doubts == self.doubts && self.live.contains(&id) {
+            self.by_text.insert(text.into(), id);
+        }
+        if parse_id(text).is_none() {
+            self.note_holder(text, id);
+        }
+    }
+
+    pub fn note_holder(&mut self, name: &str, id: WorkerId) {
+        let holder = LastHolder { id, is_vacant: false };
+        if let Some(last) = self.last_holders.get_mut(name) {
+            return *last = holder;
+        }
+        if self.last_holders.len() >= LAST_HOLDERS_REMEMBERED {
+            self.last_holders.extract_if(|_, _| true).next();
+        }
+        self.last_holders.insert(name.into(), holder);
+    }
+
+    pub fn last_holder(&mut self, name: &str) -> Option<&mut LastHolder> {
+        self.last_holders.get_mut(name)
+    }
+
+    pub fn forget_holder(&mut self, name: &str, id: WorkerId) {
+        if self.last_holders.get(name).is_some_and(|last| last.id == id) {
+            self.last_holders.remove(name);
+        }
+    }
+
+    pub fn doubt_name_of(&mut self, peer: WorkerId) {
+        self.doubts += 1;
+        self.by_text.retain(|_, id| *id != peer);
+    }
+
+    pub fn forget(&mut self, peer: WorkerId) {
+        self.throttled.remove(&peer);
+        if self.live.remove(&peer) {
+            self.by_text.retain(|_, id| *id != peer);
+        }
+    }
+}

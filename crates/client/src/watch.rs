@@ -1,0 +1,68 @@
+//! Who is there, and news of their going.
+
+use moorings_ipc::Operation;
+use moorings_types::WorkerId;
+use serde::Deserialize;
+
+use crate::{ErrorKind, Result, To, Wait, Worker, connect, error::nonsense, session::Step};
+
+/// A live worker, as [`Worker::workers`] lists it.
+#[derive(Clone, Debug, Deserialize)]
+pub struct WorkerInfo {
+    pub id: String,
+    pub name: Option<String>,
+    /// Its node's id, as in the cluster's status.
+    pub host: String,
+    /// Where other nodes reach that one.
+    pub address: String,
+    pub pid: u32,
+}
+
+impl Worker {
+    /// The workers on every host that answers.
+    pub fn workers(&self, wait: Wait) -> Result<Vec<WorkerInfo>> {
+        #[derive(Deserialize)]
+        struct Roll {
+            workers: Vec<WorkerInfo>,
+        }
+        self.check()?;
+        let roll = connect::operate(Some(self.address()), Operation::Workers, wait)?;
+        let roll = serde_json::from_str::<Roll>(&roll);
+        roll.map(|roll| roll.workers).map_err(|_| nonsense("the list of workers"))
+    }
+
+    /// Whom to watch: an id, alive or not, or whoever has a name. If nobody has, it waits for one as
+    /// long as `patience` allows, and then fails with [`ErrorKind::PeerGone`].
+    pub fn identify(&self, to: To, patience: Wait) -> Result<WorkerId> {
+        match self.present_holder(to, patience.without_deadline()) {
+            Err(vacancy) if vacancy.kind == ErrorKind::PeerGone => {
+                self.resolve(to, patience).map_err(|error| match error.kind {
+                    ErrorKind::Unavailable | ErrorKind::Timeout => vacancy,
+                    _ => error,
+                })
+            }
+            result => result,
+        }
+    }
+
+    /// Returns once a worker that [`Self::identify`] gave has left or been expelled.
+    pub fn await_gone(&self, peer: WorkerId, wait: Wait) -> Result<()> {
+        let session = self.session();
+        session.wait_for("a worker to go", wait, || {
+            session.check()?;
+            let is_live = session.notices().peers.live.contains(&peer);
+            Ok(if is_live { Step::Await(session.shared.notice_signal()) } else { Step::Ready(()) })
+        })
+    }
+
+    /// The same without the wait. If it returns `Ok`, `done` is called exactly once, on a thread that
+    /// this worker keeps for the purpose: with an error if this worker ends first.
+    pub fn watch(
+        &self,
+        peer: WorkerId,
+        done: impl FnOnce(Result<()>) + Send + 'static,
+    ) -> Result<()> {
+        self.check()?;
+        self.completer().watch(self.session(), peer, Box::new(|gone| done(gone.map(drop))))
+    }
+}

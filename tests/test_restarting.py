@@ -1,0 +1,203 @@
+"""News of a death, the list of workers, and taking over a name."""
+
+import concurrent.futures
+import contextlib
+import json
+import os
+import time
+
+import pytest
+
+import moorings
+from faults import paused
+from network import isolated, shell
+from support import MB, command, eventually, script, takes
+from test_wire import Hosts
+
+IDLE = """
+    import sys, moorings
+    worker = moorings.connect(sys.argv[1], name="member")
+    print(worker.id)
+    input()
+"""
+
+
+@contextlib.contextmanager
+def member(node):
+    with script(IDLE, node.address) as process:
+        yield process, process.stdout.readline().strip()
+
+
+def reaches(sender, name, receiver):
+    sender.send(name, "which?", tag="probe", timeout=5)
+    with contextlib.suppress(moorings.Timeout):
+        return receiver.recv(sender=sender, tag="probe", timeout=0.1)
+
+
+def test_a_watch_ends_when_a_worker_closes_or_is_killed_and_no_sooner(cluster, a, b, c):
+    with member(cluster.nodes[2]) as (process, id):
+        killed = [a.watch("member"), a.watch(id), c.watch("member")]
+        closed, survivor = a.watch(b), a.watch("c")
+        assert not concurrent.futures.wait([*killed, closed], timeout=0.5).done
+        process.kill()
+        assert [future.result(5) for future in killed] == [id] * 3
+    b.close()
+    assert concurrent.futures.wait([closed, survivor], 5, "FIRST_COMPLETED").done == {closed}
+    a.close()
+    with pytest.raises(moorings.Refused, match="closed"):
+        survivor.result(5)
+
+
+def test_a_death_that_was_missed_is_still_news(cluster, connect, a, b):
+    b.close()
+    latecomer = connect(cluster.add_node())
+    for watcher in a, latecomer:
+        assert watcher.watch(b.id).result(5) == b.id
+        with pytest.raises(moorings.PeerGone):
+            watcher.recv(sender=b.id, timeout=0)
+        assert isinstance(watcher.watch("b").exception(0), moorings.PeerGone)
+
+
+def test_a_watch_may_wait_for_a_name(cluster, connect, a):
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        asking = pool.submit(a.watch, "late", timeout=20)
+        time.sleep(0.5)
+        with connect(cluster.nodes[1], "late") as late:
+            assert not asking.result().done()
+        assert asking.result().result(5) == late.id
+
+
+@pytest.mark.parametrize("fault", ["worker paused", "host paused", "host killed"])
+def test_a_silent_worker_is_news_when_it_is_expelled(start, connect, fault):
+    nodes = start(3, expel_after=4).nodes
+    a = connect(nodes[0], "a")
+    with member(nodes[1]) as (process, id):
+        death = a.watch("member")
+        pids = {"worker paused": [process.pid], "host paused": [nodes[1].pid]}.get(fault, [])
+        with paused(*pids):
+            time.sleep(0.5)
+        assert not death.done()
+        if not pids:
+            nodes[1].kill()
+        with paused(*pids), takes(at_least=3, at_most=20):
+            assert death.result(20) == id
+        assert [worker.name for worker in a.workers()] == ["a"]
+
+
+def test_workers_are_listed_for_programs_and_operators(cluster, connect, a):
+    nodes, nameless = cluster.nodes, connect(cluster.nodes[1])
+    with member(nodes[2]) as (process, id):
+        expected = [
+            (a.id, "a", nodes[0].id, os.getpid(), nodes[0].listen),
+            (nameless.id, None, nodes[1].id, os.getpid(), nodes[1].listen),
+            (id, "member", nodes[2].id, process.pid, nodes[2].listen),
+        ]
+        listed = {(w.id, w.name, w.host, w.pid, w.address) for w in nameless.workers()}
+        assert listed == set(expected)
+        rows = [line.split() for line in command("workers", node=nodes[0]).stdout.splitlines()]
+        assert [id, "member", nodes[2].id, nodes[2].listen, str(process.pid), "up"] in rows
+        with paused(nodes[2].pid):
+            roll = json.loads(command("workers", "--json", node=nodes[0]).stdout)
+        assert {worker["id"] for worker in roll["workers"]} == {a.id, nameless.id}
+        assert roll["silent_hosts"] == [nodes[2].id]
+
+
+@pytest.mark.both_registries
+def test_a_replaced_worker_loses_its_name_and_nothing_else(cluster, connect, a, b, c):
+    handle, death = b.put(b"still mine"), a.watch("b")
+    assert all(eventually(lambda w=w: reaches(w, "b", b)) for w in (a, b, c))
+    with pytest.raises(moorings.Refused, match="replace=True"):
+        connect(cluster.nodes[2], "b")
+    with moorings.connect(c.address, name="b", replace=True) as new:
+        time.sleep(1)
+        for sender in a, b, c:
+            sender.send("b", "for the new one")
+            assert new.recv(sender=sender, timeout=5).body == "for the new one"
+        assert (b.name, b.alive, handle.fetch(), death.done()) == (None, True, b"still mine", False)
+        names = {worker.id: worker.name for worker in a.workers()}
+        assert (names[b.id], names[new.id]) == (None, "b")
+
+        b.send("a", "old")
+        b.flush(timeout=10)
+        new.send("a", "new")
+        assert a.recv(sender="b", timeout=5).body == "new"
+        assert a.recv(sender=b.id, timeout=5).body == "old"
+        b.close()
+        assert death.result(5) == b.id
+        assert eventually(lambda: reaches(connect(cluster.nodes[1]), "b", new))
+
+
+@pytest.mark.parametrize("fault", ["killed", "paused"])
+def test_a_name_is_taken_from_a_silent_host_and_waiting_calls_follow_it(cluster, a, b, c, fault):
+    assert eventually(lambda: reaches(a, "b", b))
+    if fault == "killed":
+        cluster.nodes[1].kill()
+    with (
+        paused(*([cluster.nodes[1].pid] if fault == "paused" else [])),
+        concurrent.futures.ThreadPoolExecutor() as pool,
+    ):
+        with pytest.raises(moorings.Timeout):
+            while True:
+                a.send("b", bytes(30_000), timeout=1)
+        sending = pool.submit(a.send, "b", "unstuck", timeout=15)
+        receiving = pool.submit(a.recv, sender="b", timeout=15)
+        time.sleep(0.3)
+        with takes(at_most=5):
+            new = moorings.connect(c.address, name="b", replace=True)
+            assert new.recv(timeout=5).body == "unstuck"
+            new.send("a", "hello")
+            assert receiving.result().body == "hello"
+        sending.result()
+    with new:
+        if fault == "paused":
+            eventually(lambda: b.name is None)
+            assert eventually(lambda: reaches(b, "b", new))
+
+
+@pytest.mark.both_registries
+def test_after_racing_replacements_all_agree_on_one_holder(cluster, a, b, c):
+    def take(node):
+        return moorings.connect(node.address, name="prize", replace=True)
+
+    with concurrent.futures.ThreadPoolExecutor(6) as pool, contextlib.ExitStack() as stack:
+        rivals = [stack.enter_context(take(cluster.nodes[0]))]
+        for _ in range(5):
+            racing = [pool.submit(take, node) for node in cluster.nodes * 2]
+            while not all(future.done() for future in racing):
+                for sender in a, b, c:
+                    sender.send("prize", None)
+            rivals += [stack.enter_context(future.result()) for future in racing]
+            eventually(lambda r=rivals: sum(rival.name is not None for rival in r) == 1, 5)
+            (winner,) = (rival for rival in rivals if rival.name)
+            for sender in a, b, c:
+                eventually(lambda s=sender, w=winner: reaches(s, "prize", w), 5)
+
+
+@isolated
+def test_a_cut_off_host_hears_of_a_take_over_and_is_heard_out_when_it_returns(tmp_path):
+    a = Hosts(tmp_path).workers[0]
+    old, doomed = (moorings.connect("/run/1.sock", name=name) for name in ("member", "doomed"))
+    assert eventually(lambda: reaches(a, "member", old) and reaches(old, "member", old))
+    death = a.watch("doomed")
+
+    # It still reaches the registry, so it is not expelled.
+    shell("ip link set v1 down")
+    for body in "short", bytes(MB):
+        doomed.send(a.id, body)
+    doomed.close()
+    with takes(at_most=5):
+        new = moorings.connect("/run/2.sock", name="member", replace=True)
+    time.sleep(1)
+    a.send("member", "for the new one")
+    assert new.recv(timeout=5).body == "for the new one"
+    with pytest.raises(moorings.Timeout):
+        a.recv(sender="doomed", timeout=1)
+    assert not death.done()
+
+    shell("ip link set v1 up")
+    assert death.result(30) == doomed.id
+    assert [a.recv(sender="doomed", timeout=30).body for _ in range(2)] == ["short", bytes(MB)]
+    with pytest.raises(moorings.PeerGone):
+        a.recv(sender="doomed", timeout=30)
+    eventually(lambda: old.name is None, 30)
+    assert eventually(lambda: reaches(old, "member", new))

@@ -2,6 +2,8 @@
 # demo   a small ocean model on a local cluster
 # test   everything: lint, the Rust tests and the Python tests
 # quick  the same without the model checks, the full simulator, and the slow or heavy Python tests
+# audit  every promise, judged from what clients record under faults: 30 minutes on 6 cores.
+#        AUDIT=--help lists its passes and runs
 # install  the C library and the Fortran modules, under PREFIX (default ~/.local)
 # compare  compare-sizes (beside Ray, MPI and a socket), then compare-load (beside Ray and Dask);
 #          COMPARE=--help lists the flags of each
@@ -28,7 +30,7 @@ require = $(BIN)/python -c 'import tomllib; \
 	print(*tomllib.load(open("pyproject.toml", "rb"))$(1), sep="\n")' > $@.new && \
 	$(BIN)/pip install --quiet --disable-pip-version-check -r $@.new && mv $@.new $@
 
-.PHONY: build compare demo test quick lint test-rust test-python test-heavy clean
+.PHONY: audit build compare demo test quick lint test-rust test-python test-heavy clean
 .PHONY: compare-sizes compare-load library header install test-model test-sim test-package prepare
 .NOTPARALLEL:
 
@@ -58,6 +60,9 @@ install: library
 
 demo: build
 	$(BIN)/moorings demo
+
+audit: build .tools/etcd .venv/requirements-test.txt
+	PYTHONPATH=tests $(BIN)/python -m audit $(AUDIT)
 
 compare: compare-sizes compare-load
 

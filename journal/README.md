@@ -62,6 +62,7 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [The simulator](simulation.md): a whole cluster from a seed, and its oracle.
 - [Checking from outside](checking.md): judging the promises from what real workers saw.
 - [The audit](audit.md): every promise, what checks it, what that found, a trial as a new user, and what is still unchecked.
+- [The second audit](audit-second-round.md): the promises, judged again from outside after recovery was rewritten.
 - [Attacking the threat model](security-review.md): each claim, what was tried against it, and the four that did not hold.
 - [Garbage](garbage.md): attacking real nodes while honest workers carry on.
 - [Changes to tests](test-changes.md): whether each is as strict as before.

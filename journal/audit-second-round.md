@@ -1,0 +1,82 @@
+# The second audit
+
+Recovery had been rewritten, and much had been added since [the first audit](audit.md). Somebody who had read neither the code nor
+`moorings check` listed the promises of the users' pages, and wrote `tests/audit`, which records what clients send and get back
+while things fail, and judges the record.
+
+```sh
+make audit                         # every pass, three runs side by side
+make audit AUDIT="apart pairs"     # passes or runs by name; --help lists them
+```
+
+It needs user namespaces, `ip` and etcd, and no root. It prints a verdict for each run, keeps the records and the nodes' logs, and exits with 0 only if
+every promise held. `AUDIT="--judge --records FOLDER"` judges one run again. `tests/test_recorded_faults.py` makes the short run, then doctors its
+record in a dozen ways, and the judge must object to each.
+
+## The promises
+
+The names are the judge's.
+
+| check | promise |
+| --- | --- |
+| saved values survive | `ValueLost` only when all of a value's keepers have died within 9.5 s of each other, or while no repair could run, and that has been made known. So no cut, pause or expulsion loses anything. |
+| lost is final | No fetch works after one has raised `ValueLost`. |
+| exact bytes | Every fetch, part, message and load gives what was put or sent. So does an array that is read again up to 40 s after its drop, or after its node's death. |
+| ids are not reused; only addressees load | As they say. |
+| nothing is freed early | While a worker, a message, a ticket or a container holds a value that is too large to be carried, it is in every listing that is made between faults. And its last holder fetches it. |
+| once and in order; messages arrive | A message is missing only if its receiver has gone, or its sender's host went before a flush. |
+| the silent are expelled; no revival | After 33 s of silence, or after the first `Expelled`, no call of that worker succeeds, and no new worker can use its handles. |
+| errors have causes; waits have causes; calls end | [The table of explanations](../docs/promises.md#what-counts-as-an-explanation). It covers expulsions before 29 s, `HandleExpired` after a load that failed, and `Unavailable` for a value that is known to be lost. |
+| repaired on time | No value is short of a copy once its repair is due. |
+| freed on time | No listing shows a value 15 s after its last hold ended, or after a silent host that had to do with it returned or was expelled. |
+| memory comes back | At the end, with every worker still connected, there are no values or handles, and the kernel counts at most 16 MB for each node. |
+
+## The load
+
+Seven hosts in network namespaces, a three-member etcd, and two worker processes on each host. Cuts drop packets without a word. In all, about 110 puts a second of 1 byte to
+16 MB, and one of 65 to 140 MB every 6 s: plain, asynchronous or drafted, and half of them aimed. Each handle has one holder as a rule, who after up to 40 s sends it, nests it, reads part of it, or puts it in an open,
+pickled, addressed or reusable ticket, and drops it at once. Some tickets have deadlines, are cancelled, or are loaded twice. Whatever fails is tried again.
+
+## The first pass
+
+It was planned before it began, and is `first` in `tests/audit/plans.py`. Faults hit the hosts that keep the most values together. It ran at 9fdc5f9,
+five runs at a time, on a busy machine. A run lasted three to four minutes, and had 120,000 to 340,000 calls.
+
+| run | faults | result |
+| --- | --- | --- |
+| `workers` | Workers killed, leaving, and paused for 28, 34 and 54 s. Three restarts 10 s apart. A drain. | held |
+| `apart` | Owner and backup die 10 s apart, in each order, once by losing power. One returns from a pause, and its fellow dies. | held; nothing lost |
+| `both-die` | Both keepers die at once and are restarted; are said to be dead; die 2.5 s apart. | **15 values leaked** (finding 1) |
+| `frozen` | A host paused for 27 and 55 s, its node alone for 12 s, and keepers that fall silent in turn for 1.5 to 4 s. | held |
+| `both-away` | Both keepers paused, then cut off, until expelled. Both expelled, and only one returns. | **3 pickles lost, 50 values leaked** (findings 1 and 2) |
+| `cuts` | A host cut off from the others, one way, and from the registry too, with `--encrypt-values`. | held |
+| `pairs` | Two keepers cut from each other, both ways and one way. Two hosts cut from five. | held, once the audit was mended (b) |
+| `registry` | etcd's leader killed; all of it down for 45 s; cut from one host; down while a host dies; emptied and restored. | held, once the audit was mended (a) |
+| `three-copies` | With `--copies 3`: two keepers die, three are paused, they flap, three die. | **4 pickles lost, 20 values leaked** (finding 1); and (c) |
+| `three-hosts` | Of only three hosts: one dies, two flap, two are paused for 40 s. | held, once the audit was mended (d) |
+
+No fetch gave wrong bytes, and no message was lost, repeated or out of order. A ticket call that waited for one silent keeper took at most 3.8 s, and 6.6 s when two hosts were cut off.
+
+### Mistakes of the audit's own
+
+No run was repeated. The same records were judged again.
+
+- (a) The judge took a `flush` that succeeded after an expulsion for a revival. With nothing to wait for it uses no handle, and nothing is promised of it.
+- (b) A listing was asked of one end of a broken pair, which rightly called the other end's values short of a copy. Now neither end is asked.
+- (c) With no live worker, `pickle.loads` connects a new one, as documented. The record took that load for the expelled worker's. Now it is marked.
+- (d) The judge took quadratic time when a worker might have been expelled and was not.
+- The judge first gave a repair the time to copy a whole host, up to 60 s, which could hardly fail. It now gives that of the largest group, as the page says. That showed that
+  the repair of a host that has lost only the registry starts at its expulsion, which is right, since it answers until then.
+
+## Findings
+
+1. **A plain pickle of several handles did not survive a failed load.** Each handle is a ticket of its own. If the second raised `Unavailable`, the first had been spent, and was
+   collected and freed. The retry raised `HandleExpired`, and the rest leaked. A `pickle.dumps` that failed half way leaked too. So a mere cut lost a value.
+2. **An open `dumps` that had raised `Timeout` stayed for good** if its host was then expelled, though the node lived. The pages excused only a node's death.
+
+## What it can't see
+
+- A value of up to 16 KiB may be carried, so an early free of it shows only in a fetch that fails.
+- Under load, memory is bounded only loosely. A leaked copy that no listing shows is caught at the end of the run.
+- There is no delay or loss of packets, since the kernel here had no `netem`, and no tampering, which `tests/test_wire.py` has.
+- The load is light beside the full one: about 400 handoffs a second.

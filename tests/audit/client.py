@@ -1,0 +1,400 @@
+"""One worker's process. It puts, hands on, nests, reads and drops at random, and judges nothing.
+
+An item is a handle with its label. Whoever hands one on drops it at once, so nearly every value
+has one holder. Tickets go through folders, a channel that no fault touches.
+"""
+
+import contextlib
+import heapq
+import itertools
+import os
+import pickle
+import random
+import signal
+import sys
+import threading
+import time
+import traceback
+import uuid
+from pathlib import Path
+
+import numpy as np
+
+import moorings
+
+from .record import Recorder, now
+from .values import KB, MB, contents, digest, ids, log_uniform, new_label
+
+TIMEOUT = 10
+LONG_BODY = 40 * KB
+# Each worker's puts: how many a second, and the least and most bytes.
+PUTS = [(4, 1, 16 * KB), (4, 16 * KB, MB), (0.25, MB, 16 * MB), (0.012, 65 * MB, 140 * MB)]
+
+
+class Agenda:
+    """Things that fall due, each taken by one thread."""
+
+    def __init__(self):
+        self.heap, self.lock, self.numbers = [], threading.Lock(), itertools.count()
+
+    def add(self, delay, thing):
+        with self.lock:
+            heapq.heappush(self.heap, (now() + delay, next(self.numbers), thing))
+
+    def take(self, early_by=0.0):
+        with self.lock:
+            if self.heap and self.heap[0][0] <= now() + early_by:
+                return heapq.heappop(self.heap)[2]
+
+
+class Life:
+    """All that one worker does, from its `connect` to its end."""
+
+    def __init__(self, process, worker):
+        self.process, self.folder, self.worker = process, process.folder, worker
+        self.items, self.retries = Agenda(), Agenda()
+        # Tickets can wait for a silent host, and must not take every thread with them.
+        self.ticket_makers = threading.Semaphore(3)
+        self.sending, self.numbers = threading.Lock(), itertools.count()
+        self.is_over, self.opened = threading.Event(), set()
+
+    def call(self, op, **sent):
+        return self.process.recorder.call(op, worker=self.worker.id, **sent)
+
+    def note(self, op, **facts):
+        self.process.recorder.note(op, worker=self.worker.id, **facts)
+
+    def chores(self):
+        puts = [lambda row=row: self.produce(*row) for row in PUTS]
+        return [*puts, self.receive, self.flush, *[self.act] * 6, *[self.open_post] * 4]
+
+    def run(self):
+        threads = [threading.Thread(target=self.repeat, args=[each]) for each in self.chores()]
+        for thread in threads:
+            thread.start()
+        while not self.is_over.wait(0.1):
+            self.process.look_around()
+            if self.process.is_leaving:
+                self.is_over.set()
+        for thread in threads:
+            thread.join()
+
+    def repeat(self, chore):
+        while not self.is_over.is_set():
+            try:
+                chore()
+            except moorings.Expelled:
+                self.is_over.set()
+            except moorings.Error:
+                time.sleep(0.05)
+            except Exception:
+                self.note("crash", why=traceback.format_exc())
+                time.sleep(1)
+
+    def keep(self, items):
+        for item in items:
+            rest = random.choice([0.02, 0.5, 3, 8, 40]) * random.random()
+            self.items.add(0.03 if item[1].is_hot else rest, item)
+
+    def drop(self, items):
+        for handle, _ in items:
+            self.note("drop", value=handle.id)
+            handle.drop()
+
+    def produce(self, rate, least, most):
+        self.is_over.wait(random.expovariate(rate * self.process.load))
+        if not self.process.is_ending and not self.is_over.is_set():
+            until = now() + random.choice([2, 10, 30, 50])
+            label = new_label(log_uniform(least, most), until)
+            self.keep([self.put(label._replace(is_hot=label.is_hot and most <= MB))])
+
+    def put(self, label, inner=()):
+        """Gives the item. Half of the aimed ones go straight to a worker that they name."""
+        array, worker = contents(label), self.worker
+        value = array.tobytes() if label.kind == "bytes" else array
+        if label.kind == "nest":
+            value = {"pad": array, "inner": list(inner)}
+        aim = self.process.some_peers(random.choice([0, 0, 0, 1, 1, 3]))
+        to = [random.choice([id, f"slot-{slot}"]) for slot, id in aim] or None
+        sent = {"digest": digest(value if label.kind == "nest" else array), "inner": ids(inner)}
+        how = random.choice(["put", "put", "async", "draft" if array.ndim > 1 else "put"])
+        with self.call("put", how=how, aim=[id for _, id in aim], size=array.nbytes, **sent) as got:
+            if how == "put":
+                handle = worker.put(value, to=to, timeout=TIMEOUT)
+            elif how == "async":
+                future = worker.put_async(value, to=to, timeout=TIMEOUT)
+                array.fill(0)
+                handle = future.result()
+            else:
+                draft = worker.create(
+                    array.shape, array.dtype, order=label.kind, to=to, timeout=TIMEOUT
+                )
+                draft.array[...] = array
+                handle = draft.seal(timeout=TIMEOUT)
+            got.update(value=handle.id, got=[handle.id], nbytes=handle.nbytes)
+        if aim and random.random() < 0.5:
+            with contextlib.suppress(moorings.Error):
+                self.send([(handle, label)], aim[0][1])
+        return handle, label
+
+    def act(self):
+        item = self.retries.take() or self.items.take(60 * self.process.is_ending)
+        if not item:
+            return time.sleep(0.02)
+        items, label = [item], item[1]
+        if self.process.is_ending or now() > label.until:
+            step = self.finish
+        elif label.is_hot:
+            step = self.hand_on
+        else:
+            steps = [self.hand_on, self.make_ticket_if_free, self.nest, self.peek]
+            (step,) = random.choices(steps, [8, 4, 1.5, 2])
+            while step != self.peek and random.random() < 0.3 and (more := self.items.take(1)):
+                items.append(more)
+        try:
+            step(items)
+        except moorings.Error as error:
+            is_known_lost = label.until == 0 and isinstance(error, moorings.ValueLost)
+            for handle, label in items:
+                if is_known_lost:
+                    self.drop([(handle, label)])
+                elif not handle.dropped:
+                    # A value that seems lost is asked for once more, to see that this is final.
+                    until = 0 if isinstance(error, moorings.ValueLost) else label.until
+                    self.retries.add(2, (handle, label._replace(until=until)))
+            raise
+
+    def hand_on(self, items):
+        self.send(items, self.process.some_peers(1)[0][1])
+        self.drop(items)
+
+    def send(self, items, to):
+        pad = os.urandom(LONG_BODY if random.random() < 0.01 else 8)
+        carried = any(handle.carried or label.kind == "nest" for handle, label in items)
+        sent = {"to": to, "values": ids(items), "digest": digest(memoryview(pad))}
+        with self.sending:
+            number = next(self.numbers)
+            with self.call("send", number=number, frail=carried or len(pad) > 8, **sent):
+                self.worker.send(to, (number, items, pad), timeout=TIMEOUT)
+
+    def receive(self):
+        start = now()
+        try:
+            message = self.worker.recv(timeout=0.5)
+        except moorings.Timeout:
+            return
+        except moorings.Error as error:
+            self.note("recv", start=start, error=type(error).__name__, why=str(error))
+            raise
+        number, items, pad = message.body
+        facts = {"sender": message.sender, "number": number, "digest": digest(memoryview(pad))}
+        self.note("recv", start=start, got=ids(items), **facts)
+        self.keep(items)
+
+    def flush(self):
+        if not self.is_over.wait(0.5) and not self.process.is_ending:
+            with self.call("flush"):
+                self.worker.flush(timeout=TIMEOUT)
+
+    def nest(self, items):
+        until = max(label.until for _, label in items)
+        if random.random() < 0.01:
+            for _ in range(100):
+                items.append(self.put(new_label(20 * KB, 0.1)))
+        self.keep([self.put(new_label(log_uniform(8, MB), until, "nest"), items)])
+        self.drop(items)
+
+    def peek(self, items):
+        """After this a small value is carried."""
+        ((handle, label),) = items
+        if label.kind != "nest" and random.random() < 0.5:
+            self.fetch_part(handle, label)
+        else:
+            value = self.fetch(handle, label)
+            self.drop(value["inner"] if label.kind == "nest" else [])
+        self.keep(items)
+
+    def finish(self, items):
+        ((handle, label),) = items
+        value = self.fetch(handle, label)
+        self.drop(items)
+        if label.kind == "nest":
+            self.keep(value["inner"])
+        elif random.random() < 0.1 and not self.process.is_ending:
+            self.process.arrays.add(random.uniform(1, 40), (handle.id, value))
+
+    def fetch(self, handle, label):
+        how = random.choice(["fetch", "fetch", "async", "many"])
+        with self.call("fetch", value=handle.id, how=how) as got:
+            if how == "fetch":
+                value = handle.fetch(timeout=TIMEOUT)
+            elif how == "async":
+                value = handle.fetch_async().result()
+            else:
+                (value,) = self.worker.fetch_many([handle], timeout=TIMEOUT)
+            got.update(
+                digest=digest(value), got=ids(value["inner"]) if label.kind == "nest" else []
+            )
+        return value
+
+    def fetch_part(self, handle, label):
+        start, stop = sorted(random.sample(range(label.shape[0] + 1), 2))
+        wanted = digest(np.ascontiguousarray(contents(label)[start:stop]))
+        with self.call("fetch", value=handle.id, how="rows", wanted=wanted) as got:
+            part = handle.fetch_rows(start, stop, timeout=TIMEOUT)
+            got.update(digest=digest(np.ascontiguousarray(part)))
+
+    def make_ticket_if_free(self, items):
+        if not self.ticket_makers.acquire(blocking=False):
+            return self.hand_on(items)
+        try:
+            self.make_ticket(items)
+        finally:
+            self.ticket_makers.release()
+
+    def make_ticket(self, items):
+        kind = random.choice(["open", "open", "pickle", "addressed", "addressed", "reusable"])
+        readers = self.process.some_peers(random.choice([1, 1, 1, 2]))
+        options = {"ttl": 8} if kind != "pickle" and random.random() < 0.1 else {}
+        if kind == "addressed":
+            options["to"] = [id for _, id in readers]
+        ticket = uuid.uuid4().hex[:12]
+        with self.call("dumps", ticket=ticket, kind=kind, values=ids(items), **options):
+            if kind == "pickle":
+                data = pickle.dumps(items)
+            else:
+                reusable = kind == "reusable"
+                data = self.worker.dumps(items, reusable=reusable, timeout=TIMEOUT, **options)
+        due = now() + random.choice([0, 1, 5, 45]) * random.random()
+        is_withdrawn = kind != "pickle" and random.random() < 0.1
+        letter = ticket, kind, data, self.worker.id
+        if kind == "reusable" or is_withdrawn:
+            self.post(self.process.slot, due + 5 * (not is_withdrawn), "cancel", letter)
+        for slot, _ in [] if "ttl" in options and random.random() < 0.5 else readers:
+            self.post(slot, due, "loads", letter)
+        self.note("posted", ticket=ticket)
+        self.drop(items)
+
+    def post(self, slot, due, op, letter):
+        name = f"{due:.3f}_{op}_{letter[0]}"
+        (self.folder / name).write_bytes(pickle.dumps(letter))
+        (self.folder / name).rename(self.folder / f"post-{slot}" / name)
+
+    def open_post(self):
+        """A letter stays until its call has ended for good, so a successor takes it up."""
+        box = self.folder / f"post-{self.process.slot}"
+        horizon = now() + 60 * self.process.is_ending
+        due = [name for name in os.listdir(box) if float(name.split("_")[0]) < horizon]
+        with self.items.lock:
+            name = random.choice([name for name in due if name not in self.opened] or [None])
+            self.opened.add(name)
+        if not name:
+            return time.sleep(0.1)
+        try:
+            with contextlib.suppress(
+                moorings.HandleExpired, moorings.BadHandle, moorings.ValueLost
+            ):
+                self.use_ticket(name.split("_")[1], *pickle.loads((box / name).read_bytes()))
+        except moorings.Error:
+            time.sleep(0.3)
+            self.opened.discard(name)
+            raise
+        (box / name).unlink()
+
+    def use_ticket(self, op, ticket, kind, data, maker):
+        if op == "cancel":
+            if kind != "reusable" or maker == self.worker.id:
+                with self.call("cancel", ticket=ticket):
+                    self.worker.cancel(data, timeout=TIMEOUT)
+            return
+        with self.call("loads", ticket=ticket) as got:
+            is_pickle = kind == "pickle"
+            items = pickle.loads(data) if is_pickle else self.worker.loads(data, timeout=TIMEOUT)
+            if items[-1][0].holder != self.worker.id:
+                # With no live worker, `pickle.loads` connects one, which the record doesn't know.
+                got.update(is_stray=True)
+                return moorings.current_worker().close()
+            got.update(got=ids(items))
+        self.keep(items)
+
+    def leftovers(self):
+        for agenda in (self.items, self.retries):
+            yield from iter(lambda agenda=agenda: agenda.take(1e9), None)
+
+    def leave(self):
+        """Hands everything on, and closes without a flush."""
+        for item in self.leftovers():
+            with contextlib.suppress(moorings.Error):
+                self.hand_on([item])
+        with self.call("close"):
+            self.worker.close()
+
+    def haunt(self, successor):
+        """Tries the handles of an expelled worker, by themselves and through a new one."""
+        for handle, label in itertools.islice(self.leftovers(), 30):
+            with contextlib.suppress(moorings.Error):
+                self.fetch(handle, label)
+            with contextlib.suppress(moorings.Error), self.call("smuggle", value=handle.id):
+                successor.dumps(handle, ttl=1, timeout=TIMEOUT)
+        self.worker.close()
+
+
+class Process:
+    """What outlasts a worker: the slot, the record, and the arrays that the program keeps."""
+
+    def __init__(self, folder, slot, host, load):
+        self.folder, self.slot, self.host, self.load = (
+            Path(folder),
+            int(slot),
+            int(host),
+            float(load),
+        )
+        self.recorder, self.arrays = Recorder(self.folder / "record"), Agenda()
+        self.peers, self.is_ending, self.is_leaving = [], False, False
+        signal.signal(signal.SIGTERM, lambda *_: setattr(self, "is_leaving", True))
+
+    def look_around(self):
+        cards = self.folder.glob("slot-*")
+        self.peers = [(int(card.name[5:]), os.readlink(card)) for card in cards]
+        self.is_ending = (self.folder / "ending").exists()
+        while self.read_kept_array():
+            pass
+
+    def read_kept_array(self):
+        if kept := self.arrays.take(60 * self.is_ending):
+            self.recorder.note("reread", value=kept[0], digest=digest(kept[1]))
+        return bool(kept)
+
+    def some_peers(self, count):
+        return random.sample(self.peers, min(count, len(self.peers)))
+
+    def connect(self):
+        address, name = str(self.folder / f"node-{self.host}"), f"slot-{self.slot}"
+        while True:
+            with (
+                contextlib.suppress(moorings.Error),
+                self.recorder.call("connect", slot=self.slot, host=self.host) as got,
+            ):
+                worker = moorings.connect(address, name=name, timeout=TIMEOUT)
+                got.update(worker=worker.id)
+                (self.folder / f"new-{name}").unlink(missing_ok=True)
+                (self.folder / f"new-{name}").symlink_to(worker.id)
+                (self.folder / f"new-{name}").rename(self.folder / name)
+                return worker
+            time.sleep(0.5)
+            self.look_around()
+
+    def run(self):
+        life = None
+        while not self.is_leaving:
+            worker = self.connect()
+            self.look_around()
+            if life:
+                life.haunt(worker)
+            life = Life(self, worker)
+            life.run()
+        life.leave()
+
+
+if __name__ == "__main__":
+    Process(*sys.argv[1:]).run()

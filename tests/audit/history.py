@@ -1,0 +1,273 @@
+"""What a record implies: which faults could reach whom, and who held each value when."""
+
+import bisect
+import collections
+from math import inf
+
+from .values import KB
+
+# All from docs/promises.md.
+GRACE = 5  # Calls may fail for this long after a fault.
+RECLAIM = 15
+NEVER_EXPELLED, SURELY_EXPELLED, LEASE = 29, 33, 25
+REPAIRED = 9.5  # Keepers that fail 10 s apart must lose nothing.
+CARRIED = 16 * KB
+
+
+def grouped(events, key):
+    groups = collections.defaultdict(list)
+    for event in events:
+        groups[key(event)].append(event)
+    return groups
+
+
+class History:
+    def __init__(self, events):
+        self.events, self.of = events, grouped(events, lambda event: event.op)
+        self.run, self.faults = self.of["run"][0], self.of["fault"]
+        self.workers = {event.worker: event for event in self.of["connect"] if event.worker}
+        self.puts = {event.value: event for event in self.of["put"] if event.value}
+        self.tickets = {event.ticket: event for event in self.of["dumps"]}
+        self.loads = grouped(self.of["loads"], lambda event: event.ticket)
+        self.cancels = grouped(self.of["cancel"], lambda event: event.ticket)
+        self.arrivals = grouped(self.of["recv"], lambda event: (event.sender, event.number))
+        self.closes = {event.worker: event for event in self.of["close"]}
+        self.silences = [fault for fault in self.faults if self.silences_hosts(fault)]
+        self.sightings = collections.defaultdict(list)
+        for listing in self.of["ls"]:
+            for value, keepers in listing.keepers.items():
+                self.sightings[value].append((listing.end, keepers))
+        self.repair_times = {fault.start: self.repair_seconds(fault) for fault in self.faults}
+        self.told = {}
+        for call in (event for event in events if event.error == "Expelled"):
+            self.told[call.worker] = min(call.end, self.told.get(call.worker, inf))
+        self.fates = {worker: self.fate(worker) for worker in self.workers}
+
+    def host(self, worker):
+        return self.workers[worker].host
+
+    def nest(self, values):
+        found, todo = set(), list(values)
+        while todo:
+            if (value := todo.pop()) not in found:
+                found.add(value)
+                todo += self.puts[value].inner
+        return found
+
+    # Faults
+
+    @staticmethod
+    def silences_hosts(fault):
+        return fault.kind in ("dead", "frozen", "cut", "no-registry")
+
+    def near(self, start, end, faults=None):
+        faults = self.faults if faults is None else faults
+        return [fault for fault in faults if fault.overlaps(start - GRACE, end)]
+
+    def stops_repair(self, start, end):
+        """The registry is out, or too few hosts answer."""
+        silent = {host for fault in self.near(start, end, self.silences) for host in fault.hosts}
+        answering = self.run.hosts - len(silent)
+        is_down = any(fault.kind == "registry-down" for fault in self.near(start, end))
+        return is_down or answering <= len(silent) or answering < self.run.copies
+
+    def fate(self, worker):
+        """When the worker may first be gone, and when it must be. Either can be never."""
+        born = self.workers[worker]
+        close = self.closes.get(worker)
+        fates = [(close.start, close.end) if close else (inf, inf)]
+        for fault in self.faults:
+            is_hit = born.host in fault.hosts or born.slot in (fault.slots or ())
+            # Whoever connects while a fault lasts has met the restarted node, or been let back in.
+            if not is_hit or born.end > (fault.known or fault.end):
+                continue
+            start, length = fault.start, fault.end - fault.start
+            is_cut_off = fault.kind == "no-registry" or fault.registry
+            limit = LEASE if is_cut_off else NEVER_EXPELLED
+            if fault.kind in ("dead", "killed-worker"):
+                fates.append((start, start + SURELY_EXPELLED))
+            elif (is_cut_off or fault.kind.startswith("frozen")) and length > limit:
+                is_sure = length > SURELY_EXPELLED + 0.5 and not self.stops_repair(start, fault.end)
+                fates.append((start + limit, start + SURELY_EXPELLED + 0.5 if is_sure else inf))
+        return min(may for may, _ in fates), min(must for _, must in fates)
+
+    def may_be_gone(self, worker, by=inf):
+        return self.fates[worker][0] < by
+
+    def own_trouble(self, call):
+        born = self.workers[call.worker]
+        for fault in self.near(call.start, call.end):
+            is_long = min(call.end, fault.end) - fault.start > LEASE
+            if fault.kind == "registry-down" and is_long:
+                return True
+            if fault.kind == "no-registry" and born.host in fault.hosts and is_long:
+                return True
+            if fault.kind in ("dead", "frozen", "cut") and born.host in fault.hosts:
+                return True
+            if fault.kind == "frozen-workers" and born.slot in fault.slots:
+                return True
+        silent = {
+            h for fault in self.near(call.start, call.end, self.silences) for h in fault.hosts
+        }
+        return self.run.hosts - len(silent) < self.run.copies
+
+    def is_apart(self, call, worker):
+        """That worker's host is silent, or cut off from the caller's."""
+        here, there = self.host(call.worker), self.host(worker)
+        return any(
+            {here, there} <= {*fault.hosts, *fault.others}
+            if fault.kind == "pair"
+            else self.silences_hosts(fault) and there in fault.hosts
+            for fault in self.near(call.start, call.end)
+        )
+
+    # Keepers
+
+    def keepers(self, value, time):
+        """As last listed. None if it never was, or if a fault since may have moved it."""
+        seen = self.sightings[value]
+        at = bisect.bisect_left(seen, time, key=lambda sighting: sighting[0])
+        if not at or self.puts[value].nbytes <= CARRIED:
+            return None
+        when, keepers = seen[at - 1]
+        is_stale = any(fault.start < time for fault in self.near(when - 3, time) if fault.hosts)
+        return None if is_stale else set(keepers)
+
+    def stranders(self, value, faults):
+        """The sets of hosts, with all its copies, that those faults took before a repair."""
+        put = self.puts[value]
+        for first in faults:
+            hosts = {
+                host
+                for fault in faults
+                if first.start <= fault.start <= first.end + REPAIRED
+                and (
+                    fault.start < first.start + REPAIRED
+                    or self.stops_repair(first.start, fault.start - 0.01)
+                )
+                for host in fault.hosts
+            }
+            keepers = self.keepers(value, first.start)
+            is_new = put.end > first.start - 4 and put.nbytes > CARRIED
+            least = keepers or ({self.host(put.worker)} if is_new else set())
+            if len(hosts) >= self.run.copies and least <= hosts and put.start < first.end:
+                yield keepers or hosts
+
+    def is_out_of_reach(self, value, call):
+        return any(self.stranders(value, self.near(call.start, call.end, self.silences)))
+
+    def may_be_lost(self, value, by):
+        """All its keepers died, and that was made known."""
+        deaths = [f for f in self.faults if f.kind == "dead" and (f.known or inf) < by]
+        return any(self.stranders(value, deaths))
+
+    def repair_seconds(self, fault):
+        """5 s, and the time to copy the largest group on its hosts at 20 MB/s."""
+        groups = collections.Counter()
+        for listing in [each for each in self.of["ls"] if each.end < fault.start][-1:]:
+            for value, keepers in listing.keepers.items():
+                if value in self.puts and set(keepers) & set(fault.hosts):
+                    groups[tuple(keepers)] += self.puts[value].nbytes
+        return GRACE + max(groups.values(), default=0) / 20e6
+
+    def repair_may_run(self, start, end):
+        """A fault has begun or ended too recently for its repair to be due, or none can start."""
+        for fault in (fault for fault in self.faults if fault.hosts and fault.start < end):
+            due = self.repair_times[fault.start]
+            # A host that has lost only the registry answers until it is expelled.
+            expelled = [LEASE, NEVER_EXPELLED, SURELY_EXPELLED] * (fault.kind == "no-registry")
+            for time in (fault.start, fault.end, *(fault.start + after for after in expelled)):
+                if time < end and start < time + due:
+                    return True
+            if fault.overlaps(start, end) and self.stops_repair(start - due, end):
+                return True
+        return False
+
+    # Holds
+
+    def holds(self):
+        """Gives each hold's value and workers, the span when it surely held, and its latest end."""
+        drops = grouped(self.of["drop"], lambda event: (event.worker, event.value))
+        for event in sorted((each for each in self.events if each.got), key=lambda each: each.end):
+            for value in event.got:
+                mine = drops[event.worker, value]
+                dropped = mine.pop(0).start if mine else inf
+                sure = event.end, min(dropped, self.fates[event.worker][0])
+                yield value, [event.worker], sure, min(dropped, self.gone(event.worker))
+        for send in self.of["send"]:
+            ends = [send.worker, send.to]
+            if arrival := self.arrivals.get((send.worker, send.number)):
+                sure, latest = (send.end, arrival[0].start), arrival[0].end
+            else:
+                gone = min(map(self.gone, [send.to] if self.is_safe(send) else ends))
+                sure, latest = (inf, inf), send.start if send.error else max(gone, send.start)
+            yield from ((value, ends, sure, latest) for value in send["values"])
+        posted = {event.ticket for event in self.of["posted"]}
+        for made in self.of["dumps"]:
+            users = [made, *self.loads[made.ticket], *self.cancels[made.ticket]]
+            workers = [call.worker for call in users] + (made.to or [])
+            first_use = min([call.start for call in users[1:]], default=made.end)
+            sure = made.end, min(first_use, self.ticket_may_end(made))
+            latest = self.ticket_end(made, made.ticket in posted)
+            for value in made["values"]:
+                yield value, workers, sure if made.ok else (inf, inf), latest
+
+    def is_safe(self, send):
+        """Its sender's host was not lost around then."""
+        host = self.host(send.worker)
+        return not any(
+            host in f.hosts for f in self.near(send.start, send.start + 60, self.silences)
+        )
+
+    def gone(self, worker):
+        """When it must be gone, or was told that it is, if that is sooner."""
+        return min(self.fates[worker][1], self.told.get(worker, inf))
+
+    def ticket_may_end(self, made):
+        """When it may first end without anybody's call."""
+        times = [made.start + made.ttl if made.ttl else inf]
+        times += [self.fates[worker][0] for worker in made.to or ()]
+        return min(*times, self.fates[made.worker][0] if made.kind == "reusable" else inf)
+
+    def ticket_end(self, made, was_posted):
+        gone = self.gone
+        loads, swept = self.loads[made.ticket], self.of["sweep"][0].end if self.of["sweep"] else inf
+        if made.error and not self.may_be_gone(made.worker, made.end):
+            return made.end
+        ends = [call.end for call in self.cancels[made.ticket] if call.ok]
+        if made.ttl:
+            # A load that was given up starts it afresh.
+            ends.append(max(c.end for c in [made, *loads] if c is made or not c.ok) + made.ttl)
+        if made.kind == "reusable":
+            ends.append(gone(made.worker))
+        elif made.to:
+            done = [
+                [c.end for c in loads if c.worker == to and c.ok] + [gone(to)] for to in made.to
+            ]
+            ends.append(max(map(min, done)))
+        else:
+            ends += [c.end for c in loads if c.ok or c.error in ("HandleExpired", "ValueLost")]
+        end = min(ends, default=inf)
+        # A load that was given up may have left the ticket with that worker alone.
+        for call in loads:
+            if call.error in ("Timeout", "Unavailable") or call.end == inf:
+                retried = [c.end for c in loads if c.worker == call.worker and c.start > call.start]
+                end = max(end, min(max(retried, default=inf), gone(call.worker)))
+        if not was_posted:
+            end = min(end, swept)
+        return max(end, made.start)
+
+    def deadline(self, released, hosts):
+        """When a value that those hosts had to do with must be gone."""
+        deadline = released + RECLAIM
+        for fault in self.faults:
+            if not fault.overlaps(released - 2, deadline):
+                continue
+            others = [f for f in self.near(fault.start - RECLAIM, fault.end) if f is not fault]
+            is_involved = hosts & {*fault.hosts, *(fault.others if fault.kind == "pair" else ())}
+            if fault.kind == "registry-down" or (fault.hosts and (is_involved or others)):
+                can_expel = fault.registry or fault.kind in ("dead", "frozen", "no-registry")
+                is_expelled = can_expel and not self.stops_repair(fault.start, fault.end)
+                over = min(fault.end, fault.start + SURELY_EXPELLED if is_expelled else inf)
+                deadline = max(deadline, over + RECLAIM)
+        return deadline

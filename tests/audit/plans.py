@@ -1,0 +1,192 @@
+"""The passes. A run is one cluster's life; an episode is one story of faults within it."""
+
+import signal
+from time import sleep
+from typing import NamedTuple
+
+from .record import now
+
+
+class Run(NamedTuple):
+    name: str
+    episodes: list
+    hosts: int = 7
+    copies: int = 2
+    flags: tuple = ("--memory=3GiB",)
+    load: float = 1.0
+    rest: float = 15
+
+
+def during(seconds, fault):
+    """An episode of one fault, which `fault(stage)` gives."""
+
+    def episode(stage):
+        with fault(stage):
+            sleep(seconds)
+
+    return episode
+
+
+def workers_end(stage):
+    for how in [signal.SIGKILL, signal.SIGTERM] * (3 if stage.run.load >= 1 else 1):
+        stage.end_worker(stage.random.choice(list(stage.clients)), how)
+        sleep(2)
+
+
+def workers_freeze(stage):
+    """One for just under the limit, one for just over, and one until its values must be freed."""
+    short, over, long = stage.random.sample(list(stage.clients), 3)
+    with stage.frozen_workers(long):
+        with stage.frozen_workers(over):
+            with stage.frozen_workers(short):
+                sleep(28)
+            sleep(6)
+        sleep(20)
+
+
+def keepers_die(gap, down, power=False, owner_first=True):
+    def episode(stage):
+        first, second = stage.fellow_keepers()[:: 1 if owner_first else -1][:2]
+        with stage.dead(first, power=power):
+            sleep(gap)
+            with stage.dead(second, power=power):
+                sleep(down)
+
+    return episode
+
+
+def keepers_said_dead(stage):
+    hosts = stage.fellow_keepers()
+    with stage.dead(*hosts, power=True) as facts:
+        sleep(12)
+        facts["known"] = now()
+        for host in hosts:
+            stage.command("expel", f"{stage.places[host][0]}:7400", "--dead")
+        sleep(15)
+
+
+def rolling_restart(stage):
+    for host in stage.pick(3):
+        with stage.dead(host):
+            pass
+        sleep(10)
+
+
+def back_then_fellow_dies(stage):
+    """The one that comes back has an old copy of the group, and must not pass for up to date."""
+    first, second = stage.fellow_keepers()[:2]
+    with stage.frozen(first):
+        sleep(3)
+    sleep(10)
+    with stage.dead(second, power=True):
+        sleep(12)
+
+
+def one_of_two_returns(stage):
+    """Both keepers are expelled, and one dies out there. The other's copies must be enough."""
+    hosts = stage.fellow_keepers()[:2]
+    with stage.cut(hosts[:1], registry=True), stage.frozen(hosts[1]):
+        sleep(42)
+        stage.out.subtract(hosts[1:])
+        death = stage.dead(hosts[1])
+        death.__enter__()
+        stage.out.update(hosts[1:])
+    sleep(20)
+    death.__exit__(None, None, None)
+
+
+def flapping(stage):
+    """Each keeper in turn is silent for about as long as it takes to start a repair."""
+    hosts = stage.fellow_keepers()
+    for turn in range(10):
+        host = hosts[turn % len(hosts)]
+        with stage.frozen(host) if turn % 3 else stage.cut([host], registry=True):
+            sleep(stage.random.uniform(1.5, 4))
+        sleep(stage.random.uniform(0, 1.5))
+
+
+def keepers_parted(seconds, way):
+    def fault(stage):
+        owner, backup = stage.fellow_keepers()[:2]
+        return stage.cut([owner], [backup], way=way)
+
+    return during(seconds, fault)
+
+
+def death_without_registry(stage):
+    with stage.registry_down():
+        sleep(3)
+        death = stage.dead(*stage.pick())
+        death.__enter__()
+        sleep(10)
+    sleep(15)
+    death.__exit__(None, None, None)
+
+
+def leader_dies(stage):
+    stage.kill_registry_leader()
+
+
+def drain_and_stop(stage):
+    (host,) = stage.pick()
+    with stage.fault("drain", [host]):
+        stage.command("drain", host=host)
+        with stage.dead(host):
+            sleep(3)
+
+
+def two_of_three_die(stage):
+    with stage.dead(*stage.fellow_keepers()[:2], power=True):
+        sleep(20)
+
+
+def isolated(seconds, count=1, **how):
+    return during(seconds, lambda stage: stage.cut(stage.fellow_keepers()[:count], **how))
+
+
+def frozen(seconds, count=1, **how):
+    return during(seconds, lambda stage: stage.frozen(*stage.fellow_keepers()[:count], **how))
+
+
+def dead(seconds, count=1, **how):
+    return during(seconds, lambda stage: stage.dead(*stage.fellow_keepers()[:count], **how))
+
+
+def registry_down(seconds, **how):
+    return during(seconds, lambda stage: stage.registry_down(**how))
+
+
+def no_registry(seconds):
+    return during(seconds, lambda stage: stage.no_registry(*stage.pick()))
+
+
+ENCRYPTED = ("--memory=3GiB", "--encrypt-values")
+
+PASSES = {
+    "short": [Run("short", [dead(6), frozen(4), workers_end], hosts=4, load=0.3, rest=4)],
+    "first": [
+        Run("workers", [workers_end, workers_freeze, rolling_restart, drain_and_stop]),
+        Run("apart", [keepers_die(10, 30), keepers_die(10, 8, True, False), back_then_fellow_dies]),
+        Run("both-die", [dead(40, 2), keepers_said_dead, keepers_die(2.5, 5, power=True)]),
+        Run("frozen", [frozen(27), frozen(55), frozen(12, workers=False), flapping]),
+        Run("both-away", [frozen(45, 2), isolated(45, 2, registry=True), one_of_two_returns]),
+        Run(
+            "cuts",
+            [isolated(40), isolated(20, way="in"), isolated(40, way="out", registry=True)],
+            flags=ENCRYPTED,
+        ),
+        Run("pairs", [keepers_parted(45, "both"), keepers_parted(20, "in"), isolated(20, 2)]),
+        Run(
+            "registry",
+            [
+                leader_dies,
+                registry_down(45),
+                no_registry(40),
+                death_without_registry,
+                registry_down(5, emptied=True),
+            ],
+        ),
+        Run("three-copies", [two_of_three_die, frozen(40, 3), flapping, dead(5, 3)], copies=3),
+        Run("three-hosts", [dead(40, power=True), flapping, frozen(40, 2)], hosts=3, load=2),
+    ],
+}

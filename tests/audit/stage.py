@@ -1,0 +1,250 @@
+"""Real nodes in network namespaces, a real etcd, their clients, and all that can be done to them.
+
+It runs inside namespaces of its own. Every fault is recorded from before it starts until after it
+has ended.
+"""
+
+import collections
+import contextlib
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+from types import SimpleNamespace
+
+from faults import Etcd, paused
+from network import SWITCH, add_host, shell
+from support import MOORINGS, eventually, shared_bytes
+
+from .record import Recorder, now
+
+REGISTRY = "registry"
+WORKERS_PER_HOST = 2
+# Nobody has this hardware address, so what is sent to it vanishes without an error.
+NOWHERE = "02:00:00:00:00:01"
+
+
+class Stage:
+    def __init__(self, record, run):
+        self.record, self.run, self.random = record, run, random.Random(run.name)
+        self.hosts, self.nodes, self.clients = list(range(run.hosts)), {}, {}
+        self.folder, self.recorder = Path("/run/audit"), Recorder(record)
+        self.out, self.host_of, self.listing = collections.Counter(), {}, []
+        self.is_done = threading.Event()
+
+    def start(self):
+        shell(f"""
+            mount -t tmpfs none /run
+            mkdir {self.folder}
+            ln -s '{self.record}' {self.folder}/record
+            (umask 077; head -c 32 /dev/urandom | base64 > {self.folder}/secret)
+            ip link set lo up
+            ip link add switch address 02:00:00:00:00:fe type bridge
+            ip address add {SWITCH}/24 dev switch
+            ip link set switch up
+        """)
+        self.recorder.note("run", name=self.run.name, hosts=self.run.hosts, copies=self.run.copies)
+        self.places = {REGISTRY: (SWITCH, []), **{host: add_host(host) for host in self.hosts}}
+        self.etcd = Etcd(self.folder / "etcd", 3)
+        self.etcd.clients = [f"{SWITCH}:{7100 + member}" for member in range(3)]
+        self.etcd.start()
+        for host in self.hosts:
+            self.start_node(host)
+        slots = range(len(self.hosts) * WORKERS_PER_HOST)
+        for slot in slots:
+            (self.folder / f"post-{slot}").mkdir()
+        for slot in slots:
+            self.start_client(slot)
+        eventually(lambda: len(list(self.folder.glob("slot-*"))) == len(slots), 60)
+        self.watchers = [threading.Thread(target=each) for each in (self.watch, self.weigh)]
+        for watcher in self.watchers:
+            watcher.start()
+
+    def start_node(self, host):
+        address, prefix = self.places[host]
+        words = [*prefix, MOORINGS, "node", f"--listen={address}:7400", *self.run.flags]
+        words += [f"--registry=etcd://{','.join(self.etcd.clients)}", f"--copies={self.run.copies}"]
+        words += [f"--socket={self.folder}/node-{host}", f"--secret-file={self.folder}/secret"]
+        with open(self.record / f"node-{host}.log", "a") as log:
+            self.nodes[host] = subprocess.Popen(words, stdout=subprocess.PIPE, stderr=log)
+        assert self.nodes[host].stdout.readline(), f"node {host} did not start"
+
+    def start_client(self, slot):
+        arguments = self.folder, slot, slot // WORKERS_PER_HOST, self.run.load
+        words = [sys.executable, "-m", "audit.client", *map(str, arguments)]
+        self.clients[slot] = subprocess.Popen(words)
+
+    def slots(self, *hosts):
+        return [slot for slot in self.clients if slot // WORKERS_PER_HOST in hosts]
+
+    def command(self, *words, host=None):
+        """Asks a node that no fault touches, if there is one."""
+        well = [each for each in self.hosts if not self.out[each]] or self.hosts
+        host = random.choice(well) if host is None else host
+        words = [MOORINGS, *words, f"--node={self.folder}/node-{host}"]
+        return subprocess.run(words, capture_output=True, text=True, timeout=90, check=True).stdout
+
+    def watch(self):
+        while not self.is_done.wait(1.5):
+            with contextlib.suppress(subprocess.SubprocessError):
+                self.look()
+
+    def look(self):
+        start = now()
+        status = json.loads(self.command("status", "--json"))
+        for id, host in status["hosts"].items():
+            self.host_of[id] = int(host["address"].split(":")[0].split(".")[3]) - 1
+        self.recorder.note("status", start=start, status=status)
+        start = now()
+        listed = json.loads(self.command("ls", "--json", "--limit=1000000"))
+        keepers = {
+            value["id"]: [self.host_of.get(id) for id in (value["owner"], *value["backups"])]
+            for value in listed["values"]
+        }
+        short = [value["id"] for value in listed["values"] if value["under_replicated"]]
+        self.recorder.note("ls", start=start, keepers=keepers, short=short)
+        self.listing = list(keepers.values())
+        return listed
+
+    def weigh(self):
+        """Also notes how late it woke, which shows whether the machine itself stalled."""
+        while not self.is_done.is_set():
+            start = now()
+            time.sleep(1)
+            late, used = now() - start - 1, {}
+            for host, node in list(self.nodes.items()):
+                with contextlib.suppress(OSError):
+                    used[host] = shared_bytes(SimpleNamespace(pid=node.pid))
+            self.recorder.note("memory", used=used, late=late)
+
+    def finish(self):
+        """The clients let go of everything but stay, since closing would hide a leaked hold."""
+        (self.folder / "ending").touch()
+        with self.recorder.call("ending"):
+            sizes, deadline = None, now() + 120
+            own = self.record / f"{os.getpid()}.jsonl"
+            files = [path for path in self.record.glob("*.jsonl") if path != own]
+            while sizes != (sizes := [path.stat().st_size for path in files]):
+                assert now() < deadline, "the clients are still busy"
+                time.sleep(3)
+        time.sleep(15)
+        # A worker that was killed with a new ticket in its hands has lost it.
+        with self.recorder.call("sweep") as got:
+            got["left"] = left = self.look()
+            for ticket in left["tickets"]:
+                with contextlib.suppress(subprocess.CalledProcessError):
+                    self.command("cancel", ticket["id"])
+        time.sleep(18 if left["tickets"] else 2)
+        self.is_done.set()
+        for watcher in self.watchers:
+            watcher.join()
+        self.look()
+
+    def pick(self, count=1):
+        return self.random.sample([host for host in self.hosts if not self.out[host]], count)
+
+    def fellow_keepers(self):
+        """The hosts that keep the most values together, the owner first."""
+        return list(collections.Counter(map(tuple, self.listing)).most_common(1)[0][0])
+
+    @contextlib.contextmanager
+    def fault(self, kind, hosts=(), **facts):
+        touched = [*hosts, *(facts["others"] if kind == "pair" else ())]
+        self.out.update(touched)
+        with self.recorder.call("fault", kind=kind, hosts=list(hosts), **facts) as got:
+            yield got
+        self.out.subtract(touched)
+
+    @contextlib.contextmanager
+    def dropping(self, routes):
+        def each(verb, tail):
+            for source, target in routes:
+                device = "switch" if source == REGISTRY else "eth0"
+                words = f"ip neigh {verb} {self.places[target][0]} dev {device} {tail}"
+                yield " ".join([*self.places[source][1], words])
+
+        shell("\n".join(each("replace", f"lladdr {NOWHERE} nud permanent")))
+        yield
+        shell("\n".join(each("del", "")))
+
+    def routes(self, hosts, others, way="both"):
+        out = [(host, other) for host in hosts for other in others]
+        return out * (way != "in") + [pair[::-1] for pair in out] * (way != "out")
+
+    @contextlib.contextmanager
+    def cut(self, hosts, others=None, registry=False, way="both"):
+        """`hosts` is the smaller side. With `others`, the rest still reach both."""
+        kind = "cut" if others is None else "pair"
+        others = [host for host in self.hosts if host not in hosts] if others is None else others
+        with (
+            self.fault(kind, hosts, others=others, registry=registry, way=way),
+            self.dropping(self.routes(hosts, others + [REGISTRY] * registry, way)),
+        ):
+            yield
+
+    @contextlib.contextmanager
+    def dead(self, *hosts, power=False):
+        """Without power, the workers die too, and nothing tells the peers' sockets."""
+        slots = self.slots(*hosts) if power else []
+        others = [place for place in self.places if place not in hosts] if power else []
+        with self.fault("dead", hosts) as got:
+            with self.dropping(self.routes(hosts, others)):
+                for process in [*map(self.nodes.get, hosts), *map(self.clients.get, slots)]:
+                    process.kill()
+                yield got
+            got.setdefault("known", now())
+            for host in hosts:
+                self.nodes[host].wait()
+                self.start_node(host)
+            for slot in slots:
+                self.start_client(slot)
+
+    @contextlib.contextmanager
+    def frozen(self, *hosts, workers=True):
+        processes = [*map(self.nodes.get, hosts), *map(self.clients.get, self.slots(*hosts))]
+        pids = [process.pid for process in processes[: None if workers else len(hosts)]]
+        with self.fault("frozen", hosts, workers=workers), paused(*pids):
+            yield
+
+    @contextlib.contextmanager
+    def frozen_workers(self, *slots):
+        pids = [self.clients[slot].pid for slot in slots]
+        with self.fault("frozen-workers", slots=slots), paused(*pids):
+            yield
+
+    def end_worker(self, slot, how):
+        with self.fault("killed-worker" if how == signal.SIGKILL else "left", slots=[slot]):
+            self.clients[slot].send_signal(how)
+            self.clients[slot].wait(90)
+        self.start_client(slot)
+
+    @contextlib.contextmanager
+    def no_registry(self, *hosts):
+        with self.fault("no-registry", hosts), self.dropping(self.routes(hosts, [REGISTRY])):
+            yield
+
+    @contextlib.contextmanager
+    def registry_down(self, emptied=False):
+        with self.fault("registry-down"):
+            self.etcd.kill()
+            yield
+            if emptied:
+                shutil.rmtree(self.etcd.data)
+            self.etcd.start()
+            if emptied:
+                self.command("restore")
+
+    def kill_registry_leader(self):
+        with self.fault("registry-down"):
+            leader = self.etcd.leader()
+            leader.kill()
+            eventually(self.etcd.leader, 60)
+        self.etcd.processes[self.etcd.processes.index(leader)] = subprocess.Popen(
+            leader.args, stderr=subprocess.DEVNULL
+        )

@@ -13,6 +13,7 @@ from faults import paused
 from network import isolated, shell
 from support import MB, command, eventually, script, takes
 from test_wire import Hosts
+from toolchain import PROGRAMS
 
 IDLE = """
     import sys, moorings
@@ -201,3 +202,23 @@ def test_a_cut_off_host_hears_of_a_take_over_and_is_heard_out_when_it_returns(tm
         a.recv(sender="doomed", timeout=30)
     eventually(lambda: old.name is None, 30)
     assert eventually(lambda: reaches(old, "member", new))
+
+
+@pytest.mark.parametrize("language", ["c", "f90"])
+def test_c_and_fortran_choose_watch_list_and_take_over(tools, cluster, a, tmp_path, language):
+    compile = tools.compile_c if language == "c" else tools.compile_fortran
+    peer, nodes = compile(PROGRAMS / f"peer.{language}", tmp_path), cluster.nodes
+    with tools.start(peer, "choices", node=nodes[2]) as process:
+        for tag in 1, "halo", None:
+            a.send("peer", None, tag=tag)
+        assert (
+            a.recv(tag="halo", timeout=60).sender == a.recv(sender="peer", tag=1, timeout=5).sender
+        )
+        a.close()
+        listed, _ = process.communicate(timeout=60)
+    assert process.returncode == 0
+    assert sorted(listed.splitlines()) == [
+        f"- {nodes[2].id} {process.pid}",
+        f"a {nodes[0].id} {os.getpid()}",
+        f"peer {nodes[2].id} {process.pid}",
+    ]

@@ -9,6 +9,7 @@ module moorings
   public :: moorings_connect, moorings_close, moorings_id, moorings_last_error
   public :: moorings_put, moorings_shape, moorings_fetch, moorings_unpin, moorings_drop
   public :: moorings_send, moorings_recv, moorings_flush
+  public :: moorings_watch, moorings_is_gone, moorings_workers
   public :: moorings_dumps, moorings_loads, moorings_cancel, moorings_refuse
 
   include "moorings_c.inc"
@@ -18,6 +19,14 @@ module moorings
     character(:), allocatable :: sender !< An id, or empty for a ticket.
     character(:), allocatable :: text
     type(moorings_handle), allocatable :: handles(:)
+    integer(c_int64_t), allocatable :: tag !< Allocated if it was tagged with a number.
+    character(:), allocatable :: tag_text !< Allocated if it was tagged with a text.
+  end type
+
+  !> A live worker. Its `name` is empty if it has none, and `host` is its node's id.
+  type, public :: moorings_worker_info
+    character(:), allocatable :: id, name, host
+    integer :: pid = 0
   end type
 
   !> The id of a worker, or of a handle's value.
@@ -50,17 +59,71 @@ module moorings
 contains
 
   !> Joins through the node at `address`: by default $MOORINGS_NODE, or else the usual socket.
-  subroutine moorings_connect(worker, address, name, timeout, stat)
+  !> With `replace`, the name is taken at once from whoever has it, even on a silent host.
+  subroutine moorings_connect(worker, address, name, timeout, stat, replace)
     type(moorings_worker), intent(out) :: worker
     character(*), intent(in), optional :: address, name
     real(c_double), intent(in), optional :: timeout
     integer, intent(out), optional :: stat
+    logical, intent(in), optional :: replace
     character(:, c_char), allocatable, target :: address_text, name_text
     type(c_ptr) :: address_start, name_start
 
     call to_c(address, address_text, address_start)
     call to_c(name, name_text, name_start)
+    if (present(replace)) then
+      if (replace) then
+        call report(c_take_over(address_start, name_start, seconds(timeout), worker), stat)
+        return
+      end if
+    end if
     call report(c_connect(address_start, name_start, seconds(timeout), worker), stat)
+  end subroutine
+
+  !> Returns once the worker with this id has left or been expelled. A name stands for its holder at
+  !> the time of the call, and one that nobody has counts as gone.
+  subroutine moorings_watch(worker, other, timeout, stat)
+    type(moorings_worker), intent(in) :: worker
+    character(*), intent(in) :: other
+    real(c_double), intent(in), optional :: timeout
+    integer, intent(out), optional :: stat
+    call report(c_watch(worker, trim(other) // c_null_char, seconds(timeout)), stat)
+  end subroutine
+
+  !> Whether moorings_watch would return at once.
+  logical function moorings_is_gone(worker, other, stat)
+    type(moorings_worker), intent(in) :: worker
+    character(*), intent(in) :: other
+    integer, intent(out), optional :: stat
+    integer(c_int) :: status
+
+    status = c_watch(worker, trim(other) // c_null_char, 0.0_c_double)
+    moorings_is_gone = status == moorings_ok
+    ! A registry that is slow to say who has a name is no news of a death either.
+    if (status == moorings_timeout .or. status == moorings_unavailable) status = moorings_ok
+    call report(status, stat)
+  end function
+
+  !> The live workers, this one included. A host that does not answer is left out.
+  subroutine moorings_workers(worker, workers, timeout, stat)
+    type(moorings_worker), intent(in) :: worker
+    type(moorings_worker_info), allocatable, intent(out) :: workers(:)
+    real(c_double), intent(in), optional :: timeout
+    integer, intent(out), optional :: stat
+    type(worker_info_t), pointer :: infos(:)
+    type(worker_list_t) :: lent
+    integer :: i
+
+    call report(c_workers(worker, seconds(timeout), lent), stat)
+    allocate(workers(lent%count))
+    if (lent%count > 0) call c_f_pointer(lent%workers, infos, [lent%count])
+    do i = 1, size(workers)
+      call from_c_string(infos(i)%id, workers(i)%id)
+      call from_c_string(infos(i)%name, workers(i)%name)
+      call from_c_string(infos(i)%host, workers(i)%host)
+      workers(i)%pid = int(infos(i)%pid)
+    end do
+    call c_unpin(lent%pin)
   end subroutine
 
   !> Drops every handle and leaves. Fetched arrays stay valid.
@@ -93,29 +156,48 @@ contains
   end function
 
   !> Hands a handle or an array of them, some text, or both, to the worker with this name or id.
-  !> Python gets a lone handle as it is, and anything else as `(bytes, [handles])`.
-  subroutine moorings_send(worker, to, handles, text, timeout, stat)
+  !> Python gets a lone handle as it is, and anything else as `(bytes, [handles])`. A `tag` is an
+  !> integer or a text.
+  subroutine moorings_send(worker, to, handles, text, timeout, stat, tag)
     type(moorings_worker), intent(in) :: worker
     character(*), intent(in) :: to
     type(moorings_handle), intent(in), optional :: handles(..)
     character(*), intent(in), optional :: text
     real(c_double), intent(in), optional :: timeout
     integer, intent(out), optional :: stat
+    class(*), intent(in), optional :: tag
     type(moorings_message), target :: parts
     type(body_t) :: body
+    type(tag_t) :: c_tag
+    integer(c_int) :: status
 
     call pack_body(handles, text, parts, body)
-    call report(c_send(worker, trim(to) // c_null_char, body, seconds(timeout)), stat)
+    call pack_tag(tag, parts%tag_text, c_tag, status)
+    if (status == moorings_ok) &
+      status = c_send(worker, trim(to) // c_null_char, c_tag, body, seconds(timeout))
+    call report(status, stat)
   end subroutine
 
-  subroutine moorings_recv(worker, message, timeout, stat)
+  !> The oldest message, or the oldest with this `sender` and `tag`. The others stay, in order. With
+  !> a `sender`, it fails as moorings_peer_gone once that worker is gone and nothing of its matches.
+  subroutine moorings_recv(worker, message, timeout, stat, sender, tag)
     type(moorings_worker), intent(in) :: worker
     type(moorings_message), intent(out) :: message
     real(c_double), intent(in), optional :: timeout
     integer, intent(out), optional :: stat
+    character(*), intent(in), optional :: sender
+    class(*), intent(in), optional :: tag
+    character(:, c_char), allocatable, target :: sender_text, tag_text
+    type(c_ptr) :: sender_start
     type(message_t) :: lent
+    type(tag_t) :: c_tag
+    integer(c_int) :: status
 
-    call report(c_recv(worker, seconds(timeout), lent), stat)
+    call to_c(sender, sender_text, sender_start)
+    call pack_tag(tag, tag_text, c_tag, status)
+    lent%sender%text = c_null_char
+    if (status == moorings_ok) status = c_recv(worker, sender_start, c_tag, seconds(timeout), lent)
+    call report(status, stat)
     call unpack_message(lent, message)
   end subroutine
 
@@ -185,10 +267,7 @@ contains
   !> What went wrong in the last call that failed on this thread, and what to do.
   function moorings_last_error() result(message)
     character(:), allocatable :: message
-    type(c_ptr) :: start
-
-    start = c_last_error()
-    call from_c(start, c_strlen(start), message)
+    call from_c_string(c_last_error(), message)
   end function
 
   !> For layers on top of this one: fails as moorings_refused, with their own message.
@@ -379,6 +458,27 @@ contains
     if (body%handle_count > 0) body%handles = c_loc(parts%handles)
   end subroutine
 
+  !> `c_tag` points into `storage`.
+  subroutine pack_tag(tag, storage, c_tag, status)
+    class(*), intent(in), optional :: tag
+    character(:, c_char), allocatable, intent(out), target :: storage
+    type(tag_t), intent(out) :: c_tag
+    integer(c_int), intent(out) :: status
+
+    status = moorings_ok
+    if (.not. present(tag)) return
+    select type (tag)
+    type is (integer(c_int32_t))
+      c_tag = tag_t(is_number=.true., number=tag)
+    type is (integer(c_int64_t))
+      c_tag = tag_t(is_number=.true., number=tag)
+    type is (character(*))
+      call to_c(tag, storage, c_tag%text)
+    class default
+      status = c_refuse("a tag is a text, or an integer of 32 or 64 bits" // c_null_char)
+    end select
+  end subroutine
+
   subroutine unpack_message(lent, message)
     type(message_t), intent(in) :: lent
     type(moorings_message), intent(out) :: message
@@ -386,6 +486,8 @@ contains
 
     call read_id(lent%sender, message%sender)
     call from_c(lent%body%data, lent%body%nbytes, message%text)
+    if (lent%tag%is_number) message%tag = lent%tag%number
+    if (c_associated(lent%tag%text)) call from_c_string(lent%tag%text, message%tag_text)
     allocate(message%handles(lent%body%handle_count))
     if (lent%body%handle_count > 0) then
       call c_f_pointer(lent%body%handles, handles, [lent%body%handle_count])
@@ -441,7 +543,7 @@ contains
     end do
   end subroutine
 
-  ! These two are not functions, because gfortran keeps the length of such a result in a variable
+  ! These three are not functions, because gfortran keeps the length of such a result in a variable
   ! that all threads share.
   subroutine from_c(start, length, text)
     type(c_ptr), intent(in) :: start
@@ -453,6 +555,15 @@ contains
     if (length == 0) return
     call c_f_pointer(start, characters, [length])
     text(:) = transfer(characters, text)
+  end subroutine
+
+  !> A null pointer gives an empty text.
+  subroutine from_c_string(start, text)
+    type(c_ptr), intent(in) :: start
+    character(:), allocatable, intent(out) :: text
+
+    text = ""
+    if (c_associated(start)) call from_c(start, c_strlen(start), text)
   end subroutine
 
   subroutine read_id(id, text)

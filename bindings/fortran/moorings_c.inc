@@ -54,10 +54,28 @@ type, bind(c) :: body_t
   integer(c_size_t) :: handle_count = 0
 end type
 
+type, bind(c) :: tag_t
+  type(c_ptr) :: text = c_null_ptr
+  logical(c_bool) :: is_number = .false.
+  integer(c_int64_t) :: number = 0
+end type
+
+type, bind(c) :: worker_info_t
+  type(c_ptr) :: id, name, host
+  integer(c_int64_t) :: pid
+end type
+
+type, bind(c) :: worker_list_t
+  type(c_ptr) :: workers
+  integer(c_size_t) :: count
+  type(moorings_pin) :: pin
+end type
+
 type, bind(c) :: message_t
   type(body_t) :: body
   type(id_t) :: sender
   type(moorings_pin) :: pin
+  type(tag_t) :: tag
 end type
 
 type, bind(c) :: terms_t
@@ -94,6 +112,28 @@ interface
     type(c_ptr), value :: address, name
     real(c_double), value :: timeout
     type(moorings_worker), intent(out) :: worker
+  end function
+
+  integer(c_int) function c_take_over(address, name, timeout, worker) &
+      bind(c, name="moorings_take_over")
+    import
+    type(c_ptr), value :: address, name
+    real(c_double), value :: timeout
+    type(moorings_worker), intent(out) :: worker
+  end function
+
+  integer(c_int) function c_watch(worker, other, timeout) bind(c, name="moorings_watch")
+    import
+    type(moorings_worker), value :: worker
+    character(kind=c_char), intent(in) :: other(*)
+    real(c_double), value :: timeout
+  end function
+
+  integer(c_int) function c_workers(worker, timeout, list) bind(c, name="moorings_workers")
+    import
+    type(moorings_worker), value :: worker
+    real(c_double), value :: timeout
+    type(worker_list_t), intent(out) :: list
   end function
 
   integer(c_int) function c_worker_id(worker, id) bind(c, name="moorings_worker_id")
@@ -167,17 +207,22 @@ interface
     type(moorings_handle), value :: handle
   end subroutine
 
-  integer(c_int) function c_send(worker, to, body, timeout) bind(c, name="moorings_send")
+  integer(c_int) function c_send(worker, to, tag, body, timeout) &
+      bind(c, name="moorings_send_tagged")
     import
     type(moorings_worker), value :: worker
     character(kind=c_char), intent(in) :: to(*)
+    type(tag_t), intent(in) :: tag
     type(body_t), intent(in) :: body
     real(c_double), value :: timeout
   end function
 
-  integer(c_int) function c_recv(worker, timeout, message) bind(c, name="moorings_recv")
+  integer(c_int) function c_recv(worker, sender, tag, timeout, message) &
+      bind(c, name="moorings_recv_from")
     import
     type(moorings_worker), value :: worker
+    type(c_ptr), value :: sender
+    type(tag_t), intent(in) :: tag
     real(c_double), value :: timeout
     type(message_t), intent(out) :: message
   end function

@@ -200,6 +200,38 @@ static void threads(void) {
     for (int i = 0; i < 4; i++) pthread_join(threads[i], NULL);
 }
 
+// "a" sends tags 1, "halo" and none, and closes when it has been answered.
+static void choices(void) {
+    moorings_message message;
+    moorings_tag one = {.is_number = true, .number = 1}, halo = {.text = "halo"};
+    OK(moorings_recv_from(worker, "a", &halo, PATIENCE, &message));
+    CHECK(!strcmp(message.tag.text, "halo") && !message.tag.is_number);
+    moorings_id a = message.sender;
+    FAILS(moorings_recv_from(worker, NULL, &(moorings_tag){.number = 1}, 0, &message), MOORINGS_REFUSED, "tag");
+    FAILS(moorings_recv_from(worker, "", NULL, 0, &message), MOORINGS_REFUSED, "name");
+    FAILS(moorings_watch(worker, "a", 0.2), MOORINGS_TIMEOUT, "to go");
+
+    moorings_worker successor;
+    moorings_worker_list list;
+    FAILS(moorings_connect(NULL, "peer", PATIENCE, &successor), MOORINGS_REFUSED, "moorings_take_over");
+    FAILS(moorings_take_over(NULL, NULL, PATIENCE, &successor), MOORINGS_REFUSED, "name");
+    OK(moorings_take_over(NULL, "peer", PATIENCE, &successor));
+    OK(moorings_workers(worker, PATIENCE, &list));
+    for (const moorings_worker_info *w = list.workers; w < list.workers + list.count; w++)
+        printf("%s %s %ld\n", w->name ? w->name : "-", w->host, (long)w->pid);
+    moorings_unpin(list.pin);
+    OK(moorings_send_tagged(successor, "a", &one, &(moorings_body){0}, PATIENCE));
+    OK(moorings_send_tagged(successor, "a", &halo, &(moorings_body){0}, PATIENCE));
+
+    OK(moorings_watch(worker, a.text, PATIENCE));
+    OK(moorings_watch(worker, "a", PATIENCE));
+    FAILS(moorings_recv_from(worker, "a", &halo, PATIENCE, &message), MOORINGS_PEER_GONE, a.text);
+    OK(moorings_recv_from(worker, a.text, NULL, PATIENCE, &message));
+    CHECK(message.tag.is_number && message.tag.number == 1 && !message.tag.text);
+    OK(moorings_recv(worker, PATIENCE, &message));
+    CHECK(!message.tag.is_number && !message.tag.text);
+}
+
 int main(int count, char **words) {
     CHECK(count == 2);
     OK(moorings_connect(NULL, "peer", PATIENCE, &worker));
@@ -210,5 +242,6 @@ int main(int count, char **words) {
     SCENE(misuse);
     SCENE(orphan);
     SCENE(threads);
+    SCENE(choices);
     return 1;
 }

@@ -22,6 +22,8 @@ program peer
     call bodies()
   case ("misuse")
     call misuse()
+  case ("choices")
+    call choices()
   case default
     error stop "no such scene"
   end select
@@ -153,6 +155,43 @@ contains
     call moorings_drop([handle, handle])
     print *, "all as expected"
     call moorings_fetch(handle, plane, pin)
+  end subroutine
+
+  ! "a" sends tags 1, "halo" and none, and closes when it has been answered.
+  subroutine choices()
+    type(moorings_worker) :: successor
+    type(moorings_worker_info), allocatable :: workers(:)
+    character(:), allocatable :: a
+    integer :: stat, i
+
+    call moorings_recv(worker, message, 60d0, sender="a  ", tag="halo  ")
+    call check(message%tag_text == "halo" .and. .not. allocated(message%tag), "a text")
+    a = message%sender
+    call moorings_recv(worker, message, stat=stat, tag=1.0)
+    call expect(stat, moorings_refused, "a tag is")
+    call moorings_send(worker, "a", stat=stat, tag=.true.)
+    call expect(stat, moorings_refused, "a tag is")
+    call check(.not. moorings_is_gone(worker, "a"), "not yet gone")
+
+    call moorings_connect(successor, name="peer", replace=.false., stat=stat)
+    call expect(stat, moorings_refused, "replace")
+    call moorings_connect(successor, name="peer", replace=.true.)
+    call moorings_workers(worker, workers)
+    do i = 1, size(workers)
+      if (workers(i)%id == moorings_id(worker)) workers(i)%name = workers(i)%name // "-"
+      print "(2(a, 1x), i0)", workers(i)%name, workers(i)%host, workers(i)%pid
+    end do
+    call moorings_send(successor, "a", tag=1)
+    call moorings_send(successor, "a", tag="halo")
+
+    call moorings_watch(worker, a, 60d0)
+    call check(moorings_is_gone(worker, a), "gone")
+    call moorings_recv(worker, message, 60d0, stat, sender="a", tag="halo")
+    call expect(stat, moorings_peer_gone, a)
+    call moorings_recv(worker, message, 60d0, tag=1_c_int64_t)
+    call check(message%tag == 1 .and. .not. allocated(message%tag_text), "a number")
+    call moorings_recv(worker, message, 60d0)
+    call check(.not. (allocated(message%tag) .or. allocated(message%tag_text)), "no tag")
   end subroutine
 
   subroutine expect(stat, expected, words)

@@ -48,7 +48,7 @@ typedef enum {
   MOORINGS_HANDLE_EXPIRED = 7,
   // The handle or ticket is malformed, meant for others, or from another cluster.
   MOORINGS_BAD_HANDLE = 8,
-  // The receiver does not exist, has left or was expelled.
+  // The receiver, or the sender that was asked for, does not exist, has left or was expelled.
   MOORINGS_PEER_GONE = 9,
   MOORINGS_TIMEOUT = 10,
   // A wrong version, a name in use or a bad argument: trying again will not help.
@@ -109,6 +109,14 @@ typedef struct {
   size_t handle_count;
 } moorings_body;
 
+// Marks a message, so that its receiver can pick it out. All zero is no tag. Set `text`, or else
+// `is_number` and `number`. A number never equals a text.
+typedef struct {
+  const char *text;
+  bool is_number;
+  int64_t number;
+} moorings_tag;
+
 // Names one worker or value in every language, and is never reused.
 typedef struct {
   char text[MOORINGS_ID_BYTES];
@@ -126,6 +134,7 @@ typedef struct {
   // Empty for a ticket.
   moorings_id sender;
   moorings_pin pin;
+  moorings_tag tag;
 } moorings_message;
 
 // Who may load a ticket, and for how long. All zero means anyone, once, with no deadline.
@@ -165,6 +174,23 @@ typedef struct {
   moorings_pin pin;
 } moorings_array;
 
+// A live worker.
+typedef struct {
+  const char *id;
+  // Null if it has none.
+  const char *name;
+  // Its node's id, as `moorings status` shows it.
+  const char *host;
+  int64_t pid;
+} moorings_worker_info;
+
+// Valid until it is unpinned.
+typedef struct {
+  const moorings_worker_info *workers;
+  size_t count;
+  moorings_pin pin;
+} moorings_worker_list;
+
 #ifdef __cplusplus
 extern "C" {
 #endif // __cplusplus
@@ -176,8 +202,24 @@ moorings_status moorings_send(moorings_worker worker,
                               const moorings_body *body,
                               double timeout);
 
+// The same with a tag, which may be null.
+moorings_status moorings_send_tagged(moorings_worker worker,
+                                     const char *to,
+                                     const moorings_tag *tag,
+                                     const moorings_body *body,
+                                     double timeout);
+
 // The next message. A `timeout` of 0 polls.
 moorings_status moorings_recv(moorings_worker worker, double timeout, moorings_message *message);
+
+// The oldest message from the worker with this name or id, and with this tag. Either may be null,
+// for any. The other messages stay, in order. With a `sender`, it gives MOORINGS_PEER_GONE once
+// that worker is gone and nothing of its matches.
+moorings_status moorings_recv_from(moorings_worker worker,
+                                   const char *sender,
+                                   const moorings_tag *tag,
+                                   double timeout,
+                                   moorings_message *message);
 
 // Returns once everything sent so far has reached its receiver's host.
 moorings_status moorings_flush(moorings_worker worker, double timeout);
@@ -272,6 +314,23 @@ moorings_status moorings_connect(const char *address,
                                  const char *name,
                                  double timeout,
                                  moorings_worker *worker);
+
+// The same, but takes the name at once, even from a worker on a silent host. That worker stays in
+// the cluster without a name, and senders switch within a second.
+moorings_status moorings_take_over(const char *address,
+                                   const char *name,
+                                   double timeout,
+                                   moorings_worker *worker);
+
+// Returns once the worker with this id has left or been expelled, and otherwise gives
+// MOORINGS_TIMEOUT. A `timeout` of 0 polls. A name stands for its holder at the time of the call,
+// and one that nobody has counts as gone.
+moorings_status moorings_watch(moorings_worker worker, const char *other, double timeout);
+
+// The live workers, this one included. A host that does not answer is left out.
+moorings_status moorings_workers(moorings_worker worker,
+                                 double timeout,
+                                 moorings_worker_list *list);
 
 // The id by which others can address this worker.
 moorings_status moorings_worker_id(moorings_worker worker, moorings_id *id);

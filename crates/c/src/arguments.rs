@@ -4,7 +4,7 @@
 //! for a string, and otherwise for the length that comes with it.
 
 use std::{
-    ffi::{CStr, c_char},
+    ffi::{CStr, CString, c_char},
     slice,
     time::Duration,
 };
@@ -33,6 +33,11 @@ pub unsafe fn text<'a>(start: *const c_char, name: &str) -> Result<Option<&'a st
     // SAFETY: the caller's promise.
     let text = unsafe { c_string(start) }.map(CStr::to_str).transpose();
     text.map_err(|_| refused(format!("`{name}` is not UTF-8")))
+}
+
+/// Python's strings may contain a zero, which is written `\0` for C.
+pub fn lendable(text: &str) -> CString {
+    CString::new(text.replace('\0', "\\0")).expect("no zero is left")
 }
 
 pub unsafe fn items<'a, T>(start: *const T, count: usize, name: &str) -> Result<&'a [T]> {

@@ -8,10 +8,10 @@ use std::{
     time::Duration,
 };
 
-use moorings_client::{Handle, Terms, To};
+use moorings_client::{Handle, Select, Tag, Terms, To};
 
 use crate::{
-    arguments::{items, required, text, wait, workers},
+    arguments::{items, lendable, required, text, wait, workers},
     body,
     status::{Error, Result, answer, guard, moorings_status, refused},
     tables::{moorings_handle, moorings_id, moorings_pin, moorings_worker},
@@ -30,6 +30,16 @@ pub struct moorings_body {
     pub handle_count: usize,
 }
 
+/// Marks a message, so that its receiver can pick it out. All zero is no tag. Set `text`, or else
+/// `is_number` and `number`. A number never equals a text.
+#[repr(C)]
+#[derive(Default)]
+pub struct moorings_tag {
+    pub text: *const c_char,
+    pub is_number: bool,
+    pub number: i64,
+}
+
 /// A body that has arrived. Drop each handle, and unpin the message, in any order.
 #[repr(C)]
 #[derive(Default)]
@@ -38,6 +48,7 @@ pub struct moorings_message {
     /// Empty for a ticket.
     pub sender: moorings_id,
     pub pin: moorings_pin,
+    pub tag: moorings_tag,
 }
 
 /// Who may load a ticket, and for how long. All zero means anyone, once, with no deadline.
@@ -71,10 +82,24 @@ pub unsafe extern "C" fn moorings_send(
     body: Option<&moorings_body>,
     timeout: f64,
 ) -> moorings_status {
+    // SAFETY: the caller's promise.
+    unsafe { moorings_send_tagged(worker, to, None, body, timeout) }
+}
+
+/// The same with a tag, which may be null.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn moorings_send_tagged(
+    worker: moorings_worker,
+    to: *const c_char,
+    tag: Option<&moorings_tag>,
+    body: Option<&moorings_body>,
+    timeout: f64,
+) -> moorings_status {
     guard(|| {
         // SAFETY: the caller's promise.
-        let (to, (bytes, handles)) = unsafe { (text(to, "to")?, pack(body)?) };
-        Ok(worker.get()?.send(required(to, "to")?, &bytes, &borrow(&handles), wait(timeout))?)
+        let (to, tag, (bytes, handles)) = unsafe { (text(to, "to")?, read_tag(tag)?, pack(body)?) };
+        let (to, handles) = (To::Text(required(to, "to")?), borrow(&handles));
+        Ok(worker.get()?.send_tagged(to, tag.as_ref(), &bytes, &handles, wait(timeout))?)
     })
 }
 
@@ -85,10 +110,27 @@ pub extern "C" fn moorings_recv(
     timeout: f64,
     message: Option<&mut MaybeUninit<moorings_message>>,
 ) -> moorings_status {
+    // SAFETY: there is no pointer to follow.
+    unsafe { moorings_recv_from(worker, std::ptr::null(), None, timeout, message) }
+}
+
+/// The oldest message from the worker with this name or id, and with this tag. Either may be null,
+/// for any. The other messages stay, in order. With a `sender`, it gives MOORINGS_PEER_GONE once
+/// that worker is gone and nothing of its matches.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn moorings_recv_from(
+    worker: moorings_worker,
+    sender: *const c_char,
+    tag: Option<&moorings_tag>,
+    timeout: f64,
+    message: Option<&mut MaybeUninit<moorings_message>>,
+) -> moorings_status {
     answer(message, || {
+        // SAFETY: the caller's promise.
+        let (sender, tag) = unsafe { (text(sender, "sender")?.map(To::Text), read_tag(tag)?) };
         let worker = worker.get()?;
-        let message = worker.recv(wait(timeout))?;
-        unpack(message.body, message.handles, &worker.id_of(message.sender))
+        let message = worker.recv_selected(Select { sender, tag: tag.as_ref() }, wait(timeout))?;
+        unpack_tagged(message.body, message.handles, &worker.id_of(message.sender), message.tag)
     })
 }
 
@@ -166,6 +208,17 @@ unsafe fn pack(body: Option<&moorings_body>) -> Result<(Vec<u8>, Vec<Arc<Handle>
     Ok((encoded, handles.iter().map(|handle| handle.get()).collect::<Result<_>>()?))
 }
 
+unsafe fn read_tag(tag: Option<&moorings_tag>) -> Result<Option<Tag>> {
+    let Some(tag) = tag else { return Ok(None) };
+    // SAFETY: the caller's promise.
+    match (unsafe { text(tag.text, "tag") }?, tag.is_number, tag.number) {
+        (None, false, 0) => Ok(None),
+        (Some(text), false, 0) => Ok(Some(Tag::text(text)?)),
+        (None, true, number) => Ok(Some(Tag::Number(number))),
+        _ => Err(refused("set either a tag's `text`, or its `is_number` and `number`")),
+    }
+}
+
 fn borrow(handles: &[Arc<Handle>]) -> Vec<&Handle> {
     handles.iter().map(Arc::as_ref).collect()
 }
@@ -183,6 +236,15 @@ fn unpack(
     handles: Vec<Handle>,
     sender: &str,
 ) -> Result<moorings_message> {
+    unpack_tagged(encoded, handles, sender, None)
+}
+
+fn unpack_tagged(
+    encoded: impl Deref<Target = [u8]> + Send + 'static,
+    handles: Vec<Handle>,
+    sender: &str,
+    tag: Option<Tag>,
+) -> Result<moorings_message> {
     let Some(bytes) = body::decode(&encoded) else {
         return Err(Error {
             status: moorings_status::MOORINGS_BAD_MESSAGE,
@@ -199,5 +261,15 @@ fn unpack(
         handle_count: handles.len(),
     };
     let sender = moorings_id::new(sender);
-    Ok(moorings_message { body, sender, pin: moorings_pin::new((encoded, handles)) })
+    let (tag, tag_text) = match tag {
+        None => (moorings_tag::default(), None),
+        Some(Tag::Number(number)) => {
+            (moorings_tag { is_number: true, number, ..Default::default() }, None)
+        }
+        Some(Tag::Text(text)) => {
+            let text = lendable(&text);
+            (moorings_tag { text: text.as_ptr(), ..Default::default() }, Some(text))
+        }
+    };
+    Ok(moorings_message { body, sender, tag, pin: moorings_pin::new((encoded, handles, tag_text)) })
 }

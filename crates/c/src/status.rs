@@ -32,7 +32,7 @@ pub enum moorings_status {
     MOORINGS_HANDLE_EXPIRED = 7,
     /// The handle or ticket is malformed, meant for others, or from another cluster.
     MOORINGS_BAD_HANDLE = 8,
-    /// The receiver does not exist, has left or was expelled.
+    /// The receiver, or the sender that was asked for, does not exist, has left or was expelled.
     MOORINGS_PEER_GONE = 9,
     MOORINGS_TIMEOUT = 10,
     /// A wrong version, a name in use or a bad argument: trying again will not help.

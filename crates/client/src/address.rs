@@ -74,7 +74,7 @@ impl Worker {
     }
 
     /// The same, but does not wait for a name that nobody has. An id means itself, even if it has gone.
-    pub(crate) fn present_holder(&self, to: To, wait: Wait) -> Result<WorkerId> {
+    pub fn present_holder(&self, to: To, wait: Wait) -> Result<WorkerId> {
         let call = |address| match address {
             Address::Name(name) => Call::Holder(name),
             id => Call::Resolve(id),

@@ -41,6 +41,7 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [Sending ahead](sending-ahead.md): answering a pull before it is made, and measuring a small gain in much noise.
 - [TLS](tls.md): authenticating from one secret, arrays in the clear against encrypted, and what the main job paid.
 - [Huge pages](huge-pages.md): a safeguard that had switched them off.
+- [Published names](published-names.md): a record and a ticket that can't change in one step, a fence with no transaction, and restoring from the keepers.
 - [Carrying](carrying.md): when a fetched value should travel with its handle.
 - [Slack](slack.md): letting handles that are in no hurry share packets and wake-ups. Removed.
 

@@ -116,6 +116,15 @@ def test_tickets_cross_both_ways(tools, peer, cluster, a, b, c):
     await_empty(a)
 
 
+def test_published_names_cross_both_ways(tools, peer, cluster, a):
+    a.publish("from/python", (b"step 3", [a.put(b"one"), a.put(b"two")]))
+    a.publish("other", None)
+    tools.run(peer, "republish", node=cluster.nodes[2])
+    assert a.published() == ["from/c", "other"]
+    data, handles = a.lookup("from/c")
+    assert (data, [handle.fetch() for handle in handles]) == (b"step 3", [b"one", b"two"])
+
+
 def test_misuse_gives_codes_and_messages(tools, peer, cluster, a):
     tools.run(peer, "misuse", node=cluster.nodes[2])
     await_empty(a)

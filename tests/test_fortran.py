@@ -130,6 +130,15 @@ def test_messages_and_tickets_cross_both_ways(tools, peer, cluster, a, b):
     await_empty(a)
 
 
+def test_published_names_cross_both_ways(tools, peer, cluster, a):
+    a.publish("from/python", (b"step 3", [a.put(b"one"), a.put(b"two")]))
+    a.publish("other", None)
+    tools.run(peer, "republish", node=cluster.nodes[2])
+    assert a.published() == ["from/fortran", "other"]
+    data, handles = a.lookup("from/fortran")
+    assert (data, [handle.fetch() for handle in handles]) == (b"step 3", [b"one", b"two"])
+
+
 def test_a_failure_sets_stat_or_stops_the_program(tools, peer, cluster):
     with tools.start(peer, "misuse", node=cluster.nodes[2], stderr=subprocess.PIPE) as process:
         output, errors = process.communicate(timeout=60)

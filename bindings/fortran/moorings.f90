@@ -11,6 +11,7 @@ module moorings
   public :: moorings_send, moorings_recv, moorings_flush
   public :: moorings_watch, moorings_is_gone, moorings_workers
   public :: moorings_dumps, moorings_loads, moorings_cancel, moorings_refuse
+  public :: moorings_publish, moorings_lookup, moorings_unpublish, moorings_published
 
   include "moorings_c.inc"
 
@@ -27,6 +28,11 @@ module moorings
   type, public :: moorings_worker_info
     character(:), allocatable :: id, name, host
     integer :: pid = 0
+  end type
+
+  !> One published name. An array of these can hold names of different lengths.
+  type, public :: moorings_name
+    character(:), allocatable :: text
   end type
 
   !> The id of a worker, or of a handle's value.
@@ -262,6 +268,71 @@ contains
     real(c_double), intent(in), optional :: timeout
     integer, intent(out), optional :: stat
     call report(c_cancel(worker, ticket, size(ticket, kind=c_size_t), seconds(timeout)), stat)
+  end subroutine
+
+  !> Gives a name to what moorings_send would send, in place of whatever it meant. The handles stay
+  !> alive, whatever becomes of this worker, until the name is published again or unpublished.
+  subroutine moorings_publish(worker, name, handles, text, timeout, stat)
+    type(moorings_worker), intent(in) :: worker
+    character(*), intent(in) :: name
+    type(moorings_handle), intent(in), optional :: handles(..)
+    character(*), intent(in), optional :: text
+    real(c_double), intent(in), optional :: timeout
+    integer, intent(out), optional :: stat
+    type(moorings_message), target :: parts
+    type(body_t) :: body
+
+    call pack_body(handles, text, parts, body)
+    call report(c_publish(worker, trim(name) // c_null_char, body, seconds(timeout)), stat)
+  end subroutine
+
+  !> What was last published under this name, with new handles. A name that is unknown fails as
+  !> moorings_not_found: at once, or after waiting for `timeout`.
+  subroutine moorings_lookup(worker, name, message, timeout, stat)
+    type(moorings_worker), intent(in) :: worker
+    character(*), intent(in) :: name
+    type(moorings_message), intent(out) :: message
+    real(c_double), intent(in), optional :: timeout
+    integer, intent(out), optional :: stat
+    type(message_t) :: lent
+    real(c_double) :: patience
+
+    patience = 0
+    if (present(timeout)) patience = timeout
+    call report(c_lookup(worker, trim(name) // c_null_char, patience, lent), stat)
+    call unpack_message(lent, message)
+  end subroutine
+
+  !> Removes a name, if it is published, so that it keeps nothing alive.
+  subroutine moorings_unpublish(worker, name, timeout, stat)
+    type(moorings_worker), intent(in) :: worker
+    character(*), intent(in) :: name
+    real(c_double), intent(in), optional :: timeout
+    integer, intent(out), optional :: stat
+    call report(c_unpublish(worker, trim(name) // c_null_char, seconds(timeout)), stat)
+  end subroutine
+
+  !> The published names that start with `prefix`, sorted.
+  subroutine moorings_published(worker, names, prefix, timeout, stat)
+    type(moorings_worker), intent(in) :: worker
+    type(moorings_name), allocatable, intent(out) :: names(:)
+    character(*), intent(in), optional :: prefix
+    real(c_double), intent(in), optional :: timeout
+    integer, intent(out), optional :: stat
+    character(:, c_char), allocatable, target :: prefix_text
+    type(c_ptr) :: prefix_start
+    type(c_ptr), pointer :: starts(:)
+    type(names_t) :: lent
+    integer :: i
+
+    call to_c(prefix, prefix_text, prefix_start)
+    call report(c_published(worker, prefix_start, seconds(timeout), lent), stat)
+    allocate(names(lent%count))
+    if (lent%count > 0) call c_f_pointer(lent%names, starts, [lent%count])
+    do i = 1, size(names)
+      call from_c(starts(i), c_strlen(starts(i)), names(i)%text)
+    end do
+    call c_unpin(lent%pin)
   end subroutine
 
   !> What went wrong in the last call that failed on this thread, and what to do.

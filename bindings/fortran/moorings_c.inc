@@ -4,7 +4,7 @@ integer, parameter, public :: moorings_ok = 0, moorings_expelled = 1, moorings_v
   moorings_unavailable = 3, moorings_not_saved = 4, moorings_store_full = 5, &
   moorings_handle_dropped = 6, moorings_handle_expired = 7, moorings_bad_handle = 8, &
   moorings_peer_gone = 9, moorings_timeout = 10, moorings_refused = 11, &
-  moorings_bad_message = 12, moorings_internal = 13
+  moorings_bad_message = 12, moorings_internal = 13, moorings_not_found = 14
 integer, parameter, public :: moorings_id_bytes = 80
 
 integer, parameter :: max_rank = 15
@@ -88,6 +88,12 @@ end type
 type, bind(c) :: ticket_t
   type(c_ptr) :: data
   integer(c_size_t) :: nbytes
+  type(moorings_pin) :: pin
+end type
+
+type, bind(c) :: names_t
+  type(c_ptr) :: names
+  integer(c_size_t) :: count
   type(moorings_pin) :: pin
 end type
 
@@ -259,5 +265,37 @@ interface
     integer(c_int8_t), intent(in) :: data(*)
     integer(c_size_t), value :: nbytes
     real(c_double), value :: timeout
+  end function
+
+  integer(c_int) function c_publish(worker, name, body, timeout) bind(c, name="moorings_publish")
+    import
+    type(moorings_worker), value :: worker
+    character(kind=c_char), intent(in) :: name(*)
+    type(body_t), intent(in) :: body
+    real(c_double), value :: timeout
+  end function
+
+  integer(c_int) function c_lookup(worker, name, timeout, message) bind(c, name="moorings_lookup")
+    import
+    type(moorings_worker), value :: worker
+    character(kind=c_char), intent(in) :: name(*)
+    real(c_double), value :: timeout
+    type(message_t), intent(out) :: message
+  end function
+
+  integer(c_int) function c_unpublish(worker, name, timeout) bind(c, name="moorings_unpublish")
+    import
+    type(moorings_worker), value :: worker
+    character(kind=c_char), intent(in) :: name(*)
+    real(c_double), value :: timeout
+  end function
+
+  integer(c_int) function c_published(worker, prefix, timeout, names) &
+      bind(c, name="moorings_published")
+    import
+    type(moorings_worker), value :: worker
+    type(c_ptr), value :: prefix
+    real(c_double), value :: timeout
+    type(names_t), intent(out) :: names
   end function
 end interface

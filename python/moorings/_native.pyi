@@ -131,6 +131,14 @@ class Worker:
         """The object that `dumps` packed, with handles that are this worker's own."""
     def cancel(self, data: _Bytes, *, timeout: float | None = None) -> None:
         """Withdraws a ticket that `dumps` made, so that it keeps nothing alive."""
+    def publish(self, name: str, obj: object, *, timeout: float | None = None) -> None:
+        """Gives a name to an object, whose handles stay alive until it is published again."""
+    def lookup(self, name: str, *, timeout: float | None = 0) -> Any:
+        """The object under this name, with new handles, or after `timeout`, `NotFound`."""
+    def unpublish(self, name: str, *, timeout: float | None = None) -> bool:
+        """Removes a name, so that it keeps nothing alive. Returns whether it was published."""
+    def published(self, prefix: str = "", *, timeout: float | None = None) -> list[str]:
+        """The published names that start with `prefix`, sorted."""
     def close(self) -> None:
         """Drops every handle and leaves the cluster. Fetched arrays stay correct."""
     def _put(self, packed: _Packed, timeout: float | None) -> Handle: ...

@@ -41,6 +41,12 @@ class PeerGone(Error):
     """The receiver does not exist, has left or was expelled."""
 
 
+class NotFound(Error, KeyError):
+    """Nothing is published under that name."""
+
+    __str__ = Exception.__str__  # a KeyError would put its message in quotes
+
+
 class Timeout(Error, TimeoutError):
     """The call's `timeout` ran out."""
 

@@ -112,6 +112,24 @@ static void tickets(void) {
     }
 }
 
+// Publishes what "from/python" means as "from/c" too, and then removes the first.
+static void republish(void) {
+    moorings_message found;
+    moorings_names names;
+    OK(moorings_lookup(worker, "from/python", PATIENCE, &found));
+    FAILS(moorings_publish(worker, "", &found.body, 1), MOORINGS_REFUSED, "empty");
+    FAILS(moorings_publish(worker, NULL, &found.body, 1), MOORINGS_REFUSED, "`name`");
+    OK(moorings_publish(worker, "from/c", &found.body, PATIENCE));
+    OK(moorings_published(worker, "from/", PATIENCE, &names));
+    CHECK(names.count == 2 && !strcmp(names.names[0], "from/c"));
+    CHECK(!strcmp(names.names[1], "from/python"));
+    moorings_unpin(names.pin);
+    OK(moorings_unpublish(worker, "from/python", PATIENCE));
+    FAILS(moorings_lookup(worker, "from/python", 0, &found), MOORINGS_NOT_FOUND, "from/python");
+    OK(moorings_published(worker, NULL, PATIENCE, &names));
+    CHECK(names.count == 2 && !strcmp(names.names[1], "other"));
+}
+
 static void misuse(void) {
     moorings_worker other;
     moorings_handle handle = {7};
@@ -239,6 +257,7 @@ int main(int count, char **words) {
     SCENE(types);
     SCENE(echo);
     SCENE(tickets);
+    SCENE(republish);
     SCENE(misuse);
     SCENE(orphan);
     SCENE(threads);

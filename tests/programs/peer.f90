@@ -20,6 +20,8 @@ program peer
     call in_place()
   case ("bodies")
     call bodies()
+  case ("republish")
+    call republish()
   case ("misuse")
     call misuse()
   case ("choices")
@@ -125,6 +127,22 @@ contains
     call moorings_dumps(worker, ticket, loaded%handles(1))
     call moorings_cancel(worker, ticket)
     call moorings_flush(worker)
+  end subroutine
+
+  subroutine republish()
+    type(moorings_name), allocatable :: names(:)
+    integer :: stat
+
+    call moorings_lookup(worker, "from/python  ", message, 60d0)
+    call moorings_publish(worker, "from/fortran", message%handles, message%text)
+    call moorings_published(worker, names, "from/")
+    call check(size(names) == 2, "two names")
+    call check(names(1)%text == "from/fortran" .and. len(names(2)%text) == 11, "names")
+    call moorings_unpublish(worker, "from/python")
+    call moorings_lookup(worker, "from/python", message, stat=stat)
+    call expect(stat, moorings_not_found, "from/python")
+    call moorings_published(worker, names, "nothing")
+    call check(size(names) == 0, "no names")
   end subroutine
 
   subroutine misuse()

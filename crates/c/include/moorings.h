@@ -57,6 +57,8 @@ typedef enum {
   MOORINGS_BAD_MESSAGE = 12,
   // A bug in this library.
   MOORINGS_INTERNAL = 13,
+  // Nothing is published under that name.
+  MOORINGS_NOT_FOUND = 14,
 } moorings_status;
 
 // The type of an array's elements, in this machine's byte order.
@@ -131,7 +133,7 @@ typedef struct {
 // A body that has arrived. Drop each handle, and unpin the message, in any order.
 typedef struct {
   moorings_body body;
-  // Empty for a ticket.
+  // Empty for a ticket or a published name.
   moorings_id sender;
   moorings_pin pin;
   moorings_tag tag;
@@ -154,6 +156,13 @@ typedef struct {
   size_t nbytes;
   moorings_pin pin;
 } moorings_ticket;
+
+// Strings that stay valid until they are unpinned.
+typedef struct {
+  const char *const *names;
+  size_t count;
+  moorings_pin pin;
+} moorings_names;
 
 // What a value's bytes mean.
 typedef struct {
@@ -244,6 +253,29 @@ moorings_status moorings_cancel(moorings_worker worker,
                                 const void *data,
                                 size_t nbytes,
                                 double timeout);
+
+// Gives a name to a body, in place of whatever it meant. The handles stay alive, whatever becomes
+// of this worker or of any one host, until the name is published again or unpublished.
+moorings_status moorings_publish(moorings_worker worker,
+                                 const char *name,
+                                 const moorings_body *body,
+                                 double timeout);
+
+// The body that was last published under this name in any language, with new handles. `timeout`
+// is how long to wait for a name that is unknown, before MOORINGS_NOT_FOUND.
+moorings_status moorings_lookup(moorings_worker worker,
+                                const char *name,
+                                double timeout,
+                                moorings_message *message);
+
+// Removes a name, if it is published, so that it keeps nothing alive.
+moorings_status moorings_unpublish(moorings_worker worker, const char *name, double timeout);
+
+// The published names that start with `prefix`, which may be null, sorted.
+moorings_status moorings_published(moorings_worker worker,
+                                   const char *prefix,
+                                   double timeout,
+                                   moorings_names *names);
 
 // The message of the last call that failed on this thread. It lasts until another fails.
 const char *moorings_last_error(void);

@@ -8,6 +8,7 @@ mod arguments;
 mod body;
 mod layout;
 mod messages;
+mod published;
 mod status;
 mod tables;
 mod values;

@@ -45,7 +45,7 @@ pub struct moorings_tag {
 #[derive(Default)]
 pub struct moorings_message {
     pub body: moorings_body,
-    /// Empty for a ticket.
+    /// Empty for a ticket or a published name.
     pub sender: moorings_id,
     pub pin: moorings_pin,
     pub tag: moorings_tag,
@@ -198,7 +198,7 @@ pub unsafe extern "C" fn moorings_cancel(
     })
 }
 
-unsafe fn pack(body: Option<&moorings_body>) -> Result<(Vec<u8>, Vec<Arc<Handle>>)> {
+pub(crate) unsafe fn pack(body: Option<&moorings_body>) -> Result<(Vec<u8>, Vec<Arc<Handle>>)> {
     let body = required(body, "body")?;
     // SAFETY: the caller's promise.
     let bytes = unsafe { items(body.data.cast::<u8>(), body.nbytes, "data")? };
@@ -219,7 +219,7 @@ unsafe fn read_tag(tag: Option<&moorings_tag>) -> Result<Option<Tag>> {
     }
 }
 
-fn borrow(handles: &[Arc<Handle>]) -> Vec<&Handle> {
+pub(crate) fn borrow(handles: &[Arc<Handle>]) -> Vec<&Handle> {
     handles.iter().map(Arc::as_ref).collect()
 }
 
@@ -231,7 +231,7 @@ unsafe fn addressees(terms: &moorings_terms) -> Result<Option<Vec<To<'_>>>> {
     unsafe { workers(terms.to, terms.to_count) }.map(Some)
 }
 
-fn unpack(
+pub(crate) fn unpack(
     encoded: impl Deref<Target = [u8]> + Send + 'static,
     handles: Vec<Handle>,
     sender: &str,

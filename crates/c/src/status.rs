@@ -41,6 +41,8 @@ pub enum moorings_status {
     MOORINGS_BAD_MESSAGE = 12,
     /// A bug in this library.
     MOORINGS_INTERNAL = 13,
+    /// Nothing is published under that name.
+    MOORINGS_NOT_FOUND = 14,
 }
 
 use moorings_status::*;
@@ -70,6 +72,7 @@ impl From<client::Error> for Error {
             ErrorKind::BadHandle => MOORINGS_BAD_HANDLE,
             ErrorKind::PeerGone => MOORINGS_PEER_GONE,
             ErrorKind::Timeout => MOORINGS_TIMEOUT,
+            ErrorKind::NotFound => MOORINGS_NOT_FOUND,
             ErrorKind::Refused => MOORINGS_REFUSED,
             // No call here can be interrupted.
             ErrorKind::Interrupted => MOORINGS_INTERNAL,

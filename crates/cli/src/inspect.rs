@@ -167,6 +167,13 @@ pub fn list(target: &Target, limit: usize) -> Result<()> {
             let (size, age) = (size(ticket.nbytes), age(ticket.age_s));
             writeln!(out, "{}\t{size}\t{}\t{age}", ticket.id, loader_of(&ticket))?;
         }
+        if !inventory.published.is_empty() {
+            writeln!(out, "\nPUBLISHED AS\tSIZE\tAGE")?;
+        }
+        for ticket in inventory.published {
+            let (size, age) = (size(ticket.nbytes), age(ticket.age_s));
+            writeln!(out, "{}\t{size}\t{age}", ticket.name.unwrap_or_default())?;
+        }
         Ok(())
     })
 }
@@ -224,6 +231,14 @@ pub fn cancel(target: &Target, ticket: String) -> Result<()> {
             "no host has ticket {ticket}; `moorings ls` lists them"
         );
         Ok(writeln!(out, "cancelled {ticket}")?)
+    })
+}
+
+pub fn unpublish(target: &Target, name: String) -> Result<()> {
+    target.print(Operation::Unpublish { name: name.clone() }, |out, answer: serde_json::Value| {
+        let was_published = answer["unpublished"] == true;
+        ensure!(was_published, "nothing is published as {name:?}; `moorings ls` lists the names");
+        Ok(writeln!(out, "unpublished {name}")?)
     })
 }
 

@@ -35,7 +35,7 @@ enum Command {
     Workers(Target),
     /// Watch memory, the largest values and their holders, live.
     Top(NodeToAsk),
-    /// List the largest values and the oldest tickets.
+    /// List the largest values, and the oldest tickets and published names.
     Ls {
         #[arg(long, default_value_t = 50)]
         limit: usize,
@@ -53,6 +53,13 @@ enum Command {
     Cancel {
         /// An id from `moorings ls` or `moorings why`.
         ticket: String,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Remove a published name, so that it keeps nothing alive.
+    Unpublish {
+        /// A name from `moorings ls` or `moorings why`.
+        name: String,
         #[command(flatten)]
         target: Target,
     },
@@ -106,6 +113,7 @@ fn main() -> ExitCode {
         Command::Ls { limit, target } => inspect::list(&target, limit),
         Command::Why { value, target } => inspect::why(&target, value),
         Command::Cancel { ticket, target } => inspect::cancel(&target, ticket),
+        Command::Unpublish { name, target } => inspect::unpublish(&target, name),
         Command::Drain(target) => inspect::drain(&target),
         Command::Expel { host, dead, target } => inspect::expel(&target, host, dead),
         Command::Restore { without, target } => inspect::restore(&target, without),

@@ -11,6 +11,7 @@ pub fn kind_of_holder(kind: HolderKind) -> &'static str {
         HolderKind::Handoff => "handoff from",
         HolderKind::Ticket => "ticket",
         HolderKind::OpenTicket => "open ticket",
+        HolderKind::Published => "published name",
         HolderKind::ExpelledHost => "expelled host",
     }
 }

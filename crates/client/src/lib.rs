@@ -28,6 +28,7 @@ mod handle;
 mod label;
 mod nest;
 pub mod plain;
+mod published;
 mod put;
 mod recv;
 mod select;

@@ -31,6 +31,12 @@ enum Bytes {
     Pinned { buffer: Buffer, start: usize },
 }
 
+impl Body {
+    pub(crate) fn pinned(buffer: Buffer, start: usize) -> Self {
+        Self(Bytes::Pinned { buffer, start })
+    }
+}
+
 impl Deref for Body {
     type Target = [u8];
 

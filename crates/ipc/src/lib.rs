@@ -13,11 +13,13 @@ pub mod frame;
 
 use std::{path::PathBuf, time::Duration};
 
-use moorings_types::{CallId, ClusterId, Handle, Handles, NodeId, Slab, Ticket, WorkerId};
+use moorings_types::{
+    CallId, ClusterId, Handle, Handles, NodeId, Slab, Ticket, TicketId, WorkerId,
+};
 use serde::{Deserialize, Serialize};
 
 /// Changes whenever anything in this crate, or the layout of a session, does.
-pub const VERSION: u32 = 13;
+pub const VERSION: u32 = 14;
 
 /// A longer message body travels as a [`Call::Wrap`]ped value, so that it delays nobody else.
 pub const MAX_INLINE_BODY: usize = 32 << 10;
@@ -25,8 +27,20 @@ pub const MAX_INLINE_BODY: usize = 32 << 10;
 /// The node closes the connection of a worker that announces a longer frame.
 pub const MAX_FRAME: usize = 64 << 20;
 
-/// The longest name of a worker, which is as long as the registry allows.
+/// The longest name, of a worker or published, which is as long as the registry allows.
 pub const MAX_NAME_BYTES: usize = 240;
+
+/// Refuses a name that can't be published.
+pub fn check_published_name(name: &str) -> Result<(), Failure> {
+    let fault = match name.len() {
+        0 => "an empty name can't be published".into(),
+        len if len > MAX_NAME_BYTES => format!("a name of {len} bytes is too long to publish"),
+        _ if name.contains(char::is_control) => format!("{name:?} has a control character"),
+        _ => return Ok(()),
+    };
+    let message = format!("{fault}; use 1 to {MAX_NAME_BYTES} bytes of printable text");
+    Err(Failure::new(FailureKind::Refused, message))
+}
 
 /// Where a node listens, and a worker looks, when neither is told otherwise.
 ///
@@ -61,6 +75,7 @@ pub enum Operation {
     Drain,
     Expel { node: String, is_dead: bool },
     Restore { without: Vec<String> },
+    Unpublish { name: String },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -175,6 +190,21 @@ pub enum Call {
     Cancel(Ticket),
     /// Drops every handle and frees the worker's name. Gives `Nothing`.
     Leave,
+    /// Anything about a published name.
+    Published(PublishedCall),
+}
+
+/// A name that [`check_published_name`] refuses is garbage.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum PublishedCall {
+    /// Makes the name mean these handles, of which the first is the body, or with none, nothing.
+    /// Gives `WasPublished`. `required` is as in `Load`, and `own_name` is the one that the worker
+    /// connected with. The worker must hold the handles until it has the answer, or abandons the call.
+    Change { name: String, handles: Vec<Handle>, required: usize, own_name: Option<String> },
+    /// Gives `Published`.
+    LookUp(String),
+    /// Gives `Names`.
+    List { prefix: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -223,6 +253,10 @@ pub enum Outcome {
     Worker(WorkerId),
     Pinned(Pin),
     Handle(Handle),
+    WasPublished(bool),
+    /// A name's ticket and body, which the worker does not hold.
+    Published(Option<(TicketId, Handle)>),
+    Names(Vec<String>),
 }
 
 /// Why a call failed. The message says what happened and what to do.
@@ -249,6 +283,7 @@ pub enum FailureKind {
     Refused,
     /// The caller gave up, as on Ctrl-C. A node never says this.
     Interrupted,
+    NotFound,
 }
 
 impl Failure {

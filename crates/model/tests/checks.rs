@@ -8,8 +8,8 @@ mod starts;
 use std::{io::Write, sync::Mutex};
 
 use moorings_model::{
-    Budget, Exploration, Kind, LeaseFaults, Leases, Links, NestFlaw, Report, search, settings,
-    wander,
+    Budget, Exploration, Kind, LeaseFaults, Leases, Links, NameFaults, NestFlaw, Published, Report,
+    Wish, search, settings, wander,
 };
 use moorings_protocol::Flaw;
 use starts::{AMONG_FOUR, AT_OWNER, AT_THIRD, IN_TICKET, Start};
@@ -69,6 +69,15 @@ macro_rules! leases {
         Check(stringify!($start($hosts), $($field: $value),*), |planted| {
             let faults = LeaseFaults { $($field: $value,)* ..Default::default() };
             search(Leases::$start($hosts, faults, planted.0))
+        })
+    };
+}
+
+macro_rules! published {
+    ([$($wish:ident),*], $($field:ident: $value:expr),*) => {
+        Check(stringify!([$($wish),*], $($field: $value),*), |planted| {
+            let faults = NameFaults { $($field: $value,)* ..Default::default() };
+            search(Published::new(&[$(Wish::$wish),*], faults, planted.0))
         })
     };
 }
@@ -536,5 +545,25 @@ part!(keepers_lost_in_turn {
         losses!(20_000, ticketed_among(4), 4, drains: 2, joins: 1),
         losses!(20_000, Start::Ticketed { nodes: 4, copies: 3 }, 5, deaths: 2),
         losses!(30_000, Start::NestInOpenTicket, 4, joins: 1),
+    ],
+});
+
+part!(published_names {
+    small: [
+        published!([Publish, Publish, Unpublish], expulsions: 1, abandons: 1),
+        published!([Publish, PublishByName, Publish], lookups: 1) => {
+            a_name_that_is_checked_once_is_no_fence: CheckNameOnce;
+        },
+        published!([Publish, UnpublishByName], lookups: 1, lost_swaps: 2, abandons: 1),
+        published!([Publish, Publish], restores: 1, expulsions: 1, lost_swaps: 1) => {
+            an_unconfirmed_edition_is_lost_in_a_restore: NoConfirmation;
+        },
+    ],
+    large: [
+        published!([Publish, Publish, Unpublish], lost_swaps: 1),
+        published!([Publish, PublishByName, Publish], lookups: 1, expulsions: 1),
+    ],
+    largest: [
+        published!([Publish, Publish, Publish], restores: 1),
     ],
 });

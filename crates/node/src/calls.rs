@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use crate::session::PinUse;
 
 /// Beyond the time to expel a silent host: enough to fail over, and for memory to come back.
-const TIME_TO_RECOVER: Duration = Duration::from_secs(15);
+pub const TIME_TO_RECOVER: Duration = Duration::from_secs(15);
 
 /// Longer than any memory that has been let go can take to come back. It covers a put's wait for
 /// room here and its wait for room on a backup together.

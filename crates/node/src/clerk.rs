@@ -16,6 +16,7 @@ use crate::{
     failures,
     names::Names,
     peers,
+    publications::{Means, Publications},
     session::PinUse,
     workers::Workers,
 };
@@ -27,6 +28,7 @@ pub struct Clerk<'a> {
     pub workers: &'a mut Workers,
     pub copies: &'a mut Copies,
     pub names: &'a mut Names,
+    pub publications: &'a mut Publications,
     pub view: Option<&'a View>,
     pub now: Time,
 }
@@ -52,6 +54,9 @@ impl Clerk<'_> {
             Call::Holder(name) => {
                 self.names.look_afresh(&name, self.now);
                 Waiting::Name { name, is_unused: false, is_patient: false }
+            }
+            Call::Published(call) => {
+                return self.with_publications(|names, means| names.on_call(key, call, means));
             }
             Call::Allocate { len } => room(len, for_put, None),
             Call::Create { len } => room(len, PinUse::Array, None),
@@ -145,7 +150,9 @@ impl Clerk<'_> {
 
     pub fn abandon(&mut self, key @ (worker, id): CallKey) {
         let failure = match self.calls.waiting(key) {
-            None => return,
+            None => {
+                return self.with_publications(|all, means| all.abandon_calls(|k| k == key, means));
+            }
             Some(Waiting::Saving { .. } | Waiting::Fetching { .. } | Waiting::Peers(_)) => {
                 if let Some(node) = self.host.node_mut() {
                     node.abandon(worker, id);
@@ -171,11 +178,22 @@ impl Clerk<'_> {
     pub fn remove_worker(&mut self, worker: WorkerId) {
         if self.workers.end_membership(worker) {
             self.calls.close_all_of(worker);
+            self.with_publications(|all, means| all.abandon_calls(|key| key.0 == worker, means));
             self.names.release(worker, self.workers.name_of(worker));
             if let Some(node) = self.host.node_mut() {
                 node.remove_worker(worker);
             }
         }
+    }
+
+    pub fn with_publications<T>(
+        &mut self,
+        step: impl FnOnce(&mut Publications, &mut Means) -> T,
+    ) -> T {
+        step(
+            self.publications,
+            &mut Means { host: self.host, workers: self.workers, now: self.now },
+        )
     }
 
     pub fn on_adopt(&mut self, key: CallKey, value: ValueId) {

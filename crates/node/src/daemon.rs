@@ -19,6 +19,7 @@ use crate::{
     inbox::{Inbox, Input},
     names::Names,
     poller::{Poller, Source},
+    publications::Publications,
     registry::{self, Records},
 };
 
@@ -73,10 +74,18 @@ impl Daemon {
         let host = Host::new(settings, profile, ClusterId(random()?));
         let records = Records::new(&config);
         let names = Names::start(records.clone(), inbox.clone())?;
+        let publications = Publications::start(&config.settings, records.clone(), inbox.clone())?;
         let registry = registry::start(records.clone(), inbox.clone())?;
         let door = Door::open(&config, records, &store, &doorbell, inbox.clone())?;
-        let dispatcher =
-            Dispatcher::new(&config, host, store, transport.clone(), registry, names, poller)?;
+        let dispatcher = Dispatcher::new(
+            &config,
+            host,
+            store,
+            transport.clone(),
+            registry,
+            (names, publications),
+            poller,
+        )?;
         Ok(Self { dispatcher, transport, poll, inbox, inputs, doorbell, door })
     }
 

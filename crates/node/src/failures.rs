@@ -4,7 +4,7 @@ use std::fmt::Write;
 
 use bytesize::ByteSize;
 use moorings_ipc::{Call, Failure, FailureKind as Kind};
-use moorings_protocol::{Host, Reason, WorkerId};
+use moorings_protocol::{Host, Reason, WorkerId, published};
 
 use crate::{calls::Waiting, copies::Copies, report::holder_id, workers::Workers};
 
@@ -84,6 +84,35 @@ pub fn explain(reason: Reason, waiting: &Waiting) -> Failure {
     Failure::new(kind, message)
 }
 
+pub fn not_published(name: &str, failure: published::Failure) -> Failure {
+    match failure {
+        published::Failure::Fenced => refused(format!(
+            "another worker has taken this one's name, so {name:?} was left as it was; leave the \
+             work to that one"
+        )),
+        published::Failure::NotSaved(reason) => explain(reason, &Waiting::Peers(None)),
+        published::Failure::Abandoned | published::Failure::Unknown => {
+            names_overdue(Some(name), None)
+        }
+    }
+}
+
+/// `changed` is the name, if the call was to change one. `trouble` is what the registry last said.
+pub fn names_overdue(changed: Option<&str>, trouble: Option<&str>) -> Failure {
+    let outcome = match changed {
+        Some(name) => format!("{name:?} may or may not have been changed"),
+        None => "the published names could not be read".into(),
+    };
+    let message = match trouble {
+        Some(trouble) => format!("{outcome}, so try again: {trouble}"),
+        None => format!(
+            "{outcome}, since a host or the registry was too slow; try again, and look for silent \
+             hosts with `moorings status`"
+        ),
+    };
+    Failure::new(Kind::Unavailable, message)
+}
+
 pub fn peer_gone(peer: WorkerId) -> Failure {
     Failure::new(Kind::PeerGone, format!("worker {peer} has left or was expelled; send to another"))
 }
@@ -134,7 +163,12 @@ pub fn store_full(len: u64, host: &Host, copies: &Copies, workers: &Workers) -> 
             let id = holder_id(node, holder);
             id.parse().ok().and_then(|id| workers.name_of(id)).unwrap_or(id)
         });
-        let tickets = listing.open_tickets.iter().map(|(ticket, _)| format!("ticket {ticket}"));
+        let tickets = listing.open_tickets.iter().map(|(ticket, _)| {
+            match host.node().and_then(|node| node.published_name(value, *ticket)) {
+                Some(name) => format!("the published name {name:?}"),
+                None => format!("ticket {ticket}"),
+            }
+        });
         let holders: Vec<String> = listed.chain(tickets).take(NAMED).collect();
         _ = write!(message, ", held by {}", holders.join(", "));
     }

@@ -7,15 +7,20 @@ use std::{
 };
 
 use mio::{Poll, Waker};
+use moorings_ipc::{Failure, Outcome};
 use moorings_protocol::{Change, NodeId, RegistryReply, View, WorkerId};
 
-use crate::{poller::Source, survey::Question, workers::Attached};
+use crate::{poller::Source, publications::Finding, survey::Question, workers::Attached};
 
 pub enum Input {
     Transport(moorings_transport::Event),
     Registry(RegistryReply),
     /// What the registry says that a name means.
     Name(String, Result<Option<WorkerId>, moorings_registry::Error>),
+    /// What the registry has said to a job of `Publications`.
+    Published(u64, Result<Finding, String>),
+    /// Gets no reply while the node is not a member.
+    Unpublish(String, mpsc::Sender<Result<Outcome, Failure>>),
     RoomFreed,
     Attach {
         socket: UnixStream,

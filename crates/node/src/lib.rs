@@ -22,6 +22,7 @@ mod names;
 mod operations;
 mod peers;
 mod poller;
+mod publications;
 mod registry;
 mod repairs;
 pub mod report;

@@ -9,8 +9,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use moorings_ipc::{Failure, FailureKind, Operation};
-use moorings_protocol::{Change, Group, NodeId, ParseIdError, TicketId, ValueId, View, WorkerId};
+use moorings_ipc::{Failure, FailureKind, Operation, Outcome, check_published_name};
+use moorings_protocol::{
+    Change, Group, NODE_ITSELF, NodeId, ParseIdError, TicketId, ValueId, View, WorkerId,
+};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::json;
 
@@ -52,6 +54,7 @@ pub fn perform(inbox: &Inbox, records: &Records, operation: Operation) -> Result
         }
         Operation::Expel { node, is_dead } => cluster.expel(&node, is_dead).map(text),
         Operation::Restore { without } => cluster.restore(records, &without).map(text),
+        Operation::Unpublish { name } => cluster.unpublish(name).map(text),
     }
 }
 
@@ -199,16 +202,18 @@ impl<'a> Cluster<'a> {
 
     fn inventory(&mut self, limit: usize) -> Result<Inventory> {
         let surveyed = self.survey::<Inventory>(Topic::Inventory { limit }, |_, _| true)?;
-        let (mut values, mut tickets) = (Vec::new(), Vec::new());
+        let (mut values, mut tickets, mut published) = (Vec::new(), Vec::new(), Vec::new());
         for part in surveyed.findings.into_values() {
             values.extend(part.values);
             tickets.extend(part.tickets);
+            published.extend(part.published);
         }
         values.sort_by_key(|value| Reverse(value.nbytes));
         values.truncate(limit);
         let [unavailable, lost] = [surveyed.unavailable, surveyed.lost]
             .map(|ids| ids.into_iter().take(limit).map(|id| self.whole_id(id)).collect());
-        Ok(Inventory { values, tickets: Ticket::oldest(tickets, limit), unavailable, lost })
+        let [tickets, published] = [tickets, published].map(|all| Ticket::oldest(all, limit));
+        Ok(Inventory { values, tickets, published, unavailable, lost })
     }
 
     fn why(&mut self, id: ValueId) -> Result<Why> {
@@ -256,7 +261,8 @@ impl<'a> Cluster<'a> {
         silent: &[NodeId],
     ) {
         let is_on = |holder: &Holding, node: NodeId| {
-            holder.kind != HolderKind::OpenTicket && holder.host == node.to_string()
+            !matches!(holder.kind, HolderKind::OpenTicket | HolderKind::Published)
+                && holder.host == node.to_string()
         };
         let nodes = self.view.members.keys().copied().filter(|node| !silent.contains(node));
         let nodes = nodes.filter(|node| {
@@ -277,6 +283,10 @@ impl<'a> Cluster<'a> {
 
     /// Ends only with a round in which no host had the ticket, since it may be moving between them.
     fn cancel(&self, ticket: TicketId) -> Result<serde_json::Value> {
+        if ticket.maker.index == NODE_ITSELF {
+            let message = "that is a published name's ticket; use `moorings unpublish NAME`";
+            return Err(refused(message));
+        }
         let mut cancelled = false;
         for _ in 0..CANCEL_POLLS {
             let cluster = Self::reach(self.inbox)?;
@@ -309,6 +319,14 @@ impl<'a> Cluster<'a> {
         }
         let message = "a backup or the registry has not confirmed the cancellation; try again";
         Err(Failure::new(FailureKind::Unavailable, message))
+    }
+
+    fn unpublish(&self, name: String) -> Result<serde_json::Value> {
+        check_published_name(&name)?;
+        let answer = self.inbox.ask(|reply| Input::Unpublish(name, reply));
+        let was_published =
+            matches!(answer.ok_or_else(not_a_member)??, Outcome::WasPublished(true));
+        Ok(json!({ "unpublished": was_published }))
     }
 
     fn drain(&self) -> Result<()> {
@@ -358,8 +376,9 @@ impl<'a> Cluster<'a> {
             return Err(refused(format!("{} is this host; ask one that is to stay", self.me)));
         }
         let nodes = self.view.members.keys().copied().filter(|node| !without.contains(node));
+        let ask_keepers = |nodes| self.ask(nodes, Question::Published);
         Plan::new(self.ask(nodes.collect(), Question::Recollect), &without)
-            .and_then(|plan| plan.carry_out(records, self.inbox))
+            .and_then(|plan| plan.carry_out(records, self.inbox, ask_keepers))
             .map_err(|error| refused(error.to_string()))
     }
 

@@ -1,7 +1,7 @@
 //! What the cluster keeps in the registry, and the thread that carries out the protocol's requests.
 //!
 //! Every record is sealed with the secret. Clusters may share a secret and ids repeat between them,
-//! so leases and names are also sealed to their cluster. The view says itself whose it is.
+//! so leases and both kinds of name are also sealed to their cluster. The view says itself whose it is.
 
 use std::{
     collections::BTreeMap,
@@ -70,7 +70,7 @@ pub fn swap<T: Serialize>(
     Ok(sealed.swap(key, encode(from)?.as_deref(), encode(to)?.as_deref())?)
 }
 
-fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     let unreadable = "the registry holds a record that this version can't read";
     Ok(postcard::from_bytes(bytes).map_err(|_| unreadable)?)
 }

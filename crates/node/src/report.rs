@@ -115,11 +115,12 @@ pub struct Member {
     pub silent_s: Option<f64>,
 }
 
-/// The largest values and the oldest tickets.
+/// The largest values, and the oldest tickets and published names.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Inventory {
     pub values: Vec<Value>,
     pub tickets: Vec<Ticket>,
+    pub published: Vec<Ticket>,
     /// The ids of some of the values that [`Status`] counts under the same names.
     pub unavailable: Vec<String>,
     pub lost: Vec<String>,
@@ -162,6 +163,8 @@ pub enum HolderKind {
     Handoff,
     Ticket,
     OpenTicket,
+    /// The ticket of a published name.
+    Published,
     /// Until every host has reported.
     ExpelledHost,
 }
@@ -171,6 +174,9 @@ pub struct Ticket {
     pub id: String,
     /// The worker that it waits for, or whose reusable ticket it is. Absent from an open ticket.
     pub worker: Option<String>,
+    /// The name that it is published as.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
     /// Of all the values that it holds.
     pub nbytes: u64,
     pub age_s: f64,

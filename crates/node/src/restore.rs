@@ -6,12 +6,12 @@
 
 use std::collections::BTreeMap;
 
-use moorings_protocol::{Lease, NodeId, Seen, View, WorkerId};
+use moorings_protocol::{Lease, NodeId, Seen, TicketId, ValueId, View, WorkerId, published::Label};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     inbox::Inbox,
-    names, operations,
+    names, operations, publications,
     registry::{self, LEASES, Records, Result, VIEW},
     report::Restored,
 };
@@ -29,6 +29,9 @@ impl Recollection {
         Self { seen: postcard::to_stdvec(seen).expect("a view is plain data"), names }
     }
 }
+
+/// What each member says of the published tickets in its store, if it answers.
+type Kept = Vec<(NodeId, Option<Vec<(ValueId, TicketId, Label)>>)>;
 
 /// What the members agree on.
 pub struct Plan {
@@ -71,8 +74,13 @@ impl Plan {
     }
 
     /// The order matters. No view may be proposed that keeps a host that was left out, and no node
-    /// may find its lease, and so go on, beside an older view.
-    pub fn carry_out(self, records: &Records, inbox: &Inbox) -> Result<Restored> {
+    /// may find its lease, and so go on, beside an older view or without the names.
+    pub fn carry_out(
+        self,
+        records: &Records,
+        inbox: &Inbox,
+        ask_keepers: impl FnOnce(Vec<NodeId>) -> Kept,
+    ) -> Result<Restored> {
         let own = records.own();
         let mut removed = records.root.remove_forgery(VIEW)?;
         let found = registry::get::<View>(&records.root, VIEW)?;
@@ -93,7 +101,16 @@ impl Plan {
         }
         removed += own.remove_forgeries_in(LEASES)? + own.remove_forgeries_in(names::FOLDER)?;
 
-        let mut written = 0;
+        let (mut written, forged) =
+            publications::restore(records, newest, || self.published_entries(ask_keepers))?;
+        removed += forged;
+        for (name, worker) in &self.names {
+            if names::holder(records, name)? != Some(*worker) {
+                let is_free =
+                    |holder: Option<_>| holder.is_none_or(|h| !operations::may_be_alive(inbox, h));
+                written += usize::from(names::claim(records, name, *worker, is_free)?.is_none());
+            }
+        }
         for &node in &self.left_out {
             written += raise_lease(records, node, Lease::Expelled)?;
         }
@@ -101,14 +118,19 @@ impl Plan {
         for (&node, &lease) in &self.newest.leases {
             written += raise_lease(records, node, lease)?;
         }
-        for (name, worker) in self.names {
-            if names::holder(records, &name)? != Some(worker) {
-                let is_free =
-                    |holder: Option<_>| holder.is_none_or(|h| !operations::may_be_alive(inbox, h));
-                written += usize::from(names::claim(records, &name, worker, is_free)?.is_none());
-            }
-        }
         Ok(Restored { view: self.newest.view.number, written, removed })
+    }
+
+    fn published_entries(
+        &self,
+        ask_keepers: impl FnOnce(Vec<NodeId>) -> Kept,
+    ) -> Result<Vec<(ValueId, TicketId, Label)>> {
+        let members = self.newest.view.members.keys().filter(|node| !self.left_out.contains(node));
+        let mut entries = Vec::new();
+        for (node, answer) in ask_keepers(members.copied().collect()) {
+            entries.extend(answer.ok_or(format!("{node} has stopped answering; try again"))?);
+        }
+        Ok(entries)
     }
 
     fn write_view(&self, records: &Records, found: Option<View>) -> Result<usize> {

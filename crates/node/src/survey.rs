@@ -35,6 +35,8 @@ pub enum Question {
     Workers,
     /// `Recollection`
     Recollect,
+    /// `Vec<(ValueId, TicketId, Label)>`: the published tickets in the node's store.
+    Published,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -89,6 +91,7 @@ pub fn answer(
         }
         Question::IsAlive(worker) => serde_json::to_vec(&node.has_worker(worker)),
         Question::Workers => serde_json::to_vec(&survey.members()),
+        Question::Published => serde_json::to_vec(&Vec::from_iter(node.published_entries())),
         Question::Recollect => {
             serde_json::to_vec(&Recollection::new(&host.seen(), workers.names()))
         }
@@ -173,19 +176,22 @@ impl Survey<'_> {
         let held = node.held_tickets().map(|(id, index, handles, age)| Ticket {
             id: id.to_string(),
             worker: Some(WorkerId { node: node.id(), index }.to_string()),
+            name: None,
             nbytes: handles.iter().map(|handle| handle.size).sum(),
             age_s: age.as_secs_f64(),
         });
         let open = node.open_tickets(self.silent).map(|(value, id, age)| Ticket {
             id: id.to_string(),
             worker: None,
+            name: node.published_name(value, id).map(String::from),
             nbytes: node.size_of(value).unwrap_or(0),
             age_s: age.as_secs_f64(),
         });
-        let tickets = Ticket::oldest(held.chain(open).collect(), limit);
+        let (published, tickets) = held.chain(open).partition(|ticket| ticket.name.is_some());
+        let [published, tickets] = [published, tickets].map(|all| Ticket::oldest(all, limit));
         let largest = node.largest_values(limit, self.silent).into_iter();
         let values = largest.filter_map(|value| self.describe(value, HOLDERS_SHOWN)).collect();
-        Inventory { values, tickets, ..Inventory::default() }
+        Inventory { values, tickets, published, ..Inventory::default() }
     }
 
     fn describe(&self, value: ValueId, holders_shown: usize) -> Option<Value> {
@@ -202,7 +208,9 @@ impl Survey<'_> {
             holding(node, kind, holder_id(host, holder), host, age)
         });
         let open = (listing.open_tickets.iter()).map(|(id, age)| {
-            holding(node, HolderKind::OpenTicket, id.to_string(), node.id(), *age)
+            let name = node.published_name(value, *id).map(String::from);
+            let kind = if name.is_some() { HolderKind::Published } else { HolderKind::OpenTicket };
+            Holding { name, ..holding(node, kind, id.to_string(), node.id(), *age) }
         });
         let mut holders: Vec<Holding> = listed.chain(open).collect();
         holders.sort_by(|a, b| b.age_s.total_cmp(&a.age_s));

@@ -20,6 +20,9 @@
 //! | `mail` | when a parcel is delivered, and when its sender must wait |
 //! | `held_tickets`, `ticket_calls` | when a ticket ends, and how a call about one does |
 //!
+//! [`published`] stands beside the node. It orders the steps of a change to a published name, some of
+//! which are in the registry.
+//!
 //! The bytes of values never pass through here. The protocol says when to pull or discard them.
 
 #![forbid(unsafe_code)]
@@ -43,6 +46,7 @@ mod message;
 mod node;
 mod petitions;
 mod placement;
+pub mod published;
 mod puts;
 mod reach;
 mod settings;
@@ -58,9 +62,9 @@ pub use host::{Host, HostEvent, Traffic};
 pub use keeper::Store;
 pub use link::LinkError;
 pub use membership::{Lease, Mismatch, RegistryReply, RegistryRequest, Seen, Stall};
-pub use message::{Books, Content, Message, Parcel, TicketEntry, TicketOp};
+pub use message::{Books, Content, Message, Parcel, Term, TicketEntry, TicketOp};
 pub use moorings_types::*;
-pub use node::{Census, Listing, Node};
+pub use node::{Census, Listing, NODE_ITSELF, Node};
 pub use puts::LONG_PUT_BYTES;
 pub use reach::Health;
 pub use settings::{Flaw, Settings};

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Body, CallId, Change, GroupId, Handle, Handles, Holder, NodeId, TicketId, ValueId, View,
     WorkerId,
+    published::{Edition, Label},
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -126,8 +127,17 @@ impl Message {
     }
 }
 
-/// One value in one open ticket, and the time that the ticket has left.
-pub type TicketEntry = (ValueId, TicketId, Option<Duration>);
+/// One value in one ticket that its keepers hold.
+pub type TicketEntry = (ValueId, TicketId, Term);
+
+/// How long keepers hold a ticket.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Term {
+    /// Until its first load, or for the time that it has left.
+    Open(Option<Duration>),
+    /// Until its name means something else.
+    Published(Arc<Label>),
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Parcel {
@@ -228,14 +238,18 @@ impl Books {
 }
 
 /// What can be asked about a ticket's values. Each can be repeated without harm.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum TicketOp {
-    /// Makes an open ticket, with a time limit or none.
-    Save(TicketId, Option<Duration>),
+    /// Makes an open or a published ticket.
+    Save(TicketId, Term),
     /// Ends one, whether it was loaded, cancelled or has expired.
     End(TicketId),
     /// Only asks whether the values are still there.
     Check,
     /// The same, answered only when all that must confirm an `End` have shown that they can.
     Prepare,
+    /// Ends a ticket for all its values in the group. The handle that comes with this only names the group.
+    EndInGroup(TicketId),
+    /// Notes that a published ticket has become current, unless it has ended.
+    Confirm(Arc<Edition>),
 }

@@ -127,6 +127,10 @@ pub enum Flaw {
     ExpectFromExpelled,
     /// A worker's handles stay held after it has gone.
     DeadWorkerHolds,
+    /// A publisher whose commit met another record does not check its worker's name again.
+    CheckNameOnce,
+    /// A publisher ends the old ticket, and answers, before the keepers know the new edition.
+    NoConfirmation,
     /// A link forgets a frame when it is written rather than when it is acknowledged.
     ForgetWhenSent,
     /// A link hands on a frame that it has handed on before.

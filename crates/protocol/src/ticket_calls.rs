@@ -11,12 +11,14 @@
 //! again in each new one. Every [`TicketOp`] can be repeated without harm. A call's `unanswered` is
 //! the number of its questions.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use crate::{
-    Flaw, GroupId, Handle, Handles, Holder, Message, Outcome, Reason, Ticket, TicketId, TicketOp,
+    Flaw, GroupId, Handle, Handles, Holder, Message, NODE_ITSELF, Outcome, Reason, Term, Ticket,
+    TicketId, TicketOp,
     context::{CallKey, Context, Signal},
     holder::Grip,
+    published::Edition,
 };
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -27,16 +29,19 @@ pub(crate) struct TicketCalls {
 }
 
 /// Why a call is asking.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Goal {
-    MakeOpen(Option<Duration>),
-    /// To load an addressed or reusable ticket, which the load does not end.
+    Make(Term),
+    /// To load an addressed, reusable or published ticket, which the load does not end.
     Check,
     /// The first round of loading an open ticket, which changes nothing.
     Prepare,
     /// The second round. The first has decided the result, and there is no going back.
     Spend,
     CancelOpen,
+    Confirm(Arc<Edition>),
+    /// Nobody could try again, so this waits for a group that is down, and meanwhile asks the others.
+    EndPublished,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -46,7 +51,7 @@ struct Call {
     handles: Vec<Handle>,
     /// The call fails if one of this many handles, from the first, is of a lost value.
     required: usize,
-    /// Once the worker has gone, nothing is held for it.
+    /// Nothing is held for a worker that has gone, or for the node itself.
     has_worker: bool,
     unanswered: usize,
     are_all_there: bool,
@@ -76,8 +81,10 @@ impl Call {
     }
 
     fn op(&self) -> TicketOp {
-        match self.goal {
-            Goal::MakeOpen(ttl) => TicketOp::Save(self.ticket, ttl),
+        match &self.goal {
+            Goal::Make(term) => TicketOp::Save(self.ticket, term.clone()),
+            Goal::Confirm(edition) => TicketOp::Confirm(edition.clone()),
+            Goal::EndPublished => TicketOp::EndInGroup(self.ticket),
             Goal::Check => TicketOp::Check,
             Goal::Prepare => TicketOp::Prepare,
             Goal::Spend | Goal::CancelOpen => TicketOp::End(self.ticket),
@@ -95,7 +102,8 @@ impl TicketCalls {
         required: usize,
     ) {
         let Ticket { id, handles, .. } = ticket;
-        if handles.iter().any(|handle| !handle.carried && cx.view().is_down(handle.value.group())) {
+        let is_down = |handle: &Handle| !handle.carried && cx.view().is_down(handle.value.group());
+        if goal != Goal::EndPublished && handles.iter().any(is_down) {
             cx.want_view();
             return cx.finish(key, Err(Reason::Down));
         }
@@ -104,7 +112,7 @@ impl TicketCalls {
             ticket: id,
             handles,
             required,
-            has_worker: true,
+            has_worker: key.0 != NODE_ITSELF,
             unanswered: 0,
             are_all_there: true,
         };
@@ -124,7 +132,9 @@ impl TicketCalls {
 
     /// The worker has given up on the call. One that has begun to end a ticket runs on.
     pub fn abandon(&mut self, cx: &mut Context, key: CallKey) {
-        if self.calls.get(&key).is_some_and(|call| !matches!(call.op(), TicketOp::End(_))) {
+        let can_stop =
+            |call: &Call| matches!(call.goal, Goal::Make(_) | Goal::Check | Goal::Prepare);
+        if self.calls.get(&key).is_some_and(can_stop) {
             self.end(cx, key, Err(Reason::Abandoned));
         }
     }
@@ -136,7 +146,7 @@ impl TicketCalls {
             let call = self.calls.get_mut(&key).expect("it was there a moment ago");
             cx.signal(Signal::Release(call.held(), Holder::Worker(worker), Grip::Transit));
             call.has_worker = false;
-            if matches!(call.goal, Goal::MakeOpen(_) | Goal::Check) {
+            if matches!(call.goal, Goal::Make(_) | Goal::Check) {
                 self.end(cx, key, Err(Reason::Abandoned));
             }
         }
@@ -151,7 +161,8 @@ impl TicketCalls {
             self.questions.values().filter(is_stranded).filter_map(|question| question.call);
         for key in stranded.collect::<Vec<_>>() {
             // Part of the ticket may be spent already, so that load can't be tried again, and waits.
-            if self.calls.get(&key).is_some_and(|call| call.goal != Goal::Spend) {
+            let waits = |call: &Call| matches!(call.goal, Goal::Spend | Goal::EndPublished);
+            if self.calls.get(&key).is_some_and(|call| !waits(call)) {
                 self.end(cx, key, Err(Reason::Down));
             }
         }
@@ -193,7 +204,7 @@ impl TicketCalls {
         }
         let count = by_group.len();
         for handles in by_group.into_values() {
-            self.ask(cx, Question { call, op, handles, epoch: None });
+            self.ask(cx, Question { call, op: op.clone(), handles, epoch: None });
         }
         count
     }
@@ -209,8 +220,11 @@ impl TicketCalls {
             }
             Some((None, _)) => {}
             Some((Some(owner), _)) => {
-                let message =
-                    Message::Ask { token, op: question.op, handles: question.handles.clone() };
+                let message = Message::Ask {
+                    token,
+                    op: question.op.clone(),
+                    handles: question.handles.clone(),
+                };
                 if matches!(question.op, TicketOp::Save(..)) || cx.has(Flaw::SpendBeforeListed) {
                     cx.tell(owner, message);
                 } else {
@@ -234,8 +248,8 @@ impl TicketCalls {
         let is_lost =
             |handle: &Handle| !handle.carried && cx.view().lost.contains(&handle.value.group());
         let result = match call.goal {
-            Goal::CancelOpen => Ok(Outcome::Nothing),
-            Goal::MakeOpen(_) if !call.are_all_there => Err(Reason::ValueLost),
+            Goal::CancelOpen | Goal::Confirm(_) | Goal::EndPublished => Ok(Outcome::Nothing),
+            Goal::Make(_) if !call.are_all_there => Err(Reason::ValueLost),
             _ if !call.are_all_there => Err(Reason::Expired),
             _ if call.handles.iter().take(call.required).any(is_lost) => Err(Reason::ValueLost),
             _ => Ok(Outcome::Nothing),
@@ -253,9 +267,9 @@ impl TicketCalls {
             });
         }
         let holder = Holder::Worker(key.0);
-        match (call.goal, &result) {
+        match (&call.goal, &result) {
             // Some owners may have saved the ticket, and no worker has it to cancel.
-            (Goal::MakeOpen(_), Err(_)) => {
+            (Goal::Make(_), Err(_)) => {
                 self.ask_owners(cx, None, TicketOp::End(call.ticket), &call.handles);
             }
             (Goal::Check | Goal::Spend, Ok(_)) => {
@@ -302,7 +316,7 @@ mod tests {
 
     #[test]
     fn a_ticket_whose_group_goes_down_half_made_is_withdrawn_when_the_group_returns() {
-        let (mut calls, mut cx) = begin(Goal::MakeOpen(None));
+        let (mut calls, mut cx) = begin(Goal::Make(Term::Open(None)));
         let profile = cx.view().members[&B].profile.clone();
         cx.change([Change::Expel(A), Change::Expel(B)]);
         calls.install(&mut cx);

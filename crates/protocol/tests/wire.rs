@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use moorings_protocol::{
-    Books, CallId, Change, Content, GroupId, Handle, Holder, Message, NodeId, Parcel, Step,
+    Books, CallId, Change, Content, GroupId, Handle, Holder, Message, NodeId, Parcel, Step, Term,
     TicketId, TicketOp, ValueId, WorkerId,
+    published::Label,
     wire::{self, Frame, MAX_BODY_LEN, Malformed},
 };
 use proptest::{collection::vec, prelude::*, sample::Index};
@@ -54,7 +55,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
     let handle = |n: u64| Handle { value: value(n), size: n, carried: n & 2 > 0 };
     let (small, call, ttl) = (n as u32, CallId(n), Some(Duration::from_nanos(n)));
     let ticket = TicketId { maker: WorkerId { node: NodeId(small), index: small }, serial: n };
-    let (token, op, group) = (n, TicketOp::Save(ticket, ttl), GroupId(small));
+    let (token, op, group) = (n, TicketOp::Save(ticket, Term::Open(ttl)), GroupId(small));
     let handles: Vec<_> = list.iter().map(|n| handle(*n)).collect();
     let parcel = |content| {
         Message::Parcel(Parcel { sender: small, receiver: 1, handles: handles[..].into(), content })
@@ -67,7 +68,9 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         covered: list.to_vec(),
         hurried: true,
     };
-    let tickets = list.iter().map(|n| (value(*n), ticket, ttl)).collect();
+    let published = Term::Published(Label { name: n.to_string(), confirmed: None }.into());
+    let term = |n: u64| if n.is_multiple_of(2) { Term::Open(ttl) } else { published.clone() };
+    let tickets = list.iter().map(|n| (value(*n), ticket, term(*n))).collect();
     let messages = [
         parcel(Content::Body(list.iter().map(|n| *n as u8).collect::<Vec<_>>().into())),
         parcel(Content::Probe(call)),

@@ -13,6 +13,7 @@ import_exception!(moorings.errors, BadMessage);
 import_exception!(moorings.errors, Expelled);
 import_exception!(moorings.errors, HandleDropped);
 import_exception!(moorings.errors, HandleExpired);
+import_exception!(moorings.errors, NotFound);
 import_exception!(moorings.errors, NotSaved);
 import_exception!(moorings.errors, PeerGone);
 import_exception!(moorings.errors, Refused);
@@ -28,6 +29,7 @@ pub fn raise(Error { kind, message }: Error) -> PyErr {
         ErrorKind::HandleDropped => HandleDropped::new_err(message),
         ErrorKind::HandleExpired => HandleExpired::new_err(message),
         ErrorKind::Interrupted => PyKeyboardInterrupt::new_err(message),
+        ErrorKind::NotFound => NotFound::new_err(message),
         ErrorKind::NotSaved => NotSaved::new_err(message),
         ErrorKind::PeerGone => PeerGone::new_err(message),
         ErrorKind::Refused => Refused::new_err(message),

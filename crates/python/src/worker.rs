@@ -248,6 +248,47 @@ impl Worker {
         blocking(py, timeout, |wait| self.worker.cancel(data.bytes(), wait))
     }
 
+    /// Gives a name to any picklable object and the handles in it, in place of whatever it meant.
+    ///
+    /// They stay alive, whatever becomes of this worker or of any one host, until the name is
+    /// published again or unpublished. Readers get the old object or the new, and so they do after
+    /// a call that timed out. Names end with the cluster. A worker that has lost its own name to
+    /// `connect(replace=True)` gets `Refused`.
+    #[pyo3(signature = (name, obj, *, timeout=None))]
+    fn publish(&self, name: &str, obj: &Bound<PyAny>, timeout: Option<f64>) -> PyResult<()> {
+        let (py, (bytes, handles)) = (obj.py(), body::encode(obj)?);
+        with_own(py, &self.worker, &handles, timeout, |handles| {
+            blocking(py, timeout, |wait| self.worker.publish(name, &bytes, handles, wait))
+        })
+    }
+
+    /// The object that was last published under this name, with new handles, any number of times.
+    ///
+    /// `timeout` is how long to wait for a name that is unknown, before raising `NotFound`. With
+    /// None, it waits for as long as that takes.
+    #[pyo3(signature = (name, *, timeout=Some(0.0)), text_signature = "($self, name, *, timeout=0)")]
+    fn lookup<'py>(
+        &self,
+        py: Python<'py>,
+        name: &str,
+        timeout: Option<f64>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let (bytes, handles) = blocking(py, timeout, |wait| self.worker.lookup(name, wait))?;
+        body::decode(py, &bytes, handles)
+    }
+
+    /// Removes a name, so that it keeps nothing alive. Returns whether it was published.
+    #[pyo3(signature = (name, *, timeout=None))]
+    fn unpublish(&self, py: Python, name: &str, timeout: Option<f64>) -> PyResult<bool> {
+        blocking(py, timeout, |wait| self.worker.unpublish(name, wait))
+    }
+
+    /// The published names that start with `prefix`, sorted.
+    #[pyo3(signature = (prefix="", *, timeout=None))]
+    fn published(&self, py: Python, prefix: &str, timeout: Option<f64>) -> PyResult<Vec<String>> {
+        blocking(py, timeout, |wait| self.worker.published(prefix, wait))
+    }
+
     fn _stats(&self, py: Python, timeout: Option<f64>) -> PyResult<String> {
         blocking(py, timeout, |wait| self.worker.stats(wait))
     }

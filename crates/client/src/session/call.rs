@@ -72,6 +72,7 @@ impl Session {
     pub(super) fn discard(&self, outcome: Outcome) {
         match outcome {
             Outcome::Nothing | Outcome::Worker(_) => {}
+            Outcome::WasPublished(_) | Outcome::Published(_) | Outcome::Names(_) => {}
             Outcome::Handle(handle) => self.drop_all(&[handle]),
             Outcome::Pinned(pin) => self.unpin(pin),
         }

@@ -3,7 +3,7 @@
 use std::{io, sync::Arc};
 
 use moorings_ipc::{Delivery, Notice};
-use moorings_protocol::{Event, HostEvent, NodeId, View, WorkerId};
+use moorings_protocol::{Event, HostEvent, NODE_ITSELF, NodeId, View, WorkerId};
 use tracing::{info, warn};
 
 use super::Dispatcher;
@@ -35,6 +35,9 @@ impl Dispatcher {
             }
             Event::Exhausted { receiver, sender } => {
                 self.workers.deliver(receiver, &Delivery::Exhausted(sender));
+            }
+            Event::Done { worker, call, result } if worker.index == NODE_ITSELF => {
+                self.publish(|names, means| names.on_keepers(call, result.map(drop), means));
             }
             Event::Done { worker, call, result } => self.clerk().on_done((worker, call), result),
             Event::Adopt { worker, call, value } => {
@@ -110,6 +113,7 @@ impl Dispatcher {
         self.links.forget_all();
         self.copies.stop_pulling();
         self.names.forget_all();
+        self.publications.forget_all();
         self.workers.expel_all();
         self.calls.close_all();
     }

@@ -36,6 +36,12 @@ impl Dispatcher {
             Input::Transport(event) => self.on_transport_event(event),
             Input::Registry(reply) => self.on_registry_reply(reply),
             Input::Name(name, holder) => self.clerk().on_name(name, holder),
+            Input::Published(job, finding) => {
+                self.publish(|names, means| names.on_finding(job, finding, means));
+            }
+            Input::Unpublish(name, reply) => {
+                self.publish(|names, means| names.unpublish(name, reply, means));
+            }
             Input::RoomFreed => self.next_chores = self.now,
             Input::Attach { socket, name, reply } => {
                 let node = self.host.node_mut();

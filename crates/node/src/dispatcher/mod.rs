@@ -28,6 +28,7 @@ use crate::{
     links::Links,
     names::Names,
     poller::{Poller, Source},
+    publications::{Means, Publications},
     workers::Workers,
 };
 
@@ -45,6 +46,7 @@ pub struct Dispatcher {
     calls: Calls,
     copies: Copies,
     names: Names,
+    publications: Publications,
     /// The view that everything outside the protocol has been brought up to.
     view: Option<Arc<View>>,
     now: Time,
@@ -64,7 +66,7 @@ impl Dispatcher {
         store: Store,
         transport: Arc<Transport>,
         registry: mpsc::Sender<RegistryRequest>,
-        names: Names,
+        (names, publications): (Names, Publications),
         poller: Poller,
     ) -> io::Result<Self> {
         Ok(Self {
@@ -84,6 +86,7 @@ impl Dispatcher {
             transport,
             registry,
             names,
+            publications,
         })
     }
 
@@ -149,8 +152,21 @@ impl Dispatcher {
     }
 
     fn clerk(&mut self) -> Clerk<'_> {
-        let Self { host, calls, workers, copies, names, view, now, .. } = self;
-        Clerk { host, calls, workers, copies, names, view: view.as_deref(), now: *now }
+        let Self { host, calls, workers, copies, names, publications, view, now, .. } = self;
+        Clerk {
+            host,
+            calls,
+            workers,
+            copies,
+            names,
+            publications,
+            view: view.as_deref(),
+            now: *now,
+        }
+    }
+
+    fn publish(&mut self, step: impl FnOnce(&mut Publications, &mut Means)) {
+        self.clerk().with_publications(step);
     }
 
     fn tick(&mut self) {
@@ -176,6 +192,7 @@ impl Dispatcher {
                 self.clerk().warn_if_unstoppable(call);
             }
         }
+        self.step(Step::TendPublications);
         self.links.mend(&self.host, self.now);
         if self.next_tidying <= self.now {
             self.next_tidying = self.now + TIDY_INTERVAL;

@@ -24,6 +24,7 @@ pub(super) enum Step<'a> {
     Abandon(CallKey),
     SeekRoom { value: ValueId, unsaved_bytes: u64 },
     ReviewPulls,
+    TendPublications,
     Evict(ValueId),
 }
 
@@ -73,6 +74,7 @@ impl Dispatcher {
                 self.copies.retry_repairs(now, host);
                 self.copies.report_long_backups(host);
             }
+            Step::TendPublications => self.publish(|names, means| names.do_chores(means)),
             Step::Evict(value) => host.node_mut().into_iter().for_each(|node| node.evict(value)),
         }
         Ok(())

@@ -37,6 +37,7 @@ use crate::{
     Books, Change, Flaw, Group, GroupId, Handle, Health, Holder, Message, NodeId, Purpose, Table,
     TicketEntry, TicketId, TicketOp, Time, ValueId,
     context::{Context, Signal},
+    published::Label,
 };
 
 /// How long an owner remembers that a member had no room for a group.
@@ -238,7 +239,7 @@ impl Keeper {
         for values in values.chunk_by(|one, other| one.group() == other.group()) {
             if let Some(owner) = self.owner(values[0].group()) {
                 owner.mirror(cx, TicketOp::End(ticket), values.to_vec());
-                self.apply(cx, TicketOp::End(ticket), values);
+                self.apply(cx, &TicketOp::End(ticket), values);
             }
         }
         !values.is_empty()
@@ -258,7 +259,7 @@ impl Keeper {
             if let Some(owner) = self.owner(value.group()) {
                 owner.mirror(cx, TicketOp::End(id), vec![value]);
             }
-            self.apply(cx, TicketOp::End(id), &[value]);
+            self.apply(cx, &TicketOp::End(id), &[value]);
         }
     }
 
@@ -276,20 +277,23 @@ impl Keeper {
     ) {
         let are_there =
             handles.iter().all(|handle| self.size_of(handle.value) == Some(handle.size));
-        let Some(owner) = self.owner(handles[0].value.group()) else { return };
+        let (group, is_yes) = (handles[0].value.group(), op == TicketOp::Check && are_there);
+        let named = || handles.iter().map(|handle| handle.value).collect();
+        let (op, values) = match op {
+            TicketOp::Save(..) if are_there => (op, named()),
+            TicketOp::End(_) | TicketOp::Confirm(_) => (op, named()),
+            TicketOp::EndInGroup(id) => (TicketOp::End(id), self.tickets.values_of(id, group)),
+            _ => (TicketOp::Prepare, Vec::new()),
+        };
+        let Some(owner) = self.owner(group) else { return };
         let answer = Message::Answer { token, are_there };
-        if op == TicketOp::Check && are_there {
+        if is_yes {
             return owner.answer_yes(cx, asker, answer);
         }
         // Even a plain no waits for the followers: one may have taken over, and still have the value.
-        let (op, values) = match op {
-            TicketOp::Save(..) if are_there => (op, handles.iter().map(|h| h.value).collect()),
-            TicketOp::End(_) => (op, handles.iter().map(|handle| handle.value).collect()),
-            _ => (TicketOp::Prepare, Vec::new()),
-        };
-        owner.mirror(cx, op, values.clone());
+        owner.mirror(cx, op.clone(), values.clone());
         owner.answer(cx, asker, answer);
-        self.apply(cx, op, &values);
+        self.apply(cx, &op, &values);
     }
 
     fn free_all_unheld(&mut self, cx: &mut Context) {
@@ -418,7 +422,7 @@ impl Keeper {
                 self.forget(cx, value);
             }
             (Role::Follower(_), Message::Mirror { op, values, .. }) => {
-                self.apply(cx, op, &values);
+                self.apply(cx, &op, &values);
                 cx.tell(from, Message::Mirrored(group));
             }
             // Within an epoch both ends agree on their roles, so no working peer sends this.
@@ -426,12 +430,13 @@ impl Keeper {
         }
     }
 
-    fn apply(&mut self, cx: &mut Context, op: TicketOp, values: &[ValueId]) {
+    fn apply(&mut self, cx: &mut Context, op: &TicketOp, values: &[ValueId]) {
         for &value in values {
             match op {
-                TicketOp::Save(id, ttl) => self.tickets.save((value, id, ttl), cx.now()),
-                TicketOp::End(id) => {
-                    self.tickets.end(value, id);
+                TicketOp::Save(id, term) => self.tickets.save((value, *id, term.clone()), cx.now()),
+                TicketOp::Confirm(edition) => self.tickets.confirm(edition),
+                TicketOp::End(id) | TicketOp::EndInGroup(id) => {
+                    self.tickets.end(value, *id);
                     self.free_if_unheld(cx, value);
                 }
                 TicketOp::Check | TicketOp::Prepare => {}
@@ -482,6 +487,10 @@ impl Keeper {
 
     pub fn tickets_of(&self, value: ValueId, now: Time) -> Vec<(TicketId, Duration)> {
         self.tickets.of(value).map(|(id, since)| (id, now.saturating_sub(since))).collect()
+    }
+
+    pub fn label(&self, value: ValueId, id: TicketId) -> Option<&Label> {
+        self.tickets.label(value, id)
     }
 
     pub fn open_tickets(&self, now: Time) -> impl Iterator<Item = (ValueId, TicketId, Duration)> {

@@ -1,16 +1,22 @@
 //! Open tickets, as a keeper stores them.
 //!
 //! Anyone may load an open ticket, so no worker's node can hold it. Each keeper of each of its values
-//! has an entry for it instead, and a value with an entry is not freed.
+//! has an entry for it instead, and a value with an entry is not freed. A published ticket is kept in
+//! the same way, with a label.
 //!
 //! Invariant: `expiries` has exactly the entries that have a time limit.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
-use crate::{GroupId, NodeId, TicketEntry, TicketId, Time, ValueId, WorkerId, deadline::Deadline};
+use crate::{
+    GroupId, NodeId, Term, TicketEntry, TicketId, Time, ValueId, WorkerId,
+    deadline::Deadline,
+    published::{Edition, Label},
+};
 
 const FIRST_TICKET: TicketId =
     TicketId { maker: WorkerId { node: NodeId(0), index: 0 }, serial: 0 };
@@ -21,20 +27,32 @@ pub(super) struct OpenTickets {
     expiries: BTreeSet<(Time, ValueId, TicketId)>,
 }
 
-#[derive(Clone, Copy, Debug, Hash)]
+#[derive(Clone, Debug, Hash)]
 struct Entry {
     since: Time,
     deadline: Deadline,
+    label: Option<Arc<Label>>,
 }
 
 impl OpenTickets {
     /// Saving an entry again keeps its age.
-    pub fn save(&mut self, (value, id, ttl): TicketEntry, now: Time) {
+    pub fn save(&mut self, (value, id, term): TicketEntry, now: Time) {
         let since = self.entries.get(&(value, id)).map_or(now, |entry| entry.since);
         self.end(value, id);
+        let (ttl, label) = match term {
+            Term::Open(ttl) => (ttl, None),
+            Term::Published(label) => (None, Some(label)),
+        };
         let deadline = Deadline::after(ttl, now);
-        self.entries.insert((value, id), Entry { since, deadline });
+        self.entries.insert((value, id), Entry { since, deadline, label });
         self.expiries.extend(deadline.time().map(|at| (at, value, id)));
+    }
+
+    pub fn confirm(&mut self, edition: &Edition) {
+        let entry = self.entries.get_mut(&(edition.body.value, edition.ticket.id));
+        if let Some(label) = entry.and_then(|entry| entry.label.as_mut()) {
+            Arc::make_mut(label).confirmed = Some(edition.clone());
+        }
     }
 
     pub fn end(&mut self, value: ValueId, id: TicketId) {
@@ -72,10 +90,20 @@ impl OpenTickets {
     }
 
     pub fn of_group(&self, group: GroupId, now: Time) -> Vec<TicketEntry> {
-        (self.entries.range((ValueId::new(group, 0), FIRST_TICKET)..))
-            .take_while(|(key, _)| key.0.group() == group)
-            .map(|(&(value, id), entry)| (value, id, entry.deadline.ttl(now)))
-            .collect()
+        let term = |entry: &Entry| {
+            entry.label.clone().map_or(Term::Open(entry.deadline.ttl(now)), Term::Published)
+        };
+        self.in_group(group).map(|(&(value, id), entry)| (value, id, term(entry))).collect()
+    }
+
+    /// The values that this ticket holds in the group.
+    pub fn values_of(&self, id: TicketId, group: GroupId) -> Vec<ValueId> {
+        self.in_group(group).filter(|(key, _)| key.1 == id).map(|(key, _)| key.0).collect()
+    }
+
+    /// Absent unless the ticket is a published one.
+    pub fn label(&self, value: ValueId, id: TicketId) -> Option<&Label> {
+        self.entries.get(&(value, id))?.label.as_deref()
     }
 
     /// Every entry with its age, in the order of their values.
@@ -90,6 +118,11 @@ impl OpenTickets {
     pub fn len(&self) -> usize {
         self.entries.len()
     }
+
+    fn in_group(&self, group: GroupId) -> impl Iterator<Item = (&(ValueId, TicketId), &Entry)> {
+        let entries = self.entries.range((ValueId::new(group, 0), FIRST_TICKET)..);
+        entries.take_while(move |(key, _)| key.0.group() == group)
+    }
 }
 
 #[cfg(test)]
@@ -101,8 +134,8 @@ mod tests {
     fn an_inventory_ends_the_tickets_of_its_group_that_it_does_not_name() {
         let (mut tickets, ttl) = (OpenTickets::default(), Some(Duration::from_secs(5)));
         let values = [handle(1).value, handle(2).value, ValueId::new(GroupId(6), 0)];
-        values.iter().for_each(|value| tickets.save((*value, TICKET, ttl), Time::ZERO));
-        tickets.replace_group(GROUP, vec![(values[1], TICKET, None)], Time::ZERO);
+        values.iter().for_each(|value| tickets.save((*value, TICKET, Term::Open(ttl)), Time::ZERO));
+        tickets.replace_group(GROUP, vec![(values[1], TICKET, Term::Open(None))], Time::ZERO);
         assert_eq!(values.map(|value| tickets.holds(value)), [false, true, true]);
         assert_eq!(tickets.next_expiry(), Some((Duration::from_secs(5), values[2], TICKET)));
     }

@@ -231,7 +231,11 @@ impl Node {
         );
     }
 
-    fn check_holds(&self, worker: WorkerId, handles: &[Handle]) -> Result<Holder, Misuse> {
+    pub(super) fn check_holds(
+        &self,
+        worker: WorkerId,
+        handles: &[Handle],
+    ) -> Result<Holder, Misuse> {
         let holder = Holder::Worker(worker.index);
         let holds = |&handle: &Handle| match handle.carried {
             true => self.copies.has_handle(holder, handle),

@@ -5,11 +5,13 @@
 
 mod calls;
 mod inspect;
+mod published;
 mod tickets;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 pub use inspect::{Census, Listing};
+pub use published::NODE_ITSELF;
 
 use crate::{
     Change, Event, Flaw, Handle, Health, Holder, Message, NodeId, Parcel, Settings, Store, Time,
@@ -281,7 +283,9 @@ impl Node {
                 self.holdings.flush_everything(cx, to);
                 cx.tell(to, message);
             }
-            Signal::Done((index, call), result) if self.mail.has_worker(index) => {
+            Signal::Done((index, call), result)
+                if index == NODE_ITSELF || self.mail.has_worker(index) =>
+            {
                 cx.emit(Event::Done { worker: cx.worker(index), call, result });
             }
             Signal::Done(..) => {}

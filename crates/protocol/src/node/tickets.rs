@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use super::Node;
 use crate::{
-    CallId, Content, Handle, Holder, Misuse, Outcome, Reason, Ticket, TicketId, TicketKind,
+    CallId, Content, Handle, Holder, Misuse, Outcome, Reason, Term, Ticket, TicketId, TicketKind,
     WorkerId, context::CallKey, holder::Grip, ticket_calls::Goal,
 };
 
@@ -54,7 +54,13 @@ impl Node {
                 self.cx.finish(key, Ok(Outcome::Nothing));
             }
             TicketKind::Open => {
-                self.ticket_calls.begin(&mut self.cx, key, Goal::MakeOpen(ttl), ticket, required);
+                self.ticket_calls.begin(
+                    &mut self.cx,
+                    key,
+                    Goal::Make(Term::Open(ttl)),
+                    ticket,
+                    required,
+                );
             }
         }
         self.route_signals();

@@ -1,0 +1,188 @@
+//! Published names.
+//!
+//! The object goes in a value of its own, the body, so that it is copied and encrypted as values are,
+//! and the registry sees none of it. The published ticket holds the body and all that it lists.
+
+use std::{thread, time::Duration};
+
+use moorings_ipc::{Call, Outcome, PublishedCall, check_published_name};
+use moorings_types::{self as protocol, Ticket, TicketId, TicketKind};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Body, Error, ErrorKind, Handle, Result, Value, Wait, Worker,
+    error::nonsense,
+    handle::{labels_of, pack_nests, private_copies},
+    label::Label,
+    session::Undo,
+};
+
+/// The pause before looking again for a name that is unknown doubles from and to these.
+const FIRST_RETRY: Duration = Duration::from_millis(5);
+const SLOWEST_RETRY: Duration = Duration::from_millis(200);
+
+/// What starts a body. The graph of any nests follows, then the outer handles' labels, then the payload.
+#[derive(Serialize, Deserialize)]
+struct Contents {
+    /// The publisher's, and then those in their nests.
+    handles: Vec<protocol::Handle>,
+    outer: usize,
+}
+
+impl Worker {
+    /// Gives a name to `payload` and `handles`, in place of whatever it meant. They stay alive,
+    /// whatever becomes of this worker, until the name is published again or unpublished.
+    ///
+    /// After `Timeout`, `Unavailable` or `Expelled`, the name may mean the old object or the new.
+    pub fn publish(
+        &self,
+        name: &str,
+        payload: &[u8],
+        handles: &[&Handle],
+        wait: Wait,
+    ) -> Result<()> {
+        check_published_name(name)?;
+        self.admit(handles, wait)?;
+        let mut handles = private_copies(handles)?;
+        self.resave_carried(&mut handles, wait)?;
+        let nests = pack_nests(&handles)?;
+        let held = handles.iter().map(Handle::held).chain(nests.held.into_iter().map(Ok));
+        let contents = Contents { handles: held.collect::<Result<_>>()?, outer: handles.len() };
+        let start = postcard::to_stdvec(&contents).expect("handles are plain data");
+        let parts = [&start, &nests.graph, &labels_of(&handles), payload];
+        let site = &format!("the object published as {name}");
+        let body = self.put(Value { site, ..Value::new(&parts) }, wait)?;
+        let held = [&[body.held()?], &contents.handles[..]].concat();
+        self.change(name, held, 1 + contents.outer, wait).map(drop)
+    }
+
+    /// Lets go of what the name means. Says whether it meant anything.
+    pub fn unpublish(&self, name: &str, wait: Wait) -> Result<bool> {
+        check_published_name(name)?;
+        self.admit(&[], wait)?;
+        self.change(name, Vec::new(), 0, wait)
+    }
+
+    /// The payload that the name means, and a new handle for each that it was published with.
+    ///
+    /// The deadline says only how long to wait for a name that is unknown. Reading one that is known
+    /// takes as long as a call without a deadline may.
+    pub fn lookup(&self, name: &str, wait: Wait) -> Result<(Body, Vec<Handle>)> {
+        check_published_name(name)?;
+        let (mut timer, mut pause, mut ended) = (wait.start(), FIRST_RETRY, None);
+        loop {
+            let why_not = match self.current_edition(name, wait.without_deadline()) {
+                Ok(Some((ticket, _))) if ended == Some(ticket) => return Err(outdated(name)),
+                Ok(Some((ticket, body))) => {
+                    match self.read(ticket, body, wait.without_deadline()) {
+                        // It was replaced meanwhile.
+                        Err(error) if error.kind == ErrorKind::HandleExpired => {
+                            ended = Some(ticket);
+                            continue;
+                        }
+                        read => return read,
+                    }
+                }
+                Ok(None) => not_found(name),
+                Err(error) if error.kind == ErrorKind::Unavailable => error,
+                Err(error) => return Err(error),
+            };
+            match timer.next_sleep("a name to be published") {
+                Ok(longest) => thread::sleep(longest.min(pause)),
+                Err(error) if error.kind == ErrorKind::Timeout => return Err(why_not),
+                Err(interrupted) => return Err(interrupted),
+            }
+            pause = SLOWEST_RETRY.min(2 * pause);
+        }
+    }
+
+    /// The published names that start with `prefix`, sorted.
+    pub fn published(&self, prefix: &str, wait: Wait) -> Result<Vec<String>> {
+        match self.ask(PublishedCall::List { prefix: prefix.into() }, wait)? {
+            Outcome::Names(names) => Ok(names),
+            _ => Err(nonsense("the node's list of names")),
+        }
+    }
+
+    fn change(
+        &self,
+        name: &str,
+        handles: Vec<protocol::Handle>,
+        required: usize,
+        wait: Wait,
+    ) -> Result<bool> {
+        let (name, own_name) = (name.into(), self.name().map(String::from));
+        match self.ask(PublishedCall::Change { name, handles, required, own_name }, wait)? {
+            Outcome::WasPublished(was_published) => Ok(was_published),
+            _ => Err(nonsense("the node's answer about a name")),
+        }
+    }
+
+    fn current_edition(
+        &self,
+        name: &str,
+        wait: Wait,
+    ) -> Result<Option<(TicketId, protocol::Handle)>> {
+        match self.ask(PublishedCall::LookUp(name.into()), wait)? {
+            Outcome::Published(edition) => Ok(edition),
+            _ => Err(nonsense("the node's answer about a name")),
+        }
+    }
+
+    fn ask(&self, call: PublishedCall, wait: Wait) -> Result<Outcome> {
+        self.session().check()?;
+        self.session().call(Call::Published(call), "a published name", wait)
+    }
+
+    fn read(
+        &self,
+        id: TicketId,
+        body: protocol::Handle,
+        wait: Wait,
+    ) -> Result<(Body, Vec<Handle>)> {
+        self.admit(&[], wait)?;
+        self.hold(id, &[body], 1, wait)?;
+        let buffer = Handle::adopt(self, body, &Label::default()).fetch(wait)?.buffer;
+        let (Contents { handles: held, outer }, labels) =
+            postcard::take_from_bytes(&buffer).map_err(|_| nonsense("a published object"))?;
+        // As in a container, a value that is lost fails only its own fetch.
+        self.hold(id, &held, 0, wait)?;
+        let (handles, payload) = match outer < held.len() {
+            true => Handle::adopt_with_nests(self, &held, labels)?,
+            false => Handle::adopt_all(self, &held, labels)?,
+        };
+        let start = buffer.len() - payload.len();
+        Ok((Body::pinned(buffer, start), handles))
+    }
+
+    /// A published ticket is loaded as a reusable one is, by asking whether its values are still there.
+    fn hold(
+        &self,
+        id: TicketId,
+        handles: &[protocol::Handle],
+        required: usize,
+        wait: Wait,
+    ) -> Result<()> {
+        if !handles.is_empty() {
+            let ticket = Ticket { id, kind: TicketKind::Reusable, handles: handles.into() };
+            let load = self.session().start(|| Ok(Call::Load { ticket, required }))?;
+            load.or_undo(Undo::Drop(handles.into())).finish("a published object", wait)?;
+        }
+        Ok(())
+    }
+}
+
+fn not_found(name: &str) -> Error {
+    let message = format!(
+        "nothing is published as {name:?}; `published()` lists the names, and a timeout waits for one"
+    );
+    Error::new(ErrorKind::NotFound, message)
+}
+
+fn outdated(name: &str) -> Error {
+    let message = format!(
+        "the registry says that {name:?} means an object which has been freed, so it has gone back \
+         to older data; run `moorings restore`, or publish the name again"
+    );
+    Error::new(ErrorKind::Unavailable, message)
+}

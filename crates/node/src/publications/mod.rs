@@ -1,0 +1,258 @@
+//! Carries out calls about published names, and sweeps up after nodes that could not finish theirs.
+//!
+//! Invariant: each job awaits exactly one reply, from the registry's threads or from the protocol. An
+//! errand runs to its end whatever becomes of its caller, unless this node's membership ends first.
+
+mod stored;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::mpsc,
+    time::Duration,
+};
+
+use moorings_ipc::{Failure, Notice, Outcome, PublishedCall, check_published_name};
+use moorings_protocol::{
+    CallId, Host, Misuse, NODE_ITSELF, Reason, Settings, TicketId, Time, WorkerId,
+    published::{Action, Errand, Proposal, Reply},
+};
+
+pub use self::stored::{Finding, restore};
+use self::stored::{Question, Readers};
+use crate::{
+    calls::{CallKey, TIME_TO_RECOVER},
+    failures,
+    inbox::Inbox,
+    registry::Records,
+    workers::Workers,
+};
+
+/// How long a call that needs only the registry tries for.
+const REGISTRY_WAIT: Duration = Duration::from_secs(10);
+
+/// Two sweeps and the frees that follow must fit in the 15 s of promise 5.
+const BEATS_BETWEEN_SWEEPS: u32 = 4;
+
+type Answer = Result<Outcome, Failure>;
+
+pub struct Publications {
+    settings: Settings,
+    readers: Readers,
+    jobs: BTreeMap<u64, Job>,
+    last_job: u64,
+    next_sweep: Time,
+    /// What the last sweep found committed. What the next finds too has been held up.
+    lately_committed: BTreeSet<TicketId>,
+}
+
+struct Job {
+    work: Work,
+    /// Until it has been answered.
+    caller: Option<(Caller, Time)>,
+    /// What the registry said, if it failed the latest time.
+    trouble: Option<String>,
+}
+
+enum Work {
+    Change(String, Box<Errand>),
+    LookUp(String),
+    List(String),
+    Sweep,
+}
+
+enum Caller {
+    Worker(CallKey),
+    Operator(mpsc::Sender<Answer>),
+}
+
+/// What a step needs of the rest of the node.
+pub struct Means<'a> {
+    pub host: &'a mut Host,
+    pub workers: &'a mut Workers,
+    pub now: Time,
+}
+
+impl Publications {
+    pub fn start(settings: &Settings, records: Records, inbox: Inbox) -> io::Result<Self> {
+        Ok(Self {
+            settings: settings.clone(),
+            readers: Readers::start(records, inbox)?,
+            jobs: BTreeMap::new(),
+            last_job: 0,
+            next_sweep: Time::ZERO,
+            lately_committed: BTreeSet::new(),
+        })
+    }
+
+    pub fn on_call(
+        &mut self,
+        key @ (worker, _): CallKey,
+        call: PublishedCall,
+        means: &mut Means,
+    ) -> Result<(), Misuse> {
+        let (work, patience) = match call {
+            PublishedCall::Change { name, handles, required, own_name } => {
+                check_published_name(&name).map_err(|_| Misuse)?;
+                means.host.node().ok_or(Misuse)?.check_publishable(worker, &handles)?;
+                let by_name = own_name.map(|name| (name, worker));
+                let work = self.change(name, Proposal { handles, required, by_name }, worker);
+                (work, self.settings.expel_after + TIME_TO_RECOVER)
+            }
+            PublishedCall::LookUp(name) => {
+                check_published_name(&name).map_err(|_| Misuse)?;
+                (Work::LookUp(name), REGISTRY_WAIT)
+            }
+            PublishedCall::List { prefix } => (Work::List(prefix), REGISTRY_WAIT),
+        };
+        self.begin(work, Some((Caller::Worker(key), means.now + patience)), means);
+        Ok(())
+    }
+
+    /// For an operator, who gets no reply if this node is not a member.
+    pub fn unpublish(&mut self, name: String, reply: mpsc::Sender<Answer>, means: &mut Means) {
+        let Some(node) = means.host.node() else { return };
+        let nobody = WorkerId { node: node.id(), index: NODE_ITSELF };
+        let work = self.change(name, Proposal::default(), nobody);
+        self.begin(work, Some((Caller::Operator(reply), means.now + REGISTRY_WAIT)), means);
+    }
+
+    pub fn abandon_calls(&mut self, test: impl Fn(CallKey) -> bool, means: &mut Means) {
+        self.abandon_where(|caller, _| matches!(caller, Caller::Worker(key) if test(*key)), means);
+    }
+
+    pub fn do_chores(&mut self, means: &mut Means) {
+        let now = means.now;
+        self.abandon_where(|_, deadline| deadline <= now, means);
+        let is_first =
+            |node: &&moorings_protocol::Node| node.view().members.keys().next() == Some(&node.id());
+        if self.next_sweep <= now && means.host.node().filter(is_first).is_some() {
+            self.next_sweep = now + BEATS_BETWEEN_SWEEPS * self.settings.beat();
+            if !self.jobs.values().any(|job| matches!(job.work, Work::Sweep)) {
+                self.begin(Work::Sweep, None, means);
+            }
+        }
+    }
+
+    /// This node's membership has ended, so others will sweep up after it.
+    pub fn forget_all(&mut self) {
+        self.jobs.clear();
+    }
+
+    pub fn on_keepers(&mut self, call: CallId, result: Result<(), Reason>, means: &mut Means) {
+        self.on_finding(call.0, Ok(Finding::Reply(Reply::Keepers(result))), means);
+    }
+
+    pub fn on_finding(&mut self, number: u64, finding: Result<Finding, String>, means: &mut Means) {
+        let Some(job) = self.jobs.get_mut(&number) else { return };
+        job.trouble = finding.as_ref().err().cloned();
+        match (&mut job.work, finding) {
+            (Work::Change(name, errand), finding) => {
+                errand.on_reply(match finding {
+                    Ok(Finding::Reply(reply)) => reply,
+                    _ => Reply::Failed,
+                });
+                if let Some(verdict) = errand.verdict() {
+                    let answer = verdict.map_err(|failure| failures::not_published(name, failure));
+                    job.answer(answer.map(Outcome::WasPublished), means);
+                }
+            }
+            (_, Ok(Finding::Outcome(outcome))) => job.answer(Ok(outcome), means),
+            (_, Ok(Finding::Unfinished(records))) => self.sweep(records, means),
+            _ => {}
+        }
+        self.advance(number, means);
+    }
+
+    fn change(&self, name: String, proposal: Proposal, by: WorkerId) -> Work {
+        // The worker's own tickets count from 1 too, so this one is made in the node's name.
+        let id =
+            TicketId { maker: WorkerId { index: NODE_ITSELF, ..by }, serial: self.last_job + 1 };
+        Work::Change(name, Box::new(Errand::new(id, proposal, &self.settings)))
+    }
+
+    fn begin(&mut self, work: Work, caller: Option<(Caller, Time)>, means: &mut Means) {
+        self.last_job += 1;
+        if matches!(work, Work::Sweep) {
+            self.readers.ask(self.last_job, Question::Unfinished, means.host);
+            self.jobs.insert(self.last_job, Job { work, caller, trouble: None });
+        } else {
+            self.jobs.insert(self.last_job, Job { work, caller, trouble: None });
+            self.advance(self.last_job, means);
+        }
+    }
+
+    /// Asks whatever the job needs next, or removes it.
+    fn advance(&mut self, number: u64, means: &mut Means) {
+        let (Some(job), Some(node)) = (self.jobs.get(&number), means.host.node_mut()) else {
+            return;
+        };
+        let question = match (&job.work, &job.caller) {
+            (Work::Change(name, errand), _) => match errand.action(node.view().number) {
+                Some(Action::Keepers(task)) => return node.ask_keepers(CallId(number), name, task),
+                Some(Action::Read) => Some(Question::Read(name.clone())),
+                Some(Action::Swap { from, to }) => Some(Question::Swap(name.clone(), from, to)),
+                Some(Action::CheckName(name, worker)) => Some(Question::HasName(name, worker)),
+                None => None,
+            },
+            (Work::LookUp(name), Some(_)) => Some(Question::LookUp(name.clone())),
+            (Work::List(prefix), Some(_)) => Some(Question::List(prefix.clone())),
+            _ => None,
+        };
+        match question {
+            Some(question) => self.readers.ask(number, question, means.host),
+            None => _ = self.jobs.remove(&number),
+        }
+    }
+
+    fn sweep(&mut self, records: stored::Named, means: &mut Means) {
+        let Some(view) = means.host.node().map(|node| node.view().clone()) else { return };
+        let mut in_hand: BTreeSet<(String, TicketId)> = (self.jobs.values())
+            .filter_map(|job| match &job.work {
+                Work::Change(name, errand) => Some((name.clone(), errand.id())),
+                _ => None,
+            })
+            .collect();
+        let committed = records.iter().flat_map(|(_, record)| record.committed()).collect();
+        let seen_before = std::mem::replace(&mut self.lately_committed, committed);
+        for (name, record) in records {
+            let held_up = record.committed().filter(|id| seen_before.contains(id));
+            for id in record.orphans(&view).chain(held_up) {
+                if in_hand.insert((name.clone(), id)) {
+                    let errand = Box::new(Errand::sweep(id, &self.settings));
+                    self.begin(Work::Change(name.clone(), errand), None, means);
+                }
+            }
+        }
+    }
+
+    fn abandon_where(&mut self, test: impl Fn(&Caller, Time) -> bool, means: &mut Means) {
+        for (&number, job) in &mut self.jobs {
+            if !job.caller.as_ref().is_some_and(|(caller, deadline)| test(caller, *deadline)) {
+                continue;
+            }
+            let changed = match &mut job.work {
+                Work::Change(name, errand) => {
+                    errand.abandon();
+                    means.host.node_mut().into_iter().for_each(|n| n.stop_saving(CallId(number)));
+                    Some(&**name)
+                }
+                _ => None,
+            };
+            let failure = failures::names_overdue(changed, job.trouble.as_deref());
+            job.answer(Err(failure), means);
+        }
+    }
+}
+
+impl Job {
+    fn answer(&mut self, answer: Answer, means: &mut Means) {
+        match self.caller.take() {
+            Some((Caller::Worker((worker, id)), _)) => {
+                means.workers.notify(worker, &Notice::Done(id, answer));
+            }
+            Some((Caller::Operator(reply), _)) => _ = reply.send(answer),
+            None => {}
+        }
+    }
+}

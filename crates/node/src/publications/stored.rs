@@ -1,0 +1,203 @@
+//! Published names as the registry stores them, and the threads that read and write them.
+//!
+//! A record has ids and sizes. The object, which may be a pickle, is in a value like any other.
+//!
+//! Invariant: nothing that is read counts unless this node's lease, read after it, is as high as the
+//! node has seen. So a registry that was emptied gives no answer, and never says that a name is unknown.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, Mutex, mpsc},
+    thread,
+    time::Duration,
+};
+
+use moorings_ipc::Outcome;
+use moorings_protocol::{
+    Host, Lease, NodeId, TicketId, ValueId, View, WorkerId,
+    published::{Label, Record, Reply},
+};
+
+use crate::{
+    inbox::{Inbox, Input},
+    names,
+    registry::{self, Records, Result},
+};
+
+const FOLDER: &str = "published";
+
+/// Each call blocks for a round trip or two, and a host has a few dozen workers.
+const THREADS: usize = 4;
+
+/// A question that fails is asked again at once, so its thread waits first.
+const PAUSE_AFTER_A_FAILURE: Duration = Duration::from_millis(50);
+
+const BEHIND: &str = "the registry has lost what it held; run `moorings restore`";
+
+pub type Named = Vec<(String, Record)>;
+
+pub enum Question {
+    Read(String),
+    Swap(String, Record, Record),
+    HasName(String, WorkerId),
+    LookUp(String),
+    List(String),
+    Unfinished,
+}
+
+pub enum Finding {
+    Reply(Reply),
+    Outcome(Outcome),
+    /// The records with attempts that may need a sweep.
+    Unfinished(Named),
+}
+
+/// A job's number, its question, and the lease that must be there. A stalled node has none.
+type Asked = (u64, Question, Option<(NodeId, Option<Lease>)>);
+
+pub struct Readers(mpsc::Sender<Asked>);
+
+impl Readers {
+    pub fn start(records: Records, inbox: Inbox) -> io::Result<Self> {
+        let (questions, pending) = mpsc::channel::<Asked>();
+        let pending = Arc::new(Mutex::new(pending));
+        for _ in 0..THREADS {
+            let (pending, records, inbox) = (pending.clone(), records.clone(), inbox.clone());
+            let next = move || pending.lock().expect("a panic ends the node").recv().ok();
+            thread::Builder::new().name("published".into()).spawn(move || {
+                while let Some((job, question, lease)) = next() {
+                    let reader = lease.map(|(me, lease)| Reader { records: &records, me, lease });
+                    let finding = reader.map_or(Err(BEHIND.into()), |r| r.answer(question));
+                    if finding.is_err() {
+                        thread::sleep(PAUSE_AFTER_A_FAILURE);
+                    }
+                    inbox.send(Input::Published(job, finding.map_err(|error| error.to_string())));
+                }
+            })?;
+        }
+        Ok(Self(questions))
+    }
+
+    /// Leads to one [`Input::Published`].
+    pub fn ask(&self, job: u64, question: Question, host: &Host) {
+        let me = host.node().map(|node| node.id()).filter(|_| host.stall().is_none());
+        let lease = me.map(|me| (me, host.seen().leases.get(&me).copied()));
+        _ = self.0.send((job, question, lease));
+    }
+}
+
+struct Reader<'a> {
+    records: &'a Records,
+    me: NodeId,
+    lease: Option<Lease>,
+}
+
+impl Reader<'_> {
+    fn answer(&self, question: Question) -> Result<Finding> {
+        let finding = match question {
+            // What it expects was read from a sound registry.
+            Question::Swap(name, from, to) => {
+                let is_done = swap(self.records, &name, &from, &to)?;
+                return Ok(Finding::Reply(if is_done {
+                    Reply::Record(to)
+                } else {
+                    Reply::Conflict
+                }));
+            }
+            Question::Read(name) => Finding::Reply(Reply::Record(get(self.records, &name)?)),
+            Question::HasName(name, worker) => {
+                Finding::Reply(Reply::HasName(self.has_name(&name, worker)?))
+            }
+            Question::LookUp(name) => {
+                let record = self.fenced(&name, get(self.records, &name)?)?;
+                let found = record.current().map(|edition| (edition.ticket.id, edition.body));
+                Finding::Outcome(Outcome::Published(found))
+            }
+            Question::List(prefix) => {
+                let mut names = Vec::new();
+                for (name, record) in list(self.records)? {
+                    if name.starts_with(&prefix) && self.fenced(&name, record)?.current().is_some()
+                    {
+                        names.push(name);
+                    }
+                }
+                Finding::Outcome(Outcome::Names(names))
+            }
+            Question::Unfinished => {
+                let records = list(self.records)?.into_iter();
+                Finding::Unfinished(records.filter(|(_, record)| record.has_attempts()).collect())
+            }
+        };
+        self.check_lease().map(|()| finding)
+    }
+
+    fn check_lease(&self) -> Result<()> {
+        let found = registry::get(self.records.own(), &registry::lease_key(self.me))?;
+        match found {
+            Some(Lease::Expelled) => Err("this host is being expelled".into()),
+            _ if found < self.lease => Err(BEHIND.into()),
+            _ => Ok(()),
+        }
+    }
+
+    fn has_name(&self, name: &str, worker: WorkerId) -> Result<bool> {
+        Ok(names::holder(self.records, name)? == Some(worker))
+    }
+
+    /// The record, once no worker that has lost its name can change it any more.
+    fn fenced(&self, name: &str, mut record: Record) -> Result<Record> {
+        while let Some(id) = self.intent_without_its_name(&record)? {
+            self.check_lease()?;
+            let next = record.voiding(id);
+            let is_done = swap(self.records, name, &record, &next)?;
+            record = if is_done { next } else { get(self.records, name)? };
+        }
+        Ok(record)
+    }
+
+    fn intent_without_its_name(&self, record: &Record) -> Result<Option<TicketId>> {
+        for (id, name, worker) in record.named_intents() {
+            if !self.has_name(name, worker)? {
+                return Ok(Some(id));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Brings the records into line with what the keepers have, and says how many it wrote and how many
+/// forgeries it removed. `ask_keepers` must come after the records are read, as [`Record::restored`] says.
+pub fn restore(
+    records: &Records,
+    view: &View,
+    ask_keepers: impl FnOnce() -> Result<Vec<(ValueId, TicketId, Label)>>,
+) -> Result<(usize, usize)> {
+    let removed = records.own().remove_forgeries_in(FOLDER)?;
+    let found = list(records)?.into_iter().map(|(name, record)| (name, (record, Vec::new())));
+    let mut names: BTreeMap<_, _> = found.collect();
+    for entry in ask_keepers()? {
+        names.entry(entry.2.name.clone()).or_default().1.push(entry);
+    }
+    let mut written = 0;
+    for (name, (found, entries)) in names {
+        let restored = found.restored(&entries, view);
+        // Only a node that finds the registry sound can have changed it since.
+        written += usize::from(restored != found && swap(records, &name, &found, &restored)?);
+    }
+    Ok((written, removed))
+}
+
+fn get(records: &Records, name: &str) -> Result<Record> {
+    Ok(registry::get(records.own(), &format!("{FOLDER}/{name}"))?.unwrap_or_default())
+}
+
+fn swap(records: &Records, name: &str, from: &Record, to: &Record) -> Result<bool> {
+    let [from, to] = [from, to].map(|record| Some(record).filter(|record| !record.is_absent()));
+    registry::swap(records.own(), &format!("{FOLDER}/{name}"), from, to)
+}
+
+fn list(records: &Records) -> Result<Named> {
+    let found = records.own().list(FOLDER)?.into_iter();
+    found.map(|(name, bytes)| Ok((name, registry::decode(&bytes)?))).collect()
+}

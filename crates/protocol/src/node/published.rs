@@ -1,0 +1,69 @@
+//! The keepers' part in a change to a published name.
+//!
+//! These calls are the node's own, since an errand outlives the worker that began it. They hold
+//! nothing: the worker holds the values while they are saved, and its going abandons that.
+
+use std::sync::Arc;
+
+use super::Node;
+use crate::{
+    CallId, Handle, Misuse, Reason, Term, Ticket, TicketId, TicketKind, ValueId, WorkerId,
+    published::{KeepersTask, Label},
+    ticket_calls::Goal,
+};
+
+/// The index in the [`crate::Event::Done`] of a call that no worker made. No worker has it.
+pub const NODE_ITSELF: u32 = 0;
+
+impl Node {
+    /// Whether the worker may publish these handles. A carried one has no keepers.
+    pub fn check_publishable(&self, worker: WorkerId, handles: &[Handle]) -> Result<(), Misuse> {
+        self.check_holds(worker, handles)?;
+        if handles.iter().any(|handle| handle.carried) { Err(Misuse) } else { Ok(()) }
+    }
+
+    /// Ends with an event for [`NODE_ITSELF`]. `call` must not be open.
+    pub fn ask_keepers(&mut self, call: CallId, name: &str, task: KeepersTask) {
+        let key = (NODE_ITSELF, call);
+        assert!(!self.ticket_calls.is_open(key), "an errand asks one thing at a time");
+        let (goal, id, handles, required) = match task {
+            KeepersTask::Save { id, handles, required } => {
+                let label = Label { name: name.into(), confirmed: None };
+                (Goal::Make(Term::Published(Arc::new(label))), id, handles, required)
+            }
+            KeepersTask::Confirm(edition) => {
+                let (id, handles) = (edition.ticket.id, vec![edition.body]);
+                (Goal::Confirm(Arc::new(edition)), id, handles, 0)
+            }
+            KeepersTask::End(ticket) => {
+                let of = |group| Handle { value: ValueId::new(group, 0), size: 0, carried: false };
+                (Goal::EndPublished, ticket.id, ticket.groups.into_iter().map(of).collect(), 0)
+            }
+        };
+        if handles.iter().all(|handle| self.view().knows_group(handle.value.group())) {
+            let ticket = Ticket { id, kind: TicketKind::Open, handles };
+            self.ticket_calls.begin(&mut self.cx, key, goal, ticket, required);
+        } else {
+            self.cx.want_view();
+            self.cx.finish(key, Err(Reason::Behind));
+        }
+        self.route_signals();
+    }
+
+    /// Ends the call now if it is saving a ticket. Any other runs to its end.
+    pub fn stop_saving(&mut self, call: CallId) {
+        self.ticket_calls.abandon(&mut self.cx, (NODE_ITSELF, call));
+        self.route_signals();
+    }
+
+    /// The name that this ticket keeps the value for, if it is a published one that is kept here.
+    pub fn published_name(&self, value: ValueId, ticket: TicketId) -> Option<&str> {
+        self.keeper.label(value, ticket).map(|label| &*label.name)
+    }
+
+    /// Each value of each published ticket in this node's store.
+    pub fn published_entries(&self) -> impl Iterator<Item = (ValueId, TicketId, &Label)> {
+        let entries = self.keeper.open_tickets(self.cx.now());
+        entries.filter_map(|(value, id, _)| Some((value, id, self.keeper.label(value, id)?)))
+    }
+}

@@ -1,0 +1,251 @@
+//! One change to a published name, from its intent to the end of the ticket that it leaves over.
+//!
+//! The driver does each [`Action`] and gives back one [`Reply`]. An errand may stop for good between
+//! any two, and one made by [`Errand::sweep`] then goes on from what the record says.
+//!
+//! Invariants:
+//!
+//! - The ticket is saved only after its intent is in the record, and committed only after it is saved.
+//! - A commit swaps a record that was read before the worker's name was last checked.
+//! - Nothing is ended, and no publisher hears of success, until the keepers know the current edition.
+
+use super::{
+    Edition, PublishedTicket, Record,
+    record::Attempt::{self, Committed, Intent, Void},
+};
+use crate::{Flaw, Handle, Reason, Settings, TicketId, WorkerId};
+
+#[derive(Clone, Debug, Hash)]
+pub struct Errand {
+    id: TicketId,
+    proposal: Proposal,
+    stage: Stage,
+    /// Absent when it must be read.
+    record: Option<Record>,
+    /// Why this errand must not commit.
+    failure: Option<Failure>,
+    /// Whether the name meant anything before, or why it has not changed.
+    verdict: Option<Result<bool, Failure>>,
+    settings: Settings,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+pub struct Proposal {
+    /// The body, and then the object's handles. To unpublish, none.
+    pub handles: Vec<Handle>,
+    /// The errand fails if one of this many, from the first, is of a lost value.
+    pub required: usize,
+    /// The worker that asks, if it connected with a name.
+    pub by_name: Option<(String, WorkerId)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Action {
+    /// Gives [`Reply::Record`].
+    Read,
+    /// Gives [`Reply::Record`] with `to`, if the record was `from`.
+    Swap { from: Record, to: Record },
+    /// Gives [`Reply::HasName`].
+    CheckName(String, WorkerId),
+    /// For [`crate::Node::ask_keepers`]. Gives [`Reply::Keepers`].
+    Keepers(KeepersTask),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum KeepersTask {
+    Save {
+        id: TicketId,
+        handles: Vec<Handle>,
+        required: usize,
+    },
+    /// Tells the keepers of its body that this edition has become current.
+    Confirm(Edition),
+    /// Never fails for a group that is down, but waits for it.
+    End(PublishedTicket),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Reply {
+    Record(Record),
+    /// A swap found another record.
+    Conflict,
+    HasName(bool),
+    Keepers(Result<(), Reason>),
+    /// The registry gave no answer that can be believed. A swap may have been made, or may yet be.
+    Failed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Failure {
+    Abandoned,
+    /// Another worker has taken this one's name.
+    Fenced,
+    NotSaved(Reason),
+    /// Somebody else has finished the attempt, and the record no longer says how.
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Stage {
+    /// Once a swap has gone unanswered, the intent may turn up at any time, and can't be walked away from.
+    Intend {
+        may_turn_up: bool,
+    },
+    Save,
+    CheckName,
+    Commit,
+    Withdraw,
+    Confirm(Edition),
+    /// A registry that was restored meanwhile may have missed the edition, so the record is read again.
+    Confirmed,
+    End(PublishedTicket),
+    Close,
+    Done,
+}
+
+impl Errand {
+    /// `id` names the attempt and its ticket. Its maker's node must be the one that drives it.
+    pub fn new(id: TicketId, proposal: Proposal, settings: &Settings) -> Self {
+        let (stage, settings) = (Stage::Intend { may_turn_up: false }, settings.clone());
+        Self { id, proposal, stage, record: None, failure: None, verdict: None, settings }
+    }
+
+    /// Finishes one of [`Record::orphans`] or [`Record::committed`].
+    pub fn sweep(id: TicketId, settings: &Settings) -> Self {
+        let (stage, failure) = (Stage::Withdraw, Some(Failure::Abandoned));
+        Self { stage, failure, ..Self::new(id, Proposal::default(), settings) }
+    }
+
+    pub fn id(&self) -> TicketId {
+        self.id
+    }
+
+    /// It never changes once there is one. The errand may have more to do.
+    pub fn verdict(&self) -> Option<Result<bool, Failure>> {
+        self.verdict
+    }
+
+    /// Nobody waits any more, so no further commit is tried.
+    pub fn abandon(&mut self) {
+        self.failure.get_or_insert(Failure::Abandoned);
+    }
+
+    /// What to do next in this view, or nothing once all is done.
+    pub fn action(&self, view: u64) -> Option<Action> {
+        let Proposal { handles, required, by_name } = &self.proposal;
+        let swap = |from: &Record, to| Action::Swap { from: from.clone(), to };
+        Some(match (&self.stage, &self.record) {
+            (Stage::Done, _) => return None,
+            (_, None) | (Stage::Confirmed, _) => Action::Read,
+            (Stage::Intend { .. }, Some(record)) => {
+                let intent = Intent { ticket: self.ticket(), by_name: by_name.clone() };
+                swap(record, record.intending(self.id, intent, view))
+            }
+            (Stage::Save, _) => {
+                let (id, handles, required) = (self.id, handles.clone(), *required);
+                Action::Keepers(KeepersTask::Save { id, handles, required })
+            }
+            (Stage::CheckName, _) => {
+                let (name, worker) = by_name.clone().expect("only a name is checked");
+                Action::CheckName(name, worker)
+            }
+            (Stage::Commit, Some(record)) => {
+                swap(record, record.committing(self.id, handles.first().copied()))
+            }
+            (Stage::Withdraw, Some(record)) => swap(record, record.voiding(self.id)),
+            (Stage::Confirm(edition), _) => Action::Keepers(KeepersTask::Confirm(edition.clone())),
+            (Stage::End(ticket), _) => Action::Keepers(KeepersTask::End(ticket.clone())),
+            (Stage::Close, Some(record)) => swap(record, record.closing(self.id)),
+        })
+    }
+
+    pub fn on_reply(&mut self, reply: Reply) {
+        match (reply, &mut self.stage) {
+            (Reply::Record(record), _) => {
+                self.stage = self.stage_for(&record);
+                self.record = Some(record);
+            }
+            (Reply::Failed, Stage::Intend { may_turn_up }) => {
+                *may_turn_up |= self.record.take().is_some();
+            }
+            (Reply::Conflict | Reply::Failed | Reply::Keepers(Err(Reason::Behind)), _) => {
+                self.record = None;
+            }
+            (Reply::HasName(true), _) => self.stage = Stage::Commit,
+            (Reply::HasName(false), _) => self.failure = Some(Failure::Fenced),
+            (Reply::Keepers(Ok(())), Stage::Save) => self.stage = self.stage_once_saved(),
+            (Reply::Keepers(Err(reason)), Stage::Save) => {
+                self.failure.get_or_insert(Failure::NotSaved(reason));
+            }
+            // A body whose group is down can't be confirmed, and must not hold up the discard.
+            (Reply::Keepers(_), Stage::Confirm(_)) => self.stage = Stage::Confirmed,
+            (Reply::Keepers(_), _) => {
+                let is_open = self.record.as_ref().is_some_and(|r| r.attempt(self.id).is_some());
+                self.stage = if is_open { Stage::Close } else { Stage::Done };
+            }
+        }
+        if let Some(failure) = self.failure {
+            match self.stage {
+                Stage::Intend { may_turn_up: false } => self.finish(failure),
+                Stage::Save | Stage::CheckName | Stage::Commit => self.stage = Stage::Withdraw,
+                _ => {}
+            }
+        }
+    }
+
+    /// The record has the last word, since others may void this attempt, or finish it.
+    fn stage_for(&mut self, record: &Record) -> Stage {
+        match (record.attempt(self.id), &self.stage) {
+            (None, Stage::Intend { .. }) => self.stage.clone(),
+            (None, Stage::Close) => Stage::Done,
+            (None, _) if record.current().is_some_and(|edition| edition.ticket.id == self.id) => {
+                self.verdict.get_or_insert(Ok(true));
+                Stage::Done
+            }
+            // A restore misses whatever is saved after it. But an edition is ended by its successor alone.
+            (None, _) => {
+                self.verdict.get_or_insert(Err(Failure::Unknown));
+                self.ticket()
+                    .filter(|_| !record.has_replaced(self.id))
+                    .map_or(Stage::Done, Stage::End)
+            }
+            (Some(Intent { ticket: Some(_), .. }), Stage::Intend { .. } | Stage::Save) => {
+                Stage::Save
+            }
+            (Some(Intent { .. }), Stage::Commit) if self.settings.has(Flaw::CheckNameOnce) => {
+                Stage::Commit
+            }
+            (Some(Intent { .. }), _) => self.stage_once_saved(),
+            (Some(_), Stage::Close) => Stage::Close,
+            (Some(attempt), _) => self.stage_once_decided(attempt, record.current()),
+        }
+    }
+
+    fn stage_once_saved(&self) -> Stage {
+        if self.proposal.by_name.is_some() { Stage::CheckName } else { Stage::Commit }
+    }
+
+    fn stage_once_decided(&mut self, attempt: &Attempt, current: Option<&Edition>) -> Stage {
+        let is_confirmed = matches!(self.stage, Stage::Confirmed | Stage::End(_))
+            || self.settings.has(Flaw::NoConfirmation);
+        let verdict = match (attempt, current) {
+            (Committed { .. }, Some(edition)) if !is_confirmed => {
+                return Stage::Confirm(edition.clone());
+            }
+            // Others void an intent only for that, or once this node has been expelled.
+            (Void { .. }, _) => Err(*self.failure.get_or_insert(Failure::Fenced)),
+            _ => Ok(attempt.discard().is_some()),
+        };
+        self.verdict.get_or_insert(verdict);
+        attempt.discard().cloned().map_or(Stage::Close, Stage::End)
+    }
+
+    fn finish(&mut self, failure: Failure) {
+        (self.stage, self.verdict) = (Stage::Done, Some(Err(failure)));
+    }
+
+    fn ticket(&self) -> Option<PublishedTicket> {
+        let groups = self.proposal.handles.iter().map(|handle| handle.value.group());
+        (groups.len() > 0).then(|| PublishedTicket { id: self.id, groups: groups.collect() })
+    }
+}

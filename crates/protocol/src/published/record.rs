@@ -1,0 +1,211 @@
+//! What the registry holds for one published name.
+//!
+//! Invariants:
+//!
+//! - Every ticket of the name that a keeper may have is here: as the current edition, as an intent, or
+//!   as a discard. So nothing leaks, whoever dies.
+//! - A ticket goes from intent to current to discard, or from intent to discard, and never back. Only a
+//!   discard is ever ended. So the current edition is whole, however late anybody acts on what it read.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{GroupId, Handle, NodeId, TicketId, ValueId, View, WorkerId};
+
+/// More changes than a record has between two commits, so a restored one repeats none that was lost.
+const LEAP: u64 = 1 << 16;
+
+/// An absent record is the default one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Record {
+    /// Grows with every change, so that a swap which was held up finds nothing that it expects.
+    revision: u64,
+    current: Option<Edition>,
+    /// The changes that are under way. The node in each one's id sees it through.
+    attempts: BTreeMap<TicketId, Attempt>,
+}
+
+/// Enough to end a ticket, and short however many values it holds.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PublishedTicket {
+    pub id: TicketId,
+    pub groups: BTreeSet<GroupId>,
+}
+
+/// One object that a name has meant.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Edition {
+    pub ticket: PublishedTicket,
+    /// The value that has the object's bytes, and lists the ticket's other values.
+    pub body: Handle,
+    /// Of the record in which it became current.
+    revision: u64,
+}
+
+/// What a keeper knows of the name that a ticket is for.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Label {
+    pub name: String,
+    /// With the body, once the ticket has become current. A registry is restored from these.
+    pub confirmed: Option<Edition>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) enum Attempt {
+    /// A worker that has a name may commit only while it still has it. With no ticket, it unpublishes.
+    Intent { ticket: Option<PublishedTicket>, by_name: Option<(String, WorkerId)> },
+    /// The discard is the ticket that was replaced.
+    Committed { discard: Option<PublishedTicket> },
+    /// The discard is its own.
+    Void { discard: Option<PublishedTicket> },
+}
+
+impl Attempt {
+    pub fn discard(&self) -> Option<&PublishedTicket> {
+        match self {
+            Self::Intent { .. } => None,
+            Self::Committed { discard } | Self::Void { discard } => discard.as_ref(),
+        }
+    }
+}
+
+impl Record {
+    pub fn is_absent(&self) -> bool {
+        self.current.is_none() && !self.has_attempts()
+    }
+
+    pub fn has_attempts(&self) -> bool {
+        !self.attempts.is_empty()
+    }
+
+    /// A reader must first [void](Self::voiding) those of the [`Self::named_intents`] whose workers
+    /// have lost their names. One of them may have checked its name, and been paused before its commit.
+    pub fn current(&self) -> Option<&Edition> {
+        self.current.as_ref()
+    }
+
+    pub fn named_intents(&self) -> impl Iterator<Item = (TicketId, &str, WorkerId)> {
+        self.attempts.iter().filter_map(|(id, attempt)| match attempt {
+            Attempt::Intent { by_name: Some((name, worker)), .. } => Some((*id, &**name, *worker)),
+            _ => None,
+        })
+    }
+
+    /// The attempts whose nodes can do no more.
+    pub fn orphans(&self, view: &View) -> impl Iterator<Item = TicketId> {
+        self.attempts.keys().copied().filter(|id| view.has_expelled(id.maker.node))
+    }
+
+    /// The attempts that anybody may finish, even beside their own nodes.
+    pub fn committed(&self) -> impl Iterator<Item = TicketId> {
+        let attempts = self.attempts.iter();
+        attempts.filter(|(_, a)| matches!(a, Attempt::Committed { .. })).map(|(id, _)| *id)
+    }
+
+    /// With this intent made void.
+    pub fn voiding(&self, id: TicketId) -> Self {
+        let Some(Attempt::Intent { ticket, .. }) = self.attempt(id) else {
+            panic!("only an intent can be made void")
+        };
+        self.with(id, Attempt::Void { discard: ticket.clone() })
+    }
+
+    /// What the record should be, given every entry that the members' keepers have for the name. That
+    /// is this one, if it was read before they were asked and the registry has lost nothing.
+    pub fn restored(&self, entries: &[(ValueId, TicketId, Label)], view: &View) -> Self {
+        let mut kept: BTreeMap<TicketId, BTreeSet<GroupId>> = BTreeMap::new();
+        for (value, id, _) in entries {
+            kept.entry(*id).or_default().insert(value.group());
+        }
+        let is_discard = |id| self.attempts.values().flat_map(Attempt::discard).any(|t| t.id == id);
+        let confirmed = entries.iter().filter_map(|(.., label)| label.confirmed.as_ref());
+        let newest = confirmed.max_by_key(|edition| edition.revision);
+        let still_stands = |edition: &&Edition| {
+            let group = edition.body.value.group();
+            let may_be_kept = kept.contains_key(&edition.ticket.id)
+                || view.is_down(group)
+                || view.lost.contains(&group);
+            may_be_kept && newest.is_none_or(|newest| newest.revision <= self.revision)
+        };
+        let current = (self.current().filter(still_stands))
+            .or(newest.filter(|edition| !is_discard(edition.ticket.id)));
+
+        let mut restored = Self { current: current.cloned(), ..self.clone() };
+        if restored.current != self.current {
+            restored.attempts.clear();
+        }
+        let down = view.groups.keys().copied().filter(|group| view.is_down(*group));
+        for (id, mut groups) in kept {
+            if !restored.mentions(id) {
+                groups.extend(down.clone());
+                let discard = Some(PublishedTicket { id, groups });
+                restored.attempts.insert(restored.unused_orphan_id(), Attempt::Void { discard });
+            }
+        }
+        if restored != *self {
+            let newest = newest.map_or(0, |edition| edition.revision);
+            restored.revision = self.revision.max(newest).max(first_revision(view.number)) + LEAP;
+        }
+        restored
+    }
+
+    pub(super) fn attempt(&self, id: TicketId) -> Option<&Attempt> {
+        self.attempts.get(&id)
+    }
+
+    pub(super) fn has_replaced(&self, ticket: TicketId) -> bool {
+        self.committed().filter_map(|id| self.attempts[&id].discard()).any(|t| t.id == ticket)
+    }
+
+    pub(super) fn intending(&self, id: TicketId, intent: Attempt, view: u64) -> Self {
+        let revision = self.revision.max(first_revision(view));
+        Self { revision, ..self.clone() }.with(id, intent)
+    }
+
+    /// With this intent's ticket, or none, in place of the current edition.
+    pub(super) fn committing(&self, id: TicketId, body: Option<Handle>) -> Self {
+        let Some(Attempt::Intent { ticket, .. }) = self.attempt(id) else {
+            panic!("only an intent can be committed")
+        };
+        let discard = self.current.clone().map(|edition| edition.ticket);
+        let next = self.with(id, Attempt::Committed { discard });
+        let revision = next.revision;
+        let edition = |(ticket, body)| Edition { ticket, body, revision };
+        Self { current: ticket.clone().zip(body).map(edition), ..next }
+    }
+
+    /// Without this attempt, whose discard has been ended.
+    pub(super) fn closing(&self, id: TicketId) -> Self {
+        let mut next = Self { revision: self.revision + 1, ..self.clone() };
+        next.attempts.remove(&id);
+        if next.is_absent() { Self::default() } else { next }
+    }
+
+    fn with(&self, id: TicketId, attempt: Attempt) -> Self {
+        let mut next = Self { revision: self.revision + 1, ..self.clone() };
+        next.attempts.insert(id, attempt);
+        next
+    }
+
+    fn mentions(&self, id: TicketId) -> bool {
+        let has_it = |attempt: &Attempt| match attempt {
+            Attempt::Intent { ticket, .. } => ticket.as_ref().is_some_and(|t| t.id == id),
+            decided => decided.discard().is_some_and(|ticket| ticket.id == id),
+        };
+        self.current().is_some_and(|e| e.ticket.id == id) || self.attempts.values().any(has_it)
+    }
+
+    /// No member has ever had the id 0, so the next sweep takes this attempt.
+    fn unused_orphan_id(&self) -> TicketId {
+        let maker = WorkerId { node: NodeId(0), index: 0 };
+        let serial = self.attempts.keys().filter(|id| id.maker == maker).map(|id| id.serial).max();
+        TicketId { maker, serial: serial.map_or(0, |serial| serial + 1) }
+    }
+}
+
+/// A keeper that was absent may have an edition from before the record was last removed. Its return
+/// takes a new view, so counting on from the view's number keeps that edition the older one.
+fn first_revision(view: u64) -> u64 {
+    view << 32
+}

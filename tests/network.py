@@ -12,11 +12,15 @@ import sys
 import threading
 import time
 
-from support import MB, ROOT, leave_out
+import moorings
+from support import MB, MOORINGS, ROOT, eventually, leave_out
 from toolchain import need
 
 # The test's own address, on the switch that joins the hosts.
 SWITCH = "10.9.0.254"
+PORT = 7400
+HOSTS = 3
+NOBODY = "02:00:00:00:00:01"
 INSIDE = "MOORINGS_TEST_IS_ISOLATED"
 
 
@@ -60,6 +64,48 @@ def add_host(number):
         ip -n {name} link set eth0 up
     """)
     return address, ["ip", "netns", "exec", name]
+
+
+class Hosts:
+    """Nodes, each with a worker. With an `attacker`, all between them goes through it."""
+
+    def __init__(self, directory, attacker=None, flags=(), count=HOSTS):
+        self.directory, self.addresses, self.nodes = directory, [], []
+        (directory / "secret").touch(0o600)
+        (directory / "secret").write_text(os.urandom(32).hex())
+        for number in range(count):
+            address, enter = add_host(number)
+            self.addresses.append((address, PORT))
+            words = [*enter, "prlimit", "--nofile=512", MOORINGS, "node", "--memory=512MiB", *flags]
+            words += [f"--listen={address}:{PORT}", f"--registry=file://{directory}/registry"]
+            words += [f"--socket=/run/{number}.sock", f"--secret-file={directory}/secret"]
+            if attacker:
+                port = attacker.stand_before(lambda address=address: (address, PORT))
+                words.append(f"--advertise={SWITCH}:{port}")
+            with open(directory / f"{number}.log", "w") as log:
+                environment = os.environ | {"MOORINGS_LOG": "info,moorings_transport=debug"}
+                node = subprocess.Popen(words, stdout=subprocess.PIPE, stderr=log, env=environment)
+            assert node.stdout.readline(), self.logs()
+            self.nodes.append(node)
+        self.workers = [moorings.connect(f"/run/{number}.sock") for number in range(count)]
+        eventually(lambda: all(len(members(worker)) == count for worker in self.workers))
+
+    @contextlib.contextmanager
+    def losing(self, *directions):
+        """Drops every packet from the first host of each of these pairs to the second."""
+        entries = [(source, f"{self.addresses[to][0]} dev eth0") for source, to in directions]
+        for source, entry in entries:
+            shell(f"ip -n h{source} neighbour replace {entry} lladdr {NOBODY} nud permanent")
+        yield
+        for source, entry in entries:
+            shell(f"ip -n h{source} neighbour delete {entry}")
+
+    def logs(self):
+        return "".join(log.read_text() for log in self.directory.glob("*.log"))
+
+
+def members(worker):
+    return {id for id, host in worker.stats()["hosts"].items() if host["reachable"]}
 
 
 class Capture:

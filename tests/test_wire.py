@@ -14,45 +14,23 @@ import pytest
 
 import moorings
 from moorings.run.deputy import REFUSED_SECONDS
-from network import SWITCH, Attacker, Capture, Strangers, add_host, in_background, isolated
+from network import (
+    HOSTS,
+    PORT,
+    SWITCH,
+    Attacker,
+    Capture,
+    Hosts,
+    Strangers,
+    add_host,
+    in_background,
+    isolated,
+    members,
+)
 from support import MB, MOORINGS, await_empty, eventually, noise
 
-PORT = 7400
-HOSTS = 3
 ATTACK_SECONDS = 6
 PATIENCE_SECONDS = 60
-
-
-class Hosts:
-    """Three nodes, each with a worker. With an `attacker`, all between them goes through it."""
-
-    def __init__(self, directory, attacker=None, flags=()):
-        self.directory, self.addresses, self.nodes = directory, [], []
-        (directory / "secret").touch(0o600)
-        (directory / "secret").write_text(os.urandom(32).hex())
-        for number in range(HOSTS):
-            address, enter = add_host(number)
-            self.addresses.append((address, PORT))
-            words = [*enter, "prlimit", "--nofile=512", MOORINGS, "node", "--memory=512MiB", *flags]
-            words += [f"--listen={address}:{PORT}", f"--registry=file://{directory}/registry"]
-            words += [f"--socket=/run/{number}.sock", f"--secret-file={directory}/secret"]
-            if attacker:
-                port = attacker.stand_before(lambda address=address: (address, PORT))
-                words.append(f"--advertise={SWITCH}:{port}")
-            with open(directory / f"{number}.log", "w") as log:
-                environment = os.environ | {"MOORINGS_LOG": "info,moorings_transport=debug"}
-                node = subprocess.Popen(words, stdout=subprocess.PIPE, stderr=log, env=environment)
-            assert node.stdout.readline(), self.logs()
-            self.nodes.append(node)
-        self.workers = [moorings.connect(f"/run/{number}.sock") for number in range(HOSTS)]
-        eventually(lambda: all(len(members(worker)) == HOSTS for worker in self.workers))
-
-    def logs(self):
-        return "".join(log.read_text() for log in self.directory.glob("*.log"))
-
-
-def members(worker):
-    return {id for id, host in worker.stats()["hosts"].items() if host["reachable"]}
 
 
 def value_of(sender, number):

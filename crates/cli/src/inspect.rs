@@ -17,8 +17,8 @@ use serde::de::DeserializeOwned;
 use tabwriter::TabWriter;
 
 use crate::words::{
-    age, backups, holder_count, host_order, keeper, kind_of_holder, loader_of, name_or_id, repairs,
-    size,
+    age, backups, broken_pair, holder_count, host_order, keeper, kind_of_holder, loader_of,
+    name_or_id, repairs, size,
 };
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(15);
@@ -91,6 +91,9 @@ pub fn status(target: &Target) -> Result<()> {
         )?;
         if !status.repairs.is_empty() {
             writeln!(out, "repairs under way: {}", repairs(&status).join(", "))?;
+        }
+        for pair in &status.broken_pairs {
+            writeln!(out, "broken pair: {}; check the network between them", broken_pair(pair))?;
         }
         for (id, keeper) in status.absent.iter().filter(|(_, keeper)| keeper.down_groups > 0) {
             writeln!(

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytesize::ByteSize;
-use moorings_node::report::{HolderKind, SilentWorker, Status, Ticket, Value};
+use moorings_node::report::{BrokenPair, HolderKind, SilentWorker, Status, Ticket, Value};
 
 pub fn kind_of_holder(kind: HolderKind) -> &'static str {
     match kind {
@@ -40,6 +40,13 @@ pub fn holder_count(value: &Value) -> String {
 pub fn repairs(status: &Status) -> Vec<String> {
     let pairs = status.repairs.iter().map(|repair| format!("{} to {}", repair.from, repair.to));
     pairs.collect::<BTreeSet<_>>().into_iter().collect()
+}
+
+pub fn broken_pair(BrokenPair { hosts: [one, other], through }: &BrokenPair) -> String {
+    match Vec::from_iter(through.iter().map(String::as_str)).join(" and ") {
+        thirds if thirds.is_empty() => format!("{one} and {other}, with no way round"),
+        thirds => format!("{one} and {other}, going through {thirds}"),
+    }
 }
 
 pub fn age(seconds: f64) -> String {

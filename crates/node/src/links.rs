@@ -28,6 +28,9 @@ use crate::{
 /// With no acknowledgement for this long, a new connection is tried. After a partition, TCP would
 /// otherwise go on waiting for up to two minutes.
 const STALL_LIMIT: Duration = Duration::from_secs(2);
+/// And after this long, another path is looked for. An acknowledgement may wait for the window, and a
+/// detour should be there before the protocol gives up on the peer and starts to copy its values.
+const DOUBT_AFTER: Duration = Duration::from_millis(750);
 const FIRST_REDIAL: Duration = Duration::from_millis(10);
 const SLOWEST_REDIAL: Duration = Duration::from_millis(500);
 
@@ -157,6 +160,14 @@ impl Links {
         }
     }
 
+    /// A dial that is under way takes the new path by itself.
+    pub fn on_new_path(&mut self, peer: NodeId, host: &Host, now: Time) {
+        if let Some(route) = self.routes.get_mut(&peer) {
+            route.dial_after = now;
+            self.dial(peer, host, now);
+        }
+    }
+
     pub fn begin_reading(&mut self, id: u32) -> Option<Reading> {
         let (connection, mut scratch) = (self.connections.remove(&id)?, take(&mut self.scratch));
         scratch.resize(READ_BYTES, 0);
@@ -228,8 +239,11 @@ impl Links {
                 continue;
             }
             self.waiting = true;
-            let stalled = now > *route.quiet_since.get_or_insert(now) + STALL_LIMIT;
-            if stalled || route.current.is_none() {
+            let quiet_for = now.saturating_sub(*route.quiet_since.get_or_insert(now));
+            if quiet_for > DOUBT_AFTER {
+                self.transport.doubt_path(peer);
+            }
+            if quiet_for > STALL_LIMIT || route.current.is_none() {
                 broken.push(peer);
             }
         }

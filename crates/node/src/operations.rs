@@ -21,8 +21,8 @@ use crate::{
     inbox::{Inbox, Input},
     registry::Records,
     report::{
-        AbsentKeeper, Counts, Expulsion, HolderKind, Holding, HostStatus, Inventory, Member,
-        OutOfReach, Repair, Restored, Roll, Status, Ticket, Value, Why,
+        AbsentKeeper, BrokenPair, Counts, Expulsion, HolderKind, Holding, HostStatus, Inventory,
+        Member, OutOfReach, Repair, Restored, Roll, Status, Ticket, Value, Why,
     },
     restore::Plan,
     survey::{Cancellation, Question, Share, Topic},
@@ -177,10 +177,12 @@ impl<'a> Cluster<'a> {
             let (from, to) = (group.owner?.to_string(), group.newcomer?.to_string());
             Some(Repair { group: id.0, from, to })
         });
+        let hosts = hosts.collect();
         Ok(Status {
             cluster: view.cluster.to_string(),
             view: view.number,
-            hosts: hosts.collect(),
+            broken_pairs: BrokenPair::among(&hosts),
+            hosts,
             counts,
             unavailable: surveyed.unavailable.len() as u64,
             lost: surveyed.lost.len() as u64,

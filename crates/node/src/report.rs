@@ -1,6 +1,6 @@
 //! What operators are told. These are the JSON of `moorings status`, `workers`, `ls` and `why`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use moorings_protocol::{Holder, NodeId, WorkerId};
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,31 @@ pub struct Status {
     pub hosts: BTreeMap<String, HostStatus>,
     pub absent: BTreeMap<String, AbsentKeeper>,
     pub repairs: Vec<Repair>,
+    pub broken_pairs: Vec<BrokenPair>,
+}
+
+/// Two hosts that both answer, and of which one at least can't reach the other directly.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct BrokenPair {
+    pub hosts: [String; 2],
+    /// The members that forward between them. With none, all that one has for the other waits.
+    pub through: BTreeSet<String>,
+}
+
+impl BrokenPair {
+    pub(crate) fn among(hosts: &BTreeMap<String, HostStatus>) -> Vec<Self> {
+        let mut pairs = BTreeMap::<_, BTreeSet<String>>::new();
+        for (id, host) in hosts {
+            for (peer, third) in &host.cut_from {
+                if hosts.get(peer).is_some_and(|peer| peer.reachable) {
+                    let mut pair = [id.clone(), peer.clone()];
+                    pair.sort_by_key(|id| id.parse::<NodeId>().ok());
+                    pairs.entry(pair).or_default().extend(third.clone());
+                }
+            }
+        }
+        pairs.into_iter().map(|(hosts, through)| Self { hosts, through }).collect()
+    }
 }
 
 /// A host that was expelled, and whose copies still count, since it may return.
@@ -50,6 +75,8 @@ pub struct HostStatus {
     pub silent_workers: Vec<SilentWorker>,
     /// The latest few.
     pub expelled_workers: Vec<String>,
+    /// The members that it can't reach directly, each with the one that forwards for it, if any does.
+    pub cut_from: BTreeMap<String, Option<String>>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -2,7 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use moorings_protocol::{Holder, Host, Node, NodeId, TicketId, Time, Traffic, ValueId, WorkerId};
+use moorings_protocol::{
+    Health, Holder, Host, Node, NodeId, TicketId, Time, Traffic, ValueId, WorkerId,
+};
+use moorings_transport::Transport;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -71,13 +74,15 @@ pub fn answer(
     host: &mut Host,
     workers: &Workers,
     copies: &Copies,
+    transport: &Transport,
     now: Time,
 ) -> Option<Vec<u8>> {
     if matches!(*question, Question::Survey { view, .. } if view > host.node()?.view().number) {
         host.catch_up();
     }
     let node = host.node()?;
-    let survey = Survey { node, workers, copies, now, silent: &[] };
+    let survey =
+        Survey { node, health: host.health(), workers, copies, transport, now, silent: &[] };
     match *question {
         Question::Survey { topic, ref silent, .. } => {
             Survey { silent, ..survey }.share(topic, host.bookkeeping())
@@ -101,8 +106,10 @@ pub fn answer(
 
 struct Survey<'a> {
     node: &'a Node,
+    health: &'a Health,
     workers: &'a Workers,
     copies: &'a Copies,
+    transport: &'a Transport,
     now: Time,
     silent: &'a [NodeId],
 }
@@ -146,8 +153,12 @@ impl Survey<'_> {
             name: self.workers.name_of(worker),
             silent_s: silent.as_secs_f64(),
         });
+        let detours = self.transport.detours().into_iter().map(|(peer, third)| (peer, Some(third)));
+        let cut_from = detours.chain(self.health.unheard.iter().map(|peer| (*peer, None)));
+        let name = |node: NodeId| node.to_string();
         HostStatus {
             reachable: true,
+            cut_from: cut_from.map(|(peer, third)| (name(peer), third.map(name))).collect(),
             counts,
             silent_workers: silent.collect(),
             expelled_workers: self.workers.tally.lately_expelled.iter().cloned().collect(),

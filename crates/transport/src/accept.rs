@@ -16,7 +16,7 @@ use tokio::{
 };
 
 use crate::{
-    Event, Shared,
+    Event, Shared, forward,
     handshake::{self, Failure, Purpose},
     peers::Lane,
     question, serve,
@@ -78,6 +78,10 @@ async fn admit(
     };
     match claim.purpose {
         Purpose::Link => {
+            if claim.is_forwarded {
+                // The way back is probably cut too, and a pull need not wait to find that out.
+                membership.pool(claim.from).path.doubt();
+            }
             if let Ok(stream) = session.into_link() {
                 let (me, peer) = (membership.me, claim.from);
                 (shared.on_event)(Event::Link { me, peer, dialed: false, stream });
@@ -104,6 +108,10 @@ async fn admit(
         }
         Purpose::Question => {
             tokio::spawn(question::answer(shared, session.into_channel()));
+        }
+        Purpose::Probe => {}
+        Purpose::Forward(to) => {
+            tokio::spawn(forward::run(shared, membership, session.into_socket(), (claim.from, to)));
         }
     }
 }

@@ -25,13 +25,14 @@ use crate::{
     LinkStream, Peer, Shared,
     channel::Channel,
     lock,
+    path::Through,
     peers::{Lane, Membership},
     socket,
     wire::{self, MESSAGE_BYTES},
 };
 
 /// Covers all that nodes say to each other, on links too.
-const VERSION: u16 = 21;
+const VERSION: u16 = 22;
 const TIME_LIMIT: Duration = Duration::from_secs(3);
 const COMPLAINT_GAP: Duration = Duration::from_secs(10);
 /// Ours are a few hundred bytes at most, so a longer one is not worth waiting for.
@@ -46,6 +47,10 @@ pub enum Purpose {
     Link,
     Bulk(Lane),
     Question,
+    /// Only to see whether the handshake succeeds.
+    Probe,
+    /// All that follows the handshake is for that member.
+    Forward(NodeId),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -54,6 +59,7 @@ pub struct Claim {
     pub from: NodeId,
     to: NodeId,
     pub purpose: Purpose,
+    pub is_forwarded: bool,
     encrypts_values: bool,
 }
 
@@ -148,26 +154,65 @@ impl Complaints {
     }
 }
 
+/// On the present path to that peer, and again on any that replaces it meanwhile.
 pub async fn dial(
     shared: &Shared,
     membership: &Membership,
     peer: &Peer,
     purpose: Purpose,
 ) -> io::Result<Session> {
-    let (cluster, from, encrypts_values) =
-        (membership.cluster, membership.me, shared.encrypts_values);
-    let handshake = async {
-        let socket = socket::connect(shared.local_addr, &peer.address).await?;
-        let mut session = Session { socket, tls: Box::new(shared.endpoint.dial()?) };
-        while session.tls.is_handshaking() {
-            session.flush().await?;
-            session.read_record().await?;
+    let path = membership.pool(peer.node).path.clone();
+    loop {
+        let taken = path.take();
+        let dialing = dial_through(taken.through(), shared, membership, peer, purpose);
+        if let Some(outcome) = taken.guard(dialing).await {
+            let outcome = outcome.inspect_err(|why| {
+                path.doubt();
+                shared.complaints.make(&peer.address, why);
+            });
+            return outcome.map_err(io::Error::other);
         }
-        session.send(&Claim { cluster, from, to: peer.node, purpose, encrypts_values }).await?;
-        session.receive::<Verdict>().await?.into_result().map(|()| session)
+    }
+}
+
+pub async fn dial_through(
+    through: Through,
+    shared: &Shared,
+    membership: &Membership,
+    peer: &Peer,
+    purpose: Purpose,
+) -> Result<Session, Failure> {
+    let claim = |to, purpose, is_forwarded| Claim {
+        cluster: membership.cluster,
+        from: membership.me,
+        to,
+        purpose,
+        is_forwarded,
+        encrypts_values: shared.encrypts_values,
     };
-    let outcome = timeout(TIME_LIMIT, handshake).await.unwrap_or(Err(Failure::TimedOut));
-    outcome.inspect_err(|why| shared.complaints.make(&peer.address, why)).map_err(io::Error::other)
+    let handshake = async {
+        let socket = match through {
+            None => socket::connect(shared.local_addr, &peer.address).await?,
+            Some(third) => {
+                let third = membership.introduced(third).ok_or(Failure::WrongNode)?;
+                let socket = socket::connect(shared.local_addr, &third.address).await?;
+                let claim = claim(third.node, Purpose::Forward(peer.node), false);
+                greet(shared, socket, claim).await?.into_socket()
+            }
+        };
+        greet(shared, socket, claim(peer.node, purpose, through.is_some())).await
+    };
+    timeout(TIME_LIMIT, handshake).await.unwrap_or(Err(Failure::TimedOut))
+}
+
+async fn greet(shared: &Shared, socket: TcpStream, claim: Claim) -> Result<Session, Failure> {
+    let mut session = Session { socket, tls: Box::new(shared.endpoint.dial()?) };
+    while session.tls.is_handshaking() {
+        session.flush().await?;
+        session.read_record().await?;
+    }
+    session.send(&claim).await?;
+    session.receive::<Verdict>().await?.into_result().map(|()| session)
 }
 
 /// Also returns who has dialed and why, and the membership under which they were let in. `on_named`
@@ -212,6 +257,10 @@ pub struct Session {
 impl Session {
     pub fn into_link(self) -> io::Result<LinkStream> {
         Ok(LinkStream::new(self.socket.into_std()?, self.tls))
+    }
+
+    pub fn into_socket(self) -> TcpStream {
+        self.socket
     }
 
     pub fn into_channel(self) -> Channel {

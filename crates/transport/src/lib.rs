@@ -8,13 +8,16 @@
 //! - a **bulk** connection carries one pull at a time, and is pooled for a while between pulls;
 //! - a **question** connection carries one question and its answer.
 //!
-//! The last two go on as a [`channel`], under keys from that handshake.
+//! The last two go on as a [`channel`], under keys from that handshake. Any of them may take a detour
+//! through a third member, while the direct [`path`] is cut.
 
 mod accept;
 mod channel;
+mod forward;
 mod handshake;
 mod line;
 mod link;
+mod path;
 mod peers;
 mod pull;
 mod question;
@@ -47,6 +50,7 @@ use tokio::{
 use crate::{
     handshake::{Complaints, Purpose},
     line::{LEAST_PASSED_ON_BYTES, Lines},
+    path::Pathfinder,
     peers::{Lane, Membership},
     pull::Place,
 };
@@ -83,6 +87,10 @@ pub enum Event {
         stream: LinkStream,
     },
     DialFailed {
+        peer: NodeId,
+    },
+    /// New connections to this peer now go another way, and the link should have one of those.
+    NewPath {
         peer: NodeId,
     },
     /// Every byte has arrived and been checked. This can cross with a cancellation.
@@ -309,12 +317,28 @@ impl Transport {
     }
 
     /// Opens a bulk connection, unless there is one, so that the first pull needs no handshake.
-    /// A pull follows only hosts that were introduced in this way.
+    /// A pull follows only hosts that were introduced in this way, and only they take part in detours.
     pub fn warm(&self, peer: Peer) {
-        if let Some(membership) = self.shared.membership() {
-            membership.pool(peer.node).set_address(peer.address.clone());
-            self.shared.warm(peer);
+        let Some(membership) = self.shared.membership() else { return };
+        let pool = membership.pool(peer.node);
+        if pool.set_address(peer.address.clone()) {
+            let (shared, path) = (self.shared.clone(), pool.path.clone());
+            let finder = Pathfinder { shared, membership, peer: peer.clone(), path };
+            let finding = pool.closed.clone().run_until_cancelled_owned(finder.run());
+            self.shared.long_runtime.spawn(finding);
         }
+        self.shared.warm(peer);
+    }
+
+    /// Looks for another path to a peer that is slow to answer, which may lead to [`Event::NewPath`].
+    /// It may be called as often as is convenient, and should be for as long as the wait lasts.
+    pub fn doubt_path(&self, peer: NodeId) {
+        self.shared.membership().inspect(|membership| membership.pool(peer).path.doubt());
+    }
+
+    /// The peers that are not reached directly, each with the member that forwards for it.
+    pub fn detours(&self) -> Vec<(NodeId, NodeId)> {
+        self.shared.membership().map(|membership| membership.detours()).unwrap_or_default()
     }
 
     /// Closes the bulk connections to and from a node that has left.

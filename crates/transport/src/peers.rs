@@ -18,6 +18,7 @@ use crate::{
     channel::{Channel, Cover},
     handshake::{self, Purpose},
     lock,
+    path::{Path, Taken},
     socket::{STALL_LIMIT, within},
     wire::{Next, Reply, Request},
 };
@@ -66,6 +67,7 @@ impl Membership {
                 closed: self.ended.child_token(),
                 turns: [SHORT_PULLS_AT_ONCE, LONG_STRIPES_AT_ONCE]
                     .map(|n| Semaphore::new(n).into()),
+                path: Arc::default(),
                 warming: Semaphore::new(1),
                 state: Mutex::default(),
             })
@@ -75,8 +77,25 @@ impl Membership {
 
     /// A node that has been introduced, and that has not let a pull down lately.
     pub fn trusted(&self, node: NodeId) -> Option<Peer> {
-        let pool = lock(&self.pools).get(&node).cloned().filter(|pool| !pool.is_suspected())?;
+        self.introduced(node).filter(|_| !self.pool(node).is_suspected())
+    }
+
+    pub fn introduced(&self, node: NodeId) -> Option<Peer> {
+        let pool = lock(&self.pools).get(&node).cloned()?;
         Some(Peer { node, address: lock(&pool.state).address.clone()? })
+    }
+
+    /// The nodes that have been introduced, and that need no third.
+    pub fn reached_directly(&self) -> Vec<NodeId> {
+        let pools = lock(&self.pools);
+        let direct = pools.iter().filter(|(_, pool)| pool.path.through().is_none());
+        direct.filter(|(_, pool)| lock(&pool.state).address.is_some()).map(|(n, _)| *n).collect()
+    }
+
+    /// Each node that does, and its third.
+    pub fn detours(&self) -> Vec<(NodeId, NodeId)> {
+        let pools = lock(&self.pools);
+        pools.iter().filter_map(|(node, pool)| Some((*node, pool.path.through()?))).collect()
     }
 
     pub fn forget(&self, node: NodeId) {
@@ -104,6 +123,7 @@ pub async fn sweep_pools(shared: Arc<Shared>) {
 pub struct Pool {
     /// Ends the connections on which this peer is being served.
     pub closed: CancellationToken,
+    pub path: Arc<Path>,
     /// For each lane.
     turns: [Arc<Semaphore>; 2],
     /// However many pulls a silent peer lets down, it is dialed once at a time for their sake.
@@ -127,6 +147,7 @@ struct PoolState {
 /// A connection with a pull under way. Dropping it closes it.
 pub struct Connection {
     pub channel: Box<Channel>,
+    pub path: Taken,
     pool: Arc<Pool>,
     lane: Lane,
     _turn: OwnedSemaphorePermit,
@@ -137,13 +158,20 @@ impl Connection {
     pub fn recycle(self) {
         let mut state = lock(&self.pool.state);
         state.let_down_at = None;
-        state.idle[self.lane as usize].push((self.channel, Instant::now()));
+        if !self.path.is_left() {
+            state.idle[self.lane as usize].push((self.channel, Instant::now()));
+        }
     }
 }
 
 impl Pool {
-    pub fn set_address(&self, address: String) {
-        lock(&self.state).address = Some(address);
+    /// Says whether it had none.
+    pub fn set_address(&self, address: String) -> bool {
+        lock(&self.state).address.replace(address).is_none()
+    }
+
+    pub fn close_idle(&self) {
+        let _closed_once_unlocked = std::mem::take(&mut lock(&self.state).idle);
     }
 
     pub async fn warm(&self, shared: &Shared, membership: &Membership, peer: &Peer) {
@@ -182,7 +210,7 @@ impl Pool {
                     Box::new(session.into_channel())
                 }
             };
-            let asked_at = Instant::now();
+            let (asked_at, path) = (Instant::now(), self.path.take());
             let exchange = async {
                 if let Some(slab) = slab {
                     channel.queue(&request);
@@ -198,11 +226,14 @@ impl Pool {
                     reply => Ok(reply),
                 }
             };
-            let outcome = within(STALL_LIMIT, exchange).await;
+            let Some(outcome) = path.guard(within(STALL_LIMIT, exchange)).await else { continue };
             match outcome.inspect_err(|error| shared.complaints.make_if_garbled(peer.node, error)) {
                 Ok(reply) => {
                     self.note_reply_time(asked_at.elapsed());
-                    return Ok((Connection { channel, pool: self, lane, _turn: turn }, reply));
+                    return Ok((
+                        Connection { channel, path, pool: self, lane, _turn: turn },
+                        reply,
+                    ));
                 }
                 // Whatever broke this one while it lay idle has probably broken the others.
                 Err(_) if may_be_stale => lock(&self.state).idle[lane as usize].clear(),

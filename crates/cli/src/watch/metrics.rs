@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use moorings_node::report::{HostStatus, Status};
+use moorings_node::report::{BrokenPair, HostStatus, Status};
 
 /// A name, what it means, and how to read it. Counters are those whose names end in `_total`.
 type Metric<Of = HostStatus> = (&'static str, &'static str, fn(&Of) -> u64);
@@ -14,6 +14,7 @@ const FOR_THE_CLUSTER: &[Metric<Status>] = &[
     ("lost_values", "Values that are held, and whose keepers have all died.", |s| s.lost),
     ("absent_keepers", "Expelled hosts whose copies still count.", |s| s.absent.len() as u64),
     ("repairs", "Groups that are being copied to a new keeper.", |s| s.repairs.len() as u64),
+    ("broken_pairs", "Pairs of hosts with no direct path.", |s| s.broken_pairs.len() as u64),
 ];
 
 const UP: Metric = ("host_up", "Whether the host answered.", |h| h.reachable.into());
@@ -53,6 +54,16 @@ pub fn render(status: &Status) -> String {
             let labels = format!(r#"cluster="{}",host="{id}",address="{address}""#, status.cluster);
             _ = writeln!(text, "moorings_{name}{{{labels}}} {}", read(host));
         }
+    }
+    let (name, cluster) = ("broken_pair", &status.cluster);
+    if !status.broken_pairs.is_empty() {
+        introduce(&mut text, name, "Two hosts that can't reach each other directly.");
+    }
+    for BrokenPair { hosts: [host, peer], through } in &status.broken_pairs {
+        let through = Vec::from_iter(through.iter().map(String::as_str)).join(",");
+        let labels =
+            format!(r#"cluster="{cluster}",host="{host}",peer="{peer}",through="{through}""#);
+        _ = writeln!(text, "moorings_{name}{{{labels}}} 1");
     }
     text
 }

@@ -27,8 +27,8 @@ use ratatui::{
 
 use super::Snapshot;
 use crate::words::{
-    age, backups, holder_count, host_order, keeper, kind_of_holder, loader_of, name_or_id, repairs,
-    size,
+    age, backups, broken_pair, holder_count, host_order, keeper, kind_of_holder, loader_of,
+    name_or_id, repairs, size,
 };
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
@@ -256,7 +256,9 @@ fn warnings(status: &Status) -> Vec<String> {
         listed(expelled.collect(), "Expelled workers"),
         listed(draining.collect(), "Draining"),
     ];
-    warnings.into_iter().flatten().collect()
+    let broken =
+        status.broken_pairs.iter().map(|pair| format!("Broken pair: {}", broken_pair(pair)));
+    warnings.into_iter().flatten().chain(broken).collect()
 }
 
 /// Part of an id or a number would pass for another. So a column of some `Length` grows to fit its

@@ -71,6 +71,9 @@ impl Dispatcher {
             transport::Event::DialFailed { peer } => {
                 self.links.on_dial_failed(peer, &mut self.host)
             }
+            transport::Event::NewPath { peer } => {
+                self.links.on_new_path(peer, &self.host, self.now)
+            }
             transport::Event::Pulled { pull, blob } => {
                 if let Some(value) = self.copies.value_of(pull) {
                     self.copies.on_pulled(value, blob, &mut self.host);
@@ -124,7 +127,8 @@ impl Dispatcher {
     fn answer(&mut self, question: &Question) -> Option<Vec<u8>> {
         // The answer should reflect whatever the asker did before it asked.
         self.serve_workers();
-        survey::answer(question, &mut self.host, &self.workers, &self.copies, self.now)
+        let Self { host, workers, copies, transport, now, .. } = self;
+        survey::answer(question, host, workers, copies, transport, *now)
     }
 
     fn begin_to_stop(&mut self) {

@@ -354,7 +354,10 @@ impl Race {
     fn on_silence(&mut self) {
         self.met_silence = true;
         self.engaged().for_each(|node| self.suspect(node));
-        self.incoming.take_if(|reply| reply.heard_at.elapsed() >= STALL_LIMIT);
+        self.incoming.take_if(|reply| {
+            let quiet_for = reply.heard_at.elapsed();
+            reply.connection.path.is_dead_end(quiet_for) || quiet_for >= STALL_LIMIT
+        });
         self.ask_next();
     }
 

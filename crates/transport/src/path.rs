@@ -1,0 +1,222 @@
+//! The way to one peer: direct, or through a third member that [forwards](crate::forward) it.
+//!
+//! Whoever has waited long for the peer *doubts* the path. That starts a search, in which a probe is
+//! a whole handshake with the peer. So a peer that is dead, paused or busy fails on every path alike,
+//! and nothing changes.
+//!
+//! Invariant: a path is left only for one that has just answered. A detour is left for the direct
+//! path as soon as that does, and any other path only if it failed both before and after the new one.
+
+use std::{
+    future::pending,
+    hash::{BuildHasher, RandomState},
+    pin::pin,
+    sync::Arc,
+    time::Duration,
+};
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use moorings_types::NodeId;
+use tokio::{
+    sync::{Notify, watch},
+    time::{Instant, sleep},
+};
+
+use crate::{
+    Event, Peer, Shared,
+    handshake::{self, Failure, Purpose},
+    peers::Membership,
+};
+
+/// How long a handshake, a request or a reply may stand still before its path is doubted.
+const DOUBT_AFTER: Duration = Duration::from_millis(500);
+/// How long the present path has to itself in a search, and again once another has answered.
+const HEAD_START: Duration = Duration::from_millis(250);
+const BETWEEN_PROBES: Duration = Duration::from_millis(100);
+const BETWEEN_SEARCHES: Duration = Duration::from_millis(500);
+const THIRDS_IN_A_SEARCH: usize = 8;
+/// Once a search has found nothing. Each probe waits in a paused peer's queue of connections.
+const THIRDS_IN_A_FURTHER_SEARCH: usize = 2;
+const BETWEEN_TRIES_OF_DIRECT: Duration = Duration::from_secs(1);
+
+/// The third member, or `None` for the direct path.
+pub type Through = Option<NodeId>;
+
+#[derive(Default)]
+pub struct Path {
+    through: watch::Sender<Through>,
+    doubts: Notify,
+}
+
+/// The path as it was when a connection was taken into use.
+pub struct Taken {
+    path: Arc<Path>,
+    through: Through,
+}
+
+impl Path {
+    pub fn through(&self) -> Through {
+        *self.through.borrow()
+    }
+
+    /// It is ignored during a search and just after one, so say it again while the wait lasts.
+    pub fn doubt(&self) {
+        self.doubts.notify_waiters();
+    }
+
+    pub fn take(self: &Arc<Self>) -> Taken {
+        Taken { path: self.clone(), through: self.through() }
+    }
+}
+
+impl Taken {
+    pub fn through(&self) -> Through {
+        self.through
+    }
+
+    pub fn is_left(&self) -> bool {
+        self.path.through() != self.through
+    }
+
+    /// For a connection that has been quiet for so long. Says whether to give it up for a new path.
+    pub fn is_dead_end(&self, quiet_for: Duration) -> bool {
+        if quiet_for >= DOUBT_AFTER {
+            self.path.doubt();
+        }
+        self.is_left()
+    }
+
+    /// Doubts the path while `work` takes long, and gives `None` if the path is then left.
+    pub async fn guard<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        let doubting = async {
+            let mut changes = self.path.through.subscribe();
+            loop {
+                tokio::select! {
+                    () = sleep(DOUBT_AFTER) => self.path.doubt(),
+                    _ = changes.wait_for(|through| *through != self.through) => break,
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = work => Some(outcome),
+            () = doubting => None,
+        }
+    }
+}
+
+/// Chooses the path to one member, for as long as it is one.
+pub struct Pathfinder {
+    pub shared: Arc<Shared>,
+    pub membership: Arc<Membership>,
+    pub peer: Peer,
+    pub path: Arc<Path>,
+}
+
+impl Pathfinder {
+    pub async fn run(self) {
+        tokio::join!(self.answer_doubts(), self.end_detours());
+    }
+
+    async fn answer_doubts(&self) {
+        let mut thirds = THIRDS_IN_A_SEARCH;
+        loop {
+            self.path.doubts.notified().await;
+            // Boxed, so that a path that nobody doubts does not keep room for it.
+            let was_found = Box::pin(self.search(thirds)).await;
+            thirds = if was_found { THIRDS_IN_A_SEARCH } else { THIRDS_IN_A_FURTHER_SEARCH };
+            sleep(BETWEEN_SEARCHES).await;
+        }
+    }
+
+    async fn end_detours(&self) {
+        let mut changes = self.path.through.subscribe();
+        while changes.wait_for(Option::is_some).await.is_ok() {
+            sleep(BETWEEN_TRIES_OF_DIRECT).await;
+            // One that answers only slowly would be left again by the next search.
+            let began = Instant::now();
+            let detour = async {
+                if !self.probe(self.path.through()).await {
+                    return pending().await;
+                }
+                sleep(HEAD_START + began.elapsed()).await;
+            };
+            let direct = self.probe(None);
+            let race = async {
+                tokio::select! { works = direct => works, () = detour => false }
+            };
+            if Box::pin(race).await {
+                self.choose(None);
+            }
+        }
+    }
+
+    /// Says whether any path answered.
+    async fn search(&self, thirds: usize) -> bool {
+        let present = self.path.through();
+        let (mut staying, mut leaving) =
+            (pin!(self.probe(present)), pin!(self.find_better(present, thirds)));
+        let better = tokio::select! {
+            biased;
+            works = &mut staying => if works { return true } else { leaving.await },
+            better = &mut leaving => if better.is_none() { return staying.await } else { better },
+        };
+        better.map(|through| self.choose(through)).is_some()
+    }
+
+    /// The first other path to answer, or the present one if that then answers too.
+    async fn find_better(&self, present: Through, thirds: usize) -> Option<Through> {
+        sleep(HEAD_START).await;
+        let others = [None].into_iter().chain(self.thirds().take(thirds).map(Some));
+        let try_in_turn = async |(turn, through)| {
+            sleep(BETWEEN_PROBES * turn).await;
+            let began = Instant::now();
+            self.probe(through).await.then(|| (through, began.elapsed()))
+        };
+        let mut probes: FuturesUnordered<_> =
+            (0..).zip(others.filter(|other| *other != present)).map(try_in_turn).collect();
+        let (found, took) = loop {
+            if let Some(answer) = probes.next().await? {
+                break answer;
+            }
+        };
+        drop(probes);
+        // The peer may just have woken, or the network healed, and then every path works.
+        let again = tokio::time::timeout(HEAD_START.max(took), self.probe(present)).await;
+        Some(if again == Ok(true) { present } else { found })
+    }
+
+    /// In a new order each time, which spreads the load, and in the end tries every member.
+    fn thirds(&self) -> impl Iterator<Item = NodeId> {
+        let (mut thirds, order) = (self.membership.reached_directly(), RandomState::new());
+        thirds.retain(|third| *third != self.peer.node);
+        thirds.sort_by_cached_key(|third| order.hash_one(third));
+        thirds.into_iter()
+    }
+
+    async fn probe(&self, through: Through) -> bool {
+        let Self { shared, membership, peer, .. } = self;
+        match handshake::dial_through(through, shared, membership, peer, Purpose::Probe).await {
+            // Whatever answers at that address is as wrong on any other path.
+            Ok(_) | Err(Failure::WrongNode) if through.is_none() => true,
+            outcome => outcome.is_ok(),
+        }
+    }
+
+    fn choose(&self, through: Through) {
+        let peer = self.peer.node;
+        if self.path.through.send_replace(through) == through {
+            return;
+        }
+        match through {
+            Some(third) => tracing::warn!(
+                "{peer} can't be reached directly, so {third} forwards all for it; check the \
+                 network between this host and {}",
+                self.peer.address
+            ),
+            None => tracing::info!("{peer} is reached directly again"),
+        }
+        self.membership.pool(peer).close_idle();
+        (self.shared.on_event)(Event::NewPath { peer });
+    }
+}

@@ -1,0 +1,157 @@
+"""Hosts that can't reach each other, each in a network namespace of its own."""
+
+import concurrent.futures
+import contextlib
+import itertools
+import json
+import subprocess
+import threading
+import time
+
+import numpy as np
+import pytest
+
+from faults import Saved, paused
+from network import Hosts, isolated, members, shell
+from support import MB, MOORINGS, await_empty, eventually, noise, takes
+
+LONGEST_WAIT_SECONDS = 3
+BOTH_WAYS = [(0, 1), (1, 0)]
+
+
+def node_of(worker):
+    return worker.id.split("-")[1].split(".")[0].replace("w", "n")
+
+
+def broken_pairs(worker):
+    return {tuple(pair["hosts"]): pair["through"] for pair in worker.stats()["broken_pairs"]}
+
+
+def third_for(worker, peer):
+    return worker.stats()["hosts"][node_of(worker)]["cut_from"].get(node_of(peer))
+
+
+def received_bytes(host):
+    (link,) = json.loads(subprocess.check_output(f"ip -n h{host} -j -s link show eth0".split()))
+    return link["stats64"]["rx"]["bytes"]
+
+
+@contextlib.contextmanager
+def conversation(one, other):
+    """Each sends the other a numbered handle every 20 ms. None may be lost, repeated or late."""
+    over = threading.Event()
+
+    def speak(worker, to):
+        with worker.put(noise(100_000, 1)) as handle:
+            for number in itertools.takewhile(lambda _: not over.wait(0.02), itertools.count()):
+                worker.send(to, (number, time.monotonic(), handle))
+        worker.send(to, None)
+
+    def listen(worker):
+        waits = []
+        while body := worker.recv(timeout=20).body:
+            number, sent_at, handle = body
+            assert number == len(waits)
+            waits.append(time.monotonic() - sent_at)
+            with handle:
+                assert np.array_equal(handle.fetch(timeout=10), noise(100_000, 1))
+        return max(waits)
+
+    with concurrent.futures.ThreadPoolExecutor(4) as pool:
+        speaking = pool.map(speak, [one, other], [other.id, one.id])
+        listening = pool.map(listen, [one, other])
+        try:
+            time.sleep(0.5)
+            yield
+        finally:
+            over.set()
+        list(speaking)
+        print(f"the longest wait was {(longest := max(listening)):.2f} s")
+        assert longest <= LONGEST_WAIT_SECONDS
+
+
+@pytest.mark.parametrize("lost", [BOTH_WAYS, [(0, 1)], [(1, 0)]], ids=["both", "out", "in"])
+@isolated
+def test_messages_go_round_a_cut_and_every_host_names_it(tmp_path, lost):
+    hosts = Hosts(tmp_path)
+    a, b, c = hosts.workers
+    pair, everyone = (node_of(a), node_of(b)), members(a)
+    with conversation(a, b), hosts.losing(*lost):
+        time.sleep(4)
+        for worker in hosts.workers:
+            assert (broken_pairs(worker), members(worker)) == ({pair: [node_of(c)]}, everyone)
+        said = subprocess.check_output([MOORINGS, "status", "--node=/run/2.sock"], text=True)
+        assert f"broken pair: {pair[0]} and {pair[1]}, going through {node_of(c)}" in said
+    await_empty(c)
+
+
+@isolated
+def test_bytes_and_frees_go_round_a_cut_and_go_direct_once_it_heals(tmp_path):
+    """With one copy, no other host has the bytes."""
+    hosts = Hosts(tmp_path, flags=["--copies=1"])
+    a, b, c = hosts.workers
+
+    def bytes_through_the_third():
+        before = received_bytes(2)
+        for nbytes in (100, MB, 80 * MB):
+            saved = Saved.put(a, nbytes).hand(a, b)
+            with saved.handle:
+                saved.check()
+        await_empty(b)
+        return received_bytes(2) - before
+
+    with hosts.losing(*BOTH_WAYS):
+        assert bytes_through_the_third() > 81 * MB
+    eventually(lambda: not broken_pairs(c))
+    assert bytes_through_the_third() < MB
+
+
+@isolated
+def test_a_fetch_that_is_cut_half_way_carries_on_through_a_third(tmp_path):
+    hosts = Hosts(tmp_path, flags=["--copies=1"])
+    a, b, _ = hosts.workers
+    saved = Saved.put(a, 40 * MB).hand(a, b)
+    b.flush()
+    shell("tc -n h0 qdisc add dev eth0 root tbf rate 200mbit burst 256kb latency 50ms")
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        fetching = pool.submit(saved.check)
+        eventually(lambda: received_bytes(1) > 10 * MB)
+        with hosts.losing(*BOTH_WAYS):
+            had = received_bytes(1)
+            shell("tc -n h0 qdisc delete dev eth0 root")
+            with takes(at_most=LONGEST_WAIT_SECONDS + 1):
+                fetching.result()
+    assert 0 < 40 * MB - had < received_bytes(2) + MB < 40 * MB - had + 5 * MB
+
+
+@pytest.mark.parametrize("fate", ["killed", "paused", "cut off"])
+@isolated
+def test_another_third_takes_over_from_one_that_fails(tmp_path, fate):
+    hosts = Hosts(tmp_path, count=5)
+    a, b, *others = hosts.workers
+    with contextlib.ExitStack() as stack, conversation(a, b):
+        stack.enter_context(hosts.losing((0, 3)))
+        # Until the last host is let in, the two have only one third to choose.
+        with hosts.losing((0, 4)):
+            stack.enter_context(hosts.losing(*BOTH_WAYS))
+            eventually(lambda: third_for(a, b) == third_for(b, a) == node_of(others[0]))
+        eventually(lambda: not third_for(a, others[-1]) and not third_for(others[-1], a))
+        if fate == "killed":
+            hosts.nodes[2].kill()
+        else:
+            third = hosts.nodes[2].pid
+            stack.enter_context(paused(third) if fate == "paused" else hosts.losing((2, 1)))
+        time.sleep(4)
+
+
+@isolated
+def test_a_host_that_was_paused_is_not_taken_for_one_that_is_cut_off(tmp_path):
+    hosts = Hosts(tmp_path, count=4)
+    a, b, *_ = hosts.workers
+    for seconds in (0.9, 1.0, 1.1, 1.2, 2.5):
+        with paused(hosts.nodes[1].pid):
+            a.send(b.id, seconds)
+            time.sleep(seconds)
+        assert b.recv(timeout=10).body == seconds
+        time.sleep(0.7)
+    assert "forwards all" not in hosts.logs()

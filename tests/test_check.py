@@ -32,6 +32,7 @@ CLEAN = {
     "partitions": ["isolate", "isolate-long", "one-way", "partial"],
     "two-at-once": ["lose-two", "isolate-two", "registry-for-one"],
     "early-repair": ["lose-two-apart", "partial-long"],
+    "detours": ["detour", "detour-one-way"],
 }
 CROWD = ["--handles", 1000 * CORES, "--forwards", 100 * CORES]
 CROWD += ["--faults", ",".join(["restart,isolate-long,partial,pause-host-33", *WORKER_FAULTS])]
@@ -49,6 +50,7 @@ BROKEN = {
 # A run's seed is its place here, so new ones go last.
 RUNS = [*list(CLEAN)[:4], *list(BROKEN)[:5], "crowd"]
 RUNS += ["KeepDisowned", "early-repair", "WipeWhenExpelled", "copies", "aimed", "NoUnexpect"]
+RUNS += ["detours"]
 
 
 def debug_build():
@@ -195,6 +197,8 @@ def test_every_promise_holds(verdict_of, name):
     assert verdict["counts"]["uses of an expelled worker's handles"]
     if name == "aimed":
         assert {"aimed puts", "background fetches", "hosts filled"} <= set(verdict["counts"])
+    if name == "detours":
+        assert verdict["counts"]["messages round a cut"]
     if name == "early-repair":
         hit = {"groups whose keepers were parted", "groups whose keepers died within 15 s"}
         assert hit <= set(verdict["counts"])

@@ -1,6 +1,8 @@
 """Three orders of faults that `moorings check --series 3` once found, with the real limits."""
 
+import itertools
 import json
+import math
 import multiprocessing
 import subprocess
 import threading
@@ -11,7 +13,7 @@ import pytest
 import moorings
 from faults import EXPELLED_BY_SECONDS, Saved
 from moorings.check.cluster import Cluster
-from moorings.check.plan import Plan
+from moorings.check.plan import Plan, part
 from moorings.check.proxy import Proxy
 from moorings.check.record import Clock, Fault
 from support import MB, MOORINGS, SETTLE_SECONDS, await_empty, etcd_program, eventually, takes
@@ -36,23 +38,25 @@ class Hosts(Cluster):
             cuts = {}
             while order := self.orders[host].get():
                 cut, begins = order
-                cut = cuts.setdefault(cut.start, cut)
+                cut = cuts.setdefault(repr(cut), cut)
                 proxy.loop.call_soon_threadsafe(proxy.change, cut, begins)
 
         threading.Thread(target=obey, daemon=True).start()
         proxy.run(self.ip(host), etcd)
 
     def cut(self, host, other=None):
-        """From that other host, or else from all of them and the registry."""
-        others = None if other is None else [other]
-        cut = Fault("cut", time.monotonic(), hosts=[host], others=others, registry=not others)
-        for queue in self.orders:
-            queue.put((cut, True))
+        """From that other host, with no way round, or else from all of them and the registry."""
+        if other is None:
+            cut = [Fault("cut", time.monotonic(), hosts=[host], registry=True)]
+        else:
+            cut = part(time.monotonic(), math.inf, host, other, list(range(HOSTS)))
+        for queue, fault in itertools.product(self.orders, cut):
+            queue.put((fault, True))
         return cut
 
     def heal(self, cut):
-        for queue in self.orders:
-            queue.put((cut, False))
+        for queue, fault in itertools.product(self.orders, cut):
+            queue.put((fault, False))
 
     def kill(self, host):
         self.nodes[host].kill()
@@ -196,7 +200,7 @@ def test_a_nested_value_outlasts_its_owners_death_and_the_expulsion_of_both_back
         with takes(at_most=2), pytest.raises(moorings.Unavailable):
             outer.fetch(timeout=10)
         hosts.heal(cut)
-        eventually(lambda cut=cut: cut.hosts[0] in hosts.members(well).values())
+        eventually(lambda cut=cut: cut[0].hosts[0] in hosts.members(well).values())
         time.sleep(7)
 
     with outer, outer.fetch(timeout=10)[0] as inner, inner.fetch(timeout=10)[0] as handle:

@@ -6,6 +6,7 @@ from math import inf
 
 from . import values
 from .client import TIMEOUT_S
+from .detours import felt_cuts
 from .history import Failure, History, Ticket, Worker
 from .keepers import Group, Keepers, Span
 from .record import Fault
@@ -30,7 +31,8 @@ class Causes:
     def __init__(self, history: History):
         self.history = history
         self.outages = [f for f in history.faults if self.is_registry_outage(f)]
-        self.troubles = [t for fault in history.faults for t in self.troubles_of(fault)]
+        faults = sorted([*history.faults, *felt_cuts(history)], key=lambda fault: fault.start)
+        self.troubles = [t for fault in faults for t in self.troubles_of(fault)]
         self.on_host: dict[int, list[Trouble]] = defaultdict(list)
         for trouble in self.troubles:
             self.on_host[trouble.host].append(trouble)

@@ -10,6 +10,7 @@ from typing import Any
 from . import values
 from .causes import WAITS, Causes
 from .client import REPAIR_S, TICKET_CALLS, TIMEOUT_S
+from .detours import late_messages
 from .history import Failure, History, Oddity, Worker
 from .holding import missing_from_listings
 from .reclaiming import Reclaiming
@@ -89,6 +90,8 @@ class Judge:
                 self.broken("messages", value.born, text)
         for at, text in missing_from_listings(self.history, self.causes, self.verdict.counts):
             self.broken("3", at, text)
+        for at, text in late_messages(self.history, self.verdict.counts):
+            self.broken("cause", at, text)
         reclaiming = Reclaiming(self.history, self.causes, self.verdict.counts)
         late = [*reclaiming.late_in_listings(), *reclaiming.revived_tickets()]
         for at, text in [*late, *reclaiming.too_much_memory()]:
@@ -215,7 +218,7 @@ class Judge:
         """Faults of two hosts show little if those had no value in common."""
         deaths = [fault for fault in self.history.faults if fault.kind == "kill-node"]
         hit: dict[str, set[str]] = defaultdict(set)
-        for fault in deaths + [fault for fault in self.history.faults if fault.others]:
+        for fault in deaths + [f for f in self.history.faults if f.kind == "cut" and f.others]:
             soon = (f for f in deaths if fault.start <= f.start <= fault.start + IN_TURN_S)
             dead = {host for death in soon for host in death.hosts}
             for at, group, hosts in self.history.named:

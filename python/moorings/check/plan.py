@@ -74,6 +74,16 @@ def _isolate(seconds: float, host: int) -> list[Fault]:
     return [Fault("cut", 0, seconds, [host], registry=True)]
 
 
+def part(start: float, end: float, one: int, other: int, everyone: list[int]) -> list[Fault]:
+    """Leaves two hosts with no third that reaches both. Any other pair has at least a detour."""
+    rest = [host for host in everyone if host not in (one, other)]
+    return [
+        Fault("cut", start, end, [one], [other]),
+        Fault("cut-direct", start, end, [one], rest[::2]),
+        Fault("cut-direct", start, end, [other], rest[1::2]),
+    ]
+
+
 EPISODES = {
     "restart": Episode(26, lambda a, b, _: [Fault("kill-node", 0, 6, [a], after_put=True)]),
     "lose-in-turn": Episode(
@@ -103,7 +113,7 @@ EPISODES = {
         lambda a, b, _: [Fault("cut", 0, 12, [a], one_way="out" if a < b else "in")],
         "proxies",
     ),
-    "partial": Episode(32, lambda a, b, _: [Fault("cut", 0, 15, [a], [b])], "proxies"),
+    "partial": Episode(32, lambda a, b, everyone: part(0, 15, a, b, everyone), "proxies"),
     "corrupt": Episode(27, lambda a, b, _: [Fault("corrupt", 0, 10, [a])], "proxies"),
     "registry-outage": Episode(
         66, lambda a, b, everyone: [Fault("cut-registry", 0, 60, everyone)], "etcd"
@@ -118,7 +128,13 @@ EPISODES = {
         37, lambda a, b, _: [Fault("kill-node", 0, 20, [a]), Fault("kill-node", 10, 20, [b])]
     ),
     # Both keep their leases, so no expulsion ever settles it.
-    "partial-long": Episode(62, lambda a, b, _: [Fault("cut", 0, 45, [a], [b])], "proxies"),
+    "partial-long": Episode(62, lambda a, b, everyone: part(0, 45, a, b, everyone), "proxies"),
+    "detour": Episode(
+        42, lambda a, b, _: [Fault("cut-direct", 0, 40, [a], [b], reset=a < b)], "proxies"
+    ),
+    "detour-one-way": Episode(
+        22, lambda a, b, _: [Fault("cut-direct", 0, 20, [a], [b], one_way="out")], "proxies"
+    ),
 }
 
 # For each: the kind of fault, how long it lasts, and the share of the workers that it hits.
@@ -180,7 +196,8 @@ def _draw_episode(
     for fault in EPISODES[name].faults(one, other, list(range(plan.hosts))):
         fault.start += start
         fault.end += start
-        fault.reset = fault.kind == "cut" and rng.random() < 0.5
+        if fault.kind == "cut":
+            fault.reset = rng.random() < 0.5
         plan.faults.append(fault)
     return start + EPISODES[name].lasts_s
 
@@ -196,7 +213,7 @@ def _draw_worker_fault(plan: Plan, rng: random.Random, kind: str, seconds: float
         clashes = (
             fault.slot == slot
             or fault.slot is None
-            and fault.kind not in ("delay", "cut-registry")
+            and fault.kind not in ("delay", "cut-registry", "cut-direct")
             and host in fault.hosts
             and fault.overlaps(start - 6, start + seconds + 3)
             for fault in plan.faults

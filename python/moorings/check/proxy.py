@@ -22,7 +22,7 @@ def blocks(fault: Fault, source: int, target: int) -> bool:
         ) in fault.hosts
     outward = fault.one_way != "in" and fault.faces(source, target)
     inward = fault.one_way != "out" and fault.faces(target, source)
-    return fault.kind == "cut" and (outward or inward)
+    return fault.kind in ("cut", "cut-direct") and (outward or inward)
 
 
 class End(asyncio.Protocol):
@@ -167,7 +167,7 @@ class Proxy:
         if etcd:
             await listen(lambda: Accepted(self, REGISTRY, etcd), ip, REGISTRY_PORT)
         for fault in self.plan.faults:
-            if fault.kind in ("cut", "cut-registry", "delay", "corrupt"):
+            if fault.kind in ("cut", "cut-direct", "cut-registry", "delay", "corrupt"):
                 self.loop.call_later(fault.start - self.clock.now(), self.change, fault, True)
                 self.loop.call_later(fault.end - self.clock.now(), self.change, fault, False)
         await asyncio.Event().wait()

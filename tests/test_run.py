@@ -7,10 +7,12 @@ import signal
 import subprocess
 import sys
 import textwrap
+import time
 
 import psutil
 import pytest
 
+from faults import paused
 from support import MOORINGS, eventually, is_gone, leave_out
 from toolchain import MPI_SETTINGS, need
 
@@ -156,6 +158,32 @@ def test_a_killed_launcher_leaves_no_node(where):
         os.kill(int(command), signal.SIGKILL)
         eventually(lambda: all(is_gone(process.pid) for process in started), 30)
     assert not os.path.exists(socket)
+
+
+@pytest.mark.slow
+def test_a_job_carries_on_after_all_of_it_was_suspended(hosts):
+    program = """
+        import os, select, moorings
+        worker = moorings.connect()
+        first = worker.put(bytes(1 << 20))
+        print(flush=True)
+        while not select.select([0], [], [], 0.001)[0]:
+            worker.put(os.urandom(1 << 20), timeout=5).drop()
+        print(first.fetch(timeout=5) == bytes(1 << 20), len(worker.stats()["hosts"]))
+    """
+    words = ["--expel-after", "4", "--", "mpirun", "-n", "1", "--host", HOSTS[0], *python(program)]
+    with launched(*hosts, *words) as launcher:
+        launcher.stdout.readline()
+        # What mpirun starts on other hosts is no descendant of it.
+        folders = [str(hosts[-1].with_name(host)) for host in HOSTS]
+        everyone = psutil.process_iter(["environ"])
+        remote = [p for p in everyone if (p.info["environ"] or {}).get("TMPDIR") in folders]
+        assert sum(process.name() == "moorings" for process in remote) == len(HOSTS)
+        with paused(launcher.pid, *(process.pid for process in descendants(launcher) + remote)):
+            time.sleep(10)
+        time.sleep(5)
+        output, errors = launcher.communicate("\n", timeout=60)
+    assert (launcher.returncode, output) == (0, "True 3\n"), errors
 
 
 def test_ranks_on_every_host_find_their_node_and_outlive_anothers(hosts):

@@ -14,7 +14,6 @@ import functools
 import math
 import pickle
 import struct
-import time
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
 from . import _native, _pickling, _slabs
@@ -198,11 +197,11 @@ def fetch_slab(handle: Handle, meta: bytes, index: Any, timeout: float | None) -
         return _slabs.fetch(handle, 0, (shape, dtype, order), ranges, timeout)[then]
     if not masking:
         return handle.fetch(timeout=timeout)[index]
-    deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+    deadline = _native.awake_seconds() + (math.inf if timeout is None else timeout)
 
     def read(start: int, dtype: Any) -> NDArray[Any]:
         stored = shape, dtype, masking.order
-        return _slabs.fetch(handle, start, stored, ranges, deadline - time.monotonic())
+        return _slabs.fetch(handle, start, stored, ranges, deadline - _native.awake_seconds())
 
     return masking.assemble(read, dtype)[then]
 

@@ -1,6 +1,8 @@
 //! How long a call may wait, and how to stop it sooner.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use moorings_shm::{READ_AWAKE_TIME_EVERY, awake_time};
 
 use crate::{Error, ErrorKind, Result};
 
@@ -9,10 +11,10 @@ const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// How far a call may overrun its deadline to hear from the node why it was waiting.
 pub(crate) const GRACE: Duration = Duration::from_millis(100);
 
-/// The limits on one blocking call.
+/// The limits on one blocking call. Time for which the process is suspended does not count.
 #[derive(Clone, Copy)]
 pub struct Wait<'a> {
-    deadline: Option<Instant>,
+    deadline: Option<Duration>,
     interrupted: Option<&'a dyn Fn() -> bool>,
 }
 
@@ -21,7 +23,7 @@ impl<'a> Wait<'a> {
     pub const FOREVER: Self = Self { deadline: None, interrupted: None };
 
     pub fn at_most(timeout: Duration) -> Self {
-        Self { deadline: Instant::now().checked_add(timeout), interrupted: None }
+        Self { deadline: awake_time().checked_add(timeout), interrupted: None }
     }
 
     pub fn new(timeout: Option<Duration>) -> Self {
@@ -32,6 +34,10 @@ impl<'a> Wait<'a> {
     /// held. If it says yes, the call fails with [`ErrorKind::Interrupted`].
     pub fn unless(self, interrupted: &'a dyn Fn() -> bool) -> Self {
         Self { interrupted: Some(interrupted), ..self }
+    }
+
+    pub fn has_run_out(&self) -> bool {
+        self.deadline.is_some_and(|deadline| awake_time() >= deadline)
     }
 
     pub(crate) fn with_grace(self) -> Self {
@@ -50,13 +56,13 @@ impl<'a> Wait<'a> {
 /// A [`Wait`] in progress.
 pub(crate) struct Timer<'a> {
     wait: Wait<'a>,
-    next_check: Option<Instant>,
+    next_check: Option<Duration>,
 }
 
 impl Timer<'_> {
     /// How long to sleep before asking again, or why to stop waiting for `what`.
     pub fn next_sleep(&mut self, what: &str) -> Result<Duration> {
-        let now = Instant::now();
+        let now = awake_time();
         let mut sleep = Duration::from_secs(3600);
         if let Some(interrupted) = self.wait.interrupted {
             let next_check = self.next_check.get_or_insert(now + INTERRUPT_CHECK_INTERVAL);
@@ -71,7 +77,9 @@ impl Timer<'_> {
         }
         match self.wait.deadline {
             None => Ok(sleep),
-            Some(deadline) if now < deadline => Ok(sleep.min(deadline - now)),
+            Some(deadline) if now < deadline => {
+                Ok(sleep.min(deadline - now).min(READ_AWAKE_TIME_EVERY))
+            }
             Some(_) => Err(Error::new(
                 ErrorKind::Timeout,
                 format!("timed out waiting for {what}; try again, or allow more time"),

@@ -9,7 +9,7 @@ use std::{
 
 use mio::{Events, Poll};
 use moorings_protocol::{ClusterId, Host, NodeId, Profile, Settings};
-use moorings_shm::{Doorbell, boottime};
+use moorings_shm::{Doorbell, READ_AWAKE_TIME_EVERY, awake_time};
 use moorings_transport::{self as transport, Transport};
 
 use crate::{
@@ -122,11 +122,11 @@ impl Daemon {
     fn await_work(&mut self, events: &mut Events) -> io::Result<()> {
         let wake = self.dispatcher.wakes_for();
         self.doorbell.arm(wake);
-        let rest = self.dispatcher.next_turn(wake).saturating_sub(boottime());
+        let rest = self.dispatcher.next_turn(wake).saturating_sub(awake_time());
         if rest.is_zero() {
             self.doorbell.disarm();
         }
-        let outcome = self.poll.poll(events, Some(rest));
+        let outcome = self.poll.poll(events, Some(rest.min(READ_AWAKE_TIME_EVERY)));
         self.doorbell.disarm();
         // A process that has been stopped and continued finds its wait interrupted.
         outcome.or_else(|e| if e.kind() == io::ErrorKind::Interrupted { Ok(()) } else { Err(e) })

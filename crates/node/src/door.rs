@@ -15,13 +15,13 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
     thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use moorings_ipc::{Failure, FailureKind, Hello, Purpose, VERSION, Welcome, frame};
 use moorings_protocol::{ClusterId, Settings, WorkerId};
 use moorings_registry as registry;
-use moorings_shm::{Doorbell, Store, socket};
+use moorings_shm::{Doorbell, Store, awake_time, socket};
 use serde::Serialize;
 use tracing::warn;
 
@@ -162,7 +162,7 @@ impl Porter {
             let message = format!("the node can't take another worker ({error}); raise its limits");
             Failure::new(FailureKind::Unavailable, message)
         };
-        let began = Instant::now();
+        let began = awake_time();
         loop {
             let socket = stream.try_clone().map_err(no_resources)?;
             let answer =
@@ -172,14 +172,14 @@ impl Porter {
                     name.map(|name| self.claim(name, attached.1, replace)).transpose()?;
                     return Ok(attached);
                 }
-                None if began.elapsed() > ADMIT_WITHIN => return Err(not_a_member()),
+                None if awake_time() - began > ADMIT_WITHIN => return Err(not_a_member()),
                 None => thread::sleep(RETRY_INTERVAL),
             }
         }
     }
 
     fn claim(&self, name: String, worker: WorkerId, replace: bool) -> Result<(), Failure> {
-        let (began, mut from) = (Instant::now(), None);
+        let (began, mut from) = (awake_time(), None);
         // A swap that gets no answer may have been made, so this is noted before each.
         let mut may_take_from = |holder: Option<WorkerId>| {
             from = holder;
@@ -191,14 +191,14 @@ impl Porter {
                     self.inbox.send(Input::Claimed(name, worker, from));
                     return Ok(());
                 }
-                Ok(Some(holder)) if began.elapsed() > NAME_FREED_WITHIN => {
+                Ok(Some(holder)) if awake_time() - began > NAME_FREED_WITHIN => {
                     return Err(refused(format!(
                         "the name {name:?} belongs to worker {holder}; choose another, or take it \
                          over by connecting with replace=True (moorings_take_over in C)"
                     )));
                 }
                 Err(registry::Error::Invalid(why)) => return Err(refused(why)),
-                Err(error) if began.elapsed() > ADMIT_WITHIN => {
+                Err(error) if awake_time() - began > ADMIT_WITHIN => {
                     let message = format!("could not claim the name {name:?}: {error}; try again");
                     return Err(Failure::new(FailureKind::Unavailable, message));
                 }

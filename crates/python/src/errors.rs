@@ -1,9 +1,6 @@
 //! Waiting without the GIL, and turning what goes wrong into exceptions.
 
-use std::{
-    cell::Cell,
-    time::{Duration, Instant},
-};
+use std::{cell::Cell, time::Duration};
 
 use moorings_client::{Error, ErrorKind, Result, Wait};
 use pyo3::{exceptions::PyKeyboardInterrupt, import_exception, prelude::*};
@@ -54,20 +51,21 @@ pub fn blocking<T: Send>(
     timeout_seconds: Option<f64>,
     call: impl FnOnce(Wait) -> Result<T> + Send,
 ) -> PyResult<T> {
-    let (timeout, start) = (duration(timeout_seconds)?, Instant::now());
-    let (result, interruption) = py.detach(|| {
+    let timeout = duration(timeout_seconds)?;
+    let (result, has_run_out, interruption) = py.detach(|| {
         let interruption = Cell::new(None);
         let interrupted = || {
             let raised = Python::try_attach(|py| py.check_signals().err()).flatten();
             raised.map(|error| interruption.set(Some(error))).is_some()
         };
-        (call(Wait::new(timeout).unless(&interrupted)), interruption.take())
+        let wait = Wait::new(timeout).unless(&interrupted);
+        let result = call(wait);
+        let has_run_out = result.is_err() && wait.has_run_out();
+        (result, has_run_out, interruption.take())
     });
     match (interruption, result) {
         (Some(interruption), _) => Err(interruption),
-        (None, Err(Error { kind: ErrorKind::Unavailable, message }))
-            if timeout.is_some_and(|timeout| start.elapsed() >= timeout) =>
-        {
+        (None, Err(Error { kind: ErrorKind::Unavailable, message })) if has_run_out => {
             let class =
                 py.import("moorings.errors")?.getattr("_Unreachable")?.getattr("Timeout")?;
             Err(PyErr::from_value(class.call1((message,))?))

@@ -30,6 +30,7 @@ mod _native {
     use super::*;
     #[pymodule_export]
     use super::{
+        awake_seconds,
         body::Collector,
         buffers::{Buffer, Draft},
         default_address, describe_array, describe_pickle,
@@ -45,6 +46,12 @@ mod _native {
         exit::close_all_after_the_interpreter();
         module.add("VERSION", env!("CARGO_PKG_VERSION"))
     }
+}
+
+/// The clock of every timeout, which stands still while the process is suspended.
+#[pyfunction]
+fn awake_seconds() -> f64 {
+    moorings_client::awake_time().as_secs_f64()
 }
 
 #[pyfunction]

@@ -5,6 +5,7 @@
 #![allow(unsafe_code)]
 
 mod arena;
+mod awake;
 mod claim;
 mod connection;
 mod doorbell;
@@ -21,6 +22,7 @@ mod uncached;
 use std::time::Duration;
 
 pub use arena::{Arena, Piece, Readable, Window, Writable, page_bytes};
+pub use awake::{READ_AWAKE_TIME_EVERY, awake_time};
 pub use connection::Connection;
 pub use doorbell::{Bellpull, Doorbell, Wake};
 pub use pins::PinIds;

@@ -18,7 +18,6 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
-    time::timeout,
 };
 
 use crate::{
@@ -27,7 +26,7 @@ use crate::{
     lock,
     path::Through,
     peers::{Lane, Membership},
-    socket,
+    socket::{self, unless_late},
     wire::{self, MESSAGE_BYTES},
 };
 
@@ -202,7 +201,7 @@ pub async fn dial_through(
         };
         greet(shared, socket, claim(peer.node, purpose, through.is_some())).await
     };
-    timeout(TIME_LIMIT, handshake).await.unwrap_or(Err(Failure::TimedOut))
+    unless_late(TIME_LIMIT, handshake).await.unwrap_or(Err(Failure::TimedOut))
 }
 
 async fn greet(shared: &Shared, socket: TcpStream, claim: Claim) -> Result<Session, Failure> {
@@ -245,7 +244,7 @@ pub async fn accept(
         verdict.into_result()?;
         Ok((session, claim, membership.ok_or(Failure::WrongNode)?))
     };
-    timeout(TIME_LIMIT, handshake).await.unwrap_or(Err(Failure::TimedOut))
+    unless_late(TIME_LIMIT, handshake).await.unwrap_or(Err(Failure::TimedOut))
 }
 
 /// TLS on a socket. It reads one record at a time, and so nothing that comes after the handshake.

@@ -2,7 +2,7 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use tokio::{sync::oneshot, time::timeout};
+use tokio::sync::oneshot;
 
 use crate::{
     Event, Peer, Shared,
@@ -40,7 +40,7 @@ pub async fn ask(
         send(&mut channel, question).await?;
         receive(&mut channel).await
     };
-    timeout(limit, exchange).await.ok()?.ok()
+    within(limit, exchange).await.ok()
 }
 
 pub async fn answer(shared: Arc<Shared>, mut channel: Channel) -> io::Result<()> {

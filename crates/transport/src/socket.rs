@@ -1,6 +1,6 @@
 //! Sockets, with the options that every connection needs.
 
-use std::{io, net::SocketAddr, os::fd::AsFd, time::Duration};
+use std::{io, net::SocketAddr, os::fd::AsFd, pin::pin, time::Duration};
 
 use nix::sys::socket::{setsockopt, sockopt::IpBindAddressNoPort};
 use rustix::net::sockopt;
@@ -59,5 +59,17 @@ pub async fn within<T>(
     limit: Duration,
     work: impl Future<Output = io::Result<T>>,
 ) -> io::Result<T> {
-    tokio::time::timeout(limit, work).await?
+    unless_late(limit, work).await.ok_or(io::ErrorKind::TimedOut)?
+}
+
+/// The limit is used up a part at a time, so a suspension of this process costs only one part.
+pub async fn unless_late<T>(limit: Duration, work: impl Future<Output = T>) -> Option<T> {
+    const PARTS: u32 = 4;
+    let mut work = pin!(work);
+    for _ in 0..PARTS {
+        if let Ok(outcome) = tokio::time::timeout(limit / PARTS, &mut work).await {
+            return Some(outcome);
+        }
+    }
+    None
 }

@@ -26,6 +26,8 @@ fn run(session: &Session) {
     let mut dead_nodes_arena = None;
     while !is_finished(session) {
         session.shared.beat();
+        // Or a call that is busy copying, and so reads no clock, would seem to be suspended.
+        moorings_shm::awake_time();
         // Late answers to abandoned calls may hold memory, and no other thread need ever look.
         if !session.is_disconnected() {
             drop(session.notices());

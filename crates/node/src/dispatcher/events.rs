@@ -14,7 +14,7 @@ impl Dispatcher {
         match event {
             HostEvent::Node(event) => self.on_node_event(event),
             HostEvent::View(view) => self.on_view(view),
-            HostEvent::LeaseUntil(until) => self.workers.set_lease(until),
+            HostEvent::LeaseUntil(until) => self.workers.set_lease(until + self.behind_at_read),
             HostEvent::Expelled => {
                 if self.stop_at.is_some() {
                     self.stop_at = Some(self.now);

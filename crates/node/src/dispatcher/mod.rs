@@ -14,7 +14,7 @@ use std::{
 
 use mio::Events;
 use moorings_protocol::{Host, NodeId, RegistryRequest, Time, View, WorkerId};
-use moorings_shm::{Store, Wake, boottime};
+use moorings_shm::{Store, Wake, awake_time, boottime};
 use moorings_transport::Transport;
 
 use self::steps::Step;
@@ -49,7 +49,11 @@ pub struct Dispatcher {
     publications: Publications,
     /// The view that everything outside the protocol has been brought up to.
     view: Option<Arc<View>>,
+    /// Stands still while the process is suspended, so that nothing which waits then runs out of time.
     now: Time,
+    /// How far that was behind the host's clock when the registry was last read. A lease runs from
+    /// then, by the host's clock, since others can expel a node that is suspended alone.
+    behind_at_read: Duration,
     next_chores: Time,
     next_tidying: Time,
     /// The workers with work, kept only for its allocation.
@@ -75,7 +79,8 @@ impl Dispatcher {
             calls: Calls::new(config.settings.expel_after),
             copies: Copies::new(Allocator::new(store), transport.clone()),
             view: None,
-            now: boottime(),
+            now: awake_time(),
+            behind_at_read: Duration::ZERO,
             next_chores: Time::ZERO,
             next_tidying: Time::ZERO,
             ready: Vec::new(),
@@ -137,9 +142,7 @@ impl Dispatcher {
             self.do_chores();
         }
         self.tick();
-        if let Some(request) = self.host.poll_registry() {
-            _ = self.registry.send(request);
-        }
+        self.call_registry();
         self.write_to_workers();
         self.step(Step::WriteLinks);
     }
@@ -170,8 +173,21 @@ impl Dispatcher {
     }
 
     fn tick(&mut self) {
-        self.now = boottime();
+        self.now = awake_time();
         self.step(Step::Tick);
+    }
+
+    fn call_registry(&mut self) {
+        let behind = boottime() - self.now;
+        if behind > self.behind_at_read + Duration::from_secs(1) {
+            // It has been suspended, and its workers may be waiting for a lease.
+            self.host.catch_up();
+        }
+        let Some(request) = self.host.poll_registry() else { return };
+        if request == RegistryRequest::Read {
+            self.behind_at_read = behind;
+        }
+        _ = self.registry.send(request);
     }
 
     fn do_chores(&mut self) {

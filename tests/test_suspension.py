@@ -1,0 +1,120 @@
+"""A job that a batch scheduler stops and continues. `moorings check` does that for 60 s."""
+
+import ast
+import time
+
+import pytest
+
+from faults import paused
+from support import MB, eventually, script
+
+pytestmark = pytest.mark.slow
+
+EXPEL_AFTER_SECONDS = 3
+# Longer than any limit of a node's with that setting, of which the wait for room is the longest.
+SUSPENDED_SECONDS = 22
+
+# Every kind of call, all the time, so that most are under way at any moment.
+JOB = """
+    import concurrent.futures, sys, threading, time
+    import numpy as np, moorings
+
+    over = threading.Event()
+    addresses = sys.argv[1:]
+    timeout = 10
+
+    def exchange(a, b, nbytes, timeout):
+        array = np.frombuffer(np.random.bytes(nbytes), np.uint8)
+        with a.put(array, timeout=timeout) as handle:
+            a.send(b.id, handle, timeout=timeout)
+        a.flush(timeout=timeout)
+        with b.recv(timeout=timeout).body as handle:
+            assert np.array_equal(handle.fetch(timeout=timeout), array)
+
+    def columns(a, b):
+        array = np.asfortranarray(np.random.random((10_000, 20)))
+        with a.put_async(array).result() as handle:
+            ticket = a.dumps(handle, to=b.id, ttl=timeout, timeout=timeout)
+        with b.loads(ticket, timeout=timeout) as handle:
+            assert np.array_equal(handle.fetch_rows(5, 50, timeout=timeout), array[5:50])
+
+    def ticket(a, b):
+        with a.put(bytes(100_000), timeout=timeout) as handle:
+            ticket = a.dumps(handle, ttl=timeout, timeout=timeout)
+        time.sleep(0.1)
+        b.loads(ticket, timeout=timeout).drop()
+
+    def newcomer(a, b):
+        name = str(time.monotonic())
+        with moorings.connect(addresses[0], name=name, timeout=timeout) as new:
+            b.send(name, 1, timeout=timeout)
+            assert new.recv(timeout=timeout).body == 1
+
+    def stats(a, b):
+        assert all(host["reachable"] for host in a.stats(timeout=timeout)["hosts"].values())
+
+    def wait_for_message(a, b):
+        threading.Timer(1, a.send, (b.id, 1)).start()
+        b.recv(timeout=timeout)
+
+    def repeat(index, work, *arguments):
+        a, b = (moorings.connect(addresses[(index + n) % len(addresses)]) for n in (0, 1))
+        while not over.wait(0.002):
+            work(a, b, *arguments)
+
+    works = [(exchange, n, limit) for n in (100, 1 << 20, 20 << 20) for limit in (timeout, None)]
+    works += [(columns,), (ticket,), (newcomer,), (stats,), (wait_for_message,)]
+    with concurrent.futures.ThreadPoolExecutor(len(works)) as pool:
+        runs = [pool.submit(repeat, index, *work) for index, work in enumerate(works)]
+        time.sleep(1)
+        input("running\\n")
+        over.set()
+    print([repr(run.exception()) for run in runs if run.exception()])
+"""
+
+WAITING_FOR_ROOM = """
+    import sys, threading, moorings
+
+    worker = moorings.connect(sys.argv[1])
+    first = worker.put(bytes(40 << 20))
+    threading.Thread(target=lambda: (input("running\\n"), first.drop())).start()
+    worker.put(bytes(40 << 20))
+    print([])
+"""
+
+
+def suspend(job, pids):
+    assert job.stdout.readline() == "running\n"
+    time.sleep(0.5)
+    with paused(*pids):
+        time.sleep(SUSPENDED_SECONDS)
+    time.sleep(2)
+
+
+def failures_of(job):
+    return job.communicate("\n", timeout=60)[0].strip()
+
+
+@pytest.mark.both_registries
+def test_a_job_that_is_suspended_with_its_nodes_resumes_with_no_failed_call(start):
+    nodes = start(3, expel_after=EXPEL_AFTER_SECONDS).nodes
+    small = start(2, expel_after=EXPEL_AFTER_SECONDS, memory=64 * MB, registry=None).nodes
+    with (
+        script(JOB, *(node.address for node in nodes)) as job,
+        script(WAITING_FOR_ROOM, small[0].address) as waiting,
+    ):
+        assert waiting.stdout.readline() == "running\n"
+        suspend(job, [job.pid, waiting.pid, *(node.pid for node in nodes + small)])
+        assert (failures_of(job), failures_of(waiting)) == ("[]", "[]")
+
+
+def test_workers_that_are_suspended_alone_are_expelled(start, connect):
+    nodes = start(3, expel_after=EXPEL_AFTER_SECONDS).nodes
+    onlooker = connect(nodes[0])
+    with script(JOB, *(node.address for node in nodes)) as job:
+        assert job.stdout.readline() == "running\n"
+        with paused(job.pid):
+            eventually(lambda: onlooker.stats()["workers"] == 1)
+        time.sleep(1)
+        failures = ast.literal_eval(failures_of(job))
+    assert len(failures) >= 10 and all(text.startswith("Expelled") for text in failures)

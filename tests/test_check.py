@@ -32,7 +32,7 @@ CLEAN = {
     "partitions": ["isolate", "isolate-long", "one-way", "partial"],
     "two-at-once": ["lose-two", "isolate-two", "registry-for-one"],
     "early-repair": ["lose-two-apart", "partial-long"],
-    "detours": ["detour", "detour-one-way"],
+    "detours": ["detour", "detour-one-way", "suspend"],
 }
 CROWD = ["--handles", 1000 * CORES, "--forwards", 100 * CORES]
 CROWD += ["--faults", ",".join(["restart,isolate-long,partial,pause-host-33", *WORKER_FAULTS])]
@@ -198,7 +198,7 @@ def test_every_promise_holds(verdict_of, name):
     if name == "aimed":
         assert {"aimed puts", "background fetches", "hosts filled"} <= set(verdict["counts"])
     if name == "detours":
-        assert verdict["counts"]["messages round a cut"]
+        assert verdict["counts"]["messages round a cut"] and verdict["faults"]["suspend"]
     if name == "early-repair":
         hit = {"groups whose keepers were parted", "groups whose keepers died within 15 s"}
         assert hit <= set(verdict["counts"])

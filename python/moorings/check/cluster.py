@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import random
 import select
 import signal
 import socket
@@ -94,6 +95,8 @@ class Cluster:
         (self.scratch / "secret").write_text(os.urandom(32).hex())
         etcd = self.start_etcd() if self.etcd else None
         self.plan.postpone(self.clock.now() + 8 + self.plan.hosts / 4 + self.plan.workers / 200)
+        suspensions = (fault for fault in self.plan.faults if fault.kind == "suspend")
+        self.clock.suspensions.extend((fault.start + fault.end) / 2 for fault in suspensions)
         hosts = range(self.plan.hosts)
         for host in hosts if self.proxies else []:
             self.fork(self.run_proxy, host, etcd)
@@ -158,6 +161,8 @@ class Cluster:
                 steps.append((moment, 0, self.end_node, fault))
             elif fault.kind == "pause-host":
                 steps.append((fault.start, 0, self.pause_host, fault))
+            elif fault.kind == "suspend":
+                steps.append((fault.start, 0, self.suspend, fault))
             elif fault.kind == "drain":
                 steps.append((fault.start, 0, self.drain, fault))
             elif fault.slot is None:
@@ -194,6 +199,16 @@ class Cluster:
         os.killpg(self.loads[host], signal.SIGCONT)
         self.nodes[host].send_signal(signal.SIGCONT)
         self.log.fault(Fault(fault.kind, start, end, [host]))
+
+    def suspend(self, fault: Fault) -> None:
+        """As a batch scheduler does, in any order. The registry and the network run on."""
+        pids = [-pid for pid in self.loads.values()] + [node.pid for node in self.nodes.values()]
+        for sign, moment in [(signal.SIGSTOP, fault.start), (signal.SIGCONT, fault.end)]:
+            random.Random(moment).shuffle(pids)
+            self.clock.sleep_until(moment)
+            for pid in pids:
+                os.kill(pid, sign)
+        self.log.fault(fault)
 
     def drain(self, fault: Fault) -> None:
         host = fault.hosts[0]

@@ -135,6 +135,8 @@ EPISODES = {
     "detour-one-way": Episode(
         22, lambda a, b, _: [Fault("cut-direct", 0, 20, [a], [b], one_way="out")], "proxies"
     ),
+    # The check's clock stands still meanwhile, so this is short.
+    "suspend": Episode(20, lambda a, b, everyone: [Fault("suspend", 0, 0.2, everyone)]),
 }
 
 # For each: the kind of fault, how long it lasts, and the share of the workers that it hits.
@@ -161,6 +163,7 @@ def draw_faults(plan: Plan, names: list[str], series: int = 1) -> None:
     if series == 1:
         _draw_rounds(plan, rng, episodes)
     else:
+        episodes = [name for name in episodes if name != "suspend"]  # it needs every host
         for first in range(series):
             _draw_series(plan, rng, episodes, list(range(first, plan.hosts, series)))
     if "delay" in names:

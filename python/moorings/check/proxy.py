@@ -168,8 +168,8 @@ class Proxy:
             await listen(lambda: Accepted(self, REGISTRY, etcd), ip, REGISTRY_PORT)
         for fault in self.plan.faults:
             if fault.kind in ("cut", "cut-direct", "cut-registry", "delay", "corrupt"):
-                self.loop.call_later(fault.start - self.clock.now(), self.change, fault, True)
-                self.loop.call_later(fault.end - self.clock.now(), self.change, fault, False)
+                for at, begins in [(fault.start, True), (fault.end, False)]:
+                    self.loop.call_later(self.clock.seconds_until(at), self.change, fault, begins)
         await asyncio.Event().wait()
 
     def run(self, ip: str, etcd: tuple[str, int] | None) -> None:

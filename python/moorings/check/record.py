@@ -8,22 +8,35 @@ from dataclasses import asdict, dataclass, field
 from math import inf
 from pathlib import Path
 
+SUSPENSION_S = 60
+
 _encode = json.JSONEncoder(separators=(",", ":")).encode
 
 
 @dataclass(frozen=True)
 class Clock:
-    """The monotonic clock, moved once to read as Unix time. Later jumps don't affect it."""
+    """The monotonic clock, moved once to read as Unix time. Later jumps don't affect it.
+
+    It stands still while the whole job is suspended, so that a suspension can excuse nothing.
+    """
 
     name: str
     offset_s: float
     started: float
+    suspensions: list[float] = field(default_factory=list)  # when each begins, in order
 
     def now(self) -> float:
-        return time.monotonic() + self.offset_s
+        now = time.monotonic() + self.offset_s
+        for start in self.suspensions:
+            now = max(min(now, start), now - SUSPENSION_S)
+        return now
+
+    def seconds_until(self, moment: float) -> float:
+        suspended_s = sum(SUSPENSION_S for start in self.suspensions if start < moment)
+        return moment + suspended_s - time.monotonic() - self.offset_s
 
     def sleep_until(self, moment: float) -> None:
-        time.sleep(max(0.0, moment - self.now()))
+        time.sleep(max(0.0, self.seconds_until(moment)))
 
     @staticmethod
     def of(folder: Path) -> "Clock":

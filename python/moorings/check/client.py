@@ -165,9 +165,14 @@ class Client:
         start, stop = sorted(self.rng.sample(range(values.words_in(held.key) + 1), 2))
         unit = values.WORD_BYTES if held.form == "bytes" else 1
         began = self.log.stamp()
-        data = self.call("fetch", held.key, held.handle.fetch_rows, start * unit, stop * unit)
+        # A third of the parts of arrays have gaps, which a keeper must gather.
+        step = 2 + stop % 600 if unit == 1 and start % 3 == 0 else 1
+        if step == 1:
+            data = self.call("fetch", held.key, held.handle.fetch_rows, start * unit, stop * unit)
+        else:
+            data = self.call("fetch", held.key, held.handle.fetch_slab, slice(start, stop, step))
         if data is not FAILED:
-            self.log("read", held.key, began, values.difference(held.key, data, start, stop))
+            self.log("read", held.key, began, values.difference(held.key, data, start, stop, step))
 
     def meet(self, slot: int, peer: str) -> None:
         if self.peers.get(slot) != peer:

@@ -34,11 +34,13 @@ def contents(key: str, start: int = 0, stop: int | None = None) -> numpy.ndarray
     return words
 
 
-def difference(key: str, data: object, start: int = 0, stop: int | None = None) -> str | None:
+def difference(
+    key: str, data: object, start: int = 0, stop: int | None = None, step: int = 1
+) -> str | None:
     """What is wrong with these words of the value, if anything is."""
     if isinstance(data, memoryview) and data.nbytes % WORD_BYTES == 0:
         data = numpy.frombuffer(data, numpy.uint64)
-    expected = contents(key, start, stop)
+    expected = contents(key, start, stop)[::step]
     if not isinstance(data, numpy.ndarray):
         return f"a {type(data).__name__} in place of {len(expected)} words"
     if (data.shape, data.dtype) != (expected.shape, expected.dtype):

@@ -42,6 +42,7 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [TLS](tls.md): authenticating from one secret, arrays in the clear against encrypted, and what the main job paid.
 - [Huge pages](huge-pages.md): a safeguard that had switched them off.
 - [Published names](published-names.md): a record and a ticket that can't change in one step, a fence with no transaction, and restoring from the keepers.
+- [Slabs](slabs.md): who gathers a halo, masked arrays, and a lazy dataset with nothing to open.
 - [Carrying](carrying.md): when a fetched value should travel with its handle.
 - [Slack](slack.md): letting handles that are in no hurry share packets and wake-ups. Removed.
 
@@ -53,6 +54,7 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [Handles over MPI](handles-over-mpi.md): addressed tickets against open ones.
 - [Dask](dask.md): who holds a handle that may be loaded twice, or never.
 - [A local cluster](local-cluster.md): leaving nothing behind, however its launcher ends.
+- [Notebooks](notebooks.md): stopping the cluster of a cell's last run, and where cloudpickle alone is wrong.
 - [Launching](launching.md): where a batch job's registry lives.
 - [Watching](watching.md): seeing who holds the memory, and what a look costs.
 

@@ -11,6 +11,7 @@ import subprocess
 import sys
 import threading
 import time
+from pathlib import Path
 
 import moorings
 from support import MB, MOORINGS, ROOT, eventually, leave_out
@@ -47,6 +48,12 @@ def isolated(test):
         assert subprocess.run(words, cwd=ROOT, env=os.environ | {INSIDE: "1"}).returncode == 0
 
     return run
+
+
+def bytes_on_loopback():
+    """In both directions, with every header."""
+    lines = Path("/proc/net/dev").read_text().splitlines()
+    return next(int(line.split()[1]) for line in lines if line.split()[0] == "lo:")
 
 
 def shell(script):

@@ -364,12 +364,11 @@ def test_a_class_that_changes_between_messages_is_noticed(by_message, module, ch
 
 
 @pytest.mark.parametrize("change", ["del Thing", "class Thing: pass", "Thing.__qualname__ = 'No'"])
-def test_a_class_that_its_name_no_longer_finds_is_refused(by_message, module, change):
+def test_a_class_that_its_name_no_longer_finds_goes_with_its_definition(by_message, module, change):
     module.define("class Thing: pass\nthing = Thing()")
     by_message(module.thing)
     module.define(change)
-    with pytest.raises(pickle.PicklingError):
-        by_message(module.thing)
+    assert type(by_message(module.thing)) is type(module.thing)
 
 
 def test_a_member_that_the_receivers_enumeration_lacks_is_a_bad_message(a, b, by_message, module):

@@ -55,6 +55,15 @@ def test_saving_a_handle_to_anything_else_is_refused(cluster, a, tmp_path, save,
     assert tickets(cluster) == []
 
 
+@pytest.mark.parametrize("save", [np.save, np.savez, np.savez_compressed])
+def test_saving_handles_inside_an_object_is_refused(cluster, a, tmp_path, save):
+    with a.put(GRID) as handle:
+        for argument in {"sst": handle}, np.array([handle, None], dtype=object):
+            with pytest.raises(moorings.Refused, match="none of its data.*savez"):
+                save(tmp_path / "file", argument)
+    assert tickets(cluster) == []
+
+
 def test_a_dropped_handle_is_no_array(a):
     with a.put(GRID) as handle:
         pass

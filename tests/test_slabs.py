@@ -4,13 +4,12 @@ import concurrent.futures
 import os
 import random
 import signal
-from pathlib import Path
 
 import numpy as np
 import pytest
 
 import moorings
-from network import isolated
+from network import bytes_on_loopback, isolated
 from support import MB, await_empty, need_memory, noise
 
 GRID = np.arange(60.0).reshape(3, 4, 5)
@@ -99,12 +98,6 @@ def test_on_a_host_that_has_the_array_a_part_is_a_view_of_it(a):
     handle.drop()
     a.close()
     assert np.array_equal(part, GRID[::-1, 1, 1::2])
-
-
-def bytes_on_loopback():
-    """In both directions, with every header."""
-    lines = Path("/proc/net/dev").read_text().splitlines()
-    return next(int(line.split()[1]) for line in lines if line.split()[0] == "lo:")
 
 
 @isolated

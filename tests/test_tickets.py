@@ -65,8 +65,9 @@ def test_a_ticket_ends_when_cancelled_or_at_its_deadline(a, b, kind):
     await_stats(a, values=1)
     await_empty(a)
     for data in [cancelled, timed]:
-        with pytest.raises(moorings.HandleExpired):
+        with pytest.raises(moorings.HandleExpired) as raised:
             b.loads(data)
+        assert ("this reusable ticket" in str(raised.value)) == ("reusable" in kind)
 
 
 def test_an_object_without_handles_needs_no_ticket(a, b):

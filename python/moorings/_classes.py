@@ -14,6 +14,8 @@ import pickle
 import types
 from typing import Any, NamedTuple
 
+from . import _notebook
+
 # The ways in which a class or an instance can change how it is taken apart.
 HOOKS = (
     *("__reduce_ex__", "__reduce__", "__getstate__", "__getnewargs_ex__", "__getnewargs__"),
@@ -84,6 +86,8 @@ def scalar_maker(code: bytes) -> tuple[Any, Any]:
 def plan_for(value: Any) -> Plan | None:
     """How to write instances of this one's class. None leaves them to pickle."""
     cls = type(value)
+    if cls.__module__ == "__main__" and _notebook.is_interactive():
+        return None  # Its definition has to go too.
     try:
         if type(cls) is enum.EnumType:
             return _plan_for_member(cls)

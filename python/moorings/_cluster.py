@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import atexit
 import contextlib
 import ipaddress
 import json
@@ -15,11 +14,12 @@ import sys
 import tempfile
 import threading
 import time
+import weakref
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any, Self
 
-from . import _native
+from . import _native, _notebook
 from ._node_command import START_SECONDS, announce_death, executable, flags, in_background
 from .errors import Error, Refused, Unavailable
 
@@ -28,6 +28,51 @@ FIRST_HOST = ipaddress.IPv4Address("127.0.0.2")
 # The kernel allows a socket's path 107 bytes.
 LONGEST_DIRECTORY = 70
 WATCH_SECONDS = 0.1
+
+_clusters: weakref.WeakSet[LocalCluster] = weakref.WeakSet()
+# Kept, so that a program with one cluster need remember nothing of it but addresses.
+_newest: LocalCluster | None = None
+
+
+class Supervisor:
+    """The parent of a cluster's nodes. It stops them once this object is gone, if not before.
+
+    A cluster and each of its nodes refer to this, and it to none of them. With no cycle, it goes at
+    the moment that the last of them does.
+    """
+
+    def __init__(self, directory: Path, grace_seconds: float) -> None:
+        self._requests, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        script = Path(__file__).with_name("_supervisor.py")
+        arguments = (script, os.getpid(), directory, grace_seconds)
+        with theirs:
+            process = subprocess.Popen(
+                [sys.executable, "-I", "-S", *map(str, arguments)],
+                stdin=theirs.fileno(),
+                stdout=subprocess.DEVNULL,
+                # Ctrl-C at a prompt is meant for the running call, not for the cluster.
+                start_new_session=True,
+            )
+        self.stop = weakref.finalize(self, _stop, os.getpid(), self._requests, process, directory)
+        """Returns whether it stopped the nodes."""
+
+    def spawn(self, command: list[str], stdout: int, stderr: int) -> None:
+        if self._requests.fileno() < 0:
+            raise Refused("this cluster has been stopped; start a new one")
+        socket.send_fds(self._requests, [json.dumps(command).encode()], [stdout, stderr])
+
+
+def _stop(
+    launcher: int, requests: socket.socket, supervisor: subprocess.Popen[bytes], directory: Path
+) -> bool:
+    if os.getpid() != launcher:
+        return False
+    # Unlike closing, this is felt even while forked children have the socket too.
+    requests.shutdown(socket.SHUT_WR)
+    requests.close()
+    supervisor.wait()
+    shutil.rmtree(directory, ignore_errors=True)
+    return True
 
 
 class LocalNode:
@@ -48,16 +93,19 @@ class LocalNode:
     """The URL of its web page, if it serves one."""
 
     def __init__(self, cluster: LocalCluster, index: int, flags: list[str]) -> None:
-        self._cluster = cluster
+        self._supervisor = cluster._supervisor
+        self._registry = cluster.registry
         self._flags = flags
         self._stdout: socket.socket | None = None
         self.address = str(cluster.directory / f"node-{index}.sock")
         self.host = str(FIRST_HOST + index)
         self.listen = f"{self.host}:0"
+        self.id = ""
         self.log = cluster._log_directory / f"node-{index}.log"
 
     def __repr__(self) -> str:
-        return f"<LocalNode at {self.address}>"
+        state = f"pid {self.pid}" if self.running else "stopped"
+        return f"<LocalNode {self.id} at {self.address}, {state}>"
 
     @property
     def running(self) -> bool:
@@ -87,10 +135,10 @@ class LocalNode:
 
     def _launch(self) -> None:
         command = [executable(), "node", "--listen", self.listen, "--socket", self.address]
-        command += ["--registry", self._cluster.registry, "--exit-with-stdin", *self._flags]
+        command += ["--registry", self._registry, "--exit-with-stdin", *self._flags]
         self._stdout, theirs = socket.socketpair()
         with theirs, open(self.log, "ab") as log:
-            self._cluster._spawn(command, theirs.fileno(), log.fileno())
+            self._supervisor.spawn(command, theirs.fileno(), log.fileno())
 
     def _await_joined(self, deadline: float) -> None:
         assert self._stdout
@@ -130,7 +178,8 @@ class LocalCluster:
     `http=True` or a port, the first node serves the cluster's page, at `nodes[0].page`.
 
     The cluster stops at the end of a `with` block, on `close`, or when this process ends in any
-    way. It leaves no process, socket or shared memory behind.
+    way. It leaves no process, socket or shared memory behind. A newer cluster also stops it, if
+    that comes from running the same notebook cell again, or once nothing refers to it or its nodes.
     """
 
     nodes: list[LocalNode]
@@ -139,6 +188,7 @@ class LocalCluster:
     """What another node needs in order to join."""
     directory: Path
     """Where the sockets are, until the cluster stops."""
+    _cell_run: _notebook.CellRun | None
 
     def __init__(
         self,
@@ -149,11 +199,16 @@ class LocalCluster:
         log_directory: str | os.PathLike[str] | None = None,
         **settings: Any,
     ) -> None:
+        global _newest
         if hosts < 1:
             raise Refused(f"a cluster needs at least one host, not {hosts}")
+        self._cell_run = _notebook.current_run()
+        for older in list(_clusters):
+            # A notebook's `Out` would keep it for good, if the cell had displayed it.
+            if self._cell_run and self._cell_run.repeats(older._cell_run):
+                older.close()
         self.nodes = []
         self._settings: dict[str, Any] = {"memory": memory, "nodes_here": hosts, **settings}
-        self._launcher = os.getpid()
         parent = None if len(tempfile.gettempdir()) <= LONGEST_DIRECTORY else "/tmp"
         self.directory = Path(tempfile.mkdtemp(prefix="moorings-", dir=parent))
         self._log_directory = Path(log_directory or self.directory)
@@ -164,8 +219,7 @@ class LocalCluster:
             secret.touch(0o600)
             secret.write_text(os.urandom(32).hex())
         # A registry that outlives the cluster should hear that the nodes have left.
-        self._start_supervisor(grace_seconds=5 if registry else 0)
-        atexit.register(self.close)
+        self._supervisor = Supervisor(self.directory, grace_seconds=5 if registry else 0)
         try:
             self._log_directory.mkdir(parents=True, exist_ok=True)
             page = {"http": self._settings.pop("http", None)}
@@ -174,9 +228,17 @@ class LocalCluster:
         except BaseException:
             self.close()
             raise
+        _clusters.add(self)
+        _newest = self
 
     def __repr__(self) -> str:
-        return f"<LocalCluster of {len(self.nodes)} hosts in {self.directory}>"
+        if not self._supervisor.stop.alive:
+            return f"<LocalCluster of {len(self.nodes)} hosts, stopped>"
+        page = (
+            f", with its page at {self.nodes[0].page}" if self.nodes and self.nodes[0].page else ""
+        )
+        nodes = "".join(f"\n  nodes[{i}]: {node}" for i, node in enumerate(self.nodes))
+        return f"<LocalCluster of {len(self.nodes)} hosts{page}{nodes}>"
 
     def __enter__(self) -> Self:
         return self
@@ -190,34 +252,9 @@ class LocalCluster:
 
     def close(self) -> None:
         """Stops every node. In a forked child it does nothing."""
-        if os.getpid() != self._launcher or self._requests.fileno() < 0:
-            return
-        atexit.unregister(self.close)
-        # Unlike closing, this is felt even while forked children have the socket too.
-        self._requests.shutdown(socket.SHUT_WR)
-        self._requests.close()
-        self._supervisor.wait()
-        for node in self.nodes:
-            node._forget()
-        shutil.rmtree(self.directory, ignore_errors=True)
-
-    def _start_supervisor(self, grace_seconds: float) -> None:
-        self._requests, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        script = Path(__file__).with_name("_supervisor.py")
-        arguments = (script, self._launcher, self.directory, grace_seconds)
-        with theirs:
-            self._supervisor = subprocess.Popen(
-                [sys.executable, "-I", "-S", *map(str, arguments)],
-                stdin=theirs.fileno(),
-                stdout=subprocess.DEVNULL,
-                # Ctrl-C at a prompt is meant for the running call, not for the cluster.
-                start_new_session=True,
-            )
-
-    def _spawn(self, command: list[str], stdout: int, stderr: int) -> None:
-        if self._requests.fileno() < 0:
-            raise Refused("this cluster has been stopped; start a new one")
-        socket.send_fds(self._requests, [json.dumps(command).encode()], [stdout, stderr])
+        if self._supervisor.stop():
+            for node in self.nodes:
+                node._forget()
 
     def _add_nodes(self, settings: list[dict[str, Any]]) -> list[LocalNode]:
         deadline = time.monotonic() + START_SECONDS
@@ -230,6 +267,10 @@ class LocalCluster:
         # An older node may have been paused or cut off on purpose, so only the new ones are asked.
         await_acquainted(added, deadline)
         return added
+
+
+def is_any_running() -> bool:
+    return any(cluster._supervisor.stop.alive for cluster in list(_clusters))
 
 
 @contextlib.contextmanager

@@ -1,12 +1,15 @@
 """Pickles whose handles travel beside them, and so need no ticket."""
 
+import contextlib
 import io
 import pickle
 import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from typing import Any
 
+from . import _notebook
 from ._native import Collector, Handle
+from .errors import Refused
 
 
 # Not every Python lets these hooks be set on the base classes.
@@ -49,17 +52,19 @@ def masked(data: Any, mask: Any, fill_value: Any, is_hard: bool) -> Any:
     )
 
 
-class ValuePickler(Pickler):
-    """Also keeps masked and strided arrays, and times, out of band. NumPy would copy them."""
+def reduce_array(value: Any) -> Any:
+    """Keeps masked and strided arrays, and times, out of band. NumPy would copy them."""
+    if type(value) is not array_type():
+        return (masked, masked_parts(value)) if is_plainly_masked(value) else NotImplemented
+    if value.dtype.hasobject:
+        return NotImplemented
+    if value.dtype.kind in "mM":
+        return type(value).view, (value.view("i8"), value.dtype)
+    return NotImplemented if value.flags.forc else value.copy().__reduce_ex__(5)
 
-    def reducer_override(self, value: Any) -> Any:
-        if is_plainly_masked(value):
-            return masked, masked_parts(value)
-        if type(value) is not array_type() or value.dtype.hasobject:
-            return NotImplemented
-        if value.dtype.kind in "mM":
-            return type(value).view, (value.view("i8"), value.dtype)
-        return NotImplemented if value.flags.forc else value.copy().__reduce_ex__(5)
+
+class ValuePickler(Pickler):
+    reducer_override = staticmethod(reduce_array)
 
 
 class Unpickler(pickle.Unpickler):
@@ -67,14 +72,56 @@ class Unpickler(pickle.Unpickler):
 
 
 def dump(
-    value: object, out_of_band: Callable[[pickle.PickleBuffer], None] | None = None
+    value: object, buffers: list[pickle.PickleBuffer] | None = None
 ) -> tuple[bytes, list[Handle]]:
+    """Given a list, it keeps arrays out of band and adds them to that."""
     file, collector = io.BytesIO(), Collector()
-    pickler = Pickler.__new__(ValuePickler if out_of_band else Pickler)
+    pickler = Pickler.__new__(Pickler if buffers is None else ValuePickler)
     pickler.persistent_id = collector.persistent_id  # type: ignore[method-assign]
-    Pickler.__init__(pickler, file, 5, buffer_callback=out_of_band)
+    Pickler.__init__(pickler, file, 5, buffer_callback=None if buffers is None else buffers.append)
+    try:
+        pickler.dump(value)
+    except (pickle.PicklingError, AttributeError, TypeError):
+        return dump_with_definitions(value, buffers)
+    data = file.getvalue()
+    # Pickle has only named what a notebook defines, and the receiver may not know that name.
+    if b"__main__" in data and _notebook.is_interactive():
+        with contextlib.suppress(pickle.PicklingError, TypeError):
+            return dump_with_definitions(value, buffers)
+    return data, collector.take()
+
+
+def dump_with_definitions(
+    value: object, buffers: list[pickle.PickleBuffer] | None
+) -> tuple[bytes, list[Handle]]:
+    from . import _definitions
+
+    file, collector = io.BytesIO(), Collector()
+    found: list[pickle.PickleBuffer] = []
+    pickler = _definitions.Pickler(file, None if buffers is None else found.append, collector)
     pickler.dump(value)
+    if buffers is not None:
+        buffers[:] = found
     return file.getvalue(), collector.take()
+
+
+def pickling_module() -> str:
+    """The module that is pickling a handle, for those that the handle must treat specially."""
+    frame: Any = sys._getframe()
+    while frame and frame.f_globals.get("__name__", "").startswith(("moorings.", "cloudpickle")):
+        frame = frame.f_back
+    return frame.f_globals.get("__name__", "") if frame else ""
+
+
+def instead_of_ticket(handle: Handle) -> Any:
+    """How to reduce a handle for a library that would never load its ticket. Otherwise None."""
+    module = pickling_module()
+    if module in ("numpy.lib.format", "numpy.lib._format_impl"):
+        raise Refused(
+            f"NumPy would save a ticket for {handle.id} and none of its data, as its handle is "
+            "inside an object; use numpy.savez(path, **handles), or save what fetch() returns"
+        )
+    return (tuple, (("moorings.Handle", handle.id),)) if module == "dask.tokenize" else None
 
 
 def load(data: bytes | memoryview, handles: list[Handle], buffers: Iterable[Any] = ()) -> Any:

@@ -119,7 +119,7 @@ def pack_masked(value: Any) -> tuple[list[Any], list[Handle], bytes]:
 
 def pack_pickle(value: Any) -> tuple[list[Any], list[Handle]]:
     buffers: list[pickle.PickleBuffer] = []
-    data, handles = _pickling.dump(value, buffers.append)
+    data, handles = _pickling.dump(value, buffers)
     pieces: list[Any] = [data, *(buffer.raw() for buffer in buffers)]
     parts = [struct.pack(f"<{len(pieces) + 1}Q", len(pieces), *map(len, pieces))]
     offset = len(parts[0])
@@ -178,6 +178,15 @@ def as_array(handle: Handle, meta: bytes, dtype: Any, copy: bool | None) -> NDAr
     if copy is None:
         return numpy.asanyarray(handle.fetch(), dtype)
     return numpy.array(handle.fetch(), dtype, copy=copy, subok=True)
+
+
+def summarize(meta: bytes, nbytes: int) -> str:
+    """What a handle's `repr` says of its value."""
+    shape, dtype, _, masking = layout(meta)
+    kind = f"{dtype} array of shape {shape}" if shape is not None else "object" if meta else "bytes"
+    power = min((len(str(nbytes)) - 1) // 3, 4)
+    size = f"{nbytes / 1000**power:.1f} {' kMGT'[power]}B" if power else f"{nbytes} B"
+    return f"{'masked ' if masking else ''}{kind}, {size}"
 
 
 def as_dlpack(handle: Handle, meta: bytes, options: dict[str, Any] | None) -> Any:

@@ -68,7 +68,7 @@ class Worker(_native.Worker):
 
     def __repr__(self) -> str:
         name = f" ({self.name})" if self.name else ""
-        return f"<Worker {self.id}{name}{'' if self.alive else ', ended'}>"
+        return f"<Worker {self.id}{name} at {self.address}{'' if self.alive else ', ended'}>"
 
     def __reduce__(self) -> NoReturn:
         raise TypeError(
@@ -225,11 +225,24 @@ def connect(
     is taken at once from whoever has it. That worker stays in the cluster, without a name.
     """
     global _latest_address
-    worker = Worker(address, name, timeout, replace)
+    try:
+        worker = Worker(address, name, timeout, replace)
+    except Unavailable:
+        _mention_local_cluster(address)
+        raise
     with _lock:
         _workers[:] = [*(older for older in _workers if older.alive), worker]
         _latest_address = worker.address
     return worker
+
+
+def _mention_local_cluster(address: object) -> None:
+    clusters, default = sys.modules.get("moorings._cluster"), _native.default_address()
+    if address is None and clusters and clusters.is_any_running() and not default.exists():
+        raise Unavailable(
+            f"there is no node at {default}, and a LocalCluster's nodes have sockets of their own; "
+            "choose one, as in moorings.connect(cluster.nodes[0].address)"
+        ) from None
 
 
 def current_worker() -> Worker:

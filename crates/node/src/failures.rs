@@ -4,7 +4,7 @@ use std::fmt::Write;
 
 use bytesize::ByteSize;
 use moorings_ipc::{Call, Failure, FailureKind as Kind};
-use moorings_protocol::{Host, Reason, WorkerId, published};
+use moorings_protocol::{Host, Reason, TicketKind, WorkerId, published};
 
 use crate::{calls::Waiting, copies::Copies, report::holder_id, workers::Workers};
 
@@ -36,6 +36,15 @@ pub fn explain(reason: Reason, waiting: &Waiting) -> Failure {
         ),
         (Reason::ValueLost, _) => {
             (Kind::ValueLost, "every host that kept this value has died; compute it again")
+        }
+        (Reason::Expired, Waiting::Peers(Some(Call::Load { ticket, .. })))
+            if ticket.kind == TicketKind::Reusable =>
+        {
+            (
+                Kind::HandleExpired,
+                "this reusable ticket ended when its maker left, cancelled it or let it time out, and \
+                 its value is gone; ask for a new one, and keep its maker connected",
+            )
         }
         (Reason::Expired, _) => (
             Kind::HandleExpired,

@@ -197,6 +197,10 @@ impl Handle {
             )));
         }
         let (py, worker) = (this.py(), this.get().0.worker());
+        let pickling = py.import("moorings._pickling")?;
+        if let Some(reduced) = pickling.call_method1("instead_of_ticket", (this,))?.extract()? {
+            return Ok(reduced);
+        }
         let ticket = crate::worker::dumps(worker, this, client::Terms::default(), None)?;
         let load = py.import("moorings._worker")?.getattr("load_handle")?;
         (load, (ticket, worker.address().as_os_str())).into_pyobject(py)
@@ -210,9 +214,10 @@ impl Handle {
         FxBuildHasher.hash_one(self.0.id())
     }
 
-    fn __repr__(&self) -> String {
+    fn __repr__(&self, py: Python) -> PyResult<String> {
         let state = if self.0.is_dropped() { ", dropped" } else { "" };
-        format!("<Handle to {}, {} bytes{state}>", self.0.id(), self.0.nbytes())
+        let value = values(py)?.call_method1("summarize", (self.0.meta(), self.0.nbytes()))?;
+        Ok(format!("<Handle to {}: {value}{state}>", self.0.id()))
     }
 }
 

@@ -9,7 +9,6 @@ from __future__ import annotations
 import contextlib
 import copyreg
 import operator
-import sys
 import threading
 import weakref
 from typing import Any, NoReturn
@@ -22,6 +21,7 @@ from distributed.protocol import register_serialization_family
 from distributed.protocol.serialize import pickle_dumps, pickle_loads
 
 from .. import Error, Handle, current_worker
+from .._pickling import pickling_module
 
 # `anchors`, by value id, while this thread serializes something that may need a real ticket.
 _sending = threading.local()
@@ -86,13 +86,7 @@ def token(handle: Handle) -> tuple[str, str]:
 
 
 def reduce(handle: Handle) -> Any:
-    frame = sys._getframe().f_back
-    while frame and frame.f_globals.get("__name__", "").startswith("cloudpickle"):
-        frame = frame.f_back
-    caller = frame and frame.f_globals.get("__name__")
-    if caller == "dask.tokenize":
-        return tuple, (token(handle),)
-    if caller != "distributed.protocol.pickle":
+    if pickling_module() != "distributed.protocol.pickle":
         return handle.__reduce__()
     anchors = getattr(_sending, "anchors", None)
     if anchors is not None:

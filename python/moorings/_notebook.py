@@ -1,0 +1,29 @@
+"""What differs when a program is typed in, and not run from a file."""
+
+import sys
+from typing import Any, NamedTuple
+
+
+def is_interactive() -> bool:
+    """Whether the main module is one that no other process can have run."""
+    names = vars(sys.modules["__main__"])
+    return "__file__" not in names or "get_ipython" in names or hasattr(sys, "ps1")
+
+
+class CellRun(NamedTuple):
+    cell: str
+    """Its id, which survives editing, or its text if the front end gives none."""
+    number: int
+
+    def repeats(self, earlier: "CellRun | None") -> bool:
+        return earlier is not None and earlier.cell == self.cell and earlier.number != self.number
+
+
+def current_run() -> CellRun | None:
+    """None outside IPython and Jupyter."""
+    shell: Any = getattr(sys.modules.get("IPython"), "get_ipython", lambda: None)()
+    if shell is None:
+        return None
+    metadata = getattr(shell, "parent_header", {}).get("metadata", {})
+    texts = shell.history_manager.input_hist_raw
+    return CellRun(metadata.get("cellId") or texts[-1], len(texts))

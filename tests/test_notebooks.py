@@ -1,0 +1,184 @@
+"""Moorings in a real Jupyter kernel, and in a program that is typed in."""
+
+import collections
+import dataclasses
+import re
+import sys
+import textwrap
+
+import numpy as np
+import pytest
+from jupyter_client.manager import start_new_kernel
+
+import moorings
+from support import await_empty, is_gone, script
+
+
+@pytest.fixture
+def cell(tmp_path, monkeypatch):
+    """Runs a cell in a kernel, and gives the text of its result."""
+    for variable in "IPYTHONDIR", "JUPYTER_DATA_DIR":
+        monkeypatch.setenv(variable, str(tmp_path))
+    manager, client = start_new_kernel(kernel_name="python3", cwd=tmp_path)
+
+    def run(source, id=None):
+        content = {"code": textwrap.dedent(source), "silent": False, "store_history": True}
+        request = client.session.msg("execute_request", content, metadata={"cellId": id})
+        client.shell_channel.send(request)
+        result = None
+        while True:
+            message = client.get_iopub_msg(timeout=120)
+            content = message["content"]
+            if message["parent_header"].get("msg_id") != request["header"]["msg_id"]:
+                continue
+            assert message["msg_type"] != "error", "\n".join(content["traceback"])
+            result = content.get("data", {}).get("text/plain", result)
+            if content.get("execution_state") == "idle":
+                return result
+
+    run("import dataclasses, enum, multiprocessing, numpy as np, moorings")
+    yield run
+    client.stop_channels()
+    manager.shutdown_kernel(now=True)
+
+
+def pids_in(text):
+    pids = [int(pid) for pid in re.findall(r"pid (\d+)", text)]
+    assert len(pids) == 2, text
+    return pids
+
+
+def test_running_a_cell_again_stops_its_cluster_and_no_other(cell):
+    source = """
+        cluster = moorings.LocalCluster(2)
+        worker = moorings.connect(cluster.nodes[0].address, name="me")
+        cluster
+    """
+    other = pids_in(cell("other = moorings.LocalCluster(2); other", id="other"))
+    for first, second in (
+        [(source, "x"), (source.replace('"me"', '"I"'), "x")],
+        [(source,), (source,)],
+    ):
+        before, after = pids_in(cell(*first)), pids_in(cell(*second))
+        assert all(map(is_gone, before)) and not any(map(is_gone, after + other))
+    cell("pair = [moorings.LocalCluster(1) for _ in range(2)]", id="pair")
+    assert cell("all(each.nodes[0].running for each in pair)") == "True"
+
+
+def test_an_older_cluster_stops_once_nothing_refers_to_it_or_its_nodes():
+    program = """
+        import gc, os, moorings
+
+        gc.disable()
+        start = lambda: moorings.LocalCluster(1, copies=1)
+        address = start().nodes[0].address
+        moorings.connect(address).put(b"the newest needs no reference")
+        node = start().nodes[0]
+        cluster = start()
+        print(os.path.exists(address), node.running)
+        pid, node = node.pid, None
+        print(os.path.exists(f"/proc/{pid}"), cluster.nodes[0].running)
+    """
+    with script(program) as child:
+        assert child.stdout.read().split() == ["False", "True", "False", "True"]
+
+
+DEFINITIONS = """
+    GAIN = 2
+
+    class Basin(enum.Enum):
+        PACIFIC = 1
+
+    @dataclasses.dataclass
+    class Field:
+        basin: Basin
+        values: object
+
+        def total(self):
+            return GAIN * float(np.sum(self.values))
+
+    def halve(x):
+        return x / GAIN
+"""
+
+
+def test_what_a_notebook_defines_reaches_a_program_that_lacks_it(cell, cluster, a):
+    cell(DEFINITIONS)
+    cell(f"""
+        worker = moorings.connect({cluster.nodes[1].address!r}, name="notebook")
+        with worker.put(np.ones(5)) as ones:
+            worker.send("a", Field(Basin.PACIFIC, ones))
+            worker.send("a", (halve, lambda: ones[:2].sum()))
+        worker.send("a", worker.put(Field(Basin.PACIFIC, np.ones((9, 9))[::2])))
+    """)
+    field, (halve, closure), stored = (a.recv(timeout=10).body for _ in range(3))
+    assert (field.basin.name, field.total(), halve(8), closure()) == ("PACIFIC", 10, 4, 2)
+    assert type(stored.fetch()) is type(field) and stored.fetch().total() == 90
+    assert np.shares_memory(stored.fetch().values, stored.fetch().values)
+
+    a.send("notebook", dataclasses.replace(field, values=[1]))
+    cell("back = worker.recv(timeout=10).body; GAIN = 7")
+    assert cell("type(back) is Field, back.basin is Basin.PACIFIC, back.total()") == (
+        "(True, True, 7.0)"
+    )
+    cell("worker.close()")
+    a.close()
+    with moorings.connect(cluster.nodes[0].address) as observer:
+        await_empty(observer)
+
+
+def test_a_forked_worker_sees_the_class_that_it_inherited(cell, cluster):
+    cell(DEFINITIONS)
+    result = cell(f"""
+        def serve():
+            with moorings.connect(address, name="child") as worker:
+                field = worker.recv(timeout=60).body
+                worker.send("notebook", field == Field(Basin.PACIFIC, [1]))
+
+        address = {cluster.nodes[0].address!r}
+        multiprocessing.get_context("fork").Process(target=serve).start()
+        worker = moorings.connect(address, name="notebook")
+        worker.send("child", Field(Basin.PACIFIC, [1]))
+        worker.recv(timeout=60).body
+    """)
+    assert result == "True"
+
+
+def test_lambdas_and_local_classes_go_by_every_route_with_their_handles(a, b):
+    Point = collections.namedtuple("Point", "x")
+    handle = a.put(b"tide")
+    body = Point(lambda handle=handle: bytes(handle.fetch())), sys
+    a.send("b", (body, a.put(body)))
+    sent, stored = b.recv(timeout=10).body
+    copies = [sent, stored.fetch(), b.loads(a.dumps(body))]
+    handle.drop()
+    assert [(point.x(), module) for point, module in copies] == [(b"tide", sys)] * 3
+    del sent, stored, copies
+    await_empty(a)
+
+
+def test_clusters_workers_and_handles_say_what_they_are(cluster, a):
+    for value, words in [
+        (np.zeros((720, 1440), "f4"), "float32 array of shape (720, 1440), 4.1 MB"),
+        (np.ma.masked_equal([1.0, 2.0], 1), "masked float64 array of shape (2,), 18 B"),
+        (bytes(1500), "bytes, 1.5 kB"),
+    ]:
+        with a.put(value) as handle:
+            assert repr(handle) == f"<Handle to {handle.id}: {words}>"
+    assert ": object, " in repr(a.put({}))
+    assert repr(a) == f"<Worker {a.id} (a) at {cluster.nodes[0].address}>"
+    cluster.nodes[2].kill()
+    first, _, last = repr(cluster).splitlines()[1:]
+    assert all(str(part) in first for part in (a.address, cluster.nodes[0].pid))
+    assert "stopped" in last
+    cluster.close()
+    assert repr(cluster) == "<LocalCluster of 3 hosts, stopped>"
+
+
+def test_connecting_to_nothing_beside_a_local_cluster_says_to_name_its_node(
+    cluster, monkeypatch, tmp_path
+):
+    monkeypatch.setenv("MOORINGS_NODE", str(tmp_path / "nothing"))
+    with pytest.raises(moorings.Unavailable, match=r"cluster\.nodes\[0\]\.address") as raised:
+        moorings.connect()
+    assert "moorings up" not in str(raised.value)

@@ -1,12 +1,16 @@
 """xarray's objects go in and come out whole, and their data is not copied."""
 
+import gc
 from pathlib import Path
 
 import numpy as np
 import pytest
 import xarray as xr
 
-from support import await_empty
+import moorings
+from moorings.xarray import store
+from network import bytes_on_loopback, isolated
+from support import await_empty, await_stats
 
 
 def ocean():
@@ -81,3 +85,70 @@ def test_awkward_arrays_inside_a_value(a, dtype):
     views.append(np.broadcast_to(whole[0], (3, 6)))
     for fetched, view in zip(a.put(views).fetch(), views, strict=True):
         np.testing.assert_array_equal(fetched, view, strict=True)
+
+
+@pytest.mark.parametrize("view", VIEWS)
+def test_a_stored_dataset_arrives_lazy_and_loads_whole(a, c, view):
+    dataset = VIEWS[view](ocean())
+    a.send("c", store(a, dataset))
+    lazy = c.recv(timeout=10).body
+    assert lazy.thetao.encoding == dataset.thetao.encoding
+    xr.testing.assert_identical(lazy.compute(), dataset)
+    assert is_in_shared_memory(lazy.so.values) and not is_in_shared_memory(dataset.so.values)
+    del lazy
+    await_empty(a)
+
+
+SELECTIONS = [
+    lambda dataset: dataset.sel(lat=slice(-10, 10), time="2026-01-03"),
+    lambda dataset: dataset.isel(time=0, depth=-1, lat=3, lon=7),
+    lambda dataset: dataset.isel(lon=slice(None, None, -7)).isel(lon=slice(1, 5), depth=[3, 1]),
+    lambda dataset: dataset.so.sel(lat=xr.DataArray([0, 9], dims="p"), method="nearest"),
+    lambda dataset: dataset.transpose("lon", ...).thetao[5:9].mean("time"),
+    lambda dataset: dataset.chunk(time=1).so.max("lon"),
+    lambda dataset: dataset.copy(deep=True).isel(lon=slice(0, 0)),
+]
+
+
+def test_selections_agree_with_xarrays_own_and_leave_nothing_behind(a, b, c):
+    dataset = ocean()
+    for reader in b, c:
+        a.send(reader, store(a, dataset.chunk(depth=2)))
+        lazy = reader.recv(timeout=10).body
+        for select in SELECTIONS:
+            xr.testing.assert_identical(select(lazy).compute(), select(dataset).compute())
+    del lazy
+    gc.collect()
+    await_empty(a)
+
+
+def test_a_data_array_and_a_tree_are_stored_too(a):
+    dataset = ocean()
+    for value, arrays in (dataset.thetao, 3), (xr.DataTree.from_dict({"member/1": dataset}), 6):
+        lazy = store(a, value)
+        await_stats(a, values=arrays)
+        xr.testing.assert_identical(lazy.compute(), value)
+    with pytest.raises(moorings.Refused, match="use put"):
+        store(a, dataset.thetao.values)
+
+
+@isolated
+def test_opening_moves_nothing_and_a_selection_moves_only_itself(tmp_path):
+    fields = {name: (("depth", "lat", "lon"), np.random.rand(20, 400, 500)) for name in "uvw"}
+    dataset = xr.Dataset(fields, {"lat": np.arange(400.0), "lon": np.arange(500.0)})
+    with moorings.LocalCluster(2, copies=1) as cluster:
+        model, analysis = (moorings.connect(node.address) for node in cluster.nodes)
+        stored = store(model, dataset)
+        before = bytes_on_loopback()
+        model.send(analysis, stored)
+        lazy = analysis.recv(timeout=10).body
+        assert "lat: 400" in repr(lazy) and "lat" in lazy._repr_html_()
+        assert bytes_on_loopback() - before < 100_000
+        for select in lambda each: each.sel(lon=slice(100, 119)), lambda each: each.u:
+            before, part = bytes_on_loopback(), select(lazy).compute()
+            assert 0.9 * part.nbytes < bytes_on_loopback() - before < 1.1 * part.nbytes
+            xr.testing.assert_identical(part, select(dataset))
+
+        model.send(analysis, stored[["v"]])
+        del stored, lazy
+        await_stats(model, values=1)

@@ -1,0 +1,70 @@
+"""xarray objects whose numbers stay in the store until they are selected and read."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Iterator
+from typing import Any, TypeVar
+
+import numpy
+import xarray
+from xarray.backends import BackendArray
+from xarray.core import indexing
+
+from . import Handle, Refused, Worker
+
+__all__ = ["store"]
+
+Labelled = TypeVar("Labelled", xarray.Dataset, xarray.DataArray, "xarray.DataTree")
+
+
+def store(
+    worker: Worker,
+    data: Labelled,
+    *,
+    to: str | Worker | Iterable[str | Worker] | None = None,
+    timeout: float | None = None,
+) -> Labelled:
+    """Puts each variable as a value of its own, and returns a lazy copy that holds their handles.
+
+    Send, put or publish that copy, or any selection from it. Only its indexes, scalars and
+    attributes travel with it. `to` and `timeout` are as in `put`, for each variable.
+    """
+    if not isinstance(data, (xarray.Dataset, xarray.DataArray, xarray.DataTree)):
+        raise Refused(f"a {type(data).__name__} is not one of xarray's; use put")
+    to = to if to is None or isinstance(to, str | Worker) else list(to)
+    lazy = data.copy(deep=False)
+    for variable in _unindexed_variables(lazy):
+        # One at a time, so that a dataset on disk need not fit in this process.
+        array = variable.compute().data if variable.ndim else None
+        if type(array) is numpy.ndarray:
+            stored = StoredArray(worker.put(array, to=to, timeout=timeout))
+            selectable: Any = indexing.LazilyIndexedArray(stored)
+            variable.data = indexing.CopyOnWriteArray(selectable)
+    return lazy
+
+
+def _unindexed_variables(data: Any) -> Iterator[xarray.Variable]:
+    if isinstance(data, xarray.DataArray):
+        yield data.variable
+        data = data.coords
+    for node in data.subtree if isinstance(data, xarray.DataTree) else [data]:
+        yield from (each for name, each in node.variables.items() if name not in node.xindexes)
+
+
+class StoredArray(BackendArray):
+    """What xarray reads, as it would a variable in a file."""
+
+    def __init__(self, handle: Handle) -> None:
+        self.handle = handle
+        self.shape: Any = handle.shape
+        self.dtype: Any = handle.dtype
+
+    def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
+        basic = indexing.IndexingSupport.BASIC
+        return indexing.explicit_indexing_adapter(key, self.shape, basic, self._read)
+
+    def _read(self, index: tuple[Any, ...]) -> Any:
+        # A whole fetch leaves one copy for all the workers on this host, and a part does not.
+        axes = zip(index, map(range, self.shape), strict=True)
+        is_whole = all(isinstance(part, slice) and axis[part] == axis for part, axis in axes)
+        return self.handle.fetch() if is_whole else self.handle[(*index, ...)]

@@ -33,6 +33,8 @@ pub(crate) enum Signal {
     Review(ValueId),
     /// A repair has no room for this fetched copy, and its fetches have been answered.
     PullAgain(ValueId),
+    /// Throw away whatever has come of this value's bytes, or is coming.
+    StartOver(ValueId),
     /// The last holder on this node has let go of it.
     Unheld(ValueId),
     CarriedBytesArrived,

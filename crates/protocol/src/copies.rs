@@ -18,7 +18,8 @@ use std::{
 use smallvec::smallvec;
 
 use crate::{
-    Event, Flaw, Handle, Holder, LocalHold, NodeId, Outcome, Purpose, Reason, Table, ValueId,
+    Event, Flaw, Handle, Holder, LocalHold, Message, NodeId, Outcome, Purpose, Reason, Table,
+    ValueId,
     context::{CallKey, Context, Signal},
     holder::{Entries, Grip, Handoff},
 };
@@ -216,6 +217,36 @@ impl Copies {
         }
     }
 
+    /// The driver has lost the bytes. Whatever reasons there are for having them now call for a pull.
+    pub fn unreadable(&mut self, cx: &mut Context, value: ValueId) {
+        if let Some(copy) = self.copies.get_mut(&value).filter(|copy| copy.bytes == Bytes::Here) {
+            copy.bytes = Bytes::Wanted;
+            cx.signal(Signal::Review(value));
+        }
+    }
+
+    pub fn start_over(&mut self, cx: &mut Context, value: ValueId) {
+        if let Some(copy) = self.copies.get_mut(&value).filter(|copy| !copy.carriers.is_held()) {
+            (copy.bytes, copy.expected_from) = (Bytes::Wanted, None);
+            cx.emit(Event::Discard(value));
+            cx.signal(Signal::Review(value));
+        }
+    }
+
+    /// A keeper has turned out to lack the value. Only the owner can say whether all of them do.
+    pub fn on_lacking(&self, cx: &mut Context, value: ValueId) {
+        let is_fetched = self.copies.get(&value).is_some_and(|copy| !copy.fetches.is_empty());
+        if let Some(owner) = cx.view().owner_of(value).filter(|_| is_fetched) {
+            cx.tell(owner, Message::IsLost(value));
+        }
+    }
+
+    pub fn fail_fetches(&mut self, cx: &mut Context, value: ValueId, reason: Reason) {
+        for key in self.copies.get(&value).map(|copy| copy.fetches.clone()).unwrap_or_default() {
+            self.end_fetch(cx, key, Err(reason));
+        }
+    }
+
     fn serve_waiting(&mut self, cx: &mut Context, value: ValueId) {
         let copy = &self.copies[&value];
         let lacks_room = copy.keeping == Keeping::Awaited(Purpose::Repair)
@@ -246,6 +277,10 @@ impl Copies {
             // Only the owner is sure to have a value that is being put.
             Keeping::Awaited(Purpose::Backup) => Vec::from_iter(cx.view().owner_of(value)),
             Keeping::No if copy.fetches.is_empty() => Vec::from_iter(copy.expected_from),
+            // An owner is mending its copy, and even a newcomer may have a good one.
+            Keeping::Awaited(_) if cx.view().owner_of(value) == Some(cx.me()) => {
+                cx.view().groups[&value.group()].followers().collect()
+            }
             _ => keepers_to_ask(cx, value),
         };
         let mut sources = Vec::new();
@@ -253,14 +288,11 @@ impl Copies {
             sources.extend((cx.is_member(source) && !sources.contains(&source)).then_some(source));
         }
         if sources.is_empty() {
-            let reason =
-                if cx.view().is_down(value.group()) { Reason::Down } else { Reason::ValueLost };
+            // A keeper that is still looking for the bytes waits for an absent one.
+            let may_return = cx.view().is_down(value.group()) || copy.keeping != Keeping::No;
             cx.want_view();
-            return copy
-                .fetches
-                .clone()
-                .into_iter()
-                .for_each(|key| self.end_fetch(cx, key, Err(reason)));
+            let reason = if may_return { Reason::Down } else { Reason::ValueLost };
+            return self.fail_fetches(cx, value, reason);
         }
 
         let purpose = match copy.keeping {

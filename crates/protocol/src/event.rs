@@ -99,9 +99,9 @@ pub enum Reason {
     /// This host is being drained, so it owns nothing new.
     Draining,
     Abandoned,
-    /// Every keeper of the value has been expelled, and one may return.
+    /// Every keeper that may have the value has been expelled, and one may return.
     Down,
-    /// Every keeper of the value is dead.
+    /// Every keeper of the value is dead, or can't read it.
     ValueLost,
     Expired,
     PeerGone,

@@ -59,6 +59,8 @@ pub enum Message {
         group: GroupId,
         values: Vec<Handle>,
         puts: Vec<Handle>,
+        /// No keeper can read these. They are kept without bytes, for their holders and tickets.
+        lost: Vec<Handle>,
         tickets: Vec<TicketEntry>,
     },
     Synced(GroupId),
@@ -77,6 +79,23 @@ pub enum Message {
     Expect(Handle),
     /// The sender no longer has a value that it said to expect.
     Unexpect(ValueId),
+
+    /// Owner to follower: I can't read my copy. Answered only by `MissingToo`.
+    Missing {
+        value: ValueId,
+        round: u64,
+    },
+    /// The follower lacks it too, and will pull it only from the owner.
+    MissingToo {
+        value: ValueId,
+        round: u64,
+    },
+    /// Owner to follower: nobody can read it, so stop looking.
+    Lose(Handle),
+    /// To the owner, from a host whose fetch has found a keeper without the value.
+    IsLost(ValueId),
+    /// The only answer to that. It is final.
+    Lost(ValueId),
 
     /// To the owner of these values, which are all of one group.
     Ask {
@@ -118,9 +137,13 @@ impl Message {
             | Self::NoRoomForInventory(group)
             | Self::Mirror { group, .. }
             | Self::Mirrored(group) => Some(*group),
-            Self::Keep(Handle { value, .. }) | Self::Kept(value) | Self::Free(value) => {
-                Some(value.group())
-            }
+            Self::Keep(Handle { value, .. })
+            | Self::Kept(value)
+            | Self::Free(value)
+            | Self::Missing { value, .. }
+            | Self::MissingToo { value, .. }
+            | Self::Lose(Handle { value, .. })
+            | Self::IsLost(value) => Some(value.group()),
             Self::Ask { handles, .. } => Some(handles.first()?.value.group()),
             _ => None,
         }

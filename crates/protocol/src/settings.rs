@@ -10,7 +10,8 @@ pub struct Settings {
     pub copies: usize,
     /// How long a keeper may be silent before its groups are copied elsewhere.
     pub repair_after: Duration,
-    /// This host's room for values, in bytes. Fetches may go beyond it, and repairs may not.
+    /// This host's room for values, in bytes. Fetches may go beyond it, and repairs may not. A host
+    /// that spills has no such limit.
     pub capacity: u64,
     /// Whether arrays are encrypted between hosts, as all else is. The whole cluster must agree on it.
     pub encrypts_values: bool,
@@ -119,6 +120,10 @@ pub enum Flaw {
     KeepDisowned,
     /// A backup takes over from an owner that only it can't reach.
     SeizeAlone,
+    /// An owner calls an unreadable value lost without hearing from an absent keeper.
+    LoseWhileAbsent,
+    /// A new owner forgets a value that it can't read, as if it had been freed.
+    ForgetUnreadable,
     /// A carried handle is delivered and covered before its bytes have arrived.
     CarriedWithoutBytes,
     /// An owner frees a value without telling those that expect it.

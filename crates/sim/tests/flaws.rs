@@ -53,6 +53,8 @@ caught! {
     same_store_after_restart: SameStoreAfterRestart breaks NotFreedEarly;
     keep_disowned: KeepDisowned breaks Reclaimed;
     seize_alone: SeizeAlone breaks Cause with steady;
+    lose_while_absent: LoseWhileAbsent breaks Cause with damage;
+    forget_unreadable: ForgetUnreadable breaks NotFreedEarly with damage;
     carried_without_bytes: CarriedWithoutBytes breaks NotFreedEarly;
     no_unexpect: NoUnexpect breaks Reclaimed with aimed;
     expect_from_expelled: ExpectFromExpelled breaks Reclaimed with aimed;

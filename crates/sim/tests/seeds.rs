@@ -62,6 +62,20 @@ fn aimed_puts_keep_every_promise_while_their_consumers_fail() {
 }
 
 #[test]
+fn a_damaged_copy_is_mended_and_only_a_value_with_no_good_copy_is_lost() {
+    let seeds = 200.max(40 * rayon::current_num_threads() as u64);
+    let damage = Options { actions: 1_500, damage: true, ..Options::default() };
+    let options = |seed: u64| match seed % 4 {
+        0 => Options { ambush: true, ..damage },
+        1 => Options { plots: true, losses: true, ..damage },
+        2 => Options { aimed: true, ..damage },
+        _ => damage,
+    };
+    let total = all_pass((0..seeds).map(|seed| (seed, options(seed))).collect());
+    assert!(total.copies_damaged > 10 * seeds, "{total:?}");
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed_seeds.txt").lines().filter(|line| !line.starts_with('#'));
     let trials = lines.filter_map(|line| line.split_once(':')).flat_map(|(how, seeds)| {
@@ -71,6 +85,7 @@ fn every_seed_that_ever_failed_passes() {
         let (aimed, tight) = (how.contains("aimed"), how.contains("tight"));
         let options =
             Options { actions, ambush, plots, losses, steady, aimed, tight, ..Options::default() };
+        let options = Options { damage: how.contains("damage"), ..options };
         seeds.split_whitespace().map(move |seed| (seed.parse().unwrap(), options))
     });
     // The older seeds failed with the plain ending, and the newer ones with the other.

@@ -5,17 +5,20 @@
 //! | [`lists`] | who holds each value, in the groups that this node owns |
 //! | [`open_tickets`] | which tickets hold each value |
 //! | [`owner`], [`follower`] | what has yet to be confirmed in a group's present epoch |
+//! | [`inquiries`] | who may still have each value that the owner can't read |
 //! | [`repair`] | nothing: it decides what to ask of the view |
 //!
 //! Invariants:
 //!
 //! - A keeper has every saved value that has not been freed, and every open ticket that has not ended.
 //!   It may have more, until it owns the group and frees them, or an inventory overrides them.
-//! - An owner has the bytes of every value that it knows of.
+//! - An owner has the bytes of every value that it knows of, unless its copy became unreadable. Such a
+//!   value is held, freed and handed to the next owner like any other.
 //! - Only an owner frees, and only a value that no list, open ticket or put holds.
 
 mod follower;
 mod holder_list;
+mod inquiries;
 mod lists;
 mod open_tickets;
 mod owner;
@@ -64,7 +67,18 @@ struct Replica {
 #[derive(Clone, Copy, Debug, Hash)]
 struct Stored {
     size: u64,
-    is_here: bool,
+    bytes: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Bytes {
+    /// They have never been here, so this node has confirmed nothing about the value.
+    Awaited,
+    Here,
+    /// They were here, and are being pulled again.
+    Unreadable,
+    /// No keeper can read them.
+    Lost,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -81,8 +95,9 @@ enum Role {
 pub struct Store(Keeper);
 
 impl Store {
+    /// Those that it has the bytes of.
     pub fn values(&self) -> impl Iterator<Item = Handle> {
-        self.0.replicas.values().flat_map(|replica| replica.handles(|_, _| true))
+        self.0.replicas.values().flat_map(|replica| replica.handles_that_are(Bytes::Here))
     }
 
     pub(crate) fn tickets(&self) -> Vec<(ValueId, TicketId)> {
@@ -94,6 +109,10 @@ impl Replica {
     fn handles(&self, test: impl Fn(ValueId, &Stored) -> bool) -> Vec<Handle> {
         let handle = |value| Handle { value, size: self.values[&value].size, carried: false };
         self.values.keys_where(test).into_iter().map(handle).collect()
+    }
+
+    fn handles_that_are(&self, bytes: Bytes) -> Vec<Handle> {
+        self.handles(|_, stored| stored.bytes == bytes)
     }
 
     fn is_saving(&self, value: ValueId) -> bool {
@@ -110,7 +129,8 @@ impl Keeper {
     /// Even a newcomer keeps what it has, since a view that it has not seen may have promoted it.
     pub fn into_store(mut self) -> Store {
         for replica in self.replicas.values_mut() {
-            for value in replica.values.keys_where(|v, s| !s.is_here || replica.is_saving(v)) {
+            let is_unsaved = |v, s: &Stored| s.bytes == Bytes::Awaited || replica.is_saving(v);
+            for value in replica.values.keys_where(is_unsaved) {
                 replica.values.remove(&value);
                 self.tickets.end_all_of(value);
             }
@@ -154,6 +174,7 @@ impl Keeper {
                     is_empty: replica.values.is_empty(),
                     is_newcomer_ready: owner.is_newcomer_ready(),
                     has_waiting_answers: owner.has_waiting_answers(),
+                    has_unreadable_values: owner.inquiries.len() > 0,
                     full: full.map(|(node, _)| *node).collect(),
                 };
                 repair.step_as_owner(group, &situation)
@@ -169,13 +190,17 @@ impl Keeper {
         let owner = group.owner.expect("a group that names a member has an owner");
         let role = if owner == cx.me() {
             // What a keeper lacks was never saved, or has been freed.
-            self.forget_where(cx, id, |_, stored| !stored.is_here);
+            self.forget_where(cx, id, |_, stored| stored.bytes == Bytes::Awaited);
+            if cx.has(Flaw::ForgetUnreadable) {
+                self.forget_where(cx, id, |_, stored| stored.bytes == Bytes::Unreadable);
+            }
             let replica = &self.replicas[&id];
             let is_put = |value| group.is_open && replica.is_saving(value);
-            let (values, puts) =
-                (replica.handles(|v, _| !is_put(v)), replica.handles(|v, _| is_put(v)));
+            let values = replica.handles(|v, stored| !is_put(v) && stored.bytes != Bytes::Lost);
+            let (puts, lost) =
+                (replica.handles(|v, _| is_put(v)), replica.handles_that_are(Bytes::Lost));
             let tickets = self.tickets.of_group(id, cx.now());
-            Role::Owner(Owner::begin(cx, id, group, values, puts, tickets))
+            Role::Owner(Owner::begin(cx, id, group, [values, puts, lost], tickets))
         } else {
             Role::Follower(Follower::new(id, owner))
         };
@@ -184,6 +209,9 @@ impl Keeper {
         replica.full_until.retain(|node, until| {
             cx.is_member(*node) && (cx.now() < *until || group.keepers.contains(node))
         });
+        if owner == cx.me() {
+            replica.handles_that_are(Bytes::Unreadable).into_iter().for_each(|h| self.mend(cx, h));
+        }
     }
 }
 
@@ -193,7 +221,7 @@ impl Keeper {
     pub fn begin_put(&mut self, cx: &mut Context, handle: Handle) {
         let group = handle.value.group();
         self.owner(group).expect("a put goes in a group that this node owns").save(cx, handle);
-        let stored = Stored { size: handle.size, is_here: true };
+        let stored = Stored { size: handle.size, bytes: Bytes::Here };
         self.replicas
             .entry(group)
             .and_modify(|replica| _ = replica.values.insert(handle.value, stored));
@@ -327,9 +355,9 @@ impl Keeper {
 /// As a follower.
 impl Keeper {
     pub fn on_arrived(&mut self, cx: &mut Context, value: ValueId) {
-        let replica = self.replicas.get_mut(&value.group());
-        if let Some(stored) = replica.and_then(|replica| replica.values.get_mut(&value)) {
-            stored.is_here = true;
+        if let Some(stored) = self.stored(value) {
+            stored.bytes = Bytes::Here;
+            self.owner(value.group()).into_iter().for_each(|owner| owner.inquiries.close(value));
             self.follower(value.group()).into_iter().for_each(|f| f.on_arrived(cx, value));
         }
     }
@@ -344,18 +372,18 @@ impl Keeper {
         &mut self,
         cx: &mut Context,
         group: GroupId,
-        values: &[Handle],
-        puts: &[Handle],
+        [values, puts, lost]: [&[Handle]; 3],
         tickets: Vec<TicketEntry>,
     ) {
         let named: BTreeSet<ValueId> =
-            values.iter().chain(puts).map(|handle| handle.value).collect();
+            values.iter().chain(puts).chain(lost).map(|handle| handle.value).collect();
         if cx.has(Flaw::NoReconcile) {
             tickets.into_iter().for_each(|entry| self.tickets.save(entry, cx.now()));
         } else {
             self.forget_where(cx, group, |value, _| !named.contains(&value));
             self.tickets.replace_group(group, tickets, cx.now());
         }
+        lost.iter().for_each(|handle| self.lose(cx, *handle));
         let missing = values.iter().filter(|handle| !self.keep(cx, **handle, Purpose::Repair));
         let missing = missing.map(|handle| handle.value).collect();
         self.follower(group).expect("only a follower gets an inventory").on_inventory(cx, missing);
@@ -373,8 +401,13 @@ impl Keeper {
     fn keep(&mut self, cx: &mut Context, handle: Handle, purpose: Purpose) -> bool {
         let replica =
             self.replicas.get_mut(&handle.value.group()).expect("the group names this node");
-        let absent = Stored { size: handle.size, is_here: false };
-        let is_here = replica.values.entry(handle.value).or_insert(absent).is_here;
+        let absent = Stored { size: handle.size, bytes: Bytes::Awaited };
+        let stored = replica.values.entry(handle.value).or_insert(absent);
+        if stored.bytes == Bytes::Lost {
+            // This owner never heard so, and therefore no fetch has been told.
+            stored.bytes = Bytes::Unreadable;
+        }
+        let is_here = stored.bytes == Bytes::Here;
         if !is_here {
             cx.signal(Signal::Keep(handle, purpose));
         }
@@ -386,6 +419,60 @@ impl Keeper {
             Role::Follower(follower) => Some(follower),
             _ => None,
         }
+    }
+}
+
+/// When a copy can't be read.
+impl Keeper {
+    pub fn on_unreadable(&mut self, cx: &mut Context, value: ValueId) {
+        if let Some(stored) = self.stored(value).filter(|stored| stored.bytes == Bytes::Here) {
+            stored.bytes = Bytes::Unreadable;
+            let handle = Handle { value, size: stored.size, carried: false };
+            self.mend(cx, handle);
+        }
+    }
+
+    /// A pull has found that this host lacks the value.
+    pub fn on_lacking(&mut self, cx: &mut Context, value: ValueId, source: NodeId) {
+        self.owner(value.group()).into_iter().for_each(|o| o.inquiries.ask(cx, value, source));
+    }
+
+    fn mend(&mut self, cx: &mut Context, handle: Handle) {
+        let owner = self.owner(handle.value.group());
+        match owner.is_some_and(|owner| owner.inquiries.open(cx, handle.value)) {
+            true => self.lose(cx, handle),
+            false => cx.signal(Signal::Keep(handle, Purpose::Repair)),
+        }
+    }
+
+    fn on_missing(&mut self, cx: &mut Context, owner: NodeId, value: ValueId, round: u64) {
+        if let Some(&mut Stored { size, bytes: Bytes::Awaited | Bytes::Unreadable }) =
+            self.stored(value)
+        {
+            // A backup is pulled only from the owner, and nothing from before may still arrive.
+            cx.signal(Signal::Keep(Handle { value, size, carried: false }, Purpose::Backup));
+            cx.signal(Signal::StartOver(value));
+            cx.tell(owner, Message::MissingToo { value, round });
+        }
+    }
+
+    /// A newcomer may have fetched the value earlier. It must not bring it back for other hosts.
+    fn lose(&mut self, cx: &mut Context, handle @ Handle { value, size, .. }: Handle) {
+        let replica = self.replicas.get_mut(&value.group()).expect("the group names this node");
+        let was = replica.values.insert(value, Stored { size, bytes: Bytes::Lost });
+        match &mut replica.role {
+            Role::Owner(owner) => owner.lose(cx, handle),
+            Role::Follower(follower) => follower.stop_awaiting(cx, value),
+            Role::None => {}
+        }
+        if was.is_none_or(|stored| stored.bytes != Bytes::Lost) {
+            cx.signal(Signal::Unkeep(value));
+            cx.signal(Signal::StartOver(value));
+        }
+    }
+
+    fn stored(&mut self, value: ValueId) -> Option<&mut Stored> {
+        self.replicas.get_mut(&value.group())?.values.get_mut(&value)
     }
 }
 
@@ -413,9 +500,24 @@ impl Keeper {
             (Role::Owner(_), Message::Ask { token, op, handles }) => {
                 self.on_ask(cx, from, token, op, &handles);
             }
-            (Role::Follower(_), Message::Inventory { values, puts, tickets, .. }) => {
-                self.on_inventory(cx, group, &values, &puts, tickets);
+            (Role::Owner(owner), Message::MissingToo { value, round }) => {
+                if owner.inquiries.on_missing_too(from, value, round) {
+                    let size = replica.values[&value].size;
+                    self.lose(cx, Handle { value, size, carried: false });
+                }
             }
+            (Role::Owner(owner), Message::IsLost(value)) => {
+                if replica.values.get(&value).is_some_and(|stored| stored.bytes == Bytes::Lost) {
+                    owner.answer_lost(cx, from, value);
+                }
+            }
+            (Role::Follower(_), Message::Inventory { values, puts, lost, tickets, .. }) => {
+                self.on_inventory(cx, group, [&values, &puts, &lost], tickets);
+            }
+            (Role::Follower(_), Message::Missing { value, round }) => {
+                self.on_missing(cx, from, value, round);
+            }
+            (Role::Follower(_), Message::Lose(handle)) => self.lose(cx, handle),
             (Role::Follower(_), Message::Keep(handle)) => self.on_keep(cx, handle),
             (Role::Follower(follower), Message::Free(value)) => {
                 follower.stop_awaiting(cx, value);
@@ -467,14 +569,22 @@ impl Keeper {
     /// Absent unless this node has the value as a keeper or a newcomer.
     pub fn size_of(&self, value: ValueId) -> Option<u64> {
         let stored = self.replicas.get(&value.group())?.values.get(&value)?;
-        stored.is_here.then_some(stored.size)
+        (stored.bytes != Bytes::Awaited).then_some(stored.size)
     }
 
-    /// The values of a group that are here, in no order.
+    /// Whether this node keeps the value without a copy that it can read.
+    pub fn is_unreadable(&self, value: ValueId) -> bool {
+        let stored = self.replicas.get(&value.group()).and_then(|r| r.values.get(&value));
+        stored.is_some_and(|stored| matches!(stored.bytes, Bytes::Unreadable | Bytes::Lost))
+    }
+
+    /// The values of a group that are or were here, in no order.
     pub fn values_in(&self, group: GroupId) -> impl Iterator<Item = (ValueId, u64)> {
         let values =
             self.replicas.get(&group).into_iter().flat_map(|replica| replica.values.iter());
-        values.filter(|(_, stored)| stored.is_here).map(|(value, stored)| (*value, stored.size))
+        values
+            .filter(|(_, s)| s.bytes != Bytes::Awaited)
+            .map(|(value, stored)| (*value, stored.size))
     }
 
     pub fn is_saving(&self, value: ValueId) -> bool {

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use super::inquiries::Inquiries;
 use crate::{
     Flaw, Group, GroupId, Handle, Message, NodeId, TicketEntry, TicketOp, ValueId,
     context::{Context, Signal},
@@ -13,6 +14,7 @@ use crate::{
 
 #[derive(Clone, Debug, Hash)]
 pub(super) struct Owner {
+    pub inquiries: Inquiries,
     group: GroupId,
     followers: Vec<Follower>,
     /// The puts that are not yet saved, and who has yet to confirm each.
@@ -29,7 +31,7 @@ struct Follower {
     mirrors_confirmed: u64,
 }
 
-/// An answer about a ticket, which waits for the followers.
+/// An answer about a ticket or a lost value, which waits for the followers.
 #[derive(Clone, Debug, Hash)]
 struct Answer {
     asker: NodeId,
@@ -43,8 +45,7 @@ impl Owner {
         cx: &mut Context,
         id: GroupId,
         group: &Group,
-        values: Vec<Handle>,
-        puts: Vec<Handle>,
+        [values, puts, lost]: [Vec<Handle>; 3],
         tickets: Vec<TicketEntry>,
     ) -> Self {
         let is_awaited = |node: &NodeId| cx.is_member(*node) || !cx.has(Flaw::IgnoreAbsent);
@@ -55,6 +56,7 @@ impl Owner {
             mirrors_confirmed: 0,
         });
         let mut owner = Self {
+            inquiries: Inquiries::default(),
             group: id,
             followers: followers.collect(),
             puts: BTreeMap::new(),
@@ -63,7 +65,7 @@ impl Owner {
         };
         owner.tell_followers(
             cx,
-            &Message::Inventory { group: id, values, puts: puts.clone(), tickets },
+            &Message::Inventory { group: id, values, puts: puts.clone(), lost, tickets },
         );
         puts.into_iter().for_each(|put| owner.await_put(cx, put.value));
         owner
@@ -82,6 +84,21 @@ impl Owner {
     /// The link keeps this behind the `Keep` or the inventory that it undoes.
     pub fn free(&mut self, cx: &mut Context, value: ValueId) {
         self.tell_followers(cx, &Message::Free(value));
+        self.inquiries.close(value);
+    }
+
+    /// Any later answer waits until the followers know, so that it binds the next owner too.
+    pub fn lose(&mut self, cx: &mut Context, handle: Handle) {
+        self.tell_followers(cx, &Message::Lose(handle));
+        self.mirror(cx, TicketOp::Prepare, Vec::new());
+    }
+
+    /// A fetch asks again and again, and is answered once.
+    pub fn answer_lost(&mut self, cx: &mut Context, asker: NodeId, value: ValueId) {
+        let message = Message::Lost(value);
+        if !self.answers.iter().any(|answer| answer.asker == asker && answer.message == message) {
+            self.answer(cx, asker, message);
+        }
     }
 
     /// Has the followers apply the op too.
@@ -153,7 +170,7 @@ impl Owner {
     }
 
     pub fn len(&self) -> usize {
-        self.puts.len() + self.answers.len()
+        self.puts.len() + self.answers.len() + self.inquiries.len()
     }
 
     fn await_put(&mut self, cx: &mut Context, value: ValueId) {
@@ -199,7 +216,7 @@ mod tests {
 
     fn owner(cx: &mut Context) -> Owner {
         let group = cx.group();
-        Owner::begin(cx, GROUP, &group, Vec::new(), Vec::new(), Vec::new())
+        Owner::begin(cx, GROUP, &group, Default::default(), Vec::new())
     }
 
     #[test]

@@ -17,6 +17,8 @@ pub(super) struct Situation {
     pub is_empty: bool,
     pub is_newcomer_ready: bool,
     pub has_waiting_answers: bool,
+    /// It can't read some value, so any other keeper may have the only good copy.
+    pub has_unreadable_values: bool,
     /// The members that lately had no room for it, and the keepers that still have none.
     pub full: BTreeSet<NodeId>,
 }
@@ -61,7 +63,9 @@ impl<'a> Repair<'a> {
         if newcomer.is_some() && (situation.is_newcomer_ready || self.cx.has(Flaw::PromoteEarly)) {
             let replacing =
                 self.least_fit(group, situation).filter(|_| group.keepers.len() >= view.copies);
-            return Some(Step::Promote { replacing });
+            // The newcomer may have confirmed a copy that it had not read, and that is damaged too.
+            let is_safe = replacing.is_none() || !situation.has_unreadable_values;
+            return is_safe.then_some(Step::Promote { replacing });
         }
         if self.cx.has(Flaw::DropEarly)
             && let Some(unfit) = self.least_fit(group, situation).filter(|k| *k != me)
@@ -122,7 +126,9 @@ impl<'a> Repair<'a> {
                 && !group.keepers.contains(node)
                 && !situation.full.contains(node)
         };
-        let is_stuck = situation.has_waiting_answers && !view.members.keys().any(may_have_room);
+        let is_stuck = situation.has_waiting_answers
+            && !situation.has_unreadable_values
+            && !view.members.keys().any(may_have_room);
         group.keepers.iter().copied().find(|keeper| is_stuck && view.has_expelled(*keeper))
     }
 }

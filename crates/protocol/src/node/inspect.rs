@@ -124,6 +124,11 @@ impl Node {
         self.copies.spares()
     }
 
+    /// Whether a handle that travels with its bytes relies on this host's copy.
+    pub fn is_carried(&self, value: ValueId) -> bool {
+        self.copies.carriers_of(value).next().is_some()
+    }
+
     /// The nodes to ask for a listed value that is not on this host.
     pub fn hosts_to_ask(&self, value: ValueId) -> Vec<NodeId> {
         keepers_to_ask(&self.cx, value)
@@ -148,7 +153,8 @@ impl Node {
 
     fn is_under_replicated(&self, value: ValueId, silent: &[NodeId]) -> bool {
         let (view, is_saved) = (self.view(), !self.keeper.is_saving(value));
-        is_saved && self.answering(&view.groups[&value.group()], silent).count() < view.copies
+        let answering = self.answering(&view.groups[&value.group()], silent).count();
+        is_saved && (answering < view.copies || self.keeper.is_unreadable(value))
     }
 
     fn entries(&self) -> usize {

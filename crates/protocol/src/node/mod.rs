@@ -14,8 +14,8 @@ pub use inspect::{Census, Listing};
 pub use published::NODE_ITSELF;
 
 use crate::{
-    Change, Event, Flaw, Handle, Health, Holder, Message, NodeId, Parcel, Settings, Store, Time,
-    ValueId, View, WorkerId,
+    Change, Event, Flaw, Handle, Health, Holder, Message, NodeId, Parcel, Reason, Settings, Store,
+    Time, ValueId, View, WorkerId,
     context::{Context, Signal},
     copies::Copies,
     held_tickets::HeldTickets,
@@ -160,6 +160,21 @@ impl Node {
         self.route_signals();
     }
 
+    /// The driver has had to throw away its copy, which it could not read back. That must not be
+    /// the bytes of an open put, or of a value that can be carried.
+    pub fn unreadable(&mut self, value: ValueId) {
+        self.keeper.on_unreadable(&mut self.cx, value);
+        self.copies.unreadable(&mut self.cx, value);
+        self.route_signals();
+    }
+
+    /// A source has said that it lacks a value that the driver is pulling. Call it every time.
+    pub fn lacking(&mut self, value: ValueId, source: NodeId) {
+        self.keeper.on_lacking(&mut self.cx, value, source);
+        self.copies.on_lacking(&mut self.cx, value);
+        self.route_signals();
+    }
+
     /// The driver has no room yet for a value that this node is to keep.
     pub fn no_room(&mut self, value: ValueId) {
         self.keeper.on_no_room(&mut self.cx, value);
@@ -234,8 +249,11 @@ impl Node {
                 self.puts.on_kept(cx, from);
                 self.keeper.receive(cx, from, view, message);
             }
+            // A former owner may still have it, and a keeper must not bring back what is lost.
+            Message::Expect(handle) if self.keeper.is_unreadable(handle.value) => {}
             Message::Expect(handle) => self.copies.expect(cx, handle, from),
             Message::Unexpect(value) => self.unexpect(value),
+            Message::Lost(value) => self.copies.fail_fetches(cx, value, Reason::ValueLost),
             Message::Pulling => self.puts.on_pulling(cx, from),
             Message::NoRoom(value) => self.puts.on_no_room(cx, from, value),
             Message::FoundRoom(value) => self.puts.on_found_room(from, value),
@@ -298,6 +316,7 @@ impl Node {
             Signal::Cover(handoff, size) => self.holdings.cover(cx, handoff, size),
             Signal::Review(value) => self.copies.review(cx, value, || self.holdings.is_held(value)),
             Signal::PullAgain(value) => self.copies.pull_again(cx, value),
+            Signal::StartOver(value) => self.copies.start_over(cx, value),
             Signal::Unheld(value) => self.unexpect(value),
             Signal::CarriedBytesArrived => {
                 self.mail.open_held_back(cx, |value| self.copies.has(value))

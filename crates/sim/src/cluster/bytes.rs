@@ -15,6 +15,9 @@ const LOOK_AT_LONG_PULL_EVERY: Duration = Duration::from_millis(40);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tag(pub u64);
 
+/// What a damaged copy holds, which no put writes.
+const DAMAGED: Tag = Tag(u64::MAX);
+
 pub(super) struct Pull {
     id: u64,
     size: u64,
@@ -36,6 +39,7 @@ pub(super) struct Request {
 
 pub(super) enum Answer {
     Bytes(Tag),
+    Lacking,
     None,
 }
 
@@ -43,6 +47,33 @@ impl Cluster {
     /// Writes the bytes that a put, a wrap or a resave is about to name.
     pub fn write_draft(&mut self, machine: usize, worker: WorkerId, call: CallId, bytes: Tag) {
         self.process(machine).drafts.insert((worker, call), bytes);
+    }
+
+    pub fn stored_on(&mut self, machine: usize) -> Vec<ValueId> {
+        let mut values: Vec<ValueId> = self.process(machine).store.keys().copied().collect();
+        values.sort_unstable();
+        values
+    }
+
+    pub fn can_read(&self, machine: usize, value: ValueId) -> bool {
+        let process = self.machines[machine].process.as_ref();
+        process.and_then(|p| p.store.get(&value)).is_some_and(|bytes| *bytes != DAMAGED)
+    }
+
+    pub fn damage(&mut self, machine: usize, value: ValueId) {
+        self.process(machine).store.entry(value).and_modify(|bytes| *bytes = DAMAGED);
+        self.notices.push_back(Notice::Damaged { machine, value });
+    }
+
+    /// Reads a member's copy, as a daemon does before anyone gets it, and so finds any damage.
+    pub fn read(&mut self, machine: usize, value: ValueId) -> Option<Tag> {
+        let store = &mut self.process(machine).store;
+        if store.get(&value) == Some(&DAMAGED) {
+            store.remove(&value);
+            self.notices.push_back(Notice::Unreadable { machine, value });
+            self.call(machine, |node| node.unreadable(value));
+        }
+        self.process(machine).store.get(&value).copied()
     }
 
     pub(super) fn adopt(&mut self, machine: usize, worker: WorkerId, call: CallId, value: ValueId) {
@@ -98,8 +129,10 @@ impl Cluster {
             && !self.happens(self.network.mishaps.loss);
         let node = self.node(server).filter(|node| reached && node.id() == request.source);
         let is_serving = node.is_some();
-        let bytes = is_serving.then(|| self.process(server).store.get(&request.value).copied());
-        let answer = bytes.flatten().map_or(Answer::None, Answer::Bytes);
+        let answer = match is_serving {
+            true => self.read(server, request.value).map_or(Answer::Lacking, Answer::Bytes),
+            false => Answer::None,
+        };
         let mut after = self.latency();
         if let Answer::Bytes(_) = answer {
             after += Duration::from_secs_f64(request.size as f64 / self.network.bytes_per_s);
@@ -122,6 +155,7 @@ impl Cluster {
         let lacks_room = matches!(answer, Answer::Bytes(_))
             && purpose != Purpose::Prefetch
             && !self.has_room(machine, request.size, purpose);
+        let has_disks = self.has_disks;
         let process = self.process(machine);
         let Some(node) = process.host.node_mut() else { return };
         match answer {
@@ -132,7 +166,9 @@ impl Cluster {
                 node.pulled(value);
                 return self.notices.push_back(Notice::Stored { machine, value });
             }
-            Answer::None => {}
+            // Older seeds must replay as they did, with no frames for this.
+            Answer::Lacking if has_disks => node.lacking(value, request.source),
+            Answer::Lacking | Answer::None => {}
         }
         self.ask_next_source(machine, value, RETRY_AFTER);
     }

@@ -47,6 +47,16 @@ pub enum Notice {
         machine: usize,
         value: ValueId,
     },
+    /// A copy has gone bad, which its machine does not know.
+    Damaged {
+        machine: usize,
+        value: ValueId,
+    },
+    /// It has found out, and has thrown the copy away.
+    Unreadable {
+        machine: usize,
+        value: ValueId,
+    },
     WorkerExpelled(WorkerId),
     /// The machine has learnt that its node was expelled.
     Ended(NodeId),
@@ -74,6 +84,8 @@ pub struct Cluster {
     pub network: Network,
     pub registry: Registry,
     pub notices: VecDeque<Notice>,
+    /// Copies may be damaged, so the driver reports each source that lacks a value.
+    pub has_disks: bool,
     /// Prints every frame.
     pub trace: bool,
     rng: Rng,
@@ -146,6 +158,7 @@ impl Cluster {
             machines: (0..machines).map(|_| Machine::default()).collect(),
             network: Network::default(),
             notices: VecDeque::new(),
+            has_disks: false,
             trace: false,
             rng: Rng::with_seed(seed),
             agenda: agenda::Agenda::new(),

@@ -2,7 +2,7 @@
 
 use moorings_protocol::{CallId, Handle, Outcome, Reason, TicketKind, Time, ValueId, WorkerId};
 
-use super::{Oracle, Verdict, Violation, ensure};
+use super::{Oracle, Verdict, Violation, damage::Fate, ensure};
 use crate::cluster::{Cluster, Tag};
 
 #[derive(Debug)]
@@ -175,6 +175,11 @@ impl Oracle {
     fn on_failure(&mut self, cluster: &Cluster, to: WorkerId, call: &Call, why: Reason) -> Verdict {
         ensure!(self.has_cause(cluster, to, call, why), Cause, "{to} got {why:?} for {call:?}");
         match (&call.goal, why) {
+            (Goal::Fetch, Reason::ValueLost)
+                if self.is_live(to) && self.is_unreadable(cluster, &call.handles[0]) =>
+            {
+                self.value(call.handles[0].value).fate = Fate::Lost;
+            }
             (&Goal::MakeTicket(index), _) => {
                 self.tickets[index].refused = true;
                 self.tickets[index].spent |= why == Reason::Behind;
@@ -196,7 +201,8 @@ impl Oracle {
     }
 
     fn has_cause(&self, cluster: &Cluster, worker: WorkerId, call: &Call, why: Reason) -> bool {
-        let Some(node) = cluster.node(self.workers[&worker].machine) else { return true };
+        let machine = self.workers[&worker].machine;
+        let Some(node) = cluster.node(machine) else { return true };
         let is_lost = |h: &Handle| !h.carried && self.lost_groups.contains(&h.value.group());
         let is_down = |handle: &Handle| {
             let group = node.view().group_of(handle.value).filter(|_| !handle.carried);
@@ -215,6 +221,14 @@ impl Oracle {
             (_, Reason::Abandoned) => call.abandoned,
             (Goal::Flush(receivers, _), Reason::PeerGone) => {
                 receivers.iter().any(|receiver| self.is_lost(receiver.node))
+            }
+            (Goal::Fetch, Reason::ValueLost) if self.is_unreadable(cluster, &call.handles[0]) => {
+                true
+            }
+            (Goal::Fetch, Reason::Down)
+                if self.awaits_absent_keeper(machine, node, call.handles[0].value) =>
+            {
+                true
             }
             (Goal::Fetch | Goal::MakeTicket(_) | Goal::Load(_), Reason::Down) => {
                 call.handles.iter().any(is_down)

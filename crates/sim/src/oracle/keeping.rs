@@ -1,9 +1,11 @@
-//! The statement that recovery must keep true at every moment, with no exceptions:
+//! The statement that recovery must keep true at every moment:
 //!
 //! 1. Every keeper that is alive has the bytes of every saved value that is held, and every open
 //!    ticket that was made and not ended. It has no ticket that has ended.
 //! 2. A saved value is lost only if all its keepers died, and then for good.
 //! 3. Only a death or an expulsion leaves a group with fewer keepers.
+//!
+//! Only a damaged disk excuses missing bytes, as [`super::damage`] says.
 //!
 //! The keepers are those of the registry's latest view, whether or not they have heard of it, and
 //! whether or not they are members. Which of them are alive, and what they store, is read from the
@@ -34,7 +36,8 @@ impl Oracle {
             let is_early = carries && self.is_live(*worker_id);
             ensure!(!is_early, NotFreedEarly, "{worker_id} still carries {id}");
         }
-        if living_keepers(cluster, id).any(|keeper| keeper == machine) {
+        let was_good = self.values[&id].damaged_on & 1 << machine == 0;
+        if was_good && living_keepers(cluster, id).any(|keeper| keeper == machine) {
             let is_held = self.trace(cluster.now, Certainty::Must).contains(&id);
             ensure!(!is_held, NotFreedEarly, "machine {machine} let go of {id}, which is held");
         }
@@ -75,7 +78,9 @@ impl Oracle {
         let has_group = cluster.registry.view.group_of(id).is_some();
         let is_retired = !has_group && !self.lost_groups.contains(&id.group());
         ensure!(!is_retired, NotFreedEarly, "{id} is held, and its group has been retired");
-        for machine in living_keepers(cluster, id).filter(|machine| !cluster.has(*machine, id)) {
+        self.check_stays_lost(cluster, id)?;
+        let lacks = |machine: &usize| !cluster.has(*machine, id) && !self.may_lack(*machine, id);
+        for machine in living_keepers(cluster, id).filter(lacks) {
             let had_it = self.values[&id].ever_stored_on & 1 << machine != 0;
             ensure!(had_it, Saved, "{id} is held, and its keeper on {machine} never had it");
             ensure!(false, NotFreedEarly, "{id} is held, and its keeper on {machine} has let go");
@@ -115,7 +120,7 @@ impl Oracle {
                 && group.newcomer.is_none();
             ensure!(is_whole, Progress, "{id:?} is not whole: {group:?}");
         }
-        Ok(())
+        self.check_mended(cluster)
     }
 
     fn check_is_no_shorter(
@@ -150,13 +155,13 @@ impl Oracle {
         Ok(())
     }
 
-    fn is_dead(&self, cluster: &Cluster, keeper: NodeId) -> bool {
+    pub(super) fn is_dead(&self, cluster: &Cluster, keeper: NodeId) -> bool {
         !cluster.is_alive(keeper) || self.called_dead.contains(&keeper)
     }
 }
 
 /// The machines of the value's keepers whose processes still run.
-fn living_keepers(cluster: &Cluster, value: ValueId) -> impl Iterator<Item = usize> {
+pub(super) fn living_keepers(cluster: &Cluster, value: ValueId) -> impl Iterator<Item = usize> {
     let keepers = cluster.registry.view.group_of(value).into_iter().flat_map(|g| &g.keepers);
     keepers.filter(|node| cluster.is_alive(**node)).map(|node| cluster.registry.machine_of(*node))
 }

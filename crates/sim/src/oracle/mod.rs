@@ -6,6 +6,7 @@
 //! [`reclaiming`].
 
 mod calls;
+mod damage;
 mod expulsions;
 mod keeping;
 mod reclaiming;
@@ -94,6 +95,8 @@ pub struct Oracle {
     values: FxHashMap<ValueId, values::Value>,
     /// The values that have a copy somewhere.
     stored: BTreeSet<ValueId>,
+    /// Of those, the ones of which a copy has ever been damaged.
+    damaged: BTreeSet<ValueId>,
     /// The groups that left the view when all their keepers were dead.
     lost_groups: BTreeSet<GroupId>,
     /// The open tickets whose load or cancel has returned.
@@ -128,6 +131,8 @@ impl Oracle {
                 self.remove_copy(machine, value);
                 self.check_discard(cluster, machine, value)?;
             }
+            Notice::Damaged { machine, value } => self.on_damaged(cluster, machine, value),
+            Notice::Unreadable { machine, value } => self.remove_copy(machine, value),
             Notice::WorkerExpelled(worker) => self.on_worker_expelled(cluster.now, worker)?,
             Notice::Renewed(node) => drop(self.renewed_at.insert(node, cluster.now)),
             Notice::Leased { node, until } => {
@@ -139,10 +144,14 @@ impl Oracle {
                 self.check_members(cluster, &before)?;
                 self.check_keepers(cluster, &before)?;
                 self.note_clean_up(cluster, &before);
+                self.note_doomed(cluster, &before);
                 self.check_all_is_kept(cluster)?;
             }
             Notice::Ended(node) => self.on_ended(cluster, node)?,
-            Notice::Crashed { machine, node } => self.on_crash(cluster, machine, node),
+            Notice::Crashed { machine, node } => {
+                self.note_doomed(cluster, &cluster.registry.view);
+                self.on_crash(cluster, machine, node);
+            }
             other => {
                 ensure!(false, Cause, "{other:?}");
             }

@@ -2,17 +2,22 @@
 
 use moorings_protocol::{CallId, Handle, Time, ValueId, WorkerId};
 
-use super::{Call, Goal, Machines, Oracle, Verdict, ensure};
+use super::{Call, Goal, Machines, Oracle, Verdict, damage::Fate, ensure};
 use crate::cluster::Tag;
 
 #[derive(Debug)]
 pub(super) struct Value {
     pub bytes: Tag,
+    /// Absent if it was carried from birth.
+    pub listed_size: Option<u64>,
     /// The handles that it was put with.
     pub inner: Vec<Handle>,
     /// Each machine that has it, and since when.
     pub copies: Vec<(usize, Time)>,
     pub ever_stored_on: Machines,
+    /// The machines whose latest copy was damaged, whether or not they have found out.
+    pub damaged_on: Machines,
+    pub fate: Fate,
     /// The machines that have stored it, held it or been sent it, and may not have said that they let go.
     pub touched: Machines,
     /// Those that have since the oracle last took stock of who holds it.
@@ -36,6 +41,10 @@ impl Oracle {
         (self.values[&value].bytes, &self.values[&value].inner)
     }
 
+    pub fn listed_size(&self, value: ValueId) -> Option<u64> {
+        self.values[&value].listed_size
+    }
+
     pub fn note_touched<'a>(&mut self, handles: impl IntoIterator<Item = &'a Handle>, by: usize) {
         for handle in handles {
             let value = self.value(handle.value);
@@ -53,13 +62,17 @@ impl Oracle {
         id: ValueId,
     ) -> Verdict {
         let call = self.workers.get_mut(&worker).and_then(|worker| worker.calls.get_mut(&call));
-        let Some(Call { goal: Goal::Put { bytes, .. }, handles, attempts, .. }) = call else {
+        let Some(Call { goal: Goal::Put { bytes, size, carried }, handles, attempts, .. }) = call
+        else {
             ensure!(false, RightBytes, "{id} was made for no put");
             return Ok(());
         };
         attempts.push(id);
         let value = Value {
             bytes: *bytes,
+            listed_size: (!*carried).then_some(*size),
+            damaged_on: 0,
+            fate: Fate::Sound,
             inner: handles.clone(),
             copies: Vec::new(),
             ever_stored_on: 0,
@@ -78,6 +91,7 @@ impl Oracle {
         let value = self.value(id);
         value.copies.push((machine, now));
         value.ever_stored_on |= 1 << machine;
+        value.damaged_on &= !(1 << machine);
         value.touch(machine);
         self.stored.insert(id);
     }

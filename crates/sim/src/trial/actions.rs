@@ -276,6 +276,7 @@ impl Trial {
     }
 
     pub(super) fn fetch(&mut self, actor: Actor, handle: Handle) -> Verdict {
+        self.cluster.read(actor.1, handle.value);
         let call = self.begin(actor, Goal::Fetch, vec![handle]);
         self.call(actor, |node| node.fetch(actor.0, call, handle))
     }
@@ -296,7 +297,8 @@ impl Trial {
     }
 
     fn carry(&mut self, actor @ (id, machine): Actor, handle: Handle) -> Verdict {
-        if handle.carried || !self.cluster.node(machine).is_some_and(|n| n.has_copy(handle.value)) {
+        let is_here = self.cluster.node(machine).is_some_and(|node| node.has_copy(handle.value));
+        if handle.carried || !is_here || handle.size > self.shape.carry_limit {
             return Ok(());
         }
         self.log(format_args!("{id} carries {handle:?}"));

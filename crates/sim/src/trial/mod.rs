@@ -3,6 +3,7 @@
 mod actions;
 mod aims;
 mod client;
+mod damage;
 mod faults;
 mod losses;
 mod plots;
@@ -59,6 +60,9 @@ pub struct Options {
     /// Give each host room for only a few of the largest values.
     #[arg(long)]
     pub tight: bool,
+    /// Damage copies, as a disk might. A host with a disk has no fixed room.
+    #[arg(long, conflicts_with_all = ["steady", "tight"])]
+    pub damage: bool,
     /// End without loading open tickets first, as trials did when the older failed seeds were found.
     #[arg(long)]
     pub plain_ending: bool,
@@ -82,6 +86,7 @@ impl Default for Options {
             steady: false,
             aimed: false,
             tight: false,
+            damage: false,
             plain_ending: false,
             flaw: None,
             client_flaw: None,
@@ -101,6 +106,7 @@ pub struct Report {
     pub plots: u64,
     pub nodes_expelled: u64,
     pub groups_lost: u64,
+    pub copies_damaged: u64,
     pub owners_changed: u64,
     pub aimed_groups: u64,
     /// The longest that a group needed a steadily silent host, if it could do without.
@@ -117,6 +123,7 @@ impl std::ops::AddAssign for Report {
         self.plots += other.plots;
         self.nodes_expelled += other.nodes_expelled;
         self.groups_lost += other.groups_lost;
+        self.copies_damaged += other.copies_damaged;
         self.owners_changed += other.owners_changed;
         self.aimed_groups += other.aimed_groups;
         self.slowest_repair = self.slowest_repair.max(other.slowest_repair);
@@ -173,7 +180,11 @@ impl Trial {
         if options.tight {
             shape.tighten(&mut rng);
         }
+        if options.damage {
+            shape.suit_to_damage(&mut rng);
+        }
         let mut cluster = Cluster::new(rng.u64(..), shape.machines, shape.settings.clone());
+        cluster.has_disks = options.damage;
         #[cfg(debug_assertions)]
         {
             cluster.settings.flaw = options.flaw;
@@ -249,6 +260,7 @@ impl Trial {
                 let action = pick(&mut self.rng, &self.shape.actions);
                 self.act(actor, action)?;
                 self.judge()?;
+                self.damage_some(actor)?;
             }
             while self.next_fault <= self.cluster.now {
                 self.inject_any()?;

@@ -31,6 +31,10 @@ pub struct Shape {
     /// The chance that a message is large enough to help fill a link.
     pub large_bodies: f64,
     pub is_aimed: bool,
+    /// The chance that damage follows an action.
+    pub damage_chance: f64,
+    /// Only larger values can be damaged, and only the others carried.
+    pub carry_limit: u64,
 }
 
 impl Shape {
@@ -56,6 +60,8 @@ impl Shape {
             largest_value: log_uniform(rng, 1e5, 2e9),
             large_bodies: if rng.u8(..20) == 0 { 0.005 } else { 0.0 },
             is_aimed: false,
+            damage_chance: 0.0,
+            carry_limit: u64::MAX,
         }
     }
 
@@ -72,6 +78,11 @@ impl Shape {
         self.machines = pick(rng, &[(self.machines, 4.0), (6, 8.0), (8, 3.0), (14, 1.0)]);
         let puts = self.actions.iter_mut().filter(|(action, _)| *action == Action::Put);
         puts.for_each(|(_, weight)| *weight *= 4.0);
+    }
+
+    pub fn suit_to_damage(&mut self, rng: &mut Rng) {
+        (self.damage_chance, self.carry_limit) = (log_uniform(rng, 0.003, 0.3), 16 << 10);
+        self.actions.push((Action::Fetch, 10.0));
     }
 
     pub fn tighten(&mut self, rng: &mut Rng) {

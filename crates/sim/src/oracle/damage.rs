@@ -1,0 +1,86 @@
+//! What a damaged copy excuses, and no more.
+//!
+//! 1. A keeper may lack a value if its own copy was damaged, or if no keeper has had a good one since
+//!    some moment.
+//! 2. A fetch fails for good only while no living keeper has a good copy, and then none ever has.
+//! 3. Once the hosts are healthy, a keeper that has found its damage has a good copy again, if any has.
+
+use moorings_protocol::{Handle, Node, ValueId, View};
+
+use super::{Oracle, Verdict, ensure, keeping::living_keepers, roots::Certainty};
+use crate::cluster::Cluster;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Fate {
+    #[default]
+    Sound,
+    /// At some moment, none of its keepers had a good copy.
+    Doomed,
+    /// A fetch has been told that it is lost.
+    Lost,
+}
+
+impl Oracle {
+    pub(super) fn on_damaged(&mut self, cluster: &Cluster, machine: usize, id: ValueId) {
+        self.value(id).damaged_on |= 1 << machine;
+        self.damaged.insert(id);
+        self.note_doomed(cluster, &cluster.registry.view);
+    }
+
+    /// A step of the view that left the last good copy behind would be the protocol's fault, so the
+    /// keepers `before` count too.
+    pub(super) fn note_doomed(&mut self, cluster: &Cluster, before: &View) {
+        let is_dead = |keeper| self.is_dead(cluster, keeper);
+        let had_good_copy = |id: ValueId| {
+            let mut keepers = before.group_of(id).into_iter().flat_map(|group| &group.keepers);
+            keepers.any(|k| !is_dead(*k) && cluster.can_read(cluster.registry.machine_of(*k), id))
+        };
+        let is_doomed = |id: &&ValueId| !had_good_copy(**id) && !has_good_copy(cluster, **id);
+        for id in self.damaged.iter().filter(is_doomed).copied().collect::<Vec<_>>() {
+            self.value(id).fate = self.value(id).fate.max(Fate::Doomed);
+        }
+        self.damaged.retain(|id| self.stored.contains(id));
+    }
+
+    /// Statement 1.
+    pub(super) fn may_lack(&self, machine: usize, id: ValueId) -> bool {
+        let value = &self.values[&id];
+        value.damaged_on & 1 << machine != 0 || value.fate != Fate::Sound
+    }
+
+    /// Statement 2.
+    pub(super) fn is_unreadable(&self, cluster: &Cluster, handle: &Handle) -> bool {
+        let value = &self.values[&handle.value];
+        (value.damaged_on != 0 || value.fate != Fate::Sound)
+            && !has_good_copy(cluster, handle.value)
+    }
+
+    pub(super) fn check_stays_lost(&self, cluster: &Cluster, id: ValueId) -> Verdict {
+        let is_back = self.values[&id].fate == Fate::Lost && has_good_copy(cluster, id);
+        ensure!(!is_back, Saved, "{id} was called lost, and a keeper has it");
+        Ok(())
+    }
+
+    /// The node's own copy is bad, and all the other keepers that it knows of have been expelled.
+    pub(super) fn awaits_absent_keeper(&self, machine: usize, node: &Node, id: ValueId) -> bool {
+        let keepers = node.view().group_of(id).map_or(&[][..], |group| &group.keepers);
+        self.may_lack(machine, id)
+            && keepers.len() > 1
+            && keepers.iter().all(|keeper| *keeper == node.id() || self.is_lost(*keeper))
+    }
+
+    /// Statement 3.
+    pub(super) fn check_mended(&self, cluster: &Cluster) -> Verdict {
+        let held = self.trace(cluster.now, Certainty::Must);
+        for &id in self.damaged.iter().filter(|id| held.contains(id)) {
+            let lacking = living_keepers(cluster, id).find(|machine| !cluster.has(*machine, id));
+            let is_due = lacking.is_some() && has_good_copy(cluster, id);
+            ensure!(!is_due, Progress, "machine {lacking:?} has not mended {id}");
+        }
+        Ok(())
+    }
+}
+
+fn has_good_copy(cluster: &Cluster, id: ValueId) -> bool {
+    living_keepers(cluster, id).any(|machine| cluster.can_read(machine, id))
+}

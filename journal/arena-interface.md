@@ -33,4 +33,14 @@ None that shows. One node, from Python, on a busy machine (load 18 to 28 on 32 c
 
 - A node takes back the pages of an expelled worker's put, and may do so while that worker sums them. The put has failed by then.
 - The client must not write again to bytes that it has told the node are finished.
-- In the node, a put's room is a `Blob` while the worker fills it, so the node must read only the `prefix` that the worker has reported.
+
+## The node's side
+
+A review found the same hole in the node. A put's room was an ordinary `Blob` while the worker filled it, so `as_slice` and `prefix`
+gave safe slices of bytes that were changing. It was real, and one path reached it. A put that is interrupted lets go of its room just before
+it is abandoned. If it hedged in between, the node no longer knew how far the worker had got, and served the whole room to the new backup.
+No handle ever came of that. Spilling, which reads every blob, would have been a second path.
+
+Room is now *lent*, and the blob itself knows how much of it is readable: nothing at first. Only `unsafe fn note_written` raises that,
+and the node calls it in one place, in `session.rs`, on the worker's word. A separate type for lent room would have needed no counter. But pins, calls
+and copies all share the one `Arc<Blob>` from before the first byte, and would each have had to hold either type.

@@ -64,7 +64,7 @@ impl Clerk<'_> {
                 room(len, for_put, Some(NextPut { id: put, site, to }))
             }
             Call::Put { pin, ref site, ref to } => {
-                let blob = self.workers.pinned_blob(worker, pin).ok_or(Misuse)?;
+                let blob = self.workers.blob_to_save(worker, pin).ok_or(Misuse)?;
                 node.put_to(worker, id, blob.len(), to)?;
                 let room_by = room_by.saturating_sub(self.workers.waited_for_room(worker, pin));
                 Waiting::Saving {
@@ -75,7 +75,7 @@ impl Clerk<'_> {
                 }
             }
             Call::Wrap { pin } => {
-                let blob = self.workers.pinned_blob(worker, pin).ok_or(Misuse)?;
+                let blob = self.workers.blob_to_save(worker, pin).ok_or(Misuse)?;
                 node.wrap(worker, id, blob.len())?;
                 Waiting::Saving { blob, site: "a long message".into(), room_by, retry: None }
             }
@@ -323,9 +323,8 @@ impl Clerk<'_> {
         if len > self.copies.allocator.capacity() {
             return self.answer(key, Err(self.store_full(len)));
         }
-        // The node does not read it until the worker says that it has been written.
         if let Some(room) = self.copies.allocator.grant(claim, self.now, |k| self.calls.is_open(k))
-            && let Some(pin) = self.workers.pin(key.0, Arc::new(room.freeze()), purpose)
+            && let Some(pin) = self.workers.pin(key.0, Arc::new(room.lend()), purpose)
         {
             self.answer(key, Ok(Outcome::Pinned(pin)));
         }

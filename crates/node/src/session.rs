@@ -40,6 +40,13 @@ fn place_of(blob: &Blob) -> Place {
     (blob.offset(), blob.len())
 }
 
+#[allow(unsafe_code)]
+fn believe_written(blob: &Blob, len: u64) {
+    // SAFETY: the worker has said so, and the client's `Writable` keeps it to its word. No type can
+    // bind another process, and one that lies can only make the node send or sum wrong bytes.
+    unsafe { blob.note_written(len) }
+}
+
 pub struct Session {
     /// What it connected as, until another takes the name.
     pub name: Option<String>,
@@ -172,6 +179,15 @@ impl Session {
         self.pins.get(&pin).map(|(blob, _)| blob)
     }
 
+    /// A worker that saves its room has finished with it, unless it is reporting how far it has got.
+    pub fn blob_to_save(&self, pin: u64) -> Option<Arc<Blob>> {
+        let blob = self.pinned_blob(pin)?;
+        if !self.writing.contains_key(&place_of(blob)) {
+            believe_written(blob, blob.len());
+        }
+        Some(blob.clone())
+    }
+
     pub fn waited_for_room(&self, pin: u64) -> Duration {
         match self.pins.get(&pin) {
             Some((_, PinUse::Put { waited_for_room })) => *waited_for_room,
@@ -206,6 +222,7 @@ impl Session {
             return None;
         }
         blob.set_sums(sums);
+        believe_written(blob, len);
         let progress = self.writing.entry(place_of(blob));
         progress
             .or_insert_with(|| watch::Sender::new(blob.prefix(0)))

@@ -299,8 +299,8 @@ impl Workers {
         self.sessions.entry(worker).and_modify(|session| session.unpin(pin));
     }
 
-    pub fn pinned_blob(&self, worker: WorkerId, pin: u64) -> Option<Arc<Blob>> {
-        self.sessions.get(&worker)?.pinned_blob(pin).cloned()
+    pub fn blob_to_save(&self, worker: WorkerId, pin: u64) -> Option<Arc<Blob>> {
+        self.sessions.get(&worker)?.blob_to_save(pin)
     }
 
     pub fn waited_for_room(&self, worker: WorkerId, pin: u64) -> Duration {

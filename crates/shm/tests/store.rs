@@ -322,3 +322,15 @@ fn a_fence_keeps_addresses_but_no_memory() {
     within(10, || resident(&store) <= 8 * MIB);
     assert!(saved(&store, 100).fence().is_none());
 }
+
+#[test]
+fn no_slice_reaches_the_part_of_lent_room_that_may_still_be_written() {
+    let room = Store::new(1 << 20).unwrap().allocate(100, Room::Saved).unwrap().lend();
+    let lens = || (room.as_slice().len(), room.prefix(100).as_slice().len(), room.is_whole());
+    assert_eq!(lens(), (0, 0, false));
+    for (written, expected) in [(40, (40, 40, false)), (500, (100, 100, true))] {
+        // SAFETY: nobody else has this store.
+        unsafe { room.note_written(written) };
+        assert_eq!(lens(), expected);
+    }
+}

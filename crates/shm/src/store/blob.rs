@@ -5,7 +5,10 @@ use std::{
     ops::Range,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{
+            AtomicBool, AtomicU64,
+            Ordering::{Acquire, Relaxed, Release},
+        },
     },
 };
 
@@ -16,6 +19,8 @@ struct Lease {
     store: Store,
     offset: u64,
     len: u64,
+    /// No slice of a [`Blob`] reaches beyond this. It is short of `len` only for room that was lent.
+    readable: AtomicU64,
     sums: OnceLock<Box<[u64]>>,
     fence: OnceLock<Fence>,
     is_allowed_in_clear: AtomicBool,
@@ -61,7 +66,7 @@ impl Drop for FencedPages {
 /// A stretch that is still being written. It starts with whatever its last user left there.
 pub struct BlobMut(Arc<Lease>);
 
-/// A stretch that will not change again. Clones share it.
+/// A stretch whose readable part will not change again. Clones share it.
 #[derive(Clone)]
 pub struct Blob(Arc<Lease>);
 
@@ -117,6 +122,7 @@ impl BlobMut {
             store,
             offset,
             len,
+            readable: len.into(),
             sums: OnceLock::new(),
             fence: OnceLock::new(),
             is_allowed_in_clear: false.into(),
@@ -143,17 +149,45 @@ impl BlobMut {
         (0..len.max(1)).step_by(stripe_len).map(stripe).collect()
     }
 
-    /// Ends the writing. If a worker was given this stretch, read only what it has finished.
+    /// Ends the writing.
     pub fn freeze(self) -> Blob {
+        Blob(self.0)
+    }
+
+    /// For room that another process will write. None of it can be read until [`Blob::note_written`].
+    ///
+    /// ```compile_fail,E0133
+    /// fn peek(room: moorings_shm::BlobMut) { room.lend().note_written(1) }
+    /// ```
+    pub fn lend(self) -> Blob {
+        self.0.readable.store(0, Release);
         Blob(self.0)
     }
 }
 
 impl Blob {
+    /// All of it, unless it was lent and its writer has yet to finish.
     pub fn as_slice(&self) -> &[u8] {
-        // SAFETY: the lease keeps the stretch mapped and overlaps no other, and its only `BlobMut`
-        // is gone.
-        unsafe { &*self.0.pointer() }
+        // SAFETY: the lease keeps the stretch mapped and overlaps no other, its only `BlobMut` is
+        // gone, and any other writer has left this part for good.
+        unsafe { &*self.0.store.shared().file.pointer(self.0.offset, self.readable()) }
+    }
+
+    /// Makes the first `len` bytes of a lent stretch readable.
+    ///
+    /// # Safety
+    ///
+    /// Nobody may write to those bytes again.
+    pub unsafe fn note_written(&self, len: u64) {
+        self.0.readable.fetch_max(len.min(self.0.len), Release);
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.readable() == self.0.len
+    }
+
+    fn readable(&self) -> u64 {
+        self.0.readable.load(Acquire)
     }
 
     /// The checksum of each chunk, if its writer left them.
@@ -168,9 +202,9 @@ impl Blob {
         }
     }
 
-    /// For a stretch of which a worker has written only the first `len` bytes so far.
+    /// Its first `len` bytes, or as many as are readable.
     pub fn prefix(&self, len: u64) -> Prefix {
-        Prefix { lease: self.0.clone(), start: 0, end: len.min(self.0.len) as usize }
+        Prefix { lease: self.0.clone(), start: 0, end: len.min(self.readable()) as usize }
     }
 
     /// For a stretch that another process may yet write to, but will never read. Its memory comes

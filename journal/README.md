@@ -29,6 +29,8 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [How a worker talks to its node](worker-transport.md): rings against a socket, and three ways to copy a put in.
 - [A handoff's cache misses](cache-misses.md): a small regression, reading ahead, and a search for slow turns.
 - [The store](store.md): reusing warm pages, and still giving memory back.
+- [Spilling](spilling.md): files with no name, past the page cache, and the figures beside Ray.
+- [Unreadable copies](unreadable-copies.md): mending one, and who may say that a value is lost.
 - [Warm memory](warm-memory.md): pages and mappings that wait for the next value, and backups that do not rotate.
 - [A sound interface to the arena](arena-interface.md): two `unsafe` ways in, and what types can and can't say about shared memory.
 - [A worker that is paused in a call](paused-workers.md): taking its room back, although it may yet write or read there.

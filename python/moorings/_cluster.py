@@ -174,8 +174,9 @@ class LocalCluster:
     `secret_file`, or a new one, or with a `registry` the one in `~/.config/moorings/secret`.
 
     The other settings are the flags of `moorings node`, such as `expel_after=30` (seconds),
-    `carry_limit` (bytes), `window` (seconds), `encrypt_values=True` and `copies=3`. With
-    `http=True` or a port, the first node serves the cluster's page, at `nodes[0].page`.
+    `carry_limit` (bytes), `window` (seconds), `encrypt_values=True`, `copies=3` and
+    `spill_directory`, which the nodes can share. With `http=True` or a port, the first node
+    serves the cluster's page, at `nodes[0].page`.
 
     The cluster stops at the end of a `with` block, on `close`, or when this process ends in any
     way. It leaves no process, socket or shared memory behind. A newer cluster also stops it, if

@@ -72,6 +72,7 @@ def add_options(add: Callable[..., object]) -> None:
     add("--copies", type=int, metavar="N", help="how many hosts keep each value (default: 2)")
     add("--no-backups", action="store_const", dest="copies", const=1, help="the same as --copies 1")
     add("--reserve", metavar="SIZE", help="how much of its memory each node keeps ready for good")
+    add("--spill-directory", metavar="DIR", help="on a local disk, for what memory can't hold")
     add("--encrypt-values", action="store_true", help="encrypt arrays too, as all else is")
     add("--expel-after", metavar="SECONDS", help="how long a worker or a node may be silent")
     add("--carry-limit", metavar="SIZE", help="the largest value that travels with its handle")

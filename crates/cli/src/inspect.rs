@@ -73,12 +73,15 @@ pub fn status(target: &Target) -> Result<()> {
         let mut hosts: Vec<_> = status.hosts.iter().collect();
         hosts.sort_by_key(|(id, _)| host_order(id));
         writeln!(out, "cluster {}, view {}\n", status.cluster, status.view)?;
-        writeln!(out, "HOST\tADDRESS\tSTATE\tWORKERS\tVALUES\tHANDLES\tSTORED\tPINNED\tMEMORY")?;
+        writeln!(
+            out,
+            "HOST\tADDRESS\tSTATE\tWORKERS\tVALUES\tHANDLES\tSTORED\tSPILLED\tPINNED\tMEMORY"
+        )?;
         for (id, host) in &hosts {
             writeln!(out, "{id}\t{}\t{}\t{}", host.address, state(host), columns(&host.counts))?;
         }
         for (id, keeper) in &status.absent {
-            writeln!(out, "{id}\t{}\tabsent\t\t\t\t\t\t", keeper.address)?;
+            writeln!(out, "{id}\t{}\tabsent\t\t\t\t\t\t\t", keeper.address)?;
         }
         writeln!(out, "all\t\t\t{}\n", columns(&status.counts))?;
 
@@ -125,9 +128,10 @@ fn state(host: &HostStatus) -> &'static str {
 
 fn columns(counts: &Counts) -> String {
     let Counts { workers, values, handles, .. } = counts;
-    let [stored, pinned, memory] =
-        [counts.stored_bytes, counts.pinned_bytes, counts.memory_bytes].map(ByteSize);
-    format!("{workers}\t{values}\t{handles}\t{stored}\t{pinned}\t{memory}")
+    let [stored, spilled, pinned, memory] =
+        [counts.stored_bytes, counts.spilled_bytes, counts.pinned_bytes, counts.memory_bytes]
+            .map(ByteSize);
+    format!("{workers}\t{values}\t{handles}\t{stored}\t{spilled}\t{pinned}\t{memory}")
 }
 
 pub fn workers(target: &Target) -> Result<()> {

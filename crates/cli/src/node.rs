@@ -45,6 +45,10 @@ pub struct Options {
     /// then as quick after a long rest as back to back.
     #[arg(long, value_name = "SIZE", value_parser = store_size)]
     reserve: Option<ByteSize>,
+    /// When that room is full, move copies that no program is using to this directory, which
+    /// should be on a local disk. Nothing stays there once the node has ended.
+    #[arg(long, value_name = "DIR")]
+    spill_directory: Option<PathBuf>,
     /// How many nodes on this machine share that default.
     #[arg(long, default_value = "1", hide = true)]
     nodes_here: NonZeroU64,
@@ -210,6 +214,7 @@ impl Options {
                 |size| size.0,
             ),
             reserve_bytes: self.reserve.map_or(0, |size| size.0),
+            spill_directory: self.spill_directory,
             carry_limit: self.carry_limit.0,
             rack: self.rack,
             settings: Settings {

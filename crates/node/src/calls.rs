@@ -8,7 +8,7 @@ use moorings_shm::Blob;
 use moorings_transport::{Pull, PullId};
 use rustc_hash::FxHashMap;
 
-use crate::session::PinUse;
+use crate::{reading::Reading, session::PinUse};
 
 /// Beyond the time to expel a silent host: enough to fail over, and for memory to come back.
 pub const TIME_TO_RECOVER: Duration = Duration::from_secs(15);
@@ -57,14 +57,24 @@ pub enum Waiting {
         size: u64,
         part: Option<Slab>,
     },
-    /// The node is bringing a part by itself. `pull` is absent while there is no room.
+    /// The node is bringing a part by itself, or all of a spilled copy. `pull` and `reading` are
+    /// absent while there is no room.
     Part {
         handle: Handle,
         part: Slab,
         pull: Option<(Pull, Vec<NodeId>)>,
+        /// The sources that have said that they don't have the value.
+        lacking: BTreeSet<NodeId>,
+        reading: Option<Arc<Reading>>,
     },
     /// The protocol has it. A ticket's call is kept in case it must be made again in a later view.
     Peers(Option<Call>),
+}
+
+impl Waiting {
+    pub fn part(handle: Handle, part: Slab) -> Self {
+        Self::Part { handle, part, pull: None, lacking: BTreeSet::new(), reading: None }
+    }
 }
 
 /// The put that begins once an allocation has its room.
@@ -164,6 +174,13 @@ impl Calls {
 
     pub fn caller_of(&self, pull: PullId) -> Option<CallKey> {
         self.pulls.get(&pull).copied()
+    }
+
+    pub fn note_lacking(&mut self, pull: PullId, source: NodeId) {
+        let waiting = self.caller_of(pull).and_then(|key| self.waiting(key));
+        if let Some(Waiting::Part { lacking, .. }) = waiting {
+            lacking.insert(source);
+        }
     }
 
     /// The bytes of the puts that wait for their backups.

@@ -79,11 +79,19 @@ impl Clerk<'_> {
                 node.wrap(worker, id, blob.len())?;
                 Waiting::Saving { blob, site: "a long message".into(), room_by, retry: None }
             }
+            Call::Resave(handle) if self.copies.is_only_on_disk(handle.value) => {
+                self.answer(key, Err(failures::carried_value_spilled()));
+                return Ok(());
+            }
             Call::Resave(handle) => {
                 let blob = self.copies.blob(handle.value).ok_or(Misuse)?;
                 node.resave(worker, id, handle)?;
                 let site = "a carried value, saved again".into();
                 Waiting::Saving { blob, site, room_by, retry: Some((view, call)) }
+            }
+            Call::Fetch { handle, slab: None } if self.copies.is_only_on_disk(handle.value) => {
+                node.duplicate(worker, handle)?;
+                Waiting::part(handle, Slab::range(0..handle.size))
             }
             Call::Fetch { handle, slab: None } => {
                 node.fetch(worker, id, handle)?;
@@ -94,7 +102,7 @@ impl Clerk<'_> {
                     return Err(Misuse);
                 }
                 node.duplicate(worker, handle)?;
-                Waiting::Part { handle, part, pull: None }
+                Waiting::part(handle, part)
             }
             Call::Flush(receivers) => {
                 node.flush_mail(worker, id, &receivers)?;
@@ -217,7 +225,7 @@ impl Clerk<'_> {
         self.lend(key, Arc::new(blob), whole);
     }
 
-    /// No keeper can be asked. Only the protocol knows what that means, so the part is to be cut from
+    /// No keeper has it to give. Only the protocol knows what that means, so the part is to be cut from
     /// a whole fetch.
     fn fetch_whole_for_part(&mut self, key @ (worker, id): CallKey) {
         let Some(Waiting::Part { handle, part, .. }) = self.calls.waiting(key) else { return };
@@ -335,7 +343,7 @@ impl Clerk<'_> {
     }
 
     fn on_fetched(&mut self, key: CallKey, value: ValueId) {
-        let blob = self.copies.blob(value).expect("a fetch ends only once its copy is here");
+        let blob = self.copies.use_blob(value).expect("a fetch ends only once its copy is here");
         let part = match self.calls.waiting(key) {
             Some(Waiting::Fetching { part: Some(part), .. }) => part.span(),
             _ => 0..blob.len(),
@@ -345,11 +353,20 @@ impl Clerk<'_> {
 
     /// Called again for as long as the fetch waits, since room may come free or the keepers change.
     fn fetch_part(&mut self, key: CallKey, value: ValueId, part: Slab) {
-        if let Some(blob) = self.copies.blob(value) {
+        if let Some(blob) = self.copies.use_blob(value) {
             return self.lend(key, blob, part.span());
         }
         let hosts = self.host.node().map(|node| node.hosts_to_ask(value)).unwrap_or_default();
-        if hosts.is_empty() {
+        let Some(Waiting::Part { reading, lacking, .. }) = self.calls.waiting(key) else { return };
+        if self.copies.is_only_on_disk(value) {
+            if let Some(blob) = self.copies.read_back(value, &part, reading, self.now) {
+                return self.lend(key, blob, 0..part.packed_bytes());
+            }
+            // Another keeper races a slow disk.
+            if hosts.is_empty() || !reading.as_ref().is_some_and(|r| r.is_late(self.now)) {
+                return;
+            }
+        } else if reading.is_some() || hosts.iter().all(|host| lacking.contains(host)) {
             return self.fetch_whole_for_part(key);
         }
         let peers = peers::among(&hosts, self.host);

@@ -1,4 +1,6 @@
-//! The bytes behind the protocol's copies: pulling them, and serving them.
+//! The bytes behind the protocol's copies: pulling them, spilling them, and serving them.
+//!
+//! Invariant: a copy that the protocol counts as here is in memory, on the disk, or both.
 
 use std::{
     cmp::Reverse,
@@ -6,19 +8,26 @@ use std::{
     sync::Arc,
 };
 
-use moorings_protocol::{Host, LONG_PUT_BYTES, NodeId, Purpose, Slab, Table, Time, ValueId};
+use moorings_protocol::{Host, LONG_PUT_BYTES, Node, NodeId, Purpose, Slab, Table, Time, ValueId};
 use moorings_shm::{Blob, Room, store::Prefix};
 use moorings_transport::{Peer, Pull, PullId, Transport};
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 
-use crate::{allocator::Allocator, peers, repairs::Repairs};
+use crate::{
+    allocator::Allocator,
+    peers,
+    reading::Reading,
+    repairs::Repairs,
+    spills::{DiskEvent, Spills},
+};
 
 pub struct Copies {
     pub allocator: Allocator,
     transport: Arc<Transport>,
     /// Only pins and calls share these `Arc`s, so a count of one means that no worker is using it.
     blobs: Table<ValueId, Arc<Blob>>,
+    spills: Option<Spills>,
     origins: Table<ValueId, Origin>,
     wanted: FxHashMap<ValueId, Wanted>,
     wanted_bytes: u64,
@@ -45,9 +54,10 @@ struct Wanted {
 }
 
 impl Copies {
-    pub fn new(allocator: Allocator, transport: Arc<Transport>) -> Self {
+    pub fn new(allocator: Allocator, spills: Option<Spills>, transport: Arc<Transport>) -> Self {
         Self {
             allocator,
+            spills,
             transport,
             blobs: Table::default(),
             origins: Table::default(),
@@ -62,6 +72,13 @@ impl Copies {
 
     pub fn blob(&self, value: ValueId) -> Option<Arc<Blob>> {
         self.blobs.get(&value).cloned()
+    }
+
+    /// The same for a worker, which makes it the last to be spilled.
+    pub fn use_blob(&mut self, value: ValueId) -> Option<Arc<Blob>> {
+        let blob = self.blob(value)?;
+        self.spills.iter_mut().for_each(|spills| spills.note_use(value, blob.len()));
+        Some(blob)
     }
 
     /// Its size, if it has room here and no worker is using it. A prefetch has its room from the start,
@@ -123,13 +140,17 @@ impl Copies {
         self.origins.insert(value, Origin { site, put_at: now });
         let Some(written) = written else { return self.publish(value, blob) };
         self.transport.publish_growing(value, written);
-        self.blobs.insert(value, blob);
+        self.insert(value, blob);
     }
 
     pub fn discard(&mut self, value: ValueId, host: &mut Host) {
         self.transport.withdraw(value);
         self.blobs.remove(&value);
         self.origins.remove(&value);
+        if let Some(spills) = &mut self.spills {
+            spills.forget(value);
+            self.transport.set_spilled(value, None);
+        }
         self.stop_wanting(value, host);
     }
 
@@ -181,12 +202,17 @@ impl Copies {
     }
 
     /// Pulls a wanted value, now or when it is a repair's turn. Hosts that are full of unsaved puts
-    /// would wait for each other, so a backup may go beyond the capacity by `unsaved_bytes`.
+    /// would wait for each other, so a backup may go beyond the capacity by `unsaved_bytes`. With a
+    /// disk it may anyway, since a refusal would only have the put sent to another busy host.
     pub fn seek(&mut self, value: ValueId, unsaved_bytes: u64, host: &mut Host) {
         let Some(wanted) = self.wanted.get(&value) else { return };
         match wanted.purpose {
             Purpose::Fetch | Purpose::Prefetch => self.start_pull(value, Room::Fetched, host),
-            Purpose::Backup => self.start_pull(value, Room::Overdrawn(unsaved_bytes), host),
+            Purpose::Backup => {
+                let to_spill = |_| wanted.size.max(self.allocator.capacity() / 8);
+                let beyond = self.spills.as_ref().map_or(0, to_spill).max(unsaved_bytes);
+                self.start_pull(value, Room::Overdrawn(beyond), host);
+            }
             Purpose::Repair => {
                 let sources = wanted.sources.clone();
                 self.repairs.enqueue(value, &sources);
@@ -199,7 +225,8 @@ impl Copies {
         let free_bytes = self.allocator.capacity().saturating_sub(self.allocator.usage().used);
         if let Some((fitting, shortfall)) = self.repairs.take_fitting(free_bytes, now) {
             self.allocator.note_shortfall(shortfall);
-            if let Some(node) = host.node_mut() {
+            let is_making_room = self.spills().is_some_and(|spills| spills.is_making_room(now));
+            if let Some(node) = host.node_mut().filter(|_| !is_making_room) {
                 self.repairs.stuck().for_each(|value| node.no_room(value));
             }
             fitting.into_iter().for_each(|value| self.seek(value, 0, host));
@@ -219,6 +246,11 @@ impl Copies {
 
     fn publish(&mut self, value: ValueId, blob: Arc<Blob>) {
         self.transport.publish(value, Blob::clone(&blob));
+        self.insert(value, blob);
+    }
+
+    fn insert(&mut self, value: ValueId, blob: Arc<Blob>) {
+        self.spills.iter_mut().for_each(|spills| spills.note_use(value, blob.len()));
         self.blobs.insert(value, blob);
     }
 
@@ -277,4 +309,93 @@ impl Copies {
             self.long_backups.push(value);
         }
     }
+}
+
+/// The disk.
+impl Copies {
+    pub fn spills(&self) -> Option<&Spills> {
+        self.spills.as_ref()
+    }
+
+    pub fn is_only_on_disk(&self, value: ValueId) -> bool {
+        self.spills().is_some_and(|spills| spills.file(value).is_some())
+            && !self.blobs.contains_key(&value)
+    }
+
+    /// How many bytes should leave memory.
+    pub fn take_shortfall(&mut self, now: Time) -> u64 {
+        let pressed = self.spills().filter(|spills| spills.is_pressed(now));
+        let headroom = pressed.map_or(0, |s| s.headroom_missing(self.allocator.usage(), now));
+        self.allocator.take_shortfall().max(headroom)
+    }
+
+    pub fn spill(&mut self, bytes: u64, node: &Node, now: Time) {
+        let Some(spills) = &mut self.spills else { return };
+        let is_backup = |value| node.view().owner_of(value) != Some(node.id());
+        let describe = |value| Some((idle_blob(&self.blobs, value, node)?, is_backup(value)));
+        for value in spills.make_room(bytes, now, describe) {
+            self.leave_memory(value);
+        }
+    }
+
+    pub fn on_disk_event(&mut self, event: DiskEvent, host: &mut Host, now: Time) {
+        // Between memberships, damage is left for the next read to find again.
+        let (Some(spills), node) = (&mut self.spills, host.node_mut()) else { return };
+        match (event, node) {
+            (DiskEvent::Written { value, outcome }, node) => {
+                let Some(spilled) = spills.on_written(value, outcome, now) else { return };
+                self.transport.set_spilled(value, Some(spilled));
+                if node.is_some_and(|node| idle_blob(&self.blobs, value, node).is_some()) {
+                    self.leave_memory(value);
+                }
+            }
+            (DiskEvent::Damaged(value), Some(node)) => {
+                if spills.remove_if_damaged(value) {
+                    self.transport.set_spilled(value, None);
+                    if !self.blobs.contains_key(&value) {
+                        node.unreadable(value);
+                    }
+                }
+            }
+            (DiskEvent::Damaged(_) | DiskEvent::Read, _) => {}
+        }
+    }
+
+    /// Takes a call's `reading` of a spilled copy as far as it can go. A part is the caller's alone,
+    /// and the whole stays in memory.
+    pub fn read_back(
+        &mut self,
+        value: ValueId,
+        part: &Slab,
+        reading: &mut Option<Arc<Reading>>,
+        now: Time,
+    ) -> Option<Arc<Blob>> {
+        let spills = self.spills.as_mut()?;
+        let file = spills.file(value)?.clone();
+        if !reading.as_ref().is_some_and(|reading| reading.is_of(&file)) {
+            let room = || self.allocator.allocate(part.packed_bytes(), Room::Fetched);
+            *reading = spills.read(value, part, now, room);
+        }
+        let blob = reading.as_ref()?.blob()?;
+        if blob.len() == file.size() {
+            self.publish(value, blob.clone());
+        }
+        Some(blob)
+    }
+
+    fn leave_memory(&mut self, value: ValueId) {
+        self.transport.withdraw(value);
+        self.blobs.remove(&value);
+        self.spills.iter_mut().for_each(|spills| spills.note_left_memory(value));
+    }
+}
+
+/// The copy, if nothing on this host needs it to be in memory.
+fn idle_blob<'a>(
+    blobs: &'a Table<ValueId, Arc<Blob>>,
+    value: ValueId,
+    node: &Node,
+) -> Option<&'a Arc<Blob>> {
+    let is_idle = |blob: &&Arc<Blob>| Arc::strong_count(blob) == 1 && blob.is_whole();
+    blobs.get(&value).filter(is_idle).filter(|_| !node.is_carried(value))
 }

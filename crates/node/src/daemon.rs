@@ -13,7 +13,9 @@ use moorings_shm::{Doorbell, READ_AWAKE_TIME_EVERY, awake_time};
 use moorings_transport::{self as transport, Transport};
 
 use crate::{
-    Config, allocator,
+    Config,
+    allocator::{self, Allocator},
+    copies::Copies,
     dispatcher::Dispatcher,
     door::Door,
     inbox::{Inbox, Input},
@@ -21,6 +23,7 @@ use crate::{
     poller::{Poller, Source},
     publications::Publications,
     registry::{self, Records},
+    spills::Spills,
 };
 
 const MOST_EVENTS: usize = 256;
@@ -70,7 +73,10 @@ impl Daemon {
         let random = || getrandom::u64().map_err(|error| io::Error::other(error.to_string()));
         let profile =
             Profile { address, rack: config.rack.clone(), token: random()?, store: random()? };
-        let settings = Settings { capacity: config.memory_bytes, ..config.settings.clone() };
+        let start_spills = |directory| Spills::start(directory, config.carry_limit, &inbox);
+        let spills = config.spill_directory.as_deref().map(start_spills).transpose()?;
+        let capacity = if spills.is_some() { u64::MAX } else { config.memory_bytes };
+        let settings = Settings { capacity, ..config.settings.clone() };
         let host = Host::new(settings, profile, ClusterId(random()?));
         let records = Records::new(&config);
         let names = Names::start(records.clone(), inbox.clone())?;
@@ -80,7 +86,7 @@ impl Daemon {
         let dispatcher = Dispatcher::new(
             &config,
             host,
-            store,
+            Copies::new(Allocator::new(store), spills, transport.clone()),
             transport.clone(),
             registry,
             (names, publications),

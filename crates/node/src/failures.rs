@@ -22,7 +22,8 @@ pub fn explain(reason: Reason, waiting: &Waiting) -> Failure {
         (Reason::BackupFull, _) => (
             Kind::StoreFull,
             "the hosts that back up this one have no room; see what holds their memory with \
-             `moorings ls`, or give the nodes more --memory",
+             `moorings ls`, or give the nodes more --memory, or a --spill-directory on a disk \
+             that is neither full nor slow",
         ),
         (Reason::Draining, _) => (
             Kind::NotSaved,
@@ -31,12 +32,15 @@ pub fn explain(reason: Reason, waiting: &Waiting) -> Failure {
         ),
         (Reason::Down, _) => (
             Kind::Unavailable,
-            "every host that keeps this value has been expelled; try again when one has returned, \
-             or if they are gone for good, say so with `moorings expel --dead`",
+            "every host that keeps this value has been expelled, or has a damaged copy; try again \
+             when one has returned, or if they are gone for good, say so with \
+             `moorings expel --dead`",
         ),
-        (Reason::ValueLost, _) => {
-            (Kind::ValueLost, "every host that kept this value has died; compute it again")
-        }
+        (Reason::ValueLost, _) => (
+            Kind::ValueLost,
+            "every host that kept this value has died, or its spilled copy is damaged; compute it \
+             again",
+        ),
         (Reason::Expired, Waiting::Peers(Some(Call::Load { ticket, .. })))
             if ticket.kind == TicketKind::Reusable =>
         {
@@ -131,6 +135,12 @@ pub fn dropped_meanwhile() -> Failure {
     Failure::new(Kind::HandleDropped, message)
 }
 
+pub fn carried_value_spilled() -> Failure {
+    let message = "this value came from a host with a higher --carry-limit, and has been spilled \
+                   here; fetch it and try again, and give every host the same limit";
+    Failure::new(Kind::Unavailable, message)
+}
+
 pub fn not_a_member() -> Failure {
     let message =
         "the node is not in a cluster now; check its log, and that it reaches the registry";
@@ -151,9 +161,13 @@ pub fn store_full(len: u64, host: &Host, copies: &Copies, workers: &Workers) -> 
         );
         return Failure::new(Kind::StoreFull, message);
     }
+    let (disk, remedy) = match copies.spills() {
+        Some(spills) => (format!(", and {}", spills.why_no_room()), ""),
+        None => (String::new(), " or a --spill-directory"),
+    };
     let mut message = format!(
-        "no room for {} on this host, which is using {} of {}; drop handles and fetched arrays \
-             that are finished with, or give the node more --memory",
+        "no room for {} on this host, which is using {} of {}{disk}; drop handles and fetched \
+             arrays that are finished with, or give the node more --memory{remedy}",
         ByteSize(len),
         ByteSize(usage.used),
         ByteSize(usage.capacity)

@@ -10,7 +10,9 @@ use mio::{Poll, Waker};
 use moorings_ipc::{Failure, Outcome};
 use moorings_protocol::{Change, NodeId, RegistryReply, View, WorkerId};
 
-use crate::{poller::Source, publications::Finding, survey::Question, workers::Attached};
+use crate::{
+    poller::Source, publications::Finding, spills::DiskEvent, survey::Question, workers::Attached,
+};
 
 pub enum Input {
     Transport(moorings_transport::Event),
@@ -22,6 +24,7 @@ pub enum Input {
     /// Gets no reply while the node is not a member.
     Unpublish(String, mpsc::Sender<Result<Outcome, Failure>>),
     RoomFreed,
+    Disk(DiskEvent),
     Attach {
         socket: UnixStream,
         name: Option<String>,

@@ -2,7 +2,7 @@
 //!
 //! One thread owns the protocol and never blocks. It reads workers' rings and peers' links, and acts
 //! on the protocol's events. All else has other threads, which reach it as an `Input`: every transfer
-//! of a value, the registry, and each new connection to the Unix socket.
+//! of a value, the disk, the registry, and each new connection to the Unix socket.
 //!
 //! `daemon` sleeps and `dispatcher` takes a turn. Each other module has one type that owns its state,
 //! and knows nothing of those two.
@@ -23,11 +23,13 @@ mod operations;
 mod peers;
 mod poller;
 mod publications;
+mod reading;
 mod registry;
 mod repairs;
 pub mod report;
 mod restore;
 mod session;
+mod spills;
 mod survey;
 mod waker;
 mod workers;
@@ -50,6 +52,8 @@ pub struct Config {
     pub memory_bytes: u64,
     /// How much of that is kept ready from the start, and never given back.
     pub reserve_bytes: u64,
+    /// Where copies go when that memory is full.
+    pub spill_directory: Option<PathBuf>,
     /// After a whole fetch, a value up to this size travels with its handle.
     pub carry_limit: u64,
     pub rack: Option<String>,

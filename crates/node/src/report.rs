@@ -121,6 +121,10 @@ counts! {
     pinned_bytes,
     /// Free, and kept for reuse for a few seconds.
     warm_bytes,
+    /// The copies that are on the disk. One that has been read back is in memory too.
+    spilled_bytes,
+    /// Spilled copies that could not be read back, ever.
+    damaged_copies,
 }
 
 /// The live workers on the hosts that answered.

@@ -16,6 +16,7 @@ use crate::{
         holder_id,
     },
     restore::Recollection,
+    spills::Spills,
     workers::Workers,
 };
 
@@ -147,6 +148,8 @@ impl Survey<'_> {
             used_bytes: usage.used,
             pinned_bytes: pinned.values().sum(),
             warm_bytes: usage.warm,
+            spilled_bytes: self.copies.spills().map_or(0, Spills::spilled_bytes),
+            damaged_copies: self.copies.spills().map_or(0, Spills::damaged_copies),
         };
         let silent = self.workers.silent().map(|(worker, silent)| SilentWorker {
             id: worker.to_string(),

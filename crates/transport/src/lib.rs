@@ -25,6 +25,7 @@ mod seal;
 mod serve;
 mod slab;
 mod socket;
+mod spilled;
 #[cfg(test)]
 mod tests;
 mod wire;
@@ -41,6 +42,7 @@ use std::{
 };
 
 use moorings_shm::store::{Blob, BlobMut, Prefix};
+use moorings_spill::Spilled;
 use moorings_types::{ClusterId, NodeId, Slab, Table, ValueId};
 use tokio::{
     runtime::{self, Runtime},
@@ -131,6 +133,8 @@ struct Shared {
     membership: Mutex<Option<Arc<Membership>>>,
     view: AtomicU64,
     published: Mutex<Table<ValueId, Published>>,
+    /// For the values that are not published in memory.
+    spilled: Mutex<Table<ValueId, Arc<Spilled>>>,
     /// What has arrived of each stripe of the values that are being passed on.
     arriving: Mutex<HashMap<(ValueId, PullId), Stripes>>,
     lines: Lines,
@@ -196,6 +200,7 @@ impl Transport {
             membership: Mutex::default(),
             view: AtomicU64::default(),
             published: Mutex::default(),
+            spilled: Mutex::default(),
             arriving: Mutex::default(),
             lines: Lines::default(),
             complaints: Complaints::default(),
@@ -255,6 +260,14 @@ impl Transport {
     /// Stops new pulls of `value`. One that has begun keeps the blob until it ends or stalls.
     pub fn withdraw(&self, value: ValueId) {
         let _withdrawn = lock(&self.shared.published).remove(&value);
+    }
+
+    /// Sets the copy on the disk that is served while none is published in memory.
+    pub fn set_spilled(&self, value: ValueId, spilled: Option<Arc<Spilled>>) {
+        let _replaced = match spilled {
+            Some(spilled) => lock(&self.shared.spilled).insert(value, spilled),
+            None => lock(&self.shared.spilled).remove(&value),
+        };
     }
 
     /// Starts to send a short value that `to` is about to pull, which saves it a round trip. The

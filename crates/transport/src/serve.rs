@@ -20,6 +20,7 @@ use crate::{
     peers::{Lane, Pool},
     slab,
     socket::{STALL_LIMIT, within},
+    spilled,
     wire::{CHUNK_BYTES, Next, Piece, Reply, Request, Route},
 };
 
@@ -98,7 +99,21 @@ async fn answer(
     // Read first: the puller may conclude that the value was missing in this view or later.
     let view = shared.view.load(Ordering::SeqCst);
     let here = lock(&shared.published).get(&value).map(Published::watch);
-    let Some(here) = here.filter(|here| has_all(&here.borrow())) else {
+    let here = here.filter(|here| has_all(&here.borrow()));
+    let join_line = || match route {
+        Route::InLine(pull) | Route::AtHead(pull) => {
+            Some(shared.lines.join((value, offset), len, (puller, pull)))
+        }
+        _ => None,
+    };
+    let Some(here) = here else {
+        if let Some(source) = spilled::Source::find(shared, value, slab, &part) {
+            let turn = join_line();
+            if let (Some(Turn::Behind((node, pull))), Route::InLine(_)) = (&turn, route) {
+                return channel.send(&Reply::Follow(*node, *pull)).await;
+            }
+            return source.send(channel, view).await;
+        }
         // What a node withdraws after it has given up its identity was not lost under that identity.
         if closed.is_cancelled() {
             return Err(io::ErrorKind::ConnectionAborted.into());
@@ -109,12 +124,7 @@ async fn answer(
         let here = here.borrow().clone();
         return slab::send(channel, &here, slab, part, cover_for(shared, &here)).await;
     }
-    let turn = match route {
-        Route::InLine(pull) | Route::AtHead(pull) => {
-            Some(shared.lines.join((value, offset), len, (puller, pull)))
-        }
-        Route::Direct | Route::Behind(_) | Route::Slab(_) => None,
-    };
+    let turn = join_line();
     if let (Some(Turn::Behind((node, pull))), Route::InLine(_)) = (&turn, route) {
         return channel.send(&Reply::Follow(*node, *pull)).await;
     }

@@ -106,6 +106,12 @@ impl Slab {
         }
     }
 
+    /// Where in the value the packed byte at `offset` lies, with those that follow it without a gap.
+    pub fn rest_of_run(&self, offset: u64) -> Range<u64> {
+        let run_start = self.start + self.place_of(offset / self.run_bytes);
+        run_start + offset % self.run_bytes..run_start + self.run_bytes
+    }
+
     /// Where this run begins in the span.
     fn place_of(&self, mut run: u64) -> u64 {
         let mut place = 0;

@@ -57,6 +57,7 @@ def node_settings(options: argparse.Namespace, hosts: int) -> dict[str, Any]:
     names = (
         "memory",
         "reserve",
+        "spill_directory",
         "encrypt_values",
         "expel_after",
         "carry_limit",

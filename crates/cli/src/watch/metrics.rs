@@ -28,6 +28,8 @@ const FOR_HOSTS_THAT_ANSWERED: &[Metric] = &[
     ("warm_bytes", "Free, and kept for reuse for a few seconds, or for good if reserved.", |h| {
         h.counts.warm_bytes
     }),
+    ("spilled_bytes", "Copies that are on the host's disk.", |h| h.counts.spilled_bytes),
+    ("damaged_copies_total", "Spilled, and then unreadable.", |h| h.counts.damaged_copies),
     ("values", "Values that it owns, or backs up for a silent owner.", |h| h.counts.values),
     ("under_replicated_values", "Values short of a backup.", |h| h.counts.under_replicated),
     ("handles", "Handles that the host's workers hold.", |h| h.counts.handles),

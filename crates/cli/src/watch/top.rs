@@ -140,8 +140,11 @@ impl Screen {
         let Status { cluster, counts, hosts, .. } = &self.snapshot.status;
         let (used, memory) = (ByteSize(counts.used_bytes), ByteSize(counts.memory_bytes));
         let (hosts, workers, values) = (hosts.len(), counts.workers, counts.values);
-        let totals =
+        let mut totals =
             format!("{hosts} hosts, {workers} workers, {values} values, {used} of {memory}");
+        if counts.spilled_bytes > 0 {
+            totals += &format!(", {} spilled", ByteSize(counts.spilled_bytes));
+        }
         let title = Line::from(vec![totals.bold(), format!("  {cluster}").dim()]);
         let failure = self.failure.iter().map(|why| format!("Out of date: {why}").red().into());
         let warnings = warnings(&self.snapshot.status).into_iter().map(|text| text.yellow().into());

@@ -43,6 +43,10 @@ impl Dispatcher {
                 self.publish(|names, means| names.unpublish(name, reply, means));
             }
             Input::RoomFreed => self.next_chores = self.now,
+            Input::Disk(event) => {
+                self.copies.on_disk_event(event, &mut self.host, self.now);
+                self.next_chores = self.now;
+            }
             Input::Attach { socket, name, reply } => {
                 let node = self.host.node_mut();
                 _ = reply.send(node.map_or(Ok(None), |n| self.workers.attach(socket, name, n)));
@@ -81,10 +85,14 @@ impl Dispatcher {
                     self.clerk().on_part_pulled(call, blob);
                 }
             }
-            // A keeper has every value that is held, so it must have left the group in a later view.
-            transport::Event::Lacking { view, .. } => {
+            // A keeper has every value that is held, unless it has left the group or can't read it.
+            transport::Event::Lacking { pull, source, view, .. } => {
                 if self.view.as_ref().is_some_and(|own| own.number < view) {
                     self.host.catch_up();
+                } else if let Some(value) = self.copies.value_of(pull) {
+                    self.host.node_mut().into_iter().for_each(|node| node.lacking(value, source));
+                } else {
+                    self.calls.note_lacking(pull, source);
                 }
             }
             transport::Event::Question { question, answer } => {

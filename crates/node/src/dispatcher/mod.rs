@@ -14,13 +14,12 @@ use std::{
 
 use mio::Events;
 use moorings_protocol::{Host, NodeId, RegistryRequest, Time, View, WorkerId};
-use moorings_shm::{Store, Wake, awake_time, boottime};
+use moorings_shm::{Wake, awake_time, boottime};
 use moorings_transport::Transport;
 
 use self::steps::Step;
 use crate::{
     Config,
-    allocator::Allocator,
     calls::Calls,
     clerk::Clerk,
     copies::Copies,
@@ -67,7 +66,7 @@ impl Dispatcher {
     pub fn new(
         config: &Config,
         host: Host,
-        store: Store,
+        copies: Copies,
         transport: Arc<Transport>,
         registry: mpsc::Sender<RegistryRequest>,
         (names, publications): (Names, Publications),
@@ -77,7 +76,6 @@ impl Dispatcher {
             links: Links::new(transport.clone(), poller.clone()),
             workers: Workers::new(&config.settings, config.memory_bytes, poller)?,
             calls: Calls::new(config.settings.expel_after),
-            copies: Copies::new(Allocator::new(store), transport.clone()),
             view: None,
             now: awake_time(),
             behind_at_read: Duration::ZERO,
@@ -88,6 +86,7 @@ impl Dispatcher {
             stop_at: None,
             failure: None,
             host,
+            copies,
             transport,
             registry,
             names,
@@ -137,7 +136,7 @@ impl Dispatcher {
         // Whoever waits for what has just come need not wait for the rest of the turn.
         self.write_to_workers();
         self.serve_workers();
-        self.evict_spares();
+        self.make_room();
         if self.next_chores.min(self.workers.next_look()) <= self.now {
             self.do_chores();
         }
@@ -216,10 +215,10 @@ impl Dispatcher {
         }
     }
 
-    /// Makes the room that allocations have missed. It is apart from them because they happen in
-    /// the middle of the protocol's events, when its state is ahead of ours.
-    fn evict_spares(&mut self) {
-        let mut shortfall = self.copies.allocator.take_shortfall();
+    /// Makes the room that allocations have missed, from spares and then by spilling. It is apart from
+    /// them because they happen in the middle of the protocol's events, when its state is ahead of ours.
+    fn make_room(&mut self) {
+        let mut shortfall = self.copies.take_shortfall(self.now);
         let Some(node) = self.host.node().filter(|_| shortfall > 0) else { return };
         for value in node.spares() {
             if shortfall > 0
@@ -228,6 +227,9 @@ impl Dispatcher {
                 shortfall = shortfall.saturating_sub(bytes);
                 self.step(Step::Evict(value));
             }
+        }
+        if let Some(node) = self.host.node().filter(|_| shortfall > 0) {
+            self.copies.spill(shortfall, node, self.now);
         }
     }
 }

@@ -501,13 +501,13 @@ impl Keeper {
                 self.on_ask(cx, from, token, op, &handles);
             }
             (Role::Owner(owner), Message::MissingToo { value, round }) => {
-                if owner.inquiries.on_missing_too(from, value, round) {
-                    let size = replica.values[&value].size;
+                let is_lost = owner.inquiries.on_missing_too(from, value, round);
+                if let Some(&Stored { size, .. }) = replica.values.get(&value).filter(|_| is_lost) {
                     self.lose(cx, Handle { value, size, carried: false });
                 }
             }
             (Role::Owner(owner), Message::IsLost(value)) => {
-                if replica.values.get(&value).is_some_and(|stored| stored.bytes == Bytes::Lost) {
+                if let Some(Stored { bytes: Bytes::Lost, .. }) = replica.values.get(&value) {
                     owner.answer_lost(cx, from, value);
                 }
             }

@@ -1,0 +1,76 @@
+//! Writing copies.
+//!
+//! Invariant: a write that returns a [`Spilled`] has reached the disk, so the memory may go. One that
+//! fails leaves nothing behind.
+
+use std::{
+    fs, io,
+    path::Path,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use moorings_shm::{
+    Blob, awake_time,
+    sums::{self, CHUNK_BYTES},
+};
+use moorings_types::ValueId;
+
+use crate::{
+    Spilled,
+    files::{Buffer, Files},
+    spilled::{OnDamage, Traits},
+};
+
+const TMPFS_MAGIC: u32 = 0x0102_1994;
+
+pub struct Disk {
+    files: Files,
+    on_damage: OnDamage,
+    wrote_at_ms: AtomicU64,
+}
+
+impl Disk {
+    /// Makes the directory if need be. `on_damage` is called by each read that fails, on its thread.
+    pub fn open(
+        directory: &Path,
+        on_damage: impl Fn(ValueId) + Send + Sync + 'static,
+    ) -> io::Result<Self> {
+        fs::create_dir_all(directory)?;
+        if rustix::fs::statfs(directory)?.f_type as u32 == TMPFS_MAGIC {
+            let directory = directory.display();
+            tracing::warn!("{directory} is in memory itself, so spilling there frees none");
+        }
+        let (files, on_damage) = (Files::new(directory.to_owned())?, Arc::new(on_damage));
+        Ok(Self { files, on_damage, wrote_at_ms: AtomicU64::default() })
+    }
+
+    /// Gives `None` if the blob is dropped meanwhile. It is held only while a chunk is copied out of
+    /// it, so a disk that hangs keeps no memory from being freed.
+    pub fn write(&self, value: ValueId, blob: &Weak<Blob>) -> io::Result<Option<Spilled>> {
+        let Some(traits) = blob.upgrade().map(|blob| Traits::of(&blob)) else { return Ok(None) };
+        let (stretch, mut buffer) = (self.files.reserve(traits.len)?, Buffer::default());
+        let mut sums = Vec::new();
+        for index in 0..(traits.len as usize).div_ceil(CHUNK_BYTES) {
+            let Some(blob) = blob.upgrade() else { return Ok(None) };
+            let chunk = blob.as_slice().chunks(CHUNK_BYTES).nth(index).expect("the blob is whole");
+            buffer.resize(chunk.len());
+            buffer.bytes().copy_from_slice(chunk);
+            // Its writer's sums also show whatever has harmed it in memory since.
+            sums.push(blob.sums().map_or_else(|| sums::of_chunk(buffer.bytes()), |s| s[index]));
+            drop(blob);
+            stretch.write(index, &mut buffer)?;
+            self.wrote_at_ms.store(awake_time().as_millis() as u64, Relaxed);
+        }
+        stretch.finish()?;
+        Ok(Some(Spilled::new(value, traits, stretch, sums, self.on_damage.clone())))
+    }
+
+    /// When a chunk was last written, by [`awake_time`].
+    pub fn wrote_at(&self) -> Duration {
+        Duration::from_millis(self.wrote_at_ms.load(Relaxed))
+    }
+}

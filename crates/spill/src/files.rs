@@ -1,0 +1,149 @@
+//! Room on the disk: stretches of a few large files, so that a million values need no million descriptors.
+//!
+//! Invariant: no stretch is ever given out twice. One that is dropped becomes a hole, and a file is
+//! closed with its last stretch. Both happen on a thread of their own.
+
+use std::{
+    fs::File,
+    io,
+    ops::Range,
+    os::unix::fs::FileExt,
+    path::PathBuf,
+    sync::{Arc, Mutex, Weak, mpsc},
+    thread,
+};
+
+use moorings_shm::sums::CHUNK_BYTES;
+use rustix::{
+    fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate, fcntl_setfl},
+    io::Errno,
+};
+
+/// Direct I/O needs offsets, lengths and addresses that are multiples of this.
+const BLOCK_BYTES: usize = 4096;
+/// A file takes no more stretches once it is this long.
+const FILE_BYTES: u64 = 256 << 20;
+
+type Place = (Arc<File>, Range<u64>);
+
+pub struct Files {
+    directory: PathBuf,
+    /// The page cache is passed by. It would use the memory that spilling is to free, and would
+    /// report a failed write only when the bytes had gone from the store.
+    is_direct: bool,
+    /// The file that takes the next stretch, and its length.
+    newest: Mutex<(Weak<File>, u64)>,
+    to_free: mpsc::Sender<Place>,
+}
+
+impl Files {
+    /// Fails unless the directory can do all that is needed.
+    pub fn new(directory: PathBuf) -> io::Result<Self> {
+        let trial = tempfile::tempfile_in(&directory)?;
+        let is_direct = fcntl_setfl(&trial, OFlags::DIRECT).is_ok();
+        if punch(&trial, &(0..BLOCK_BYTES as u64)) == Err(Errno::OPNOTSUPP) {
+            return Err(io::Error::other("its file system can't free part of a file"));
+        }
+        let (to_free, dropped) = mpsc::channel::<Place>();
+        // If a punch fails, the room still comes back when the file is closed.
+        let free = move || dropped.into_iter().for_each(|(file, range)| _ = punch(&file, &range));
+        thread::Builder::new().name("spill-free".into()).spawn(free)?;
+        Ok(Self { directory, is_direct, newest: Mutex::default(), to_free })
+    }
+
+    /// Takes all the room at once, so that a full disk fails before anything is written.
+    pub fn reserve(&self, len: u64) -> io::Result<Stretch> {
+        let len = len.next_multiple_of(BLOCK_BYTES as u64);
+        let mut newest = self.newest.lock().expect("nothing here panics");
+        let (file, start) = match newest.0.upgrade().filter(|_| newest.1 < FILE_BYTES) {
+            Some(file) => (file, newest.1),
+            None => (Arc::new(self.create()?), 0),
+        };
+        *newest = (Arc::downgrade(&file), start + len);
+        drop(newest);
+        let (is_direct, to_free) = (self.is_direct, self.to_free.clone());
+        let stretch = Stretch { place: Some((file, start..start + len)), is_direct, to_free };
+        match fallocate(stretch.file(), FallocateFlags::empty(), start, len) {
+            Ok(()) | Err(Errno::OPNOTSUPP) => Ok(stretch),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn create(&self) -> io::Result<File> {
+        let file = tempfile::tempfile_in(&self.directory)?;
+        if self.is_direct {
+            fcntl_setfl(&file, OFlags::DIRECT)?;
+        }
+        Ok(file)
+    }
+}
+
+fn punch(file: &File, range: &Range<u64>) -> rustix::io::Result<()> {
+    let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+    fallocate(file, flags, range.start, range.end - range.start)
+}
+
+pub struct Stretch {
+    /// Absent only while it is dropped.
+    place: Option<Place>,
+    is_direct: bool,
+    to_free: mpsc::Sender<Place>,
+}
+
+impl Stretch {
+    pub fn write(&self, index: usize, chunk: &mut Buffer) -> io::Result<()> {
+        self.file().write_all_at(chunk.blocks(), self.offset_of(index))
+    }
+
+    /// Returns once all that was written is known to be on the disk.
+    pub fn finish(&self) -> io::Result<()> {
+        if !self.is_direct {
+            self.file().sync_data()?;
+            fadvise(self.file(), 0, None, Advice::DontNeed)?;
+        }
+        Ok(())
+    }
+
+    pub fn read(&self, index: usize, chunk: &mut Buffer) -> io::Result<()> {
+        self.file().read_exact_at(chunk.blocks(), self.offset_of(index))
+    }
+
+    fn file(&self) -> &File {
+        &self.place.as_ref().expect("it has not been dropped").0
+    }
+
+    fn offset_of(&self, index: usize) -> u64 {
+        self.place.as_ref().expect("it has not been dropped").1.start + (index * CHUNK_BYTES) as u64
+    }
+}
+
+impl Drop for Stretch {
+    fn drop(&mut self) {
+        self.place.take().into_iter().for_each(|place| _ = self.to_free.send(place));
+    }
+}
+
+/// One chunk, at an address that suits direct I/O.
+#[derive(Default)]
+pub struct Buffer {
+    room: Vec<u8>,
+    len: usize,
+}
+
+impl Buffer {
+    /// Its bytes are then whatever was there.
+    pub fn resize(&mut self, len: usize) {
+        self.room.resize(self.room.len().max(len + 2 * BLOCK_BYTES), 0);
+        self.len = len;
+    }
+
+    pub fn bytes(&mut self) -> &mut [u8] {
+        let len = self.len;
+        &mut self.blocks()[..len]
+    }
+
+    fn blocks(&mut self) -> &mut [u8] {
+        let start = self.room.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
+        &mut self.room[start..][..self.len.next_multiple_of(BLOCK_BYTES)]
+    }
+}

@@ -1,0 +1,98 @@
+//! Real files, in the directory that cargo gives tests.
+
+use std::{
+    fs::{self, File},
+    os::unix::fs::{FileExt, MetadataExt},
+    path::{Path, PathBuf},
+    sync::{Arc, mpsc},
+    thread,
+    time::{Duration, Instant},
+};
+
+use moorings_shm::{Blob, Room, Store};
+use moorings_spill::{Damaged, Disk, Spilled};
+use moorings_types::{Axis, GroupId, Slab, ValueId};
+
+const MIB: u64 = 1 << 20;
+
+fn value() -> ValueId {
+    ValueId::new(GroupId(1), 2)
+}
+
+fn directory() -> tempfile::TempDir {
+    tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
+}
+
+fn blob(len: u64) -> Arc<Blob> {
+    let mut room = Store::new(16 * MIB).unwrap().allocate(len, Room::Saved).unwrap();
+    let noise = |(i, byte): (usize, &mut u8)| *byte = ((i as u64 * 0x9e37_79b9) >> 13) as u8;
+    room.as_mut_slice().iter_mut().enumerate().for_each(noise);
+    Arc::new(room.freeze())
+}
+
+fn spill(disk: &Disk, blob: &Arc<Blob>) -> Arc<Spilled> {
+    Arc::new(disk.write(value(), &Arc::downgrade(blob)).unwrap().unwrap())
+}
+
+fn read(spilled: &Arc<Spilled>, slab: &Slab, skipped: u64) -> Result<Vec<u8>, Damaged> {
+    let chunks = spilled.clone().read(slab.clone(), skipped..slab.packed_bytes());
+    Ok(chunks.collect::<Result<Vec<_>, _>>()?.concat())
+}
+
+fn open_files_in(directory: &Path) -> Vec<PathBuf> {
+    let descriptors = fs::read_dir("/proc/self/fd").unwrap().flatten().map(|entry| entry.path());
+    descriptors.filter(|fd| fs::read_link(fd).is_ok_and(|to| to.starts_with(directory))).collect()
+}
+
+fn await_disk_use_under(directory: &Path, limit: u64) {
+    let size = |file: PathBuf| fs::metadata(file).map_or(0, |status| 1 + status.blocks() * 512);
+    let began = Instant::now();
+    while open_files_in(directory).into_iter().map(size).sum::<u64>() >= limit {
+        assert!(began.elapsed() < Duration::from_secs(15), "the room did not come back");
+        thread::sleep(Duration::from_millis(5));
+    }
+}
+
+#[test]
+fn any_slab_reads_back_as_it_was_written() {
+    let directory = directory();
+    let disk = Disk::open(directory.path(), |_| panic!("nothing is damaged")).unwrap();
+    let blobs = [100, 3 * MIB + 1234].map(blob);
+    let [small, large] = blobs.each_ref().map(|blob| spill(&disk, blob));
+    assert_eq!(read(&small, &Slab::range(0..100), 0).unwrap(), blobs[0].as_slice());
+    let strided = |run, count, stride_bytes| Slab::new(7, run, vec![Axis { count, stride_bytes }]);
+    let (whole, across) = (Slab::range(0..blobs[1].len()), Slab::range(MIB - 3..MIB + 3));
+    for slab in [whole, across, strided(5, 280_000, 11).unwrap(), strided(MIB, 2, MIB + 9).unwrap()]
+    {
+        let mut expected = vec![0; slab.packed_bytes() as usize - 2];
+        slab.gather(&blobs[1].as_slice()[slab.span().start as usize..], 2, &mut expected);
+        assert!(read(&large, &slab, 2).unwrap() == expected, "{slab:?}");
+    }
+}
+
+#[test]
+fn one_changed_bit_condemns_its_copy_and_no_other() {
+    let (directory, (found, damage)) = (directory(), mpsc::channel());
+    let disk = Disk::open(directory.path(), move |value| found.send(value).unwrap()).unwrap();
+    let (blob, whole) = (blob(2 * MIB), Slab::range(0..2 * MIB));
+    let [first, second] = [(); 2].map(|()| spill(&disk, &blob));
+    let file = File::options().write(true).open(&open_files_in(directory.path())[0]).unwrap();
+    file.write_all_at(&[blob.as_slice()[MIB as usize] ^ 1], MIB).unwrap();
+    assert_eq!(read(&first, &whole, 0), Err(Damaged));
+    assert_eq!(read(&first, &Slab::range(0..1), 0), Err(Damaged));
+    assert_eq!(damage.try_recv(), Ok(value()));
+    assert!(read(&second, &whole, 0).unwrap() == blob.as_slice());
+}
+
+#[test]
+fn a_copy_has_no_name_and_its_room_comes_back_when_it_is_dropped() {
+    let directory = directory();
+    let disk = Disk::open(directory.path(), |_| ()).unwrap();
+    let [large, small] = [8 * MIB, 100].map(|len| spill(&disk, &blob(len)));
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+    assert_eq!(open_files_in(directory.path()).len(), 1);
+    drop(large);
+    await_disk_use_under(directory.path(), MIB);
+    drop(small);
+    await_disk_use_under(directory.path(), 1);
+}

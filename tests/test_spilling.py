@@ -1,0 +1,253 @@
+"""More live data than memory, and a disk that is full, slow or bad."""
+
+import contextlib
+import json
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from math import inf
+
+import numpy as np
+import pytest
+
+import moorings
+from faults import Saved, fill
+from moorings.check import disk
+from support import (
+    MB,
+    MOORINGS,
+    await_empty,
+    await_stats,
+    command,
+    eventually,
+    noise,
+    shared_bytes,
+    takes,
+)
+
+MEMORY = 16 * MB
+
+
+@pytest.fixture
+def directory(tmp_path):
+    return tmp_path / "not yet made"
+
+
+@pytest.fixture
+def spilling(start, directory):
+    return lambda hosts, **settings: start(
+        hosts, memory=MEMORY, spill_directory=directory, **settings
+    )
+
+
+@pytest.fixture
+def on_faulty_disks(tmp_path, directory):
+    """Two hosts, each as a worker and the disk that its node has."""
+    with contextlib.ExitStack() as stack:
+        hosts = []
+        for index in range(2):
+            faulty, socket = disk.Disk(directory), tmp_path / f"{index}"
+            words = [MOORINGS, "node", "--listen=127.0.0.1:0", f"--socket={socket}"]
+            words += [f"--registry=file://{tmp_path}/registry", f"--memory={MEMORY}"]
+            words += [f"--spill-directory={directory}"]
+            threading.Thread(target=faulty.serve, daemon=True).start()
+            node = subprocess.Popen(words, stdout=subprocess.PIPE, preexec_fn=faulty.enter)
+            stack.enter_context(node)
+            stack.callback(node.kill)
+            assert node.stdout.readline()
+            hosts.append((stack.enter_context(moorings.connect(str(socket))), faulty))
+        eventually(lambda: all(len(worker.stats()["hosts"]) == 2 for worker, _ in hosts))
+        yield hosts
+
+
+def put_many(worker, nbytes=3 * MEMORY, each=MB + 1234):
+    return [Saved.put(worker, each) for _ in range(nbytes // each)]
+
+
+def counts_of(node, worker):
+    return worker.stats()["hosts"][node.id]
+
+
+def push_to_disk(*workers):
+    """Asks for all of each host's memory, and gives it back."""
+    for worker in workers:
+        worker.create(MEMORY - MB // 2, "u1")
+
+
+def test_three_times_the_memory_is_kept_and_read_back_from_every_host(spilling, connect, directory):
+    cluster = spilling(3)
+    a, b, c = map(connect, cluster.nodes)
+    values = [Saved.put(a, nbytes) for nbytes in [20_000, 300_001, MB, 5 * MB + 7, 9 * MB] * 4]
+    stats = a.stats()
+    assert stats["spilled_bytes"] >= stats["stored_bytes"] - 3 * 2 * MEMORY > 0
+    assert all(shared_bytes(node) <= 2.25 * MEMORY for node in cluster.nodes)
+    assert "SPILLED" in command("status", node=cluster.nodes[0]).stdout
+    for sender, receiver in [(a, a), (a, b), (b, c)]:
+        values = [value.hand(sender, receiver) for value in values]
+        for value in values:
+            value.check()
+    assert not any(directory.iterdir())
+
+    del values, value
+    await_stats(a, values=0, stored_bytes=0, spilled_bytes=0, damaged_copies=0)
+    eventually(lambda: not any(disk.files_of(node.pid, directory) for node in cluster.nodes))
+
+
+def test_nothing_is_written_while_memory_suffices(spilling, connect, directory):
+    cluster = spilling(2)
+    a = connect(cluster.nodes[0])
+    values = put_many(a, 15 * MB, each=MB)
+    for value in values:
+        value.check()
+    assert not any(disk.files_of(node.pid, directory) for node in cluster.nodes)
+
+
+def test_backups_go_first_and_an_array_in_use_never_goes(spilling, connect):
+    cluster = spilling(2)
+    a, b = map(connect, cluster.nodes)
+    own = put_many(a, 6 * MB, each=MB)
+    backed_up = put_many(b, 8 * MB, each=MB)
+    own += put_many(a, 4 * MB, each=MB)
+    spilled = eventually(lambda: counts_of(cluster.nodes[0], a)["spilled_bytes"])
+    arrays = [value.handle.fetch() for value in own]
+    # Had any been read back, it would now be in both places.
+    counts = counts_of(cluster.nodes[0], a)
+    assert counts["used_bytes"] + counts["spilled_bytes"] <= counts["stored_bytes"] == 18 * MB
+    assert spilled <= 8 * MB
+
+    backed_up += put_many(b)
+    assert all(map(Saved.matches, own, arrays))
+
+
+def test_a_part_of_a_spilled_value_is_read_alone(spilling, connect):
+    cluster = spilling(2)
+    a, b = map(connect, cluster.nodes)
+    field = noise(12 * MB).view(np.uint64).reshape(96, 128, 128)
+    handle = a.put(field)
+    far = connect(cluster.add_node())
+    a.send(far.id, handle)
+    push_to_disk(a, b)
+    for held in (handle, far.recv(timeout=10).body):
+        for index in (np.s_[40:43], np.s_[:, :, 5], np.s_[3:3]):
+            assert np.array_equal(held[index], field[index])
+    assert all(counts_of(node, a)["used_bytes"] < 2 * MB for node in cluster.nodes)
+
+
+def test_spilled_values_are_repaired_onto_a_host_that_must_spill_them(spilling, connect, directory):
+    cluster = spilling(2)
+    values = put_many(a := connect(cluster.nodes[0]))
+    c = connect(cluster.add_node())
+    values = [value.hand(a, c) for value in values]
+    cluster.nodes[0].restart()
+    assert not any(directory.iterdir())
+    eventually(lambda: c.stats()["under_replicated"] == 0, 30)
+    cluster.nodes[1].kill()
+    for value in values:
+        value.check()
+
+
+@pytest.mark.parametrize("damaged", [0, 1], ids=["owner", "backup"])
+def test_a_damaged_copy_is_mended_from_the_other(spilling, connect, directory, damaged):
+    cluster = spilling(2)
+    workers = list(map(connect, cluster.nodes))
+    values = [value.hand(workers[0], workers[damaged]) for value in put_many(workers[0], 8 * MB)]
+    push_to_disk(*workers)
+    assert disk.damage(cluster.nodes[damaged].pid, directory)
+    for value in values:
+        value.check()
+    await_stats(workers[0], damaged_copies=len(values), under_replicated=0)
+
+    push_to_disk(*workers)
+    cluster.nodes[1 - damaged].kill()
+    for value in values:
+        value.check()
+
+
+@pytest.mark.parametrize("copies", [1, 2])
+def test_a_value_with_no_good_copy_is_lost_alone_and_for_good(spilling, connect, directory, copies):
+    cluster = spilling(2, copies=copies)
+    a, b = map(connect, cluster.nodes)
+    doomed = a.put(noise(2 * MB))
+    ticket = a.dumps(a.put({"inside": doomed}))
+    push_to_disk(a, b)
+    for node in cluster.nodes:
+        disk.damage(node.pid, directory)
+    sound = put_many(a)
+
+    far = connect(cluster.add_node())
+    inside = far.loads(ticket, timeout=10).fetch(timeout=10)["inside"]
+    for read in (lambda: inside[:10], inside.fetch, doomed.fetch, inside.fetch):
+        with takes(at_most=10), pytest.raises(moorings.ValueLost, match="damaged"):
+            read()
+    # It holds up no repair.
+    sound = [value.hand(a, far) for value in sound]
+    command("drain", node=cluster.nodes[0])
+    cluster.nodes[0].kill()
+    with pytest.raises(moorings.ValueLost):
+        inside.fetch(timeout=10)
+    for value in sound:
+        value.check()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("fault", "words"), [("full", "No space left"), ("hung", "too slow")])
+def test_a_full_or_hung_disk_gives_store_full_in_20_s_and_loses_nothing(
+    on_faulty_disks, fault, words
+):
+    (a, faulty), (b, _) = on_faulty_disks
+    values = put_many(a)
+    faulty.is_full = lambda: fault == "full"
+    faulty.delay_s = lambda: inf if fault == "hung" else 0
+    values += fill(a)
+
+    with ThreadPoolExecutor() as pool, takes(at_least=19, at_most=24):
+        refused = pool.submit(a.put, noise(8 * MB))
+        while not refused.done():
+            with takes(at_most=3):
+                a.send(b.id, "the node still answers")
+                b.recv(timeout=3)
+            time.sleep(0.1)
+    with pytest.raises(moorings.StoreFull, match=words):
+        refused.result()
+    # From a hung disk they can't come, so they come from the other host.
+    for value in values[:3]:
+        value.check()
+
+    faulty.is_full, faulty.delay_s = lambda: False, lambda: 0
+    values += put_many(a)
+    for value in values:
+        value.check()
+
+
+def test_a_hung_disk_keeps_no_memory_from_coming_back(on_faulty_disks):
+    (a, faulty), _ = on_faulty_disks
+    faulty.delay_s = lambda: inf
+    fill(a)
+    assert faulty.delayed
+    await_stats(a, values=0, used_bytes=0)
+
+
+def test_without_a_directory_the_error_names_the_flag(start, connect):
+    worker = connect(start(2, memory=MEMORY).nodes[0])
+    held = fill(worker)
+    with pytest.raises(moorings.StoreFull, match="--spill-directory"):
+        worker.put(noise(4 * MB), timeout=0.1)
+    held.clear()
+    await_empty(worker)
+
+
+def test_a_directory_that_cannot_be_used_stops_the_node_at_once(start):
+    with pytest.raises(moorings.Refused, match="can't spill to /proc/none"):
+        start(1, spill_directory="/proc/none")
+
+
+def test_run_passes_the_directory_on(directory):
+    program = (
+        "import json, moorings; w = moorings.connect();"
+        "held = [w.put(bytes(1 << 20)) for _ in range(40)]; print(json.dumps(w.stats()))"
+    )
+    words = ["--memory", "16MiB", "--spill-directory", directory, "--"]
+    done = command("run", *words, sys.executable, "-c", program)
+    assert json.loads(done.stdout)["spilled_bytes"] >= 24 * MB

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import pickle
 import signal
 import subprocess
 import time
@@ -113,6 +114,27 @@ def test_a_value_whose_keepers_are_expelled_is_unavailable_and_then_whole(start,
             refusal = command("cancel", ticket["id"], *flags, node=value.node, check=False)
             assert refusal.returncode != 0 and "may still be kept" in refusal.stderr
     value.assert_is_back()
+
+
+def test_a_pickle_whose_second_handle_is_unavailable_keeps_its_first_for_a_retry(start, connect):
+    cluster = start(5, expel_after=EXPEL_AFTER_SECONDS)
+    second = Saved.put(connect(cluster.nodes[0]), MB)
+    away = keepers(second.handle, cluster)
+    here, beside, _ = (node for node in cluster.nodes if node not in away)
+    neighbour, loader = connect(beside), connect(here)
+    first = Saved.put(loader, MB, to=neighbour)
+    while set(keepers(first.handle, cluster)) & set(away):
+        first = Saved.put(loader, MB, to=neighbour)
+    with first.handle, second.handle:
+        data = pickle.dumps([first.handle, second.handle])
+    with paused(*(node.pid for node in away)), pytest.raises(moorings.Unavailable):
+        pickle.loads(data)
+    time.sleep(SETTLE_SECONDS)
+    await_stats(loader, values=2, unavailable=0, absent={})
+    for handle, saved in zip(pickle.loads(data), (first, second), strict=True):
+        with handle:
+            Saved(handle, saved.seed).check()
+    await_empty(loader)
 
 
 @pytest.mark.parametrize("news", ["restart", "dead members", "dead absent keepers"])

@@ -266,6 +266,27 @@ def _current_worker(last_resort: str | None) -> Worker:
         return connect(last)
 
 
-def load_handle(ticket: bytes, makers_address: str) -> Handle:
+class _EarlierLoads:
+    """Unpickled as a new list. Pickle makes each object once, so one pickle's handles share it."""
+
+    def __reduce__(self) -> tuple[type, tuple[()]]:
+        return list, ()
+
+
+EARLIER_LOADS = _EarlierLoads()
+
+
+def load_handle(
+    ticket: bytes, makers_address: str, earlier: list[tuple[Worker, bytes, Handle]]
+) -> Handle:
     """What a pickled handle calls. A spawned child knows of no node but its parent's."""
-    return _current_worker(makers_address).loads(ticket)
+    worker = _current_worker(makers_address)
+    try:
+        handle: Handle = worker.loads(ticket)
+    except (Unavailable, KeyboardInterrupt):
+        # The pickle's earlier handles are about to be dropped, and a retry needs their values.
+        for loader, spent, _ in earlier:
+            loader._unload(spent)
+        raise
+    earlier.append((worker, ticket, handle))
+    return handle

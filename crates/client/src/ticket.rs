@@ -154,6 +154,14 @@ impl Worker {
         Ok((envelope.payload, handles))
     }
 
+    /// Takes back a load whose handles are still held, so that it can be made again after they are
+    /// dropped. It is for a caller who needed several tickets, and could not load them all.
+    pub fn unload(&self, data: &[u8]) -> Result<()> {
+        let (session, Envelope { ticket, ttl, .. }) = (self.session(), self.open_ticket(data)?);
+        session.notices().keep_for_retry(ticket.id, ticket.handles, ttl, Undo::Nothing, session);
+        Ok(())
+    }
+
     /// Makes a ticket let go of its handles.
     pub fn cancel(&self, data: &[u8], wait: Wait) -> Result<()> {
         self.admit(&[], wait)?;

@@ -202,8 +202,9 @@ impl Handle {
             return Ok(reduced);
         }
         let ticket = crate::worker::dumps(worker, this, client::Terms::default(), None)?;
-        let load = py.import("moorings._worker")?.getattr("load_handle")?;
-        (load, (ticket, worker.address().as_os_str())).into_pyobject(py)
+        let module = py.import("moorings._worker")?;
+        let arguments = (ticket, worker.address().as_os_str(), module.getattr("EARLIER_LOADS")?);
+        (module.getattr("load_handle")?, arguments).into_pyobject(py)
     }
 
     fn __eq__(&self, other: &Self) -> bool {

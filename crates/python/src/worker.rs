@@ -241,6 +241,10 @@ impl Worker {
         body::decode(py, bytes, handles)
     }
 
+    fn _unload(&self, py: Python, data: &[u8]) -> PyResult<()> {
+        blocking(py, None, |_| self.worker.unload(data))
+    }
+
     /// Withdraws a ticket that `dumps` made, so that it keeps nothing alive.
     #[pyo3(signature = (data, *, timeout=None))]
     fn cancel(&self, data: &Bound<PyAny>, timeout: Option<f64>) -> PyResult<()> {

@@ -1,6 +1,6 @@
 //! What the node has said: answers to calls, and news of other workers.
 
-use std::{collections::VecDeque, mem::take, sync::atomic::Ordering::Relaxed};
+use std::{collections::VecDeque, mem::take, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use moorings_ipc::{Call, Notice, Outcome, Request, frame};
 use moorings_shm::Inlet;
@@ -117,16 +117,24 @@ impl Notices {
             Undo::Drop(handles) => session.drop_all(&handles),
             Undo::Cancel(ticket) => self.follow_up(Call::Cancel(ticket), Undo::Nothing, session),
             Undo::Keep { id, handles, ttl } => {
-                // Unlike bare handles, a ticket can be seen, cancelled from outside, and run out.
-                let ticket = own_ticket(id, handles.clone(), session);
-                self.follow_up(
-                    Call::MakeTicket { ticket, required: 0, ttl },
-                    Undo::Drop(handles),
-                    session,
-                );
-                self.unclaimed.insert(id);
+                self.keep_for_retry(id, handles.clone(), ttl, Undo::Drop(handles), session);
             }
         }
+    }
+
+    /// Makes a spent ticket again, for this worker alone. Unlike bare handles, a ticket can be seen,
+    /// cancelled from outside, and run out.
+    pub fn keep_for_retry(
+        &mut self,
+        id: TicketId,
+        handles: Vec<Handle>,
+        ttl: Option<Duration>,
+        once_done: Undo,
+        session: &Session,
+    ) {
+        let ticket = own_ticket(id, handles, session);
+        self.follow_up(Call::MakeTicket { ticket, required: 0, ttl }, once_done, session);
+        self.unclaimed.insert(id);
     }
 
     /// Makes a call that nobody waits for.

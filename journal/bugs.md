@@ -589,3 +589,14 @@ Under repeated runs on a loaded machine, one test found that a blob was still sh
 If the thread lost its core in between, the reply was already there, and that path never started the threads that take a long pull's page faults.
 The bytes were right, but the pull took its own faults, and kept the blob for a moment after reporting it. They now start wherever the reply was read.
 A test of 200 such pulls failed 28 times of 30 before, and never in 30 after. We did not measure what it had cost in speed. (`a_long_pull_that_is_answered_at_once_keeps_no_hold_on_its_blob`)
+
+## Two from the audit of the second round
+
+**A failed `pickle.loads` lost the values that it had already loaded.** Each handle in a plain pickle is a ticket of its own. If the second was `Unavailable`, the first had been spent, and
+was dropped with the half-built object. The handles of one pickle now share a list, since pickle makes each object only once, and a load that fails makes the earlier tickets again.
+The same trick could cancel the earlier tickets of a `pickle.dumps` that fails, and we left that out. A `Pickler` keeps its memory from one `dump` to the next, so it would cancel
+tickets that had been written and sent. A leak that an operator can see is better than an early free. (`test_a_pickle_whose_second_handle_is_unavailable_keeps_its_first_for_a_retry`)
+
+**A ticket that nobody got stayed for good, if its maker's host was expelled before it had withdrawn it.** The simulator's oracle excused that as it does a death, and the documents did not.
+Withdrawals now pass through an expulsion with the store. A spending that was under way does not, since another worker may be about to try that load again.
+(`a_ticket_that_nobody_got_is_withdrawn_when_its_makers_host_returns`)

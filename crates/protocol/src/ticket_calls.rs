@@ -26,7 +26,12 @@ pub(crate) struct TicketCalls {
     calls: BTreeMap<CallKey, Call>,
     questions: BTreeMap<u64, Question>,
     last_token: u64,
+    /// From this host's last membership, until the first view of this one.
+    inherited: Vec<Withdrawal>,
 }
+
+/// A ticket that no worker was given, and that owners may have saved. Only this host can end it.
+pub(crate) type Withdrawal = (TicketId, Vec<Handle>);
 
 /// Why a call is asking.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -65,6 +70,9 @@ struct Question {
     op: TicketOp,
     handles: Vec<Handle>,
     epoch: Option<u64>,
+    /// It ends a ticket that is not wanted, and so outlives an expulsion. A spending does not: its
+    /// loader gets nothing then, and another may still try.
+    withdraws: bool,
 }
 
 impl Question {
@@ -93,6 +101,20 @@ impl Call {
 }
 
 impl TicketCalls {
+    pub fn new(inherited: Vec<Withdrawal>) -> Self {
+        Self { inherited, ..Self::default() }
+    }
+
+    /// What the next membership must finish. Every open call fails with this one.
+    pub fn into_withdrawals(self) -> Vec<Withdrawal> {
+        let half_made = self.calls.into_values().filter(|call| matches!(call.goal, Goal::Make(_)));
+        let half_ended = self.questions.into_values().filter_map(|question| match question.op {
+            TicketOp::End(ticket) if question.withdraws => Some((ticket, question.handles)),
+            _ => None,
+        });
+        half_made.map(|call| (call.ticket, call.handles)).chain(half_ended).collect()
+    }
+
     pub fn begin(
         &mut self,
         cx: &mut Context,
@@ -155,6 +177,9 @@ impl TicketCalls {
     /// Asks again, under new tokens, wherever the epoch has moved. An answer to the old question must
     /// not end the call: the ticket could then be spent while the repeated `Save` is on its way.
     pub fn install(&mut self, cx: &mut Context) {
+        for (ticket, handles) in std::mem::take(&mut self.inherited) {
+            self.ask_owners(cx, None, TicketOp::End(ticket), &handles, true);
+        }
         let view = cx.view().clone();
         let is_stranded = |question: &&Question| view.is_down(question.group());
         let stranded =
@@ -185,7 +210,8 @@ impl TicketCalls {
     }
 
     fn begin_round(&mut self, cx: &mut Context, key: CallKey, mut call: Call) {
-        call.unanswered = self.ask_owners(cx, Some(key), call.op(), &call.handles);
+        let withdraws = call.goal == Goal::CancelOpen;
+        call.unanswered = self.ask_owners(cx, Some(key), call.op(), &call.handles, withdraws);
         self.calls.insert(key, call);
         self.go_on_if_answered(cx, key);
     }
@@ -197,6 +223,7 @@ impl TicketCalls {
         call: Option<CallKey>,
         op: TicketOp,
         handles: &[Handle],
+        withdraws: bool,
     ) -> usize {
         let mut by_group: BTreeMap<GroupId, Vec<Handle>> = BTreeMap::new();
         for handle in handles.iter().filter(|handle| !handle.carried) {
@@ -204,7 +231,7 @@ impl TicketCalls {
         }
         let count = by_group.len();
         for handles in by_group.into_values() {
-            self.ask(cx, Question { call, op: op.clone(), handles, epoch: None });
+            self.ask(cx, Question { call, op: op.clone(), handles, epoch: None, withdraws });
         }
         count
     }
@@ -270,7 +297,7 @@ impl TicketCalls {
         match (&call.goal, &result) {
             // Some owners may have saved the ticket, and no worker has it to cancel.
             (Goal::Make(_), Err(_)) => {
-                self.ask_owners(cx, None, TicketOp::End(call.ticket), &call.handles);
+                self.ask_owners(cx, None, TicketOp::End(call.ticket), &call.handles, true);
             }
             (Goal::Check | Goal::Spend, Ok(_)) => {
                 cx.signal(Signal::Acquire(call.held(), holder, Grip::Handle));

@@ -41,6 +41,7 @@ use crate::{
     TicketEntry, TicketId, TicketOp, Time, ValueId,
     context::{Context, Signal},
     published::Label,
+    ticket_calls::Withdrawal,
 };
 
 /// How long an owner remembers that a member had no room for a group.
@@ -92,16 +93,19 @@ enum Role {
 
 /// What a host keeps through an expulsion. Nobody else may have it any more.
 #[derive(Clone, Debug, Default, Hash)]
-pub struct Store(Keeper);
+pub struct Store {
+    keeper: Keeper,
+    pub(crate) withdrawals: Vec<Withdrawal>,
+}
 
 impl Store {
     /// Those that it has the bytes of.
     pub fn values(&self) -> impl Iterator<Item = Handle> {
-        self.0.replicas.values().flat_map(|replica| replica.handles_that_are(Bytes::Here))
+        self.keeper.replicas.values().flat_map(|replica| replica.handles_that_are(Bytes::Here))
     }
 
     pub(crate) fn tickets(&self) -> Vec<(ValueId, TicketId)> {
-        self.0.open_tickets(Time::ZERO).map(|(value, id, _)| (value, id)).collect()
+        self.keeper.open_tickets(Time::ZERO).map(|(value, id, _)| (value, id)).collect()
     }
 }
 
@@ -122,8 +126,8 @@ impl Replica {
 
 /// Views and memberships.
 impl Keeper {
-    pub fn from_store(Store(keeper): Store) -> Self {
-        keeper
+    pub fn from_store(store: Store) -> Self {
+        store.keeper
     }
 
     /// Even a newcomer keeps what it has, since a view that it has not seen may have promoted it.
@@ -137,7 +141,7 @@ impl Keeper {
             *replica =
                 Replica { values: std::mem::take(&mut replica.values), ..Replica::default() };
         }
-        Store(Self { lists: Lists::default(), ..self })
+        Store { keeper: Self { lists: Lists::default(), ..self }, withdrawals: Vec::new() }
     }
 
     pub fn install(&mut self, cx: &mut Context) {

@@ -41,7 +41,7 @@ pub struct Node {
 
 impl Node {
     /// A node that is a member of `view`. [`Self::install`] that view before anything else.
-    pub fn new(me: NodeId, view: &View, settings: Settings, store: Store) -> Self {
+    pub fn new(me: NodeId, view: &View, settings: Settings, mut store: Store) -> Self {
         // A registry that is restored from old data gives out node and group ids again. Counting
         // from a random start keeps an old ticket from naming a new value or worker even then.
         let random = view.members.get(&me).map_or(0, |member| member.profile.token);
@@ -53,9 +53,9 @@ impl Node {
             holdings: Holdings::default(),
             copies,
             puts: Puts::new(random >> 25),
+            ticket_calls: TicketCalls::new(std::mem::take(&mut store.withdrawals)),
             keeper: Keeper::from_store(store),
             held_tickets: HeldTickets::default(),
-            ticket_calls: TicketCalls::default(),
             last_worker: (random >> 44) as u32,
         }
     }
@@ -63,7 +63,8 @@ impl Node {
     /// What to take into the next membership, and the values to discard.
     pub fn into_store(self) -> (Store, Vec<ValueId>) {
         let is_wiped = self.cx.has(Flaw::WipeWhenExpelled);
-        let store = if is_wiped { Store::default() } else { self.keeper.into_store() };
+        let mut store = if is_wiped { Store::default() } else { self.keeper.into_store() };
+        store.withdrawals = self.ticket_calls.into_withdrawals();
         let kept: BTreeSet<ValueId> = store.values().map(|handle| handle.value).collect();
         (store, self.copies.values().into_iter().filter(|value| !kept.contains(value)).collect())
     }

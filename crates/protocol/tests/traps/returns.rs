@@ -53,6 +53,26 @@ fn the_making_of_a_ticket_waits_for_the_repair_and_leaves_nothing_if_abandoned()
 }
 
 #[test]
+fn a_ticket_that_nobody_got_is_withdrawn_when_its_makers_host_returns() {
+    for abandons in [false, true] {
+        let (mut k, [o, b, _c, d, a]) = cluster();
+        let v = k.put_for(o, a);
+        k.send(a, d, v);
+        k.come_to_rest();
+        let ticket = k.ticket(a, TicketKind::Open, v);
+        k.begin(a, Op::MakeTicket(ticket, None));
+        k.settle_without(b);
+        if abandons {
+            k.step(Step::Work(a, Op::Abandon(CallId(0))));
+        }
+        k.expel(a);
+        come_back(&mut k, a);
+        k.come_to_rest();
+        k.assert_last_holder(d, v);
+    }
+}
+
+#[test]
 fn the_group_is_down_again_if_that_host_goes_again() {
     let (mut k, [o, b, _c, _d, a]) = cluster();
     let v = k.put_for(o, a);

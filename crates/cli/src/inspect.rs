@@ -18,7 +18,7 @@ use tabwriter::TabWriter;
 
 use crate::words::{
     age, backups, broken_pair, holder_count, host_order, keeper, kind_of_holder, loader_of,
-    name_or_id, repairs, size,
+    name_or_id, repairs, size, slow_hosts,
 };
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(15);
@@ -92,6 +92,9 @@ pub fn status(target: &Target) -> Result<()> {
             "{under_replicated} values short of a backup, {unavailable} unavailable, {lost} lost, \
              {expelled} workers expelled"
         )?;
+        for host in slow_hosts(&status) {
+            writeln!(out, "slow host: {host}; check its link and its load, or drain it")?;
+        }
         if !status.repairs.is_empty() {
             writeln!(out, "repairs under way: {}", repairs(&status).join(", "))?;
         }
@@ -122,6 +125,7 @@ fn state(host: &HostStatus) -> &'static str {
     match (host.reachable, host.draining) {
         (false, _) => "silent",
         (true, true) => "draining",
+        (true, false) if host.slow => "slow",
         (true, false) => "up",
     }
 }

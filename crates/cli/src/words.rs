@@ -49,6 +49,17 @@ pub fn broken_pair(BrokenPair { hosts: [one, other], through }: &BrokenPair) -> 
     }
 }
 
+/// Each slow host, and who has found it so.
+pub fn slow_hosts(status: &Status) -> Vec<String> {
+    let slow = status.hosts.iter().filter(|(_, host)| host.slow);
+    slow.map(|(id, host)| {
+        let mut finders = Vec::from_iter(status.finders_of(id).map(String::as_str));
+        finders.sort_by_key(|id| host_order(id));
+        format!("{id} ({}), as seen from {}", host.address, finders.join(", "))
+    })
+    .collect()
+}
+
 pub fn age(seconds: f64) -> String {
     match seconds {
         ..120.0 => format!("{seconds:.0} s"),

@@ -6,6 +6,7 @@ use std::{
     cmp::Reverse,
     mem::{replace, take},
     sync::Arc,
+    time::{Duration, Instant},
 };
 
 use moorings_protocol::{Host, LONG_PUT_BYTES, Node, NodeId, Purpose, Slab, Table, Time, ValueId};
@@ -22,6 +23,12 @@ use crate::{
     spills::{DiskEvent, Spills},
 };
 
+/// The owner of a short put is told that it is being pulled only once that has taken this long, and only
+/// if bytes have come within this time.
+const SHORT_PULL: Duration = Duration::from_millis(50);
+/// A shorter one arrives all at once.
+const LEAST_REPORTED_BYTES: u64 = 64 << 10;
+
 pub struct Copies {
     pub allocator: Allocator,
     transport: Arc<Transport>,
@@ -34,8 +41,8 @@ pub struct Copies {
     pulls: FxHashMap<PullId, ValueId>,
     /// Fetches and backups, which someone is waiting for.
     without_room: Vec<ValueId>,
-    /// Being pulled for other hosts' long puts, or lately so.
-    long_backups: Vec<ValueId>,
+    /// Being pulled for other hosts' puts, or lately so, each with when that began.
+    backups: Vec<(ValueId, Instant)>,
     repairs: Repairs,
 }
 
@@ -65,7 +72,7 @@ impl Copies {
             wanted_bytes: 0,
             pulls: FxHashMap::default(),
             without_room: Vec::new(),
-            long_backups: Vec::new(),
+            backups: Vec::new(),
             repairs: Repairs::default(),
         }
     }
@@ -109,17 +116,21 @@ impl Copies {
         !self.without_room.is_empty()
     }
 
-    pub fn has_long_backups(&self) -> bool {
-        !self.long_backups.is_empty()
+    pub fn has_backups(&self) -> bool {
+        !self.backups.is_empty()
     }
 
-    pub fn report_long_backups(&mut self, host: &mut Host) {
-        self.long_backups.retain(|&value| {
-            let pull = self.wanted.get(&value).and_then(|wanted| wanted.pull.as_ref());
-            if let (Some(pull), Some(node)) = (pull, host.node_mut()) {
+    pub fn report_backups(&mut self, host: &mut Host) {
+        self.backups.retain(|&(value, began)| {
+            let Some(Wanted { size, pull: Some(pull), .. }) = self.wanted.get(&value) else {
+                return false;
+            };
+            let is_trickling = began.elapsed() > SHORT_PULL && pull.quiet_for() < SHORT_PULL;
+            if let Some(node) = host.node_mut().filter(|_| *size >= LONG_PUT_BYTES || is_trickling)
+            {
                 node.note_pull(value, pull.quiet_for());
             }
-            pull.is_some()
+            true
         });
     }
 
@@ -305,8 +316,8 @@ impl Copies {
         wanted.pull = Some(pull);
         if wanted.purpose == Purpose::Repair {
             self.repairs.started(value, wanted.size, &wanted.sources);
-        } else if wanted.purpose == Purpose::Backup && wanted.size >= LONG_PUT_BYTES {
-            self.long_backups.push(value);
+        } else if wanted.purpose == Purpose::Backup && wanted.size >= LEAST_REPORTED_BYTES {
+            self.backups.push((value, Instant::now()));
         }
     }
 }

@@ -30,6 +30,7 @@ pub mod report;
 mod restore;
 mod session;
 mod spills;
+mod steering;
 mod survey;
 mod waker;
 mod workers;

@@ -178,7 +178,7 @@ impl<'a> Cluster<'a> {
             Some(Repair { group: id.0, from, to })
         });
         let hosts = hosts.collect();
-        Ok(Status {
+        let status = Status {
             cluster: view.cluster.to_string(),
             view: view.number,
             broken_pairs: BrokenPair::among(&hosts),
@@ -188,7 +188,8 @@ impl<'a> Cluster<'a> {
             lost: surveyed.lost.len() as u64,
             absent: absent.collect(),
             repairs: repairs.collect(),
-        })
+        };
+        Ok(status.with_slow_hosts())
     }
 
     fn roll(&self) -> Roll {

@@ -46,6 +46,24 @@ impl BrokenPair {
     }
 }
 
+impl Status {
+    /// The hosts that have found this one slow.
+    pub fn finders_of(&self, id: &String) -> impl Iterator<Item = &String> {
+        self.hosts.iter().filter(|(_, host)| host.finds_slow.contains(id)).map(|(finder, _)| finder)
+    }
+
+    /// A sick host may blame a peer. So its word counts only against one that as many others blame.
+    pub(crate) fn with_slow_hosts(mut self) -> Self {
+        let blame = |id| self.finders_of(id).count();
+        let is_slow = |id| self.finders_of(id).any(|finder| blame(finder) <= blame(id));
+        let verdicts: Vec<bool> = self.hosts.keys().map(is_slow).collect();
+        for (host, is_slow) in self.hosts.values_mut().zip(verdicts) {
+            host.slow = is_slow && host.reachable;
+        }
+        self
+    }
+}
+
 /// A host that was expelled, and whose copies still count, since it may return.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct AbsentKeeper {
@@ -69,6 +87,10 @@ pub struct HostStatus {
     /// If not, its counts are all zero, and its values are counted where their other copies are.
     pub reachable: bool,
     pub draining: bool,
+    /// The others agree that it does far worse than they do, and go round it.
+    pub slow: bool,
+    /// The members that this host has found so.
+    pub finds_slow: Vec<String>,
     #[serde(flatten)]
     pub counts: Counts,
     /// Workers that have missed several heartbeats.

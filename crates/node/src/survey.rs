@@ -165,6 +165,7 @@ impl Survey<'_> {
             counts,
             silent_workers: silent.collect(),
             expelled_workers: self.workers.tally.lately_expelled.iter().cloned().collect(),
+            finds_slow: self.transport.slow_peers().iter().map(NodeId::to_string).collect(),
             ..HostStatus::default()
         }
     }

@@ -1,6 +1,10 @@
 //! All that a part of a node can see of the rest, and its only way to affect it.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use crate::{
     CallId, Event, Flaw, Handle, Handles, Holder, Message, NodeId, Outcome, Purpose, Reason,
@@ -70,6 +74,7 @@ pub(crate) struct Context {
     events: VecDeque<Event>,
     signals: VecDeque<Signal>,
     is_view_wanted: bool,
+    slow: BTreeSet<NodeId>,
 }
 
 /// For the parts.
@@ -96,6 +101,11 @@ impl Context {
 
     pub fn is_member(&self, node: NodeId) -> bool {
         self.view.members.contains_key(&node)
+    }
+
+    /// The members that the driver has found far slower than others. Any choice is safe without them.
+    pub fn slow(&self) -> &BTreeSet<NodeId> {
+        &self.slow
     }
 
     pub fn worker(&self, index: u32) -> WorkerId {
@@ -133,16 +143,26 @@ impl Context {
 /// For the node.
 impl Context {
     pub fn new(me: NodeId, view: Arc<View>, settings: Settings) -> Self {
-        let (events, signals) = Default::default();
-        Self { me, view, settings, now: Time::ZERO, events, signals, is_view_wanted: false }
+        let (events, signals, slow) = Default::default();
+        Self { me, view, settings, now: Time::ZERO, events, signals, is_view_wanted: false, slow }
     }
 
     pub fn set_time(&mut self, now: Time) {
         self.now = now;
     }
 
+    /// Returns whether that is news.
+    pub fn set_slow(&mut self, peer: NodeId, is_slow: bool) -> bool {
+        if is_slow {
+            self.is_member(peer) && self.slow.insert(peer)
+        } else {
+            self.slow.remove(&peer)
+        }
+    }
+
     pub fn replace_view(&mut self, view: Arc<View>) -> Arc<View> {
         assert!(view.number > self.view.number && view.members.contains_key(&self.me));
+        self.slow.retain(|peer| view.members.contains_key(peer));
         std::mem::replace(&mut self.view, view)
     }
 

@@ -72,7 +72,7 @@ pub enum Message {
     NoRoom(ValueId),
     /// It has room after all, and is pulling.
     FoundRoom(ValueId),
-    /// Follower to owner, again and again: the pull of a long put is going well.
+    /// Follower to owner, again and again: the pull of a put is going well.
     Pulling,
     Free(ValueId),
     /// To a host that a put was aimed at, and that does not keep it: a worker there will want this.

@@ -17,6 +17,7 @@ pub(crate) struct Placement<'a> {
     load: BTreeMap<NodeId, usize>,
     /// The keepers of each member's open groups. Aimed groups count in neither.
     open: BTreeMap<NodeId, Vec<Vec<NodeId>>>,
+    slow: BTreeSet<NodeId>,
 }
 
 impl<'a> Placement<'a> {
@@ -31,7 +32,17 @@ impl<'a> Placement<'a> {
                 open.entry(owner).or_default().push(group.keepers.clone());
             }
         }
-        Self { view, load, open }
+        Self { view, load, open, slow: BTreeSet::new() }
+    }
+
+    /// These become newcomers only if no other member would be as safe.
+    pub fn with_slow(self, slow: &BTreeSet<NodeId>) -> Self {
+        Self { slow: slow.clone(), ..self }
+    }
+
+    /// What is against a member as a newcomer to these keepers, the worst first.
+    pub fn faults(&self, node: NodeId, keepers: &[NodeId]) -> [bool; 2] {
+        [self.shares_rack(node, keepers), self.slow.contains(&node)]
     }
 
     /// Chooses a member to join these keepers of one of the owner's groups.
@@ -44,7 +55,7 @@ impl<'a> Placement<'a> {
         let chosen = (self.load.keys().copied())
             .filter(|node| !keepers.contains(node) && is_allowed(*node))
             .min_by_key(|&node| {
-                (self.shares_rack(node, keepers), self.uses(owner, node), self.load[&node])
+                (self.faults(node, keepers), self.uses(owner, node), self.load[&node])
             })?;
         self.load.entry(chosen).and_modify(|load| *load += 1);
         Some(chosen)
@@ -60,7 +71,7 @@ impl<'a> Placement<'a> {
     ) -> Option<NodeId> {
         (self.load.keys().copied())
             .filter(|node| !keepers.contains(node) && is_allowed(*node))
-            .min_by_key(|&node| (self.shares_rack(node, keepers), scramble(pair, node)))
+            .min_by_key(|&node| (self.faults(node, keepers), scramble(pair, node)))
     }
 
     /// Chooses the keepers of one more group for the owner, unless it has `most` already, or every

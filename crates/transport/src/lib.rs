@@ -17,6 +17,7 @@ mod forward;
 mod handshake;
 mod line;
 mod link;
+mod pace;
 mod path;
 mod peers;
 mod pull;
@@ -38,7 +39,7 @@ use std::{
         Arc, Mutex, MutexGuard, PoisonError,
         atomic::{AtomicU64, Ordering},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use moorings_shm::store::{Blob, BlobMut, Prefix};
@@ -52,12 +53,14 @@ use tokio::{
 use crate::{
     handshake::{Complaints, Purpose},
     line::{LEAST_PASSED_ON_BYTES, Lines},
+    pace::Role,
     path::Pathfinder,
     peers::{Lane, Membership},
     pull::Place,
 };
 pub use crate::{
     link::LinkStream,
+    pace::{Stopwatch, paces::Pace},
     pull::{Pull, PullId},
     question::Answerer,
 };
@@ -352,6 +355,25 @@ impl Transport {
     /// The peers that are not reached directly, each with the member that forwards for it.
     pub fn detours(&self) -> Vec<(NodeId, NodeId)> {
         self.shared.membership().map(|membership| membership.detours()).unwrap_or_default()
+    }
+
+    /// For a put, from now until this backup has it. A short value is in the socket long before that, so
+    /// only the caller can time it. A long one is timed as it is sent, and gets none.
+    pub fn time_put(&self, backup: NodeId, len: u64) -> Option<Stopwatch> {
+        let is_short = Lane::for_len(len) == Lane::Short;
+        is_short.then(|| Stopwatch::start(&self.shared, backup, Role::Receiver, len))?
+    }
+
+    /// The peers whose pace has changed since the last call.
+    pub fn take_paces(&self) -> Vec<(NodeId, Pace)> {
+        let take = |membership: Arc<Membership>| lock(&membership.paces).take_changes();
+        self.shared.membership().map(take).unwrap_or_default()
+    }
+
+    /// For operators: the peers that do far worse than the others.
+    pub fn slow_peers(&self) -> Vec<NodeId> {
+        let named = |membership: Arc<Membership>| lock(&membership.paces).named(Instant::now());
+        self.shared.membership().map(named).unwrap_or_default()
     }
 
     /// Closes the bulk connections to and from a node that has left.

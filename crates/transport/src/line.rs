@@ -1,8 +1,8 @@
 //! Lining up the hosts that want one value at the same time, so that they pass it on.
 //!
 //! A source serves the head of the line itself, and sends each later pull to an earlier one. A pull
-//! joins at most one line, once, and is named by an id that is never reused. So none can come to
-//! wait for itself.
+//! joins at most one line, once, and is named by an id that is never reused. To get round a slow host it
+//! only moves further ahead. So none can come to wait for itself.
 
 use std::{
     collections::HashMap,
@@ -45,8 +45,15 @@ pub struct Lines(Mutex<HashMap<Stripe, Line>>);
 /// It lasts while the source is busy with its head.
 struct Line {
     places: Vec<Place>,
+    followers_each: usize,
     being_served: usize,
     served_at: Instant,
+}
+
+impl Line {
+    fn ahead_of(&self, index: usize) -> Option<usize> {
+        (index / self.followers_each).checked_sub(1)
+    }
 }
 
 pub enum Turn<'a> {
@@ -62,21 +69,33 @@ impl Lines {
         let now = Instant::now();
         let mut lines = lock(&self.0);
         lines.retain(|_, line| line.being_served > 0 || now < line.served_at + LINGER);
-        let new = || Line { places: Vec::new(), being_served: 0, served_at: now };
+        let followers_each = if len >= LEAST_CHAINED_BYTES { 1 } else { 2 };
+        let new = || Line { places: Vec::new(), followers_each, being_served: 0, served_at: now };
         let line = lines.entry(stripe).or_insert_with(new);
         // A request is repeated if its connection breaks.
         let index = line.places.iter().position(|other| *other == place).unwrap_or_else(|| {
             line.places.push(place);
             line.places.len() - 1
         });
-        let followers_each = if len >= LEAST_CHAINED_BYTES { 1 } else { 2 };
-        match (index / followers_each).checked_sub(1) {
+        match line.ahead_of(index) {
             Some(ahead) => Turn::Behind(line.places[ahead]),
             None => {
                 line.being_served += 1;
                 Turn::Now { _serving: Serving(self, stripe) }
             }
         }
+    }
+
+    /// Where a pull that has got to `offset` goes, to get round a slow node ahead of it. That node takes
+    /// little of the link that feeds it, so the pull goes there. Absent if that link is the source's.
+    pub fn around(&self, (value, offset): Stripe, place: Place, slow: NodeId) -> Option<Place> {
+        let lines = lock(&self.0);
+        let begun = lines.iter().filter(|(stripe, _)| stripe.0 == value && stripe.1 <= offset);
+        let (_, line) = begun.max_by_key(|(stripe, _)| stripe.1)?;
+        let own = line.places.iter().position(|other| *other == place);
+        let mut path = std::iter::successors(own, |index| line.ahead_of(*index));
+        path.find(|index| line.places[*index].0 == slow)?;
+        path.next().map(|index| line.places[index])
     }
 }
 

@@ -3,7 +3,10 @@
 use std::{
     collections::HashMap,
     io,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -18,6 +21,7 @@ use crate::{
     channel::{Channel, Cover},
     handshake::{self, Purpose},
     lock,
+    pace::paces::Paces,
     path::{Path, Taken},
     socket::{STALL_LIMIT, within},
     wire::{Next, Reply, Request},
@@ -52,13 +56,17 @@ impl Lane {
 pub struct Membership {
     pub cluster: ClusterId,
     pub me: NodeId,
+    pub paces: Mutex<Paces>,
+    /// So that peers take turns at being compared with a suspect.
+    pub references_taken: AtomicUsize,
     ended: CancellationToken,
     pools: Mutex<HashMap<NodeId, Arc<Pool>>>,
 }
 
 impl Membership {
     pub fn new(cluster: ClusterId, me: NodeId) -> Self {
-        Self { cluster, me, ended: CancellationToken::new(), pools: Mutex::default() }
+        let (paces, references_taken, ended, pools) = Default::default();
+        Self { cluster, me, paces, references_taken, ended, pools }
     }
 
     pub fn pool(&self, node: NodeId) -> Arc<Pool> {
@@ -70,6 +78,7 @@ impl Membership {
                 path: Arc::default(),
                 warming: Semaphore::new(1),
                 state: Mutex::default(),
+                received_bytes: AtomicU64::default(),
             })
         };
         lock(&self.pools).entry(node).or_insert_with(new).clone()
@@ -98,7 +107,18 @@ impl Membership {
         pools.iter().filter_map(|(node, pool)| Some((*node, pool.path.through()?))).collect()
     }
 
+    pub fn introductions(&self) -> Vec<NodeId> {
+        let pools = lock(&self.pools);
+        let introduced = pools.iter().filter(|(_, pool)| lock(&pool.state).address.is_some());
+        introduced.map(|(node, _)| *node).collect()
+    }
+
+    pub fn received_bytes(&self) -> u64 {
+        lock(&self.pools).values().map(|pool| pool.received_bytes()).sum()
+    }
+
     pub fn forget(&self, node: NodeId) {
+        lock(&self.paces).forget(node);
         if let Some(pool) = lock(&self.pools).remove(&node) {
             pool.closed.cancel();
         }
@@ -129,6 +149,7 @@ pub struct Pool {
     /// However many pulls a silent peer lets down, it is dialed once at a time for their sake.
     warming: Semaphore,
     state: Mutex<PoolState>,
+    received_bytes: AtomicU64,
 }
 
 #[derive(Default)]
@@ -154,6 +175,10 @@ pub struct Connection {
 }
 
 impl Connection {
+    pub fn count_received(&self, bytes: u64) {
+        self.pool.received_bytes.fetch_add(bytes, Relaxed);
+    }
+
     /// For a connection whose last reply has been read to its end.
     pub fn recycle(self) {
         let mut state = lock(&self.pool.state);
@@ -284,6 +309,11 @@ impl Pool {
     /// How long this peer may be silent before another source is asked too.
     pub fn patience(&self) -> Duration {
         (LEAST_PATIENCE + lock(&self.state).reply_time * 4).min(MOST_PATIENCE)
+    }
+
+    /// In all the pulls that there have been from this peer.
+    pub fn received_bytes(&self) -> u64 {
+        self.received_bytes.load(Relaxed)
     }
 
     pub fn suspect(&self) {

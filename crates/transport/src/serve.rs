@@ -3,7 +3,7 @@
 use std::{
     io,
     ops::{Range, RangeInclusive},
-    sync::atomic::Ordering,
+    sync::{Arc, atomic::Ordering},
     time::{Duration, Instant},
 };
 
@@ -17,6 +17,7 @@ use crate::{
     channel::{Channel, Cover, MOST_PIECE_BYTES},
     line::{self, Turn},
     lock,
+    pace::{Role, Stopwatch, trial},
     peers::{Lane, Pool},
     slab,
     socket::{STALL_LIMIT, within},
@@ -33,7 +34,7 @@ pub const SUMMED_BYTES: RangeInclusive<u64> = 256 << 10..=4 << 20;
 const LONGEST_STEP: Duration = Duration::from_millis(10);
 
 pub async fn run(
-    shared: &Shared,
+    shared: &Arc<Shared>,
     mut channel: Channel,
     puller: NodeId,
     lane: Lane,
@@ -64,26 +65,43 @@ async fn next_request(
         request = channel.receive() => return request.map(Some),
     };
     let len = here.borrow().whole_len();
-    Box::pin(send_reply(shared, channel, &Reply::Ahead(value, len), here, 0..len as usize)).await?;
+    let reply = Reply::Ahead(value, len);
+    Box::pin(send_reply(shared, channel, &reply, here, 0..len as usize, None)).await?;
     let request: Request = channel.receive().await?;
     Ok((!request.is_for_all_of(value, len)).then_some(request))
 }
 
 async fn answer(
-    shared: &Shared,
+    shared: &Arc<Shared>,
     channel: &mut Channel,
     puller: NodeId,
     Request { value, offset, len, route }: Request,
     closed: &CancellationToken,
 ) -> io::Result<()> {
     let part = offset as usize..offset.saturating_add(len) as usize;
+    match route {
+        Route::Zeros => return trial::send_zeros(channel).await,
+        Route::TimeZeros { limit_ms, counting } => {
+            let membership = shared.membership().ok_or(io::ErrorKind::ConnectionAborted)?;
+            let limit = Duration::from_millis(limit_ms.into());
+            let time = trial::time_arrival(shared, &membership, puller, limit, counting).await;
+            let micros = time.map(|time| time.as_micros() as u32);
+            return channel.send(&Reply::Timed { micros }).await;
+        }
+        Route::Around(pull, slow) => {
+            if let Some((node, pull)) = shared.lines.around((value, offset), (puller, pull), slow) {
+                return channel.send(&Reply::Follow(node, pull)).await;
+            }
+        }
+        _ => {}
+    }
     if let Route::Behind(pull) = route {
         let stripes = lock(&shared.arriving).get(&(value, pull)).cloned().unwrap_or_default();
         let arriving =
             stripes.into_iter().rfind(|stripe| stripe.borrow().range().start <= part.start);
         if let Some(arriving) = arriving {
             channel.send(&Reply::Sending).await?;
-            return send_part(shared, channel, arriving, part).await;
+            return send_part(shared, channel, arriving, part, None).await;
         }
     }
     let slab = match route {
@@ -128,7 +146,11 @@ async fn answer(
     if let (Some(Turn::Behind((node, pull))), Route::InLine(_)) = (&turn, route) {
         return channel.send(&Reply::Follow(*node, *pull)).await;
     }
-    send_reply(shared, channel, &Reply::Sending, here, part).await
+    // A short value is in the socket at once, whoever pulls it.
+    let is_timed = Lane::for_len(len) == Lane::Long;
+    let whole_len = here.borrow().whole_len();
+    let stopwatch = is_timed.then(|| Stopwatch::start(shared, puller, Role::Receiver, whole_len));
+    send_reply(shared, channel, &Reply::Sending, here, part, stopwatch.flatten()).await
 }
 
 /// A reply that goes with the first bytes saves the puller a wake-up, so it waits a moment for them.
@@ -138,13 +160,14 @@ async fn send_reply(
     reply: &Reply,
     mut here: watch::Receiver<Prefix>,
     part: Range<usize>,
+    stopwatch: Option<Stopwatch>,
 ) -> io::Result<()> {
     let first = part.end.min(part.start + 1);
     match timeout(LONGEST_STEP, reaching(&mut here, first)).await {
         Ok(_) => channel.queue(reply),
         Err(_) => channel.send(reply).await?,
     }
-    send_part(shared, channel, here, part).await
+    send_part(shared, channel, here, part, stopwatch).await
 }
 
 /// Sends each piece once it is here: written, or pulled and checked. Fails if that is cancelled.
@@ -153,6 +176,7 @@ async fn send_part(
     channel: &mut Channel,
     mut here: watch::Receiver<Prefix>,
     part: Range<usize>,
+    mut stopwatch: Option<Stopwatch>,
 ) -> io::Result<()> {
     let longest_wait = line::longest_wait_for_chunk(part.len() as u64);
     let mut start = part.start;
@@ -160,14 +184,21 @@ async fn send_part(
         let chunk_start = start - (start - part.start) % CHUNK_BYTES;
         let chunk = chunk_start..part.end.min(chunk_start.saturating_add(CHUNK_BYTES));
         let least = chunk.end.min(start.saturating_add(1));
+        let waiting_since = Instant::now();
         let so_far = await_bytes(channel, &mut here, least, longest_wait).await?;
+        let waited = waiting_since.elapsed();
         let end = so_far.range().end.min(chunk.end).min(start + MOST_PIECE_BYTES);
         let cover = cover_for(shared, &so_far);
         let sum = if end == chunk.end { kept_sum(&so_far, &chunk) } else { None };
         channel.queue(&Next::Some(Piece { len: (end - start) as u32, cover, sum }));
         let origin = so_far.range().start;
         channel.send_piece(&so_far.as_slice()[start - origin..end - origin], cover).await?;
+        if let Some(stopwatch) = &mut stopwatch {
+            stopwatch.excuse(waited);
+            stopwatch.count((end - start) as u64);
+        }
         if end == part.end {
+            stopwatch.into_iter().for_each(Stopwatch::finish);
             return Ok(());
         }
         if end == chunk.end {

@@ -6,7 +6,7 @@ pub use moorings_shm::sums::CHUNK_BYTES;
 use moorings_types::{NodeId, ValueId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{PullId, channel::Cover};
+use crate::{PullId, channel::Cover, pace::trial::Counting};
 
 /// Every message is padded to this.
 pub const MESSAGE_BYTES: usize = 56;
@@ -41,6 +41,12 @@ pub enum Route {
     /// Like `Direct`, but the offset and length are within a packed [slab](crate::slab), which
     /// follows in a piece of this length.
     Slab(u16),
+    /// This pull is in line behind a node that is slow, and wants a place ahead of that one.
+    Around(PullId, NodeId),
+    /// Of no value, for a trial.
+    Zeros,
+    /// The same the other way round: the node that is asked pulls them, and says how long that took.
+    TimeZeros { limit_ms: u32, counting: Counting },
 }
 
 /// From the source.
@@ -56,6 +62,10 @@ pub enum Reply {
     /// A whole value of this length follows unasked. If the next request is for all of it, this is
     /// its reply. Otherwise the reply comes after it.
     Ahead(ValueId, u64),
+    /// Absent if it was beyond the limit.
+    Timed {
+        micros: Option<u32>,
+    },
 }
 
 /// Goes before each piece. A source that has none yet sends `None` now and then, so that only the

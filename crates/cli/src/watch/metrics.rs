@@ -21,6 +21,7 @@ const UP: Metric = ("host_up", "Whether the host answered.", |h| h.reachable.int
 
 const FOR_HOSTS_THAT_ANSWERED: &[Metric] = &[
     ("host_draining", "Whether the host is being drained.", |h| h.draining.into()),
+    ("host_slow", "Whether others find the host slow, and go round it.", |h| h.slow.into()),
     ("memory_bytes", "What the node was given.", |h| h.counts.memory_bytes),
     ("used_bytes", "Copies, and whatever else programs have pinned.", |h| h.counts.used_bytes),
     ("stored_bytes", "Copies of values.", |h| h.counts.stored_bytes),

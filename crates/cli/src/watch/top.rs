@@ -28,7 +28,7 @@ use ratatui::{
 use super::Snapshot;
 use crate::words::{
     age, backups, broken_pair, holder_count, host_order, keeper, kind_of_holder, loader_of,
-    name_or_id, repairs, size,
+    name_or_id, repairs, size, slow_hosts,
 };
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
@@ -253,6 +253,7 @@ fn warnings(status: &Status) -> Vec<String> {
         counted(status.lost, "Lost values"),
         counted(status.unavailable, "Unavailable values"),
         counted(status.counts.under_replicated, "Values short of a backup"),
+        listed(slow_hosts(status), "Slow hosts"),
         listed(status.absent.keys().cloned().collect(), "Absent keepers"),
         listed(repairs(status), "Repairs under way"),
         listed(silent.collect(), "Silent workers"),

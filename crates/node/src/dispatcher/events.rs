@@ -3,7 +3,7 @@
 use std::{io, sync::Arc};
 
 use moorings_ipc::{Delivery, Notice};
-use moorings_protocol::{Event, HostEvent, NODE_ITSELF, NodeId, View, WorkerId};
+use moorings_protocol::{Event, HostEvent, NODE_ITSELF, NodeId, Outcome, View, WorkerId};
 use tracing::{info, warn};
 
 use super::Dispatcher;
@@ -39,14 +39,21 @@ impl Dispatcher {
             Event::Done { worker, call, result } if worker.index == NODE_ITSELF => {
                 self.publish(|names, means| names.on_keepers(call, result.map(drop), means));
             }
-            Event::Done { worker, call, result } => self.clerk().on_done((worker, call), result),
+            Event::Done { worker, call, result } => {
+                let saved = if let Ok(Outcome::Handle(h)) = result { Some(h.value) } else { None };
+                self.steering.on_done((worker, call), saved);
+                self.clerk().on_done((worker, call), result);
+            }
             Event::Adopt { worker, call, value } => {
                 self.clerk().on_adopt((worker, call), value);
                 // They are about to be told to keep it, and would then have to ask for it.
                 let group = self.view.as_ref().and_then(|view| view.group_of(value));
-                for follower in group.into_iter().flat_map(|group| group.followers()) {
+                let followers = || group.into_iter().flat_map(|group| group.followers());
+                for follower in followers() {
                     self.transport.send_ahead(value, follower);
                 }
+                let size = self.copies.blob(value).map_or(0, |blob| blob.len());
+                self.steering.on_attempt((worker, call), value, size, followers());
             }
             Event::Pull { value, size, sources, purpose } => {
                 self.copies.want(value, size, sources, purpose, &mut self.host);

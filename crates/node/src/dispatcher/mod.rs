@@ -28,6 +28,7 @@ use crate::{
     names::Names,
     poller::{Poller, Source},
     publications::{Means, Publications},
+    steering::Steering,
     workers::Workers,
 };
 
@@ -46,6 +47,7 @@ pub struct Dispatcher {
     copies: Copies,
     names: Names,
     publications: Publications,
+    steering: Steering,
     /// The view that everything outside the protocol has been brought up to.
     view: Option<Arc<View>>,
     /// Stands still while the process is suspended, so that nothing which waits then runs out of time.
@@ -76,6 +78,7 @@ impl Dispatcher {
             links: Links::new(transport.clone(), poller.clone()),
             workers: Workers::new(&config.settings, config.memory_bytes, poller)?,
             calls: Calls::new(config.settings.expel_after),
+            steering: Steering::new(transport.clone()),
             view: None,
             now: awake_time(),
             behind_at_read: Duration::ZERO,
@@ -115,7 +118,7 @@ impl Dispatcher {
         }
         let is_waiting = self.links.is_waiting()
             || self.copies.is_waiting()
-            || self.copies.has_long_backups()
+            || self.copies.has_backups()
             || !self.calls.is_empty()
             || self.workers.have_a_full_mailbox();
         let chores = if is_waiting { self.next_chores } else { self.workers.next_look() };
@@ -124,6 +127,7 @@ impl Dispatcher {
 
     pub fn take_turn(&mut self, events: &Events, inputs: &mpsc::Receiver<Input>) {
         self.tick();
+        self.step(Step::Steer);
         for event in events {
             match event.token().into() {
                 Source::Bell => {}
@@ -200,6 +204,7 @@ impl Dispatcher {
             self.step(Step::SeekRoom { value, unsaved_bytes });
         }
         self.step(Step::ReviewPulls);
+        self.steering.look(&self.calls);
         for (deadline, call) in self.calls.deadlines() {
             self.step(Step::Advance(call));
             if deadline <= self.now {

@@ -25,6 +25,7 @@ pub(super) enum Step<'a> {
     SeekRoom { value: ValueId, unsaved_bytes: u64 },
     ReviewPulls,
     TendPublications,
+    Steer,
     Evict(ValueId),
 }
 
@@ -72,9 +73,10 @@ impl Dispatcher {
             Step::SeekRoom { value, unsaved_bytes } => self.copies.seek(value, unsaved_bytes, host),
             Step::ReviewPulls => {
                 self.copies.retry_repairs(now, host);
-                self.copies.report_long_backups(host);
+                self.copies.report_backups(host);
             }
             Step::TendPublications => self.publish(|names, means| names.do_chores(means)),
+            Step::Steer => self.steering.advise(host),
             Step::Evict(value) => host.node_mut().into_iter().for_each(|node| node.evict(value)),
         }
         Ok(())

@@ -72,8 +72,8 @@ impl<'a> Repair<'a> {
         {
             return Some(Step::Drop(unfit));
         }
-        if newcomer.is_some_and(|node| !situation.full.contains(&node)) {
-            return None;
+        if let Some(newcomer) = newcomer.filter(|node| !situation.full.contains(node)) {
+            return self.faster_than(newcomer, group, situation).map(|n| Step::Recruit(Some(n)));
         }
         if let Some(candidate) = self.candidate(group, situation) {
             return Some(Step::Recruit(Some(candidate)));
@@ -110,13 +110,30 @@ impl<'a> Repair<'a> {
             return None;
         }
         let (fit, full) = (self.fit_keepers(group, situation), &situation.full);
-        let (view, unheard) = (self.cx.view(), &self.health.unheard);
-        let placement = self.placement.get_or_insert_with(|| Placement::new(view, unheard));
         let (me, has_room) = (self.cx.me(), |node| !full.contains(&node));
+        let placement = self.placement();
         match group.aim {
             Some(consumer) => placement.aimed_newcomer((me, consumer), &fit, has_room),
             None => placement.newcomer(me, &fit, has_room),
         }
+    }
+
+    fn faster_than(
+        &mut self,
+        newcomer: NodeId,
+        group: &Group,
+        situation: &Situation,
+    ) -> Option<NodeId> {
+        let is_slow = self.cx.slow().contains(&newcomer);
+        let candidate = is_slow.then(|| self.candidate(group, situation))??;
+        let (fit, placement) = (self.fit_keepers(group, situation), self.placement());
+        (placement.faults(candidate, &fit) < placement.faults(newcomer, &fit)).then_some(candidate)
+    }
+
+    fn placement(&mut self) -> &mut Placement<'a> {
+        let (cx, unheard) = (self.cx, &self.health.unheard);
+        self.placement
+            .get_or_insert_with(|| Placement::new(cx.view(), unheard).with_slow(cx.slow()))
     }
 
     fn keeper_to_give_up(&self, group: &Group, situation: &Situation) -> Option<NodeId> {
@@ -152,6 +169,16 @@ mod tests {
         assert_eq!(step(&cx, &[B], &Situation::default()), None);
         assert_eq!(step(&cx, &[], &ready), Some(Step::Recruit(None)));
         assert_eq!(step(&cx, &[B], &ready), Some(Step::Promote { replacing: Some(B) }));
+    }
+
+    #[test]
+    fn a_slow_newcomer_makes_way_unless_every_other_is_slow_too() {
+        let (mut cx, filling) = (context(A), Situation::default());
+        cx.step(Step::Recruit(Some(C)));
+        cx.set_slow(C, true);
+        assert_eq!(step(&cx, &[B], &filling), Some(Step::Recruit(Some(D))));
+        cx.set_slow(D, true);
+        assert_eq!(step(&cx, &[B], &filling), None);
     }
 
     #[test]

@@ -190,8 +190,8 @@ impl Node {
         }
     }
 
-    /// The driver is pulling a long put's value, and that began or last heard from the owner
-    /// `quiet_for` ago. Call it several times in each `hedge_after`.
+    /// The driver is pulling a put's value, and that began or last heard from the owner `quiet_for`
+    /// ago. Call it several times in each `hedge_after`: for a short value, only while bytes are coming.
     pub fn note_pull(&mut self, value: ValueId, quiet_for: Duration) {
         if let Some(owner) = self.view().owner_of(value) {
             self.puts.report_pull(&mut self.cx, owner, quiet_for);
@@ -209,6 +209,21 @@ impl Node {
     pub fn suspect(&mut self, peer: NodeId) {
         self.puts.suspect(&mut self.cx, peer);
         self.route_signals();
+    }
+
+    /// The driver has compared this peer's speed with others'. Puts and repairs go round a slow one,
+    /// even those that are under way.
+    pub fn note_trial(&mut self, peer: NodeId, is_slow: bool) {
+        if self.cx.set_slow(peer, is_slow) {
+            self.cx.want_view();
+        }
+        self.puts.on_trial(&mut self.cx, peer, |value| self.keeper.awaited_for(value));
+        self.route_signals();
+    }
+
+    /// A transfer with this peer has stalled. For this long, new puts prefer others if all else is equal.
+    pub fn shun(&mut self, peer: NodeId, time: Duration) {
+        self.puts.shun(peer, self.cx.now() + time);
     }
 
     pub(crate) fn set_link_full(&mut self, peer: NodeId, is_full: bool) {

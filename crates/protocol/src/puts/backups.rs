@@ -1,7 +1,8 @@
 //! How each peer has been doing as a backup, and so how long a put should wait for it.
 //!
 //! A short put is allowed the time that a slow link would need. That would be too long for a long
-//! put, so its backup keeps saying that it is pulling, and the put goes round one that stops.
+//! put, so its backup keeps saying that it is pulling, and the put goes round one that stops. The backup
+//! of a short put says so too if the link is slower still, since another attempt would only add to its load.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -21,17 +22,23 @@ const MOST_MISSED_REPORTS: u32 = 3;
 /// full queue takes several slow round trips, so this is far longer.
 const LONGEST_QUIET_PULL: Duration = Duration::from_secs(2);
 
-/// A long put goes round a backup that is slower than this, even though it is pulling.
+/// A long put goes round a backup that is slower than this, even though it is pulling, unless the driver
+/// has compared it with others. All links may be as slow.
 const SLOWEST_PULL_BYTES_PER_S: f64 = 5e6;
 
 /// How long puts avoid a backup that has let one down.
 const AVOID_FOR: Duration = Duration::from_secs(3);
+
+/// A backup that has been left out for a while gets no more than this in a row when it is back.
+const MOST_BYTES_TO_CATCH_UP: u64 = 4 << 20;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Backups {
     records: BTreeMap<NodeId, Record>,
     /// The size of each long value that has not been freed, and who was asked to keep it.
     long_values: BTreeMap<ValueId, (u64, Vec<NodeId>)>,
+    /// Of any one backup.
+    most_short_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
@@ -41,6 +48,8 @@ struct Record {
     /// The other way round: when this node may next tell the peer that it is pulling.
     next_report: Time,
     avoid_until: Time,
+    shun_until: Time,
+    has_had_trial: bool,
     /// Of all the short values that this node has ever asked it to keep.
     short_bytes: u64,
     /// Of the long ones that have not been freed.
@@ -55,7 +64,12 @@ impl Backups {
 
     pub fn note_sent(&mut self, value: ValueId, size: u64, to: impl Iterator<Item = NodeId>) {
         if size < LONG_PUT_BYTES {
-            return to.for_each(|backup| self.update(backup, |r| r.short_bytes += size.max(1)));
+            let least = self.most_short_bytes.saturating_sub(MOST_BYTES_TO_CATCH_UP);
+            for backup in to {
+                self.update(backup, |r| r.short_bytes = r.short_bytes.max(least) + size.max(1));
+                self.most_short_bytes = self.most_short_bytes.max(self.get(backup).short_bytes);
+            }
+            return;
         }
         let to: Vec<_> = to.collect();
         for &backup in &to {
@@ -88,7 +102,20 @@ impl Backups {
         self.update(backup, |record| record.avoid_until = now + AVOID_FOR);
     }
 
-    /// As a backup: tells the owner that a long pull is going well, unless it has just been told.
+    pub fn shun(&mut self, backup: NodeId, until: Time) {
+        self.update(backup, |record| record.shun_until = until);
+    }
+
+    pub fn note_trial(&mut self, backup: NodeId) {
+        self.update(backup, |record| record.has_had_trial = true);
+    }
+
+    /// The longer, the more often it has stalled.
+    pub fn shunned_for(&self, backup: NodeId, now: Time) -> Duration {
+        self.get(backup).shun_until.saturating_sub(now)
+    }
+
+    /// As a backup: tells the owner that a pull is going well, unless it has just been told.
     pub fn report_pull(&mut self, cx: &mut Context, owner: NodeId, quiet_for: Duration) {
         if quiet_for < LONGEST_QUIET_PULL && self.get(owner).next_report <= cx.now() {
             self.update(owner, |record| record.next_report = cx.now() + cx.settings().hedge_after);
@@ -107,9 +134,10 @@ impl Backups {
         if size < LONG_PUT_BYTES { record.short_bytes } else { record.long_bytes }
     }
 
-    /// Whether it has saved anything lately. One that is working through a queue is not stuck.
+    /// Whether it has saved or pulled anything lately. One that is working through a queue is not stuck.
     pub fn is_working(&self, cx: &Context, backup: NodeId, size: u64) -> bool {
-        self.get(backup).last_kept_at > cx.now().saturating_sub(patience(cx, size))
+        let Record { last_kept_at, last_pulling_at, .. } = self.get(backup);
+        last_kept_at.max(last_pulling_at) > cx.now().saturating_sub(patience(cx, size))
     }
 
     /// When a long put that asked this backup at `since` should go round it.
@@ -117,7 +145,8 @@ impl Backups {
         let Some(record) = self.records.get(&backup) else { return Time::ZERO };
         let slowest = Duration::from_secs_f64(size as f64 / SLOWEST_PULL_BYTES_PER_S);
         let kept_at = since.max(record.last_kept_at);
-        (kept_at.max(record.last_pulling_at) + patience(cx, size)).min(kept_at + slowest)
+        let stopped = kept_at.max(record.last_pulling_at) + patience(cx, size);
+        if record.has_had_trial { stopped } else { stopped.min(kept_at + slowest) }
     }
 
     fn get(&self, backup: NodeId) -> Record {

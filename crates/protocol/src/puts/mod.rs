@@ -54,6 +54,8 @@ struct Put {
     backup_was_full: bool,
     /// Each attempt for which a backup still has no room, and that backup.
     refusals: BTreeSet<(ValueId, NodeId)>,
+    /// Its latest attempt also delivers it.
+    is_kept_by_consumer: bool,
 }
 
 impl Put {
@@ -186,6 +188,31 @@ impl Puts {
         }
     }
 
+    pub fn shun(&mut self, peer: NodeId, until: Time) {
+        self.backups.shun(peer, until);
+    }
+
+    /// Hedges the puts that wait for a peer that has been found slow, if there is a better group. But
+    /// a consumer would need the bytes all the same, and would have to start again.
+    pub fn on_trial<'a>(
+        &mut self,
+        cx: &mut Context,
+        peer: NodeId,
+        awaited: impl Fn(ValueId) -> &'a [NodeId],
+    ) {
+        self.backups.note_trial(peer);
+        let is_held_up = |_, put: &Put| {
+            cx.slow().contains(&peer)
+                && !put.is_kept_by_consumer
+                && put.attempts.last().is_some_and(|value| awaited(*value).contains(&peer))
+                && self.best_group(cx, put).is_some_and(|better| {
+                    let (view, latest) = (cx.view(), put.attempts[put.attempts.len() - 1].group());
+                    self.faults(cx, &view.groups[&better]) < self.faults(cx, &view.groups[&latest])
+                })
+        };
+        self.keys_where(is_held_up).into_iter().for_each(|key| self.attempt(cx, key));
+    }
+
     /// Hedges the puts that are stuck. `awaited` says who has yet to confirm an attempt.
     pub fn advance<'a>(&mut self, cx: &mut Context, awaited: impl Fn(ValueId) -> &'a [NodeId]) {
         while let Some(&(_, key)) = self.hedges.first().filter(|(at, _)| *at <= cx.now()) {
@@ -268,6 +295,8 @@ impl Puts {
         let handle = Handle { value, size, carried: false };
         cx.signal(Signal::BeginPut(handle));
         let consumers = std::mem::take(&mut self.put(key).consumers);
+        let keepers = &cx.view().groups[&group].keepers;
+        self.put(key).is_kept_by_consumer = consumers.iter().any(|node| keepers.contains(node));
         self.aims.deliver(cx, handle, consumers);
         self.backups.note_sent(value, size, cx.view().groups[&group].followers());
         self.attempts.insert(value, key);
@@ -292,21 +321,29 @@ impl Puts {
         let view = cx.view();
         let is_untried = |id: &&GroupId| put.attempts.iter().all(|value| value.group() != **id);
         let rank = |group: &Group| {
-            let is_avoided =
-                group.followers().any(|backup| self.backups.is_avoided(backup, cx.now()));
+            let shunned_for =
+                group.followers().map(|backup| self.backups.shunned_for(backup, cx.now())).max();
             let burden =
                 group.followers().map(|backup| self.backups.burden(backup, put.size)).max();
-            // A group with a newcomer is being repaired, and should be left to finish.
-            let is_worse =
-                (is_avoided, group.newcomer.is_some(), !view.spans_racks(&group.keepers));
             let misses = !put.consumers.iter().any(|consumer| group.keepers.contains(consumer));
-            (is_worse, misses, group.aim.is_some(), burden)
+            (self.faults(cx, group), misses, group.aim.is_some(), shunned_for, burden)
         };
         let groups = self.open_groups.iter().filter(is_untried).map(|id| (*id, &view.groups[id]));
         groups
             .filter(|(_, group)| view.is_staying(cx.me()) && can_save(cx, group))
             .min_by_key(|(_, group)| rank(group))
             .map(|(id, _)| id)
+    }
+
+    /// The worst first. A group with a newcomer is being repaired, and should be left to finish. Speed
+    /// is no reason to keep every copy in one rack.
+    fn faults(&self, cx: &Context, group: &Group) -> [bool; 4] {
+        [
+            group.followers().any(|backup| self.backups.is_avoided(backup, cx.now())),
+            group.newcomer.is_some(),
+            !cx.view().spans_racks(&group.keepers),
+            group.followers().any(|backup| cx.slow().contains(&backup)),
+        ]
     }
 
     /// Not after now, if the put is stuck.

@@ -1,7 +1,7 @@
 //! Reading one source's reply into a stripe. A short blob is finished a chunk at a time, as its
 //! checksums are, and a long one a piece at a time, so that it is passed on sooner.
 
-use std::io;
+use std::{io, mem::replace};
 
 use moorings_shm::{store::Filling, sums};
 use moorings_types::NodeId;
@@ -9,6 +9,7 @@ use tokio::time::Instant;
 
 use crate::{
     channel::Cover,
+    pace::Stopwatch,
     peers::Connection,
     serve::SUMMED_BYTES,
     wire::{self, CHUNK_BYTES, Next, Piece},
@@ -20,6 +21,8 @@ pub struct Incoming {
     pub connection: Connection,
     /// Of the chunks that this reply has brought, if the blob is one that keeps them.
     pub sums: Vec<u64>,
+    pub stopwatch: Option<Stopwatch>,
+    has_begun: bool,
     /// The piece that is arriving, once it has been announced.
     piece: Option<Piece>,
     /// How much of the current chunk came before that piece.
@@ -27,9 +30,9 @@ pub struct Incoming {
 }
 
 impl Incoming {
-    pub fn new(source: NodeId, connection: Connection) -> Self {
-        let heard_at = Instant::now();
-        Self { source, heard_at, connection, sums: Vec::new(), piece: None, arrived: 0 }
+    pub fn new(source: NodeId, connection: Connection, stopwatch: Option<Stopwatch>) -> Self {
+        let (heard_at, sums, has_begun) = (Instant::now(), Vec::new(), false);
+        Self { source, heard_at, connection, sums, stopwatch, has_begun, piece: None, arrived: 0 }
     }
 
     /// Reads a little, and says whether the blob is now whole. Nothing is lost if this is cancelled.
@@ -37,7 +40,12 @@ impl Incoming {
         let channel = &mut self.connection.channel;
         if self.piece.is_none() {
             self.piece = channel.receive::<Next>().await?;
-            self.heard_at = Instant::now();
+            let waited = replace(&mut self.heard_at, Instant::now()).elapsed();
+            // A host far down a line waits for its first bytes, however well all is.
+            if !self.has_begun {
+                self.stopwatch.iter_mut().for_each(|stopwatch| stopwatch.excuse(waited));
+            }
+            self.has_begun |= self.piece.is_some();
         }
         let Some(Piece { len, cover, sum }) = self.piece else { return Ok(false) };
         let missing = blob.unfinished().len();
@@ -47,6 +55,9 @@ impl Incoming {
         let piece = piece.ok_or_else(|| wire::garbled("a piece went beyond its chunk"))?;
         let is_whole = channel.receive_piece(piece, cover, end < missing).await?;
         self.heard_at = Instant::now();
+        let counted = if is_whole { len.into() } else { 0 };
+        self.connection.count_received(counted);
+        self.stopwatch.iter_mut().for_each(|stopwatch| stopwatch.count(counted));
         if !is_whole {
             return Ok(false);
         }

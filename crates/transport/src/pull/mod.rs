@@ -2,6 +2,8 @@
 //!
 //! A pull asks one source, and after each spell of silence one more. Asking another never abandons
 //! the earlier ones: the first to deliver wins. So impatience costs a request, never progress.
+//! A source that delivers is left only once it is known to be [slow](crate::pace), and the next one
+//! carries on from there.
 //!
 //! One stream is as fast as one core. So a long value is cut into stripes, each of which is pulled in
 //! that way by itself, on its own connection.
@@ -28,6 +30,7 @@ use tokio::{
 use self::{incoming::Incoming, prefault::Prefaulting};
 use crate::{
     Event, Peer, Shared, line, lock,
+    pace::{Role, Stopwatch},
     peers::{Connection, Lane, MOST_PATIENCE, Membership, Pool},
     serve,
     socket::STALL_LIMIT,
@@ -159,6 +162,9 @@ impl Order {
                 Place::AtHead => Route::AtHead(self.id),
             },
             ahead: None,
+            usher: None,
+            left: Vec::new(),
+            whole_len: stripe.finished().whole_len(),
             followers,
             order: Order {
                 offset: self.offset + stripe.finished().range().start as u64,
@@ -189,9 +195,13 @@ impl Order {
     }
 }
 
+pub fn is_striped(len: u64) -> bool {
+    len > LONGEST_UNSTRIPED_BYTES
+}
+
 /// A whole number of huge pages, and long enough to be passed along a chain.
 fn stripe_len(len: u64) -> usize {
-    let stripes = if len > LONGEST_UNSTRIPED_BYTES { len / line::LEAST_CHAINED_BYTES } else { 1 };
+    let stripes = if is_striped(len) { len / line::LEAST_CHAINED_BYTES } else { 1 };
     len.div_ceil(stripes.min(MOST_STRIPES)).max(1).next_multiple_of(2 << 20) as usize
 }
 
@@ -201,6 +211,8 @@ type Outcome = (NodeId, io::Result<(Connection, Reply)>);
 struct Race {
     order: Order,
     len: u64,
+    /// Of all the stripes.
+    whole_len: u64,
     /// The stripe is right up to here. Every open request starts here.
     checked: usize,
     heard_at: Arc<Mutex<Instant>>,
@@ -209,6 +221,10 @@ struct Race {
     next_route: Route,
     /// The host that a source sent this pull to.
     ahead: Option<NodeId>,
+    /// That source.
+    usher: Option<NodeId>,
+    /// Those that it has left for being slow. It leaves none twice, since the others may fail it.
+    left: Vec<NodeId>,
     followers: Option<watch::Sender<Prefix>>,
     /// Sources that have had their turn in this round.
     tried: Vec<NodeId>,
@@ -260,8 +276,9 @@ impl Race {
             }
         }
         self.pass_on(into.finished());
-        let Incoming { source, connection, sums, .. } =
+        let Incoming { source, connection, sums, stopwatch, .. } =
             self.incoming.expect("it has just been read");
+        stopwatch.into_iter().for_each(Stopwatch::finish);
         connection.recycle();
         if self.met_silence && self.order.lane == Lane::Short {
             // The losers' connections were closed, and without one they would lose again.
@@ -307,7 +324,11 @@ impl Race {
             let fresh = |peer: &&Peer| {
                 !self.tried.contains(&peer.node) && self.engaged().all(|node| node != peer.node)
             };
-            let rank = |peer: &&Peer| membership.pool(peer.node).is_suspected();
+            let rank = |peer: &&Peer| {
+                let (is_slow, shunned_for) =
+                    lock(&membership.paces).rank(peer.node, Instant::now().into_std());
+                (is_slow, membership.pool(peer.node).is_suspected(), shunned_for)
+            };
             let peer = self.sources.iter().filter(fresh).min_by_key(rank)?.clone();
             Some((membership, peer))
         });
@@ -325,12 +346,59 @@ impl Race {
         // The source that said so is the one to go back to.
         self.tried.clear();
         let membership = self.order.shared.membership();
+        if self.is_slow(node) && !self.left.contains(&node) {
+            return self.go_round(node);
+        }
         match membership.and_then(|membership| Some((membership.trusted(node)?, membership))) {
             Some((peer, membership)) => {
                 self.ahead = Some(node);
                 self.ask(membership, peer, Route::Behind(pull));
             }
             None => self.ask_next(),
+        }
+    }
+
+    fn is_slow(&self, node: NodeId) -> bool {
+        self.order.shared.membership().is_some_and(|m| lock(&m.paces).is_slow(node))
+    }
+
+    /// Asks for a place ahead of a slow host in the line, or else asks another source.
+    fn go_round(&mut self, slow: NodeId) {
+        self.left.push(slow);
+        let is_source = self.sources.iter().any(|peer| peer.node == slow);
+        let usher = self.sources.iter().find(|peer| !is_source && Some(peer.node) == self.usher);
+        match usher.cloned().zip(self.order.shared.membership()) {
+            Some((peer, membership)) => {
+                self.ask(membership, peer, Route::Around(self.order.id, slow));
+            }
+            None => {
+                self.tried = vec![slow];
+                self.ask_next();
+            }
+        }
+    }
+
+    /// There is none for a pull that has nowhere else to go.
+    fn stopwatch(&self, source: NodeId) -> Option<Stopwatch> {
+        let role = match self.ahead == Some(source) {
+            true => Role::Ahead,
+            false if self.sources.len() > 1 => Role::Source,
+            false => return None,
+        };
+        Stopwatch::start(&self.order.shared, source, role, self.whole_len)
+    }
+
+    fn leave_if_slow(&mut self) {
+        let Some(Incoming { source, stopwatch: Some(stopwatch), .. }) = &self.incoming else {
+            return;
+        };
+        let (source, is_better) = (*source, |peer: &Peer| !self.is_slow(peer.node));
+        if stopwatch.is_peer_slow()
+            && !self.left.contains(&source)
+            && self.sources.iter().any(is_better)
+        {
+            self.incoming = None;
+            self.go_round(source);
         }
     }
 
@@ -353,6 +421,11 @@ impl Race {
 
     fn on_silence(&mut self) {
         self.met_silence = true;
+        if let Some(membership) = self.order.shared.membership().filter(|_| self.sources.len() > 1)
+        {
+            let (mut paces, now) = (lock(&membership.paces), Instant::now().into_std());
+            self.engaged().for_each(|node| paces.note_stall(node, now));
+        }
         self.engaged().for_each(|node| self.suspect(node));
         self.incoming.take_if(|reply| {
             let quiet_for = reply.heard_at.elapsed();
@@ -373,15 +446,18 @@ impl Race {
             Ok((connection, Reply::Follow(node, pull))) => {
                 connection.recycle();
                 if self.incoming.is_none() {
+                    self.usher = Some(source);
                     self.follow(node, pull);
                 }
             }
             Ok((connection, Reply::Sending | Reply::Ahead(..))) => {
-                if self.incoming.replace(Incoming::new(source, connection)).is_some() {
+                let incoming = Incoming::new(source, connection, self.stopwatch(source));
+                if self.incoming.replace(incoming).is_some() {
                     self.patience_factor = (self.patience_factor * 2).min(256);
                 }
                 self.be_patient_with(source);
             }
+            Ok((_, Reply::Timed { .. })) => self.ask_next(),
             Err(error) => {
                 tracing::debug!("can't pull {} from {source}: {error}", self.order.value);
                 self.suspect(source);
@@ -404,6 +480,7 @@ impl Race {
             // Other pulls share this thread.
             tokio::task::yield_now().await;
         }
+        self.leave_if_slow();
     }
 
     fn on_broken_reply(&mut self, error: &io::Error) {

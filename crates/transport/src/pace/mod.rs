@@ -1,0 +1,139 @@
+//! Noticing a slow peer: transfers are timed, one that is late leads to a [`trial`], and [`paces`] keeps
+//! what was found.
+
+pub mod paces;
+pub mod trial;
+
+use std::{
+    mem::replace,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use moorings_types::NodeId;
+
+use self::{
+    paces::{Kind, Lap},
+    trial::Trial,
+};
+use crate::{Shared, lock, peers::Membership};
+
+/// A long transfer is judged this often.
+const LAP: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Way {
+    To,
+    From,
+}
+
+/// What the timed peer is to this node.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    Receiver,
+    Source,
+    /// It passes on what it gets. So it may be slow either way, or only behind one that is.
+    Ahead,
+}
+
+/// Times one transfer with one peer.
+pub struct Stopwatch {
+    shared: Arc<Shared>,
+    membership: Arc<Membership>,
+    peer: NodeId,
+    role: Role,
+    kind: Kind,
+    lap_began: Instant,
+    lap_bytes: u64,
+    was_late: bool,
+}
+
+impl Stopwatch {
+    /// `whole_len` is that of all the stripes.
+    pub(crate) fn start(
+        shared: &Arc<Shared>,
+        peer: NodeId,
+        role: Role,
+        whole_len: u64,
+    ) -> Option<Self> {
+        let kind = Kind::of(whole_len);
+        Some(Self {
+            membership: shared.membership()?,
+            shared: shared.clone(),
+            peer,
+            role,
+            kind,
+            lap_began: Instant::now(),
+            lap_bytes: if matches!(kind, Kind::Short { .. }) { whole_len } else { 0 },
+            was_late: false,
+        })
+    }
+
+    /// Notices if it is late by now.
+    pub fn look(&mut self) {
+        let lap = self.lap();
+        match self.kind {
+            Kind::Short { .. } => self.judge(lap),
+            Kind::Long { .. } if lap.time >= LAP => {
+                self.judge(lap);
+                self.learn(lap);
+                (self.lap_began, self.lap_bytes, self.was_late) = (Instant::now(), 0, false);
+            }
+            Kind::Long { .. } => {}
+        }
+    }
+
+    /// All the bytes have moved.
+    pub fn finish(mut self) {
+        self.look();
+        if self.lap_bytes > 0 {
+            self.learn(self.lap());
+        }
+    }
+
+    pub(crate) fn count(&mut self, bytes: u64) {
+        if matches!(self.kind, Kind::Long { .. }) {
+            self.lap_bytes += bytes;
+        }
+        self.look();
+    }
+
+    /// This much of the time was not the peer's doing.
+    pub(crate) fn excuse(&mut self, time: Duration) {
+        self.lap_began += time;
+    }
+
+    pub(crate) fn is_peer_slow(&self) -> bool {
+        lock(&self.membership.paces).is_slow(self.peer)
+    }
+
+    fn lap(&self) -> Lap {
+        Lap { kind: self.kind, bytes: self.lap_bytes, time: self.lap_began.elapsed() }
+    }
+
+    fn learn(&self, lap: Lap) {
+        lock(&self.membership.paces).learn(self.peer, lap, Instant::now());
+    }
+
+    fn judge(&mut self, lap: Lap) {
+        let (mut paces, now) = (lock(&self.membership.paces), Instant::now());
+        if !paces.is_late(self.peer, lap) || replace(&mut self.was_late, true) {
+            return;
+        }
+        if lap.would_be_a_stall() && self.role != Role::Ahead {
+            paces.note_stall(self.peer, now);
+        }
+        if paces.begin_trial(self.peer, now) {
+            drop(paces);
+            let ways: &[Way] = match self.role {
+                Role::Receiver => &[Way::To],
+                Role::Source => &[Way::From],
+                Role::Ahead => &[Way::From, Way::To],
+            };
+            let (shared, membership) = (self.shared.clone(), self.membership.clone());
+            let closed = membership.pool(self.peer).closed.clone();
+            let trial = Trial { shared, membership, suspect: self.peer }.run(ways);
+            self.shared.short_runtime.spawn(closed.run_until_cancelled_owned(trial));
+        }
+    }
+}

@@ -1,0 +1,285 @@
+//! What this node has seen of each peer's speed, and what it concludes. It has no clock and no I/O.
+//!
+//! Choosing another peer costs nothing, so one *stall* is reason enough to *shun* a peer for a while.
+//! Starting again elsewhere costs bytes, so that takes a peer that is *slow*.
+//!
+//! Invariant: a peer becomes slow only by losing trials against other peers, and never by its history.
+//! So when every link is as slow as the next, none is.
+
+use std::{
+    collections::BTreeMap,
+    mem::take,
+    time::{Duration, Instant},
+};
+
+use moorings_types::NodeId;
+
+use crate::peers::Lane;
+
+/// A transfer is late once it has taken this many times the usual...
+const LATE_FACTOR: f64 = 3.0;
+/// ...and a short one this much more, since a busy host can lose that to its scheduler.
+const SHORT_GRACE: Duration = Duration::from_millis(20);
+/// A lap that is late stalled only if it outlasted most of TCP's wait for a lost packet.
+const STALLED_LAP: Duration = Duration::from_millis(150);
+
+/// The usual speed, until transfers have shown another.
+const FIRST_BYTES_PER_S: f64 = 100e6;
+/// Below this, a peer has a trial even if it is usual, unless it has had one. A long put would go round it.
+const CRAWLING_BYTES_PER_S: f64 = 10e6;
+/// A transfer's time depends little on its size, up to this.
+const SMALL_BYTES: u64 = 64 << 10;
+
+/// How long a peer is shunned for its first stall, and for each that it has soon after a return.
+const SHUNNED_FOR: [Duration; 4] = [secs(2), secs(8), secs(30), secs(60)];
+const FORGIVEN_AFTER: Duration = secs(30);
+/// With this many, while the others have next to none, a peer is named although it wins its trials.
+const NAMED_FROM_STALLS: usize = 3;
+
+const BETWEEN_TRIALS: Duration = Duration::from_millis(500);
+/// A busy cluster is full of late transfers. So in the long run a node has one trial in this time...
+const ONE_TRIAL_IN: Duration = secs(5);
+/// ...and may save up this many.
+const MOST_TRIALS_SAVED: u32 = 6;
+
+const fn secs(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+/// Transfers that can be compared with each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    /// Timed as a whole. Each class has four times the bytes of the last.
+    Short { class: u32 },
+    /// Timed in laps. Stripes share their link.
+    Long { is_striped: bool },
+}
+
+impl Kind {
+    pub fn of(whole_len: u64) -> Self {
+        match Lane::for_len(whole_len) {
+            Lane::Short => Self::Short { class: (whole_len.max(SMALL_BYTES) * 2).ilog(4) },
+            Lane::Long => Self::Long { is_striped: crate::pull::is_striped(whole_len) },
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Lap {
+    pub kind: Kind,
+    pub bytes: u64,
+    pub time: Duration,
+}
+
+impl Lap {
+    pub fn would_be_a_stall(&self) -> bool {
+        matches!(self.kind, Kind::Short { .. }) || self.time >= STALLED_LAP
+    }
+
+    fn counted_bytes(&self) -> f64 {
+        self.bytes.max(SMALL_BYTES) as f64
+    }
+}
+
+/// What the node should know of a peer when it chooses a backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pace {
+    /// Absent until it has had a trial.
+    pub is_slow: Option<bool>,
+    pub shunned_until: Option<Instant>,
+}
+
+#[derive(Default)]
+pub struct Paces {
+    records: BTreeMap<NodeId, Record>,
+    usual_s_per_byte: BTreeMap<Kind, f64>,
+    /// When all the trials that can be saved up will be there again.
+    trials_saved_at: Option<Instant>,
+    changed: Vec<NodeId>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Record {
+    is_slow: Option<bool>,
+    is_on_trial: bool,
+    trial_ended_at: Option<Instant>,
+    /// Those in one spell of being shunned count as one.
+    stalls: usize,
+    shunned_until: Option<Instant>,
+    on_time_at: Option<Instant>,
+}
+
+impl Record {
+    fn shunned_for(&self, now: Instant) -> Duration {
+        self.shunned_until.map_or(Duration::ZERO, |until| until.saturating_duration_since(now))
+    }
+
+    fn recent_stalls(&self, now: Instant) -> usize {
+        self.shunned_until.filter(|until| now < *until + FORGIVEN_AFTER).map_or(0, |_| self.stalls)
+    }
+}
+
+impl Paces {
+    pub fn is_late(&self, peer: NodeId, lap: Lap) -> bool {
+        let usual = self.usual(lap.kind) * lap.counted_bytes();
+        let time = lap.time.as_secs_f64();
+        match lap.kind {
+            Kind::Short { .. } => time > usual * LATE_FACTOR + SHORT_GRACE.as_secs_f64(),
+            Kind::Long { .. } => {
+                let is_crawling = time > lap.counted_bytes() / CRAWLING_BYTES_PER_S;
+                time > usual * LATE_FACTOR || is_crawling && self.get(peer).is_slow.is_none()
+            }
+        }
+    }
+
+    /// The usual rises slowly, so that one sick peer can't make its own speed usual before its trial.
+    pub fn learn(&mut self, peer: NodeId, lap: Lap, now: Instant) {
+        if !self.is_slow(peer) {
+            if !self.is_late(peer, lap) {
+                self.records.entry(peer).or_default().on_time_at = Some(now);
+            }
+            let usual = self.usual(lap.kind);
+            let seen = (lap.time.as_secs_f64() / lap.counted_bytes()).min(usual * 2.0);
+            self.usual_s_per_byte.insert(lap.kind, usual + (seen - usual) / 8.0);
+        }
+    }
+
+    pub fn note_stall(&mut self, peer: NodeId, now: Instant) {
+        let record = self.records.entry(peer).or_default();
+        if record.shunned_for(now).is_zero() {
+            record.stalls = record.recent_stalls(now) + 1;
+            record.shunned_until =
+                Some(now + SHUNNED_FOR[record.stalls.min(SHUNNED_FOR.len()) - 1]);
+            self.note_change(peer);
+        }
+    }
+
+    /// Whether the caller is to hold one, and then call [`Self::end_trial`].
+    pub fn begin_trial(&mut self, peer: NodeId, now: Instant) -> bool {
+        let record = self.records.entry(peer).or_default();
+        let saved_at = self.trials_saved_at.unwrap_or(now).max(now) + ONE_TRIAL_IN;
+        let may_begin = !record.is_on_trial
+            && record.trial_ended_at.is_none_or(|at| now >= at + BETWEEN_TRIALS)
+            && saved_at <= now + ONE_TRIAL_IN * MOST_TRIALS_SAVED;
+        if may_begin {
+            (record.is_on_trial, self.trials_saved_at) = (true, Some(saved_at));
+        }
+        may_begin
+    }
+
+    /// The trial goes on for as long as the peer is slow.
+    pub fn convict(&mut self, peer: NodeId) {
+        self.records.entry(peer).and_modify(|record| record.is_slow = Some(true));
+        self.note_change(peer);
+    }
+
+    /// The peer is no slower than the others, if there were any to compare it with.
+    pub fn end_trial(&mut self, peer: NodeId, now: Instant) {
+        self.records.entry(peer).and_modify(|record| {
+            (record.is_slow, record.is_on_trial) = (Some(false), false);
+            record.trial_ended_at = Some(now);
+        });
+        self.note_change(peer);
+    }
+
+    pub fn is_slow(&self, peer: NodeId) -> bool {
+        self.get(peer).is_slow == Some(true)
+    }
+
+    /// The least is the best.
+    pub fn rank(&self, peer: NodeId, now: Instant) -> (bool, Duration) {
+        (self.is_slow(peer), self.get(peer).shunned_for(now))
+    }
+
+    /// For operators: those that are slow, and one that alone stalls again and again.
+    pub fn named(&self, now: Instant) -> Vec<NodeId> {
+        let stands_out = |peer: NodeId, record: &Record| {
+            let others = self.records.iter().filter(|(other, _)| **other != peer).map(|(_, r)| r);
+            let does_well =
+                |other: &Record| other.on_time_at.is_some_and(|at| now < at + FORGIVEN_AFTER);
+            record.stalls >= NAMED_FROM_STALLS
+                && !record.shunned_for(now).is_zero()
+                && others.clone().all(|other| other.recent_stalls(now) <= 1)
+                && others.clone().any(does_well)
+        };
+        let named = self.records.iter().filter(|(p, r)| self.is_slow(**p) || stands_out(**p, r));
+        named.map(|(peer, _)| *peer).collect()
+    }
+
+    pub fn take_changes(&mut self) -> Vec<(NodeId, Pace)> {
+        let pace = |r: Record| Pace { is_slow: r.is_slow, shunned_until: r.shunned_until };
+        let changed = take(&mut self.changed);
+        changed.into_iter().map(|peer| (peer, pace(self.get(peer)))).collect()
+    }
+
+    pub fn forget(&mut self, peer: NodeId) {
+        self.records.remove(&peer);
+    }
+
+    fn note_change(&mut self, peer: NodeId) {
+        if !self.changed.contains(&peer) {
+            self.changed.push(peer);
+        }
+    }
+
+    fn usual(&self, kind: Kind) -> f64 {
+        self.usual_s_per_byte.get(&kind).copied().unwrap_or(1.0 / FIRST_BYTES_PER_S)
+    }
+
+    fn get(&self, peer: NodeId) -> Record {
+        self.records.get(&peer).copied().unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const A: NodeId = NodeId(1);
+    const B: NodeId = NodeId(2);
+
+    fn megabyte_in(ms: u64) -> Lap {
+        Lap { kind: Kind::of(1 << 20), bytes: 1 << 20, time: Duration::from_millis(ms) }
+    }
+
+    #[test]
+    fn a_speed_that_all_peers_share_becomes_usual_and_a_slow_peers_never_does() {
+        let (mut paces, now) = (Paces::default(), Instant::now());
+        assert!(paces.begin_trial(A, now));
+        paces.convict(A);
+        (0..100).for_each(|_| paces.learn(A, megabyte_in(300), now));
+        assert!(paces.is_late(B, megabyte_in(300)));
+        (0..30).for_each(|_| paces.learn(B, megabyte_in(300), now));
+        assert!(!paces.is_late(B, megabyte_in(300)));
+    }
+
+    #[test]
+    fn a_peer_that_stalls_after_each_return_is_shunned_for_longer_and_named_until_another_does() {
+        let (mut paces, mut now) = (Paces::default(), Instant::now());
+        for (shunned_for, named) in [(2, vec![]), (8, vec![]), (30, vec![A]), (60, vec![A])] {
+            now += paces.rank(A, now).1;
+            paces.learn(B, megabyte_in(5), now);
+            (0..5).for_each(|_| paces.note_stall(A, now));
+            assert_eq!((paces.rank(A, now), paces.named(now)), ((false, secs(shunned_for)), named));
+        }
+        [0, 2].iter().for_each(|after| paces.note_stall(B, now + secs(*after)));
+        assert_eq!(paces.named(now + secs(2)), []);
+
+        now += secs(60) + FORGIVEN_AFTER;
+        paces.note_stall(A, now);
+        assert_eq!(paces.rank(A, now).1, SHUNNED_FOR[0]);
+    }
+
+    #[test]
+    fn however_many_transfers_are_late_there_are_few_trials() {
+        let (mut paces, start, mut trials) = (Paces::default(), Instant::now(), 0);
+        for tick in 0..6000 {
+            let (peer, now) = (NodeId(tick % 60), start + Duration::from_millis(10) * tick);
+            if paces.begin_trial(peer, now) {
+                paces.end_trial(peer, now);
+                trials += 1;
+            }
+        }
+        assert_eq!(trials, MOST_TRIALS_SAVED + 60 / 5 - 1);
+    }
+}

@@ -1,0 +1,189 @@
+//! Finding out whether a peer is slow, by moving the same bytes to or from it and another peer.
+//!
+//! A late transfer may be this host's fault, or its writer's, or everyone's. In each of those cases the
+//! other peer does no better. The bytes are zeros, so no caller waits for them.
+//!
+//! The receiver does the timing, and counts the real bytes that it gets meanwhile. Otherwise a peer
+//! would look slow just because this node was already keeping it busy.
+
+use std::{
+    io,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use moorings_types::{GroupId, NodeId, ValueId};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use super::Way;
+use crate::{
+    Shared,
+    channel::{Channel, Cover, MOST_PIECE_BYTES},
+    lock,
+    peers::{Lane, Membership},
+    wire::{self, Next, Piece, Reply, Request, Route},
+};
+
+const TRIAL_BYTES: u64 = 1 << 20;
+/// A peer loses a round if it needs this many times as long as the other, and this much more.
+const LOSING_FACTOR: u32 = 3;
+const GRACE: Duration = Duration::from_millis(10);
+/// Another peer that takes longer than this is no better place to go.
+const LONGEST_REFERENCE: Duration = Duration::from_millis(250);
+/// For a connection, or for an answer to come through a full queue.
+const LONGEST_DELAY: Duration = Duration::from_millis(500);
+const COUNT_EVERY: Duration = Duration::from_millis(2);
+
+/// In a row, since a host that is merely busy loses one now and then.
+const ROUNDS_TO_LOSE: u32 = 2;
+const ROUNDS_TO_RECOVER: u32 = 3;
+/// Every member may be watching one slow host, so each waits this long for each of them.
+const PAUSE_PER_MEMBER: Duration = Duration::from_millis(200);
+
+/// Whose bytes count as having arrived.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Counting {
+    Sources,
+    /// A host that takes bytes in quickly is not slow, whoever sends them.
+    Everyones,
+}
+
+pub struct Trial {
+    pub shared: Arc<Shared>,
+    pub membership: Arc<Membership>,
+    pub suspect: NodeId,
+}
+
+impl Trial {
+    /// Ends once the suspect is known not to be slow, which may be when it has recovered.
+    pub async fn run(self, ways: &[Way]) {
+        for &way in ways {
+            if self.loses_every_round(way).await {
+                lock(&self.membership.paces).convict(self.suspect);
+                self.await_recovery(way).await;
+                break;
+            }
+        }
+        lock(&self.membership.paces).end_trial(self.suspect, Instant::now());
+    }
+
+    async fn loses_every_round(&self, way: Way) -> bool {
+        for _ in 0..ROUNDS_TO_LOSE {
+            if !self.loses_round(way).await {
+                return false;
+            }
+        }
+        true
+    }
+
+    async fn await_recovery(&self, way: Way) {
+        let mut won = 0;
+        while won < ROUNDS_TO_RECOVER {
+            let members = if won == 0 { self.membership.introductions().len() + 1 } else { 1 };
+            sleep(PAUSE_PER_MEMBER * members as u32).await;
+            won = if self.loses_round(way).await { 0 } else { won + 1 };
+        }
+    }
+
+    async fn loses_round(&self, way: Way) -> bool {
+        let Some(other) = self.reference() else { return false };
+        let Some(time) = self.time(other, way, LONGEST_REFERENCE, Counting::Sources).await else {
+            // The next trial takes another.
+            lock(&self.membership.paces).note_stall(other, Instant::now());
+            return false;
+        };
+        let counting = if way == Way::To { Counting::Everyones } else { Counting::Sources };
+        self.time(self.suspect, way, time * LOSING_FACTOR + GRACE, counting).await.is_none()
+    }
+
+    /// The peers that are doing best take turns.
+    fn reference(&self) -> Option<NodeId> {
+        let mut others = self.membership.introductions();
+        others.retain(|node| ![self.suspect, self.membership.me].contains(node));
+        others.sort_unstable();
+        let turn = self.membership.references_taken.fetch_add(1, Relaxed);
+        let first = (turn + self.membership.me.0 as usize) % others.len().max(1);
+        others.rotate_left(first);
+        let (paces, now) = (lock(&self.membership.paces), Instant::now());
+        others.into_iter().min_by_key(|node| paces.rank(*node, now))
+    }
+
+    /// How long the bytes took, unless that was beyond the limit.
+    async fn time(
+        &self,
+        node: NodeId,
+        way: Way,
+        limit: Duration,
+        counting: Counting,
+    ) -> Option<Duration> {
+        let Self { shared, membership, .. } = self;
+        if way == Way::From {
+            return time_arrival(shared, membership, node, limit, counting).await;
+        }
+        let (peer, pool) = (membership.introduced(node)?, membership.pool(node));
+        let route = Route::TimeZeros { limit_ms: limit.as_millis() as u32, counting };
+        let asking = pool.request(shared, membership, &peer, request(route), Lane::Short);
+        let (connection, reply) = timeout(limit + LONGEST_DELAY, asking).await.ok()?.ok()?;
+        let Reply::Timed { micros } = reply else { return None };
+        connection.recycle();
+        micros.map(|micros| Duration::from_micros(micros.into()))
+    }
+}
+
+/// Pulls zeros, and says how long it was until that many bytes of any kind had come.
+pub async fn time_arrival(
+    shared: &Shared,
+    membership: &Membership,
+    source: NodeId,
+    limit: Duration,
+    counting: Counting,
+) -> Option<Duration> {
+    let (peer, pool) = (membership.introduced(source)?, membership.pool(source));
+    timeout(LONGEST_DELAY, pool.warm(shared, membership, &peer)).await.ok()?;
+    let received = || match counting {
+        Counting::Sources => pool.received_bytes(),
+        Counting::Everyones => membership.received_bytes(),
+    };
+    let (began, enough) = (Instant::now(), received() + TRIAL_BYTES);
+    let count = async {
+        while received() < enough {
+            sleep(COUNT_EVERY).await;
+        }
+    };
+    let pull = async {
+        let zeros = request(Route::Zeros);
+        let (mut connection, _) =
+            pool.clone().request(shared, membership, &peer, zeros, Lane::Short).await?;
+        for _ in 0..TRIAL_BYTES / MOST_PIECE_BYTES as u64 {
+            let piece = connection.channel.receive::<Next>().await?;
+            let len = piece.ok_or_else(|| wire::garbled("zeros were not ready"))?.len;
+            connection.channel.skip_piece(len as usize).await?;
+            connection.count_received(len.into());
+        }
+        connection.recycle();
+        io::Result::Ok(())
+    };
+    tokio::select! {
+        biased;
+        pulled = pull => pulled.ok()?,
+        () = count => {}
+        () = sleep(limit) => return None,
+    }
+    Some(began.elapsed())
+}
+
+pub async fn send_zeros(channel: &mut Channel) -> io::Result<()> {
+    let (zeros, cover) = (vec![0; MOST_PIECE_BYTES], Cover::Clear);
+    channel.queue(&Reply::Sending);
+    for _ in 0..TRIAL_BYTES / MOST_PIECE_BYTES as u64 {
+        channel.queue(&Next::Some(Piece { len: zeros.len() as u32, cover, sum: None }));
+        channel.send_piece(&zeros, cover).await?;
+    }
+    Ok(())
+}
+
+/// It is for no bytes of any value, so none that was sent ahead can pass for its answer.
+fn request(route: Route) -> (Request, Option<&'static [u8]>) {
+    (Request { value: ValueId::new(GroupId(0), 0), offset: 0, len: 0, route }, None)
+}

@@ -1,0 +1,161 @@
+"""A host whose link is slow, in network namespaces. What counts is which links the bytes crossed."""
+
+import json
+import os
+import re
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import moorings
+from network import add_host, isolated, shell
+from support import MB, MOORINGS, eventually, noise
+
+pytestmark = pytest.mark.slow
+
+SLOW_MBIT = 16
+
+
+class Host:
+    def __init__(self, number, directory):
+        self.number, (self.address, enter) = number, add_host(number)
+        self.socket = f"/run/{number}.sock"
+        words = [*enter, MOORINGS, "node", "--memory=512MiB", f"--socket={self.socket}"]
+        words += [f"--listen={self.address}:7400", f"--registry=file://{directory}/registry"]
+        words += [f"--secret-file={directory}/secret", "--http=8000"]
+        shell(f"ip -n h{number} link set lo up")
+        self.enter, self.node = enter, subprocess.Popen(words, stdout=subprocess.PIPE)
+        assert self.node.stdout.readline()
+        self.worker = moorings.connect(self.socket)
+
+    def limit(self, mbit=SLOW_MBIT):
+        rule = f"root tbf rate {mbit}mbit burst 128kb latency 30ms"
+        shell(f"tc qdisc replace dev v{self.number} {rule}")
+        shell(f"tc -n h{self.number} qdisc replace dev eth0 {rule}")
+
+    def heal(self):
+        shell(f"tc qdisc del dev v{self.number} root; tc -n h{self.number} qdisc del dev eth0 root")
+
+    def traffic(self, way):
+        words = f"ip -n h{self.number} -j -s link show eth0".split()
+        return json.loads(subprocess.check_output(words))[0]["stats64"][way]["bytes"]
+
+    def sent(self):
+        return self.traffic("tx")
+
+    def received(self):
+        return self.traffic("rx")
+
+    def ask(self, *words):
+        return subprocess.check_output([MOORINGS, *words, "--node", self.socket], text=True)
+
+    def slow_hosts(self):
+        hosts = self.worker.stats()["hosts"].values()
+        return [host["address"].split(":")[0] for host in hosts if host["slow"]]
+
+    def backup_of(self, handle):
+        backup = json.loads(self.ask("why", "--json", handle.id))["value"]["backups"][0]
+        return self.worker.stats()["hosts"][backup]["address"].split(":")[0]
+
+    def hand(self, handle, to):
+        self.worker.send(to.worker.id, handle)
+        return to.worker.recv(timeout=30).body
+
+
+def start_hosts(directory, count):
+    (directory / "secret").touch(0o600)
+    (directory / "secret").write_text(os.urandom(32).hex())
+    hosts = [Host(number, directory) for number in range(count)]
+    eventually(lambda: all(len(host.worker.stats()["hosts"]) == count for host in hosts))
+    return hosts
+
+
+def at(hosts, address):
+    return next(host for host in hosts if host.address == address)
+
+
+METRICS = (
+    "import urllib.request as u; print(u.urlopen('http://127.0.0.1:8000/metrics').read().decode())"
+)
+
+
+@isolated
+def test_puts_go_round_a_slow_backup_which_is_named_until_it_recovers(tmp_path):
+    owner, *others = hosts = start_hosts(tmp_path, 4)
+    # A long value goes where the last was freed.
+    with owner.worker.put(noise(9 * MB)) as handle:
+        slow = at(hosts, owner.backup_of(handle))
+    eventually(lambda: owner.worker.stats()["values"] == 0)
+    slow.limit()
+    before, data = slow.received(), noise(64 * MB)
+    with owner.worker.put(data) as handle:
+        assert MB < slow.received() - before < 16 * MB
+        assert np.array_equal(
+            owner.hand(handle, next(h for h in others if h is not slow)).fetch(), data
+        )
+
+    def backups():
+        return {owner.backup_of(owner.worker.put(noise(MB))) for _ in range(8)}
+
+    assert slow.address not in backups()
+    assert all(host.slow_hosts() == [slow.address] for host in hosts)
+    assert f"({slow.address}:7400), as seen from n" in slow.ask("status")
+    metrics = subprocess.check_output([*others[-1].enter, sys.executable, "-c", METRICS], text=True)
+    assert re.findall(r'host_slow\{.*address="(.*):.* 1', metrics) == [slow.address]
+
+    slow.heal()
+    eventually(lambda: not owner.slow_hosts() and slow.address in backups(), 30)
+
+
+@isolated
+def test_a_fetch_leaves_a_slow_source_and_carries_on_from_where_it_was(tmp_path):
+    owner, *_ = hosts = start_hosts(tmp_path, 4)
+    data = noise(60 * MB)
+    handle = owner.worker.put(data)
+    keepers = [owner, at(hosts, owner.backup_of(handle))]
+    consumer = next(host for host in hosts if host not in keepers)
+    # Slow enough to be caught halfway.
+    for keeper in keepers:
+        keeper.limit(400)
+    before = {host: (host.sent(), host.received()) for host in hosts}
+    with ThreadPoolExecutor() as pool:
+        fetch = pool.submit(owner.hand(handle, consumer).fetch)
+        source = eventually(lambda: [k for k in keepers if k.sent() - before[k][0] > 20 * MB])[0]
+        source.limit()
+        assert np.array_equal(fetch.result(), data)
+    assert source.sent() - before[source][0] < 50 * MB
+    assert consumer.received() - before[consumer][1] < 75 * MB
+
+
+@isolated
+def test_those_behind_a_slow_host_in_a_broadcast_go_round_it(tmp_path):
+    owner, *_ = hosts = start_hosts(tmp_path, 6)
+    data = noise(60 * MB)
+    handle = owner.worker.put(data)
+    keepers = [owner, at(hosts, owner.backup_of(handle))]
+    slow, *others = (host for host in hosts if host not in keepers)
+    slow.limit()
+    before, pool = slow.sent(), ThreadPoolExecutor()
+    first = pool.submit(owner.hand(handle, slow).fetch)
+    eventually(lambda: slow.received() > MB)
+    for array in pool.map(lambda handle: handle.fetch(), [owner.hand(handle, h) for h in others]):
+        assert np.array_equal(array, data)
+    assert not first.done() and slow.sent() - before < 20 * MB
+    slow.heal()
+    assert np.array_equal(first.result(), data)
+
+
+@pytest.mark.parametrize(("size_mb", "count"), [(1, 12), (4, 3), (12, 1)])
+@isolated
+def test_nothing_is_sent_twice_when_every_link_is_as_slow(tmp_path, size_mb, count):
+    owner, *_ = hosts = start_hosts(tmp_path, 4)
+    for host in hosts:
+        host.limit(32)
+    before = owner.sent()
+    puts = [owner.worker.put_async(noise(size_mb * MB)) for _ in range(count)]
+    handles = [put.result() for put in puts]
+    assert owner.sent() - before < 1.35 * sum(handle.nbytes for handle in handles)
+    assert owner.slow_hosts() == []

@@ -33,6 +33,7 @@ CLEAN = {
     "two-at-once": ["lose-two", "isolate-two", "registry-for-one"],
     "early-repair": ["lose-two-apart", "partial-long"],
     "detours": ["detour", "detour-one-way", "suspend"],
+    "slow-hosts": ["slow", "slow-and-lose", "starve"],
 }
 CROWD = ["--handles", 1000 * CORES, "--forwards", 100 * CORES]
 CROWD += ["--faults", ",".join(["restart,isolate-long,partial,pause-host-33", *WORKER_FAULTS])]
@@ -51,6 +52,7 @@ BROKEN = {
 RUNS = [*list(CLEAN)[:4], *list(BROKEN)[:5], "crowd"]
 RUNS += ["KeepDisowned", "early-repair", "WipeWhenExpelled", "copies", "aimed", "NoUnexpect"]
 RUNS += ["detours"]
+RUNS += ["slow-hosts"]
 
 
 def debug_build():

@@ -24,6 +24,7 @@ HAND_WRITTEN_SLACK_S = 2.0
 HAND_WRITTEN_KINDS = {
     *("kill-node", "stop-node", "absent", "drain", "pause-host", "cut", "cut-registry"),
     *("kill-worker", "pause-worker", "corrupt", "delay", "clock-jump", "cut-direct"),
+    *("slow", "starve"),
 }
 
 

@@ -163,6 +163,8 @@ class Cluster:
                 steps.append((fault.start, 0, self.pause_host, fault))
             elif fault.kind == "suspend":
                 steps.append((fault.start, 0, self.suspend, fault))
+            elif fault.kind == "starve":
+                steps.append((fault.start, 0, self.starve, fault))
             elif fault.kind == "drain":
                 steps.append((fault.start, 0, self.drain, fault))
             elif fault.slot is None:
@@ -209,6 +211,20 @@ class Cluster:
             for pid in pids:
                 os.kill(pid, sign)
         self.log.fault(fault)
+
+    def starve(self, fault: Fault) -> None:
+        """Lets the node run for a tenth of the time, as a quota would."""
+        node = self.nodes[fault.hosts[0]]
+        self.log.fault(fault)
+
+        def throttle() -> None:
+            while self.clock.now() < fault.end:
+                os.kill(node.pid, signal.SIGSTOP)
+                time.sleep(0.09)
+                os.kill(node.pid, signal.SIGCONT)
+                time.sleep(0.01)
+
+        self.fork(throttle)
 
     def drain(self, fault: Fault) -> None:
         host = fault.hosts[0]

@@ -137,6 +137,12 @@ EPISODES = {
     ),
     # The check's clock stands still meanwhile, so this is short.
     "suspend": Episode(20, lambda a, b, everyone: [Fault("suspend", 0, 0.2, everyone)]),
+    "slow": Episode(40, lambda a, b, _: [Fault("slow", 0, 30, [a])], "proxies"),
+    # The slow host may be a repair's source, or its newcomer.
+    "slow-and-lose": Episode(
+        40, lambda a, b, _: [Fault("slow", 0, 34, [a]), Fault("kill-node", 8, 20, [b])], "proxies"
+    ),
+    "starve": Episode(40, lambda a, b, _: [Fault("starve", 0, 30, [a])]),
 }
 
 # For each: the kind of fault, how long it lasts, and the share of the workers that it hits.

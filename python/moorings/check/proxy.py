@@ -1,4 +1,4 @@
-"""The network in front of one node: it cuts, delays and corrupts as the plan says, without root."""
+"""The network in front of one node: it cuts, delays, slows and corrupts as the plan says, without root."""
 
 import asyncio
 import random
@@ -10,6 +10,8 @@ from .record import Clock, Fault, Log
 
 LISTEN_PORT, PROXY_PORT, REGISTRY_PORT = 7001, 7000, 7002
 DELAY_S = 0.15
+SLOW_BYTES_PER_S = 12.5e6
+SLOW_QUEUE_BYTES = 256 << 10
 CORRUPT_EVERY_S = 0.1
 QUEUE_LIMIT_BYTES = 16 << 20
 REGISTRY = -1
@@ -45,7 +47,7 @@ class End(asyncio.Protocol):
         kinds = {f.kind for f in faults if ends & set(f.hosts) and REGISTRY not in ends}
         self.blocked, self.doomed = bool(cuts), any(fault.reset for fault in cuts)
         self.delay_s = DELAY_S if "delay" in kinds else 0
-        self.corrupting = "corrupt" in kinds
+        self.corrupting, self.slow = "corrupt" in kinds, "slow" in kinds
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -55,7 +57,10 @@ class End(asyncio.Protocol):
         if self.corrupting:
             data = self.proxy.corrupt(data)
         self.queued_bytes += len(data)
-        self.queue.append((self.proxy.clock.now() + self.delay_s if self.delay_s else 0, data))
+        due = self.proxy.clock.now() + self.delay_s if self.delay_s else 0
+        if self.slow:
+            due = self.proxy.take_turn(self.source, self.target, len(data)) + self.delay_s
+        self.queue.append((due, data))
         self.forward()
 
     def connection_lost(self, error: Exception | None) -> None:
@@ -85,7 +90,8 @@ class End(asyncio.Protocol):
                 self.queued_bytes -= len(data)
                 if not other.transport.is_closing():
                     other.transport.write(data)
-        if self.transport and self.queued_bytes > QUEUE_LIMIT_BYTES:
+        limit_bytes = SLOW_QUEUE_BYTES if self.slow else QUEUE_LIMIT_BYTES
+        if self.transport and self.queued_bytes > limit_bytes:
             self.transport.pause_reading()
         elif self.transport:
             self.transport.resume_reading()
@@ -137,7 +143,14 @@ class Proxy:
         self.ends: set[End] = set()
         self.active: list[Fault] = []
         self.corrupted_at = 0.0
+        self.busy_until: dict[tuple[int, int], float] = {}
         self.loop = asyncio.new_event_loop()
+
+    def take_turn(self, source: int, target: int, nbytes: int) -> float:
+        """When these bytes have crossed a slow link, which this proxy's connections share."""
+        begins = max(self.clock.now(), self.busy_until.get((source, target), 0))
+        self.busy_until[source, target] = begins + nbytes / SLOW_BYTES_PER_S
+        return self.busy_until[source, target]
 
     def corrupt(self, data: bytes) -> bytes:
         """Flips one bit now and then, far more readily in bulk data than in small messages."""
@@ -167,7 +180,7 @@ class Proxy:
         if etcd:
             await listen(lambda: Accepted(self, REGISTRY, etcd), ip, REGISTRY_PORT)
         for fault in self.plan.faults:
-            if fault.kind in ("cut", "cut-direct", "cut-registry", "delay", "corrupt"):
+            if fault.kind in ("cut", "cut-direct", "cut-registry", "delay", "corrupt", "slow"):
                 for at, begins in [(fault.start, True), (fault.end, False)]:
                     self.loop.call_later(self.clock.seconds_until(at), self.change, fault, begins)
         await asyncio.Event().wait()

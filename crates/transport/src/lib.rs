@@ -39,7 +39,7 @@ use std::{
         Arc, Mutex, MutexGuard, PoisonError,
         atomic::{AtomicU64, Ordering},
     },
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use moorings_shm::store::{Blob, BlobMut, Prefix};
@@ -370,10 +370,10 @@ impl Transport {
         self.shared.membership().map(take).unwrap_or_default()
     }
 
-    /// For operators: the peers that do far worse than the others.
+    /// For operators: the peers that are slow or unsteady beside the others.
     pub fn slow_peers(&self) -> Vec<NodeId> {
-        let named = |membership: Arc<Membership>| lock(&membership.paces).named(Instant::now());
-        self.shared.membership().map(named).unwrap_or_default()
+        let sick = |membership: Arc<Membership>| lock(&membership.paces).sick();
+        self.shared.membership().map(sick).unwrap_or_default()
     }
 
     /// Closes the bulk connections to and from a node that has left.

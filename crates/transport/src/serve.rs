@@ -81,6 +81,7 @@ async fn answer(
     let part = offset as usize..offset.saturating_add(len) as usize;
     match route {
         Route::Zeros => return trial::send_zeros(channel).await,
+        Route::Ping => return channel.send(&Reply::Timed { micros: None }).await,
         Route::TimeZeros { limit_ms, counting } => {
             let membership = shared.membership().ok_or(io::ErrorKind::ConnectionAborted)?;
             let limit = Duration::from_millis(limit_ms.into());

@@ -45,7 +45,9 @@ pub enum Route {
     Around(PullId, NodeId),
     /// Of no value, for a trial.
     Zeros,
-    /// The same the other way round: the node that is asked pulls them, and says how long that took.
+    /// Also for a trial. The reply is a time that says nothing.
+    Ping,
+    /// Zeros the other way round: the node that is asked pulls them, and says how long that took.
     TimeZeros { limit_ms: u32, counting: Counting },
 }
 

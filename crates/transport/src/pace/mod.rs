@@ -112,7 +112,7 @@ impl Stopwatch {
     }
 
     fn learn(&self, lap: Lap) {
-        lock(&self.membership.paces).learn(self.peer, lap, Instant::now());
+        lock(&self.membership.paces).learn(self.peer, lap);
     }
 
     fn judge(&mut self, lap: Lap) {
@@ -132,7 +132,9 @@ impl Stopwatch {
             };
             let (shared, membership) = (self.shared.clone(), self.membership.clone());
             let closed = membership.pool(self.peer).closed.clone();
-            let trial = Trial { shared, membership, suspect: self.peer }.run(ways);
+            let (suspect, has_stalled) = (self.peer, lap.would_be_a_stall());
+            let trial =
+                Trial { shared, membership, suspect, ways, kind: lap.kind, has_stalled }.run();
             self.shared.short_runtime.spawn(closed.run_until_cancelled_owned(trial));
         }
     }

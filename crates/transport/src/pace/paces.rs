@@ -3,8 +3,8 @@
 //! Choosing another peer costs nothing, so one *stall* is reason enough to *shun* a peer for a while.
 //! Starting again elsewhere costs bytes, so that takes a peer that is *slow*.
 //!
-//! Invariant: a peer becomes slow only by losing trials against other peers, and never by its history.
-//! So when every link is as slow as the next, none is.
+//! Invariant: a peer is found *sick*, slow or unsteady, only in a trial against other peers, and never
+//! by its history. So when every link is as slow as the next, none is.
 
 use std::{
     collections::BTreeMap,
@@ -32,9 +32,9 @@ const SMALL_BYTES: u64 = 64 << 10;
 
 /// How long a peer is shunned for its first stall, and for each that it has soon after a return.
 const SHUNNED_FOR: [Duration; 4] = [secs(2), secs(8), secs(30), secs(60)];
+/// Each verdict renews this.
+const SHUNNED_WHILE_SICK: Duration = secs(300);
 const FORGIVEN_AFTER: Duration = secs(30);
-/// With this many, while the others have next to none, a peer is named although it wins its trials.
-const NAMED_FROM_STALLS: usize = 3;
 
 const BETWEEN_TRIALS: Duration = Duration::from_millis(500);
 /// A busy cluster is full of late transfers. So in the long run a node has one trial in this time...
@@ -81,6 +81,14 @@ impl Lap {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Well,
+    /// It stalls now and then while others don't, as with lost packets or too little CPU.
+    Unsteady,
+    Slow,
+}
+
 /// What the node should know of a peer when it chooses a backup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Pace {
@@ -100,16 +108,19 @@ pub struct Paces {
 
 #[derive(Clone, Copy, Default)]
 struct Record {
-    is_slow: Option<bool>,
+    verdict: Option<Verdict>,
     is_on_trial: bool,
     trial_ended_at: Option<Instant>,
     /// Those in one spell of being shunned count as one.
     stalls: usize,
     shunned_until: Option<Instant>,
-    on_time_at: Option<Instant>,
 }
 
 impl Record {
+    fn is_sick(&self) -> bool {
+        self.verdict.is_some_and(|verdict| verdict != Verdict::Well)
+    }
+
     fn shunned_for(&self, now: Instant) -> Duration {
         self.shunned_until.map_or(Duration::ZERO, |until| until.saturating_duration_since(now))
     }
@@ -121,23 +132,28 @@ impl Record {
 
 impl Paces {
     pub fn is_late(&self, peer: NodeId, lap: Lap) -> bool {
-        let usual = self.usual(lap.kind) * lap.counted_bytes();
-        let time = lap.time.as_secs_f64();
-        match lap.kind {
-            Kind::Short { .. } => time > usual * LATE_FACTOR + SHORT_GRACE.as_secs_f64(),
-            Kind::Long { .. } => {
-                let is_crawling = time > lap.counted_bytes() / CRAWLING_BYTES_PER_S;
-                time > usual * LATE_FACTOR || is_crawling && self.get(peer).is_slow.is_none()
-            }
-        }
+        let is_crawling = matches!(lap.kind, Kind::Long { .. })
+            && lap.time.as_secs_f64() > lap.counted_bytes() / CRAWLING_BYTES_PER_S;
+        lap.time > self.allowance(lap.kind, lap.bytes)
+            || is_crawling && self.get(peer).verdict.is_none()
+    }
+
+    /// How long this many bytes may take without being late.
+    pub fn allowance(&self, kind: Kind, bytes: u64) -> Duration {
+        let usual_s = self.usual(kind) * bytes.max(SMALL_BYTES) as f64;
+        let grace = if matches!(kind, Kind::Short { .. }) { SHORT_GRACE } else { Duration::ZERO };
+        Duration::from_secs_f64(usual_s * LATE_FACTOR) + grace
+    }
+
+    /// Another peer was late too. Learning that from transfers alone would take many needless trials.
+    pub fn expect_less(&mut self, kind: Kind) {
+        let usual = (self.usual(kind) * LATE_FACTOR).min(1.0 / CRAWLING_BYTES_PER_S);
+        self.usual_s_per_byte.insert(kind, usual.max(self.usual(kind)));
     }
 
     /// The usual rises slowly, so that one sick peer can't make its own speed usual before its trial.
-    pub fn learn(&mut self, peer: NodeId, lap: Lap, now: Instant) {
-        if !self.is_slow(peer) {
-            if !self.is_late(peer, lap) {
-                self.records.entry(peer).or_default().on_time_at = Some(now);
-            }
+    pub fn learn(&mut self, peer: NodeId, lap: Lap) {
+        if !self.is_sick(peer) {
             let usual = self.usual(lap.kind);
             let seen = (lap.time.as_secs_f64() / lap.counted_bytes()).min(usual * 2.0);
             self.usual_s_per_byte.insert(lap.kind, usual + (seen - usual) / 8.0);
@@ -167,23 +183,37 @@ impl Paces {
         may_begin
     }
 
-    /// The trial goes on for as long as the peer is slow.
-    pub fn convict(&mut self, peer: NodeId) {
-        self.records.entry(peer).and_modify(|record| record.is_slow = Some(true));
+    /// The trial goes on for as long as the peer is not well.
+    pub fn convict(&mut self, peer: NodeId, verdict: Verdict, now: Instant) {
+        self.records.entry(peer).and_modify(|record| {
+            (record.verdict, record.shunned_until) =
+                (Some(verdict), Some(now + SHUNNED_WHILE_SICK));
+        });
         self.note_change(peer);
     }
 
-    /// The peer is no slower than the others, if there were any to compare it with.
+    /// The peer does no worse than the others, if there were any to compare it with.
     pub fn end_trial(&mut self, peer: NodeId, now: Instant) {
         self.records.entry(peer).and_modify(|record| {
-            (record.is_slow, record.is_on_trial) = (Some(false), false);
+            if record.is_sick() {
+                record.shunned_until = Some(now);
+            }
+            (record.verdict, record.is_on_trial) = (Some(Verdict::Well), false);
             record.trial_ended_at = Some(now);
         });
         self.note_change(peer);
     }
 
     pub fn is_slow(&self, peer: NodeId) -> bool {
-        self.get(peer).is_slow == Some(true)
+        self.get(peer).verdict == Some(Verdict::Slow)
+    }
+
+    pub fn is_sick(&self, peer: NodeId) -> bool {
+        self.get(peer).is_sick()
+    }
+
+    pub fn sick(&self) -> Vec<NodeId> {
+        self.records.keys().copied().filter(|peer| self.is_sick(*peer)).collect()
     }
 
     /// The least is the best.
@@ -191,23 +221,11 @@ impl Paces {
         (self.is_slow(peer), self.get(peer).shunned_for(now))
     }
 
-    /// For operators: those that are slow, and one that alone stalls again and again.
-    pub fn named(&self, now: Instant) -> Vec<NodeId> {
-        let stands_out = |peer: NodeId, record: &Record| {
-            let others = self.records.iter().filter(|(other, _)| **other != peer).map(|(_, r)| r);
-            let does_well =
-                |other: &Record| other.on_time_at.is_some_and(|at| now < at + FORGIVEN_AFTER);
-            record.stalls >= NAMED_FROM_STALLS
-                && !record.shunned_for(now).is_zero()
-                && others.clone().all(|other| other.recent_stalls(now) <= 1)
-                && others.clone().any(does_well)
-        };
-        let named = self.records.iter().filter(|(p, r)| self.is_slow(**p) || stands_out(**p, r));
-        named.map(|(peer, _)| *peer).collect()
-    }
-
     pub fn take_changes(&mut self) -> Vec<(NodeId, Pace)> {
-        let pace = |r: Record| Pace { is_slow: r.is_slow, shunned_until: r.shunned_until };
+        let pace = |r: Record| Pace {
+            is_slow: r.verdict.map(|verdict| verdict == Verdict::Slow),
+            shunned_until: r.shunned_until,
+        };
         let changed = take(&mut self.changed);
         changed.into_iter().map(|peer| (peer, pace(self.get(peer)))).collect()
     }
@@ -246,25 +264,21 @@ mod tests {
     fn a_speed_that_all_peers_share_becomes_usual_and_a_slow_peers_never_does() {
         let (mut paces, now) = (Paces::default(), Instant::now());
         assert!(paces.begin_trial(A, now));
-        paces.convict(A);
-        (0..100).for_each(|_| paces.learn(A, megabyte_in(300), now));
+        paces.convict(A, Verdict::Slow, now);
+        (0..100).for_each(|_| paces.learn(A, megabyte_in(300)));
         assert!(paces.is_late(B, megabyte_in(300)));
-        (0..30).for_each(|_| paces.learn(B, megabyte_in(300), now));
+        (0..30).for_each(|_| paces.learn(B, megabyte_in(300)));
         assert!(!paces.is_late(B, megabyte_in(300)));
     }
 
     #[test]
-    fn a_peer_that_stalls_after_each_return_is_shunned_for_longer_and_named_until_another_does() {
+    fn a_peer_that_stalls_after_each_return_is_shunned_for_longer_but_is_not_called_slow() {
         let (mut paces, mut now) = (Paces::default(), Instant::now());
-        for (shunned_for, named) in [(2, vec![]), (8, vec![]), (30, vec![A]), (60, vec![A])] {
+        for shunned_for in SHUNNED_FOR {
             now += paces.rank(A, now).1;
-            paces.learn(B, megabyte_in(5), now);
             (0..5).for_each(|_| paces.note_stall(A, now));
-            assert_eq!((paces.rank(A, now), paces.named(now)), ((false, secs(shunned_for)), named));
+            assert_eq!(paces.rank(A, now), (false, shunned_for));
         }
-        [0, 2].iter().for_each(|after| paces.note_stall(B, now + secs(*after)));
-        assert_eq!(paces.named(now + secs(2)), []);
-
         now += secs(60) + FORGIVEN_AFTER;
         paces.note_stall(A, now);
         assert_eq!(paces.rank(A, now).1, SHUNNED_FOR[0]);

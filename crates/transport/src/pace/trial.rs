@@ -1,4 +1,5 @@
-//! Finding out whether a peer is slow, by moving the same bytes to or from it and another peer.
+//! Finding out whether a peer is slow, by moving the same bytes to or from it and another peer,
+//! and whether it is unsteady, by pinging both.
 //!
 //! A late transfer may be this host's fault, or its writer's, or everyone's. In each of those cases the
 //! other peer does no better. The bytes are zeros, so no caller waits for them.
@@ -7,6 +8,7 @@
 //! would look slow just because this node was already keeping it busy.
 
 use std::{
+    collections::BTreeSet,
     io,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
@@ -16,7 +18,10 @@ use moorings_types::{GroupId, NodeId, ValueId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::Way;
+use super::{
+    Way,
+    paces::{Kind, Lap, Verdict},
+};
 use crate::{
     Shared,
     channel::{Channel, Cover, MOST_PIECE_BYTES},
@@ -29,7 +34,7 @@ const TRIAL_BYTES: u64 = 1 << 20;
 /// A peer loses a round if it needs this many times as long as the other, and this much more.
 const LOSING_FACTOR: u32 = 3;
 const GRACE: Duration = Duration::from_millis(10);
-/// Another peer that takes longer than this is no better place to go.
+/// The other peer goes first. If it is late too, or takes this long, the round ends there.
 const LONGEST_REFERENCE: Duration = Duration::from_millis(250);
 /// For a connection, or for an answer to come through a full queue.
 const LONGEST_DELAY: Duration = Duration::from_millis(500);
@@ -37,7 +42,14 @@ const COUNT_EVERY: Duration = Duration::from_millis(2);
 
 /// In a row, since a host that is merely busy loses one now and then.
 const ROUNDS_TO_LOSE: u32 = 2;
-const ROUNDS_TO_RECOVER: u32 = 3;
+const WELL_TO_RECOVER: u32 = 2;
+
+/// Lost packets and a starved CPU may spare a round. They don't spare this many pings.
+const PINGS: usize = 100;
+const BETWEEN_PINGS: Duration = Duration::from_millis(10);
+/// Beyond the quickest.
+const STALLED_PING: Duration = Duration::from_millis(60);
+
 /// Every member may be watching one slow host, so each waits this long for each of them.
 const PAUSE_PER_MEMBER: Duration = Duration::from_millis(200);
 
@@ -53,23 +65,69 @@ pub struct Trial {
     pub shared: Arc<Shared>,
     pub membership: Arc<Membership>,
     pub suspect: NodeId,
+    pub ways: &'static [Way],
+    /// Of the transfer that was late.
+    pub kind: Kind,
+    pub has_stalled: bool,
 }
 
 impl Trial {
-    /// Ends once the suspect is known not to be slow, which may be when it has recovered.
-    pub async fn run(self, ways: &[Way]) {
-        for &way in ways {
-            if self.loses_every_round(way).await {
-                lock(&self.membership.paces).convict(self.suspect);
-                self.await_recovery(way).await;
-                break;
+    /// Ends once the suspect is known to be well, which may be when it has recovered.
+    pub async fn run(self) {
+        let (mut latest, mut well) = (Verdict::Well, 0);
+        loop {
+            match self.examine(latest).await {
+                Verdict::Well if latest == Verdict::Well || well + 1 == WELL_TO_RECOVER => break,
+                Verdict::Well => well += 1,
+                verdict => {
+                    (latest, well) = (verdict, 0);
+                    lock(&self.membership.paces).convict(self.suspect, verdict, Instant::now());
+                    sleep(PAUSE_PER_MEMBER * self.membership.introductions().len() as u32).await;
+                }
             }
         }
         lock(&self.membership.paces).end_trial(self.suspect, Instant::now());
     }
 
-    async fn loses_every_round(&self, way: Way) -> bool {
-        for _ in 0..ROUNDS_TO_LOSE {
+    /// It takes less to stay sick than to be found so.
+    async fn examine(&self, latest: Verdict) -> Verdict {
+        let rounds = if latest == Verdict::Slow { 1 } else { ROUNDS_TO_LOSE };
+        for &way in self.ways {
+            if self.loses_rounds(way, rounds).await {
+                return Verdict::Slow;
+            }
+        }
+        let is_unsteady = match latest {
+            Verdict::Well => self.has_stalled && self.stalls_alone(2).await,
+            Verdict::Unsteady | Verdict::Slow => self.stalls_alone(1).await,
+        };
+        if is_unsteady { Verdict::Unsteady } else { Verdict::Well }
+    }
+
+    async fn stalls_alone(&self, count: usize) -> bool {
+        let Some(other) = self.reference() else { return false };
+        let (own, others) = tokio::join!(self.stalls(self.suspect, count), self.stalls(other, 1));
+        own && !others
+    }
+
+    /// Whether this many of its pings stall.
+    async fn stalls(&self, node: NodeId, count: usize) -> bool {
+        let (mut times, mut quickest) = (Vec::new(), LONGEST_DELAY - STALLED_PING);
+        for _ in 0..PINGS {
+            let began = Instant::now();
+            let answer = self.ask(node, Route::Ping, Duration::ZERO).await;
+            times.push(answer.map_or(LONGEST_DELAY, |_| began.elapsed()));
+            quickest = quickest.min(times[times.len() - 1]);
+            if times.iter().filter(|time| **time >= quickest + STALLED_PING).count() >= count {
+                return true;
+            }
+            sleep(BETWEEN_PINGS).await;
+        }
+        false
+    }
+
+    async fn loses_rounds(&self, way: Way, count: u32) -> bool {
+        for _ in 0..count {
             if !self.loses_round(way).await {
                 return false;
             }
@@ -77,22 +135,16 @@ impl Trial {
         true
     }
 
-    async fn await_recovery(&self, way: Way) {
-        let mut won = 0;
-        while won < ROUNDS_TO_RECOVER {
-            let members = if won == 0 { self.membership.introductions().len() + 1 } else { 1 };
-            sleep(PAUSE_PER_MEMBER * members as u32).await;
-            won = if self.loses_round(way).await { 0 } else { won + 1 };
-        }
-    }
-
     async fn loses_round(&self, way: Way) -> bool {
         let Some(other) = self.reference() else { return false };
-        let Some(time) = self.time(other, way, LONGEST_REFERENCE, Counting::Sources).await else {
-            // The next trial takes another.
-            lock(&self.membership.paces).note_stall(other, Instant::now());
+        let (paces, own_kind) = (&self.membership.paces, Kind::of(TRIAL_BYTES));
+        let limit = lock(paces).allowance(own_kind, TRIAL_BYTES).min(LONGEST_REFERENCE);
+        let Some(time) = self.time(other, way, limit, Counting::Sources).await else {
+            let kinds = BTreeSet::from([self.kind, own_kind]);
+            kinds.into_iter().for_each(|kind| lock(paces).expect_less(kind));
             return false;
         };
+        lock(paces).learn(other, Lap { kind: own_kind, bytes: TRIAL_BYTES, time });
         let counting = if way == Way::To { Counting::Everyones } else { Counting::Sources };
         self.time(self.suspect, way, time * LOSING_FACTOR + GRACE, counting).await.is_none()
     }
@@ -121,13 +173,19 @@ impl Trial {
         if way == Way::From {
             return time_arrival(shared, membership, node, limit, counting).await;
         }
-        let (peer, pool) = (membership.introduced(node)?, membership.pool(node));
         let route = Route::TimeZeros { limit_ms: limit.as_millis() as u32, counting };
+        let Reply::Timed { micros } = self.ask(node, route, limit).await? else { return None };
+        micros.map(|micros| Duration::from_micros(micros.into()))
+    }
+
+    /// For a request that takes the node at most this long, and has a reply with no bytes.
+    async fn ask(&self, node: NodeId, route: Route, limit: Duration) -> Option<Reply> {
+        let Self { shared, membership, .. } = self;
+        let (peer, pool) = (membership.introduced(node)?, membership.pool(node));
         let asking = pool.request(shared, membership, &peer, request(route), Lane::Short);
         let (connection, reply) = timeout(limit + LONGEST_DELAY, asking).await.ok()?.ok()?;
-        let Reply::Timed { micros } = reply else { return None };
         connection.recycle();
-        micros.map(|micros| Duration::from_micros(micros.into()))
+        Some(reply)
     }
 }
 

@@ -346,7 +346,8 @@ impl Race {
         // The source that said so is the one to go back to.
         self.tried.clear();
         let membership = self.order.shared.membership();
-        if self.is_slow(node) && !self.left.contains(&node) {
+        let is_sick = membership.as_ref().is_some_and(|m| lock(&m.paces).is_sick(node));
+        if is_sick && !self.left.contains(&node) {
             return self.go_round(node);
         }
         match membership.and_then(|membership| Some((membership.trusted(node)?, membership))) {

@@ -4,16 +4,16 @@ Start a node on each of at least four machines, and beside each:
 
     python bench/slow_host.py serve --port 7500
 
-Then, on a machine that stays well, before the last of the hosts is slowed down, while it is, and after:
+Then, on a machine that stays well, before the last host is slowed down, while it is, and after:
 
     python bench/slow_host.py bystander --port 7500 --hosts HOST HOST HOST SLOW_HOST
 
 bystander   Random pairs of the others exchange values, one at a time.
 owner       The slow host puts, which is not timed. One of the others fetches.
-broadcast   One of the others puts, which is not timed. All fetch, and the last of the others counts.
+broadcast   One of the others puts, untimed. All fetch, and the last of the others counts.
 
-`raw` is one transfer on a socket, between the pairs of the others. Every wait ends when the bytes have been
-summed, and includes one round trip of these orders. They are then compared, outside the wait.
+`raw` is one transfer on a socket, between the pairs of the others. Every wait ends when the bytes
+have been summed, and includes one round trip of these orders. They are compared afterwards.
 bench/slow_host_here.py runs all this in network namespaces.
 """
 
@@ -151,7 +151,8 @@ def measure(options: argparse.Namespace) -> None:
 def summary(waits: list[float]) -> str:
     waits = sorted(waits)
     p50, p90, p99 = (waits[math.ceil(share * len(waits)) - 1] for share in (0.5, 0.9, 0.99))
-    return f"{len(waits):5} times, ms: p50 {p50:7.1f} p90 {p90:7.1f} p99 {p99:7.1f} max {waits[-1]:7.1f}"
+    figures = f"p50 {p50:7.1f} p90 {p90:7.1f} p99 {p99:7.1f} max {waits[-1]:7.1f}"
+    return f"{len(waits):5} times, ms: {figures}"
 
 
 def main() -> None:

@@ -1,4 +1,4 @@
-"""bench/slow_host.py in network namespaces: with every host well, with one slow, and when it is well again.
+"""bench/slow_host.py in network namespaces: before, during and after a fault.
 
 Needs `ip`, `tc` and `nft`. What follows `--` is for slow_host.py:
 

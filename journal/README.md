@@ -36,6 +36,7 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [A worker that is paused in a call](paused-workers.md): taking its room back, although it may yet write or read there.
 - [Bulk transfer](bulk-transfer.md): page faults, why `sendfile` lost and then won, and going round a silent source.
 - [The backup of a long put](long-puts.md): telling one that has stopped from one that is slow.
+- [Slow hosts](slow-hosts.md): trials against another peer, so that a slow host is gone round and a slow network is left alone.
 - [A value that everyone fetches](broadcast.md): passing it on from host to host, chunk by chunk.
 - [The 1 MB exchange](exchange-latency.md): where the wait at full load goes, and what shortened it.
 - [Aimed puts](aimed-puts.md): one transfer that both saves and delivers, in place of two guesses.

@@ -55,7 +55,7 @@ side by side, the old version then failed 2 runs of 8 and the new one none.
 ## What it costs
 
 - A fetch of over 4 MiB whose first keeper has just been paused waits 250 ms in place of about 20.
-- A host with a slow link holds up those behind it. One that trickles steadily is never passed over.
+- A host with a slow link holds up those behind it. One that trickles steadily is never passed over. That has since been [mended](slow-hosts.md).
 - A host that falls back shares its keeper's link with the head of the line. That is the 8.3 s above.
 - A value of 1 MB is one chunk, so it is not pipelined. Smaller chunks might halve its time; we did not try.
 

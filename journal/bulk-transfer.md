@@ -106,7 +106,7 @@ Only one reply can write to the blob, so changing source throws away part of a c
 at once and then crawl would displace each other for ever, so each change doubles the patience. Our first
 test of slow sources passed with that doubling removed; a second one fails without it.
 
-A source that trickles steadily is never replaced, however slow it is.
+A source that trickles steadily is never replaced, however slow it is. That has since been [mended](slow-hosts.md).
 
 ## Trust
 

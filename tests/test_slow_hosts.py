@@ -1,4 +1,4 @@
-"""A host whose link is slow, in network namespaces. What counts is which links the bytes crossed."""
+"""A host whose link is slow, in network namespaces. Each test counts the bytes on the links."""
 
 import json
 import os
@@ -77,9 +77,10 @@ def at(hosts, address):
     return next(host for host in hosts if host.address == address)
 
 
-METRICS = (
-    "import urllib.request as u; print(u.urlopen('http://127.0.0.1:8000/metrics').read().decode())"
-)
+METRICS = """
+import urllib.request
+print(urllib.request.urlopen("http://127.0.0.1:8000/metrics").read().decode())
+"""
 
 
 @isolated

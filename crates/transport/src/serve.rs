@@ -82,6 +82,10 @@ async fn answer(
     match route {
         Route::Zeros => return trial::send_zeros(channel).await,
         Route::Ping => return channel.send(&Reply::Timed { micros: None }).await,
+        Route::Warning(sick) => {
+            shared.membership().inspect(|membership| trial::heed_warning(membership, sick));
+            return channel.send(&Reply::Timed { micros: None }).await;
+        }
         Route::TimeZeros { limit_ms, counting } => {
             let membership = shared.membership().ok_or(io::ErrorKind::ConnectionAborted)?;
             let limit = Duration::from_millis(limit_ms.into());

@@ -47,6 +47,8 @@ pub enum Route {
     Zeros,
     /// Also for a trial. The reply is a time that says nothing.
     Ping,
+    /// The asker has found this node sick. The reply is the same.
+    Warning(NodeId),
     /// Zeros the other way round: the node that is asked pulls them, and says how long that took.
     TimeZeros { limit_ms: u32, counting: Counting },
 }

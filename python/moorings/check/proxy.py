@@ -1,4 +1,4 @@
-"""The network in front of one node: it cuts, delays, slows and corrupts as the plan says, without root."""
+"""The network in front of one node: it cuts, delays, slows and corrupts, without root."""
 
 import asyncio
 import random

@@ -112,18 +112,19 @@ impl Stopwatch {
     }
 
     fn learn(&self, lap: Lap) {
-        lock(&self.membership.paces).learn(self.peer, lap);
+        lock(&self.membership.paces).learn(self.peer, lap, Instant::now());
     }
 
     fn judge(&mut self, lap: Lap) {
         let (mut paces, now) = (lock(&self.membership.paces), Instant::now());
-        if !paces.is_late(self.peer, lap) || replace(&mut self.was_late, true) {
-            return;
-        }
-        if lap.would_be_a_stall() && self.role != Role::Ahead {
+        let is_late = paces.is_late(self.peer, lap, now) && !replace(&mut self.was_late, true);
+        let has_stalled = is_late && lap.would_be_a_stall();
+        if has_stalled && self.role != Role::Ahead {
             paces.note_stall(self.peer, now);
         }
-        if paces.begin_trial(self.peer, now) {
+        let is_due =
+            matches!(lap.kind, Kind::Long { .. }) && paces.is_due_for_trial(self.peer, now);
+        if (is_late || is_due) && paces.begin_trial(self.peer, now) {
             drop(paces);
             let ways: &[Way] = match self.role {
                 Role::Receiver => &[Way::To],
@@ -132,9 +133,8 @@ impl Stopwatch {
             };
             let (shared, membership) = (self.shared.clone(), self.membership.clone());
             let closed = membership.pool(self.peer).closed.clone();
-            let (suspect, has_stalled) = (self.peer, lap.would_be_a_stall());
-            let trial =
-                Trial { shared, membership, suspect, ways, kind: lap.kind, has_stalled }.run();
+            let (suspect, late) = (self.peer, is_late.then_some(lap.kind));
+            let trial = Trial { shared, membership, suspect, ways, late, has_stalled }.run();
             self.shared.short_runtime.spawn(closed.run_until_cancelled_owned(trial));
         }
     }

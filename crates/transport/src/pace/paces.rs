@@ -36,6 +36,9 @@ const SHUNNED_FOR: [Duration; 4] = [secs(2), secs(8), secs(30), secs(60)];
 const SHUNNED_WHILE_SICK: Duration = secs(300);
 const FORGIVEN_AFTER: Duration = secs(30);
 
+/// No more is expected of a transfer than others managed in a trial, for this long.
+const OTHERS_SPEED_LASTS: Duration = secs(30);
+const BYTES_BETWEEN_TRIALS: u64 = 128 << 20;
 const BETWEEN_TRIALS: Duration = Duration::from_millis(500);
 /// A busy cluster is full of late transfers. So in the long run a node has one trial in this time...
 const ONE_TRIAL_IN: Duration = secs(5);
@@ -101,6 +104,8 @@ pub struct Pace {
 pub struct Paces {
     records: BTreeMap<NodeId, Record>,
     usual_s_per_byte: BTreeMap<Kind, f64>,
+    /// What the latest trial showed, and when.
+    others_s_per_byte: Option<(f64, Instant)>,
     /// When all the trials that can be saved up will be there again.
     trials_saved_at: Option<Instant>,
     changed: Vec<NodeId>,
@@ -111,6 +116,9 @@ struct Record {
     verdict: Option<Verdict>,
     is_on_trial: bool,
     trial_ended_at: Option<Instant>,
+    bytes_since_trial: u64,
+    /// Another host has found it sick.
+    warned_until: Option<Instant>,
     /// Those in one spell of being shunned count as one.
     stalls: usize,
     shunned_until: Option<Instant>,
@@ -122,7 +130,8 @@ impl Record {
     }
 
     fn shunned_for(&self, now: Instant) -> Duration {
-        self.shunned_until.map_or(Duration::ZERO, |until| until.saturating_duration_since(now))
+        let until = self.shunned_until.max(self.warned_until);
+        until.map_or(Duration::ZERO, |until| until.saturating_duration_since(now))
     }
 
     fn recent_stalls(&self, now: Instant) -> usize {
@@ -131,33 +140,33 @@ impl Record {
 }
 
 impl Paces {
-    pub fn is_late(&self, peer: NodeId, lap: Lap) -> bool {
+    pub fn is_late(&self, peer: NodeId, lap: Lap, now: Instant) -> bool {
         let is_crawling = matches!(lap.kind, Kind::Long { .. })
             && lap.time.as_secs_f64() > lap.counted_bytes() / CRAWLING_BYTES_PER_S;
-        lap.time > self.allowance(lap.kind, lap.bytes)
+        lap.time > self.allowance(lap.kind, lap.bytes, now)
             || is_crawling && self.get(peer).verdict.is_none()
     }
 
     /// How long this many bytes may take without being late.
-    pub fn allowance(&self, kind: Kind, bytes: u64) -> Duration {
-        let usual_s = self.usual(kind) * bytes.max(SMALL_BYTES) as f64;
+    pub fn allowance(&self, kind: Kind, bytes: u64, now: Instant) -> Duration {
+        let usual_s = self.expected(kind, now) * bytes.max(SMALL_BYTES) as f64;
         let grace = if matches!(kind, Kind::Short { .. }) { SHORT_GRACE } else { Duration::ZERO };
         Duration::from_secs_f64(usual_s * LATE_FACTOR) + grace
     }
 
-    /// Another peer was late too. Learning that from transfers alone would take many needless trials.
-    pub fn expect_less(&mut self, kind: Kind) {
-        let usual = (self.usual(kind) * LATE_FACTOR).min(1.0 / CRAWLING_BYTES_PER_S);
-        self.usual_s_per_byte.insert(kind, usual.max(self.usual(kind)));
+    /// A late transfer teaches nothing, or a slow peer could make its own speed usual.
+    pub fn learn(&mut self, peer: NodeId, lap: Lap, now: Instant) {
+        if !self.is_sick(peer) && !self.is_late(peer, lap, now) {
+            let (usual, seen) =
+                (self.usual(lap.kind), lap.time.as_secs_f64() / lap.counted_bytes());
+            self.usual_s_per_byte.insert(lap.kind, usual + (seen - usual) / 8.0);
+            self.records.entry(peer).or_default().bytes_since_trial += lap.bytes;
+        }
     }
 
-    /// The usual rises slowly, so that one sick peer can't make its own speed usual before its trial.
-    pub fn learn(&mut self, peer: NodeId, lap: Lap) {
-        if !self.is_sick(peer) {
-            let usual = self.usual(lap.kind);
-            let seen = (lap.time.as_secs_f64() / lap.counted_bytes()).min(usual * 2.0);
-            self.usual_s_per_byte.insert(lap.kind, usual + (seen - usual) / 8.0);
-        }
+    /// In a trial, the peers that were not suspected took at least this long.
+    pub fn note_others_speed(&mut self, bytes: u64, time: Duration, now: Instant) {
+        self.others_s_per_byte = Some((time.as_secs_f64() / bytes as f64, now));
     }
 
     pub fn note_stall(&mut self, peer: NodeId, now: Instant) {
@@ -168,6 +177,18 @@ impl Paces {
                 Some(now + SHUNNED_FOR[record.stalls.min(SHUNNED_FOR.len()) - 1]);
             self.note_change(peer);
         }
+    }
+
+    pub fn note_warning(&mut self, peer: NodeId, until: Instant) {
+        self.records.entry(peer).or_default().warned_until = Some(until);
+        self.note_change(peer);
+    }
+
+    /// A trial can acquit by chance, and the peer's speed may then become usual. So one that is much used
+    /// has another now and then, while none is needed for anything else.
+    pub fn is_due_for_trial(&self, peer: NodeId, now: Instant) -> bool {
+        self.get(peer).bytes_since_trial >= BYTES_BETWEEN_TRIALS
+            && self.trials_saved_at.is_none_or(|at| at <= now)
     }
 
     /// Whether the caller is to hold one, and then call [`Self::end_trial`].
@@ -199,9 +220,14 @@ impl Paces {
                 record.shunned_until = Some(now);
             }
             (record.verdict, record.is_on_trial) = (Some(Verdict::Well), false);
-            record.trial_ended_at = Some(now);
+            (record.trial_ended_at, record.bytes_since_trial) = (Some(now), 0);
         });
         self.note_change(peer);
+    }
+
+    /// A transfer of this kind was late, and its peer was not to blame.
+    pub fn expect_less(&mut self, kind: Kind) {
+        self.usual_s_per_byte.insert(kind, self.usual(kind) * 1.25);
     }
 
     pub fn is_slow(&self, peer: NodeId) -> bool {
@@ -210,6 +236,10 @@ impl Paces {
 
     pub fn is_sick(&self, peer: NodeId) -> bool {
         self.get(peer).is_sick()
+    }
+
+    pub fn is_said_to_be_sick(&self, peer: NodeId, now: Instant) -> bool {
+        self.is_sick(peer) || self.get(peer).warned_until.is_some_and(|until| now < until)
     }
 
     pub fn sick(&self) -> Vec<NodeId> {
@@ -224,7 +254,7 @@ impl Paces {
     pub fn take_changes(&mut self) -> Vec<(NodeId, Pace)> {
         let pace = |r: Record| Pace {
             is_slow: r.verdict.map(|verdict| verdict == Verdict::Slow),
-            shunned_until: r.shunned_until,
+            shunned_until: r.shunned_until.max(r.warned_until),
         };
         let changed = take(&mut self.changed);
         changed.into_iter().map(|peer| (peer, pace(self.get(peer)))).collect()
@@ -238,6 +268,11 @@ impl Paces {
         if !self.changed.contains(&peer) {
             self.changed.push(peer);
         }
+    }
+
+    fn expected(&self, kind: Kind, now: Instant) -> f64 {
+        let others = self.others_s_per_byte.filter(|(_, at)| now < *at + OTHERS_SPEED_LASTS);
+        others.map_or(0.0, |(s_per_byte, _)| s_per_byte).max(self.usual(kind))
     }
 
     fn usual(&self, kind: Kind) -> f64 {
@@ -261,14 +296,13 @@ mod tests {
     }
 
     #[test]
-    fn a_speed_that_all_peers_share_becomes_usual_and_a_slow_peers_never_does() {
+    fn a_lower_speed_becomes_usual_only_once_other_peers_have_shown_it_too() {
         let (mut paces, now) = (Paces::default(), Instant::now());
-        assert!(paces.begin_trial(A, now));
-        paces.convict(A, Verdict::Slow, now);
-        (0..100).for_each(|_| paces.learn(A, megabyte_in(300)));
-        assert!(paces.is_late(B, megabyte_in(300)));
-        (0..30).for_each(|_| paces.learn(B, megabyte_in(300)));
-        assert!(!paces.is_late(B, megabyte_in(300)));
+        (0..100).for_each(|_| paces.learn(A, megabyte_in(100), now));
+        assert!(paces.is_late(A, megabyte_in(100), now));
+        paces.note_others_speed(1 << 20, Duration::from_millis(50), now);
+        (0..10).for_each(|_| paces.learn(A, megabyte_in(100), now));
+        assert!(!paces.is_late(B, megabyte_in(100), now + OTHERS_SPEED_LASTS * 2));
     }
 
     #[test]

@@ -8,19 +8,19 @@
 //! would look slow just because this node was already keeping it busy.
 
 use std::{
-    collections::BTreeSet,
     io,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
+use futures_util::future::join_all;
 use moorings_types::{GroupId, NodeId, ValueId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::{
     Way,
-    paces::{Kind, Lap, Verdict},
+    paces::{Kind, Verdict},
 };
 use crate::{
     Shared,
@@ -34,7 +34,7 @@ const TRIAL_BYTES: u64 = 1 << 20;
 /// A peer loses a round if it needs this many times as long as the other, and this much more.
 const LOSING_FACTOR: u32 = 3;
 const GRACE: Duration = Duration::from_millis(10);
-/// The other peer goes first. If it is late too, or takes this long, the round ends there.
+/// Another peer that takes this long is late, whatever is usual.
 const LONGEST_REFERENCE: Duration = Duration::from_millis(250);
 /// For a connection, or for an answer to come through a full queue.
 const LONGEST_DELAY: Duration = Duration::from_millis(500);
@@ -50,6 +50,7 @@ const BETWEEN_PINGS: Duration = Duration::from_millis(10);
 /// Beyond the quickest.
 const STALLED_PING: Duration = Duration::from_millis(60);
 
+const LONGEST_EXAMINATION: Duration = Duration::from_secs(3);
 /// Every member may be watching one slow host, so each waits this long for each of them.
 const PAUSE_PER_MEMBER: Duration = Duration::from_millis(200);
 
@@ -66,8 +67,8 @@ pub struct Trial {
     pub membership: Arc<Membership>,
     pub suspect: NodeId,
     pub ways: &'static [Way],
-    /// Of the transfer that was late.
-    pub kind: Kind,
+    /// Of the transfer that was late, if one was.
+    pub late: Option<Kind>,
     pub has_stalled: bool,
 }
 
@@ -82,11 +83,28 @@ impl Trial {
                 verdict => {
                     (latest, well) = (verdict, 0);
                     lock(&self.membership.paces).convict(self.suspect, verdict, Instant::now());
-                    sleep(PAUSE_PER_MEMBER * self.membership.introductions().len() as u32).await;
+                    tokio::join!(self.warn_others(), sleep(pause(&self.membership)));
                 }
             }
         }
-        lock(&self.membership.paces).end_trial(self.suspect, Instant::now());
+        let mut paces = lock(&self.membership.paces);
+        paces.end_trial(self.suspect, Instant::now());
+        if let Some(kind) = self.late.filter(|_| latest == Verdict::Well) {
+            paces.expect_less(kind);
+        }
+    }
+
+    /// That saves each of them a late transfer. They only shun the peer, so a wrong warning costs nothing.
+    async fn warn_others(&self) {
+        let warn = |node| self.ask(node, Route::Warning(self.suspect), Duration::ZERO);
+        join_all(self.others().into_iter().map(warn)).await;
+    }
+
+    fn others(&self) -> Vec<NodeId> {
+        let mut others = self.membership.introductions();
+        others.retain(|node| ![self.suspect, self.membership.me].contains(node));
+        others.sort_unstable();
+        others
     }
 
     /// It takes less to stay sick than to be found so.
@@ -136,24 +154,30 @@ impl Trial {
     }
 
     async fn loses_round(&self, way: Way) -> bool {
-        let Some(other) = self.reference() else { return false };
-        let (paces, own_kind) = (&self.membership.paces, Kind::of(TRIAL_BYTES));
-        let limit = lock(paces).allowance(own_kind, TRIAL_BYTES).min(LONGEST_REFERENCE);
-        let Some(time) = self.time(other, way, limit, Counting::Sources).await else {
-            let kinds = BTreeSet::from([self.kind, own_kind]);
-            kinds.into_iter().for_each(|kind| lock(paces).expect_less(kind));
-            return false;
-        };
-        lock(paces).learn(other, Lap { kind: own_kind, bytes: TRIAL_BYTES, time });
+        let Some(time) = self.time_others(way).await else { return false };
         let counting = if way == Way::To { Counting::Everyones } else { Counting::Sources };
         self.time(self.suspect, way, time * LOSING_FACTOR + GRACE, counting).await.is_none()
     }
 
+    /// Absent if two in turn are late. Then there is nowhere better to go, and few bytes have shown it.
+    async fn time_others(&self, way: Way) -> Option<Duration> {
+        let paces = &self.membership.paces;
+        let limit = lock(paces).allowance(Kind::of(TRIAL_BYTES), TRIAL_BYTES, Instant::now());
+        let mut time = None;
+        for _ in 0..2 {
+            if time.is_none() {
+                let limit = limit.min(LONGEST_REFERENCE);
+                time = self.time(self.reference()?, way, limit, Counting::Sources).await;
+            }
+        }
+        let at_least = time.unwrap_or(limit).min(LONGEST_REFERENCE);
+        lock(paces).note_others_speed(TRIAL_BYTES, at_least, Instant::now());
+        time
+    }
+
     /// The peers that are doing best take turns.
     fn reference(&self) -> Option<NodeId> {
-        let mut others = self.membership.introductions();
-        others.retain(|node| ![self.suspect, self.membership.me].contains(node));
-        others.sort_unstable();
+        let mut others = self.others();
         let turn = self.membership.references_taken.fetch_add(1, Relaxed);
         let first = (turn + self.membership.me.0 as usize) % others.len().max(1);
         others.rotate_left(first);
@@ -186,6 +210,18 @@ impl Trial {
         let (connection, reply) = timeout(limit + LONGEST_DELAY, asking).await.ok()?.ok()?;
         connection.recycle();
         Some(reply)
+    }
+}
+
+fn pause(membership: &Membership) -> Duration {
+    PAUSE_PER_MEMBER * membership.introductions().len() as u32
+}
+
+/// A warning lasts until the next is due.
+pub fn heed_warning(membership: &Membership, sick: NodeId) {
+    if membership.introduced(sick).is_some() {
+        let until = Instant::now() + pause(membership) + LONGEST_EXAMINATION;
+        lock(&membership.paces).note_warning(sick, until);
     }
 }
 

@@ -346,7 +346,9 @@ impl Race {
         // The source that said so is the one to go back to.
         self.tried.clear();
         let membership = self.order.shared.membership();
-        let is_sick = membership.as_ref().is_some_and(|m| lock(&m.paces).is_sick(node));
+        let now = Instant::now().into_std();
+        let is_sick =
+            membership.as_ref().is_some_and(|m| lock(&m.paces).is_said_to_be_sick(node, now));
         if is_sick && !self.left.contains(&node) {
             return self.go_round(node);
         }

@@ -128,3 +128,16 @@ fn an_owner_that_was_replaced_while_it_paused_starts_again_just_once() {
     put.run(14.0);
     put.assert_saved_in_attempts(2);
 }
+
+#[test]
+fn it_goes_round_a_backup_as_soon_as_that_loses_a_trial_and_never_round_one_that_wins() {
+    for (is_slow, attempts) in [(true, 2), (false, 1)] {
+        let mut put = Put::begin(4e6, 1);
+        put.run(1.0);
+        let backup = put.cluster.node(put.first_backup()).unwrap().id();
+        put.cluster.network.bytes_per_s = 1e9;
+        put.cluster.call(OWNER, |node| node.note_trial(backup, is_slow));
+        put.run(if is_slow { 2.5 } else { 505.0 });
+        put.assert_saved_in_attempts(attempts);
+    }
+}

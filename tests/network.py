@@ -69,6 +69,7 @@ def add_host(number):
         ip link set v{number} master switch up
         ip -n {name} address add {address}/24 dev eth0
         ip -n {name} link set eth0 up
+        ip -n {name} link set lo up
     """)
     return address, ["ip", "netns", "exec", name]
 

@@ -1,7 +1,6 @@
 """A host whose link is slow, in network namespaces. Each test counts the bytes on the links."""
 
 import json
-import os
 import re
 import subprocess
 import sys
@@ -10,8 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-import moorings
-from network import add_host, isolated, shell
+from network import Hosts, isolated, shell
 from support import MB, MOORINGS, eventually, noise
 
 pytestmark = pytest.mark.slow
@@ -20,16 +18,10 @@ SLOW_MBIT = 16
 
 
 class Host:
-    def __init__(self, number, directory):
-        self.number, (self.address, enter) = number, add_host(number)
-        self.socket = f"/run/{number}.sock"
-        words = [*enter, MOORINGS, "node", "--memory=512MiB", f"--socket={self.socket}"]
-        words += [f"--listen={self.address}:7400", f"--registry=file://{directory}/registry"]
-        words += [f"--secret-file={directory}/secret", "--http=8000"]
-        shell(f"ip -n h{number} link set lo up")
-        self.enter, self.node = enter, subprocess.Popen(words, stdout=subprocess.PIPE)
-        assert self.node.stdout.readline()
-        self.worker = moorings.connect(self.socket)
+    def __init__(self, hosts, number):
+        self.number, self.socket = number, f"/run/{number}.sock"
+        self.address, self.worker = hosts.addresses[number][0], hosts.workers[number]
+        self.enter = ["ip", "netns", "exec", f"h{number}"]
 
     def limit(self, mbit=SLOW_MBIT):
         rule = f"root tbf rate {mbit}mbit burst 128kb latency 30ms"
@@ -66,11 +58,8 @@ class Host:
 
 
 def start_hosts(directory, count):
-    (directory / "secret").touch(0o600)
-    (directory / "secret").write_text(os.urandom(32).hex())
-    hosts = [Host(number, directory) for number in range(count)]
-    eventually(lambda: all(len(host.worker.stats()["hosts"]) == count for host in hosts))
-    return hosts
+    hosts = Hosts(directory, flags=["--http=8000"], count=count)
+    return [Host(hosts, number) for number in range(count)]
 
 
 def at(hosts, address):

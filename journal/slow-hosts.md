@@ -37,7 +37,7 @@ slow host is left alone, since that host needs the bytes anyway.
 
 These are from network namespaces on one overloaded machine: six hosts at 1,600 Mbit/s, and 1 MB exchanges between five of them for 12 s from the start of the fault. One run each.
 
-**Lost packets and a starved CPU often spare a trial.** The first version (LOSER) then let real puts find out, and kept away for 2, 8, 30 and 60 s after each stall. Each owner paid for every step.
+**Lost packets and a starved CPU often spare a trial.** The first version (821d28a) then let real puts find out, and kept away for 2, 8, 30 and 60 s after each stall. Each owner paid for every step.
 Pings cost next to nothing, and 100 of them seldom miss.
 
 | p99 in ms, well and then with the fault | before | finding out with real puts | with pings |

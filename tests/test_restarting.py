@@ -10,9 +10,8 @@ import pytest
 
 import moorings
 from faults import paused
-from network import isolated, shell
+from network import Hosts, isolated, shell
 from support import MB, command, eventually, script, takes
-from test_wire import Hosts
 from toolchain import PROGRAMS
 
 IDLE = """

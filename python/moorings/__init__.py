@@ -42,6 +42,10 @@ else:
             from . import _cluster
 
             return getattr(_cluster, name)
+        if name == "aio":
+            import importlib
+
+            return importlib.import_module("moorings.aio")
         raise AttributeError(f"module 'moorings' has no attribute {name!r}")
 
     def __dir__():

@@ -2,12 +2,15 @@ import os
 from collections.abc import Iterable, Sequence
 from concurrent.futures import Future
 from pathlib import Path
-from typing import Any, Self, TypeAlias, final
+from typing import Any, Generic, Self, TypeAlias, TypeVar, final
 
 import numpy
 
 _Bytes: TypeAlias = bytes | bytearray | memoryview
-_Packed: TypeAlias = tuple[list[Any], list[Handle], bytes, str, Sequence[str | Worker]]
+_Addressee: TypeAlias = str | Worker | AsyncWorker
+_Packed: TypeAlias = tuple[list[Any], list[Handle], bytes, str, Sequence[_Addressee]]
+
+_Result = TypeVar("_Result")
 
 VERSION: str
 
@@ -57,6 +60,8 @@ class Handle:
     def _fetch_slab(
         self, start: int, run_bytes: int, axes: list[tuple[int, int]], timeout: float | None
     ) -> Buffer: ...
+    @property
+    def _meta(self) -> bytes: ...
     def __enter__(self) -> Self: ...
     def __exit__(self, *_exception: object) -> None: ...
     def __copy__(self) -> Self: ...
@@ -85,6 +90,7 @@ class Worker:
         name: str | None,
         timeout: float | None,
         replace: bool = False,
+        joined: Joined | None = None,
     ) -> Self: ...
     @property
     def id(self) -> str:
@@ -99,7 +105,7 @@ class Worker:
         """False once it is closed or known to be expelled, and in a forked child."""
     def send(
         self,
-        to: str | Worker,
+        to: _Addressee,
         body: object,
         *,
         tag: str | int | None = None,
@@ -109,7 +115,7 @@ class Worker:
     def recv(
         self,
         *,
-        sender: str | Worker | None = None,
+        sender: _Addressee | None = None,
         tag: str | int | None = None,
         timeout: float | None = None,
     ) -> Message:
@@ -118,7 +124,7 @@ class Worker:
         self,
         max: int,
         *,
-        sender: str | Worker | None = None,
+        sender: _Addressee | None = None,
         tag: str | int | None = None,
         timeout: float | None = None,
     ) -> list[Message]:
@@ -150,14 +156,76 @@ class Worker:
     def _dumps(
         self,
         object: object,
-        to: Sequence[str | Worker] | None,
+        to: Sequence[_Addressee] | None,
         reusable: bool,
         ttl: float | None,
         timeout: float | None,
     ) -> bytes: ...
-    def _watch(self, worker: str | Worker, timeout: float | None, future: Future[str]) -> None: ...
+    def _watch(self, worker: _Addressee, timeout: float | None, future: Future[str]) -> None: ...
     def _workers(self, timeout: float | None) -> list[tuple[str, str | None, str, int, str]]: ...
     def _stats(self, timeout: float | None) -> str: ...
+
+class AsyncWorker:
+    def __new__(cls, worker: Worker) -> Self: ...
+    def _send(
+        self, to: _Addressee, body: object, tag: str | int | None, timeout: float | None
+    ) -> Call[None] | None: ...
+    def _message_at_hand(
+        self, sender: _Addressee | None, tag: str | int | None, keep_failure: bool
+    ) -> Message | None: ...
+    def _recv(
+        self, sender: _Addressee | None, tag: str | int | None, timeout: float | None
+    ) -> Call[Message]: ...
+    def _flush(self, timeout: float | None) -> Call[None]: ...
+    def _put(self, packed: _Packed, timeout: float | None) -> Call[Handle]: ...
+    def _create(self, nbytes: int, timeout: float | None) -> Call[Draft]: ...
+    def _seal(
+        self, draft: Draft, meta: bytes, site: str, to: Sequence[_Addressee], timeout: float | None
+    ) -> Call[Handle]: ...
+    def _fetch_many(self, handles: list[Handle], timeout: float | None) -> Call[list[Any]]: ...
+    def _fetch_slab(
+        self,
+        handle: Handle,
+        start: int,
+        run_bytes: int,
+        axes: Sequence[tuple[int, int]],
+        timeout: float | None,
+    ) -> Call[Buffer]: ...
+    def _dumps(
+        self,
+        object: object,
+        to: Sequence[_Addressee] | None,
+        reusable: bool,
+        ttl: float | None,
+        timeout: float | None,
+    ) -> Call[bytes]: ...
+    def _loads(self, data: _Bytes, timeout: float | None) -> Call[Any]: ...
+    def _cancel(self, data: _Bytes, timeout: float | None) -> Call[None]: ...
+    def _publish(self, name: str, object: object, timeout: float | None) -> Call[None]: ...
+    def _lookup(self, name: str, timeout: float | None) -> Call[Any]: ...
+    def _unpublish(self, name: str, timeout: float | None) -> Call[bool]: ...
+    def _published(self, prefix: str, timeout: float | None) -> Call[list[str]]: ...
+    def _watch(self, peer: _Addressee, timeout: float | None) -> Call[str]: ...
+    def _workers(
+        self, timeout: float | None
+    ) -> Call[list[tuple[str, str | None, str, int, str]]]: ...
+    def _stats(self, timeout: float | None) -> Call[str]: ...
+    def _close(self) -> Call[None]: ...
+
+@final
+class Call(Generic[_Result]):
+    def resume(self) -> tuple[float | None, _Result]: ...
+    def is_due(self) -> bool: ...
+    def close(self) -> None: ...
+
+@final
+class Bell:
+    def __new__(cls, worker: Worker) -> Bell: ...
+    def fileno(self) -> int: ...
+    def silence(self) -> None: ...
+
+@final
+class Joined: ...
 
 @final
 class Buffer:
@@ -167,7 +235,7 @@ class Buffer:
 class Draft:
     def __buffer__(self, flags: int, /) -> memoryview: ...
     def seal(
-        self, meta: bytes, site: str, to: Sequence[str | Worker], timeout: float | None
+        self, meta: bytes, site: str, to: Sequence[_Addressee], timeout: float | None
     ) -> Handle: ...
 
 @final
@@ -186,6 +254,9 @@ class Tls:
     def decrypt(self, records: bytes) -> bytes: ...
 
 def awake_seconds() -> float: ...
+def start_joining(
+    address: str | os.PathLike[str] | None, name: str | None, replace: bool, timeout: float | None
+) -> Call[Joined]: ...
 def default_address() -> Path: ...
 def status(address: str, timeout: float | None) -> str: ...
 def describe_array(dtype: str, shape: Sequence[int], fortran: bool) -> bytes: ...

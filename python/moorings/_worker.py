@@ -18,7 +18,9 @@ if TYPE_CHECKING:
 
     from numpy.typing import DTypeLike, NDArray
 
-    _Workers: TypeAlias = "str | Worker | Iterable[str | Worker] | None"
+    from ._native import _Addressee
+
+    _Workers: TypeAlias = "_Addressee | Iterable[_Addressee] | None"
 
 # Oldest first. A worker stays in the cluster until it is closed, even if nothing refers to it.
 _workers: list[Worker] = []
@@ -115,16 +117,9 @@ class Worker(_native.Worker):
 
         `to` is as in `put`, and takes effect at `seal`.
         """
-        import numpy
-
-        dtype = numpy.dtype(dtype)
-        lengths = (*numpy.ravel(shape).tolist(), *dtype.shape)  # type: ignore[arg-type]
-        if dtype.hasobject:
-            raise Refused("Python objects can't lie in shared memory; use put")
-        if min(lengths, default=0) < 0 or order not in ("C", "F"):
-            raise Refused(f"no array has shape {shape} and order {order!r}")
-        memory = self._create(math.prod(lengths) * dtype.base.itemsize, timeout)
-        return Draft(memory, _values.array_on(memory, lengths, dtype.base, order), _as_list(to))
+        lengths, element = _draft_layout(shape, dtype, order)
+        memory = self._create(math.prod(lengths) * element.itemsize, timeout)
+        return Draft(memory, _values.array_on(memory, lengths, element, order), _as_list(to))
 
     def dumps(
         self,
@@ -142,12 +137,9 @@ class Worker(_native.Worker):
         does. A `reusable` ticket can be loaded any number of times, until this worker is gone.
         `cancel` ends a ticket sooner, and so does a deadline of `ttl` seconds.
         """
-        if ttl is not None and ttl < 0:
-            raise Refused(f"a ticket can't last {ttl} seconds; give a positive ttl")
-        audience = None if to is None else _as_list(to)
-        return self._dumps(obj, audience, reusable, ttl, timeout)
+        return self._dumps(obj, *_terms(to, reusable, ttl), timeout)
 
-    def watch(self, worker: str | Worker, *, timeout: float | None = 0) -> Future[str]:
+    def watch(self, worker: _Addressee, *, timeout: float | None = 0) -> Future[str]:
         """A future that gives that worker's id when it has left or been expelled.
 
         A name stands for its present holder. If nobody has it, or takes it within `timeout`, the
@@ -176,16 +168,39 @@ class Worker(_native.Worker):
         return json.loads(self._stats(timeout))
 
 
-def _as_list(workers: _Workers) -> list[str | Worker]:
+def _as_list(workers: _Workers) -> list[_Addressee]:
     if workers is None:
         return []
-    return [workers] if isinstance(workers, str | Worker) else list(workers)
+    if isinstance(workers, str | _native.Worker | _native.AsyncWorker):
+        return [workers]
+    return list(workers)
 
 
-class Draft:
-    """A value that is being written in place. `Worker.create` makes one."""
+def _terms(
+    to: _Workers, reusable: bool, ttl: float | None
+) -> tuple[list[_Addressee] | None, bool, float | None]:
+    if ttl is not None and ttl < 0:
+        raise Refused(f"a ticket can't last {ttl} seconds; give a positive ttl")
+    return None if to is None else _as_list(to), reusable, ttl
 
-    def __init__(self, memory: _native.Draft, array: NDArray[Any], to: list[str | Worker]) -> None:
+
+def _draft_layout(
+    shape: int | Iterable[int], dtype: DTypeLike, order: str
+) -> tuple[tuple[int, ...], Any]:
+    """The lengths of the axes, and the dtype of one element."""
+    import numpy
+
+    dtype = numpy.dtype(dtype)
+    lengths = (*numpy.ravel(shape).tolist(), *dtype.shape)  # type: ignore[arg-type]
+    if dtype.hasobject:
+        raise Refused("Python objects can't lie in shared memory; use put")
+    if min(lengths, default=0) < 0 or order not in ("C", "F"):
+        raise Refused(f"no array has shape {shape} and order {order!r}")
+    return lengths, dtype.base
+
+
+class _Unsealed:
+    def __init__(self, memory: _native.Draft, array: NDArray[Any], to: list[_Addressee]) -> None:
         self._memory = memory
         self._to = to
         self._array = array
@@ -201,6 +216,10 @@ class Draft:
         # `draft.array += 1` ends by assigning the same array.
         if array is not self._array:
             raise Refused("a draft's array can't be replaced; write `draft.array[...] = values`")
+
+
+class Draft(_Unsealed):
+    """A value that is being written in place. `Worker.create` makes one."""
 
     def seal(self, *, timeout: float | None = None) -> Handle:
         """Saves the array as `put` would, with no copy on this host. It can be tried only once.
@@ -224,12 +243,15 @@ def connect(
     reach the worker by its `name`, which belongs to one live worker at a time. With `replace`, it
     is taken at once from whoever has it. That worker stays in the cluster, without a name.
     """
-    global _latest_address
     try:
-        worker = Worker(address, name, timeout, replace)
+        return _remember(Worker(address, name, timeout, replace))
     except Unavailable:
         _mention_local_cluster(address)
         raise
+
+
+def _remember(worker: Worker) -> Worker:
+    global _latest_address
     with _lock:
         _workers[:] = [*(older for older in _workers if older.alive), worker]
         _latest_address = worker.address

@@ -15,6 +15,7 @@ use serde::de::DeserializeOwned;
 use crate::{
     Error, ErrorKind, Result, Wait,
     error::{nonsense, refused},
+    task,
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
@@ -74,7 +75,11 @@ fn read_answer<T: DeserializeOwned>(
             Ok(0) => return Err(unreachable_node(address, &io::ErrorKind::UnexpectedEof.into())),
             Ok(len) => reader.buffer().extend_from_slice(&piece[..len]),
             Err(error) if is_passing(&error) => {
-                connection.wait(timer.next_sleep("the node to answer")?);
+                let longest = timer.next_sleep("the node to answer")?;
+                match task::is_running() {
+                    true => task::sleep(longest.min(task::POLL_INTERVAL))?,
+                    false => _ = connection.wait(longest),
+                }
             }
             Err(error) => return Err(unreachable_node(address, &error)),
         }
@@ -89,7 +94,7 @@ fn retry<T>(address: &Path, wait: Wait, mut attempt: impl FnMut() -> io::Result<
     loop {
         match attempt() {
             Err(error) if is_passing(&error) => {
-                std::thread::sleep(timer.next_sleep("the node to answer")?.min(RETRY_INTERVAL));
+                task::sleep(timer.next_sleep("the node to answer")?.min(RETRY_INTERVAL))?;
             }
             result => return result.map_err(|error| unreachable_node(address, &error)),
         }

@@ -15,9 +15,10 @@
 //! ```
 //!
 //! Everything here is thread-safe. A call that can wait takes a [`Wait`]; no other call blocks, and
-//! no destructor does. The caller's code never runs under one of this library's locks.
+//! no destructor does. A [`Task`] runs one on an event loop instead. The caller's code never runs under one of this library's locks.
 
 mod address;
+mod bell;
 mod buffer;
 mod connect;
 mod description;
@@ -34,12 +35,14 @@ mod recv;
 mod select;
 mod send;
 mod session;
+mod task;
 mod ticket;
 mod wait;
 mod watch;
 mod worker;
 
 pub use address::To;
+pub use bell::Bell;
 pub use buffer::Buffer;
 pub use connect::{default_address, operate};
 pub use description::{Description, Order};
@@ -53,6 +56,7 @@ pub use moorings_types::{Axis, ClusterId, Slab, WorkerId};
 pub use put::{Draft, Value};
 pub use recv::{Body, Message};
 pub use select::Select;
+pub use task::{Progress, Task};
 pub use ticket::{Terms, ticket_id};
 pub use wait::Wait;
 pub use watch::WorkerInfo;

@@ -3,7 +3,7 @@
 //! The object goes in a value of its own, the body, so that it is copied and encrypted as values are,
 //! and the registry sees none of it. The published ticket holds the body and all that it lists.
 
-use std::{thread, time::Duration};
+use std::time::Duration;
 
 use moorings_ipc::{Call, Outcome, PublishedCall, check_published_name};
 use moorings_types::{self as protocol, Ticket, TicketId, TicketKind};
@@ -15,6 +15,7 @@ use crate::{
     handle::{labels_of, pack_nests, private_copies},
     label::Label,
     session::Undo,
+    task,
 };
 
 /// The pause before looking again for a name that is unknown doubles from and to these.
@@ -88,7 +89,7 @@ impl Worker {
                 Err(error) => return Err(error),
             };
             match timer.next_sleep("a name to be published") {
-                Ok(longest) => thread::sleep(longest.min(pause)),
+                Ok(longest) => task::sleep(longest.min(pause))?,
                 Err(error) if error.kind == ErrorKind::Timeout => return Err(why_not),
                 Err(interrupted) => return Err(interrupted),
             }

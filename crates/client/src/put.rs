@@ -8,6 +8,7 @@ use std::{
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     thread,
+    time::Duration,
 };
 
 use moorings_ipc::{Call, Outcome, Pin, Request};
@@ -19,6 +20,7 @@ use crate::{
     handle::private_copies,
     label::Label,
     session::{Loan, Pending, Session},
+    task,
 };
 
 /// A large value is copied in pieces, between which the caller can give up.
@@ -240,7 +242,10 @@ fn copy_in_pieces(
         let start = |_| thread::Builder::new().spawn_scoped(scope, || copy(&mut || Ok(()))).ok();
         let others: Vec<_> = (1..threads_for(len)).filter_map(start).collect();
         let mut timer = wait.with_grace().start();
-        copy(&mut || timer.next_sleep("a value to be copied").map(drop))?;
+        copy(&mut || {
+            timer.next_sleep("a value to be copied")?;
+            task::pause(Duration::ZERO, &mut || true)
+        })?;
         others.into_iter().try_for_each(|other| other.join().expect("copying does not panic"))
     })
 }

@@ -69,8 +69,10 @@ impl Worker {
 
     fn await_match(&self, filter: &Filter, doubts: Option<u64>, wait: Wait) -> Result<Waited> {
         let session = self.session();
-        self.wait_for_mail(wait, |is_imminent| {
-            if doubts.is_some_and(|doubts| doubts != session.notices().peers.doubts()) {
+        let is_in_doubt = || doubts.is_some_and(|n| n != session.notices().peers.doubts());
+        let is_due = || *filter == Filter::default() || is_in_doubt() || self.may_match(filter);
+        self.wait_for_mail(wait, is_due, |is_imminent| {
+            if is_in_doubt() {
                 return Ok(Step::Ready(Waited::InDoubt));
             }
             let mut inbox = session.inbox();
@@ -93,10 +95,22 @@ impl Worker {
         })
     }
 
+    /// Takes nothing, but sets aside all that has come.
+    fn may_match(&self, filter: &Filter) -> bool {
+        let (session, mut inbox) = (self.session(), self.session().inbox());
+        if let Err(error) = self.look(&mut inbox, None) {
+            inbox.failure = Some(error);
+            return true;
+        }
+        inbox.aside.oldest(filter).is_some()
+            || filter.sender.is_some_and(|sender| inbox.await_sender(sender, session))
+    }
+
     /// `look` says whether its answer may be on this host already. Even a mere poll waits for that.
     fn wait_for_mail<'a, T>(
-        &self,
+        &'a self,
         wait: Wait,
+        is_due: impl FnMut() -> bool,
         mut look: impl FnMut(&mut bool) -> Result<Step<'a, T>>,
     ) -> Result<T> {
         let (session, mut is_imminent) = (self.session(), false);
@@ -104,7 +118,7 @@ impl Worker {
             session.await_lease(wait)?;
             look(is_imminent)
         };
-        let timeout = match session.wait_for(WHAT, wait, || look(&mut is_imminent)) {
+        let timeout = match session.wait_until_due(WHAT, wait, is_due, || look(&mut is_imminent)) {
             Err(error) if error.kind == ErrorKind::Timeout && is_imminent => error,
             result => return result,
         };
@@ -135,16 +149,20 @@ impl Worker {
         let last_holder = || session.notices().peers.last_holder(&name).map(|last| last.id);
         // A worker may take the name, send and go between two of the node's looks at the registry.
         let resolving = session.start(|| Ok(Call::Resolve(Address::Name(name.clone()))))?;
-        let heard = self.wait_for_mail(wait, |is_imminent| {
-            let mut inbox = session.inbox();
-            self.look(&mut inbox, None)?;
-            *is_imminent = inbox.inlet.has_more();
-            let heard = last_holder();
-            Ok(match heard.is_some() || resolving.is_answered() {
-                true => Step::Ready(heard),
-                false => Step::Await(session.shared.news_signal()),
-            })
-        });
+        let heard = self.wait_for_mail(
+            wait,
+            || true,
+            |is_imminent| {
+                let mut inbox = session.inbox();
+                self.look(&mut inbox, None)?;
+                *is_imminent = inbox.inlet.has_more();
+                let heard = last_holder();
+                Ok(match heard.is_some() || resolving.is_answered() {
+                    true => Step::Ready(heard),
+                    false => Step::Await(session.shared.news_signal()),
+                })
+            },
+        );
         let heard = heard.map_err(|e| if e.kind == ErrorKind::Timeout { vacancy } else { e })?;
         let Some(heard) = heard else { return worker_in(resolving.finish(WHAT, wait)?) };
         // It may have taken the name just now.

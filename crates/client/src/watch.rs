@@ -48,10 +48,14 @@ impl Worker {
     /// Returns once a worker that [`Self::identify`] gave has left or been expelled.
     pub fn await_gone(&self, peer: WorkerId, wait: Wait) -> Result<()> {
         let session = self.session();
-        session.wait_for("a worker to go", wait, || {
+        let is_gone = || !session.notices().peers.live.contains(&peer);
+        session.wait_until_due("a worker to go", wait, is_gone, || {
             session.check()?;
-            let is_live = session.notices().peers.live.contains(&peer);
-            Ok(if is_live { Step::Await(session.shared.notice_signal()) } else { Step::Ready(()) })
+            Ok(if is_gone() {
+                Step::Ready(())
+            } else {
+                Step::Await(session.shared.notice_signal())
+            })
         })
     }
 

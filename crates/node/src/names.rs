@@ -190,8 +190,10 @@ impl Names {
     ) {
         let view = node.view().clone();
         view.members.keys().for_each(|&to| node.announce(to, &name, worker, from));
-        if node.has_worker(worker) {
-            self.claims.insert(worker, (name, from));
+        match node.has_worker(worker) {
+            true => _ = self.claims.insert(worker, (name, from)),
+            // It gave up waiting, and was released before it had the name.
+            false => self.release(worker, Some(name)),
         }
     }
 

@@ -119,7 +119,19 @@ impl Draft {
         timeout: Option<f64>,
     ) -> PyResult<Handle> {
         let to = crate::worker::addressees(&to)?;
+        blocking(py, timeout, |wait| self.seal_for(&to, meta, site, wait))
+    }
+}
+
+impl Draft {
+    pub fn seal_for(
+        &self,
+        to: &[client::To],
+        meta: &[u8],
+        site: &str,
+        wait: client::Wait,
+    ) -> client::Result<Handle> {
         self.sealed.store(true, Relaxed);
-        blocking(py, timeout, |wait| self.draft.seal_for(&to, meta, site, wait)).map(Handle)
+        self.draft.seal_for(to, meta, site, wait).map(Handle)
     }
 }

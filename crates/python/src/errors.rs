@@ -65,11 +65,18 @@ pub fn blocking<T: Send>(
     });
     match (interruption, result) {
         (Some(interruption), _) => Err(interruption),
-        (None, Err(Error { kind: ErrorKind::Unavailable, message })) if has_run_out => {
-            let class =
-                py.import("moorings.errors")?.getattr("_Unreachable")?.getattr("Timeout")?;
-            Err(PyErr::from_value(class.call1((message,))?))
-        }
-        (None, result) => result.map_err(raise),
+        (None, result) => result.map_err(|error| raise_after(py, error, has_run_out)),
     }
+}
+
+/// `Unavailable` is a `Timeout` too, if the caller's time has run out.
+pub fn raise_after(py: Python, error: Error, has_run_out: bool) -> PyErr {
+    if error.kind != ErrorKind::Unavailable || !has_run_out {
+        return raise(error);
+    }
+    let both = || {
+        let class = py.import("moorings.errors")?.getattr("_Unreachable")?.getattr("Timeout")?;
+        Ok(PyErr::from_value(class.call1((error.message,))?))
+    };
+    both().unwrap_or_else(|failure| failure)
 }

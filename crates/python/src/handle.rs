@@ -150,6 +150,11 @@ impl Handle {
         (1, 0)
     }
 
+    #[getter]
+    fn _meta(&self) -> &[u8] {
+        self.0.meta()
+    }
+
     /// Each axis is a count and a stride, the fastest first.
     fn _fetch_slab(
         &self,
@@ -159,9 +164,7 @@ impl Handle {
         axes: Vec<(u64, u64)>,
         timeout: Option<f64>,
     ) -> PyResult<Buffer> {
-        let axes = axes.into_iter().map(|(count, stride_bytes)| Axis { count, stride_bytes });
-        let slab = Slab::new(start, run_bytes, axes.collect());
-        let slab = slab.ok_or_else(|| Refused::new_err("no array has these strides"))?;
+        let slab = slab(start, run_bytes, axes)?;
         blocking(py, timeout, |wait| self.0.fetch_slab(&slab, wait)).map(Buffer)
     }
 
@@ -227,6 +230,12 @@ impl Handle {
         let inner: Vec<_> = fetched.inner.into_iter().map(Self).collect();
         values(py)?.call_method1("unpack", (self.0.meta(), Buffer(fetched.buffer), inner))
     }
+}
+
+pub fn slab(start: u64, run_bytes: u64, axes: Vec<(u64, u64)>) -> PyResult<Slab> {
+    let axes = axes.into_iter().map(|(count, stride_bytes)| Axis { count, stride_bytes });
+    let slab = Slab::new(start, run_bytes, axes.collect());
+    slab.ok_or_else(|| Refused::new_err("no array has these strides"))
 }
 
 fn values(py: Python<'_>) -> PyResult<&Bound<'_, PyModule>> {

@@ -3,8 +3,10 @@
 //! It links to neither NumPy nor pickle. `python/moorings` builds those on top, and
 //! `_native.pyi` there gives the types.
 
+mod aio;
 mod body;
 mod buffers;
+mod call;
 mod classes;
 mod errors;
 mod exit;
@@ -30,9 +32,11 @@ mod _native {
     use super::*;
     #[pymodule_export]
     use super::{
+        aio::{AsyncWorker, Bell, Joined, start_joining},
         awake_seconds,
         body::Collector,
         buffers::{Buffer, Draft},
+        call::Call,
         default_address, describe_array, describe_pickle,
         handle::Handle,
         message::Message,

@@ -24,6 +24,21 @@ pub fn with_own<T>(
     then(&own.iter().collect::<Vec<_>>())
 }
 
+/// The same within a task.
+pub fn with_own_in_task<T>(
+    worker: &client::Worker,
+    handles: &[Py<Handle>],
+    wait: Wait,
+    then: impl FnOnce(&[&client::Handle]) -> client::Result<T>,
+) -> client::Result<T> {
+    let handles: Vec<_> = handles.iter().map(|handle| &handle.get().0).collect();
+    if handles.iter().all(|handle| handle.worker() == worker) {
+        return then(&handles);
+    }
+    let own = handles.iter().map(|handle| hand_over(handle, worker, wait));
+    then(&own.collect::<client::Result<Vec<_>>>()?.iter().collect::<Vec<_>>())
+}
+
 fn hand_over(
     handle: &client::Handle,
     to: &client::Worker,

@@ -14,6 +14,7 @@ use pyo3::{
 };
 
 use crate::{
+    aio::{AsyncWorker, Joined},
     body,
     buffers::{Borrowed, Draft},
     errors::{PeerGone, Refused, blocking, duration, raise},
@@ -26,7 +27,7 @@ use crate::{
 
 #[pyclass(frozen, subclass, module = "moorings._native")]
 pub struct Worker {
-    worker: client::Worker,
+    pub worker: client::Worker,
     /// Met by `recv_many` after it had messages to return, and left for the next call to raise.
     failures: Mutex<Vec<PyErr>>,
 }
@@ -34,15 +35,19 @@ pub struct Worker {
 #[pymethods]
 impl Worker {
     #[new]
-    #[pyo3(signature = (address, name, timeout, replace=false))]
+    #[pyo3(signature = (address, name, timeout, replace=false, joined=None))]
     fn new(
         py: Python,
         address: Option<PathBuf>,
         name: Option<&str>,
         timeout: Option<f64>,
         replace: bool,
+        joined: Option<&Joined>,
     ) -> PyResult<Self> {
-        let worker = blocking(py, timeout, |wait| join(address.as_deref(), name, replace, wait))?;
+        let worker = match joined {
+            Some(Joined(worker)) => worker.clone(),
+            None => blocking(py, timeout, |wait| join(address.as_deref(), name, replace, wait))?,
+        };
         exit::remember(&worker);
         Ok(Self { worker, failures: Mutex::default() })
     }
@@ -133,7 +138,7 @@ impl Worker {
             match self.message_at_hand(py, select) {
                 Some(Ok(message)) => messages.push(message),
                 Some(Err(error)) => {
-                    lock(&self.failures).push(error);
+                    self.keep_failure(error);
                     break;
                 }
                 None => break,
@@ -306,6 +311,10 @@ impl Worker {
 }
 
 impl Worker {
+    pub fn keep_failure(&self, error: PyErr) {
+        lock(&self.failures).push(error);
+    }
+
     #[inline]
     fn next_message(&self, py: Python, select: Select, timeout: Option<f64>) -> PyResult<Message> {
         self.message_at_hand(py, select).unwrap_or_else(|| {
@@ -315,7 +324,7 @@ impl Worker {
     }
 
     /// The next message, if it needs no waiting. That is quicker than letting go of the GIL.
-    fn message_at_hand(&self, py: Python, select: Select) -> Option<PyResult<Message>> {
+    pub fn message_at_hand(&self, py: Python, select: Select) -> Option<PyResult<Message>> {
         if let Some(failure) = lock(&self.failures).pop() {
             return Some(Err(failure));
         }
@@ -324,7 +333,7 @@ impl Worker {
     }
 }
 
-fn join(
+pub fn join(
     address: Option<&Path>,
     name: Option<&str>,
     replace: bool,
@@ -341,20 +350,20 @@ fn join(
 }
 
 /// The fields of a `moorings.WorkerInfo`.
-type Listed = (String, Option<String>, String, u32, String);
+pub type Listed = (String, Option<String>, String, u32, String);
 
-fn listed(workers: Vec<client::WorkerInfo>) -> Vec<Listed> {
+pub fn listed(workers: Vec<client::WorkerInfo>) -> Vec<Listed> {
     workers.into_iter().map(|w| (w.id, w.name, w.host, w.pid, w.address)).collect()
 }
 
 /// A value as `moorings._values.pack` gives it: its parts, inner handles and meta; then its site, and its consumers.
 #[derive(FromPyObject)]
-struct Packed<'py>(
-    Vec<Bound<'py, PyAny>>,
-    Vec<Bound<'py, Handle>>,
-    Bound<'py, PyBytes>,
-    String,
-    Vec<Bound<'py, PyAny>>,
+pub struct Packed<'py>(
+    pub Vec<Bound<'py, PyAny>>,
+    pub Vec<Bound<'py, Handle>>,
+    pub Bound<'py, PyBytes>,
+    pub String,
+    pub Vec<Bound<'py, PyAny>>,
 );
 
 impl Packed<'_> {
@@ -402,9 +411,12 @@ pub fn addressees<'a>(to: &'a [Bound<PyAny>]) -> PyResult<Vec<To<'a>>> {
     to.iter().map(addressee).collect()
 }
 
-fn addressee<'a>(to: &'a Bound<PyAny>) -> PyResult<To<'a>> {
+pub fn addressee<'a>(to: &'a Bound<PyAny>) -> PyResult<To<'a>> {
     if let Ok(text) = to.cast::<PyString>() {
         return text.to_str().map(To::Text);
+    }
+    if let Ok(worker) = to.cast::<AsyncWorker>() {
+        return Ok(To::Text(worker.get().worker().id()));
     }
     match to.cast::<Worker>() {
         Ok(worker) => Ok(To::Text(worker.get().id())),

@@ -45,6 +45,22 @@ impl Signal {
         let _ = futex::wait(&self.0, futex::Flags::empty(), key, timeout.as_ref());
     }
 
+    /// How often listeners have been woken, modulo 2³¹.
+    pub fn wake_count(&self) -> u32 {
+        self.0.load(SeqCst) >> 1
+    }
+
+    /// Sleeps, without being a listener, until the count of wake-ups is another. Returns that.
+    pub fn overhear(&self, count: u32) -> u32 {
+        loop {
+            let key = self.0.load(SeqCst);
+            if key >> 1 != count {
+                return key >> 1;
+            }
+            let _ = futex::wait(&self.0, futex::Flags::empty(), key, None);
+        }
+    }
+
     /// Whether a change that has been made needs [`notify`](Self::notify), now or later.
     pub(crate) fn any_has_listeners(signals: [&Self; 2]) -> bool {
         fence(SeqCst);

@@ -121,7 +121,8 @@ impl Pending<'_> {
 
     fn await_answer(&mut self, what: &str, wait: Wait) -> Result<Result<Outcome>> {
         let session = self.session;
-        let answer = session.wait_for(what, wait, || {
+        let is_due = || self.is_answered() || session.notices().overdue.contains(&self.id);
+        let answer = session.wait_until_due(what, wait, is_due, || {
             session.check()?;
             let mut notices = session.notices();
             if notices.overdue.contains(&self.id) {

@@ -43,7 +43,7 @@ pub(crate) use self::{
     peers::Peers,
 };
 use self::{notices::Notices, pins::Pins};
-use crate::{Error, ErrorKind, Result, Wait};
+use crate::{Error, ErrorKind, Result, Wait, task};
 
 /// The node renews a lease without waking anyone, so a lapsed one is polled.
 const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -262,7 +262,7 @@ impl Session {
                 return Ok(());
             }
             match timer.next_sleep("the node") {
-                Ok(sleep) => std::thread::sleep(sleep.min(LEASE_POLL_INTERVAL)),
+                Ok(sleep) => task::sleep(sleep.min(LEASE_POLL_INTERVAL))?,
                 Err(error) if error.kind != ErrorKind::Timeout => return Err(error),
                 Err(_) => {
                     let message = "this host's node can't show that it is still in the cluster: \
@@ -276,9 +276,20 @@ impl Session {
     /// Repeats `look` until it is ready. Each thread sleeps on the ring that it needs and reads it
     /// itself, so no answer passes through another thread.
     pub fn wait_for<'a, T>(
-        &self,
+        &'a self,
         what: &str,
         wait: Wait,
+        look: impl FnMut() -> Result<Step<'a, T>>,
+    ) -> Result<T> {
+        self.wait_until_due(what, wait, || true, look)
+    }
+
+    /// The same, with a quick test of whether another look is worth waking a task's caller for.
+    pub fn wait_until_due<'a, T>(
+        &'a self,
+        what: &str,
+        wait: Wait,
+        mut is_due: impl FnMut() -> bool,
         mut look: impl FnMut() -> Result<Step<'a, T>>,
     ) -> Result<T> {
         let mut timer = wait.start();
@@ -289,6 +300,20 @@ impl Session {
                 Step::Await(signal) => signal,
             };
             let sleep = timer.next_sleep(what)?;
+            if task::is_running() {
+                let news = self.shared.news_signal();
+                if !task::hears(self) || std::ptr::eq(signal, self.shared.room_signal()) {
+                    task::sleep(sleep.min(task::POLL_INTERVAL))?;
+                } else if listening.take().is_some() {
+                    task::pause(sleep, &mut || {
+                        news.listen();
+                        self.ended().is_some() || is_due()
+                    })?;
+                } else {
+                    listening = Some((news, news.listen()));
+                }
+                continue;
+            }
             match listening.take() {
                 Some((heard, key)) if std::ptr::eq(heard, signal) => signal.wait(key, sleep),
                 // Listening costs the node a system call, so it comes only after a look has failed.

@@ -26,7 +26,7 @@ const PAUSE_PER_TIME_WASTED: u32 = 100;
 /// Spins for as long as suits a call about so many bytes, which may be not at all.
 pub(super) fn spin_until(bytes: u64, is_done: impl Fn() -> bool) {
     static PAUSED_UNTIL_MS: AtomicU64 = AtomicU64::new(0);
-    if bytes < LEAST_BYTES {
+    if bytes < LEAST_BYTES || crate::task::is_running() {
         return;
     }
     let began = boottime();

@@ -1,0 +1,320 @@
+//! What `moorings.aio` is built on: each call of a worker that can wait, as a [`Call`].
+
+use std::{
+    os::fd::{AsFd, AsRawFd},
+    path::PathBuf,
+};
+
+use moorings_client::{self as client, Select, Tag, Terms, To, Value, Wait};
+use pyo3::prelude::*;
+
+use crate::{
+    body,
+    buffers::{Borrowed, Buffer, Draft},
+    call::Call,
+    errors::{duration, raise},
+    exit,
+    handle::{Handle, slab},
+    message::{self, Message},
+    own::{with_own, with_own_in_task},
+    worker::{Packed, Worker, addressee, join, listed},
+};
+
+/// A worker that has connected, for `Worker` to be made of. Dropping it leaves.
+#[pyclass(frozen, module = "moorings._native")]
+pub struct Joined(pub client::Worker);
+
+#[pyfunction]
+pub fn start_joining(
+    address: Option<PathBuf>,
+    name: Option<String>,
+    replace: bool,
+    timeout: Option<f64>,
+) -> PyResult<Call> {
+    let run = move |(): &(), wait: Wait| join(address.as_deref(), name.as_deref(), replace, wait);
+    Call::new(None, timeout, (), run, |_, (), worker| Ok(Joined(worker)))
+}
+
+/// Its descriptor becomes readable when one of a worker's calls may be due.
+#[pyclass(frozen, module = "moorings._native")]
+pub struct Bell(client::Bell);
+
+#[pymethods]
+impl Bell {
+    #[new]
+    fn new(worker: &Worker) -> PyResult<Self> {
+        client::Bell::new(&worker.worker).map(Self).map_err(raise)
+    }
+
+    fn fileno(&self) -> i32 {
+        self.0.as_fd().as_raw_fd()
+    }
+
+    fn silence(&self) {
+        self.0.silence();
+    }
+}
+
+/// The base class of `moorings.aio.Worker`. Each method starts the worker's call of the same name.
+#[pyclass(frozen, subclass, module = "moorings._native")]
+pub struct AsyncWorker(Py<Worker>);
+
+#[pymethods]
+impl AsyncWorker {
+    #[new]
+    fn new(worker: Py<Worker>) -> Self {
+        Self(worker)
+    }
+
+    /// `None` if it has been sent at once, as nearly all are.
+    fn _send(
+        &self,
+        to: &Bound<PyAny>,
+        body: &Bound<PyAny>,
+        tag: Option<&Bound<PyAny>>,
+        timeout: Option<f64>,
+    ) -> PyResult<Option<Call>> {
+        let (py, worker, tag) = (body.py(), self.worker(), tag.map(message::tag).transpose()?);
+        let (addressee, (bytes, handles)) = (addressee(to)?, body::encode(body)?);
+        let try_send = |handles: &[&client::Handle]| {
+            worker.try_send(addressee, tag.as_ref(), &bytes, handles).map_err(raise)
+        };
+        let are_own = handles.iter().all(|handle| handle.get().0.worker() == worker);
+        if are_own && with_own(py, worker, &handles, None, try_send)? {
+            return Ok(None);
+        }
+        let to = text_of(to)?;
+        let call = self.with_handles(handles, timeout, move |worker, handles, wait| {
+            worker.send_tagged(To::Text(&to), tag.as_ref(), &bytes, handles, wait)
+        });
+        call.map(Some)
+    }
+
+    /// A message that needs no waiting. With `keep_failure`, an error is left for the next call.
+    fn _message_at_hand(
+        &self,
+        py: Python,
+        sender: Option<&Bound<PyAny>>,
+        tag: Option<&Bound<PyAny>>,
+        keep_failure: bool,
+    ) -> PyResult<Option<Message>> {
+        let (sender, tag) =
+            (sender.map(addressee).transpose()?, tag.map(message::tag).transpose()?);
+        let worker = self.0.get();
+        match worker.message_at_hand(py, Select { sender, tag: tag.as_ref() }).transpose() {
+            Err(error) if keep_failure => {
+                worker.keep_failure(error);
+                Ok(None)
+            }
+            message => message,
+        }
+    }
+
+    fn _recv(
+        &self,
+        sender: Option<&Bound<PyAny>>,
+        tag: Option<&Bound<PyAny>>,
+        timeout: Option<f64>,
+    ) -> PyResult<Call> {
+        let sender = sender.map(text_of).transpose()?;
+        let tag: Option<Tag> = tag.map(message::tag).transpose()?;
+        let run = move |worker: &client::Worker, wait: Wait| {
+            let select = Select { sender: sender.as_deref().map(To::Text), tag: tag.as_ref() };
+            worker.recv_selected(select, wait)
+        };
+        Call::new(Some(self.worker()), timeout, self.worker().clone(), run, Message::open)
+    }
+
+    fn _flush(&self, timeout: Option<f64>) -> PyResult<Call> {
+        self.plain(timeout, client::Worker::flush)
+    }
+
+    fn _put(&self, packed: Packed, timeout: Option<f64>) -> PyResult<Call> {
+        let Packed(parts, inner, meta, site, to) = packed;
+        let parts = parts.iter().map(Borrowed::new).collect::<PyResult<Vec<_>>>()?;
+        let (meta, to, worker) = (meta.as_bytes().to_vec(), texts_of(&to)?, self.worker().clone());
+        let run = move |(parts, inner): &(Vec<Borrowed>, Vec<Py<Handle>>), wait: Wait| {
+            let parts: Vec<_> = parts.iter().map(Borrowed::bytes).collect();
+            with_own_in_task(&worker, inner, wait, |inner| {
+                let value = Value { parts: &parts, inner, meta: &meta, site: &site, to: &all(&to) };
+                worker.put(value, wait).map(Handle)
+            })
+        };
+        Call::new(Some(self.worker()), timeout, (parts, unbind(inner)), run, |_, _, h| Ok(h))
+    }
+
+    fn _create(&self, nbytes: usize, timeout: Option<f64>) -> PyResult<Call> {
+        self.plain(timeout, move |worker, wait| worker.create(nbytes, wait).map(Draft::from))
+    }
+
+    fn _seal(
+        &self,
+        draft: Py<Draft>,
+        meta: Vec<u8>,
+        site: String,
+        to: Vec<Bound<PyAny>>,
+        timeout: Option<f64>,
+    ) -> PyResult<Call> {
+        let to = texts_of(&to)?;
+        let run = move |draft: &Py<Draft>, wait: Wait| {
+            draft.get().seal_for(&all(&to), &meta, &site, wait)
+        };
+        Call::new(Some(self.worker()), timeout, draft, run, |_, _, handle| Ok(handle))
+    }
+
+    fn _fetch_many(&self, handles: Vec<Py<Handle>>, timeout: Option<f64>) -> PyResult<Call> {
+        let worker = self.worker().clone();
+        let run = move |handles: &Vec<Py<Handle>>, wait: Wait| {
+            with_own_in_task(&worker, handles, wait, |handles| worker.fetch_many(handles, wait))
+        };
+        Call::new(Some(self.worker()), timeout, handles, run, |py, handles, fetched| {
+            let values = handles.iter().zip(fetched).map(|(h, value)| h.get().unpack(py, value));
+            values.map(|value| Ok(value?.unbind())).collect::<PyResult<Vec<_>>>()
+        })
+    }
+
+    fn _fetch_slab(
+        &self,
+        handle: Bound<Handle>,
+        start: u64,
+        run_bytes: u64,
+        axes: Vec<(u64, u64)>,
+        timeout: Option<f64>,
+    ) -> PyResult<Call> {
+        let slab = slab(start, run_bytes, axes)?;
+        self.with_handles(vec![handle], timeout, move |_, handles, wait| {
+            handles[0].fetch_slab(&slab, wait).map(Buffer)
+        })
+    }
+
+    fn _dumps(
+        &self,
+        object: &Bound<PyAny>,
+        to: Option<Vec<Bound<PyAny>>>,
+        reusable: bool,
+        ttl: Option<f64>,
+        timeout: Option<f64>,
+    ) -> PyResult<Call> {
+        let (to, ttl) = (to.as_deref().map(texts_of).transpose()?, duration(ttl)?);
+        let (bytes, handles) = body::encode(object)?;
+        self.with_handles(handles, timeout, move |worker, handles, wait| {
+            let to = to.as_deref().map(all);
+            worker.dumps(&bytes, handles, Terms { to: to.as_deref(), reusable, ttl }, wait)
+        })
+    }
+
+    fn _loads(&self, data: &Bound<PyAny>, timeout: Option<f64>) -> PyResult<Call> {
+        let data = Borrowed::new(data)?.bytes().to_vec();
+        self.giving_body(timeout, move |worker, wait| {
+            worker.loads(&data, wait).map(|(bytes, handles)| (bytes.to_vec(), handles))
+        })
+    }
+
+    fn _cancel(&self, data: &Bound<PyAny>, timeout: Option<f64>) -> PyResult<Call> {
+        let data = Borrowed::new(data)?.bytes().to_vec();
+        self.plain(timeout, move |worker, wait| worker.cancel(&data, wait))
+    }
+
+    fn _publish(
+        &self,
+        name: String,
+        object: &Bound<PyAny>,
+        timeout: Option<f64>,
+    ) -> PyResult<Call> {
+        let (bytes, handles) = body::encode(object)?;
+        self.with_handles(handles, timeout, move |worker, handles, wait| {
+            worker.publish(&name, &bytes, handles, wait)
+        })
+    }
+
+    fn _lookup(&self, name: String, timeout: Option<f64>) -> PyResult<Call> {
+        self.giving_body(timeout, move |worker, wait| worker.lookup(&name, wait))
+    }
+
+    fn _unpublish(&self, name: String, timeout: Option<f64>) -> PyResult<Call> {
+        self.plain(timeout, move |worker, wait| worker.unpublish(&name, wait))
+    }
+
+    fn _published(&self, prefix: String, timeout: Option<f64>) -> PyResult<Call> {
+        self.plain(timeout, move |worker, wait| worker.published(&prefix, wait))
+    }
+
+    fn _watch(&self, peer: &Bound<PyAny>, timeout: Option<f64>) -> PyResult<Call> {
+        let peer = text_of(peer)?;
+        self.plain(timeout, move |worker, wait| {
+            let peer = worker.identify(To::Text(&peer), wait)?;
+            worker.await_gone(peer, Wait::FOREVER).map(|()| worker.id_of(peer))
+        })
+    }
+
+    fn _workers(&self, timeout: Option<f64>) -> PyResult<Call> {
+        self.plain(timeout, |worker, wait| worker.workers(wait).map(listed))
+    }
+
+    fn _stats(&self, timeout: Option<f64>) -> PyResult<Call> {
+        self.plain(timeout, client::Worker::stats)
+    }
+
+    fn _close(&self) -> PyResult<Call> {
+        exit::forget(self.worker());
+        let patience = client::Worker::CLOSE_PATIENCE.as_secs_f64();
+        self.plain(Some(patience), |worker, wait| worker.close(wait).or(Ok(())))
+    }
+}
+
+impl AsyncWorker {
+    pub fn worker(&self) -> &client::Worker {
+        &self.0.get().worker
+    }
+
+    fn plain<T: for<'py> IntoPyObject<'py> + 'static>(
+        &self,
+        timeout: Option<f64>,
+        run: impl FnOnce(&client::Worker, Wait) -> client::Result<T> + 'static,
+    ) -> PyResult<Call> {
+        Call::new(Some(self.worker()), timeout, self.worker().clone(), run, |_, _, value| Ok(value))
+    }
+
+    fn with_handles<T: for<'py> IntoPyObject<'py> + 'static>(
+        &self,
+        handles: Vec<Bound<Handle>>,
+        timeout: Option<f64>,
+        run: impl FnOnce(&client::Worker, &[&client::Handle], Wait) -> client::Result<T> + 'static,
+    ) -> PyResult<Call> {
+        let worker = self.worker().clone();
+        let run = move |handles: &Vec<Py<Handle>>, wait: Wait| {
+            with_own_in_task(&worker, handles, wait, |handles| run(&worker, handles, wait))
+        };
+        Call::new(Some(self.worker()), timeout, unbind(handles), run, |_, _, value| Ok(value))
+    }
+
+    fn giving_body<B: std::ops::Deref<Target = [u8]> + 'static>(
+        &self,
+        timeout: Option<f64>,
+        run: impl FnOnce(&client::Worker, Wait) -> client::Result<(B, Vec<client::Handle>)> + 'static,
+    ) -> PyResult<Call> {
+        let worker = self.worker();
+        Call::new(Some(worker), timeout, worker.clone(), run, |py, _, (bytes, handles)| {
+            body::decode(py, &bytes, handles).map(Bound::unbind)
+        })
+    }
+}
+
+fn unbind(handles: Vec<Bound<Handle>>) -> Vec<Py<Handle>> {
+    handles.into_iter().map(Bound::unbind).collect()
+}
+
+fn text_of(worker: &Bound<PyAny>) -> PyResult<String> {
+    match addressee(worker)? {
+        To::Text(text) => Ok(text.into()),
+        To::Id(_) => unreachable!("Python writes ids out"),
+    }
+}
+
+fn texts_of(workers: &[Bound<PyAny>]) -> PyResult<Vec<String>> {
+    workers.iter().map(text_of).collect()
+}
+
+fn all(texts: &[String]) -> Vec<To<'_>> {
+    texts.iter().map(To::from).collect()
+}

@@ -1,0 +1,76 @@
+//! One of `moorings.aio`'s calls, which Python resumes until it has ended.
+//!
+//! Invariant: no Python code runs on a task's stack. Its Python arguments are taken apart before it
+//! starts and freed after it ends, and its result becomes a Python object outside it.
+
+use std::{any::Any, rc::Rc};
+
+use moorings_client::{self as client, Progress, Task, Wait};
+use pyo3::{IntoPyObjectExt, prelude::*};
+use send_wrapper::SendWrapper;
+
+use crate::errors::{duration, raise, raise_after};
+
+/// Makes a task's result into Python's.
+type Ending = Box<dyn FnOnce(Python) -> PyResult<Py<PyAny>>>;
+
+/// It belongs to one thread until it is closed. After that, any may collect it.
+#[pyclass(module = "moorings._native")]
+pub struct Call(Option<SendWrapper<Open>>);
+
+struct Open {
+    task: Task<Ending>,
+    /// After `task`, so that they are dropped later.
+    _arguments: Rc<dyn Any>,
+}
+
+impl Call {
+    pub fn new<A: 'static, T: 'static, R: for<'py> IntoPyObject<'py>>(
+        worker: Option<&client::Worker>,
+        timeout: Option<f64>,
+        arguments: A,
+        run: impl FnOnce(&A, Wait) -> client::Result<T> + 'static,
+        finish: impl FnOnce(Python, &A, T) -> PyResult<R> + 'static,
+    ) -> PyResult<Self> {
+        let (timeout, kept) = (duration(timeout)?, Rc::new(arguments));
+        let arguments = kept.clone();
+        let task = Task::new(worker, move || -> Ending {
+            let wait = Wait::new(timeout);
+            let (result, has_run_out) = (run(&arguments, wait), wait.has_run_out());
+            Box::new(move |py| {
+                let value = result.map_err(|error| raise_after(py, error, has_run_out))?;
+                finish(py, &arguments, value)?.into_py_any(py)
+            })
+        });
+        Ok(Self(Some(SendWrapper::new(Open { task: task.map_err(raise)?, _arguments: kept }))))
+    }
+}
+
+#[pymethods]
+impl Call {
+    /// The most seconds until the next resumption, or else `None` and the result.
+    fn resume(&mut self, py: Python) -> PyResult<(Option<f64>, Py<PyAny>)> {
+        match self.0.as_mut().expect("a closed call is not resumed").task.resume() {
+            Progress::Paused(longest) => Ok((Some(longest.as_secs_f64()), py.None())),
+            Progress::Done(ending) => Ok((None, ending(py)?)),
+        }
+    }
+
+    fn is_due(&mut self) -> bool {
+        self.0.as_mut().is_none_or(|open| open.task.is_due())
+    }
+
+    /// Cancels it unless it has ended, and lets go of its arguments.
+    fn close(&mut self) {
+        // Only a loop that was closed with its tasks unfinished leaves this to another thread.
+        if let Some(stranded) = self.0.take().filter(|open| !open.valid()) {
+            std::mem::forget(stranded);
+        }
+    }
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        self.close();
+    }
+}

@@ -1,0 +1,339 @@
+"""The same worker, for asyncio.
+
+    async with await moorings.aio.connect(name="analysis") as worker:
+        async for message in worker:
+            field = await worker.fetch(message.body)
+
+Each call means what the blocking one of the same name does. It waits on the event loop, and not on
+a thread of its own. A call that is cancelled loses no message and leaks nothing.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import json
+import math
+from typing import TYPE_CHECKING, Any, Literal, NoReturn, Self
+
+from . import _native, _values, _worker
+from ._driver import Driver
+from ._native import Handle, Message
+from ._worker import WorkerInfo, _as_list, _site
+from .errors import Refused, Timeout, Unavailable
+
+if TYPE_CHECKING:
+    import os
+    from collections.abc import AsyncIterator, Coroutine, Iterable
+
+    from numpy.typing import DTypeLike, NDArray
+
+    from ._native import _Addressee, _Bytes
+    from ._worker import _Workers
+
+__all__ = ["Draft", "Worker", "connect"]
+
+# Sends and receives seldom have to wait, so after this many the loop's other tasks get a turn.
+_CALLS_IN_A_TURN = 128
+
+
+async def connect(
+    address: str | os.PathLike[str] | None = None,
+    *,
+    name: str | None = None,
+    replace: bool = False,
+    timeout: float | None = None,
+) -> Worker:
+    """Joins the cluster as a new worker, through this host's node."""
+    try:
+        joined = await Driver(None).run(_native.start_joining(address, name, replace, timeout))
+    except Unavailable:
+        _worker._mention_local_cluster(address)
+        raise
+    return Worker(_worker._remember(_worker.Worker(None, None, None, joined=joined)))
+
+
+class Worker(_native.AsyncWorker):
+    """One member of a cluster, for one event loop at a time. `connect` makes one.
+
+    `Worker(blocking)` is another way to use a worker that `moorings.connect` has made.
+    """
+
+    def __init__(self, blocking: _worker.Worker) -> None:
+        self.blocking = blocking
+        """The same worker, for threads."""
+        self._run = Driver(blocking).run
+        self._calls = 0
+        self._lines = _Lines()
+
+    @property
+    def id(self) -> str:
+        return self.blocking.id
+
+    @property
+    def name(self) -> str | None:
+        return self.blocking.name
+
+    @property
+    def address(self) -> str:
+        return self.blocking.address
+
+    @property
+    def alive(self) -> bool:
+        return self.blocking.alive
+
+    def __repr__(self) -> str:
+        return f"<asyncio {repr(self.blocking)[1:]}"
+
+    def __reduce__(self) -> NoReturn:
+        self.blocking.__reduce__()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> Message:
+        """The next message, until this worker is closed."""
+        try:
+            return await self.recv()
+        except Refused:
+            if self.alive:
+                raise
+            raise StopAsyncIteration from None
+
+    async def close(self) -> None:
+        """Drops every handle and leaves, even if it is cancelled. Other calls raise `Refused`."""
+        await self._run(self._close())
+
+    def put(
+        self, value: object, *, to: _Workers = None, timeout: float | None = None
+    ) -> Coroutine[Any, Any, Handle]:
+        """Stores a value, which must not change until this returns."""
+        # Taken now, since a task's first step has no caller.
+        site = _site()
+
+        async def put() -> Handle:
+            return await self._run(self._put((*_values.pack(value), site, _as_list(to)), timeout))
+
+        return put()
+
+    async def create(
+        self,
+        shape: int | Iterable[int],
+        dtype: DTypeLike = float,
+        *,
+        order: Literal["C", "F"] = "C",
+        to: _Workers = None,
+        timeout: float | None = None,
+    ) -> Draft:
+        """An array of zeros in shared memory, to be filled in and then sealed without a copy."""
+        lengths, element = _worker._draft_layout(shape, dtype, order)
+        memory = await self._run(self._create(math.prod(lengths) * element.itemsize, timeout))
+        return Draft(self, memory, _values.array_on(memory, lengths, element, order), _as_list(to))
+
+    async def fetch(self, handle: Handle, *, timeout: float | None = None) -> Any:
+        """The value, as `handle.fetch()` gives it."""
+        return (await self._run(self._fetch_many([handle], timeout)))[0]
+
+    async def fetch_many(
+        self, handles: Iterable[Handle], *, timeout: float | None = None
+    ) -> list[Any]:
+        """The values of all these handles, fetched in parallel."""
+        return await self._run(self._fetch_many(list(handles), timeout))
+
+    async def fetch_slab(self, handle: Handle, index: Any, *, timeout: float | None = None) -> Any:
+        """`handle[index]`, moving only that part."""
+        deadline = _native.awake_seconds() + (math.inf if timeout is None else timeout)
+        fetched: list[Any] = []
+        while True:
+            try:
+                replay: Any = _Replay(handle, fetched)
+                return _values.fetch_slab(replay, handle._meta, index, None)
+            except _Unfetched as unfetched:
+                slab = unfetched.args
+            left = deadline - _native.awake_seconds()
+            if slab:
+                fetched.append(
+                    await self._run(self._fetch_slab(handle, slab[0], slab[1], slab[2], left))
+                )
+            else:
+                fetched.append(await self.fetch(handle, timeout=left))
+
+    async def send(
+        self,
+        to: _Addressee,
+        body: object,
+        *,
+        tag: str | int | None = None,
+        timeout: float | None = None,
+    ) -> None:
+        """Hands an object to a worker. Sends to one `to` go in the order in which they began."""
+        self._calls += 1
+        is_turn_over, call = not self._calls % _CALLS_IN_A_TURN, None
+        if not (is_turn_over or to in self._lines or (call := self._send(to, body, tag, timeout))):
+            return
+        async with self._lines.turn(to, timeout) as left:
+            if is_turn_over:
+                await asyncio.sleep(0)
+            if call := call or self._send(to, body, tag, left):
+                await self._run(call)
+
+    async def recv(
+        self,
+        *,
+        sender: _Addressee | None = None,
+        tag: str | int | None = None,
+        timeout: float | None = None,
+    ) -> Message:
+        """The oldest message, or the oldest with this `sender` and `tag`."""
+        self._calls += 1
+        if not self._calls % _CALLS_IN_A_TURN:
+            await asyncio.sleep(0)
+        return self._message_at_hand(sender, tag, False) or await self._run(
+            self._recv(sender, tag, timeout)
+        )
+
+    async def recv_many(
+        self,
+        max: int,
+        *,
+        sender: _Addressee | None = None,
+        tag: str | int | None = None,
+        timeout: float | None = None,
+    ) -> list[Message]:
+        """Waits for one message, and returns it with any that are already here, up to `max`."""
+        if max < 1:
+            raise Refused(f"ask for at least one message, not {max}")
+        messages = [await self.recv(sender=sender, tag=tag, timeout=timeout)]
+        while len(messages) < max and (message := self._message_at_hand(sender, tag, True)):
+            messages.append(message)
+        return messages
+
+    async def flush(self, *, timeout: float | None = None) -> None:
+        """Returns once all that was sent has reached its receiver's host, or raises `PeerGone`."""
+        await self._run(self._flush(timeout))
+
+    async def dumps(
+        self,
+        obj: object,
+        *,
+        to: _Workers = None,
+        reusable: bool = False,
+        ttl: float | None = None,
+        timeout: float | None = None,
+    ) -> bytes:
+        """Packs an object with handles in it as a ticket, for your own channel and then `loads`."""
+        return await self._run(self._dumps(obj, *_worker._terms(to, reusable, ttl), timeout))
+
+    async def loads(self, data: _Bytes, *, timeout: float | None = None) -> Any:
+        """The object that `dumps` packed. If this is cancelled, it can be tried again."""
+        return await self._run(self._loads(data, timeout))
+
+    async def cancel(self, data: _Bytes, *, timeout: float | None = None) -> None:
+        """Withdraws a ticket that `dumps` made, so that it keeps nothing alive."""
+        await self._run(self._cancel(data, timeout))
+
+    async def publish(self, name: str, obj: object, *, timeout: float | None = None) -> None:
+        """Gives a name to an object. If this is cancelled, it means the old object or the new."""
+        await self._run(self._publish(name, obj, timeout))
+
+    async def lookup(self, name: str, *, timeout: float | None = 0) -> Any:
+        """The object under this name, with new handles, or after `timeout`, `NotFound`."""
+        return await self._run(self._lookup(name, timeout))
+
+    async def unpublish(self, name: str, *, timeout: float | None = None) -> bool:
+        """Removes a name, so that it keeps nothing alive. Returns whether it was published."""
+        return await self._run(self._unpublish(name, timeout))
+
+    async def published(self, prefix: str = "", *, timeout: float | None = None) -> list[str]:
+        """The published names that start with `prefix`, sorted."""
+        return await self._run(self._published(prefix, timeout))
+
+    async def watch(self, worker: _Addressee, *, timeout: float | None = 0) -> str:
+        """Returns that worker's id when it has left or been expelled.
+
+        A name stands for whoever has it when this begins to run. If nobody has, or takes it within
+        `timeout`, it raises `PeerGone`.
+        """
+        return await self._run(self._watch(worker, timeout))
+
+    async def workers(self, *, timeout: float | None = None) -> list[WorkerInfo]:
+        """The live workers, this one included. A host that does not answer is left out."""
+        return [WorkerInfo(*fields) for fields in await self._run(self._workers(timeout))]
+
+    async def stats(self, *, timeout: float | None = None) -> dict[str, Any]:
+        """The cluster's counts, and under `hosts` the same for each node."""
+        return json.loads(await self._run(self._stats(timeout)))
+
+
+class Draft(_worker._Unsealed):
+    """A value that is being written in place. `Worker.create` makes one."""
+
+    def __init__(
+        self, worker: Worker, memory: _native.Draft, array: NDArray[Any], to: list[_Addressee]
+    ) -> None:
+        super().__init__(memory, array, to)
+        self._worker = worker
+
+    def seal(self, *, timeout: float | None = None) -> Coroutine[Any, Any, Handle]:
+        """Saves the array with no copy on this host. It can be tried only once."""
+        self._array.flags.writeable = False
+        worker, site = self._worker, _site()
+
+        async def seal() -> Handle:
+            return await worker._run(
+                worker._seal(self._memory, self._meta, site, self._to, timeout)
+            )
+
+        return seal()
+
+
+class _Lines(dict[object, tuple[asyncio.Lock, int]]):
+    """For each receiver that a send is waiting for, a lock and the number of its users."""
+
+    @contextlib.asynccontextmanager
+    async def turn(self, to: object, timeout: float | None) -> AsyncIterator[float | None]:
+        """Gives the time that is left."""
+        began, (lock, users) = _native.awake_seconds(), self.get(to) or (asyncio.Lock(), 0)
+        self[to] = lock, users + 1
+        try:
+            try:
+                async with asyncio.timeout(timeout if users else None):
+                    await lock.acquire()
+            except TimeoutError:
+                message = "timed out waiting for earlier sends to that worker; allow more time"
+                raise Timeout(message) from None
+            try:
+                yield None if timeout is None else timeout - (_native.awake_seconds() - began)
+            finally:
+                lock.release()
+        finally:
+            if users := self.pop(to)[1] - 1:
+                self[to] = lock, users
+
+
+class _Unfetched(Exception):
+    """Has the slab that is wanted next, or nothing if that is the whole value."""
+
+
+class _Replay:
+    """Stands for a handle while an index is worked out, and answers its fetches from a list."""
+
+    def __init__(self, handle: Handle, fetched: list[Any]) -> None:
+        self.id, self.nbytes, self._fetched = handle.id, handle.nbytes, fetched[::-1]
+
+    def _fetch_slab(self, start: int, run_bytes: int, axes: Any, _timeout: Any) -> Any:
+        return self._next(start, run_bytes, axes)
+
+    def fetch(self, *, timeout: Any) -> Any:
+        return self._next()
+
+    def _next(self, *slab: Any) -> Any:
+        if not self._fetched:
+            raise _Unfetched(*slab)
+        return self._fetched.pop()

@@ -124,7 +124,7 @@ impl Cluster {
                 self.give(node, &Input::NextTimer)?;
             }
             Step::Wait => {
-                self.oracle.edit(Oracle::note_long_wait);
+                self.oracle.edit(Oracle::note_time_passing);
                 for node in self.machines.iter().map(|m| m.node.id()).collect::<Vec<_>>() {
                     self.give(node, &Input::Wait)?;
                 }

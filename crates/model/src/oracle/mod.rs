@@ -32,10 +32,8 @@ pub(crate) struct Oracle {
     contents: BTreeMap<ValueId, Vec<Handle>>,
     /// The sender and the receiver of each undelivered message, sorted.
     mail: Vec<(WorkerId, WorkerId)>,
-    /// Some store has had no room...
+    /// Some store has had no room.
     has_been_full: bool,
-    /// ...and the last minute that passed came after that.
-    has_waited_since: bool,
     /// How the last call of each worker ended. Only scripts keep these.
     pub results: Option<BTreeMap<WorkerId, Result<Outcome, Reason>>>,
 }
@@ -69,12 +67,7 @@ impl Oracle {
     }
 
     pub fn note_no_room(&mut self) {
-        (self.has_been_full, self.has_waited_since) = (true, false);
-    }
-
-    pub fn note_long_wait(&mut self) {
-        self.has_waited_since = true;
-        self.note_time_passing();
+        self.has_been_full = true;
     }
 
     pub fn contents(&self, handle: Handle) -> &[Handle] {

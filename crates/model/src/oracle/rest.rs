@@ -24,9 +24,7 @@ impl Cluster {
             return Ok(Some(Step::Timer(node)));
         }
         if let Some(group) = self.unrepaired_group() {
-            let may_remember_no_room = self.oracle.has_been_full && !self.oracle.has_waited_since;
-            ensure(may_remember_no_room, || format!("{group:?} is never repaired"))?;
-            return Ok(Some(Step::Wait));
+            return Err(format!("{group:?} is never repaired"));
         }
         let spending = self.check_calls()?;
         for &(sender, receiver) in &self.oracle.mail {

@@ -78,6 +78,12 @@ impl<'a> Repair<'a> {
         if let Some(candidate) = self.candidate(group, situation) {
             return Some(Step::Recruit(Some(candidate)));
         }
+        // One that was full is better than none: it fills as soon as it has room.
+        if newcomer.is_none()
+            && let Some(candidate) = self.candidate(group, &Situation::default())
+        {
+            return Some(Step::Recruit(Some(candidate)));
+        }
         if newcomer != group.newcomer {
             // Answers wait for a newcomer too, so one that is not heard from is worse than none.
             return Some(Step::Recruit(None));
@@ -195,6 +201,8 @@ mod tests {
         let mut cx = context(A);
         let stuck =
             Situation { has_waiting_answers: true, full: [C, D].into(), ..Situation::default() };
+        assert_eq!(step(&cx, &[B, D], &stuck), Some(Step::Recruit(Some(C))));
+        cx.step(Step::Recruit(Some(C)));
         assert_eq!(step(&cx, &[B], &stuck), None);
         cx.change([Change::Expel(B)]);
         assert_eq!(

@@ -33,7 +33,7 @@ const AMBUSHES: u32 = 12;
 /// How many of the latest open tickets may be loaded once the cluster has healed.
 const TICKETS_READ: usize = 32;
 
-/// An owner does not ask a member that had no room for a group again for this long.
+/// An owner prefers any other member to one that had no room for a group, for this long.
 const SHUNNED_FOR: Duration = Duration::from_secs(60);
 
 /// A seed replays only with the same options.
@@ -226,7 +226,6 @@ impl Trial {
         self.work(options)?;
         self.heal()?;
         if options.steady {
-            self.outwait_shunning()?;
             self.hold_a_fault_steady()?;
             self.heal()?;
         }
@@ -277,9 +276,6 @@ impl Trial {
         self.give_up_for_want_of_room()?;
         self.oracle.check_healed(&self.cluster)?;
         self.oracle.check_covered(&self.cluster)?;
-        if self.oracle.check_groups_are_whole(&self.cluster).is_err() {
-            self.outwait_shunning()?;
-        }
         // Only letting go makes room, and the groups are judged again after that.
         if (0..self.shape.machines).any(|machine| self.is_short_of_room(machine)) {
             return Ok(());
@@ -314,12 +310,6 @@ impl Trial {
         }
         stuck.iter().try_for_each(|(actor, call)| self.abandon(*actor, *call))?;
         if stuck.is_empty() { Ok(()) } else { self.wait_for_calm(self.cluster.now) }
-    }
-
-    fn outwait_shunning(&mut self) -> Verdict {
-        let full_until = self.cluster.machines.iter().map(|machine| machine.full_until).max();
-        let full_until = full_until.filter(|until| !until.is_zero());
-        full_until.map_or(Ok(()), |until| self.wait_for_calm(until + SHUNNED_FOR))
     }
 
     /// Loads some of the open tickets, ended or not, and fetches what they give.
@@ -380,7 +370,6 @@ impl Trial {
         }
         self.cluster.check_empty()?;
         if self.shape.is_tight() {
-            self.outwait_shunning()?;
             self.oracle.check_groups_are_whole(&self.cluster)?;
         }
         Ok(())

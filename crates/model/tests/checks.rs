@@ -181,12 +181,11 @@ part!(six_rules {
         nodes!(Start::HeldBesideNeighbour, sends: 2, exits: 1),
         nodes!(AT_OWNER, sends: 2, expulsions: 2),
         nodes!(AMONG_FOUR, sends: 1, expulsions: 1),
-    ],
-    largest: [
         nodes!(AT_OWNER, sends: 3, expulsions: 1),
         nodes!(AMONG_FOUR, sends: 2, expulsions: 1),
         nodes!(AMONG_FOUR, sends: 1, expulsions: 2),
     ],
+    largest: [nodes!(AT_OWNER, sends: 3, expulsions: 2)],
 });
 
 part!(addressed_tickets {
@@ -198,11 +197,10 @@ part!(addressed_tickets {
         nodes!(AT_OWNER, tickets: 1, loads: 1, cancels: 1, expulsions: 1),
         nodes!(AT_THIRD, tickets: 1, loads: 2, exits: 1),
         nodes!(AT_THIRD, tickets: 1, loads: 1, false_alarms: 1),
-    ],
-    largest: [
         nodes!(AT_OWNER, tickets: 1, loads: 2, expulsions: 1),
         nodes!(AT_THIRD, tickets: 1, loads: 1, sends: 1, expulsions: 1),
     ],
+    largest: [nodes!(AT_THIRD, tickets: 1, loads: 2, cancels: 1, expulsions: 1)],
 });
 
 part!(open_and_reusable_tickets {
@@ -230,10 +228,12 @@ part!(open_and_reusable_tickets {
         nodes!(AT_THIRD, ticket_kind: Kind::Open, tickets: 1, loads: 1, cancels: 1, expulsions: 1),
         nodes!(AT_THIRD, ticket_kind: Kind::Reusable, tickets: 1, loads: 1, exits: 1, expulsions: 1),
         nodes!(IN_TICKET, loads: 2, abandons: 1, expulsions: 1),
-    ],
-    largest: [
         nodes!(AT_THIRD, ticket_kind: Kind::Open, tickets: 1, loads: 2, expulsions: 2),
         nodes!(AT_THIRD, ticket_kind: Kind::Reusable, tickets: 1, loads: 2, cancels: 1, expulsions: 1),
+    ],
+    largest: [
+        nodes!(AT_OWNER, ticket_kind: Kind::Open, tickets: 1, loads: 2, cancels: 1, exits: 1,
+            expulsions: 1),
     ],
 });
 
@@ -272,12 +272,11 @@ part!(carried_handles {
     large: [
         nodes!(AT_OWNER, carries: 1, sends: 1, fetches: 1, expulsions: 2),
         nodes!(AT_OWNER, carries: 1, sends: 2, expulsions: 1),
-    ],
-    largest: [
         nodes!(AT_OWNER, carries: 1, sends: 1, puts: 1, expulsions: 1),
         nodes!(AT_OWNER, carries: 1, tickets: 1, loads: 2, expulsions: 1),
         nodes!(Start::CarriedOnItsWay, fetches: 1, expulsions: 2),
     ],
+    largest: [nodes!(AT_OWNER, carries: 1, sends: 2, fetches: 1, exits: 1, expulsions: 1)],
 });
 
 part!(puts_and_backups {
@@ -297,10 +296,11 @@ part!(puts_and_backups {
     large: [
         nodes!(Start::Empty, puts: 1, false_alarms: 2),
         nodes!(Start::Empty, puts: 1, early_timers: 1, sends: 1, fetches: 1, expulsions: 2),
+        nodes!(Start::Empty, puts: 2, early_timers: 1, exits: 1, expulsions: 1),
     ],
     largest: [
-        nodes!(Start::Empty, puts: 2, early_timers: 1, exits: 1, expulsions: 1),
         nodes!(Start::EmptyInRepair, puts: 1, early_repairs: true, expulsions: 1, returns: 1),
+        nodes!(Start::Empty, puts: 1, early_timers: 1, drains: 1, early_repairs: true),
     ],
 });
 
@@ -348,6 +348,7 @@ part!(both_keepers_lost {
             early_repairs: true),
         nodes!(IN_TICKET, expulsions: 2, returns: 1),
         nodes!(Start::Pair, joins: 1, expulsions: 2),
+        walks!(5_000, AT_THIRD, expulsions: 2, returns: 1, fetches: 2),
     ],
     large: [
         nodes!(AT_THIRD, expulsions: 2, returns: 1, fetches: 1, early_timers: 1),
@@ -358,13 +359,15 @@ part!(both_keepers_lost {
         nodes!(Start::Nest, expulsions: 2, returns: 1),
         nodes!(AT_THIRD, expulsions: 2, returns: 1, ticket_kind: Kind::Open, tickets: 1),
         nodes!(Start::Pair, loads: 1, expulsions: 1, joins: 1),
+        walks!(100_000, Start::Pair, joins: 2, drains: 1, early_repairs: true, expulsions: 2),
+        nodes!(AT_THIRD, expulsions: 2, returns: 2),
+        nodes!(AT_THIRD, expulsions: 2, returns: 1, early_repairs: true),
     ],
     largest: [
-        nodes!(AT_THIRD, expulsions: 2, returns: 2),
         nodes!(Start::Down, sends: 1, returns: 1),
         nodes!(IN_TICKET, expulsions: 2, returns: 1, loads: 1),
         nodes!(IN_TICKET, deaths: 2, loads: 1),
-        nodes!(AT_THIRD, expulsions: 2, returns: 1, early_repairs: true),
+        walks!(1_000_000, Start::Pair, joins: 2, drains: 1, early_repairs: true, expulsions: 2, returns: 2),
     ],
 });
 
@@ -408,14 +411,15 @@ part!(joins_and_drains {
         nodes!(AT_THIRD, drains: 1, early_repairs: true, expulsions: 1),
         nodes!(IN_TICKET, drains: 1, early_repairs: true, loads: 1),
         nodes!(Start::Unpruned { nodes: 2, copies: 2 }, joins: 1, sends: 1, expulsions: 1),
-    ],
-    largest: [
         nodes!(AT_THIRD, drains: 1, early_repairs: true, sends: 1),
-        nodes!(AT_THIRD, drains: 1, early_repairs: true, ticket_kind: Kind::Reusable, tickets: 1,
-            loads: 1),
         nodes!(Start::Held { nodes: 2, by: 1 }, joins: 1, drains: 1, early_repairs: true, expulsions: 1),
         nodes!(AT_OWNER, joins: 1, sends: 1, expulsions: 1),
         nodes!(AT_THIRD, drains: 1, early_repairs: true, ticket_kind: Kind::Open, tickets: 1, loads: 1),
+    ],
+    largest: [
+        nodes!(AT_THIRD, drains: 1, early_repairs: true, ticket_kind: Kind::Reusable, tickets: 1,
+            loads: 1),
+        nodes!(AT_THIRD, drains: 1, early_repairs: true, sends: 1, expulsions: 1),
     ],
 });
 
@@ -436,11 +440,11 @@ part!(links_that_resume {
             a_repeat_must_be_dropped: AcceptDuplicates;
         },
     ],
-    large: [links!(sends: [2, 1], breaks: 2, half_writes: 0)],
-    largest: [
+    large: [
+        links!(sends: [2, 1], breaks: 2, half_writes: 0),
         links!(sends: [2, 0], breaks: 3, half_writes: 1),
-        links!(sends: [2, 1], breaks: 2, half_writes: 1),
     ],
+    largest: [links!(sends: [2, 1], breaks: 2, half_writes: 1)],
 });
 
 part!(membership_and_silence {
@@ -459,12 +463,10 @@ part!(membership_and_silence {
         leases!(joined(2), ticks: 14, pauses: 1, pauses_before: 2, rollback: true, in_turn: true),
         leases!(joined(2), ticks: 14, pauses: 1, pauses_before: 2, late_swaps: 1),
         leases!(founding(3), ticks: 1),
-    ],
-    largest: [
         leases!(joined(3), ticks: 14, pauses: 1, pauses_before: 2, outages: 1, in_turn: true),
         leases!(founding(2), ticks: 12, pauses: 1, pauses_before: 1, late_swaps: 1),
-        leases!(joined(3), ticks: 14, pauses: 1, pauses_before: 2),
     ],
+    largest: [leases!(joined(3), ticks: 14, pauses: 1, pauses_before: 2)],
 });
 
 /// Everything at once, with two hosts expelled and one dead unless the bounds go on to say otherwise.
@@ -479,7 +481,7 @@ macro_rules! everything {
 
 part!(everything_at_random {
     small: [
-        everything!(1_000, Start::Nest, Open) => {
+        everything!(3_000, Start::Nest, Open) => {
             a_walk_finds_an_early_cover: CoverOnArrival;
             a_walk_finds_an_early_strike: NoBarrier;
         },
@@ -489,23 +491,28 @@ part!(everything_at_random {
         everything!(300, Start::OneGroup { nodes: 4 }, Open, aimed_puts: 4, full_stores: 2),
     ],
     large: [
-        everything!(2_000, Start::Nest, Addressed),
-        everything!(2_000, Start::Nest, Reusable),
-        everything!(2_000, Start::Nest, OpenWithTtl),
-        everything!(2_000, Start::NestInOpenTicket, Open),
-        everything!(2_000, Start::CarriedNest, Addressed),
-        everything!(2_000, Start::Pair, Open, drains: 2),
+        everything!(20_000, Start::Nest, Addressed),
+        everything!(20_000, Start::Nest, Reusable),
+        everything!(20_000, Start::Nest, OpenWithTtl),
+        everything!(20_000, Start::NestInOpenTicket, Open),
+        everything!(15_000, Start::CarriedNest, Addressed),
+        everything!(15_000, Start::Pair, Open, drains: 2),
         everything!(1_000, Start::Ticketed { nodes: 4, copies: 3 }, Open),
-        everything!(500, Start::Unpruned { nodes: 4, copies: 2 }, Open),
-        everything!(1_000, Start::Unpruned { nodes: 3, copies: 1 }, Open),
+        everything!(20_000, Start::Nest, Open),
+        everything!(20_000, Start::Pair, Open),
+        everything!(20_000, Start::Pair, Open, joins: 3),
+        everything!(15_000, Start::Unpruned { nodes: 3, copies: 1 }, Open),
+        everything!(5_000, Start::Unpruned { nodes: 4, copies: 2 }, Open),
+        everything!(5_000, Start::Unpruned { nodes: 5, copies: 2 }, Open),
     ],
     largest: [
-        everything!(50_000, Start::Nest, Addressed),
-        everything!(50_000, Start::CarriedNest, Addressed),
-        everything!(50_000, Start::Nest, Reusable),
-        everything!(50_000, Start::Nest, OpenWithTtl),
-        everything!(50_000, Start::NestInOpenTicket, Open),
-        everything!(50_000, Start::Pair, Open, drains: 2),
+        everything!(500_000, Start::Nest, Addressed),
+        everything!(500_000, Start::CarriedNest, Addressed),
+        everything!(500_000, Start::Nest, Reusable),
+        everything!(500_000, Start::Nest, OpenWithTtl),
+        everything!(500_000, Start::NestInOpenTicket, Open),
+        everything!(500_000, Start::Pair, Open, drains: 2),
+        everything!(500_000, Start::Pair, Open),
         everything!(10_000, Start::Unpruned { nodes: 4, copies: 3 }, Open),
         everything!(20_000, Start::OneGroup { nodes: 4 }, Open, aimed_puts: 4, full_stores: 2),
         everything!(10_000, Start::Ticketed { nodes: 5, copies: 3 }, Open, aimed_puts: 4),
@@ -531,20 +538,23 @@ part!(keepers_lost_in_turn {
             a_walk_finds_an_ignored_keeper: IgnoreAbsent;
             a_walk_finds_an_early_promotion: PromoteEarly;
         },
-        losses!(500, Start::Ticketed { nodes: 3, copies: 1 }, 4, drains: 1),
+        losses!(3_000, Start::Ticketed { nodes: 3, copies: 1 }, 4, drains: 1),
     ],
     large: [
-        losses!(1_000, ticketed_among(3), 6),
-        losses!(500, ticketed_among(5), 6, false_alarms: 4),
-        losses!(1_000, ticketed_among(4), 4, drains: 2, joins: 1),
-        losses!(1_000, Start::NestInOpenTicket, 4, joins: 1),
+        losses!(4_000, ticketed_among(3), 6),
+        losses!(4_000, ticketed_among(4), 4),
+        losses!(2_000, ticketed_among(5), 6, false_alarms: 4),
+        losses!(2_000, ticketed_among(4), 4, drains: 2, joins: 1),
+        losses!(2_000, Start::NestInOpenTicket, 4, joins: 1),
     ],
     largest: [
-        losses!(30_000, ticketed_among(3), 6, false_alarms: 4),
-        losses!(10_000, ticketed_among(5), 6, false_alarms: 4),
-        losses!(20_000, ticketed_among(4), 4, drains: 2, joins: 1),
+        losses!(200_000, ticketed_among(3), 6, false_alarms: 4),
+        losses!(200_000, ticketed_among(4), 4),
+        losses!(100_000, Start::Ticketed { nodes: 3, copies: 1 }, 4, drains: 1),
+        losses!(100_000, ticketed_among(5), 6, false_alarms: 4),
+        losses!(100_000, ticketed_among(4), 4, drains: 2, joins: 1),
         losses!(20_000, Start::Ticketed { nodes: 4, copies: 3 }, 5, deaths: 2),
-        losses!(30_000, Start::NestInOpenTicket, 4, joins: 1),
+        losses!(100_000, Start::NestInOpenTicket, 4, joins: 1),
     ],
 });
 

@@ -162,6 +162,22 @@ fn a_drained_node_stays_a_keeper_until_it_is_replaced() {
 }
 
 #[test]
+fn no_group_has_a_keeper_twice_when_both_its_keepers_go_at_once() {
+    for before in [4, 5, 8].map(|nodes| cluster(nodes, 0)) {
+        for group in before.groups.values() {
+            let (owner, backup) = (group.keepers[0], group.keepers[1]);
+            for second in [Change::Expel(backup), Change::Drain(backup)] {
+                let after = before.after([Change::Expel(owner), second]);
+                for group in after.groups.values().chain(repaired(after.clone()).groups.values()) {
+                    let distinct = BTreeSet::from_iter(&group.keepers).len();
+                    assert!(distinct == 2 && distinct == group.keepers.len(), "{group:?}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
 fn a_drained_node_is_not_let_go_if_that_would_leave_one_copy() {
     let drained = repaired(cluster(2, 0).after([Change::Drain(NodeId(1))]));
     let keepers: Vec<_> = drained.groups.values().map(|group| &group.keepers).collect();
@@ -227,12 +243,14 @@ proptest! {
     #[test]
     fn any_history_keeps_the_rules_of_keepers(
         copies in 1..4usize,
-        history in prop::collection::vec((0..11u8, 0..1000usize), 1..80),
+        history in prop::collection::vec(prop::collection::vec((0..11u8, 0..1000usize), 1..3), 1..80),
     ) {
         let mut old = View::empty(ClusterId(1), &Settings { copies, ..Settings::default() });
-        for (kind, which) in history {
-            let change = change(&old, kind, which);
-            let new = old.after([change.clone()]);
+        for draws in history {
+            let changes: Vec<_> = draws.into_iter().map(|(kind, which)| change(&old, kind, which)).collect();
+            let new = old.after(changes.clone());
+            let has_death = changes.iter().any(|change| matches!(change, Change::Dead(_)));
+            let promotes = changes.iter().any(|c| matches!(c, Change::Step { step: Step::Promote { .. }, .. }));
             let expels = old.members.keys().any(|node| !new.members.contains_key(node));
             prop_assert!(!expels || new.barrier == new.number);
             prop_assert!(new.members.keys().all(|node| !old.has_expelled(*node)));
@@ -250,11 +268,8 @@ proptest! {
                 };
                 // Only a promotion adds a keeper, and only that or a death removes one.
                 let (had, has) = (stores(&old, before), stores(&new, group));
-                match change {
-                    Change::Dead(_) => prop_assert!(has.is_subset(&had)),
-                    Change::Step { step: Step::Promote { .. }, .. } => prop_assert!(has.len() >= had.len()),
-                    _ => prop_assert_eq!(had, has),
-                }
+                prop_assert!(promotes || has.is_subset(&had));
+                prop_assert!(has_death || has.len() >= had.len());
 
                 let cast = |view: &View, group: &Group| {
                     let present = group.named().map(|node| (node, view.members.contains_key(&node)));
@@ -267,6 +282,11 @@ proptest! {
             let is_kept = |id| new.groups.contains_key(id) || new.lost.contains(id);
             prop_assert!(old.groups.keys().all(is_kept) && old.lost.is_subset(&new.lost));
             old = new;
+        }
+        let view = repaired(old);
+        let wanted = view.members.keys().filter(|node| view.is_staying(**node)).count().min(copies);
+        for group in view.groups.values().filter(|group| group.owner.is_some()) {
+            prop_assert_eq!(group.keepers.iter().filter(|k| view.is_staying(**k)).count(), wanted);
         }
     }
 }

@@ -7,7 +7,7 @@ from math import inf
 from . import values
 from .client import TIMEOUT_S
 from .detours import felt_cuts
-from .history import Failure, History, Ticket, Worker
+from .history import HELD_KINDS, Failure, History, Ticket, Worker
 from .keepers import Group, Keepers, Span
 from .record import Fault
 from .trouble import SAFE_CUT_S, SETTLE_S, Trouble
@@ -25,6 +25,13 @@ def covers(spans: list[Span], began: float, ended: float) -> bool:
         if start <= max(reached, min(began + SETTLE_S, ended)):
             reached = max(reached, end)
     return reached >= ended
+
+
+def asks_keepers(call: Failure) -> bool:
+    """An addressed or reusable ticket is held by a worker's node, so only some loads ask them."""
+    kind = call.subject["kind"]
+    is_addressees_own = kind == "addressed" and call.subject.get("turn") == "first"
+    return kind not in HELD_KINDS or call.call == "loads" and not is_addressees_own
 
 
 class Causes:
@@ -261,7 +268,7 @@ class Causes:
         return failure.error in WAITS and covers(spans, failure.began, failure.ended)
 
     def explains_ticket_wait(self, failure: Failure) -> bool:
-        groups = self.groups_for(failure, nested=True)
+        groups = self.groups_for(failure, nested=asks_keepers(failure))
         spans = [span for group in groups for span in group.out_of_reach(failure.host)]
         # Without a wait, only a group with no keeper left is a reason to give up.
         if failure.error == "Timeout" or failure.ended - failure.began > TIMEOUT_S:

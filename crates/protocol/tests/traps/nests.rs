@@ -444,3 +444,27 @@ fn a_freed_container_that_comes_back_does_not_revive_its_contents() {
     others.into_iter().for_each(|other| k.drop(p, other));
     k.assert_all_freed();
 }
+
+/// On real processes a silent keeper is replaced too soon for a timeout to show such a wait.
+#[test]
+fn an_addressed_ticket_waits_for_no_keeper_of_its_nest() {
+    for silent in 0..4 {
+        let (mut k, workers @ [o, _b, p, _q, maker, a]) = apart();
+        let (outer, _) = nest(&mut k, o, p);
+        k.pass(o, maker, outer);
+        k.settle();
+        for is_loaded in [true, false] {
+            let ticket = k.ticket(maker, TicketKind::Addressed(vec![a]), outer);
+            let end = if is_loaded {
+                (a, Op::Load(ticket.clone()))
+            } else {
+                (maker, Op::Cancel(ticket.clone()))
+            };
+            for (worker, op) in [(maker, Op::MakeTicket(ticket, None)), end] {
+                k.begin(worker, op);
+                k.settle_without(workers[silent]);
+                assert_eq!(k.result(worker), Some(Ok(Outcome::Nothing)), "{silent}");
+            }
+        }
+    }
+}

@@ -110,12 +110,12 @@ fn flip_bits(start: fn(u32) -> Host, len: usize) {
     const TAG_BYTES: usize = 16;
     let (source, (id, bytes), (asked, answered)) = (start(2), value(1, len), handshake_bytes());
     source.publish(id, &bytes);
-    // The handshake and the first frames, then around each piece's end and its tag's.
+    // The handshake and the first frames, then each piece's last byte and every byte of its tag.
     let first = answered + 2 * FRAME_BYTES;
     let end_of = |n| first + n * (TAG_BYTES + FRAME_BYTES) + len.min((n + 1) * PIECE_BYTES);
     let ends = (0..len.div_ceil(PIECE_BYTES)).map(end_of);
     let last = ends.clone().next_back().unwrap() + TAG_BYTES;
-    let around_ends = ends.flat_map(|end| [end - 1, end, end + TAG_BYTES - 1, end + TAG_BYTES]);
+    let around_ends = ends.flat_map(|end| end - 1..=end + TAG_BYTES);
     let places = (0..first + 8).step_by(3).chain(around_ends.filter(|&place| place < last));
     for (puller, place) in (10..).map(start).zip(places) {
         let flip = || Lane { flip_at: Some(place), ..Lane::default() };

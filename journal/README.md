@@ -72,10 +72,7 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [Attacking the threat model](security-review.md): each claim, what was tried against it, and the four that did not hold.
 - [Garbage](garbage.md): attacking real nodes while honest workers carry on.
 - [Changes to tests](test-changes.md): whether each is as strict as before.
-- [Changes to the model and the scripted races](test-changes-model.md): each story's outcome under the in-sync rules.
-- [Changes to the simulator](test-changes-sim.md): its oracle's rules and its tests, before and after the in-sync rules.
-- [Changes to the tests on real processes](test-changes-operators.md): the outcomes that the in-sync rules changed.
-- [Changes to the judge](test-changes-check.md): whether each of its rules is as strict as before.
+- [The tests that changed with the in-sync rules](test-changes-recovery.md): a second reader's verdicts, and what was restored.
 - [The harsher mix](harsher-mix.md): finding its plan again, and its runs with in-sync keepers.
 - [The order of the tests](test-schedule.md): what `make test` runs side by side, and what it keeps apart.
 - [Any machine](any-machine.md): a test that compared a spin with a sleep, and what two cores leave out.

@@ -450,7 +450,7 @@ new owner reckoned from its own coming. That view number now travels with the ga
 
 ## What a second reader found in those cures
 
-Each has a trap in `revivals.rs` ([since retold](test-changes-model.md)), `pairs.rs`, `gaps.rs` or `failover.rs`, or a test in `views.rs`, which was seen to fail without its cure.
+Each has a trap in `revivals.rs` ([since retold](test-changes-recovery.md#the-model-and-the-scripted-races)), `pairs.rs`, `gaps.rs` or `failover.rs`, or a test in `views.rs`, which was seen to fail without its cure.
 So has each bug in the three sections above. None of these gives wrong bytes, and all but the last two need two losses.
 
 | what happened | found by | cure |

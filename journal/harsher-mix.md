@@ -1,7 +1,7 @@
 # The harsher mix, with in-sync keepers
 
 [The audit](audit.md#the-verdicts-that-stand) ended with three red runs of 16: seeds 201, 202 and 206. They had to be run again after
-[the redesign](in-sync-keepers.md), under [a judge that knows the new rules](test-changes-check.md).
+[the redesign](in-sync-keepers.md), under [a judge that knows the new rules](test-changes-recovery.md#the-judge).
 
 ## Finding the plan again
 

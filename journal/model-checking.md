@@ -61,7 +61,8 @@ So only the checks with `early_repairs` or `false_alarms` race proposals against
 ## The checks that `cargo test` runs
 
 There are 95 searches, of 26 million states in all, and 30,000 walks. With the planted flaws they took 412 s of CPU time, which was
-120 s on 8 cores of a very busy machine. The old design's searches alone took 1,150 s. That is not a speed-up: [the bounds are smaller](test-changes-model.md#the-searches).
+120 s on 8 cores of a very busy machine. The old design's searches alone took 1,150 s. That is not a speed-up: the bounds were smaller.
+[The old ones are back](test-changes-recovery.md#weaker-for-no-rules-sake-and-restored), so `cargo test` now runs 20 more searches than the table below shows, and 330,000 walks.
 With fewer than 16 cores only the small ones run, in about 75 s of CPU time. `MODEL_THREADS` overrides the number of cores.
 
 `crates/model/tests/checks.rs` has the bounds, and `starts/` beside it the starts. Node 1 owns the value and node 2 backs it up.
@@ -117,7 +118,7 @@ of 69 million steps, with up to six expulsions, two deaths, four false alarms an
 | `AMONG_FOUR, sends: 1, expulsions: 2` | 2,768,415 |
 | `ThreeCopies { nodes: 4 }, cancels: 1, false_alarms: 1` | 7,890,718 |
 
-One of those walks failed at first, by [a fault of the oracle](test-changes-model.md#the-oracle). Some searches were stopped unfinished, and so prove nothing.
+One of those walks failed at first, by [a fault of the oracle](test-changes-recovery.md#the-oracle). Some searches were stopped unfinished, and so prove nothing.
 Among them were three false alarms, two handoffs while a group is down, and a load with a false alarm among four nodes with three copies.
 
 ## What each missing rule leads to

@@ -32,7 +32,7 @@ of recording, for a lone owner and for an unknown witness.
   tickets were first heard of under the present keepers. A question that is put again after a failover doesn't count, since the old owner may have acted on it.
 - If both later keepers die, a superseded host's copy no longer rescues a value that only a ticket held. Two deaths were never promised to be survived, and that rescue was the same act as the revival.
 
-Its scripts are [now](test-changes-model.md) in `crates/protocol/tests/traps/successions.rs`.
+Its scripts are [now](test-changes-recovery.md#the-model-and-the-scripted-races) in `crates/protocol/tests/traps/successions.rs`.
 
 ## What its readers found
 

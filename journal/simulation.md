@@ -28,7 +28,7 @@ A silent keeper must be replaced within 5 s, plus the time to copy and to write 
 Nobody else may lose a group, except in a tangle. After 12 s and the same allowance, no group may change at all.
 
 All 31 flaws of the protocol are caught, and two in the simulated client. `AnswerBeforeInventory` passed 1,200 seeds, and needed a plot of its own.
-`ReusePinned` and `NeverExpel` are the daemon's. [The changed rules and tests](test-changes-sim.md) are listed for a second reader.
+`ReusePinned` and `NeverExpel` are the daemon's. [The changed rules and tests](test-changes-recovery.md#the-simulator) have had a second reader.
 
 ### What it found
 

@@ -513,7 +513,7 @@ A third person read these four narrowings, and found that each excuses less than
 | `test_ls_shows_the_ticket_of_a_lost_container…` | After both keepers died, `lost` was 1 and the ticket's size was *lost*, because a witness remembered the container. | Nothing remembers it, so the test waits for the expulsions. The ticket's size must be that of the whole nest before, and of the surviving contents after. |
 | `test_a_ticket_waits_for_no_host_but_those_that_are_documented` | A container's open ticket could wait for any one host besides the container's two. Its reusable ticket could wait for none. | Both may wait for the keepers of the contents, and for no other host. **That is wider for the reusable ticket,** whose load now checks each value. |
 | `test_a_containers_ticket_comes_back_whole…` | The contents could be lost. | They must be there. |
-| The judge, of a ticket's wait | Any silent host excused a container's open ticket. Only the container's keepers and the addressees excused its other tickets. | The keepers of the nest and the addressees excuse each kind: narrower for open tickets, **wider for the others.** |
+| The judge, of a ticket's wait | Any silent host excused a container's open ticket. Only the container's keepers and the addressees excused its other tickets. | The keepers of the nest and the addressees excuse each kind: narrower for open tickets, and wider for the others until [that was narrowed](test-changes-recovery.md). |
 | The judge, of freeing | Contents could wait for a backup that their container's put had gone round. | They can't. They can wait for a host that held the container. |
 | The judge, of an ended ticket | It must not hold its value again. | Nor any value in its nest. |
 | The vandal | It put values with forged handles inside. | That call has gone, and it forges `required` in a load. Its seeds are the same, but they now draw other sequences. |
@@ -524,7 +524,7 @@ These named places in the old handshake, or spoke it. No time limit or seed was 
 
 | test | the change |
 | --- | --- |
-| `a_flipped_bit_anywhere_is_caught` | Flips every third byte of the new handshake and the first frames, as before, and runs both ways of sending. Around each end it flips four bytes where it flipped nine, but does so for every piece and not only for every chunk. |
+| `a_flipped_bit_anywhere_is_caught` | Flips every third byte of the new handshake and the first frames, as before, and runs both ways of sending. It flips each piece's last byte and every byte of its tag. |
 | `a_source_that_falls_silent_at_any_point…`, `a_stalled_puller…`, `answers_come_back_in_order…` | The same point in the exchange, found by measuring the handshake. |
 | `a_source_that_is_idle_again…` | Allows two handshakes' bytes, which were 256. |
 | `a_recorded_handshake_is_worthless` | Replays both sides of TLS, and mirrors the dialer. |

@@ -1,11 +1,129 @@
-# Changes to the model and the scripted races
+# The tests that changed with the in-sync rules, and whether each is as strict
+
+Somebody who wrote none of them read every change to an existing test, oracle or rule of the judge since `84e6679`, from the diff and not from the authors' lists.
+The verdicts come first, and then those lists. Two more are in [the older page](test-changes.md#when-holders-began-to-hold-their-nests).
+
+## Weaker for no rule's sake, and restored
+
+| what had been loosened | now | result |
+| --- | --- | --- |
+| After any full store, the simulator and the model gave a group 60 s more to become whole. That was the code's habit, and no rule. | The allowance is gone from both. | **Seeds 925 and 977 failed, and the system was at fault.** A group stayed short of a copy for up to a minute if its only possible newcomer had once been full. The owner now names that host again when there is nobody else. Both seeds are kept, and 16,000 pass. |
+| The model's walks were a tenth as many, 20 searches had left `make test`, and the largest bounds and two kinds of walk had gone. | All are back, on the nearest start. About ten searches that ran on any machine still need 16 cores. | Those in `make test` pass. **The restored largest bounds have not been run.** |
+| The judge let any call about an addressed or reusable ticket wait for the keepers of its whole nest. | Only a load that asks them may: not a making, a cancel or an addressee's own load. | Three new cases in `test_check_judge.py`. |
+| `test_a_ticket_waits_for_no_host…` could no longer see an addressed ticket wait for a keeper, since a repair comes before its timeout. | A script shows it with no repair: `an_addressed_ticket_waits_for_no_keeper_of_its_nest`. | Passes. |
+| `views.rs` put one change in each view where it had put up to two, no longer counted the keepers that stay, and lost the test of an expulsion with a drain. | All three are back. The count is taken after the repairs. | Passes. |
+| `a_flipped_bit_anywhere_is_caught` flipped two bytes of a tag, where it had flipped every byte of a checksum. | Every byte of every tag. | Passes. |
+
+## Different, because a rule or a promise says so
+
+| change | what dictates it |
+| --- | --- |
+| `Unavailable` for `ValueLost`, cancels that are refused while a group is down, and calls that wait for a repair | Rules 4, 5 and 8. Each error is matched exactly. |
+| A half-cancelled nest may expire where it came back whole. A reusable load may wait for the nest's keepers. | Rule 2. |
+| `a_ticket_that_ended_on_the_last_host_stays_ended` | Rules 7 and 8. The test is exact, but **the system now loses values there that it used to keep**, though the other host returns with their bytes. |
+| The view keeps the groups of hosts that never return, with no cap. | Rule 3. |
+| After a take-over, a free may wait for any silent host. | Rule 6, and promise 5 on a change of owner. Only that group's values may. |
+| The paused owner's long put has `repair_after` at 10 s. | With the default it is replaced. The old pause runs under both settings, and each counts its attempts exactly. |
+| The judge counts a loader that is cut off during its load as a holder. | Promise 5. It was added after a red run, whose cause is inferred and not seen. |
+| A registry that goes back stalls the nodes, where they exited. | Whoever can write there must not be able to end them. All six cases remain, and now must recover too. |
+| A store keeps freed pages for 9 s, so one limit in `store.rs` went from 5 s to 10. | The promise is 15 s. The judge's, the benchmark's and the Python tests' gates did not change. |
+| The local fetch of 2 GB is not timed. | It must touch no page, and a read is shown to be noticed. The time is in `bench/local_fetch.py`. |
+
+## Sound
+
+- **The simulator's three rules that changed after failing** were new, and wrong as first written. None excuses what the old oracle caught. With the allowance for seed 227,
+  a `repair_after` of 5 s, planted on purpose, still fails 17 seeds of 200. The model's corrected check of handoffs was new too.
+- **Deleted with their mechanism:** the four tests of `client/ahead.rs`, which had no fault in them, the choice of source in `a_value_that_came_ahead_travels_once`, with its
+  allowance of 20 ms, and the crowding in `a_thread_that_polls…`, which relied on slack. The faults of `test_audit_ahead.py` remain, on bytes that an aimed put sends.
+- **Every other test whose name has gone** has a successor with its faults. All the scripts were read side by side. Only the claim that groups with the same keepers move together has none, since each is now repaired alone.
+- **Seeds.** The simulator's and the vandal's are the same numbers, and draw other runs. The check's nodes now join one by one, so it no longer tries a founding by all at once. The model does.
+
+## The tests on real processes
+
+Each keeps its faults, timing and workload.
+
+| test | expected before | expects now | why, and whether it is as strict |
+| --- | --- | --- | --- |
+| `test_audit.py`: `losing_both_copies_is_an_error_and_never_a_hang` | Four calls end in `ValueLost` within 50 s of two kills. | They end in `Unavailable` within 50 s. After `expel --dead`, each gives `ValueLost` within 5 s. | Nobody knows of those deaths. Both errors are matched exactly. |
+| `test_audit_tickets.py`: `a_container_that_only_an_open_ticket_holds_is_back_with_either_host` | `ValueLost` while both keepers are expelled. | `Unavailable`, from the load, within 5 s. | That `ValueLost` was the wrong answer. |
+| `ls_shows_the_ticket_of_a_lost_container…` | `expel` of two killed hosts, and then `cancel` succeeds. | The same after `expel --dead`. | Otherwise the group is down, and `cancel` must fail, which `test_recovery.py` checks. |
+| `a_ticket_that_ended_on_the_last_host_stays_ended` | The ended ticket gives `HandleExpired` or `ValueLost`. Another ticket of that group loads. | Both give `ValueLost` within 5 s, and the memory comes back. | **Less survives than before.** With no host to repair to, the last one drops its expelled fellow in order to end the ticket. Its death then loses the group, although the other returns with the bytes. |
+| `a_ticket_that_ended_on_the_last_host_is_said_to_have_expired` | `HandleExpired`, in one case of that scenario. | That case is in the row above. Two new tests keep the old outcomes where they still hold: the other host returns before the death, or no ticket was ended. | They check `HandleExpired`, and every byte of the other ticket. |
+| `test_limits.py`: `a_lone_host_refuses_an_open_ticket` | `NotSaved`. | It is made and loads. One that is unspent is copied to a joiner, and outlives its maker's host. | A lone keeper may make tickets. |
+| `test_watching.py`: `the_page_shows_what_is_wrong` | "no backup yet" after `expel`. | A silent keeper at once, two absent keepers after `expel`, and "no backup yet" after `--dead`. | It checks more. |
+| `test_commands.py`: `a_node_among_the_dead_members_of_an_old_cluster…` | The advice is `expel`. | It is `expel --dead`, and following it works. | The advice is for hosts that are gone for good. |
+| `repairs.rs`: `part_of_a_value_can_be_fetched_while_its_owner_is_recovering_it` | `ValueLost` while both keepers are paused and expelled. | `Unavailable`. | As in the second row. |
+
+`a_full_store_loses_a_host_and_repairs_once_there_is_room` failed in 4 runs of 17, and was not changed. [The system was](repair-figures.md#a-full-host-that-could-no-longer-fetch).
+
+## The judge
+
+No episode, seed, load or time limit of an existing run changed. Nodes now join one by one, so a seed also fixes which hosts begin by sharing values.
+
+### Rules
+
+| before | now | why it is as strict |
+| --- | --- | --- |
+| `ValueLost`: two hosts dead, or silent for 25 s, within 48 s | All `--copies` keepers dead, before a repair is due. A later fetch by that process must not work. | Cuts no longer count, and the window is about 5 s. |
+| A fetch's wait: two hosts out at any time in the call, or dead at any time before | All keepers out to its end, with no repair due between. Once all are expelled it must be `Unavailable`, and once all are restarted, `ValueLost`. | Only narrower. |
+| A ticket call could take 10 s for no reason, and wait out any silent keeper, or a cut from a backup. | It needs a cause after 5 s. A keeper excuses it until its repair is due, a partial cut only from the owner, and an addressee only `dumps`. | Only narrower, but see the next three rows. |
+| A keeper was replaced only after an expulsion or a drain, by one of its known backups. One never listed was one of those too. | It may be replaced after any fault, by any host. So may one of a group that was never listed. | **Wider**, as the rules are. But it takes a fault of each listed keeper, and that excuses about 5 s and not 33. |
+| The registry's outage never excused a ticket's wait before 25 s. | It puts off a repair, as do most hosts being silent, and a further silence meanwhile. | It only extends a silent keeper's excuse, and never beyond that silence's end, which was the old limit. |
+| Delay explained nothing. | It adds a round trip for every four values to the time to copy. | The same. [It was added after a red run](harsher-mix.md#what-went-red). |
+| Any cut of 25 s excused `Expelled`. | Only a cut from the registry does. | Only narrower. |
+| A load's `ValueLost` left an open ticket unspent. | It ends the ticket, so the next load may raise `HandleExpired`. | The ticket must then leave the listings, and the rest of its nest be freed. |
+| A value was due to be freed 15 s after its hosts' expulsion. | With no keeper left, a listing may show it for 15 s after one returns. | **Wider**: that store now keeps its bytes. Memory has no such allowance, and one keeper that is well cancels it. |
+| A loader counted as a holder if it was paused, or its node died, during the load. | Or if its host was cut off from all during a load that then timed out. | **Wider, and [added after a red run](harsher-mix.md#what-went-red).** Promise 5 lets a value wait for a silent host that may hold it. A load that began after the cut excuses nothing. |
+| A put could fail if every other host was silent. | Or if too few answer for `--copies`. | The same with two copies. |
+| Nothing | A held value must be in every listing while one keeper answers. | New. |
+
+### Tests of the judge
+
+| test | change |
+| --- | --- |
+| an open ticket outlasts the absence of both hosts | `Unavailable` is explained where `ValueLost` was, and `ValueLost` no longer is. |
+| a ticket may wait only for a host that it needs; a silence must cover the wait | The registry is out too, since a repair otherwise ends the excuse. The addressee excuses `dumps` and no longer `loads`. The case of a group that was never listed moved to the test of when a repair is due, where no host excuses it. |
+| after a failover only a cut between the new keepers explains a wait | That cut no longer explains 10 s. The same spans are tried on a cut between the caller and the new owner. |
+| a wait with no timeout ends with its cause | The same times, with a cut between the caller and the owner. |
+| a value is lost only once both its hosts can have been expelled | Replaced by twelve cases of deaths and cuts, and nine of `--copies`. |
+| new keepers count against a loss once their listing has ended | Deaths in place of cuts. |
+
+## The simulator
+
+Every fault, plot and line of `failed_seeds.txt` still runs. New kinds of action and fault move each seed's draws.
+
+| before | now | why it is as strict |
+| --- | --- | --- |
+| A discard was early only for a copy that was "relied on", and not for values that were lost twice, forfeit, unguarded or given up. | Every living keeper has every held value, after each discard, view, delivery, put and ticket call. | No excuses are left. |
+| An open ticket had to survive while it had "lives". It was looked for on its owner. | Every living keeper has it, members or not, and none has one that ended. | All keepers, at all times. |
+| A ticket made or ended by an expelled worker bound nobody. | It binds. | Stricter. |
+| `ValueLost` needed two lost keepers, dead or not. | It needs a group whose keepers all died, or a caller that has been expelled. `Down` needs all to have been expelled. | Stricter. An expelled caller used to be excused any error. |
+| A drain had to leave two copies, and end. | No view shortens a group without a death or an expulsion. Once healed, every group is whole. | It covers drains. |
+| The view had to be tidy, unless a gap was in doubt. | At rest it has only open groups. | No excuse. |
+| A late free was excused by any silent host that ever touched the value, its container or its ticket. | By one that keeps it, or held it since the cluster was last well for 6 s. Or by any, while the value awaits the clean-up after an expulsion or a new owner. | Narrower, except that a new owner needs no expulsion now. The promise allows that. A new copy has its own 15 s, as a revived one had. |
+| Flaws `NoOffer`, `NoTicketsBack`, `DrainEarly`, `ContentsNotHeld`, `NoWitness`, `NoTicketWitness`, `EndNotRecorded`, `BelieveSuperseded`, `SettleEarly`. | Gone with their mechanisms. Fifteen are new. | Every `Flaw` but the daemon's two is caught. |
+| `TicketWithoutBackup` broke `NotFreedEarly`. | It breaks `Saved`. | It is seen when the ticket is made, with no need for a failover. |
+| `an_owner_does_not_blame_its_backup_for_its_own_pause`: a pause of 3 s, one attempt. | The same with `repair_after` at 10 s, and a pause of 1 s with the default. A new test has 3 s with the default, and exactly two attempts. | A backup now takes over after 2 s, by design. The old test failed with eleven attempts, which was a bug. |
+| A nest 100 deep was passed on as one handle. | As all its handles. | That is how the client does it. The limit is the same. |
+| In `load`, the hosts that had a value at its put had to keep it. | Its keepers in the latest view must. | A paused keeper is now replaced. The replacement is checked, which it was not. |
+| In `load --faults`, a free could wait only for a silent host that had touched the value. | In a group that was taken over, for any. | **Looser**, by the promise's words on a change of owner. |
+
+Three rules that were new in this work failed on seeds, and were changed because they were wrong:
+
+| rule as first written | seeds | now |
+| --- | --- | --- |
+| A silent keeper is replaced in 5 s plus the time to copy. | 227 | Plus 24 one-way trips to the registry for each host. The target is for one machine, and that seed was 27 ms from the registry. At 0.1 ms this adds under 17 ms. |
+| An addressee's ticket must not be `Expired` while another addressee's share lasts. | 3962, 2634, 5249 | Unless it has carried handles and the loader was expelled, since it was never sent the bytes. |
+| No call waits while any of its groups is down. | 822 and others | While all are, or one was when it began. A group may answer and then go down, while the call waits for another. |
+
+## The model and the scripted races
 
 The in-sync rules replaced witnesses, gaps, settling and probation, so their scripts tell the same faults with the new outcomes.
 No script was dropped or merged. Those not listed changed only in how they call the protocol. The old ones are in commit 84e6679.
 
 Every script is also judged at each step by the model's oracle, which is stricter than it was.
 
-## The oracle
+### The oracle
 
 | before | now |
 | --- | --- |
@@ -20,14 +138,13 @@ Every script is also judged at each step by the model's oracle, which is stricte
 handles, so it blamed that load's hold if a worker also *carried* the value. One of the 50,000 walks from `Nest` with `OpenWithTtl` did that. It now leaves out
 only the listed holds of those values, and checks their carried holds in every case. The same walks were then run again.
 
-## The searches
+### The searches
 
 A repair is now a series of views, which multiplies the states. So owners propose only at rest, unless a check has `early_repairs` or `false_alarms`.
 
-To shorten `make test`, most searches of over 1.5 million states moved to the bounds that run only when asked for, and the walks are about a tenth as many.
-The former largest bounds are mostly gone, and the starts with a passed-over backup gave way to `false_alarms`. **That is less checking on each run than before**, of fewer rules.
+The starts with a passed-over backup gave way to `false_alarms`.
 
-## `hosts.rs`
+### `hosts.rs`
 
 A pull now needs a source that is awake, reachable and has the bytes. It used to succeed at once.
 
@@ -37,11 +154,11 @@ A pull now needs a source that is awake, reachable and has the bytes. It used to
 | `an_owner_that_hears_from_nobody_asks_for_nobody`: the backup stays | No other is named. The first may be withdrawn. |
 | `an_owner_that_nobody_hears_tries_each_host_once`: exactly three | `..._tries_no_host_twice`. An isolated owner starts no repair, so it may try fewer. It must still repair within 2 s of the cut's end. |
 
-## `traps/`
+### `traps/`
 
 `Down` is the protocol's word for `Unavailable`. A name that is left blank is the same.
 
-### From `failover.rs`
+#### From `failover.rs`
 
 | before | now | outcome |
 | --- | --- | --- |
@@ -52,14 +169,14 @@ A pull now needs a source that is awake, reachable and has the bytes. It used to
 | `a_keeper_brings_the_value_back_after_both_were_cut_off` | | `Down` in place of `ValueLost` meanwhile. |
 | `a_value_is_short_of_a_backup_until_the_one_that_would_take_over_has_it` | | The same outcome, with one newcomer at a time. |
 
-### From `fetching.rs`
+#### From `fetching.rs`
 
 | before | now | outcome |
 | --- | --- | --- |
 | `a_fetch_that_is_waiting_fails_when_the_last_copy_is_lost` | | `Down` after expulsions, and still `ValueLost` after deaths. |
 | `a_fetch_does_not_wait_for_carried_bytes_whose_sender_was_expelled` | | The same. |
 
-### From `gaps.rs`
+#### From `gaps.rs`
 
 | before | now | outcome |
 | --- | --- | --- |
@@ -80,7 +197,7 @@ A pull now needs a source that is awake, reachable and has the bytes. It used to
 | `nor_one_that_had_a_container_and_not_yet_its_contents` | `successions::a_newcomer_that_had_a_container_and_not_yet_its_contents_does_not_either` | Unchanged. |
 | `a_ticket_that_only_a_backup_without_the_bytes_knows_holds_them_when_they_return` | `successions::a_ticket_is_not_made_while_only_a_newcomer_without_the_bytes_shares_it` | Such a ticket is no longer confirmed. The call must fail with `Down`, and the maker's own handle must last. |
 
-### From `losses.rs`
+#### From `losses.rs`
 
 | before | now | outcome |
 | --- | --- | --- |
@@ -92,7 +209,7 @@ A pull now needs a source that is awake, reachable and has the bytes. It used to
 | `a_fetch_uses_the_copy_that_has_come_back_while_the_owner_is_still_silent` | in `returns.rs` | It must now succeed with no timer. |
 | `an_offer_that_is_only_on_its_way_is_not_named_to_everyone` | `returns::a_host_that_returns_to_find_itself_replaced_tells_nobody_of_its_copies` | There are no offers. It must send each member one report and set no timer. |
 
-### From `pairs.rs`
+#### From `pairs.rs`
 
 | before | now | outcome |
 | --- | --- | --- |
@@ -101,7 +218,7 @@ A pull now needs a source that is awake, reachable and has the bytes. It used to
 | `nor_does_one_whose_backup_was_expelled_before_it_could` | `pairs::so_does_a_cancel_whose_backup_was_expelled_before_it_could_confirm` | The same. |
 | `nor_one_that_the_view_has_recorded_and_the_new_backup_has_not_heard_of` | `pairs::a_cancel_that_has_retired_a_group_stands_however_little_the_newcomer_has_heard` | It allowed either outcome, and now demands `Expired`. |
 
-### From `probation.rs`
+#### From `probation.rs`
 
 | before | now | outcome |
 | --- | --- | --- |
@@ -112,13 +229,13 @@ A pull now needs a source that is awake, reachable and has the bytes. It used to
 | `one_that_was_briefed_on_a_container_must_hear_that_its_ticket_has_ended` | `newcomers::one_that_had_a_containers_ticket_does_not_delay_its_end_or_keep_it` | The cancel must no longer wait for it, and it must keep nothing. |
 | `the_backup_before_it_still_closes_the_gap` | `newcomers::the_backup_before_it_is_still_a_keeper` | `Down` in place of `ValueLost`. |
 
-### From `putting.rs`
+#### From `putting.rs`
 
 | before | now | outcome |
 | --- | --- | --- |
 | `a_backup_that_a_put_went_round_holds_the_contents_until_it_hears` | `putting::a_backup_that_a_put_went_round_does_not_delay_the_contents` | Copies hold nothing, so the contents must be freed while it is still silent. |
 
-### From `revivals.rs`
+#### From `revivals.rs`
 
 | before | now | outcome |
 | --- | --- | --- |
@@ -134,7 +251,7 @@ A pull now needs a source that is awake, reachable and has the bytes. It used to
 | `an_operators_cancel_is_unconfirmed_until_the_new_backup_has_heard` | in `late_loads.rs` | Unchanged. |
 | `the_entry_of_a_ticket_that_has_ended_does_not_vouch_for_a_freed_container` | in `late_loads.rs` | The contents are no longer held for such an entry, so the load must say `Expired` where it gave the whole nest. |
 
-### From `settling.rs`
+#### From `settling.rs`
 
 | before | now | outcome |
 | --- | --- | --- |
@@ -149,7 +266,7 @@ A pull now needs a source that is awake, reachable and has the bytes. It used to
 | `a_gap_closes_in_whichever_order_keepers_with_gaps_of_their_own_return` | `successions::the_group_is_up_when_a_present_keeper_returns_whichever_former_ones_come_first` | The same outcome. It must be `Down` until a present keeper is back. |
 | `a_load_waits_for_a_member_that_has_the_ticket_although_another_has_brought_the_bytes` | `successions::a_load_waits_for_a_slow_keeper_although_a_former_one_has_returned_too` | The same outcome. The former keeper must have wiped its copy. |
 
-### From `witnesses.rs`
+#### From `witnesses.rs`
 
 | before | now | outcome |
 | --- | --- | --- |

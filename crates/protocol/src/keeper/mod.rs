@@ -60,8 +60,8 @@ struct Replica {
     epoch: u64,
     values: Table<ValueId, Stored>,
     role: Role,
-    /// When each member that had no room for the group may be tried again. A keeper is here until it
-    /// confirms an inventory.
+    /// When to forget that a member had no room for the group. One that the group names is here
+    /// until it confirms an inventory, since it says so only once. A newcomer starts each epoch afresh.
     full_until: BTreeMap<NodeId, Time>,
 }
 
@@ -173,13 +173,14 @@ impl Keeper {
                 let full = replica
                     .full_until
                     .iter()
-                    .filter(|(node, until)| cx.now() < **until || group.keepers.contains(node));
+                    .filter(|(node, until)| cx.now() < **until || group.names(**node));
+                let age = |until: &Time| FULL_FOR.saturating_sub(until.saturating_sub(cx.now()));
                 let situation = Situation {
                     is_empty: replica.values.is_empty(),
                     is_newcomer_ready: owner.is_newcomer_ready(),
                     has_waiting_answers: owner.has_waiting_answers(),
                     has_unreadable_values: owner.inquiries.len() > 0,
-                    full: full.map(|(node, _)| *node).collect(),
+                    full: full.map(|(node, until)| (*node, age(until))).collect(),
                 };
                 repair.step_as_owner(group, &situation)
             } else {
@@ -211,7 +212,8 @@ impl Keeper {
         let replica = self.replicas.get_mut(&id).expect("the caller has made it");
         (replica.epoch, replica.role) = (group.epoch, role);
         replica.full_until.retain(|node, until| {
-            cx.is_member(*node) && (cx.now() < *until || group.keepers.contains(node))
+            let is_recent = cx.now() < *until && group.newcomer != Some(*node);
+            cx.is_member(*node) && (is_recent || group.keepers.contains(node))
         });
         if owner == cx.me() {
             replica.handles_that_are(Bytes::Unreadable).into_iter().for_each(|h| self.mend(cx, h));

@@ -7,9 +7,12 @@
 //! Invariant: no step leaves a group with fewer keepers, except to drop one that has been expelled
 //! when a ticket call waits for it and no member has room to replace it.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeMap, time::Duration};
 
 use crate::{Flaw, Group, Health, NodeId, Step, context::Context, placement::Placement};
+
+/// While every member is full, each is tried again this often. A try costs a view and some copying.
+const TRY_FULL_EVERY: Duration = Duration::from_secs(10);
 
 /// What the owner knows of a group beyond the view.
 #[derive(Clone, Debug, Default)]
@@ -19,8 +22,9 @@ pub(super) struct Situation {
     pub has_waiting_answers: bool,
     /// It can't read some value, so any other keeper may have the only good copy.
     pub has_unreadable_values: bool,
-    /// The members that lately had no room for it, and the keepers that still have none.
-    pub full: BTreeSet<NodeId>,
+    /// The members that lately had no room for it, and the keepers that still have none, with the time
+    /// since each said so.
+    pub full: BTreeMap<NodeId, Duration>,
 }
 
 pub(super) struct Repair<'a> {
@@ -72,23 +76,29 @@ impl<'a> Repair<'a> {
         {
             return Some(Step::Drop(unfit));
         }
-        if let Some(newcomer) = newcomer.filter(|node| !situation.full.contains(node)) {
+        if let Some(newcomer) = newcomer.filter(|node| !situation.full.contains_key(node)) {
             return self.faster_than(newcomer, group, situation).map(|n| Step::Recruit(Some(n)));
         }
         if let Some(candidate) = self.candidate(group, situation) {
             return Some(Step::Recruit(Some(candidate)));
         }
         // One that was full is better than none: it fills as soon as it has room.
-        if newcomer.is_none()
-            && let Some(candidate) = self.candidate(group, &Situation::default())
-        {
-            return Some(Step::Recruit(Some(candidate)));
+        let longest_full = self.longest_full(group, situation);
+        let next = longest_full.map(|(node, _)| node);
+        // Answers wait for a newcomer too, so one that is not heard from is worse than none.
+        if newcomer.is_none() && next != group.newcomer {
+            return Some(Step::Recruit(next));
         }
-        if newcomer != group.newcomer {
-            // Answers wait for a newcomer too, so one that is not heard from is worse than none.
-            return Some(Step::Recruit(None));
-        }
-        self.keeper_to_give_up(group, situation).map(Step::Drop)
+        let is_due = longest_full.is_some_and(|(_, age)| age >= TRY_FULL_EVERY);
+        let give_up = self.keeper_to_give_up(group, situation).map(Step::Drop);
+        give_up.or(is_due.then_some(Step::Recruit(next)))
+    }
+
+    /// Of the full members that the group does not name, the one that was tried longest ago.
+    fn longest_full(&self, group: &Group, situation: &Situation) -> Option<(NodeId, Duration)> {
+        let may_join = |node| !self.health.is_isolated && self.is_fit(node) && !group.names(node);
+        let full = situation.full.iter().map(|(node, age)| (*node, *age));
+        full.filter(|(node, _)| may_join(*node)).max_by_key(|(_, age)| *age)
     }
 
     fn is_fit(&self, node: NodeId) -> bool {
@@ -97,7 +107,7 @@ impl<'a> Repair<'a> {
 
     /// A keeper can lack a value that an earlier owner freed. Answers wait until it has that again.
     fn fit_keepers(&self, group: &Group, situation: &Situation) -> Vec<NodeId> {
-        let is_fit = |keeper: &NodeId| self.is_fit(*keeper) && !situation.full.contains(keeper);
+        let is_fit = |keeper: &NodeId| self.is_fit(*keeper) && !situation.full.contains_key(keeper);
         group.keepers.iter().copied().filter(is_fit).collect()
     }
 
@@ -116,7 +126,7 @@ impl<'a> Repair<'a> {
             return None;
         }
         let (fit, full) = (self.fit_keepers(group, situation), &situation.full);
-        let (me, has_room) = (self.cx.me(), |node| !full.contains(&node));
+        let (me, has_room) = (self.cx.me(), |node| !full.contains_key(&node));
         let placement = self.placement();
         match group.aim {
             Some(consumer) => placement.aimed_newcomer((me, consumer), &fit, has_room),
@@ -147,7 +157,7 @@ impl<'a> Repair<'a> {
         let may_have_room = |node: &NodeId| {
             view.is_staying(*node)
                 && !group.keepers.contains(node)
-                && !situation.full.contains(node)
+                && !situation.full.contains_key(node)
         };
         let is_stuck = situation.has_waiting_answers
             && !situation.has_unreadable_values
@@ -164,6 +174,22 @@ mod tests {
     fn step(cx: &Context, unheard: &[NodeId], situation: &Situation) -> Option<Step> {
         let health = Health { unheard: unheard.iter().copied().collect(), ..Health::default() };
         Repair::new(cx, &health).step_as_owner(&cx.group(), situation)
+    }
+
+    fn just_full(nodes: &[NodeId]) -> BTreeMap<NodeId, Duration> {
+        nodes.iter().map(|node| (*node, Duration::ZERO)).collect()
+    }
+
+    #[test]
+    fn full_members_take_turns_as_the_newcomer() {
+        let mut cx = context(A);
+        cx.step(Step::Recruit(Some(C)));
+        let mut situation = Situation { full: just_full(&[C, D]), ..Situation::default() };
+        assert_eq!(step(&cx, &[B], &situation), None);
+        situation.full.insert(D, TRY_FULL_EVERY);
+        assert_eq!(step(&cx, &[B], &situation), Some(Step::Recruit(Some(D))));
+        situation.full.remove(&C);
+        assert_eq!(step(&cx, &[B], &situation), None, "one that is filling stays");
     }
 
     #[test]
@@ -189,7 +215,8 @@ mod tests {
 
     #[test]
     fn a_keeper_with_no_room_for_its_inventory_is_replaced() {
-        let (mut cx, full) = (context(A), Situation { full: [B].into(), ..Situation::default() });
+        let (mut cx, full) =
+            (context(A), Situation { full: just_full(&[B]), ..Situation::default() });
         assert_eq!(step(&cx, &[C], &full), Some(Step::Recruit(Some(D))));
         cx.step(Step::Recruit(Some(D)));
         let ready = Situation { is_newcomer_ready: true, ..full };
@@ -199,8 +226,11 @@ mod tests {
     #[test]
     fn a_keeper_is_given_up_only_if_it_is_expelled_and_awaited_and_nobody_has_room() {
         let mut cx = context(A);
-        let stuck =
-            Situation { has_waiting_answers: true, full: [C, D].into(), ..Situation::default() };
+        let stuck = Situation {
+            has_waiting_answers: true,
+            full: just_full(&[C, D]),
+            ..Situation::default()
+        };
         assert_eq!(step(&cx, &[B, D], &stuck), Some(Step::Recruit(Some(C))));
         cx.step(Step::Recruit(Some(C)));
         assert_eq!(step(&cx, &[B], &stuck), None);
@@ -209,7 +239,7 @@ mod tests {
             step(&cx, &[], &Situation { has_waiting_answers: false, ..stuck.clone() }),
             None
         );
-        assert_eq!(step(&cx, &[D], &Situation { full: [C].into(), ..stuck.clone() }), None);
+        assert_eq!(step(&cx, &[D], &Situation { full: just_full(&[C]), ..stuck.clone() }), None);
         assert_eq!(step(&cx, &[], &stuck), Some(Step::Drop(B)));
     }
 }

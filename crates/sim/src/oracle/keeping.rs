@@ -110,7 +110,12 @@ impl Oracle {
     }
 
     /// Once every host is healthy, a group has as many keepers as there are members to be had.
-    pub fn check_groups_are_whole(&self, cluster: &Cluster) -> Verdict {
+    /// One that fits on no other member must at least have a newcomer.
+    pub fn check_groups_are_whole(
+        &self,
+        cluster: &Cluster,
+        fits_no_other: impl Fn(GroupId, &Group) -> bool,
+    ) -> Verdict {
         let (view, copies) = (&cluster.registry.view, cluster.settings.copies);
         let stays = |node: &&NodeId| view.members.get(node).is_some_and(|member| !member.draining);
         let due = view.members.keys().filter(stays).count().min(copies);
@@ -118,7 +123,8 @@ impl Oracle {
             let is_whole = group.keepers.iter().filter(stays).count() == due
                 && group.keepers.iter().all(|keeper| !self.is_lost(*keeper))
                 && group.newcomer.is_none();
-            ensure!(is_whole, Progress, "{id:?} is not whole: {group:?}");
+            let is_filling = group.newcomer.is_some() && fits_no_other(*id, group);
+            ensure!(is_whole || is_filling, Progress, "{id:?} is not whole: {group:?}");
         }
         self.check_mended(cluster)
     }

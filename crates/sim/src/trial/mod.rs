@@ -7,19 +7,20 @@ mod damage;
 mod faults;
 mod losses;
 mod plots;
+mod room;
 mod shape;
 mod steady;
 
 use std::{collections::BTreeSet, fmt, panic, time::Duration};
 
 use fastrand::Rng;
-use moorings_protocol::{Event, Flaw, Group, Handle, NodeId, TicketKind, Time, WorkerId};
+use moorings_protocol::{Event, Flaw, GroupId, Handle, NodeId, TicketKind, Time, WorkerId};
 use rustc_hash::FxHashMap;
 
 use crate::{
     Promise, Violation,
     cluster::{Cluster, Notice},
-    oracle::{Goal, Oracle, RECLAIM_WITHIN, Verdict, Worker, ensure},
+    oracle::{Oracle, RECLAIM_WITHIN, Verdict, Worker, ensure},
 };
 use actions::Actor;
 pub use client::ClientFlaw;
@@ -32,9 +33,6 @@ const AMBUSHES: u32 = 12;
 
 /// How many of the latest open tickets may be loaded once the cluster has healed.
 const TICKETS_READ: usize = 32;
-
-/// An owner prefers any other member to one that had no room for a group, for this long.
-const SHUNNED_FOR: Duration = Duration::from_secs(60);
 
 /// A seed replays only with the same options.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -165,6 +163,8 @@ struct Trial {
     strike: Option<aims::Strike>,
     no_strike_until: Time,
     steady: Option<steady::Steady>,
+    /// When each member last had no room for each group that was short.
+    lacked_room_at: FxHashMap<(NodeId, GroupId), Time>,
 }
 
 impl Trial {
@@ -202,6 +202,7 @@ impl Trial {
             ever_started: Vec::new(),
             serial: 0,
             steady: None,
+            lacked_room_at: FxHashMap::default(),
             calm_at: Time::ZERO,
             next_audit: Time::ZERO,
             next_fault: Time::ZERO,
@@ -276,40 +277,7 @@ impl Trial {
         self.give_up_for_want_of_room()?;
         self.oracle.check_healed(&self.cluster)?;
         self.oracle.check_covered(&self.cluster)?;
-        // Only letting go makes room, and the groups are judged again after that.
-        if (0..self.shape.machines).any(|machine| self.is_short_of_room(machine)) {
-            return Ok(());
-        }
-        self.oracle.check_groups_are_whole(&self.cluster)
-    }
-
-    fn is_short_of_room(&self, machine: usize) -> bool {
-        let refused_at = self.cluster.machines[machine].full_until;
-        self.shape.is_tight()
-            && !refused_at.is_zero()
-            && refused_at + SHUNNED_FOR > self.cluster.now
-    }
-
-    /// A ticket call waits for a keeper that has no room, if no other member has any, and times out.
-    fn give_up_for_want_of_room(&mut self) -> Verdict {
-        let (registry, view) = (&self.cluster.registry, &self.cluster.registry.view);
-        let is_short = |node: &NodeId| self.is_short_of_room(registry.machine_of(*node));
-        let is_stuck = |group: &Group| {
-            let others = view.members.keys().filter(|node| !group.keepers.contains(node));
-            group.keepers.iter().any(is_short)
-                && others.filter(|n| view.is_staying(**n)).all(is_short)
-        };
-        let is_for_ticket = |goal: &Goal| matches!(goal, Goal::Load(_) | Goal::MakeTicket(_));
-        let mut stuck = Vec::new();
-        for (id, worker) in &self.oracle.workers {
-            for (call, state) in worker.calls.iter().filter(|(_, state)| is_for_ticket(&state.goal))
-            {
-                let mut groups = state.handles.iter().filter_map(|h| view.group_of(h.value));
-                stuck.extend(groups.any(is_stuck).then_some(((*id, worker.machine), *call)));
-            }
-        }
-        stuck.iter().try_for_each(|(actor, call)| self.abandon(*actor, *call))?;
-        if stuck.is_empty() { Ok(()) } else { self.wait_for_calm(self.cluster.now) }
+        self.check_groups_are_whole()
     }
 
     /// Loads some of the open tickets, ended or not, and fetches what they give.
@@ -370,7 +338,7 @@ impl Trial {
         }
         self.cluster.check_empty()?;
         if self.shape.is_tight() {
-            self.oracle.check_groups_are_whole(&self.cluster)?;
+            self.oracle.check_groups_are_whole(&self.cluster, |_, _| false)?;
         }
         Ok(())
     }
@@ -391,6 +359,7 @@ impl Trial {
             let next_strike = self.strike.map_or(Time::MAX, |strike| strike.at);
             let next_stop = until.min(self.next_audit).min(next_strike);
             while self.cluster.step(next_stop.min(self.next_ambush)) {
+                self.note_refusals();
                 self.judge()?;
             }
             if self.cluster.now >= next_strike {
@@ -407,6 +376,7 @@ impl Trial {
             }
             self.next_audit += AUDIT_EVERY;
             self.oracle.audit(&self.cluster)?;
+            self.note_who_lacks_room();
             (0..self.shape.machines).try_for_each(|machine| self.tend(machine))?;
         }
     }

@@ -24,9 +24,9 @@ def unread_bytes(node):
 def exchange_all_ways(workers):
     """Uses every connection that bytes can be sent ahead on."""
     for sender, receiver in itertools.permutations(workers, 2):
-        # In a row, so that the receiver is not the backup of them all.
-        for _ in range(12):
-            saved = Saved.put(sender, MB).hand(sender, receiver)
+        # Aimed, so that the receiver reads the very bytes that came ahead.
+        for to in [receiver] * 12 + [None] * 12:
+            saved = Saved.put(sender, MB, to=to).hand(sender, receiver)
             with saved.handle:
                 saved.check()
 

@@ -600,3 +600,9 @@ tickets that had been written and sent. A leak that an operator can see is bette
 **A ticket that nobody got stayed for good, if its maker's host was expelled before it had withdrawn it.** The simulator's oracle excused that as it does a death, and the documents did not.
 Withdrawals now pass through an expulsion with the store. A spending that was under way does not, since another worker may be about to try that load again.
 (`a_ticket_that_nobody_got_is_withdrawn_when_its_makers_host_returns`)
+
+## An operator's cancel did not wait for a newcomer
+
+One of the model's 20,000 walks from `Nest` with open tickets, which [had been dropped and was restored](test-changes-recovery.md#weaker-for-no-rules-sake-and-restored). A newcomer had an inventory with the ticket in it, and the ticket's end was still on its way there.
+`moorings cancel` asked only whether the *keepers* had confirmed, and reported success. The newcomer was then promoted, which voided that message, and for a moment a keeper had a ticket that had ended.
+Had the owner died in that moment, the ticket would have loaded again. A worker's cancel always waited for the newcomer, and now an operator's does. (`an_operators_cancel_waits_for_the_newcomer_too`)

@@ -163,10 +163,11 @@ impl Owner {
         !self.answers.is_empty()
     }
 
-    /// Whether every keeper has all that this node has mirrored.
+    /// Whether every follower has all that this node has mirrored. A newcomer must too, since it may
+    /// be promoted on the strength of an inventory that came before.
     pub fn is_confirmed(&self) -> bool {
-        let mut keepers = self.followers.iter().filter(|follower| follower.is_keeper);
-        keepers.all(|keeper| keeper.has_inventory && keeper.mirrors_confirmed >= self.mirrors_sent)
+        self.is_informed()
+            && self.followers.iter().all(|f| f.mirrors_confirmed >= self.mirrors_sent)
     }
 
     pub fn len(&self) -> usize {
@@ -188,14 +189,17 @@ impl Owner {
         }
     }
 
+    /// A newcomer can't own the group until it has the inventory, so nothing waits for that.
+    fn is_informed(&self) -> bool {
+        self.followers.iter().all(|follower| follower.has_inventory || !follower.is_keeper)
+    }
+
     fn release_answers(&mut self, cx: &mut Context) {
-        // A newcomer can't own the group until it has the inventory, so nothing waits for that.
-        let is_informed = self.followers.iter().all(|f| f.has_inventory || !f.is_keeper);
         let awaited =
             self.followers.iter().filter(|f| f.is_keeper || !cx.has(Flaw::IgnoreNewcomer));
         let confirmed =
             awaited.map(|follower| follower.mirrors_confirmed).min().unwrap_or(u64::MAX);
-        if is_informed || cx.has(Flaw::AnswerBeforeInventory) {
+        if self.is_informed() || cx.has(Flaw::AnswerBeforeInventory) {
             for answer in self.answers.extract_if(.., |answer| answer.mirrors_needed <= confirmed) {
                 cx.tell(answer.asker, answer.message);
             }
@@ -231,6 +235,19 @@ mod tests {
         assert_eq!(cx.sent_to(D), []);
         owner.on_mirrored(&mut cx, C);
         assert_eq!((cx.sent_to(D), owner.is_newcomer_ready()), (vec![YES], false));
+    }
+
+    #[test]
+    fn an_operators_cancel_waits_for_the_newcomer_too() {
+        let mut cx = context(A);
+        cx.step(Step::Recruit(Some(C)));
+        let mut owner = owner(&mut cx);
+        owner.mirror(&mut cx, TicketOp::End(TICKET), Vec::new());
+        [B, C].into_iter().for_each(|follower| owner.on_synced(&mut cx, follower));
+        owner.on_mirrored(&mut cx, B);
+        assert!(owner.is_newcomer_ready() && !owner.is_confirmed());
+        owner.on_mirrored(&mut cx, C);
+        assert!(owner.is_confirmed());
     }
 
     #[test]

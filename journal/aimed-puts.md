@@ -43,7 +43,7 @@ Someone who had not written aimed puts added them to all three checks, as new mi
 
 1. **A keeper with no room held up its group's tickets for good** (seed 248, `--aimed --tight`; it needs no aim). A new owner had a value that the old one had freed, so a keeper had to copy it again.
    Answers wait for that, and the waiting load was all that held the value. Such a keeper is now unfit, and is replaced. If no member has room the group's ticket calls still wait (seed 1009),
-   and `--tight` then lets them time out. For the same reason it judges whether groups are whole only after everything has been dropped, if a host has lately lacked room.
+   and `--tight` then lets them time out. It also put off judging whether groups were whole, if any host had lately lacked room. [That hid two bugs](test-changes-recovery.md#groups-that-stayed-short-beside-a-host-with-room), and both excuses are now narrower.
 2. **One host got most of the copying.** Aimed groups counted as no load, so every owner chose the same one. With `--copies 3` on 20 hosts it was in 276 groups, and the others in 35 to 52.
    Counting them would not do, once many owners choose from one view. Each pair of owner and consumer now has its own order of members.
 3. **Owners raced for the view.** Each race has one winner, and each loser has sent a whole view and reads another. The simulator's registry takes no longer for that, so its times hid it: the repair below was

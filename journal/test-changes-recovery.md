@@ -1,6 +1,6 @@
 # The tests that changed with the in-sync rules, and whether each is as strict
 
-Somebody who wrote none of them read every change to an existing test, oracle or rule of the judge since `84e6679`, from the diff and not from the authors' lists.
+Two people who wrote none of them read, one after the other, every change to an existing test, oracle or rule of the judge from `84e6679` to `9fdc5f9`, from the diff and not from the authors' lists.
 The verdicts come first, and then those lists. Two more are in [the older page](test-changes.md#when-holders-began-to-hold-their-nests).
 
 ## Weaker for no rule's sake, and restored
@@ -8,11 +8,30 @@ The verdicts come first, and then those lists. Two more are in [the older page](
 | what had been loosened | now | result |
 | --- | --- | --- |
 | After any full store, the simulator and the model gave a group 60 s more to become whole. That was the code's habit, and no rule. | The allowance is gone from both. | **Seeds 925 and 977 failed, and the system was at fault.** A group stayed short of a copy for up to a minute if its only possible newcomer had once been full. The owner now names that host again when there is nobody else. Both seeds are kept, and 16,000 pass. |
-| The model's walks were a tenth as many, 20 searches had left `make test`, and the largest bounds and two kinds of walk had gone. | All are back, on the nearest start. About ten searches that ran on any machine still need 16 cores. | Those in `make test` pass. **The restored largest bounds have not been run.** |
+| With `--tight`, one refusal by any host in the last minute put off judging every group until all had been dropped, and then for 60 s more. After seed 1009 failed, a load and then a ticket's making (`2bf9134`, `2c11d82`) could time out if a keeper and all others had refused anything in that minute. | It goes by the bytes that each host has. A group is excused only if it has a newcomer, and no other member has had room for *it* throughout 15 s. A call also needs a keeper that lacks room for that group now. After the drops nothing is excused. | **46 seeds of 1,500 failed, and [the system was at fault](#groups-that-stayed-short-beside-a-host-with-room).** None of them was a waiting call. |
+| The model's walks were a tenth as many, 20 searches had left `make test`, and the largest bounds and two kinds of walk had gone. | All are back, on the nearest start. About ten searches that ran on any machine still need 16 cores. | **A restored walk found [a bug in an operator's cancel](bugs.md#an-operators-cancel-did-not-wait-for-a-newcomer)**, in a second run on later code. **The restored largest bounds have not been run.** |
 | The judge let any call about an addressed or reusable ticket wait for the keepers of its whole nest. | Only a load that asks them may: not a making, a cancel or an addressee's own load. | Three new cases in `test_check_judge.py`. |
 | `test_a_ticket_waits_for_no_host…` could no longer see an addressed ticket wait for a keeper, since a repair comes before its timeout. | A script shows it with no repair: `an_addressed_ticket_waits_for_no_keeper_of_its_nest`. | Passes. |
 | `views.rs` put one change in each view where it had put up to two, no longer counted the keepers that stay, and lost the test of an expulsion with a drain. | All three are back. The count is taken after the repairs. | Passes. |
+| In `test_audit_ahead.py` (`fdfa617`), the exchanges before and after the fault had sent bytes ahead to the very host that read them. Ported with plain puts, they did so only if it happened to be the backup. | Twelve aimed exchanges for each pair, beside the twelve plain ones. | Passes. |
 | `a_flipped_bit_anywhere_is_caught` flipped two bytes of a tag, where it had flipped every byte of a checksum. | Every byte of every tag. | Passes. |
+
+### Groups that stayed short beside a host with room
+
+The excuse had hidden two things, each of which left saved values short of a copy.
+
+- When all members had refused a group, it waited on the last of them, and tried no other for a minute, whatever room they had.
+- A newcomer says that it is full only once. After that minute the owner forgot, and took it to be filling **for good**, even if an empty host then joined.
+
+| cure | verdict |
+| --- | --- |
+| Forget a refusal after 10 s | Not built. A real refusal takes up to a second, so among 60 hosts the first ten would be tried for ever, and the rest never. |
+| Ask full members whether they have room, without a view | Not built. It needs two messages and a timer, and the protocol does not know what drafts and pinned arrays take. |
+| **Full members take turns, the longest ago first, each at most every 10 s.** The newcomer's refusal is never forgotten. | Chosen. In 97 tight seeds there were 12,208 views, against 11,449. |
+
+With turns alone, 5 seeds of 4,000 still failed. Three were the second bug. In the other two, several groups tried one host at the same moment, and together overfilled it.
+The oracle looked only every 0.5 s and missed that, so it now also looks at each refusal. **That change to the new oracle came after a failure, and its author was its only reader.**
+Such groups can collide again at their next turn, and nothing staggers them. Beyond about 60 full hosts a round may outlast the minute for which a refusal is remembered, and the last are then not tried.
 
 ## Different, because a rule or a promise says so
 
@@ -24,7 +43,10 @@ The verdicts come first, and then those lists. Two more are in [the older page](
 | The view keeps the groups of hosts that never return, with no cap. | Rule 3. |
 | After a take-over, a free may wait for any silent host. | Rule 6, and promise 5 on a change of owner. Only that group's values may. |
 | The paused owner's long put has `repair_after` at 10 s. | With the default it is replaced. The old pause runs under both settings, and each counts its attempts exactly. |
-| The judge counts a loader that is cut off during its load as a holder. | Promise 5. It was added after a red run, whose cause is inferred and not seen. |
+| The judge counts a loader that is cut off during its load as a holder. | Promise 5. It was added after a red run, whose cause is inferred and not seen. A cut that began before the load, or on another host, excuses nothing, and the 15 s are tested to the second. |
+| Under `delay`, the judge adds a round trip for every four values to the time to copy. | The target is 5 s *plus the time to copy*. It was added after a red run, of a load that took 7.4 s, which the judge of `84e6679` would have passed. It counts only a delay on a host that copies. **The four is not derived from anything, and is loose enough to pass that very record**, so the check would not notice repairs going back from six at a time to two. |
+| In the simulator, a load or a ticket's making may time out when neither a keeper nor any other member has room. | Rules 5 and 7: a keeper confirms only bytes that it has, and a member is dropped only for a replacement. So it is a true limit, which [users are told](../docs/limits.md). The excuse was wider than that, and is narrowed above. |
+| In `test_audit_ahead.py`, the put is aimed, and is made during the pause. | Bytes now go ahead only to a backup, at the put. So the unread bytes are those of an attempt that is gone round, and no longer of the saved value. The three fates, the limits and the check that bytes lie unread are the same. |
 | A registry that goes back stalls the nodes, where they exited. | Whoever can write there must not be able to end them. All six cases remain, and now must recover too. |
 | A store keeps freed pages for 9 s, so one limit in `store.rs` went from 5 s to 10. | The promise is 15 s. The judge's, the benchmark's and the Python tests' gates did not change. |
 | The local fetch of 2 GB is not timed. | It must touch no page, and a read is shown to be noticed. The time is in `bench/local_fetch.py`. |
@@ -33,6 +55,10 @@ The verdicts come first, and then those lists. Two more are in [the older page](
 
 - **The simulator's three rules that changed after failing** were new, and wrong as first written. None excuses what the old oracle caught. With the allowance for seed 227,
   a `repair_after` of 5 s, planted on purpose, still fails 17 seeds of 200. The model's corrected check of handoffs was new too.
+- **`test_check.py` runs one cluster for each core** (`9fdc5f9`), [after 13 of its tests failed on two](any-machine.md#a-machine-that-really-has-two). The test was wrong: no promise covers a machine on which nodes can't start. Each run keeps its seed, load, faults, limits and assertions, and with 16 cores nothing changes.
+  Three things count against it. With fewer cores the runs no longer starve each other, which was a stress, if an unplanned one. The journal does not account for each failure, nor for [eight earlier ones](harsher-mix.md#what-went-red), and this reader did not run it on two cores.
+  And **the judge's own error was avoided, not mended**: it aligned two clocks 2.1 s wrongly and did not say that it was unsure. That could as well hide a violation as invent one.
+- **Aimed puts in the three checks** add excuses only for what is new: a consumer's copy, and a host that the check itself fills, in the judge's account of memory; and an empty aimed group that stays in the view.
 - **Deleted with their mechanism:** the four tests of `client/ahead.rs`, which had no fault in them, the choice of source in `a_value_that_came_ahead_travels_once`, with its
   allowance of 20 ms, and the crowding in `a_thread_that_polls…`, which relied on slack. The faults of `test_audit_ahead.py` remain, on bytes that an aimed put sends.
 - **Every other test whose name has gone** has a successor with its faults. All the scripts were read side by side. Only the claim that groups with the same keepers move together has none, since each is now repaired alone.
@@ -69,7 +95,7 @@ No episode, seed, load or time limit of an existing run changed. Nodes now join 
 | A ticket call could take 10 s for no reason, and wait out any silent keeper, or a cut from a backup. | It needs a cause after 5 s. A keeper excuses it until its repair is due, a partial cut only from the owner, and an addressee only `dumps`. | Only narrower, but see the next three rows. |
 | A keeper was replaced only after an expulsion or a drain, by one of its known backups. One never listed was one of those too. | It may be replaced after any fault, by any host. So may one of a group that was never listed. | **Wider**, as the rules are. But it takes a fault of each listed keeper, and that excuses about 5 s and not 33. |
 | The registry's outage never excused a ticket's wait before 25 s. | It puts off a repair, as do most hosts being silent, and a further silence meanwhile. | It only extends a silent keeper's excuse, and never beyond that silence's end, which was the old limit. |
-| Delay explained nothing. | It adds a round trip for every four values to the time to copy. | The same. [It was added after a red run](harsher-mix.md#what-went-red). |
+| Delay explained nothing. | It adds a round trip for every four values to the time to copy. | Like the row above, it only extends a silent keeper's excuse. [It was added after a red run](harsher-mix.md#what-went-red). |
 | Any cut of 25 s excused `Expelled`. | Only a cut from the registry does. | Only narrower. |
 | A load's `ValueLost` left an open ticket unspent. | It ends the ticket, so the next load may raise `HandleExpired`. | The ticket must then leave the listings, and the rest of its nest be freed. |
 | A value was due to be freed 15 s after its hosts' expulsion. | With no keeper left, a listing may show it for 15 s after one returns. | **Wider**: that store now keeps its bytes. Memory has no such allowance, and one keeper that is well cancels it. |

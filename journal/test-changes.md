@@ -506,7 +506,9 @@ Four things were too wide, and are now narrower:
 
 A third person read these four narrowings, and found that each excuses less than before. No planted flaw shows that they catch more.
 
-## When holders began to [hold their nests](nests.md)
+## When holders began to hold their nests
+
+[The design](nests.md) has its own page.
 
 | test | before | now |
 | --- | --- | --- |

@@ -13,7 +13,7 @@ use crate::{
     Change, ClusterId, Event, Flaw, Health, LinkError, Message, Mismatch, Node, NodeId, Profile,
     RegistryReply, RegistryRequest, Seen, Settings, Stall, Store, TicketId, Time, ValueId, View,
     context::QUEUE_KEPT,
-    link::Link,
+    link::{EXTRA_FOR_THE_UNHEARD, Link},
     membership::{Finding, Membership},
     petitions::Petitions,
     reach::{LOOK_EVERY, Reach},
@@ -403,6 +403,13 @@ impl Host {
 
         if *self.reach.health() != old_health {
             self.membership.hurry();
+            let unheard = &self.reach.health().unheard;
+            for (peer, link) in &mut self.links {
+                let is_unheard = unheard.contains(peer);
+                link.extra_backlog =
+                    if is_unheard { EXTRA_FOR_THE_UNHEARD / unheard.len() } else { 0 };
+                node.set_link_full(*peer, link.is_full());
+            }
         }
         if !self.reach.health().is_isolated {
             self.reach

@@ -13,6 +13,10 @@ use crate::{
 /// Above this many unacknowledged bytes, workers that send on the link are throttled.
 const BACKLOG_LIMIT: usize = 4 << 20;
 
+/// The links to peers that don't answer share this much more. A throttled worker stops for all its
+/// receivers, so this has to last until a dead peer is expelled.
+pub(crate) const EXTRA_FOR_THE_UNHEARD: usize = 128 << 20;
+
 /// After this many messages an acknowledgement goes without waiting for the window.
 const ACKNOWLEDGE_EVERY: u64 = 64;
 
@@ -48,6 +52,8 @@ pub(crate) struct Link {
     pub incoming: VecDeque<(u64, Message)>,
     /// The latest view that the peer has been asked for.
     pub view_asked_for: u64,
+    /// This link's share of [`EXTRA_FOR_THE_UNHEARD`].
+    pub extra_backlog: usize,
 }
 
 impl Link {
@@ -122,7 +128,7 @@ impl Link {
     }
 
     pub fn is_full(&self) -> bool {
-        self.backlog() > BACKLOG_LIMIT
+        self.backlog() > BACKLOG_LIMIT + self.extra_backlog
     }
 
     fn forget_acknowledged(&mut self) {

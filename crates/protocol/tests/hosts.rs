@@ -302,6 +302,24 @@ mod links {
     }
 
     #[test]
+    fn senders_to_a_silent_peer_go_on_for_longer_but_not_for_ever() {
+        let mut hosts = Hosts::new(2);
+        let is_throttle = |event: &Event| matches!(event, Event::Throttle { .. });
+        hosts.stalled.insert((0, 1));
+        (0..6).for_each(|_| hosts.send(0, 1, &[], vec![0; 1 << 20]));
+        hosts.run(seconds(3));
+        assert_eq!(hosts.count(0, |event| matches!(event, Event::Resume { .. })), 1);
+        (0..120).for_each(|_| hosts.send(0, 1, &[], vec![0; 1 << 20]));
+        assert_eq!(hosts.count(0, is_throttle), 1);
+        (0..10).for_each(|_| hosts.send(0, 1, &[], vec![0; 1 << 20]));
+        assert_eq!(hosts.count(0, is_throttle), 2);
+        hosts.stalled.clear();
+        hosts.run(seconds(1));
+        assert_eq!(hosts.count(0, |event| matches!(event, Event::Resume { .. })), 2);
+        assert_eq!(hosts.count(1, |event| matches!(event, Event::Deliver { .. })), 136);
+    }
+
+    #[test]
     fn a_full_mailbox_throttles_its_senders_until_it_is_read() {
         let mut hosts = Hosts::new(2);
         hosts.all[1].node_mut().set_mailbox_full(worker(1), true);

@@ -34,6 +34,7 @@ CLEAN = {
     "early-repair": ["lose-two-apart", "partial-long"],
     "detours": ["detour", "detour-one-way", "suspend"],
     "slow-hosts": ["slow", "slow-and-lose", "starve"],
+    "disks": ["disk-full", "disk-slow", "disk-damage"],
 }
 CROWD = ["--handles", 1000 * CORES, "--forwards", 100 * CORES]
 CROWD += ["--faults", ",".join(["restart,isolate-long,partial,pause-host-33", *WORKER_FAULTS])]
@@ -52,7 +53,7 @@ BROKEN = {
 RUNS = [*list(CLEAN)[:4], *list(BROKEN)[:5], "crowd"]
 RUNS += ["KeepDisowned", "early-repair", "WipeWhenExpelled", "copies", "aimed", "NoUnexpect"]
 RUNS += ["detours"]
-RUNS += ["slow-hosts"]
+RUNS += ["slow-hosts", "disks"]
 
 
 def debug_build():
@@ -79,6 +80,7 @@ def verdict_of(tmp_path_factory):
     runs["aimed"] += ["--aimed", 0.7, "--fill"]
     runs["NoUnexpect"] += ["--aimed", 1, "--puts", 60, "--handoffs", 50]
     folder = tmp_path_factory.mktemp("check")
+    runs["disks"] += ["--spill-directory", folder / "spill"]
     processes = []
 
     def run(name):

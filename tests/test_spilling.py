@@ -223,9 +223,10 @@ def test_a_full_or_hung_disk_gives_store_full_in_20_s_and_loses_nothing(
 
 def test_a_hung_disk_keeps_no_memory_from_coming_back(on_faulty_disks):
     (a, faulty), _ = on_faulty_disks
-    faulty.delay_s = lambda: inf
+    hung = []
+    faulty.delay_s, faulty.note = lambda: inf, hung.append
     fill(a)
-    assert faulty.delayed
+    assert hung
     await_stats(a, values=0, used_bytes=0)
 
 

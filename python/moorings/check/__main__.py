@@ -75,6 +75,7 @@ def parser() -> argparse.ArgumentParser:
     add("--record", type=Path, help="a new folder to keep the record and the logs in")
     etcd = shutil.which("etcd", path=f".tools:{os.environ.get('PATH', '')}")
     add("--etcd", default=etcd, help="the etcd program, or '' for the file registry")
+    add("--spill-directory", type=Path, help="for the nodes; the disk's faults need it")
     add("--flaw", help="a deliberate fault for a debug build of the node, to test the check")
     add = command(load_one_host, load, binary, one)
     add("--seed", type=int, default=0, help="the same on every machine (0)")
@@ -109,16 +110,22 @@ def fault_names(text: str | None, possible: list[str]) -> list[str]:
 def run_here(options: argparse.Namespace) -> int:
     """start a cluster on this machine, inject faults, and judge it (the default)"""
     possible = [name for name in plan.NAMES if options.etcd or plan.needs(name) != "etcd"]
+    possible = [n for n in possible if options.spill_directory or plan.needs(n) != "disks"]
     names = fault_names(options.faults, possible)
+    if "disk-damage" in names and any(n in plan.EPISODES and "disk" not in n for n in names):
+        if options.faults:
+            sys.exit("With disk-damage, one host's fault may take the last copy. Run it apart.")
+        names.remove("disk-damage")
     folder = options.record or Path(tempfile.mkdtemp(prefix="moorings-record-"))
     folder.mkdir(parents=True, exist_ok=True)
     if any(folder.iterdir()):
         sys.exit(f"{folder} is not empty.")
     registry = "etcd" if options.etcd else "the file registry, so without the faults that need etcd"
     note(f"Seed {options.seed}, {options.seconds:.0f} s of load, on {registry}. Record: {folder}")
-    proxies = any(plan.needs(name) for name in names)
+    proxies = any(plan.needs(name) in ("proxies", "etcd") for name in names)
     settings = options.binary, options.memory, options.etcd, proxies, options.flaw
     new = make_plan(options, names, options.series)
+    new.spill_directory = options.spill_directory
     Cluster(new, folder, Clock.of(folder), *settings).run()
     status = report([folder], [], options.json)
     if status == 0 and not options.record:

@@ -15,14 +15,15 @@ from dataclasses import dataclass, replace
 from math import inf
 from pathlib import Path
 
-from . import machine
+from . import disk, machine
 from .host import Host, drain_host
-from .plan import Plan
+from .plan import SLOW_DISK_S, Plan
 from .proxy import LISTEN_PORT, PROXY_PORT, REGISTRY_PORT, Proxy
 from .record import Clock, Fault, Log
 
 START_WITHIN_S = 60
 ETCD_PORT = 7003
+DAMAGED_SHARE = 0.3  # of the 64 KiB stretches, so that many values are spoilt only in the middle
 OWN_KILL_WITHIN_S = 3.5  # a worker that is to kill its node just after a put has this long
 
 
@@ -48,6 +49,7 @@ class Cluster:
                 os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT)
             for host in self.nodes:
                 self.note_if_dead(host)
+            self.count_damage_found()
 
     @contextlib.contextmanager
     def running(self) -> Iterator[None]:
@@ -72,9 +74,8 @@ class Cluster:
     def spawn(self, name: str, command: list[str], **options) -> subprocess.Popen:
         with open(self.folder / f"{name}.log", "ab") as log:
             options.setdefault("stdout", log)
-            process = subprocess.Popen(
-                command, stderr=log, preexec_fn=machine.die_with_parent, **options
-            )
+            options.setdefault("preexec_fn", machine.die_with_parent)
+            process = subprocess.Popen(command, stderr=log, **options)
         self.cleanup.callback(process.wait)
         self.cleanup.callback(process.kill)
         return process
@@ -142,9 +143,30 @@ class Cluster:
             "copies": self.plan.copies,
             "secret-file": self.scratch / "secret",
             "flaw": self.flaw,
+            "spill-directory": self.plan.spill_directory,
         }
         command = [self.command, "node", *(f"--{k}={v}" for k, v in settings.items() if v)]
-        self.nodes[host] = self.spawn(f"node{host}", command, stdout=subprocess.PIPE)
+        prepare = self.give_a_faulty_disk(host) or machine.die_with_parent
+        self.nodes[host] = self.spawn(
+            f"node{host}", command, stdout=subprocess.PIPE, preexec_fn=prepare
+        )
+
+    def give_a_faulty_disk(self, host: int) -> Callable[[], None] | None:
+        """Returns what its node must do first, if the plan calls for that."""
+        faults = (f for f in self.plan.faults if f.kind in ("disk-full", "disk-slow"))
+        if not (self.plan.spill_directory and any(host in fault.hosts for fault in faults)):
+            return None
+        faulty, now = disk.Disk(self.plan.spill_directory), self.clock.now
+        faulty.is_full = lambda: self.plan.is_under("disk-full", host, now())
+        faulty.delay_s = lambda: SLOW_DISK_S * self.plan.is_under("disk-slow", host, now())
+        faulty.note = Log(self.folder, self.clock, host)
+        self.fork(faulty.serve)
+
+        def prepare() -> None:
+            machine.die_with_parent()
+            faulty.enter()
+
+        return prepare
 
     def await_node(self, host: int) -> None:
         output = self.nodes[host].stdout
@@ -165,6 +187,8 @@ class Cluster:
                 steps.append((fault.start, 0, self.suspend, fault))
             elif fault.kind == "starve":
                 steps.append((fault.start, 0, self.starve, fault))
+            elif fault.kind == "disk-damage":
+                steps.append((fault.start, 0, self.damage_disk, fault))
             elif fault.kind == "drain":
                 steps.append((fault.start, 0, self.drain, fault))
             elif fault.slot is None:
@@ -225,6 +249,16 @@ class Cluster:
                 time.sleep(0.01)
 
         self.fork(throttle)
+
+    def damage_disk(self, fault: Fault) -> None:
+        assert self.plan.spill_directory
+        self.log.fault(fault)
+        disk.damage(self.nodes[fault.hosts[0]].pid, self.plan.spill_directory, DAMAGED_SHARE)
+
+    def count_damage_found(self) -> None:
+        for log in self.folder.glob("node*.log"):
+            for _ in range(log.read_text().count("is damaged")):
+                self.log("damage-found")
 
     def drain(self, fault: Fault) -> None:
         host = fault.hosts[0]

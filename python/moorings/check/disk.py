@@ -77,9 +77,9 @@ class Disk:
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory.resolve()
+        self.note: Callable[[str], object] = lambda _what: None
         self.is_full: Callable[[], bool] = lambda: False
         self.delay_s: Callable[[], float] = lambda: 0.0
-        self.refused = self.delayed = 0
         self._seccomp, *self._calls = _CALLS[platform.machine()]
         self._ours, self._theirs = socket.socketpair()
 
@@ -120,13 +120,13 @@ class Disk:
             reply()
 
         _, write, allocate = self._calls
-        if Path(os.readlink(f"/proc/{thread}/fd/{descriptor}")).parent != self.directory:
+        if Path(os.path.realpath(f"/proc/{thread}/fd/{descriptor}")).parent != self.directory:
             reply()
         elif self.is_full() and (call == write or call == allocate and mode == 0):
-            self.refused += 1
+            self.note("disk-refused")
             reply(errno.ENOSPC)
         elif self.delay_s():
-            self.delayed += 1
+            self.note("disk-delayed")
             threading.Thread(target=reply_late, args=(time.monotonic(),), daemon=True).start()
         else:
             reply()

@@ -170,6 +170,7 @@ class History:
         self.kept: list[tuple[int, str, float, float | None, Worker]] = []
         self.fills: list[tuple[int, float]] = []
         self.memory: dict[int, list[tuple[float, int]]] = defaultdict(list)
+        self.disk: dict[int, list[tuple[float, int]]] = defaultdict(list)
         self.listings: list[tuple[float, float, int, dict[str, list[str]]]] = []  # began, ended
         self.groups: dict[str, list[Listed]] = defaultdict(list)
         self.named: list[tuple[float, str, list[int]]] = []  # groups' keepers, answering or not
@@ -337,6 +338,9 @@ class Reader:
 
     def on_memory(self, at: float, nbytes: int) -> None:
         self.history.memory[self.host].append((at, nbytes))
+
+    def on_disk(self, at: float, nbytes: int) -> None:
+        self.history.disk[self.host].append((at, nbytes))
 
     def on_listed(
         self, at: float, began: float, by_keepers: dict, worker_of: dict, short: dict | None = None

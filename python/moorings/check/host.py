@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import IO, Any
 
-from . import machine, worker
+from . import disk, machine, worker
 from .plan import Plan
 from .record import Clock, Fault, Log
 
@@ -104,12 +104,15 @@ class Host:
     def watch_memory(self) -> None:
         log = Log(self.folder, self.clock, self.index)
         paths: list[str] = []
+        pid, directory = None, self.plan.spill_directory
         while True:
             try:
                 if not paths and (pid := machine.node_pid(self.address)):
                     paths = machine.arena_paths(pid)
                 if paths:
                     log("memory", machine.allocated_bytes(paths))
+                if pid and directory:
+                    log("disk", disk.used_bytes(pid, directory))
             except OSError:
                 paths = []
             time.sleep(SAMPLE_EVERY_S)

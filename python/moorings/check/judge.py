@@ -24,6 +24,11 @@ PROMISES = {
     "messages": "Messages arrive once and in order, and tickets serve only their addressees",
     "cause": "Every error, expulsion and long wait has a fault that explains it",
 }
+SIGNS_OF_DISK_FAULTS = {
+    "disk-full": ("disk-refused", "writes that a full disk refused"),
+    "disk-slow": ("disk-delayed", "calls that a slow disk delayed"),
+    "disk-damage": ("damage-found", "damaged copies found"),
+}
 GIVE_UP_S = 45  # a call without a timeout
 OVERRUN_S = 5
 DELIVERY_S = 20
@@ -94,7 +99,7 @@ class Judge:
             self.broken("cause", at, text)
         reclaiming = Reclaiming(self.history, self.causes, self.verdict.counts)
         late = [*reclaiming.late_in_listings(), *reclaiming.revived_tickets()]
-        for at, text in [*late, *reclaiming.too_much_memory()]:
+        for at, text in [*late, *reclaiming.too_much_memory(), *reclaiming.too_much_on_disk()]:
             self.broken("5", at, text)
         if len(self.history.by_id) != sum(bool(v.id) for v in self.history.values.values()):
             self.broken("2", self.history.begin, "two values have the same id")
@@ -262,6 +267,11 @@ class Judge:
             verdict.faults[fault.kind + pause + " just after a put" * fault.after_put] += 1
         needed = ["puts", "fetches", "relays", "tickets loaded", "listings judged"]
         needed += ["memory samples under load", "idle memory samples"]
+        needed += ["samples of a disk in use"] * bool(history.disk)
+        for kind, (sign, name) in SIGNS_OF_DISK_FAULTS.items():
+            if verdict.faults[kind]:
+                verdict.counts[name] = history.counts[sign]
+                needed.append(name)
         verdict.untested = [
             f"the record has no {name}" for name in needed if not verdict.counts[name]
         ]

@@ -4,6 +4,7 @@ import random
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from math import inf
+from pathlib import Path
 
 from .record import Fault
 
@@ -12,6 +13,7 @@ IDLE_S = 30  # then, for memory to come back and the nodes to fall idle
 WARM_UP_S = 8
 FILL_S = 3  # so short that a full host excuses no error and no wait
 FILL_EVERY_S = 10
+SLOW_DISK_S = 3  # for each read, write or freeing
 STAGGER_S = 10  # the most by which one series of episodes starts after another
 
 
@@ -29,6 +31,7 @@ class Plan:
     copies: int = 2
     aimed: float = 0  # the share of puts that name their consumers
     fills: bool = False
+    spill_directory: Path | None = None
     faults: list[Fault] = field(default_factory=list)
 
     @property
@@ -48,7 +51,15 @@ class Plan:
     def fills_of(self, host: int) -> list[float]:
         """When it is to have no room. The hosts take turns."""
         turns = range(WARM_UP_S, int(self.stop - self.begin) - FILL_EVERY_S, FILL_EVERY_S)
-        return [self.begin + at for at in turns[host :: self.hosts] if self.fills]
+        starts = [self.begin + at for at in turns[host :: self.hosts] if self.fills]
+        # A disk matters only while memory is short.
+        for fault in (f for f in self.faults if f.kind.startswith("disk-") and host in f.hosts):
+            is_damage = fault.kind == "disk-damage"
+            starts += [fault.start - FILL_S - 1] if is_damage else [fault.start, fault.start + 8]
+        return sorted(starts)
+
+    def is_under(self, kind: str, host: int, at: float) -> bool:
+        return any(f.kind == kind and host in f.hosts and f.overlaps(at, at) for f in self.faults)
 
     def neighbours(self, slot: int) -> set[int]:
         """A dozen or so slots, one step of them on the same host. The relation is mutual."""
@@ -135,6 +146,10 @@ EPISODES = {
     "detour-one-way": Episode(
         22, lambda a, b, _: [Fault("cut-direct", 0, 20, [a], [b], one_way="out")], "proxies"
     ),
+    "disk-full": Episode(20, lambda a, b, _: [Fault("disk-full", 0, 15, [a])], "disks"),
+    "disk-slow": Episode(20, lambda a, b, _: [Fault("disk-slow", 0, 15, [a])], "disks"),
+    # Damage lies hidden until it is read, so it is always the same host's, and never a last copy.
+    "disk-damage": Episode(12, lambda a, b, _: [Fault("disk-damage", 4, 4, [0])], "disks"),
     # The check's clock stands still meanwhile, so this is short.
     "suspend": Episode(20, lambda a, b, everyone: [Fault("suspend", 0, 0.2, everyone)]),
     "slow": Episode(40, lambda a, b, _: [Fault("slow", 0, 30, [a])], "proxies"),

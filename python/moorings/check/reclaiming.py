@@ -21,6 +21,7 @@ POOL_SHARE = 0.1
 IDLE_POOL_BYTES = 16 << 20
 IDLE_AFTER_S = 10
 PAGE_BYTES = 4096
+FILE_MAP_BYTES = 1 << 20  # what a file system needs to know where the holes are
 RELAY_STUCK_S = 90  # the longest that a relay can wait for a worker that then turns out to be gone
 BACKLOG_S = 10  # for a worker to catch up with its messages
 CLOCK_DOUBT_S = 0.1  # between machines, once their clocks are aligned
@@ -307,6 +308,21 @@ class Reclaiming:
             if (at := in_all.begin + late) < idle_from:
                 has, allowed = megabytes(total[late]), megabytes(allowed_in_all[late])
                 yield at, f"too much memory in all: {has} beyond the pools, and may have {allowed}"
+
+    def too_much_on_disk(self) -> Iterator[Finding]:
+        """The same for spilled copies. There is no pool, but a slow disk is slow to free them."""
+        history = self.history
+        for host, samples in history.disk.items():
+            stored = self.allowances(samples[-1][0])[1][host]
+            may_store = stored.sums()
+            for at, nbytes in samples:
+                if self.recovering(host, at) or self.causes.under("disk-slow", host, at, at):
+                    continue
+                self.counts["samples of a disk in use"] += nbytes > 0
+                allowed = may_store[stored.second(at)]
+                if nbytes > allowed + FILE_MAP_BYTES * bool(allowed):
+                    has, allowed = megabytes(nbytes), megabytes(allowed)
+                    yield at, f"too much on disk: host {host} has {has}, and may have {allowed}"
 
     def aimed_hosts(self, value: Value) -> set[int]:
         """Each may have a copy. One that never held it is no excuse for a later deadline."""

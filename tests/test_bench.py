@@ -66,6 +66,13 @@ def test_bytes_times_each_size():
     assert counts == {"1 MB direct": 32, "4 MB direct": 8, "16 MB direct": 2}
 
 
+def test_bytes_keeps_three_times_the_memory_alive_by_spilling(tmp_path):
+    words = "bytes --nodes 3 --largest 4MB --bytes-per-s 48MB --memory 16MB --keep 3 --warm-up 3"
+    result = result_of(launch(f"{words} --set spill_directory={tmp_path}"))
+    assert min(result["kept_bytes"]["spilled_bytes"]) > 3 * 48 << 20
+    assert list(result["reread_ms"]) == ["1 MB", "4 MB"]
+
+
 def test_native_bytes_times_each_size_and_follows_values_until_they_are_freed():
     words = "bytes --nodes 3 --largest 4MB --bytes-per-s 32MB --memory 256MB --watch-rate 10"
     result = result_of(launch(f"{words} --native"))

@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from .options import FULL_LOADS
 from .payload import KB, MB, size_name
 from .plan import Wait
-from .run import LARGE_VALUE, RECLAIM_LIMIT_S, Record
+from .run import LARGE_VALUE, RECLAIM_LIMIT_S, SIZES, Record
 from .stage import Stage
 from .timing import summarise
 
@@ -49,6 +49,11 @@ def figures(options: Namespace, stage: Stage, record: Record) -> dict:
     if options.workload == "bytes":
         done = sum(wait.exchange.size for wait in exchanges if wait.seconds < math.inf)
         found["put_bytes_per_s"] = done / options.duration
+    if options.keep:
+        rereads = sorted(tuple(reread) for _, player in players for reread in player["rereads"])
+        found["reread_ms"] = _grouped((size_name(size), seconds) for size, seconds in rereads)
+        stats = [sample["stats"] for sample in record.machines[0]["samples"]]
+        found["kept_bytes"] = {name: [each[name] for each in stats] for name in SIZES}
     if options.fault:
         found["worst_surviving_wait_ms"] = summarise(wait.seconds for wait in exchanges)["max"]
     found["p99_by_tenth_of_run_ms"] = [

@@ -60,6 +60,8 @@ def _parser() -> argparse.ArgumentParser:
 
     add = parser.add_argument_group("other workloads").add_argument
     add("--bytes-per-s", type=_size, default=463_000_000, help="bytes: the rate of puts")
+    add("--keep", type=float, default=0.0, metavar="SECONDS",
+        help="bytes: hold each value this long, and then fetch it again")  # fmt: skip
     add("--largest", type=_size, default=2 * GB, help="bytes, sizes: the largest value")
     add("--period", type=float, default=2.0, help="steps: seconds from one to the next")
     add("--size", type=_size, default=MB, help="steps: of each value")
@@ -103,6 +105,8 @@ def parse(arguments: list[str] | None = None) -> argparse.Namespace:
         parser.error("--of needs --node and --coordinator")
     if options.aimed and (options.native or options.workload == "sizes"):
         parser.error("--aimed is for the exchanges of Python workers; leave it out")
+    if options.keep and (options.native or options.workload != "bytes"):
+        parser.error("--keep is for bytes with Python workers; leave it out")
     if options.native and options.workload == "sizes":
         parser.error("sizes has no native workers; leave out --native")
     if options.native and options.workload == "relay" and options.fault:
@@ -122,6 +126,8 @@ def parse(arguments: list[str] | None = None) -> argparse.Namespace:
         default(rate=200.0 * options.workers, handles=3000 * options.workers)
     if options.workload == "ensemble":  # It has all its handles once the first are dropped.
         default(warm_up=options.handles / options.rate, exchanges=20.0)
-    default(warm_up=3.0, exchanges=40.0)
+    if options.keep:  # The values that are followed must be dropped when their exchanges end.
+        options.watch_rate = 0
+    default(warm_up=3.0 + options.keep, exchanges=40.0)
     options.set = dict(options.set)
     return options

@@ -99,20 +99,26 @@ class Player:
         if body is None:
             return
         handle, number, size, offset, watched, path = body
-        with handle:
-            if path:
+        if path:
+            with handle:
                 self.send(path[0], [*body[:-1], path[1:]])
-                return
-            try:
-                self.script.payload.check(handle.fetch(timeout=PATIENCE_S), offset, size)
-            except moorings.Error as error:
-                self.note_error(error)
-                return
-            now_s = monotonic() - self.origin
-            if number >= 0:
-                self.finishes.append((number, self.index, now_s))
-            if watched:
-                self.script.frees.watch(handle.id, size, now_s)
+            return
+        try:
+            self.script.payload.check(handle.fetch(timeout=PATIENCE_S), offset, size)
+        except moorings.Error as error:
+            self.note_error(error)
+            handle.drop()
+            return
+        now_s = monotonic() - self.origin
+        if number >= 0:
+            self.finishes.append((number, self.index, now_s))
+        if watched:
+            self.script.frees.watch(handle.id, size, now_s)
+        self.finish_with(handle, offset, size)
+
+    def finish_with(self, handle: moorings.Handle, offset: int, size: int) -> None:
+        """Follows an exchange, at its consumer."""
+        handle.drop()
 
     def receive(self, timeout: float) -> bool:
         try:

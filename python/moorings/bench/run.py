@@ -30,6 +30,7 @@ RECLAIM_LIMIT_S = 15
 IDLE_POOL_BYTES = 16 * MB
 LARGE_VALUE = 64 * MB
 COUNTERS = ("values", "handles", "handoffs", "bookkeeping_messages", "bookkeeping_bytes")
+SIZES = ("memory_bytes", "stored_bytes", "spilled_bytes")  # An older build lacks the last.
 
 
 @dataclass
@@ -229,7 +230,8 @@ class Run:
         }
         if self.observer:
             stats = self.observer.stats()
-            sample["stats"] = {name: stats[name] for name in COUNTERS}
+
+            sample["stats"] = {name: stats.get(name, 0) for name in (*COUNTERS, *SIZES)}
         return sample
 
     def strike(self) -> None:
@@ -265,9 +267,11 @@ class Run:
 def await_memory(stage: Stage, observer, values_before: int, since: float) -> dict:
     while True:
         largest = max((node.shared_bytes() for node in stage.healthy_nodes().values()), default=0)
-        left = observer.stats()["values"] - values_before if observer else 0
+        stats = observer.stats() if observer else {"values": values_before}
+        left = stats["values"] - values_before
+        is_disk_clear = values_before > 0 or not stats.get("spilled_bytes")
         waited_s = time.monotonic() - since
-        passed = largest <= IDLE_POOL_BYTES and left <= 0
+        passed = largest <= IDLE_POOL_BYTES and left <= 0 and is_disk_clear
         if passed or waited_s > RECLAIM_LIMIT_S:
             return {
                 "passed": passed,

@@ -13,6 +13,7 @@ _WAITS = {
     "idle_floor_ms": "floor, idle",
     "load_put_ms": "load's puts",
     "load_fetch_ms": "load's remote fetches",
+    "reread_ms": "fetched again",
     "drop_to_free_ms": "last drop to free",
 }
 
@@ -64,6 +65,8 @@ def _facts(r: dict) -> Iterator[tuple[str, str]]:
         yield "node memory a handle", f"{r['node_bytes_per_handle']:.0f} bytes"
     if "put_bytes_per_s" in r:
         yield "put and fetched", f"{r['put_bytes_per_s'] / 1e6:.0f} MB/s"
+    for name, sizes in r.get("kept_bytes", {}).items():
+        yield f"{name.removesuffix('_bytes')} MB", " ".join(f"{size / MB:.0f}" for size in sizes)
     yield "values stored", "{:,} at the start, {:,} at the end".format(*r["values"])
     yield (
         "bookkeeping a handoff",

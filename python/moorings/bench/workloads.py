@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from . import ensemble, plan
 from .counts import CountsPlayer, Load
+from .keeping import KeepingPlayer
 from .player import Player
 from .relay import NativeRelayPlayer, RelayPlayer
 
@@ -46,7 +47,8 @@ def _ensemble(options: Namespace, hosts: int, span: tuple, rng) -> Workload:
 def _bytes(options: Namespace, hosts: int, span: tuple, rng) -> Workload:
     sizes = [size for size in plan.BYTES_SIZES if size <= options.largest]
     exchanges = plan.real_sizes(rng, options.bytes_per_s, sizes, span, hosts)
-    return Workload(2 * len(sizes) * hosts, exchanges, Player)
+    player = partial(KeepingPlayer, keep_s=options.keep) if options.keep else Player
+    return Workload(2 * len(sizes) * hosts, exchanges, player)
 
 
 def _steps(options: Namespace, hosts: int, span: tuple, rng) -> Workload:

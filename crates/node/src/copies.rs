@@ -221,12 +221,7 @@ impl Copies {
             Purpose::Fetch | Purpose::Prefetch => self.start_pull(value, Room::Fetched, host),
             Purpose::Backup => {
                 let to_spill = |_| wanted.size.max(self.allocator.capacity() / 8);
-                let beyond = self
-                    .spills
-                    .as_ref()
-                    .filter(|_| !moorings_spill::is_on_trial("no-overdraft"))
-                    .map_or(0, to_spill)
-                    .max(unsaved_bytes);
+                let beyond = self.spills.as_ref().map_or(0, to_spill).max(unsaved_bytes);
                 self.start_pull(value, Room::Overdrawn(beyond), host);
             }
             Purpose::Repair => {

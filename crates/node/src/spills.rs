@@ -84,13 +84,9 @@ impl Spills {
             ))
         })?);
         let for_writers = disk.clone();
-        let to_write = start_threads(
-            "spill-write",
-            if moorings_spill::is_on_trial("six-writers") { 6 } else { WRITERS },
-            move |(value, blob)| {
-                on_written(DiskEvent::Written { value, outcome: for_writers.write(value, &blob) });
-            },
-        )?;
+        let to_write = start_threads("spill-write", WRITERS, move |(value, blob)| {
+            on_written(DiskEvent::Written { value, outcome: for_writers.write(value, &blob) });
+        })?;
         let to_read = start_threads("spill-read", READERS, move |reading| {
             Reading::run(&reading);
             on_read(DiskEvent::Read);
@@ -139,9 +135,7 @@ impl Spills {
     pub fn headroom_missing(&self, Usage { used, capacity, .. }: Usage, now: Time) -> u64 {
         let headroom = capacity / HEADROOM_SHARE;
         let missing = (used + headroom).saturating_sub(capacity);
-        let is_due = !moorings_spill::is_on_trial("no-headroom")
-            && self.is_pressed(now)
-            && missing > self.writing_bytes + headroom / 2;
+        let is_due = self.is_pressed(now) && missing > self.writing_bytes + headroom / 2;
         if is_due && now >= self.next_search { missing } else { 0 }
     }
 

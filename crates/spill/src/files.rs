@@ -40,8 +40,7 @@ impl Files {
     /// Fails unless the directory can do all that is needed.
     pub fn new(directory: PathBuf) -> io::Result<Self> {
         let trial = tempfile::tempfile_in(&directory)?;
-        let is_direct =
-            !crate::is_on_trial("page-cache") && fcntl_setfl(&trial, OFlags::DIRECT).is_ok();
+        let is_direct = fcntl_setfl(&trial, OFlags::DIRECT).is_ok();
         if punch(&trial, &(0..BLOCK_BYTES as u64)) == Err(Errno::OPNOTSUPP) {
             return Err(io::Error::other("its file system can't free part of a file"));
         }

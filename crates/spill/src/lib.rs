@@ -10,11 +10,5 @@ mod disk;
 mod files;
 mod spilled;
 
-/// For measuring the alternatives, which `MOORINGS_SPILL_TRIAL` names.
-pub fn is_on_trial(name: &str) -> bool {
-    static TRIAL: std::sync::OnceLock<String> = std::sync::OnceLock::new();
-    TRIAL.get_or_init(|| std::env::var("MOORINGS_SPILL_TRIAL").unwrap_or_default()).contains(name)
-}
-
 pub use disk::Disk;
 pub use spilled::{Chunks, Damaged, Spilled};

@@ -65,7 +65,6 @@ impl Disk {
             stretch.write(index, &mut buffer)?;
             self.wrote_at_ms.store(awake_time().as_millis() as u64, Relaxed);
         }
-        stretch.finish()?;
         Ok(Some(Spilled::new(value, traits, stretch, sums, self.on_damage.clone())))
     }
 

@@ -28,9 +28,9 @@ type Place = (Arc<File>, Range<u64>);
 
 pub struct Files {
     directory: PathBuf,
-    /// The page cache is passed by. It would use the memory that spilling is to free, and would
-    /// report a failed write only when the bytes had gone from the store.
-    is_direct: bool,
+    /// Present only where the page cache can't be passed by. That reports a failed write once, to
+    /// whoever syncs the file next, so the writers must take turns.
+    turn: Option<Arc<Mutex<()>>>,
     /// The file that takes the next stretch, and its length.
     newest: Mutex<(Weak<File>, u64)>,
     to_free: mpsc::Sender<Place>,
@@ -40,7 +40,7 @@ impl Files {
     /// Fails unless the directory can do all that is needed.
     pub fn new(directory: PathBuf) -> io::Result<Self> {
         let trial = tempfile::tempfile_in(&directory)?;
-        let is_direct = fcntl_setfl(&trial, OFlags::DIRECT).is_ok();
+        let turn = fcntl_setfl(&trial, OFlags::DIRECT).is_err().then(Arc::default);
         if punch(&trial, &(0..BLOCK_BYTES as u64)) == Err(Errno::OPNOTSUPP) {
             return Err(io::Error::other("its file system can't free part of a file"));
         }
@@ -48,7 +48,7 @@ impl Files {
         // If a punch fails, the room still comes back when the file is closed.
         let free = move || dropped.into_iter().for_each(|(file, range)| _ = punch(&file, &range));
         thread::Builder::new().name("spill-free".into()).spawn(free)?;
-        Ok(Self { directory, is_direct, newest: Mutex::default(), to_free })
+        Ok(Self { directory, turn, newest: Mutex::default(), to_free })
     }
 
     /// Takes all the room at once, so that a full disk fails before anything is written.
@@ -61,8 +61,8 @@ impl Files {
         };
         *newest = (Arc::downgrade(&file), start + len);
         drop(newest);
-        let (is_direct, to_free) = (self.is_direct, self.to_free.clone());
-        let stretch = Stretch { place: Some((file, start..start + len)), is_direct, to_free };
+        let (turn, to_free) = (self.turn.clone(), self.to_free.clone());
+        let stretch = Stretch { place: Some((file, start..start + len)), turn, to_free };
         match fallocate(stretch.file(), FallocateFlags::empty(), start, len) {
             Ok(()) | Err(Errno::OPNOTSUPP) => Ok(stretch),
             Err(error) => Err(error.into()),
@@ -71,7 +71,7 @@ impl Files {
 
     fn create(&self) -> io::Result<File> {
         let file = tempfile::tempfile_in(&self.directory)?;
-        if self.is_direct {
+        if self.turn.is_none() {
             fcntl_setfl(&file, OFlags::DIRECT)?;
         }
         Ok(file)
@@ -86,18 +86,16 @@ fn punch(file: &File, range: &Range<u64>) -> rustix::io::Result<()> {
 pub struct Stretch {
     /// Absent only while it is dropped.
     place: Option<Place>,
-    is_direct: bool,
+    turn: Option<Arc<Mutex<()>>>,
     to_free: mpsc::Sender<Place>,
 }
 
 impl Stretch {
+    /// Returns once the disk has the chunk.
     pub fn write(&self, index: usize, chunk: &mut Buffer) -> io::Result<()> {
-        self.file().write_all_at(chunk.blocks(), self.offset_of(index))
-    }
-
-    /// Returns once all that was written is known to be on the disk.
-    pub fn finish(&self) -> io::Result<()> {
-        if !self.is_direct {
+        let turn = self.turn.as_ref().map(|turn| turn.lock());
+        self.file().write_all_at(chunk.blocks(), self.offset_of(index))?;
+        if turn.is_some() {
             self.file().sync_data()?;
             fadvise(self.file(), 0, None, Advice::DontNeed)?;
         }

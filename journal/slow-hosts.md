@@ -48,6 +48,23 @@ Pings cost next to nothing, and 100 of them seldom miss.
 The growing spells remain, for stalls that are too short or too rare for the pings.
 
 **Trials were a load themselves.** With every link capped at 100 Mbit/s, five hosts each spent the six trials that they may save up, and the median exchange of the first 8 s was 206 ms against 150 before.
-Now the other peer goes first, and if it is late too the round ends there, and the usual time is tripled.
+Now the other peer goes first, and if two in turn are late as well, the round ends there. The median was then 147.
 
 **A backup that came back would have taken every short put,** since they go to whichever has had the fewest bytes. It may now catch up by only 4 MB.
+
+**A slow peer could teach its own speed as the usual,** within 0.2 s of four stripes, if its first trial acquitted it by chance. Now a late transfer teaches nothing. The usual rises
+when a trial shows that others are as slow, and a much-used peer has a trial after 128 MB if there is one to spare.
+
+**Each owner paid for its own discovery:** 4 of the first 33 exchanges of 16 MB took about 0.5 s in place of 0.17. A host that finds a peer sick now warns the rest, and it was 1 of 41 (0.76 s).
+They only shun the peer until the next warning is due, so nobody needs to be believed, and a slow link is not crowded with trials.
+
+## When every link is busy
+
+Five hosts, each with two threads that put, hand on and fetch as fast as they can for 15 s. The figure is the bytes on the links over those that were needed, headers included. One run each.
+
+| | before | a trial every 5 s | and a vain trial costs the time for 200 MB |
+| --- | --- | --- | --- |
+| 100 Mbit/s; 1, 4 and 16 MB | 1.35 | 1.13 | 1.06 |
+| 1,000 Mbit/s; 1, 16 and 80 MB | 1.03 | 1.03 | 1.01 |
+
+Each of those runs found a host sick once or twice, when it was only the busiest for a moment. So a host is named to operators only once a second look agrees.

@@ -21,6 +21,7 @@ class Host:
     def __init__(self, hosts, number):
         self.number, self.socket = number, f"/run/{number}.sock"
         self.address, self.worker = hosts.addresses[number][0], hosts.workers[number]
+        self.node = hosts.nodes[number]
         self.enter = ["ip", "netns", "exec", f"h{number}"]
 
     def limit(self, mbit=SLOW_MBIT):
@@ -91,7 +92,7 @@ def test_puts_go_round_a_slow_backup_which_is_named_until_it_recovers(tmp_path):
         return {owner.backup_of(owner.worker.put(noise(MB))) for _ in range(8)}
 
     assert slow.address not in backups()
-    assert all(host.slow_hosts() == [slow.address] for host in hosts)
+    eventually(lambda: all(host.slow_hosts() == [slow.address] for host in hosts))
     assert f"({slow.address}:7400), as seen from n" in slow.ask("status")
     metrics = subprocess.check_output([*others[-1].enter, sys.executable, "-c", METRICS], text=True)
     assert re.findall(r'host_slow\{.*address="(.*):.* 1', metrics) == [slow.address]
@@ -136,6 +137,24 @@ def test_those_behind_a_slow_host_in_a_broadcast_go_round_it(tmp_path):
     assert not first.done() and slow.sent() - before < 20 * MB
     slow.heal()
     assert np.array_equal(first.result(), data)
+
+
+@isolated
+def test_a_repair_fills_another_host_in_place_of_a_slow_one(tmp_path):
+    owner, *_ = hosts = start_hosts(tmp_path, 4)
+    data = noise(100 * MB)
+    handle = owner.worker.put(data)
+    backup = at(hosts, owner.backup_of(handle))
+    spares = [host for host in hosts if host not in (owner, backup)]
+    for host in spares:
+        host.limit(400)
+    backup.node.kill()
+    slow = eventually(lambda: [host for host in spares if host.received() > 10 * MB])[0]
+    slow.limit()
+    (other,) = (host for host in spares if host is not slow)
+    eventually(lambda: other.received() > 100 * MB and owner.backup_of(handle) == other.address, 30)
+    assert slow.received() < 80 * MB
+    assert np.array_equal(owner.hand(handle, other).fetch(), data)
 
 
 @pytest.mark.parametrize(("size_mb", "count"), [(1, 12), (4, 3), (12, 1)])

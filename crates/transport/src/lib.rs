@@ -372,7 +372,7 @@ impl Transport {
 
     /// For operators: the peers that are slow or unsteady beside the others.
     pub fn slow_peers(&self) -> Vec<NodeId> {
-        let sick = |membership: Arc<Membership>| lock(&membership.paces).sick();
+        let sick = |membership: Arc<Membership>| lock(&membership.paces).lastingly_sick();
         self.shared.membership().map(sick).unwrap_or_default()
     }
 

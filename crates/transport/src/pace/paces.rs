@@ -44,6 +44,8 @@ const BETWEEN_TRIALS: Duration = Duration::from_millis(500);
 const ONE_TRIAL_IN: Duration = secs(5);
 /// ...and may save up this many.
 const MOST_TRIALS_SAVED: u32 = 6;
+/// On slow links a trial is a real load. So one that finds nothing also costs the time for this many bytes.
+const VAIN_TRIAL_COSTS_BYTES: f64 = 200e6;
 
 const fn secs(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
@@ -114,6 +116,7 @@ pub struct Paces {
 #[derive(Clone, Copy, Default)]
 struct Record {
     verdict: Option<Verdict>,
+    was_sick_before: bool,
     is_on_trial: bool,
     trial_ended_at: Option<Instant>,
     bytes_since_trial: u64,
@@ -207,6 +210,7 @@ impl Paces {
     /// The trial goes on for as long as the peer is not well.
     pub fn convict(&mut self, peer: NodeId, verdict: Verdict, now: Instant) {
         self.records.entry(peer).and_modify(|record| {
+            record.was_sick_before = record.is_sick();
             (record.verdict, record.shunned_until) =
                 (Some(verdict), Some(now + SHUNNED_WHILE_SICK));
         });
@@ -225,9 +229,16 @@ impl Paces {
         self.note_change(peer);
     }
 
-    /// A transfer of this kind was late, and its peer was not to blame.
-    pub fn expect_less(&mut self, kind: Kind) {
-        self.usual_s_per_byte.insert(kind, self.usual(kind) * 1.25);
+    /// The trial found nothing, although a transfer of this kind may have been late.
+    pub fn note_vain_trial(&mut self, late: Option<Kind>) {
+        if let Some(kind) = late {
+            self.usual_s_per_byte.insert(kind, self.usual(kind) * 1.25);
+        }
+        if let (Some(at), Some((s_per_byte, _))) =
+            (&mut self.trials_saved_at, self.others_s_per_byte)
+        {
+            *at += Duration::from_secs_f64(s_per_byte * VAIN_TRIAL_COSTS_BYTES);
+        }
     }
 
     pub fn is_slow(&self, peer: NodeId) -> bool {
@@ -242,8 +253,10 @@ impl Paces {
         self.is_sick(peer) || self.get(peer).warned_until.is_some_and(|until| now < until)
     }
 
-    pub fn sick(&self) -> Vec<NodeId> {
-        self.records.keys().copied().filter(|peer| self.is_sick(*peer)).collect()
+    /// For operators. A host that is busy for a moment is worth going round, but not naming.
+    pub fn lastingly_sick(&self) -> Vec<NodeId> {
+        let sick = self.records.iter().filter(|(_, r)| r.is_sick() && r.was_sick_before);
+        sick.map(|(peer, _)| *peer).collect()
     }
 
     /// The least is the best.

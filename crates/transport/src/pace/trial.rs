@@ -17,6 +17,7 @@ use futures_util::future::join_all;
 use moorings_types::{GroupId, NodeId, ValueId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
+use tracing::{debug, info};
 
 use super::{
     Way,
@@ -51,6 +52,7 @@ const BETWEEN_PINGS: Duration = Duration::from_millis(10);
 const STALLED_PING: Duration = Duration::from_millis(60);
 
 const LONGEST_EXAMINATION: Duration = Duration::from_secs(3);
+const FIRST_PAUSE: Duration = Duration::from_secs(1);
 /// Every member may be watching one slow host, so each waits this long for each of them.
 const PAUSE_PER_MEMBER: Duration = Duration::from_millis(200);
 
@@ -81,16 +83,25 @@ impl Trial {
                 Verdict::Well if latest == Verdict::Well || well + 1 == WELL_TO_RECOVER => break,
                 Verdict::Well => well += 1,
                 verdict => {
+                    let mut pause = pause(&self.membership);
+                    if latest == Verdict::Well {
+                        pause = FIRST_PAUSE;
+                        let how = if verdict == Verdict::Slow { "slow" } else { "unsteady" };
+                        info!("{} is {how} beside other hosts, so going round it", self.suspect);
+                    }
                     (latest, well) = (verdict, 0);
                     lock(&self.membership.paces).convict(self.suspect, verdict, Instant::now());
-                    tokio::join!(self.warn_others(), sleep(pause(&self.membership)));
+                    tokio::join!(self.warn_others(), sleep(pause));
                 }
             }
         }
         let mut paces = lock(&self.membership.paces);
         paces.end_trial(self.suspect, Instant::now());
-        if let Some(kind) = self.late.filter(|_| latest == Verdict::Well) {
-            paces.expect_less(kind);
+        if latest == Verdict::Well {
+            paces.note_vain_trial(self.late);
+            debug!("a trial found {} no worse than other hosts", self.suspect);
+        } else {
+            info!("{} keeps up with other hosts again", self.suspect);
         }
     }
 

@@ -3,6 +3,8 @@
 import contextlib
 import json
 import random
+import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -15,6 +17,7 @@ import moorings
 from faults import keepers, paused
 from support import (
     MB,
+    ROOT,
     SETTLE_SECONDS,
     await_empty,
     await_stats,
@@ -413,3 +416,12 @@ def test_restores_under_a_publisher_take_back_nothing_that_it_was_told(
             stopping.set()
         publisher.result()
     await_stats(a, values=3)
+
+
+@pytest.mark.slow
+def test_an_ensemble_that_loses_a_member_a_host_and_its_coordinator_matches_an_undisturbed_one():
+    words = [sys.executable, ROOT / "examples" / "restarts" / "run.py"]
+    output = subprocess.run(words, stdout=subprocess.PIPE, text=True, check=True).stdout
+    for name, cycle in [("member-2", 2), ("member-0", 4), ("member-4", ""), ("coordinator", 6)]:
+        assert f"{name} is gone; restarting it from cycle {cycle}" in output
+    assert "matches the undisturbed one bit for bit" in output

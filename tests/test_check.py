@@ -39,6 +39,7 @@ CLEAN = {
 CROWD = ["--handles", 1000 * CORES, "--forwards", 100 * CORES]
 CROWD += ["--faults", ",".join(["restart,isolate-long,partial,pause-host-33", *WORKER_FAULTS])]
 AIMED = ["restart", "pause-host-33", "isolate", "partial", "drain"]
+PUBLISHED = ["restart", "pause-host-33", "isolate", "registry-outage"]
 BROKEN = {
     "SavedWithoutBackup": ("1", "restart,delay"),
     "ReusePinned": ("2", "crash"),
@@ -54,6 +55,7 @@ RUNS = [*list(CLEAN)[:4], *list(BROKEN)[:5], "crowd"]
 RUNS += ["KeepDisowned", "early-repair", "WipeWhenExpelled", "copies", "aimed", "NoUnexpect"]
 RUNS += ["detours"]
 RUNS += ["slow-hosts", "disks"]
+RUNS += ["published"]
 
 
 def debug_build():
@@ -78,6 +80,8 @@ def verdict_of(tmp_path_factory):
     runs["copies"] = [*runs["two-at-once"], "--copies", 3]
     runs["aimed"] = ["--seconds", CLEAN_SECONDS, "--faults", ",".join(AIMED + WORKER_FAULTS)]
     runs["aimed"] += ["--aimed", 0.7, "--fill"]
+    runs["published"] = ["--seconds", CLEAN_SECONDS, "--published", 20]
+    runs["published"] += ["--faults", ",".join(PUBLISHED + WORKER_FAULTS)]
     runs["NoUnexpect"] += ["--aimed", 1, "--puts", 60, "--handoffs", 50]
     folder = tmp_path_factory.mktemp("check")
     runs["disks"] += ["--spill-directory", folder / "spill"]
@@ -193,7 +197,7 @@ def test_a_broken_build_is_caught(verdict_of, flaw):
     assert promise in broken(verdict_of(flaw))
 
 
-@pytest.mark.parametrize("name", [*CLEAN, "crowd", "copies", "aimed"])
+@pytest.mark.parametrize("name", [*CLEAN, "crowd", "copies", "aimed", "published"])
 def test_every_promise_holds(verdict_of, name):
     verdict = verdict_of(name)
     assert (broken(verdict), verdict["untested"]) == ({}, [])
@@ -203,6 +207,8 @@ def test_every_promise_holds(verdict_of, name):
         assert {"aimed puts", "background fetches", "hosts filled"} <= set(verdict["counts"])
     if name == "detours":
         assert verdict["counts"]["messages round a cut"] and verdict["faults"]["suspend"]
+    if name == "published":
+        assert {"changes of published names", "lookups"} <= set(verdict["counts"])
     if name == "early-repair":
         hit = {"groups whose keepers were parted", "groups whose keepers died within 15 s"}
         assert hit <= set(verdict["counts"])
@@ -210,5 +216,5 @@ def test_every_promise_holds(verdict_of, name):
 
 def test_the_clean_runs_have_time_for_every_kind_of_fault():
     assert sorted(sum(CLEAN.values(), WORKER_FAULTS)) == sorted(plan.NAMES)
-    for names in [*CLEAN.values(), AIMED]:
+    for names in [*CLEAN.values(), AIMED, PUBLISHED]:
         assert plan.WARM_UP_S + sum(plan.EPISODES[n].lasts_s for n in names) <= CLEAN_SECONDS

@@ -47,6 +47,7 @@ def parser() -> argparse.ArgumentParser:
     add("--memory", type=size, default="512M", help="each node's (512M)")
     add("--copies", type=int, default=2, help="of each value: the nodes' own --copies (2)")
     add("--aimed", type=float, default=0, help="the share of puts that name their consumers (0)")
+    add("--published", type=float, default=0, help="calls a second about published names (0)")
     add("--fill", action="store_true", help="leave one host after another with no room for 3 s")
     binary = argparse.ArgumentParser(add_help=False)
     binary.add_argument("--binary", default=machine.moorings_command(), help="the moorings command")
@@ -96,6 +97,7 @@ def make_plan(options: argparse.Namespace, names: list[str], series: int = 1) ->
     crowd = options.handles, options.forwards
     new = Plan(options.seed, *shape, *crowd, begin=0, stop=options.seconds, copies=options.copies)
     new.aimed, new.fills = options.aimed, options.fill
+    new.name_calls_per_s = options.published
     plan.draw_faults(new, names, series)
     return new
 

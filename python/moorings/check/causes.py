@@ -5,8 +5,9 @@ from collections.abc import Iterator
 from math import inf
 
 from . import values
-from .client import TIMEOUT_S
+from .client import NAME_CALLS, TIMEOUT_S
 from .detours import felt_cuts
+from .editions import Editions
 from .history import HELD_KINDS, Failure, History, Ticket, Worker
 from .keepers import Group, Keepers, Span
 from .record import Fault
@@ -44,6 +45,7 @@ class Causes:
         for trouble in self.troubles:
             self.on_host[trouble.host].append(trouble)
         self.keepers = Keepers(history, self.troubles, self.outages)
+        self.editions = Editions(history)
         self.in_slot: dict[int, list[Worker]] = defaultdict(list)
         for worker in history.workers.values():
             self.in_slot[worker.slot].append(worker)
@@ -163,6 +165,8 @@ class Causes:
             return True
         if failure.call == "put":
             return self.explains_put(failure)
+        if failure.call in NAME_CALLS:
+            return self.explains_name_call(failure)
         if failure.call == "fetch":
             return self.explains_fetch(failure)
         if failure.call == "flush" and error == "PeerGone":
@@ -175,7 +179,7 @@ class Causes:
 
     def registry_silent(self, failure: Failure) -> bool:
         """A node that hasn't heard the registry for that long can't know that it is a member."""
-        grace_s = 0 if failure.call in ("connect", "greet") else SAFE_CUT_S  # these use names
+        grace_s = 0 if failure.call in ("connect", "greet", *NAME_CALLS) else SAFE_CUT_S
         return any(
             failure.host in (outage.hosts or [failure.host])
             and outage.start - outage.slack_s + grace_s <= min(failure.ended, outage.end)
@@ -266,6 +270,26 @@ class Causes:
             failure.host, failure.began if failure.error == "Timeout" else -inf
         )
         return failure.error in WAITS and covers(spans, failure.began, failure.ended)
+
+    def explains_name_call(self, failure: Failure) -> bool:
+        """It may need the object of any edition that was current, and the values of one of them."""
+        call, error, span = failure.call, failure.error, (failure.began, failure.ended)
+        if call == "publish" and self.explains_put(failure):
+            return True
+        own = self.history.editions.get(failure.subject.get("id"))
+        editions = [e for e in self.editions.possible(failure.subject["name"], *span) if e.keys]
+        # The record lacks the id of the value that has the object, and so its backup.
+        bodies = [self.keepers.group("", e.maker.host, e.began, *span) for e in editions]
+        if error == "ValueLost":
+            named = [self.keepers.of_value(key, *span) for key in own.keys] if own else bodies
+            return any(group.may_be_lost() for group in named)
+        keys = own.keys if own else [key for edition in editions for key in edition.keys]
+        nests = (each for key in keys for each in self.history.nest(key))
+        groups = bodies + [self.keepers.of_value(key, *span) for key in nests]
+        spans = [span for group in groups for span in group.out_of_reach(failure.host)]
+        if error == "Timeout" or failure.ended - failure.began > TIMEOUT_S:
+            spans += (span for group in groups for span in group.holding_up(failure.host))
+        return error in WAITS and covers(spans, *span)
 
     def explains_ticket_wait(self, failure: Failure) -> bool:
         groups = self.groups_for(failure, nested=asks_keepers(failure))

@@ -21,7 +21,8 @@ from .record import Log
 
 TIMEOUT_S = 10  # far below the 30 s of an expulsion, which no fetch or put may wait for
 REPAIR_S = 5  # the longest that a silent keeper may hold up a ticket, besides the copying
-TICKET_CALLS = ("dumps", "loads", "cancel")
+NAME_CALLS = ("publish", "unpublish", "lookup", "published")
+TICKET_CALLS = ("dumps", "loads", "cancel", *NAME_CALLS)
 UNANSWERED_LIMIT = 8
 CROWD_FIELDS = 6  # in a message of crowd.py; all others have four
 FAILED: Any = object()

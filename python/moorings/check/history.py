@@ -59,6 +59,7 @@ class Value:
     crowd: int = 0  # how many handles wandered
     ended: int = 0  # and how many of those were seen to end
     keepers: set[int] | None = None  # all that were ever listed
+    published: bool = False
     consumers: frozenset[int] = frozenset()  # the slots that its put was aimed at
 
     @property
@@ -81,6 +82,29 @@ class Ticket:
     cancelled: float = inf
     loaded_again: bool = False
     loaded: dict[str, float] = field(default_factory=dict)
+
+
+@dataclass(eq=False)
+class Edition:
+    """One call of `publish`, or with no keys, of `unpublish`."""
+
+    name: str
+    keys: list[str]
+    maker: Worker
+    began: float
+    made: float = inf  # when it returned
+    failed: float = inf
+    refused: bool = False  # with an error which says that nothing has changed
+    seen: float = inf  # editions.py works these two out
+    last_seen: float = -inf
+
+
+class Lookup(NamedTuple):
+    name: str
+    began: float
+    ended: float
+    is_found: bool
+    edition: str | None  # a list of names doesn't say
 
 
 class Listed(NamedTuple):
@@ -165,6 +189,9 @@ class History:
         self.values: dict[str, Value] = {}
         self.tickets: dict[str, Ticket] = defaultdict(Ticket)
         self.last_read: dict[str, float] = defaultdict(lambda: -inf)  # when that fetch began
+        self.editions: dict[str, Edition] = {}
+        self.lookups: list[Lookup] = []
+        self.kept_names: list[tuple[float, float, list[str]]] = []  # in listings: began, ended
         self.failures: list[Failure] = []
         self.oddities: list[Oddity] = []
         self.kept: list[tuple[int, str, float, float | None, Worker]] = []
@@ -384,6 +411,12 @@ class Reader:
         self.history.failures.append(failure)
         if worker and error == "Expelled":
             worker.told_expelled = min(worker.told_expelled, at)
+        if call in ("publish", "unpublish"):
+            edition = self.history.editions[subject["id"]]
+            edition.failed, edition.refused = (
+                at,
+                error not in ("Timeout", "Unavailable", "Expelled"),
+            )
         if error == "ValueLost" and call == "fetch":
             self.told_lost.add(subject)
         elif error == "ValueLost" and call == "loads" and subject["kind"] not in HELD_KINDS:
@@ -489,6 +522,25 @@ class Reader:
         self.history.tickets[id].loaded_again |= turn == "again"
         if turn == "stranger":
             self.odd("stranger", at, id)
+
+    def on_changing(self, at: float, id: str, name: str, keys: list[str]) -> None:
+        self.history.editions[id] = Edition(name, keys, self.worker, at)
+        for key in keys:
+            for each in self.history.nest(key):
+                self.use(at, each).published = True
+
+    def on_change_made(self, at: float, id: str) -> None:
+        self.history.editions[id].made = at
+
+    def on_looked_up(self, at: float, name: str, began: float, id: str | None) -> None:
+        self.history.lookups.append(Lookup(name, began + self.correction_s, at, bool(id), id))
+
+    def on_names(self, at: float, began: float, found: dict[str, bool]) -> None:
+        began += self.correction_s
+        self.history.lookups += (Lookup(name, began, at, found[name], None) for name in found)
+
+    def on_kept_names(self, at: float, began: float, names: list[str]) -> None:
+        self.history.kept_names.append((began + self.correction_s, at, names))
 
     def on_old(self, at: float, use: str, key: str, outcome: str) -> None:
         if outcome != "Expelled":

@@ -128,6 +128,8 @@ class Host:
             if listing := self.list_values():
                 log("listed", began, *summarise(listing["values"]))
                 log("open", began, held_by_open_tickets(listing["values"]))
+                if listing["published"]:
+                    log("kept_names", began, [ticket["name"] for ticket in listing["published"]])
             while moment < self.clock.now():
                 moment += self.plan.hosts * gap_s
 

@@ -22,6 +22,7 @@ PROMISES = {
     "4": "A worker that is silent for 30 s is expelled, and its handles never revive",
     "5": "Memory comes back within 15 s",
     "messages": "Messages arrive once and in order, and tickets serve only their addressees",
+    "names": "A published name means the latest object that was published under it",
     "cause": "Every error, expulsion and long wait has a fault that explains it",
 }
 SIGNS_OF_DISK_FAULTS = {
@@ -97,8 +98,11 @@ class Judge:
             self.broken("3", at, text)
         for at, text in late_messages(self.history, self.verdict.counts):
             self.broken("cause", at, text)
+        for at, text in self.causes.editions.untruths():
+            self.broken("names", at, text)
         reclaiming = Reclaiming(self.history, self.causes, self.verdict.counts)
         late = [*reclaiming.late_in_listings(), *reclaiming.revived_tickets()]
+        late += reclaiming.late_names()
         for at, text in [*late, *reclaiming.too_much_memory(), *reclaiming.too_much_on_disk()]:
             self.broken("5", at, text)
         if len(self.history.by_id) != sum(bool(v.id) for v in self.history.values.values()):
@@ -176,7 +180,7 @@ class Judge:
                     self.judge_failure(wait)
                     break
         late = took_s > (timeout_s or GIVE_UP_S) + OVERRUN_S
-        if call in ("dumps", "loads") and not timeout_s:
+        if call in ("dumps", "loads", "lookup") and not timeout_s:
             # Only fetches and puts promise to give up. These may wait out a partition.
             late = late and not self.causes.isolated(worker.host, ended, ended)
         if late and not self.causes.stalled(worker, began, ended):
@@ -248,7 +252,8 @@ class Judge:
             "join": "workers",
         }
         aimed = {"aim": "aimed puts", "fetch-async": "background fetches", "full": "hosts filled"}
-        events.update({kind: name for kind, name in aimed.items() if history.counts[kind]})
+        named = {"change_made": "changes of published names", "looked_up": "lookups"}
+        events.update({k: name for k, name in (aimed | named).items() if history.counts[k]})
         verdict.counts.update({name: history.counts[kind] for kind, name in events.items()})
         verdict.counts["changes of keepers"] = sum(
             set(one.hosts) != set(next.hosts)

@@ -32,6 +32,7 @@ class Plan:
     aimed: float = 0  # the share of puts that name their consumers
     fills: bool = False
     spill_directory: Path | None = None
+    name_calls_per_s: float = 0  # about published names
     faults: list[Fault] = field(default_factory=list)
 
     @property

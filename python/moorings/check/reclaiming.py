@@ -11,7 +11,8 @@ import numpy
 from . import values
 from .causes import EXPELLED_BY_S, RECLAIM_S, WAITS, Causes
 from .crowd import LIFE_S
-from .history import History, Ticket, Value, Worker
+from .editions import CLOCK_DOUBT_S
+from .history import Edition, History, Ticket, Value, Worker
 from .load import RELAY_NOTE_S
 from .plan import FILL_S
 from .trouble import SETTLE_S
@@ -24,7 +25,6 @@ PAGE_BYTES = 4096
 FILE_MAP_BYTES = 1 << 20  # what a file system needs to know where the holes are
 RELAY_STUCK_S = 90  # the longest that a relay can wait for a worker that then turns out to be gone
 BACKLOG_S = 10  # for a worker to catch up with its messages
-CLOCK_DOUBT_S = 0.1  # between machines, once their clocks are aligned
 
 Finding = tuple[float, str]
 
@@ -114,6 +114,11 @@ class Reclaiming:
         for worker, value, began, ended in self.unfinished_loads():
             if began <= released[value] + RECLAIM_S:
                 held(value.key, min(ended, self.gone[worker.id]), worker)
+        for edition in history.editions.values():
+            for key in edition.keys:
+                held(key, self.edition_end(edition), None)
+        for worker, key, until in self.unfinished_lookups():
+            held(key, until, worker)
         departures = sorted(self.gone.values())
         died_busy = [w for w in history.workers.values() if w.busy_since == w.last_seen]
         for value in history.values.values():
@@ -140,6 +145,28 @@ class Reclaiming:
                 cut_short |= error in WAITS and self.cut_off_between(host, began, ended)
                 if value and (cut_short or listed and self.causes.stalled(worker, began, ended)):
                     yield worker, value, began, ended
+
+    def edition_end(self, edition: Edition) -> float:
+        """Until a later one has taken effect, and the registry can show that to its publisher."""
+        settled = edition.seen
+        if settled == inf:
+            # A call that failed can take effect for as long as its node is held up.
+            settled = min(edition.failed, self.gone[edition.maker.id]) + SETTLE_S
+            faults = [t.fault for t in self.causes.on_host[edition.maker.host]]
+            for fault in sorted(faults + self.causes.outages, key=lambda fault: fault.start):
+                if fault.overlaps(edition.began, settled):
+                    settled = max(settled, fault.end + fault.slack_s + SETTLE_S)
+        if not edition.refused:
+            settled = max(settled, self.causes.editions.replaced_by(edition.name, settled, edition))
+        outages = (f for f in self.causes.outages if f.overlaps(settled, settled + RECLAIM_S))
+        return max([settled, *(outage.end + outage.slack_s for outage in outages)])
+
+    def unfinished_lookups(self) -> Iterator[tuple[Worker, str, float]]:
+        """A worker that is paused in a lookup may hold what it was about to be given."""
+        for worker, _, _, call, subject, began, ended, _, _ in self.history.failures:
+            if worker and call == "lookup" and self.causes.stalled(worker, began, ended):
+                for edition in self.causes.editions.possible(subject["name"], began, began + 1):
+                    yield from ((worker, k, min(ended, self.gone[worker.id])) for k in edition.keys)
 
     def died_between(self, host: int, began: float, ended: float) -> bool:
         deaths = (trouble.fault for trouble in self.causes.on_host[host] if trouble.fatal)
@@ -187,7 +214,7 @@ class Reclaiming:
 
     def places(self, value: Value) -> set[int] | None:
         """The hosts that own it, back it up or may have fetched it. None if that could be any."""
-        if value.relayed or not value.keepers:
+        if value.relayed or value.published or not value.keepers:
             return None
         hosts = value.hosts | value.keepers
         until = self.released[value] + RECLAIM_S
@@ -238,6 +265,20 @@ class Reclaiming:
                 text = f"{at - released:.1f} s after its last holder let go"
                 text += f", and {at - deadline:.1f} s past its deadline"
                 yield deadline, f"still listed: {value.id} ({value.key}), {text}"
+
+    def late_names(self) -> Iterator[Finding]:
+        """The object is a value that the record has no id for, so its ticket is judged instead."""
+        for began, ended, names in self.history.kept_names:
+            if any(self.recovering(host, began) for host in range(self.history.hosts)):
+                continue
+            for name in set(names):
+                editions = (e for e in self.causes.editions.of[name] if e.began <= ended)
+                firsts = (
+                    self.history.values[edition.keys[0]] for edition in editions if edition.keys
+                )
+                allowed = sum(self.deadline[value] >= began for value in firsts)
+                if names.count(name) > allowed:
+                    yield began, f"name still kept: {name} has {names.count(name)} tickets"
 
     def revived_tickets(self) -> Iterator[Finding]:
         """No fault excuses these. The load makes at most one ticket for a value."""

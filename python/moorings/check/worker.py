@@ -18,6 +18,7 @@ from .crowd import Crowd
 from .load import Load
 from .machine import node_pid
 from .plan import FILL_S, FINISH_S, Plan
+from .publishing import Publishing
 from .record import Fault, Log
 
 LONG_SILENCE_S = 20
@@ -64,6 +65,7 @@ class Life:
         self.log, self.rng = client.log, client.rng
         self.load = Load(client, plan)
         self.crowd = Crowd(self.load)
+        self.publishing = Publishing(self.load)
         self.over = threading.Event()
         self.anchors: list[Held] = []
         self.draft: moorings.Draft | None = None
@@ -83,8 +85,13 @@ class Life:
             self.plan_own_faults()
             if self.plan.handles:
                 self.at(self.plan.begin, self.crowd.tick)
+            if self.plan.name_calls_per_s:
+                self.at(self.plan.begin, self.publishing.tick, False)
         self.serve(self.plan.stop)
         self.finish()
+        if self.plan.name_calls_per_s:
+            self.serve(self.plan.stop + FINISH_S / 2)
+            self.publishing.remove_share(self.slot)
         self.serve(self.plan.stop + FINISH_S)
         self.log("sent", self.client.sent, False)
         self.serve(self.plan.end)

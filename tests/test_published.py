@@ -202,8 +202,8 @@ def test_operators_see_names_and_can_remove_them(cluster, a):
 
 def test_the_registry_sees_none_of_the_object(cluster, a):
     a.publish("state", {"password": "swordfish", "h": a.put(np.zeros(3, [("tuna", "f8")]))})
-    files = [path for path in Path(cluster.directory, "registry").rglob("*") if path.is_file()]
-    (record,) = (path.read_bytes() for path in files if "published" in path.parts)
+    (folder,) = Path(cluster.directory, "registry", "published").iterdir()
+    record = (folder / "value").read_bytes()
     assert b"swordfish" not in record and b"tuna" not in record and len(record) < 200
 
 
@@ -255,6 +255,37 @@ def test_a_lost_value_fails_only_its_own_fetch_and_cannot_be_published(start, co
     with pytest.raises(moorings.ValueLost):
         publisher.publish("state", handle)
     assert len(publisher.lookup("state")) == 2
+
+
+@pytest.mark.slow
+def test_a_lookup_that_waits_for_silent_keepers_moves_on_with_the_name(start, connect):
+    cluster = start(5)
+    connect(cluster.nodes[0]).publish("state", "first")
+    (body,) = listed(cluster.nodes[0])["values"]
+    silent = [node for node in cluster.nodes if node.id in (body["owner"], *body["backups"])]
+    reader, publisher = [connect(node) for node in cluster.nodes if node not in silent][:2]
+    with ThreadPoolExecutor() as pool, paused(*(node.pid for node in silent)):
+        waiting = pool.submit(reader.lookup, "state")
+        time.sleep(1.5)
+        assert not waiting.done()
+        publisher.publish("state", "second")
+        assert waiting.result(10) == "second"
+    await_stats(reader, values=1)
+
+
+@pytest.mark.slow
+def test_a_restore_keeps_the_fence(start, connect, etcd):
+    intruder = Intruder(etcd)
+    cluster = start(3, registry=intruder.url)
+    first = connect(cluster.nodes[0], "a")
+    with moorings.connect(cluster.nodes[1].address, name="a", replace=True) as second:
+        second.publish("state", 1)
+        intruder.empty()
+        command("restore", node=cluster.nodes[0])
+        with pytest.raises(moorings.Refused, match="taken"):
+            first.publish("state", 2)
+        second.publish("state", second.lookup("state") + 2)
+    assert first.lookup("state") == 3
 
 
 def last_number(publisher):

@@ -22,6 +22,12 @@ use crate::{
 const FIRST_RETRY: Duration = Duration::from_millis(5);
 const SLOWEST_RETRY: Duration = Duration::from_millis(200);
 
+/// A lookup that waits for a silent host asks this often whether the name has moved on.
+const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+/// A name's ticket and body.
+type Edition = (TicketId, protocol::Handle);
+
 /// What starts a body. The graph of any nests follows, then the outer handles' labels, then the payload.
 #[derive(Serialize, Deserialize)]
 struct Contents {
@@ -70,20 +76,21 @@ impl Worker {
     /// takes as long as a call without a deadline may.
     pub fn lookup(&self, name: &str, wait: Wait) -> Result<(Body, Vec<Handle>)> {
         check_published_name(name)?;
-        let (mut timer, mut pause, mut ended) = (wait.start(), FIRST_RETRY, None);
+        let (mut timer, mut pause, mut failed) = (wait.start(), FIRST_RETRY, None);
+        let wait = wait.without_deadline();
         loop {
-            let why_not = match self.current_edition(name, wait.without_deadline()) {
-                Ok(Some((ticket, _))) if ended == Some(ticket) => return Err(outdated(name)),
-                Ok(Some((ticket, body))) => {
-                    match self.read(ticket, body, wait.without_deadline()) {
-                        // It was replaced meanwhile.
-                        Err(error) if error.kind == ErrorKind::HandleExpired => {
-                            ended = Some(ticket);
+            let why_not = match self.current_edition(name, wait) {
+                // A failure counts only if the name has not been replaced meanwhile.
+                Ok(Some(edition)) => match failed.take() {
+                    Some((same, error)) if same == edition => return Err(unreadable(name, error)),
+                    _ => match self.read(name, edition, wait) {
+                        Err(error) if is_about_the_edition(&error) => {
+                            failed = Some((edition, error));
                             continue;
                         }
                         read => return read,
-                    }
-                }
+                    },
+                },
                 Ok(None) => not_found(name),
                 Err(error) if error.kind == ErrorKind::Unavailable => error,
                 Err(error) => return Err(error),
@@ -119,11 +126,7 @@ impl Worker {
         }
     }
 
-    fn current_edition(
-        &self,
-        name: &str,
-        wait: Wait,
-    ) -> Result<Option<(TicketId, protocol::Handle)>> {
+    fn current_edition(&self, name: &str, wait: Wait) -> Result<Option<Edition>> {
         match self.ask(PublishedCall::LookUp(name.into()), wait)? {
             Outcome::Published(edition) => Ok(edition),
             _ => Err(nonsense("the node's answer about a name")),
@@ -135,19 +138,14 @@ impl Worker {
         self.session().call(Call::Published(call), "a published name", wait)
     }
 
-    fn read(
-        &self,
-        id: TicketId,
-        body: protocol::Handle,
-        wait: Wait,
-    ) -> Result<(Body, Vec<Handle>)> {
+    fn read(&self, name: &str, edition: Edition, wait: Wait) -> Result<(Body, Vec<Handle>)> {
+        let (_, body) = edition;
         self.admit(&[], wait)?;
-        self.hold(id, &[body], 1, wait)?;
+        self.hold(name, edition, &[body], wait)?;
         let buffer = Handle::adopt(self, body, &Label::default()).fetch(wait)?.buffer;
         let (Contents { handles: held, outer }, labels) =
             postcard::take_from_bytes(&buffer).map_err(|_| nonsense("a published object"))?;
-        // As in a container, a value that is lost fails only its own fetch.
-        self.hold(id, &held, 0, wait)?;
+        self.hold(name, edition, &held, wait)?;
         let (handles, payload) = match outer < held.len() {
             true => Handle::adopt_with_nests(self, &held, labels)?,
             false => Handle::adopt_all(self, &held, labels)?,
@@ -157,20 +155,36 @@ impl Worker {
     }
 
     /// A published ticket is loaded as a reusable one is, by asking whether its values are still there.
+    /// As in a container, a value that is lost fails only its own fetch.
     fn hold(
         &self,
-        id: TicketId,
+        name: &str,
+        edition: Edition,
         handles: &[protocol::Handle],
-        required: usize,
         wait: Wait,
     ) -> Result<()> {
-        if !handles.is_empty() {
-            let ticket = Ticket { id, kind: TicketKind::Reusable, handles: handles.into() };
-            let load = self.session().start(|| Ok(Call::Load { ticket, required }))?;
-            load.or_undo(Undo::Drop(handles.into())).finish("a published object", wait)?;
+        const WHAT: &str = "a published object";
+        if handles.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        let ticket = Ticket { id: edition.0, kind: TicketKind::Reusable, handles: handles.into() };
+        let load = self.session().start(|| Ok(Call::Load { ticket, required: 0 }))?;
+        let mut load = load.or_undo(Undo::Drop(handles.into()));
+        while !load.is_answered_within(LOOK_AGAIN_AFTER, WHAT, wait)? {
+            match self.current_edition(name, wait.for_at_most(LOOK_AGAIN_AFTER)) {
+                Ok(current) if current != Some(edition) => {
+                    return Err(Error::new(ErrorKind::HandleExpired, "it has been replaced"));
+                }
+                Err(error) if error.kind == ErrorKind::Interrupted => return Err(error),
+                _ => {}
+            }
+        }
+        load.finish(WHAT, wait).map(drop)
     }
+}
+
+fn is_about_the_edition(error: &Error) -> bool {
+    matches!(error.kind, ErrorKind::HandleExpired | ErrorKind::Unavailable | ErrorKind::ValueLost)
 }
 
 fn not_found(name: &str) -> Error {
@@ -180,7 +194,10 @@ fn not_found(name: &str) -> Error {
     Error::new(ErrorKind::NotFound, message)
 }
 
-fn outdated(name: &str) -> Error {
+fn unreadable(name: &str, error: Error) -> Error {
+    if error.kind != ErrorKind::HandleExpired {
+        return Error::new(error.kind, format!("could not look up {name:?}: {error}"));
+    }
     let message = format!(
         "the registry says that {name:?} means an object which has been freed, so it has gone back \
          to older data; run `moorings restore`, or publish the name again"

@@ -48,6 +48,11 @@ impl<'a> Wait<'a> {
         Self { deadline: None, ..self }
     }
 
+    /// With a new deadline, and the same interruptions.
+    pub(crate) fn for_at_most(self, timeout: Duration) -> Self {
+        Self { deadline: Self::at_most(timeout).deadline, ..self }
+    }
+
     pub(crate) fn start(self) -> Timer<'a> {
         Timer { wait: self, next_check: None }
     }

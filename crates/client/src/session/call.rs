@@ -107,6 +107,19 @@ impl Pending<'_> {
         Ok(self)
     }
 
+    /// Waits for at most so long, without giving the call up, and says whether it has been answered.
+    pub fn is_answered_within(&mut self, time: Duration, what: &str, wait: Wait) -> Result<bool> {
+        match self.await_answer(what, wait.for_at_most(time)) {
+            Ok(answer) => {
+                self.session.notices().answers.insert(self.id, answer);
+                self.state = State::Open;
+                Ok(true)
+            }
+            Err(error) if error.kind == ErrorKind::Timeout => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Past the deadline, gives the node a moment to say why the call was waiting.
     fn await_outcome(&mut self, what: &str, wait: Wait) -> Result<Outcome> {
         match self.await_answer(what, wait) {

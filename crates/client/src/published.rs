@@ -3,7 +3,7 @@
 //! The object goes in a value of its own, the body, so that it is copied and encrypted as values are,
 //! and the registry sees none of it. The published ticket holds the body and all that it lists.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use moorings_ipc::{Call, Outcome, PublishedCall, check_published_name};
 use moorings_types::{self as protocol, Ticket, TicketId, TicketKind};
@@ -77,21 +77,26 @@ impl Worker {
     pub fn lookup(&self, name: &str, wait: Wait) -> Result<(Body, Vec<Handle>)> {
         check_published_name(name)?;
         let (mut timer, mut pause, mut failed) = (wait.start(), FIRST_RETRY, None);
-        let wait = wait.without_deadline();
+        let (wait, mut first_outrun) = (wait.without_deadline(), None::<Instant>);
         loop {
-            let why_not = match self.current_edition(name, wait) {
+            let outrun_for = first_outrun.map_or(Duration::ZERO, |at| at.elapsed());
+            let why_not = match self.current_edition(name, outrun_for, wait) {
                 // A failure counts only if the name has not been replaced meanwhile.
                 Ok(Some(edition)) => match failed.take() {
                     Some((same, error)) if same == edition => return Err(unreadable(name, error)),
                     _ => match self.read(name, edition, wait) {
                         Err(error) if is_about_the_edition(&error) => {
+                            first_outrun.get_or_insert_with(Instant::now);
                             failed = Some((edition, error));
                             continue;
                         }
                         read => return read,
                     },
                 },
-                Ok(None) => not_found(name),
+                Ok(None) => {
+                    first_outrun = None;
+                    not_found(name)
+                }
                 Err(error) if error.kind == ErrorKind::Unavailable => error,
                 Err(error) => return Err(error),
             };
@@ -126,8 +131,13 @@ impl Worker {
         }
     }
 
-    fn current_edition(&self, name: &str, wait: Wait) -> Result<Option<Edition>> {
-        match self.ask(PublishedCall::LookUp(name.into()), wait)? {
+    fn current_edition(
+        &self,
+        name: &str,
+        outrun_for: Duration,
+        wait: Wait,
+    ) -> Result<Option<Edition>> {
+        match self.ask(PublishedCall::LookUp { name: name.into(), outrun_for }, wait)? {
             Outcome::Published(edition) => Ok(edition),
             _ => Err(nonsense("the node's answer about a name")),
         }
@@ -171,7 +181,7 @@ impl Worker {
         let load = self.session().start(|| Ok(Call::Load { ticket, required: 0 }))?;
         let mut load = load.or_undo(Undo::Drop(handles.into()));
         while !load.is_answered_within(LOOK_AGAIN_AFTER, WHAT, wait)? {
-            match self.current_edition(name, wait.for_at_most(LOOK_AGAIN_AFTER)) {
+            match self.current_edition(name, Duration::ZERO, wait.for_at_most(LOOK_AGAIN_AFTER)) {
                 Ok(current) if current != Some(edition) => {
                     return Err(Error::new(ErrorKind::HandleExpired, "it has been replaced"));
                 }

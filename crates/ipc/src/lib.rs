@@ -19,7 +19,7 @@ use moorings_types::{
 use serde::{Deserialize, Serialize};
 
 /// Changes whenever anything in this crate, or the layout of a session, does.
-pub const VERSION: u32 = 14;
+pub const VERSION: u32 = 15;
 
 /// A longer message body travels as a [`Call::Wrap`]ped value, so that it delays nobody else.
 pub const MAX_INLINE_BODY: usize = 32 << 10;
@@ -201,8 +201,8 @@ pub enum PublishedCall {
     /// Gives `WasPublished`. `required` is as in `Load`, and `own_name` is the one that the worker
     /// connected with. The worker must hold the handles until it has the answer, or abandons the call.
     Change { name: String, handles: Vec<Handle>, required: usize, own_name: Option<String> },
-    /// Gives `Published`.
-    LookUp(String),
+    /// Gives `Published`. `outrun_for` is how long replacements have kept this lookup from finishing.
+    LookUp { name: String, outrun_for: Duration },
     /// Gives `Names`.
     List { prefix: String },
 }

@@ -41,6 +41,8 @@ pub enum Question {
     Recollect,
     /// `Vec<(ValueId, TicketId, Label)>`: the published tickets in the node's store.
     Published,
+    /// A slow reader asks that this name's replaced editions stay for so long. It needs no answer.
+    Linger(String, Duration),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -97,6 +99,7 @@ pub fn answer(
         }
         Question::IsAlive(worker) => serde_json::to_vec(&node.has_worker(worker)),
         Question::Workers => serde_json::to_vec(&survey.members()),
+        Question::Linger(..) => return None,
         Question::Published => serde_json::to_vec(&Vec::from_iter(node.published_entries())),
         Question::Recollect => {
             serde_json::to_vec(&Recollection::new(&host.seen(), workers.names()))

@@ -133,6 +133,9 @@ impl Dispatcher {
     }
 
     fn answer(&mut self, question: &Question) -> Option<Vec<u8>> {
+        if let Question::Linger(name, time) = question {
+            self.publications.linger(name, *time, self.now);
+        }
         // The answer should reflect whatever the asker did before it asked.
         self.serve_workers();
         let Self { host, workers, copies, transport, now, .. } = self;

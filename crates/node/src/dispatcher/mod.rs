@@ -120,6 +120,7 @@ impl Dispatcher {
             || self.copies.is_waiting()
             || self.copies.has_backups()
             || !self.calls.is_empty()
+            || self.publications.is_waiting()
             || self.workers.have_a_full_mailbox();
         let chores = if is_waiting { self.next_chores } else { self.workers.next_look() };
         [self.host.next_tick(), self.stop_at].into_iter().flatten().fold(chores, Time::min)

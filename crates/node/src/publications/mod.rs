@@ -1,8 +1,9 @@
 //! Carries out calls about published names, and sweeps up after nodes that could not finish theirs.
 //!
-//! Invariant: each job awaits exactly one reply, from the registry's threads or from the protocol. An
-//! errand runs to its end whatever becomes of its caller, unless this node's membership ends first.
+//! Invariant: each job awaits exactly one reply, from the registry's threads or from the protocol, or else
+//! is put off in [`Lingering`]. An errand runs to its end whatever becomes of its caller, unless this node's membership ends first.
 
+mod lingering;
 mod stored;
 
 use std::{
@@ -12,19 +13,23 @@ use std::{
     time::Duration,
 };
 
-use moorings_ipc::{Failure, Notice, Outcome, PublishedCall, check_published_name};
+use moorings_ipc::{Failure, MAX_NAME_BYTES, Notice, Outcome, PublishedCall, check_published_name};
 use moorings_protocol::{
     CallId, Host, Misuse, NODE_ITSELF, Reason, Settings, TicketId, Time, WorkerId,
     published::{Action, Errand, Proposal, Reply},
 };
 
 pub use self::stored::{Finding, restore};
-use self::stored::{Question, Readers};
+use self::{
+    lingering::Lingering,
+    stored::{Question, Readers},
+};
 use crate::{
     calls::{CallKey, TIME_TO_RECOVER},
     failures,
-    inbox::Inbox,
+    inbox::{Inbox, Input},
     registry::Records,
+    survey,
     workers::Workers,
 };
 
@@ -38,7 +43,9 @@ type Answer = Result<Outcome, Failure>;
 
 pub struct Publications {
     settings: Settings,
+    inbox: Inbox,
     readers: Readers,
+    lingering: Lingering,
     jobs: BTreeMap<u64, Job>,
     last_job: u64,
     next_sweep: Time,
@@ -77,7 +84,9 @@ impl Publications {
     pub fn start(settings: &Settings, records: Records, inbox: Inbox) -> io::Result<Self> {
         Ok(Self {
             settings: settings.clone(),
-            readers: Readers::start(records, inbox)?,
+            readers: Readers::start(records, inbox.clone())?,
+            inbox,
+            lingering: Lingering::default(),
             jobs: BTreeMap::new(),
             last_job: 0,
             next_sweep: Time::ZERO,
@@ -95,12 +104,21 @@ impl Publications {
             PublishedCall::Change { name, handles, required, own_name } => {
                 check_published_name(&name).map_err(|_| Misuse)?;
                 means.host.node().ok_or(Misuse)?.check_publishable(worker, &handles)?;
+                if own_name.as_ref().is_some_and(|name| name.len() > MAX_NAME_BYTES) {
+                    return Err(Misuse);
+                }
                 let by_name = own_name.map(|name| (name, worker));
                 let work = self.change(name, Proposal { handles, required, by_name }, worker);
                 (work, self.settings.expel_after + TIME_TO_RECOVER)
             }
-            PublishedCall::LookUp(name) => {
+            PublishedCall::LookUp { name, outrun_for } => {
                 check_published_name(&name).map_err(|_| Misuse)?;
+                if self.lingering.is_worth_asking(&name, outrun_for, means.now) {
+                    let members = means.host.node().ok_or(Misuse)?.view().members.keys();
+                    let (nodes, reply) = (members.copied().collect(), mpsc::channel().0);
+                    let question = survey::Question::Linger(name.clone(), outrun_for);
+                    self.inbox.send(Input::Ask { nodes, question, reply });
+                }
                 (Work::LookUp(name), REGISTRY_WAIT)
             }
             PublishedCall::List { prefix } => (Work::List(prefix), REGISTRY_WAIT),
@@ -121,9 +139,20 @@ impl Publications {
         self.abandon_where(|caller, _| matches!(caller, Caller::Worker(key) if test(*key)), means);
     }
 
+    pub fn linger(&mut self, name: &str, time: Duration, now: Time) {
+        self.lingering.ask(name, time, now);
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.lingering.has_jobs()
+    }
+
     pub fn do_chores(&mut self, means: &mut Means) {
         let now = means.now;
         self.abandon_where(|_, deadline| deadline <= now, means);
+        for number in self.lingering.take_due(now) {
+            self.ask_next(number, means);
+        }
         let is_first =
             |node: &&moorings_protocol::Node| node.view().members.keys().next() == Some(&node.id());
         if self.next_sweep <= now && means.host.node().filter(is_first).is_some() {
@@ -182,8 +211,18 @@ impl Publications {
         }
     }
 
-    /// Asks whatever the job needs next, or removes it.
     fn advance(&mut self, number: u64, means: &mut Means) {
+        if let Some(Work::Change(name, errand)) = self.jobs.get(&number).map(|job| &job.work)
+            && errand.is_about_to_end_a_ticket()
+            && self.lingering.put_off(number, name, means.now)
+        {
+            return;
+        }
+        self.ask_next(number, means);
+    }
+
+    /// Asks whatever the job needs next, or removes it.
+    fn ask_next(&mut self, number: u64, means: &mut Means) {
         let (Some(job), Some(node)) = (self.jobs.get(&number), means.host.node_mut()) else {
             return;
         };

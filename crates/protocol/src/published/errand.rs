@@ -125,6 +125,11 @@ impl Errand {
         self.verdict
     }
 
+    /// The driver may put that off for as long as it likes.
+    pub fn is_about_to_end_a_ticket(&self) -> bool {
+        matches!(self.stage, Stage::End(_)) && self.record.is_some()
+    }
+
     /// Nobody waits any more, so no further commit is tried.
     pub fn abandon(&mut self) {
         self.failure.get_or_insert(Failure::Abandoned);

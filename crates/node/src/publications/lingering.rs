@@ -1,0 +1,59 @@
+//! Letting a slow reader catch up with a name that keeps being replaced.
+//!
+//! A lookup takes several round trips, and starts again if its edition is freed meanwhile. One that
+//! has been outrun asks every node to put off ending that name's editions, for as long as it has been
+//! trying. So the time allowed grows until it is enough.
+//!
+//! Invariant: this only delays frees, and by at most [`LONGEST`].
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use moorings_protocol::Time;
+
+/// Asking is a question to every node, so a reader first tries by itself for this long.
+const SHORTEST: Duration = Duration::from_millis(50);
+
+/// With two sweeps, this must fit in the 15 s of promise 5.
+const LONGEST: Duration = Duration::from_secs(4);
+
+#[derive(Default)]
+pub struct Lingering {
+    /// For how long each name's editions are to stay, and until when that is wanted.
+    wishes: BTreeMap<String, (Duration, Time)>,
+    jobs: BTreeSet<(Time, u64)>,
+}
+
+impl Lingering {
+    /// Not if some reader has lately asked for about as much.
+    pub fn is_worth_asking(&self, name: &str, time: Duration, now: Time) -> bool {
+        let is_covered = |&(_, until): &(Duration, Time)| now + time.min(LONGEST) / 2 <= until;
+        time >= SHORTEST && !self.wishes.get(name).is_some_and(is_covered)
+    }
+
+    pub fn ask(&mut self, name: &str, time: Duration, now: Time) {
+        let time = time.min(LONGEST);
+        let wish = self.wishes.entry(name.into()).or_default();
+        if wish.1 < now + time {
+            *wish = (time, now + time);
+        }
+    }
+
+    /// Says whether this job, which is about to end a ticket of the name, now waits here.
+    pub fn put_off(&mut self, job: u64, name: &str, now: Time) -> bool {
+        let wish = self.wishes.get(name).filter(|(_, until)| now < *until);
+        wish.is_some_and(|(time, _)| self.jobs.insert((now + *time, job)))
+    }
+
+    pub fn take_due(&mut self, now: Time) -> Vec<u64> {
+        self.wishes.retain(|_, (_, until)| now < *until);
+        let later = self.jobs.split_off(&(now, u64::MAX));
+        std::mem::replace(&mut self.jobs, later).into_iter().map(|(_, job)| job).collect()
+    }
+
+    pub fn has_jobs(&self) -> bool {
+        !self.jobs.is_empty()
+    }
+}

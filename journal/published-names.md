@@ -69,3 +69,31 @@ It found four things that the tests on real processes had not, all around a rest
 The keepers in it are only a set. That they keep an open ticket through any faults is for the other checks to show. It does not restore during an unpublish, which may bring the name back.
 
 ## What it costs
+
+`bench/published.py`: the median in milliseconds, with p99 in brackets, of three runs on four hosts. The machine had 32 cores and was very busy (load averages of 47 to 127),
+and etcd had one member on its shared disk.
+
+| | a directory | etcd |
+| --- | --- | --- |
+| put and publish | 6.0 (21); 3.4 (6.9); 3.6 (6.8) | 11 (21); 13 (32); 11 (20) |
+| lookup and fetch | 0.4 (2.8); 0.7 (2.5); 0.5 (2.1) | 2.4 (8.5); 3.0 (6.7); 2.3 (4.5) |
+| the same, while the name is replaced without a pause | 1.1 (7.8); 1.4 (6.5); 0.9 (4.3) | 2.3 (10); 2.8 (10); 3.3 (9.2) |
+| publish 1,000 handles | 12 (49); 6.4 (18); 4.1 (7.8) | 16 (46); 8.8 (16); 14 (22) |
+| look up 1,000 handles | 1.6 (13); 2.5 (9.0); 2.3 (4.9) | 3.0 (10); 3.8 (8.1); 4.6 (8.9) |
+| list 2,000 names | 19 (25); 19 (27); 20 (26) | 7.2 (14); 7.4 (10); 12 (27) |
+
+## What the checker found
+
+`moorings check --published` found no wrong answer, early free or leak under any fault. It found three kinds of wait of over 5 s that no fault explained.
+
+1. **A lookup waited 40 s for an object that had been replaced half a second into the call.** Its host was cut off from that object's owner. A lookup that is held up now reads the record again each second.
+2. **A reader 150 ms from its peers was outrun for 5 to 6 s** by a name that was replaced eight times a second, until its delay ended. We had thought that trying again was enough, because on one machine it is (the third row above).
+
+   | option | verdict |
+   | --- | --- |
+   | Always keep a replaced edition for 2 s | A fast publisher would pay 2 s of its values, and a record with hundreds of discards, for a reader that is seldom there. |
+   | Whoever holds the body holds the edition | The race shrinks to one round trip, which such a reader still mostly loses. |
+   | The reader notes itself in the record | It must win a compare-and-swap against the same publisher. |
+   | **A reader that has been outrun asks the nodes to wait** | Chosen. It costs nothing until then, and is only a hint, so it can't be unsafe. |
+3. **Three publishes took 5.6 to 8.2 s while etcd took over 100 ms for a read,** its disk being shared with builds. Every publish then took 0.4 s or more, and these three kept meeting other publishers of the same name.
+   We took one of six round trips out of a retry, and left the rest and the judge's 5 s. So a registry that slow can fail the check.

@@ -106,9 +106,11 @@ impl Reader<'_> {
                 }));
             }
             Question::Read(name) => Finding::Reply(Reply::Record(get(self.records, &name)?)),
-            Question::HasName(name, worker) => {
-                Finding::Reply(Reply::HasName(self.has_name(&name, worker)?))
+            // The commit follows at once, and fails by itself if the registry has gone back.
+            Question::HasName(name, worker) if self.has_name(&name, worker)? => {
+                return Ok(Finding::Reply(Reply::HasName(true)));
             }
+            Question::HasName(..) => Finding::Reply(Reply::HasName(false)),
             Question::LookUp(name) => {
                 let record = self.fenced(&name, get(self.records, &name)?)?;
                 let found = record.current().map(|edition| (edition.ticket.id, edition.body));

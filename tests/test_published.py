@@ -15,6 +15,7 @@ import pytest
 
 import moorings
 from faults import keepers, paused
+from network import Attacker, Hosts, isolated
 from support import (
     MB,
     ROOT,
@@ -170,6 +171,29 @@ def test_lookups_that_race_replacements_get_whole_objects_in_order(cluster, a, b
         assert own == sorted(own)
     assert read_edition(c) in (198, 199)
     await_stats(a, values=3)
+
+
+@pytest.mark.slow
+@isolated
+def test_a_distant_reader_is_not_outrun_for_ever(tmp_path):
+    """The name is replaced many times in each of the reader's round trips."""
+    hosts = Hosts(tmp_path, Attacker("none", 0, delay_seconds=0.05), ["--copies=1"], count=2)
+    (publisher, reader), stopping = hosts.workers, threading.Event()
+    publish_edition(publisher, 0)
+
+    def publish():
+        while not stopping.is_set():
+            publish_edition(publisher, 1)
+
+    with ThreadPoolExecutor() as pool:
+        publishing = pool.submit(publish)
+        try:
+            for _ in range(3):
+                assert pool.submit(read_edition, reader).result(30) in (0, 1)
+        finally:
+            stopping.set()
+        publishing.result()
+    await_stats(publisher, values=3)
 
 
 def test_a_publish_that_timed_out_never_lands_on_top_of_the_next(a, b):

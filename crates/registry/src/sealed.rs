@@ -5,7 +5,7 @@
 //! comparing them. A seal hides nothing, and does not show that a record is the latest: callers
 //! must know an old value when they see one.
 
-use ring::hmac;
+use aws_lc_rs::hmac;
 
 use crate::{Error, Key, Registry};
 

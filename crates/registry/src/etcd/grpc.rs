@@ -114,11 +114,10 @@ pub(super) fn tls_config(tls: &Tls) -> Result<Arc<ClientConfig>, Error> {
     }
     let key = PrivateKeyDer::from_pem_file(&tls.key)
         .map_err(|error| unusable(&tls.key, "an unencrypted private key", error))?;
-    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds without cmake")]
-    let provider = crypto::ring::default_provider();
+    let provider = crypto::aws_lc_rs::default_provider();
     let mut config = ClientConfig::builder_with_provider(provider.into())
         .with_safe_default_protocol_versions()
-        .expect("ring supports the default versions")
+        .expect("aws-lc supports the default versions")
         .with_root_certificates(roots)
         .with_client_auth_cert(read_certificates(&tls.cert)?, key)
         .map_err(|error| unusable(&tls.cert, "an X.509 v3 certificate for the given key", error))?;

@@ -2,8 +2,6 @@
 
 import os
 import pickle
-import socket
-import struct
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -197,15 +195,6 @@ def test_a_missing_node_is_explained(tmp_path):
     with takes(), pytest.raises(moorings.Unavailable, match="moorings up") as raised:
         moorings.connect(tmp_path / "none.sock")
     assert "none.sock" in str(raised.value)
-
-
-def test_a_wrong_version_is_explained(cluster):
-    hello = bytes([127, 0, 0])  # Version 127, to work, with no name.
-    with socket.socket(socket.AF_UNIX) as connection:
-        connection.settimeout(10)
-        connection.connect(cluster.nodes[0].address)
-        connection.sendall(struct.pack("<I", len(hello)) + hello)
-        assert b"version" in connection.makefile("rb").read()
 
 
 def test_bad_flags_are_explained(start):

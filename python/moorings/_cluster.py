@@ -151,8 +151,13 @@ class LocalNode:
         finally:
             self._stdout.settimeout(None)
         if not line:
-            raise Refused(self._explain("could not start"))
+            raise Refused(self._explain(f"could not start from {executable()}"))
         joined = json.loads(line)
+        if (release := joined.get("release", "0.1")) != _native.VERSION:
+            raise Refused(
+                f"{executable()} is Moorings {release}, and this package is {_native.VERSION}; "
+                "install the same release for both"
+            )
         self.id, self.listen, self.pid = str(joined["node"]), joined["listen"], joined["pid"]
         self.page, self._secret_file = joined["page"], Path(joined["secret_file"])
 
@@ -308,5 +313,7 @@ def await_acquainted(nodes: list[LocalNode], deadline: float) -> None:
 def known_to(node: LocalNode) -> Iterable[str]:
     try:
         return json.loads(_native.status(node.address, 5))["hosts"]
+    except Refused as refusal:
+        raise Refused(f"the node from {executable()} refuses this package: {refusal}") from None
     except Error:
         return ()

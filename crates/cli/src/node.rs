@@ -134,7 +134,7 @@ pub fn run(options: Options) -> Result<()> {
         let node = node.to_string();
         let ready = serde_json::json!({
             "node": node, "listen": listen, "socket": socket, "pid": process::id(), "page": page,
-            "secret_file": secret_file.to_string_lossy(),
+            "secret_file": secret_file.to_string_lossy(), "release": env!("CARGO_PKG_VERSION"),
         });
         _ = writeln!(io::stdout(), "{ready}");
     })?)

@@ -43,7 +43,7 @@ pub enum Input {
     /// Leave the cluster, and then stop.
     Stop,
     /// Stop at once, for this reason.
-    Fail(&'static str),
+    Fail(String),
 }
 
 /// Each node's JSON, if it came in time.

@@ -2,6 +2,9 @@
 //!
 //! Every record is sealed with the secret. Clusters may share a secret and ids repeat between them,
 //! so leases and both kinds of name are also sealed to their cluster. The view says itself whose it is.
+//!
+//! The view's record starts with the wire version. A node reads the view before it writes anything,
+//! so one of another version never becomes a member that the others can't talk to.
 
 use std::{
     collections::BTreeMap,
@@ -13,6 +16,7 @@ use std::{
 
 use moorings_protocol::{ClusterId, NodeId, RegistryReply, RegistryRequest, Stall, View};
 use moorings_registry::{self as registry, Sealed};
+use moorings_transport::VERSION;
 use serde::{Serialize, de::DeserializeOwned};
 use tracing::{info, warn};
 
@@ -24,8 +28,15 @@ use crate::{
 pub const VIEW: &str = "view";
 pub const LEASES: &str = "leases";
 
-const WRONG_SECRET: &str = "the registry's view was made with another secret, or is forged; give \
-    every node the same --secret-file, or use an empty registry";
+const WRONG_SECRET: &str = "the registry's view was made with another secret or by Moorings 0.1, \
+    or is forged; give every node the same --secret-file, or use an empty registry";
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the cluster in this registry speaks wire version {0}, and this node {VERSION}; run the same \
+     release of Moorings on every host, and give a new release an empty registry"
+)]
+struct WrongVersion(u16);
 
 pub type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
@@ -45,6 +56,14 @@ impl Records {
     /// Has the leases and names of this node's cluster.
     pub fn own(&self) -> &Sealed {
         self.own.get().expect("only a member has a lease or workers, and it has read a view")
+    }
+
+    pub fn view(&self) -> Result<Option<View>> {
+        self.root.get(VIEW)?.map(|bytes| decode_view(&bytes)).transpose()
+    }
+
+    pub fn swap_view(&self, from: Option<&View>, to: &View) -> Result<bool> {
+        swap(&self.root, VIEW, from.map(|from| (VERSION, from)), Some((VERSION, to)))
     }
 
     fn of(&self, cluster: ClusterId) -> Sealed {
@@ -75,6 +94,13 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     Ok(postcard::from_bytes(bytes).map_err(|_| unreadable)?)
 }
 
+fn decode_view(bytes: &[u8]) -> Result<View> {
+    match postcard::take_from_bytes(bytes)? {
+        (VERSION, view) => decode(view),
+        (other, _) => Err(WrongVersion(other).into()),
+    }
+}
+
 pub fn start(records: Records, inbox: Inbox) -> io::Result<mpsc::Sender<RegistryRequest>> {
     let (requests, pending) = mpsc::channel();
     let (mut reader, mut health) = (Reader { records, last_view: None }, Health::default());
@@ -82,9 +108,11 @@ pub fn start(records: Records, inbox: Inbox) -> io::Result<mpsc::Sender<Registry
         for request in pending {
             let is_read = matches!(request, RegistryRequest::Read);
             let reply = reader.carry_out(request);
-            if reader.last_view.is_none() && is_forged(&reply) {
-                // This node has nothing to lose yet, and the likely cause is its own secret.
-                return inbox.send(Input::Fail(WRONG_SECRET));
+            // This node has nothing to lose yet, and is the likely cause.
+            if reader.last_view.is_none()
+                && let Some(why) = why_unfit_to_join(&reply)
+            {
+                return inbox.send(Input::Fail(why));
             }
             health.log_change(is_read, &reply);
             inbox.send(Input::Registry(reply.unwrap_or(RegistryReply::Failed)));
@@ -98,6 +126,13 @@ pub fn log_stall(before: Option<Stall>, now: Option<Stall>) {
         _ if now == before => {}
         Some(why) => warn!("stalled: {why}; this node keeps its values; run `moorings restore`"),
         None => info!("the registry has caught up with this node"),
+    }
+}
+
+fn why_unfit_to_join(reply: &Result<RegistryReply>) -> Option<String> {
+    match reply {
+        Err(error) if error.is::<WrongVersion>() => Some(error.to_string()),
+        _ => is_forged(reply).then(|| WRONG_SECRET.into()),
     }
 }
 
@@ -144,7 +179,7 @@ impl Reader {
                 swap(self.records.own(), &lease_key(node), from, to).map(RegistryReply::Swapped)
             }
             RegistryRequest::SwapView { from, to } => {
-                swap(&self.records.root, VIEW, from, Some(to)).map(RegistryReply::Swapped)
+                self.records.swap_view(from.as_deref(), &to).map(RegistryReply::Swapped)
             }
         }
     }
@@ -164,7 +199,7 @@ impl Reader {
     fn read_view(&mut self) -> Result<Option<Arc<View>>> {
         let Some(bytes) = self.records.root.get(VIEW)? else { return Ok(None) };
         if self.last_view.as_ref().is_none_or(|(last, _)| *last != bytes) {
-            let view = decode(&bytes)?;
+            let view = Arc::new(decode_view(&bytes)?);
             self.last_view = Some((bytes, view));
         }
         Ok(self.last_view.as_ref().map(|(_, view)| view.clone()))

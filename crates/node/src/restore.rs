@@ -83,7 +83,7 @@ impl Plan {
     ) -> Result<Restored> {
         let own = records.own();
         let mut removed = records.root.remove_forgery(VIEW)?;
-        let found = registry::get::<View>(&records.root, VIEW)?;
+        let found = records.view()?;
         if let Some(other) = found.as_ref().filter(|v| v.cluster != self.newest.view.cluster) {
             return Err(format!(
                 "the registry now holds cluster {}; stop its nodes, empty the registry, and try again",
@@ -139,7 +139,7 @@ impl Plan {
         if found.as_ref().is_some_and(|found| found == newest || is_later(found)) {
             return Ok(0);
         }
-        match registry::swap(&records.root, VIEW, found.as_ref(), Some(newest))? {
+        match records.swap_view(found.as_ref(), newest)? {
             true => Ok(1),
             false => Err("the registry's view changed meanwhile; try again".into()),
         }

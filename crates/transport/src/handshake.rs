@@ -30,8 +30,8 @@ use crate::{
     wire::{self, MESSAGE_BYTES},
 };
 
-/// Covers all that nodes say to each other, on links too.
-const VERSION: u16 = 24;
+/// Covers all that nodes say to each other, on links and through the registry too.
+pub const VERSION: u16 = 25;
 const TIME_LIMIT: Duration = Duration::from_secs(3);
 const COMPLAINT_GAP: Duration = Duration::from_secs(10);
 /// Ours are a few hundred bytes at most, so a longer one is not worth waiting for.

@@ -50,6 +50,13 @@ use tokio::{
     sync::watch,
 };
 
+pub use crate::{
+    handshake::VERSION,
+    link::LinkStream,
+    pace::{Stopwatch, paces::Pace},
+    pull::{Pull, PullId},
+    question::Answerer,
+};
 use crate::{
     handshake::{Complaints, Purpose},
     line::{LEAST_PASSED_ON_BYTES, Lines},
@@ -57,12 +64,6 @@ use crate::{
     path::Pathfinder,
     peers::{Lane, Membership},
     pull::Place,
-};
-pub use crate::{
-    link::LinkStream,
-    pace::{Stopwatch, paces::Pace},
-    pull::{Pull, PullId},
-    question::Answerer,
 };
 
 pub struct Config {

@@ -10,6 +10,8 @@ mod claim;
 mod connection;
 mod doorbell;
 pub mod fork;
+#[cfg(test)]
+mod interleavings;
 mod mapping;
 mod pins;
 mod ring;
@@ -17,6 +19,7 @@ mod session;
 pub mod socket;
 pub mod store;
 pub mod sums;
+mod sync;
 mod uncached;
 
 use std::time::Duration;

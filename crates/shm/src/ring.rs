@@ -6,17 +6,14 @@
 use std::{
     cell::UnsafeCell,
     ptr,
-    sync::atomic::{
-        AtomicU32, AtomicU64,
-        Ordering::{Acquire, Relaxed, Release, SeqCst},
-        fence,
-    },
+    sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst},
     time::Duration,
 };
 
-use rustix::thread::futex;
+use crate::sync::{Accesses, AtomicU32, AtomicU64, fence, futex};
 
-pub const RING_BYTES: usize = 64 << 10;
+/// Under loom it is tiny, so that a few writes fill it and wrap.
+pub const RING_BYTES: usize = if cfg!(test) { 4 } else { 64 << 10 };
 
 /// The other process wrote a position that cannot be right.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -87,6 +84,7 @@ impl Signal {
     }
 }
 
+#[cfg_attr(test, derive(Default))]
 #[repr(C, align(64))]
 pub(crate) struct WriterLine {
     pub written: AtomicU64,
@@ -96,6 +94,7 @@ pub(crate) struct WriterLine {
     pub stalled: AtomicU32,
 }
 
+#[cfg_attr(test, derive(Default))]
 #[repr(C, align(64))]
 pub(crate) struct ReaderLine {
     read: AtomicU64,
@@ -103,11 +102,13 @@ pub(crate) struct ReaderLine {
     pub signal: Signal,
 }
 
+#[cfg_attr(test, derive(Default))]
 #[repr(C)]
 pub(crate) struct Ring {
     pub writer: WriterLine,
     pub reader: ReaderLine,
     bytes: UnsafeCell<[u8; RING_BYTES]>,
+    accesses: Accesses,
 }
 
 // SAFETY: `bytes` is only ever copied through raw pointers, within stretches that the positions
@@ -134,6 +135,7 @@ impl Ring {
     pub fn write(&self, written: &mut u64, bytes: &[u8]) -> Result<usize, Corrupt> {
         let len = bytes.len().min(self.room(*written)?);
         let (start, first) = split(*written, len);
+        self.accesses.note_write(start, len);
         let ring = self.bytes.get().cast::<u8>();
         // SAFETY: `len` is at most the size of the ring and of `bytes`, and `split` keeps both
         // pieces inside the ring.
@@ -154,6 +156,7 @@ impl Ring {
         }
         out.reserve(len);
         let (start, first) = split(*read, len);
+        self.accesses.note_read(start, len);
         let ring = self.bytes.get().cast::<u8>();
         // SAFETY: `out` has room for `len` more bytes, all of which are filled. `len` is at most
         // the size of the ring, and `split` keeps both pieces inside it.

@@ -14,8 +14,7 @@ use std::{
     io,
     ops::Range,
     os::fd::{AsFd, BorrowedFd},
-    sync::{Arc, Condvar, Mutex, MutexGuard},
-    thread,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -23,7 +22,10 @@ pub use blob::{Blob, BlobMut, Fence, Filling, Prefaulter, Prefix};
 use file::{Allowance, MappedFile};
 use ledger::Ledger;
 
-use crate::mapping::HUGE_PAGE_BYTES;
+use crate::{
+    mapping::HUGE_PAGE_BYTES,
+    sync::{Condvar, Mutex, MutexGuard, thread},
+};
 
 /// The unit in which warm pages age.
 const SWEEP_PERIOD: Duration = Duration::from_millis(500);

@@ -35,7 +35,8 @@ require = $(BIN)/python -c 'import tomllib; \
 .NOTPARALLEL:
 
 build: .venv/requirements.txt
-	cargo build --release -p moorings-cli -p moorings-python
+	cargo build --release -p moorings-cli -p moorings-python -p moorings-bench
+	@$(call replace,$(RELEASE)/moorings-bench,$(BIN)/moorings-bench)
 	@$(call replace,$(RELEASE)/moorings,$(BIN)/moorings)
 	@$(call replace,$(RELEASE)/libmoorings_native.so,python/moorings/_native.abi3.so)
 

@@ -90,10 +90,6 @@ enum Command {
     Bench(InPython),
     /// Check every promise while workers, nodes and the network fail.
     Check(InPython),
-    #[command(hide = true)]
-    BenchPlay(moorings_bench::Play),
-    #[command(hide = true)]
-    BenchRelay(moorings_bench::Relay),
 }
 
 /// A command that the Python package implements, with its own options and help.
@@ -122,8 +118,6 @@ fn main() -> ExitCode {
         Command::Demo(_) => run_in_python("demo"),
         Command::Bench(_) => run_in_python("bench"),
         Command::Check(_) => run_in_python("check"),
-        Command::BenchPlay(play) => play.run().map_err(|error| anyhow::anyhow!("{error}")),
-        Command::BenchRelay(relay) => relay.run().map_err(|error| anyhow::anyhow!("{error}")),
     };
     outcome.map_or_else(
         |error| {

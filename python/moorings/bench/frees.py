@@ -17,6 +17,12 @@ FIRST_GAP_S = 0.02
 GAP_SHARE = 0.25  # Each later gap is this share of the wait so far, and so is the overestimate.
 
 
+def native_worker(kind: str) -> list[str]:
+    """The command that runs one. An older build has its native workers inside `moorings`."""
+    program = f"{COMMAND}-bench"
+    return [program, kind] if os.path.exists(program) else [COMMAND, f"bench-{kind}"]
+
+
 class Frees:
     """Made before the fork. Workers call `watch`, and one process of its own runs `follow`."""
 

@@ -8,7 +8,7 @@ from typing import Any
 
 from .counts import Load
 from .crew import Crew
-from .frees import COMMAND
+from .frees import native_worker
 from .player import Script
 from .stage import Stage
 from .team import Failed
@@ -71,7 +71,8 @@ def native_crew(stage: Stage, script: Script, load: Load | None) -> Crew:
         }
         path = _handed_over(_in_memory("script", json.dumps(part).encode()))
         os.dup2(parent.fileno(), 0)
-        os.execv(COMMAND, [COMMAND, "bench-play", path])
+        command = [*native_worker("play"), path]
+        os.execv(command[0], command)
 
     try:
         return Crew(stage.local_workers(script.workers), job, _json_pipe)

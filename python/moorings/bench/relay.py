@@ -8,7 +8,7 @@ import numpy as np
 
 import moorings
 
-from .frees import COMMAND
+from .frees import native_worker
 from .payload import KB, offsets
 from .player import PATIENCE_S, Player
 from .team import Failed
@@ -71,7 +71,7 @@ class NativeRelayPlayer(Player):
             "chains": chains,
             "hops": CHAIN_HOPS,
         }
-        self.command = [COMMAND, "bench-relay", *(f"--{k}={v}" for k, v in flags.items())]
+        self.command = [*native_worker("relay"), *(f"--{k}={v}" for k, v in flags.items())]
 
     def prepare(self) -> None:
         pipe = subprocess.PIPE

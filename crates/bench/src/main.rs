@@ -13,11 +13,12 @@ mod player;
 mod relay;
 mod script;
 
-use std::time::Duration;
+use std::{error::Error, time::Duration};
 
+use clap::Parser;
 use moorings_client::Wait;
-pub use player::Play;
-pub use relay::Relay;
+use player::Play;
+use relay::Relay;
 
 const BATCH: usize = 256;
 
@@ -26,4 +27,18 @@ const PATIENCE: Duration = Duration::from_secs(40);
 
 fn patience() -> Wait<'static> {
     Wait::at_most(PATIENCE)
+}
+
+/// A native worker. `moorings bench --native` starts these.
+#[derive(Parser)]
+enum Command {
+    Play(Play),
+    Relay(Relay),
+}
+
+fn main() -> Result<(), Box<dyn Error>> {
+    match Command::parse() {
+        Command::Play(play) => play.run(),
+        Command::Relay(relay) => relay.run(),
+    }
 }

@@ -5,11 +5,14 @@
 # audit  every promise, judged from what clients record under faults: 30 minutes on 6 cores.
 #        AUDIT=--help lists its passes and runs
 # install  the C library and the Fortran modules, under PREFIX (default ~/.local)
+# dist   a manylinux wheel and a source archive, in DIST (default dist)
+# site   the documents as a site, in build/site; a broken link fails it
 # compare  compare-sizes (beside Ray, MPI and a socket), then compare-load (beside Ray and Dask);
 #          COMPARE=--help lists the flags of each
 
 PYTHON ?= python3
 PREFIX ?= $(HOME)/.local
+DIST ?= dist
 BIN := .venv/bin
 RELEASE := $(or $(CARGO_TARGET_DIR),target)/release
 PYTEST := $(BIN)/python -m pytest
@@ -28,10 +31,11 @@ replace = cmp -s $(1) $(2) || { cp $(1) $(2).new && mv $(2).new $(2); }
 # Installs the list of requirements that pyproject.toml has at this place.
 require = $(BIN)/python -c 'import tomllib; \
 	print(*tomllib.load(open("pyproject.toml", "rb"))$(1), sep="\n")' > $@.new && \
-	$(BIN)/pip install --quiet --disable-pip-version-check -r $@.new && mv $@.new $@
+	$(@D)/bin/pip install --quiet --disable-pip-version-check -r $@.new && mv $@.new $@
 
 .PHONY: audit build compare demo test quick lint test-rust test-python test-heavy clean
 .PHONY: compare-sizes compare-load library header install test-model test-sim test-package prepare
+.PHONY: deny dist site
 .NOTPARALLEL:
 
 build: .venv/requirements.txt
@@ -58,6 +62,16 @@ install: library
 	install -D -m 644 -t "$(TO)/lib/pkgconfig" crates/c/install/*.pc
 	install -D -m 644 -t "$(TO)/lib/cmake/Moorings" crates/c/install/*.cmake
 	sed -i 's/@VERSION@/$(VERSION)/' "$(TO)/lib/pkgconfig/moorings.pc" "$(TO)"/lib/cmake/Moorings/*
+
+dist: .tools/dist/requirements.txt
+	scripts/build-dist "$(DIST)"
+
+site: .tools/site/requirements.txt
+	PATH="$(CURDIR)/.tools/site/bin:$$PATH" mkdocs build
+
+# Add DENY=advisories where the RustSec database can be fetched.
+deny: .tools/deny/requirements.txt
+	.tools/deny/bin/cargo-deny --locked check --hide-inclusion-graph bans licenses sources $(DENY)
 
 demo: build
 	$(BIN)/moorings demo
@@ -97,7 +111,7 @@ test-model test-sim: test-%:
 	nice cargo test -p moorings-$* --no-fail-fast
 
 # Builds all that the later tests would. tests/test_check.py breaks the last on purpose.
-prepare: lint test-package
+prepare: lint deny site test-package
 	$(TEST_RUST) --no-run
 	cargo build --profile test -p moorings-cli
 
@@ -138,6 +152,10 @@ $(BIN)/python:
 
 .venv/requirements-test.txt: pyproject.toml .venv/requirements.txt
 	@$(call require,["dependency-groups"]["test"])
+
+.tools/%/requirements.txt: pyproject.toml | $(BIN)/python
+	$(PYTHON) -m venv $(@D)
+	@$(call require,["dependency-groups"]["$*"])
 
 .tools/peers/requirements.txt: bench/compare/requirements.txt
 	$(PYTHON) -m venv .tools/peers

@@ -1,15 +1,14 @@
-"""`moorings status`, `ls` and `why`, mistakes on the command line, and installing the command."""
+"""`moorings status`, `ls` and `why`, and mistakes on the command line."""
 
 import json
 import os
 import re
-import shutil
 import subprocess
 import sys
 
 import pytest
 
-from support import MB, MOORINGS, ROOT, await_stats, command, eventually, noise
+from support import MB, MOORINGS, await_stats, command, eventually, noise
 
 
 def test_status_shows_the_cluster(cluster, a):
@@ -102,30 +101,6 @@ def test_a_reader_that_has_gone_is_no_error(cluster):
     with open(writing) as output:
         words = [MOORINGS, "status", "--node", cluster.nodes[0].address]
         subprocess.run(words, stdout=output, check=True, timeout=60)
-
-
-@pytest.mark.heavy
-@pytest.mark.builds
-@pytest.mark.timeout(1200)
-def test_pip_installs_the_package_and_the_native_command(tmp_path, monkeypatch):
-    # Spares compiling every dependency again.
-    monkeypatch.setenv("CARGO_TARGET_DIR", os.environ.get("CARGO_TARGET_DIR", str(ROOT / "target")))
-    source, programs = tmp_path / "source", tmp_path / "env" / "bin"
-    leftovers = shutil.ignore_patterns("target", ".venv", ".tools", ".git", "build", "*.so")
-    shutil.copytree(ROOT, source, ignore=leftovers)
-    subprocess.run([sys.executable, "-m", "venv", programs.parent], check=True)
-    subprocess.run([programs / "pip", "install", "--quiet", source], check=True)
-    shutil.rmtree(source)
-
-    assert (programs / "moorings").read_bytes().startswith(b"\x7fELF")
-    program = """if True:
-        import os, moorings
-        assert {"py.typed", "_native.pyi"} <= set(os.listdir(moorings.__path__[0]))
-        with moorings.LocalCluster(2) as cluster:
-            assert moorings.connect(cluster.nodes[0].address).put(b"hello").fetch() == b"hello"
-    """
-    subprocess.run([programs / "python", "-c", program], check=True, cwd=tmp_path)
-    subprocess.run([programs / "moorings", "up", "--help"], check=True, cwd=tmp_path)
 
 
 def test_a_node_among_the_dead_members_of_an_old_cluster_says_what_to_do(start, connect, tmp_path):

@@ -1,0 +1,58 @@
+"""What `make dist` builds, installed as a user would install it: with no compiler in reach."""
+
+import platform
+import re
+import subprocess
+import sys
+import zipfile
+
+import pytest
+
+import moorings
+from support import ROOT
+
+pytestmark = [pytest.mark.heavy, pytest.mark.builds, pytest.mark.timeout(1800)]
+
+
+@pytest.fixture(scope="module")
+def wheel(tmp_path_factory):
+    """It is built from the source archive, so that is tested too."""
+    folder = tmp_path_factory.mktemp("dist")
+    subprocess.run(["make", "-s", "-C", ROOT, "dist", f"DIST={folder}"], check=True)
+    name = f"moorings-{moorings.__version__}"
+    wheel = folder / f"{name}-cp311-abi3-manylinux_2_28_{platform.machine()}.whl"
+    assert set(folder.iterdir()) == {wheel, folder / f"{name}.tar.gz"}
+    return wheel
+
+
+@pytest.fixture(scope="module")
+def run(wheel, tmp_path_factory):
+    """Runs a program of a new environment that has the wheel. No other is on the PATH."""
+    home = tmp_path_factory.mktemp("home")
+    programs = home / "env" / "bin"
+    subprocess.run([sys.executable, "-m", "venv", programs.parent], check=True)
+    subprocess.run([programs / "pip", "install", "-q", "--only-binary=:all:", wheel], check=True)
+
+    def run(*words):
+        environment = {"PATH": str(programs), "HOME": str(home)}
+        return subprocess.run(words, cwd=home, env=environment, capture_output=True, text=True)
+
+    return run
+
+
+def test_the_readmes_example_runs_without_rust(run):
+    assert run("python", "-c", "import shutil; print(shutil.which('cargo'))").stdout == "None\n"
+    example = re.search(r"(?s)```python\n(.*?)```", (ROOT / "README.md").read_text())[1]
+    done = run("python", "-c", example)
+    assert (done.returncode, done.stdout) == (0, "(720, 1440) 15.0\n"), done.stderr
+
+
+def test_the_command_is_of_the_same_release_and_finds_its_python(run):
+    assert run("moorings", "--version").stdout == f"moorings {moorings.__version__}\n"
+    done = run("moorings", "run", "--hosts", "2", "--", "moorings", "status")
+    assert done.returncode == 0, done.stderr
+
+
+def test_the_wheel_has_the_types_and_the_settings_for_mpi(wheel):
+    names = set(zipfile.ZipFile(wheel).namelist())
+    assert {"moorings/py.typed", "moorings/_native.pyi", "moorings/run/open-mpi.conf"} <= names

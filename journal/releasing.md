@@ -1,0 +1,38 @@
+# Releasing
+
+## The wheel
+
+`pip install .` needed Rust and some minutes. Many clusters run RHEL 8, with glibc 2.28, and a wheel that is linked on Debian 12 asks for a newer one.
+
+| option | why, or why not |
+| --- | --- |
+| cibuildwheel, in a manylinux container | The usual way, but it needs a container engine. The tests' machine has none, so the wheel that is tested would not be the one that is published. |
+| maturin | Not tried. Our wheel has both an extension and a program, which setuptools-rust already builds. |
+| **Zig as C compiler and linker, then auditwheel** | Chosen. All of it installs with pip, and needs no root. |
+
+The wheel is 8.8 MB. It is built from the source archive, so a file that is missing there fails the build. From cold that took 3 min 47 s, and 14 minutes of
+CPU, on a busy machine. Its glibc is checked by auditwheel's reading of the symbols; only the workflow would run it on 2.28. Zig compiles jemalloc and aws-lc, where
+`make build` uses the system's compiler, and all published figures are of `make build`.
+
+`ring` was linked beside aws-lc, for the registry's HMAC and for TLS to etcd. aws-lc has the same interface, so removing it changed five lines, and `deny.toml` keeps it out.
+`cargo deny` checks licences, bans and sources in `make test`. Advisories need the network, so they are left to the workflow, and have not been checked yet.
+
+## Different versions
+
+Both handshakes already had a version, and we took the matter for closed. It was not:
+
+- **A node joins through the registry, before it shakes any hand.** One of another version could become a member, renew its lease and so never be expelled, and
+  send no report, which every barrier waits for. Now the view's record starts with the version, and a node that has yet to join exits on finding another.
+  A separate key would have needed its own rules for an emptied registry and for `moorings restore`; the view has them already.
+- **`LocalCluster` took a refusal for "not ready yet",** and asked again for 120 s, for each cluster. That fits a run of the tests that once hung for ten minutes on a stale
+  command. It now passes the refusal on at once, with the command's path. A real 0.1 command gave `KeyError: 'secret_file'` instead, so a node now also says its release when it is ready.
+
+A real 0.1 node that was pointed at a 0.2 registry logged that it can't read the view, and did not join.
+
+## The site
+
+The pages link to each other, to the journal and to code by relative paths, and must go on working in a checkout. So no page moved: a hook of 35 lines gives MkDocs the
+repository's layout, and `mkdocs.yml` sorts the pages into four parts. The reference is read from the stubs and docstrings without importing the package, so the site builds in 3 s with no Rust.
+
+A browser showed what the strict build did not: code cut off at 80 columns, flags broken after their first hyphen, and attributes missing for want of a docstring.
+The theme's makers support it only until May 2027, so its version is pinned. The pages are plain Markdown, and only the hook and `docs/reference.md` are tied to MkDocs.

@@ -1,0 +1,93 @@
+# `make site` builds this into build/site. Paths are from the repository's root: see the hook.
+site_name: Moorings
+site_description: Share large in-memory values between processes and hosts by handle
+site_dir: build/site
+# So that the pages can be opened as files. Only the search needs a server.
+use_directory_urls: false
+hooks: [scripts/site_hook.py]
+extra_css: [docs/site.css]
+
+strict: true
+validation:
+  omitted_files: warn
+  absolute_links: warn
+  unrecognized_links: warn
+  anchors: warn
+not_in_nav: |
+  /journal/
+  /bench/results/
+
+nav:
+  - Home: README.md
+  - Guide:
+      - docs/start.md
+      - docs/mpi.md
+      - docs/c-and-fortran.md
+      - docs/asyncio.md
+      - docs/dask.md
+      - docs/process-pools.md
+      - docs/xarray.md
+      - docs/notebooks.md
+      - examples/ensemble/README.md
+      - docs/comparison.md
+  - Reference:
+      - docs/api.md
+      - docs/reference.md
+      - docs/promises.md
+      - docs/limits.md
+      - docs/performance.md
+      - docs/glossary.md
+      - CHANGELOG.md
+  - Operations:
+      - docs/cluster.md
+      - docs/watching.md
+      - docs/errors.md
+      - docs/security.md
+  - Internals:
+      - docs/architecture.md
+      - docs/protocol.md
+      - bench/README.md
+      - CONTRIBUTING.md
+      - journal/README.md
+
+theme:
+  name: material
+  font: false # No request leaves the reader's machine.
+  features: [navigation.tabs, navigation.footer, content.code.copy]
+  icon:
+    logo: material/anchor
+  palette:
+    - media: "(prefers-color-scheme: light)"
+      primary: blue grey
+    - media: "(prefers-color-scheme: dark)"
+      primary: blue grey
+      scheme: slate
+
+markdown_extensions:
+  - pymdownx.highlight
+  - pymdownx.superfences
+  - toc:
+      permalink: true
+      # The anchors that GitHub makes, so that one link serves both.
+      slugify: !!python/object/apply:pymdownx.slugs.slugify { kwds: { case: lower } }
+
+plugins:
+  - search
+  - mkdocstrings:
+      handlers:
+        python:
+          paths: [python]
+          options:
+            allow_inspection: false
+            docstring_style: null
+            filters: ["!^_", "^__getitem__$"]
+            heading_level: 3
+            inherited_members: true
+            members_order: source
+            merge_init_into_class: true
+            separate_signature: true
+            show_bases: false
+            show_if_no_docstring: true
+            show_root_heading: true
+            show_signature_annotations: true
+            show_source: false

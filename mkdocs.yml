@@ -23,6 +23,7 @@ nav:
       - docs/start.md
       - docs/mpi.md
       - docs/c-and-fortran.md
+      - docs/checkpoints.md
       - docs/asyncio.md
       - docs/dask.md
       - docs/process-pools.md

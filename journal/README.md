@@ -76,7 +76,7 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [The harsher mix](harsher-mix.md): finding its plan again, and its runs with in-sync keepers.
 - [The order of the tests](test-schedule.md): what `make test` runs side by side, and what it keeps apart.
 - [Any machine](any-machine.md): a test that compared a spin with a sleep, and what two cores leave out.
-- [Loom](loom.md): the ring and the store in every order of their threads, and nine bugs planted to test that.
+- [Loom](loom.md): the ring and the store in every order of their threads, and twelve bugs planted to test that.
 - [Releasing](releasing.md): a wheel with no container, nodes of different versions, and the site.
 - [Bugs](bugs.md): each one, with the run that showed it.
 - [Measuring](measuring.md): making a load that does not flatter.

@@ -12,12 +12,13 @@ Both had only stress tests, on x86, where a `Relaxed` in place of a `Release` is
 `sync.rs` swaps the atomics, locks and threads. Under loom a ring has 4 bytes, each with a cell that reports races, and a futex is a
 condition variable that never times out, so a lost wake-up is a deadlock. The store keeps its real file, and really punches.
 
-It found no bug. To learn whether it could, nine were planted, one at a time:
+It found no bug. To learn whether it could, twelve were planted, one at a time:
 
 | planted | reported as |
 | --- | --- |
 | each of the ring's four `Acquire` and `Release` made `Relaxed` | a race on a byte |
 | no fence in `listen`; none in `notify` | a deadlock |
+| each of the three fences round the doorbell removed | a node that sleeps with work waiting |
 | a refusal that the store does not remember | a deadlock |
 | the reclaimer not woken for a fenced value | a deadlock |
 | pages that can be allocated while they are being punched | zeros in a value |
@@ -25,5 +26,7 @@ It found no bug. To learn whether it could, nine were planted, one at a time:
 One guess was wrong. The first model assumed that an empty store always admits a page. Loom found the order in which it does not: pages
 that are being punched still count towards the bound on resident memory. That is intended, so the model now waits to be told of room.
 
-Not covered: the doorbell and the pins' handshake, whose atomics lie in a mapped file where loom's can't; the reclaimer's timers; and, except in one
-model, orders with more than three or four preemptions. Nor does loom check pointer arithmetic, as Miri would.
+Another was that loom's atomics can't lie in a mapped file, which would have left out sessions and the doorbell. Each is only an index, so they can.
+
+Not covered: the pins' handshake, which rests on `SeqCst` accesses that loom treats as weaker; the reclaimer's timers; and, in five of the eight
+models, orders with more than three or four preemptions. Nor does loom check pointer arithmetic, as Miri would.

@@ -6,11 +6,7 @@
 use std::{
     io,
     os::fd::{AsFd, BorrowedFd, OwnedFd},
-    sync::atomic::{
-        AtomicU32,
-        Ordering::{Relaxed, SeqCst},
-        fence,
-    },
+    sync::atomic::Ordering::{Relaxed, SeqCst},
 };
 
 use rustix::{
@@ -18,7 +14,10 @@ use rustix::{
     mm::ProtFlags,
 };
 
-use crate::mapping::{Shareable, Shared};
+use crate::{
+    mapping::{Shareable, Shared},
+    sync::{AtomicU32, fence},
+};
 
 /// What a sleeping node wants to be woken for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +27,7 @@ pub enum Wake {
     Anything = 2,
 }
 
+#[cfg_attr(test, derive(Default))]
 #[repr(C)]
 struct Sleep {
     /// The low bits are a [`Wake`], or zero while the node is awake. The rest count its sleeps.

@@ -1,11 +1,16 @@
 //! The real ring and the real store under loom, which tries the orders in which their threads can
 //! run, and the stale values that a weak memory could show them.
 
-use std::{sync::Arc, time::Duration};
+use std::{os::fd::AsFd, sync::Arc, time::Duration};
 
 use loom::sync::Notify;
 
-use crate::{BlobMut, Room, Signal, Store, page_bytes, ring::Ring, sync::thread};
+use crate::{
+    Bellpull, BlobMut, Doorbell, NodeSession, Room, Signal, Store, Wake, WorkerEnds, WorkerSession,
+    page_bytes, ring::Ring, sync::thread,
+};
+
+const ANY_NUMBER: usize = u8::MAX as usize;
 
 /// Every order in which running threads are interrupted at most `preemptions` times.
 fn explore(preemptions: usize, scene: impl Fn() + Send + Sync + 'static) {
@@ -52,7 +57,7 @@ fn bytes_pass_through_a_ring_that_fills_and_wraps_while_both_ends_sleep() {
 /// Without the signals, whose fences would hide a position that is published too weakly.
 #[test]
 fn the_positions_alone_keep_the_two_ends_off_each_others_bytes() {
-    explore(usize::from(u8::MAX), || {
+    explore(ANY_NUMBER, || {
         let ring = Arc::new(Ring::default());
         let writers_ring = ring.clone();
         let writer = thread::spawn(move || {
@@ -83,6 +88,42 @@ fn one_notification_wakes_every_listener() {
         ring.write(&mut 0, b"!").unwrap();
         ring.reader.signal.notify();
         listeners.into_iter().for_each(|listener| listener.join().unwrap());
+    });
+}
+
+fn session() -> (Doorbell, NodeSession, WorkerEnds) {
+    let (doorbell, (node, file)) = (Doorbell::new().unwrap(), NodeSession::create().unwrap());
+    let bell = Bellpull::open(doorbell.descriptors().map(|fd| fd.try_clone_to_owned().unwrap()));
+    (doorbell, node, WorkerSession::open(file.as_fd(), bell.unwrap()).unwrap())
+}
+
+fn has_rung(doorbell: &Doorbell) -> bool {
+    rustix::io::read(doorbell, &mut [0; 8]).is_ok()
+}
+
+#[test]
+fn a_node_that_is_going_to_sleep_sees_a_request_or_is_rung() {
+    for (wake, is_urgent) in [(Wake::Urgent, true), (Wake::Anything, false)] {
+        explore(ANY_NUMBER, move || {
+            let (doorbell, node, mut worker) = session();
+            let worker = thread::spawn(move || worker.requests.write(b"!", is_urgent));
+            doorbell.arm(wake);
+            let has_seen = node.has_work(wake);
+            assert_eq!(worker.join().unwrap(), Ok(1));
+            assert!(has_seen || has_rung(&doorbell));
+        });
+    }
+}
+
+#[test]
+fn a_node_that_has_filled_a_ring_sees_new_room_or_is_rung() {
+    explore(ANY_NUMBER, || {
+        let (doorbell, mut node, mut worker) = session();
+        let worker = thread::spawn(move || worker.notices.read(&mut Vec::new()));
+        assert_eq!(node.write_notices(b"tides"), 4);
+        doorbell.arm(Wake::Urgent);
+        let has_seen = node.has_work(Wake::Urgent);
+        assert!(worker.join().unwrap() == Ok(0) || has_seen || has_rung(&doorbell));
     });
 }
 

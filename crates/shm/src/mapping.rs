@@ -205,7 +205,7 @@ impl Drop for Opening<'_> {
 ///
 /// # Safety
 /// Every bit pattern must be valid, and every field must be an atomic or an `UnsafeCell`.
-pub(crate) unsafe trait Shareable: Sync {}
+pub(crate) unsafe trait Shareable: Sync + crate::sync::Fresh {}
 
 /// One `T` in a file of its own.
 pub(crate) struct Shared<T> {
@@ -219,7 +219,13 @@ impl<T: Shareable> Shared<T> {
         let file = fs::memfd_create(name, MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
         fs::ftruncate(&file, size_of::<T>() as u64)?;
         fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
-        Ok((Self::open(file.as_fd(), READ_WRITE)?, file))
+        let shared = Self::open(file.as_fd(), READ_WRITE)?;
+        #[cfg(test)]
+        // SAFETY: the mapping is aligned, holds a whole `T`, and nobody else has it yet.
+        unsafe {
+            shared.mapping.start().cast::<T>().write(T::default())
+        };
+        Ok((shared, file))
     }
 
     pub fn open(file: BorrowedFd, prot: ProtFlags) -> io::Result<Self> {

@@ -7,7 +7,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 /// The lowest are used first, and the pages of the rest cost nothing.
-const SLOTS: usize = 1 << 13;
+const SLOTS: usize = if cfg!(test) { 2 } else { 1 << 13 };
 
 /// For all the pins that find no slot free.
 const SHARED_SLOT: u16 = SLOTS as u16 - 1;
@@ -19,6 +19,7 @@ fn slot_of(pin: u64) -> u16 {
     (pin >> SERIAL_BITS) as u16
 }
 
+#[cfg_attr(test, derive(Default))]
 #[repr(C)]
 pub(crate) struct PinsTaken([AtomicU64; SLOTS]);
 

@@ -5,11 +5,7 @@ use std::{
     os::fd::{BorrowedFd, OwnedFd},
     sync::{
         Arc,
-        atomic::{
-            AtomicU64,
-            Ordering::{Acquire, Relaxed, Release, SeqCst},
-            fence,
-        },
+        atomic::Ordering::{Acquire, Relaxed, Release, SeqCst},
     },
     time::Duration,
 };
@@ -19,9 +15,11 @@ use crate::{
     mapping::{READ_WRITE, Shareable, Shared},
     pins::PinsTaken,
     ring::Ring,
+    sync::{AtomicU64, fence},
 };
 
 /// Read on every use of a handle and seldom written, so it has a cache line to itself.
+#[cfg_attr(test, derive(Default))]
 #[repr(C, align(64))]
 struct Standing {
     lease_boottime_ns: AtomicU64,
@@ -32,6 +30,7 @@ struct Standing {
     news: Signal,
 }
 
+#[cfg_attr(test, derive(Default))]
 #[repr(C)]
 struct Layout {
     standing: Standing,

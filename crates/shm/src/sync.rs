@@ -18,6 +18,10 @@ mod real {
 
     pub use rustix::thread::futex;
 
+    /// What a type needs in order to start in a new file. Here its zeros will do.
+    pub trait Fresh {}
+    impl<T> Fresh for T {}
+
     /// Tells loom which bytes of a ring are touched. Here it is empty, and does nothing.
     #[repr(C)]
     pub struct Accesses;
@@ -30,6 +34,9 @@ mod real {
 
 #[cfg(test)]
 mod modelled {
+    /// Loom's atomics must be constructed. Each is then only an index, which any mapping can use.
+    pub use std::default::Default as Fresh;
+
     pub use loom::{
         sync::{
             Condvar, Mutex, MutexGuard,

@@ -21,6 +21,7 @@ nav:
   - Home: README.md
   - Guide:
       - docs/start.md
+      - docs/checkpoints.md
       - docs/mpi.md
       - docs/c-and-fortran.md
       - docs/checkpoints.md

@@ -97,3 +97,8 @@ and etcd had one member on its shared disk.
    | **A reader that has been outrun asks the nodes to wait** | Chosen. It costs nothing until then, and is only a hint, so it can't be unsafe. |
 3. **Three publishes took 5.6 to 8.2 s while etcd took over 100 ms for a read,** its disk being shared with builds. Every publish then took 0.4 s or more, and these three kept meeting other publishers of the same name.
    We took one of six round trips out of a retry, and left the rest and the judge's 5 s. So a registry that slow can fail the check.
+
+The last eight runs had 19,000 changes and 17,000 lookups, and no finding about a name. They had every kind of fault but slow and starved hosts, which a clean run just before them had. Four of them reported a message as late round a cut. In each case its receiver was
+in a `flush` or a `loads` that timed out, and at that light load no later message showed that it had arrived.
+
+To see that the checks can fail, we built a node with no sweep, no waiting for an outrun reader, and no voiding by readers. Six tests of `tests/test_published.py` failed, at least one for each, and the checker found the leak.

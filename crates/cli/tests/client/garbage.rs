@@ -12,11 +12,12 @@ use std::{
 };
 
 use fastrand::Rng;
-use moorings_client::{Operation, Worker, operate};
-use moorings_ipc::{Call, Hello, Purpose, Request, VERSION, frame};
+use moorings_client::{Operation, Wait, Worker, operate};
+use moorings_ipc::{Call, Hello, PublishedCall, Purpose, Request, VERSION, frame};
 use moorings_node::report::{Inventory, Status};
 use moorings_protocol::{
-    CallId, ClusterId, Handle, Message, NodeId, Slab, Ticket, TicketId, TicketKind, ValueId, wire,
+    CallId, ClusterId, GroupId, Handle, Message, NodeId, Slab, Ticket, TicketId, TicketKind,
+    ValueId, wire,
 };
 use moorings_transport::{Config, Event, Peer, Transport};
 
@@ -325,4 +326,36 @@ fn in_a_call_that_has_the_id_of_a_put_that_waits_for_room() {
     let_windows_pass();
     assert_holds(&put(&cluster.worker(0, "honest"), b"tide"), b"tide");
     assert_shut_out(vandal);
+}
+
+#[test]
+fn in_a_call_about_a_published_name() {
+    let cluster = Cluster::start(2, &[]);
+    let honest = cluster.worker(0, "honest");
+    honest.publish("state", b"step 3", &[&put(&honest, b"tide")], Wait::FOREVER).unwrap();
+    let forged = Handle { value: ValueId::new(GroupId(3), 7), size: 1, carried: false };
+    let change = |name: &str, handles: &[Handle], own_name| {
+        let (name, handles) = (name.into(), handles.into());
+        PublishedCall::Change { name, handles, required: usize::MAX, own_name }
+    };
+    for call in [
+        change("state", &[forged], None),
+        change("state", &[Handle { carried: true, ..forged }], None),
+        change("state", &[], Some("x".repeat(1000))),
+        change("", &[], None),
+        PublishedCall::LookUp { name: "x".repeat(1000), outrun_for: Duration::MAX },
+    ] {
+        let mut vandal = Vandal::attach(&cluster.address(1));
+        let hint = PublishedCall::LookUp { name: "state".into(), outrun_for: Duration::MAX };
+        vandal.ask(&[
+            Request::Call(CallId(1), Call::Published(hint)),
+            Request::Call(CallId(2), Call::Published(call)),
+        ]);
+        assert_shut_out(vandal);
+    }
+    let (body, handles) = cluster.worker(1, "reader").lookup("state", Wait::FOREVER).unwrap();
+    assert_eq!(&*body, b"step 3");
+    assert_holds(&handles[0], b"tide");
+    assert_eq!(honest.published("", Wait::FOREVER).unwrap(), ["state"]);
+    assert!(honest.unpublish("state", Wait::FOREVER).unwrap());
 }

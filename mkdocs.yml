@@ -24,7 +24,6 @@ nav:
       - docs/checkpoints.md
       - docs/mpi.md
       - docs/c-and-fortran.md
-      - docs/checkpoints.md
       - docs/asyncio.md
       - docs/dask.md
       - docs/process-pools.md

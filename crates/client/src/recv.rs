@@ -1,9 +1,10 @@
 //! Receiving messages: taking the oldest that matches, and setting the others aside.
 
-use std::ops::Deref;
+use std::{mem::take, ops::Deref};
 
 use moorings_ipc::{Call, Delivery, Outcome};
 use moorings_types::{self as protocol, WorkerId};
+use smallvec::SmallVec;
 
 use crate::{
     Buffer, ErrorKind, Handle, Result, Select, Tag, Wait, Worker,
@@ -27,8 +28,12 @@ pub struct Body(Bytes);
 
 #[derive(Debug)]
 enum Bytes {
-    Copied(Vec<u8>),
-    Pinned { buffer: Buffer, start: usize },
+    /// The usual body is a few bytes, which need no allocation.
+    Copied(SmallVec<[u8; 32]>),
+    Pinned {
+        buffer: Buffer,
+        start: usize,
+    },
 }
 
 impl Body {
@@ -127,7 +132,7 @@ impl Worker {
             let is_match = wanted.is_some_and(|wanted| wanted.matches(sender, &tag));
             if is_match && !is_wrapped {
                 let (handles, body) = self.adopt(&handles, bytes, has_nests)?;
-                let body = Body(Bytes::Copied(body.to_vec()));
+                let body = Body(Bytes::Copied(SmallVec::from_slice(body)));
                 return Ok(Look::Found(Message { sender, tag, body, handles }));
             }
             let content = match is_wrapped.then(|| handles.pop()).flatten() {
@@ -177,7 +182,7 @@ impl Worker {
         let (handles, rest) = self.adopt(&handles, &body, has_nests)?;
         let start = body.len() - rest.len();
         let body = Body(match body.0 {
-            Bytes::Copied(mut bytes) => Bytes::Copied(bytes.split_off(start)),
+            Bytes::Copied(bytes) => Bytes::Copied(SmallVec::from_slice(&bytes[start..])),
             Bytes::Pinned { buffer, .. } => Bytes::Pinned { buffer, start },
         });
         Ok(Look::Found(Message { sender, tag, body, handles }))
@@ -187,7 +192,7 @@ impl Worker {
     fn body_of(&self, letter: &mut Letter) -> Result<Option<Body>> {
         let session = self.session();
         let (wrapper, fetch) = match &mut letter.content {
-            Content::Inline(bytes) => return Ok(Some(Body(Bytes::Copied(std::mem::take(bytes))))),
+            Content::Inline(bytes) => return Ok(Some(Body(Bytes::Copied(take(bytes).into())))),
             Content::Wrapped { wrapper, fetch } => (*wrapper, fetch),
         };
         let Some(call) = *fetch else {

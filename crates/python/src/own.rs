@@ -2,6 +2,7 @@
 
 use moorings_client::{self as client, Terms, Wait};
 use pyo3::prelude::*;
+use smallvec::SmallVec;
 
 use crate::{errors::blocking, handle::Handle};
 
@@ -14,7 +15,7 @@ pub fn with_own<T>(
     timeout: Option<f64>,
     then: impl FnOnce(&[&client::Handle]) -> PyResult<T>,
 ) -> PyResult<T> {
-    let handles: Vec<_> = handles.iter().map(|handle| &handle.get().0).collect();
+    let handles: SmallVec<[_; 4]> = handles.iter().map(|handle| &handle.get().0).collect();
     if handles.iter().all(|handle| handle.worker() == worker) {
         return then(&handles);
     }

@@ -112,6 +112,7 @@ impl Worker {
                     inbox.on_exhausted(sender);
                     continue;
                 }
+                None if inbox.to_copy_out.is_empty() => return Ok(Look::Nothing),
                 None => {
                     self.copy_out(inbox);
                     return Ok(Look::Nothing);

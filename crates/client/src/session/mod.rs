@@ -254,7 +254,14 @@ impl Session {
         boottime() < self.shared.lease()
     }
 
+    #[inline]
     pub fn await_lease(&self, wait: Wait) -> Result<()> {
+        self.check()?;
+        if self.has_lease() { Ok(()) } else { self.await_lapsed_lease(wait) }
+    }
+
+    #[cold]
+    fn await_lapsed_lease(&self, wait: Wait) -> Result<()> {
         let mut timer = wait.start();
         loop {
             self.check()?;
@@ -299,9 +306,9 @@ impl Session {
                 Step::Ready(result) => return Ok(result),
                 Step::Await(signal) => signal,
             };
-            let sleep = timer.next_sleep(what)?;
             if task::is_running() {
                 let news = self.shared.news_signal();
+                let sleep = timer.next_sleep(what)?;
                 if !task::hears(self) || std::ptr::eq(signal, self.shared.room_signal()) {
                     task::sleep(sleep.min(task::POLL_INTERVAL))?;
                 } else if listening.take().is_some() {
@@ -315,7 +322,11 @@ impl Session {
                 continue;
             }
             match listening.take() {
-                Some((heard, key)) if std::ptr::eq(heard, signal) => signal.wait(key, sleep),
+                Some((heard, key)) if std::ptr::eq(heard, signal) => {
+                    signal.wait(key, timer.next_sleep(what)?)
+                }
+                // A poll must not listen.
+                _ if wait.has_run_out() => _ = timer.next_sleep(what)?,
                 // Listening costs the node a system call, so it comes only after a look has failed.
                 _ => listening = Some((signal, signal.listen())),
             }

@@ -11,8 +11,8 @@ use rustc_hash::FxHashMap;
 
 use crate::Tag;
 
-/// About what a message takes in the node's mailbox, beyond its body.
-const FRAME_BYTES: u64 = 16;
+/// What a letter counts for beyond its body, so that tiny ones don't pile up by the million.
+const OVERHEAD_BYTES: u64 = 64;
 
 /// `None` matches any.
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
@@ -55,7 +55,7 @@ impl Letter {
     fn weight(&self) -> u64 {
         let carried: u64 = self.handles.iter().filter(|h| h.carried).map(|h| h.size).sum();
         let inline = if let Content::Inline(bytes) = &self.content { bytes.len() } else { 0 };
-        FRAME_BYTES + inline as u64 + carried + self.stored_bytes()
+        OVERHEAD_BYTES + inline as u64 + carried + self.stored_bytes()
     }
 
     /// All that match it, but for the one that matches anything.

@@ -17,7 +17,7 @@ use crate::Error;
 /// More senders than this that have gone unasked about are forgotten. Following one again finds out.
 const EXHAUSTED_REMEMBERED: usize = 4096;
 
-/// A sender may always have as much set aside as the node's mailbox would have taken.
+/// Even on a small host, a sender may have as much set aside as the node's mailbox would have taken.
 const LEAST_ALLOWANCE_BYTES: u64 = 16 << 20;
 
 pub(crate) struct Inbox {

@@ -58,6 +58,8 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [Dask](dask.md): who holds a handle that may be loaded twice, or never.
 - [A local cluster](local-cluster.md): leaving nothing behind, however its launcher ends.
 - [Notebooks](notebooks.md): stopping the cluster of a cell's last run, and where cloudpickle alone is wrong.
+- [Choosing a message](choosing-a-message.md): back-pressure when messages are passed over, when a dead sender has nothing more to say, and taking over a name.
+- [asyncio](asyncio.md): one copy of each call, on a stack of its own, against a thread for each.
 - [Launching](launching.md): where a batch job's registry lives.
 - [Watching](watching.md): seeing who holds the memory, and what a look costs.
 

@@ -38,6 +38,9 @@ Two holes showed when reading the old code. A node that joined after a death, or
 watch would have waited for ever. Now a node asks, once for each new pair of workers. And the commonest use of `recv(sender="member-3")` is for a member that has sent its
 result and exited, when the registry no longer has the name. So a worker puts its name in its first message to each receiver, and again after a flush.
 
+The audit found a wrong answer in the first version. A node that was behind said of a worker on a new host that no node had had it, as it does to a `send` that times out. We took
+that for a death, and remembered it, so `recv` and `watch` called a live worker gone. Now only the worker's own node, or a view that expels that node, can say so.
+
 Matching on that name alone would need no registry. But a replaced worker's stale messages would then pass for its successor's. So a name means its present holder, and its last only while it has none.
 
 ## Taking over a name

@@ -221,3 +221,18 @@ def test_c_and_fortran_choose_watch_list_and_take_over(tools, cluster, a, tmp_pa
         f"a {nodes[0].id} {os.getpid()}",
         f"peer {nodes[2].id} {process.pid}",
     ]
+
+
+def test_a_worker_on_a_host_that_is_not_yet_heard_of_is_not_taken_for_dead(cluster, a):
+    # To a node that is behind, a worker on a host that has just joined looks like this one.
+    stranger = f"{a.id.split('-')[0]}-w4.1"
+    with takes(at_most=5):
+        death = a.watch(stranger)
+        for timeout in 0, 1:
+            with pytest.raises(moorings.Timeout, match="has not heard of"):
+                a.recv(sender=stranger, timeout=timeout)
+    assert not death.done()
+    assert cluster.add_node().id == "n4"
+    assert death.result(10) == stranger
+    with pytest.raises(moorings.PeerGone):
+        a.recv(sender=stranger, timeout=10)

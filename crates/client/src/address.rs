@@ -75,13 +75,25 @@ impl Worker {
 
     /// The same, but does not wait for a name that nobody has. An id means itself, even if it has gone.
     pub fn present_holder(&self, to: To, wait: Wait) -> Result<WorkerId> {
-        let call = |address| match address {
-            Address::Name(name) => Call::Holder(name),
-            id => Call::Resolve(id),
-        };
-        match (self.resolve_by(to, call, wait.with_grace()), self.address_of(to)?) {
-            (Err(error), Address::Id(id)) if error.kind == ErrorKind::PeerGone => Ok(id),
-            (result, _) => result,
+        match self.address_of(to)? {
+            Address::Id(id) => Ok(id),
+            Address::Name(_) => self.resolve_by(to, Call::Holder, wait.with_grace()),
+        }
+    }
+
+    /// After this, the peer is live until it is known to be gone. A node that is behind may not have
+    /// heard of the peer's host, which is no news of a death, so it is asked until it has.
+    pub(crate) fn keep_track_of(&self, peer: WorkerId, wait: Wait) -> Result<()> {
+        loop {
+            match self.resolve_by(To::Id(peer), Call::Holder, wait.with_grace()) {
+                Err(error) if error.kind == ErrorKind::Unavailable => {
+                    if wait.has_run_out() {
+                        return Err(Error { kind: ErrorKind::Timeout, ..error });
+                    }
+                }
+                Err(error) if error.kind != ErrorKind::PeerGone => return Err(error),
+                _ => return Ok(()),
+            }
         }
     }
 

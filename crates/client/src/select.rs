@@ -42,6 +42,7 @@ impl Worker {
         loop {
             let doubts = select.sender.map(|_| self.session().notices().peers.doubts());
             let sender = select.sender.map(|to| self.find_sender(to, wait)).transpose()?;
+            sender.map(|sender| self.keep_track_of(sender, wait)).transpose()?;
             match self.await_match(&Filter { sender, tag: select.tag.cloned() }, doubts, wait)? {
                 Waited::Found(message) => return Ok(message),
                 Waited::Exhausted(sender) => return Err(self.report_gone(sender, select)),
@@ -171,7 +172,7 @@ impl Worker {
                 if let Some(last) = session.notices().peers.last_holder(&name) {
                     last.is_vacant = last.id == heard;
                 }
-                self.present_holder(To::Id(heard), wait)
+                Ok(heard)
             }
             result => result,
         }

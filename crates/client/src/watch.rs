@@ -1,10 +1,15 @@
 //! Who is there, and news of their going.
 
-use moorings_ipc::Operation;
+use std::sync::{Arc, Mutex};
+
+use moorings_ipc::{Address, Call, Operation, Outcome};
 use moorings_types::WorkerId;
 use serde::Deserialize;
 
 use crate::{ErrorKind, Result, To, Wait, Worker, connect, error::nonsense, session::Step};
+
+/// Shared, because a call that can't be made drops its completion, and that must still be told.
+type Done = Arc<Mutex<Option<Box<dyn FnOnce(Result<()>) + Send>>>>;
 
 /// A live worker, as [`Worker::workers`] lists it.
 #[derive(Clone, Debug, Deserialize)]
@@ -48,6 +53,7 @@ impl Worker {
     /// Returns once a worker that [`Self::identify`] gave has left or been expelled.
     pub fn await_gone(&self, peer: WorkerId, wait: Wait) -> Result<()> {
         let session = self.session();
+        self.keep_track_of(peer, wait)?;
         let is_gone = || !session.notices().peers.live.contains(&peer);
         session.wait_until_due("a worker to go", wait, is_gone, || {
             session.check()?;
@@ -67,6 +73,29 @@ impl Worker {
         done: impl FnOnce(Result<()>) + Send + 'static,
     ) -> Result<()> {
         self.check()?;
-        self.completer().watch(self.session(), peer, Box::new(|gone| done(gone.map(drop))))
+        self.watch_until(peer, Arc::new(Mutex::new(Some(Box::new(done)))))
+    }
+
+    /// Does in the background what [`Self::await_gone`] does.
+    fn watch_until(&self, peer: WorkerId, done: Done) -> Result<()> {
+        let worker = self.clone();
+        let finish = |done: Done, gone| {
+            let done = done.lock().expect("nothing panics under this lock").take();
+            done.expect("a watch ends once")(gone);
+        };
+        let on_answer = move |answer: Result<Outcome>| {
+            let again = done.clone();
+            let going_on = match answer.map_err(|error| (error.kind, error)) {
+                Ok(_) => {
+                    let on_gone = move |gone: Result<Outcome>| finish(again, gone.map(drop));
+                    worker.completer().watch(worker.session(), peer, Box::new(on_gone))
+                }
+                Err((ErrorKind::PeerGone, _)) => return finish(done, Ok(())),
+                Err((ErrorKind::Unavailable, _)) => worker.watch_until(peer, again),
+                Err((_, error)) => Err(error),
+            };
+            going_on.unwrap_or_else(|error| finish(done, Err(error)));
+        };
+        self.call_in_background(|| Ok(Call::Holder(Address::Id(peer))), Box::new(on_answer))
     }
 }

@@ -19,7 +19,7 @@ use moorings_types::{
 use serde::{Deserialize, Serialize};
 
 /// Changes whenever anything in this crate, or the layout of a session, does.
-pub const VERSION: u32 = 15;
+pub const VERSION: u32 = 16;
 
 /// A longer message body travels as a [`Call::Wrap`]ped value, so that it delays nobody else.
 pub const MAX_INLINE_BODY: usize = 32 << 10;
@@ -157,8 +157,9 @@ impl Request<'_> {
 pub enum Call {
     /// Gives `Worker`, and later [`Notice::Gone`] when that worker goes. Waits for an unknown name.
     Resolve(Address),
-    /// The same for a name, but fails as soon as the registry has said that nobody has it.
-    Holder(String),
+    /// The same, but it fails as soon as the registry has said that nobody has a name, and with
+    /// `PeerGone` only when that is certain.
+    Holder(Address),
     /// Gives `Pinned` with room to write in, with any old contents. Waits while the store is full.
     Allocate { len: u64 },
     /// The same, for room that the program itself will use, and so must be taken like a fetch's.

@@ -51,7 +51,11 @@ impl Clerk<'_> {
                 self.resolve(key, address);
                 return Ok(());
             }
-            Call::Holder(name) => {
+            Call::Holder(Address::Id(peer)) => {
+                self.resolve_id(key, peer, call);
+                return Ok(());
+            }
+            Call::Holder(Address::Name(name)) => {
                 self.names.look_afresh(&name, self.now);
                 Waiting::Name { name, is_unused: false, is_patient: false }
             }
@@ -393,11 +397,17 @@ impl Clerk<'_> {
                 self.wait(key, Waiting::Name { name, is_unused: false, is_patient: true });
                 self.advance(key);
             }
-            Address::Id(peer) if self.is_gone(peer) => {
-                self.answer(key, Err(failures::peer_gone(peer)))
-            }
-            Address::Id(peer) if self.knows_node(peer.node) => self.introduce(key, peer),
-            Address::Id(_) => self.wait_for_view(key, self.view_number(), Call::Resolve(address)),
+            Address::Id(peer) => self.resolve_id(key, peer, Call::Resolve(address)),
+        }
+    }
+
+    fn resolve_id(&mut self, key: CallKey, peer: WorkerId, call: Call) {
+        if self.is_gone(peer) {
+            self.answer(key, Err(failures::peer_gone(peer)));
+        } else if self.knows_node(peer.node) {
+            self.introduce(key, peer);
+        } else {
+            self.wait_for_view(key, self.view_number(), call);
         }
     }
 

@@ -70,6 +70,11 @@ pub fn explain(reason: Reason, waiting: &Waiting) -> Failure {
             );
             return Failure::new(Kind::PeerGone, message);
         }
+        (_, Waiting::View { call: Call::Holder(_), .. }) => (
+            Kind::Unavailable,
+            "this host's node has not heard of that worker's host; check the id, and that the \
+             node reaches the registry",
+        ),
         (_, Waiting::View { call: Call::Resolve(_), .. }) => {
             (Kind::PeerGone, "no node of this cluster has had that worker; check the id")
         }

@@ -295,7 +295,7 @@ impl Mail {
     /// `is_gone` if this node has been told so. Otherwise it asks, since it may have missed that.
     pub fn follow(&mut self, cx: &mut Context, receiver: u32, sender: WorkerId, is_gone: bool) {
         *self.followed.entry((sender, receiver)).or_default() |= is_gone;
-        match is_gone || !cx.is_member(sender.node) {
+        match is_gone || cx.view().has_expelled(sender.node) {
             true => self.tell_followers(cx),
             false => cx.tell(sender.node, Message::Inquire { worker: sender.index }),
         }
@@ -309,7 +309,7 @@ impl Mail {
 
     fn tell_followers(&mut self, cx: &mut Context) {
         self.followed.retain(|&(sender, receiver), is_gone| {
-            let is_exhausted = (*is_gone || !cx.is_member(sender.node))
+            let is_exhausted = (*is_gone || cx.view().has_expelled(sender.node))
                 && !self.held_back.contains_key(&(receiver, sender));
             if is_exhausted {
                 cx.emit(Event::Exhausted { receiver: cx.worker(receiver), sender });
@@ -447,6 +447,13 @@ mod tests {
         cx.change([Change::Expel(B)]);
         mail.install(&mut cx);
         assert_eq!(cx.events(), [Event::Exhausted { receiver: cx.worker(7), sender }]);
+    }
+
+    #[test]
+    fn a_sender_on_a_node_of_a_later_view_is_not_taken_to_be_gone() {
+        let (mut mail, mut cx) = mail_with_worker_7();
+        mail.follow(&mut cx, 7, WorkerId { node: NodeId(5), index: 1 }, false);
+        assert_eq!(cx.events(), []);
     }
 
     #[test]

@@ -58,7 +58,7 @@ impl Node {
     }
 
     /// Asks for one [`Event::Exhausted`](crate::Event::Exhausted). `is_gone` if the driver has been
-    /// told so. The sender's node must not be of a later view.
+    /// told so. If the sender's node is of a later view, only a going after that is heard of.
     pub fn follow(&mut self, receiver: WorkerId, sender: WorkerId, is_gone: bool) {
         if self.has_worker(receiver) {
             self.mail.follow(&mut self.cx, receiver.index, sender, is_gone);

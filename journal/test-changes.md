@@ -534,3 +534,12 @@ These named places in the old handshake, or spoke it. No time limit or seed was 
 | `garbage_before_or_after_the_handshake…` | An outsider can no longer make a frame that passes, so it sends what looks like one, and no answer at all may be believed. Frames that pass are sent by the new `senseless_frames_under_a_good_seal…`. |
 | `a_link_is_a_clean_socket…` | Now `a_link_is_encrypted…`. |
 | `listening_beyond_loopback_needs_a_secret` | Removed: the transport always has one. `tests/test_security.py` still checks the refusal on a real node. |
+
+## With [spilling](spilling.md)
+
+These have not yet had a second reader.
+
+| test | before | now |
+| --- | --- | --- |
+| The judge, of a put with no timeout that took over 10 s | It needed the cause of a `Timeout`, which no shortage of room is. Seed 2 failed on a put that waited 10.7 s on a full host with a full disk, and succeeded when the disk came back, as documented. | That wait is also explained if that host's disk was full or slow throughout, and its memory was full enough to explain `StoreFull`. The same record was judged again. |
+| The simulator's oracle | A living keeper has every held value, and only deaths explain `ValueLost`. | The same, but for copies that `--damage` has struck: see `oracle/damage.rs`. Without that option no rule changes. |

@@ -514,3 +514,20 @@ def test_no_number_of_losses_lets_a_ticket_that_has_ended_hold_its_value(
     events[host].append([at + 1.5, "open", at, ["v1"]])
     cuts = [Fault("cut", 10 + 20 * n, 80 + 20 * n, [n], registry=True) for n in range(3)]
     assert violations(events, cuts) == ["ticket back"] * back
+
+
+@pytest.mark.parametrize(
+    ("call", "used_bytes", "fault", "is_explained"),
+    [
+        ("put", 1 << 30, Fault("disk-full", 10, 25, [0]), True),
+        ("put", 1 << 20, Fault("disk-full", 10, 25, [0]), False),
+        ("put", 1 << 30, Fault("disk-full", 10, 25, [1]), False),
+        ("put", 1 << 30, Fault("disk-slow", 1, 16, [0]), False),
+        ("fetch", 1 << 30, Fault("disk-slow", 10, 25, [0]), False),
+    ],
+)
+def test_only_a_put_may_wait_for_a_disk_and_only_while_its_memory_is_full_too(
+    violations, call, used_bytes, fault, is_explained
+):
+    events = [*put(1), [20, "memory", used_bytes], [26, "slow", call, 12, None, KEY]]
+    assert (f"{call} Timeout" not in violations({0: events}, [fault])) == is_explained

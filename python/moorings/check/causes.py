@@ -210,6 +210,13 @@ class Causes:
         )
         return failure.error in (*WAITS, "NotSaved") and alone
 
+    def waited_for_disk(self, wait: Failure) -> bool:
+        """A put that waits for room would time out as `StoreFull`, so it needs that cause too."""
+        faults = (f for f in self.history.faults if f.kind in ("disk-full", "disk-slow"))
+        spans = [(f.start, f.end + SETTLE_S) for f in faults if wait.host in f.hosts]
+        is_covered = wait.call == "put" and covers(spans, wait.began, wait.ended)
+        return is_covered and self.explains_put(wait._replace(error="StoreFull"))
+
     def blame_a_receiver(self, flush: Failure, tried: set[tuple]) -> bool:
         """A receiver that has gone explains one `PeerGone`, and another only after a new send.
 

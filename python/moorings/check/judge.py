@@ -176,7 +176,7 @@ class Judge:
             span_s = min(took_s, TIMEOUT_S)
             for start in (began, ended - span_s):
                 wait = Failure(*where, call, subject, start, start + span_s, "Timeout", text)
-                if not self.causes.explains(wait):
+                if not (self.causes.explains(wait) or self.causes.waited_for_disk(wait)):
                     self.judge_failure(wait)
                     break
         late = took_s > (timeout_s or GIVE_UP_S) + OVERRUN_S

@@ -145,3 +145,21 @@ impl Buffer {
         &mut self.room[start..][..self.len.next_multiple_of(BLOCK_BYTES)]
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_system_without_direct_io_will_do() {
+        let files =
+            Files { turn: Some(Arc::default()), ..Files::new(std::env::temp_dir()).unwrap() };
+        let (stretch, mut chunk) = (files.reserve(4).unwrap(), Buffer::default());
+        chunk.resize(4);
+        chunk.bytes().copy_from_slice(b"tide");
+        stretch.write(0, &mut chunk).unwrap();
+        chunk.bytes().fill(0);
+        stretch.read(0, &mut chunk).unwrap();
+        assert_eq!(chunk.bytes(), b"tide");
+    }
+}

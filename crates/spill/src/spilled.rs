@@ -128,6 +128,10 @@ pub struct Chunks {
 }
 
 impl Chunks {
+    pub fn is_finished(&self) -> bool {
+        self.rest.is_empty()
+    }
+
     fn gather(&mut self, len: usize) -> Result<Vec<u8>, Damaged> {
         let mut bytes = Vec::with_capacity(len);
         while bytes.len() < len {

@@ -5,9 +5,9 @@
 
 use std::{io, ops::Range};
 
-use moorings_spill::Chunks;
+use moorings_spill::{Chunks, Damaged};
 use moorings_types::{Slab, ValueId};
-use tokio::sync::mpsc;
+use tokio::sync::Semaphore;
 
 use crate::{
     Shared,
@@ -17,8 +17,8 @@ use crate::{
     wire::{Next, Piece, Reply},
 };
 
-/// So that the disk and the network work at the same time.
-const CHUNKS_READ_AHEAD: usize = 2;
+/// A disk that hangs must not take all the runtime's blocking threads, which also look up hosts' names.
+static DISK_TURNS: Semaphore = Semaphore::const_new(16);
 
 pub struct Source {
     reader: Chunks,
@@ -44,28 +44,40 @@ impl Source {
 
     /// If the first chunk is damaged, the value is lacking in `view`. Damage further on ends the connection.
     pub async fn send(self, channel: &mut Channel, view: u64) -> io::Result<()> {
-        let Self { mut reader, cover } = self;
-        let (sender, mut chunks) = mpsc::channel(CHUNKS_READ_AHEAD);
-        tokio::task::spawn_blocking(move || {
-            while !sender.is_closed()
-                && let Some(chunk) = reader.next()
-            {
-                _ = sender.blocking_send(chunk);
-            }
-        });
-        let mut next = async || within(STALL_LIMIT, async { Ok(chunks.recv().await) }).await;
-        let Ok(mut chunk) = next().await?.unwrap_or(Ok(Vec::new())) else {
+        let (mut reader, first) = read_chunk(self.reader).await?;
+        let Ok(mut chunk) = first.unwrap_or(Ok(Vec::new())) else {
             return channel.send(&Reply::Lacking { view }).await;
         };
         channel.queue(&Reply::Sending);
         loop {
-            // Even an empty part is one piece.
-            for piece in chunk.chunks(MOST_PIECE_BYTES).chain(chunk.is_empty().then_some(&[][..])) {
-                channel.queue(&Next::Some(Piece { len: piece.len() as u32, cover, sum: None }));
-                channel.send_piece(piece, cover).await?;
-            }
-            let Some(read) = next().await? else { return Ok(()) };
-            chunk = read.map_err(|_| io::ErrorKind::ConnectionAborted)?;
+            let sending = send_chunk(channel, &chunk, self.cover);
+            let ((rest, next), ()) = tokio::try_join!(read_chunk(reader), sending)?;
+            let Some(next) = next else { return Ok(()) };
+            (reader, chunk) = (rest, next.map_err(|_| io::ErrorKind::ConnectionAborted)?);
         }
     }
+}
+
+async fn read_chunk(mut reader: Chunks) -> io::Result<(Chunks, Option<Result<Vec<u8>, Damaged>>)> {
+    if reader.is_finished() {
+        return Ok((reader, None));
+    }
+    let reading = async {
+        let turn = DISK_TURNS.acquire().await.map_err(io::Error::other)?;
+        let read = move || {
+            let (_turn, chunk) = (turn, reader.next());
+            (reader, chunk)
+        };
+        Ok(tokio::task::spawn_blocking(read).await?)
+    };
+    within(STALL_LIMIT, reading).await
+}
+
+/// Even an empty part is one piece.
+async fn send_chunk(channel: &mut Channel, chunk: &[u8], cover: Cover) -> io::Result<()> {
+    for piece in chunk.chunks(MOST_PIECE_BYTES).chain(chunk.is_empty().then_some(chunk)) {
+        channel.queue(&Next::Some(Piece { len: piece.len() as u32, cover, sum: None }));
+        channel.send_piece(piece, cover).await?;
+    }
+    Ok(())
 }

@@ -20,6 +20,7 @@ use crate::{
     peers,
     reading::Reading,
     repairs::Repairs,
+    spill_order::Rank,
     spills::{DiskEvent, Spills},
 };
 
@@ -84,7 +85,7 @@ impl Copies {
     /// The same for a worker, which makes it the last to be spilled.
     pub fn use_blob(&mut self, value: ValueId) -> Option<Arc<Blob>> {
         let blob = self.blob(value)?;
-        self.spills.iter_mut().for_each(|spills| spills.note_use(value, blob.len()));
+        self.spills.iter_mut().for_each(|spills| spills.note_use(value, blob.len(), Rank::Used));
         Some(blob)
     }
 
@@ -149,9 +150,9 @@ impl Copies {
         now: Time,
     ) {
         self.origins.insert(value, Origin { site, put_at: now });
-        let Some(written) = written else { return self.publish(value, blob) };
+        let Some(written) = written else { return self.publish(value, blob, Rank::Used) };
         self.transport.publish_growing(value, written);
-        self.insert(value, blob);
+        self.insert(value, blob, Rank::Used);
     }
 
     pub fn discard(&mut self, value: ValueId, host: &mut Host) {
@@ -194,7 +195,9 @@ impl Copies {
     }
 
     pub fn on_pulled(&mut self, value: ValueId, blob: Blob, host: &mut Host) {
-        self.publish(value, Arc::new(blob));
+        // A fetched copy ranks as used once it is lent.
+        let is_expected = self.wanted.get(&value).is_some_and(|w| w.purpose == Purpose::Prefetch);
+        self.publish(value, Arc::new(blob), if is_expected { Rank::Used } else { Rank::Backup });
         self.stop_wanting(value, host);
         if let Some(node) = host.node_mut() {
             node.pulled(value);
@@ -255,13 +258,13 @@ impl Copies {
         self.allocator.give_free_memory_back();
     }
 
-    fn publish(&mut self, value: ValueId, blob: Arc<Blob>) {
+    fn publish(&mut self, value: ValueId, blob: Arc<Blob>, rank: Rank) {
         self.transport.publish(value, Blob::clone(&blob));
-        self.insert(value, blob);
+        self.insert(value, blob, rank);
     }
 
-    fn insert(&mut self, value: ValueId, blob: Arc<Blob>) {
-        self.spills.iter_mut().for_each(|spills| spills.note_use(value, blob.len()));
+    fn insert(&mut self, value: ValueId, blob: Arc<Blob>, rank: Rank) {
+        self.spills.iter_mut().for_each(|spills| spills.note_use(value, blob.len(), rank));
         self.blobs.insert(value, blob);
     }
 
@@ -342,9 +345,7 @@ impl Copies {
 
     pub fn spill(&mut self, bytes: u64, node: &Node, now: Time) {
         let Some(spills) = &mut self.spills else { return };
-        let is_backup = |value| node.view().owner_of(value) != Some(node.id());
-        let describe = |value| Some((idle_blob(&self.blobs, value, node)?, is_backup(value)));
-        for value in spills.make_room(bytes, now, describe) {
+        for value in spills.make_room(bytes, now, |value| idle_blob(&self.blobs, value, node)) {
             self.leave_memory(value);
         }
     }
@@ -389,7 +390,7 @@ impl Copies {
         }
         let blob = reading.as_ref()?.blob()?;
         if blob.len() == file.size() {
-            self.publish(value, blob.clone());
+            self.publish(value, blob.clone(), Rank::Used);
         }
         Some(blob)
     }

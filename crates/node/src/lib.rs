@@ -29,6 +29,7 @@ mod repairs;
 pub mod report;
 mod restore;
 mod session;
+mod spill_order;
 mod spills;
 mod steering;
 mod survey;

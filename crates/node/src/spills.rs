@@ -4,7 +4,8 @@
 //! free, so that puts need not wait for the disk, until the store has stopped growing. A copy that is
 //! read back keeps its file, and so can leave memory again at no cost.
 //!
-//! Invariant: nothing here waits for the disk. Other threads do, and say so with a [`DiskEvent`].
+//! Invariants: a copy ranks as written only while it has a file. Nothing here waits for the disk: other
+//! threads do, and say so with a [`DiskEvent`].
 
 use std::{
     io,
@@ -15,7 +16,7 @@ use std::{
 };
 
 use moorings_protocol::{Slab, Table, Time, ValueId};
-use moorings_shm::{Blob, BlobMut, Usage, awake_time};
+use moorings_shm::{Blob, BlobMut, Usage};
 use moorings_spill::{Disk, Spilled};
 use rustc_hash::FxHashMap;
 use tracing::{info, warn};
@@ -23,6 +24,7 @@ use tracing::{info, warn};
 use crate::{
     inbox::{Inbox, Input},
     reading::Reading,
+    spill_order::{Rank, SpillOrder},
 };
 
 /// Each has one chunk in flight. Reads have threads of their own, so that none queues behind a write.
@@ -33,7 +35,7 @@ const READERS: usize = 4;
 const HEADROOM_SHARE: u64 = 8;
 const PRESSURE_LASTS: Duration = Duration::from_secs(10);
 
-/// A search takes a look at every copy, so one that finds too little is not repeated at once.
+/// A search for spares looks at every copy, so one for headroom that finds nothing is not repeated at once.
 const SEARCH_AGAIN_AFTER: Duration = Duration::from_millis(20);
 const WRITE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// A disk that wrote this recently is making room.
@@ -56,10 +58,10 @@ pub struct Spills {
     carry_limit: u64,
     to_write: mpsc::Sender<(ValueId, Weak<Blob>)>,
     to_read: mpsc::Sender<Weak<Reading>>,
-    /// The copies in memory that are large enough, and when each was last used.
-    used_at: Table<ValueId, Time>,
-    /// Each with its size.
-    writing: FxHashMap<ValueId, u64>,
+    /// The copies in memory that are large enough, but for those that are being written.
+    order: SpillOrder,
+    /// Each with its size, and the rank that it had.
+    writing: FxHashMap<ValueId, (u64, Rank)>,
     writing_bytes: u64,
     /// Each with the latest reading of all of it, which other fetches may share.
     files: Table<ValueId, (Arc<Spilled>, Weak<Reading>)>,
@@ -93,7 +95,7 @@ impl Spills {
         })?;
         Ok(Self {
             directory: directory.to_owned(),
-            used_at: Table::default(),
+            order: SpillOrder::default(),
             writing: FxHashMap::default(),
             writing_bytes: 0,
             files: Table::default(),
@@ -110,20 +112,22 @@ impl Spills {
     }
 
     /// The copy has come into memory, or a worker has fetched it.
-    pub fn note_use(&mut self, value: ValueId, size: u64) {
-        if size > self.carry_limit {
-            self.used_at.insert(value, awake_time());
+    pub fn note_use(&mut self, value: ValueId, size: u64, rank: Rank) {
+        if size > self.carry_limit && !self.writing.contains_key(&value) {
+            let is_written = self.files.contains_key(&value);
+            self.order.put_last(value, if is_written { Rank::Written } else { rank });
         }
     }
 
     pub fn note_left_memory(&mut self, value: ValueId) {
-        self.used_at.remove(&value);
+        assert!(self.files.contains_key(&value), "{value} has no other copy on this host");
+        self.order.remove(value);
     }
 
     /// The host has no copy any more.
     pub fn forget(&mut self, value: ValueId) {
-        self.used_at.remove(&value);
-        self.writing_bytes -= self.writing.remove(&value).unwrap_or(0);
+        self.order.remove(value);
+        self.writing_bytes -= self.writing.remove(&value).map_or(0, |(size, _)| size);
         self.remove_file(value);
     }
 
@@ -144,41 +148,39 @@ impl Spills {
     }
 
     /// Starts to write enough copies to free `bytes`, and gives those that need no writing.
-    /// `describe` gives the blob of each that may go, and whether it is only a backup.
+    /// `idle_blob` gives the blob of each that may go.
     pub fn make_room<'a>(
         &mut self,
         bytes: u64,
         now: Time,
-        describe: impl Fn(ValueId) -> Option<(&'a Arc<Blob>, bool)>,
+        idle_blob: impl Fn(ValueId) -> Option<&'a Arc<Blob>>,
     ) -> Vec<ValueId> {
-        self.pressed_until = now + PRESSURE_LASTS;
-        if now < self.next_search {
-            return Vec::new();
-        }
-        let unwritten = self.used_at.iter().filter(|(value, _)| !self.writing.contains_key(value));
-        let mut order: Vec<_> = (unwritten.filter_map(|(&value, &used_at)| {
-            let (blob, is_backup) = describe(value)?;
-            Some(((self.file(value).is_none(), !is_backup, used_at), value, blob))
-        }))
-        .collect();
-        order.sort_unstable_by_key(|(rank, ..)| *rank);
-
         let may_write = self.failure.as_ref().is_none_or(|(_, again_at)| *again_at <= now);
         let (mut written, mut freed) = (Vec::new(), 0);
-        for ((needs_writing, ..), value, blob) in order {
-            // What is being written does not excuse the others, since the disk may have hung.
-            if !needs_writing && freed < bytes {
+        let mut started = Vec::new();
+        for (value, rank) in self.order.iter() {
+            // What is being written does not excuse those that are written, since the disk may hang.
+            let is_due = may_write && freed + self.writing_bytes < bytes;
+            if freed >= bytes || (rank != Rank::Written && !is_due) {
+                break;
+            }
+            let Some(blob) = idle_blob(value) else { continue };
+            if rank == Rank::Written {
                 freed += blob.len();
                 written.push(value);
-            } else if needs_writing && may_write && freed + self.writing_bytes < bytes {
-                self.writing.insert(value, blob.len());
+            } else {
+                self.writing.insert(value, (blob.len(), rank));
                 self.writing_bytes += blob.len();
                 _ = self.to_write.send((value, Arc::downgrade(blob)));
+                started.push(value);
             }
         }
-        if freed < bytes {
+        if written.is_empty() && started.is_empty() {
             self.next_search = now + SEARCH_AGAIN_AFTER;
+        } else {
+            self.pressed_until = now + PRESSURE_LASTS;
         }
+        started.into_iter().for_each(|value| _ = self.order.remove(value));
         written
     }
 
@@ -189,26 +191,26 @@ impl Spills {
         outcome: io::Result<Option<Spilled>>,
         now: Time,
     ) -> Option<Arc<Spilled>> {
-        self.writing_bytes -= self.writing.remove(&value)?;
+        let (size, rank) = self.writing.remove(&value)?;
+        self.writing_bytes -= size;
         let directory = self.directory.display();
         match outcome {
-            Ok(spilled) => {
-                let spilled = Arc::new(spilled?);
+            Ok(Some(spilled)) => {
                 self.failure.take().inspect(|_| info!("spilling to {directory} works again"));
-                self.spilled_bytes += spilled.size();
-                self.files.insert(value, (spilled.clone(), Weak::new()));
-                Some(spilled)
+                self.spilled_bytes += size;
+                self.files.insert(value, (Arc::new(spilled), Weak::new()));
             }
+            Ok(None) => {}
             Err(error) => {
                 if self.failure.is_none() {
                     warn!("can't spill to {directory}: {error}; the copies stay in memory");
                 }
                 self.failure = Some((error, now + WRITE_AGAIN_AFTER));
-                // A smaller one may fit, so this one goes to the back.
-                self.used_at.entry(value).and_modify(|used_at| *used_at = now);
-                None
             }
         }
+        // After a failure too, since a smaller one may fit.
+        self.note_use(value, size, rank);
+        self.file(value).cloned()
     }
 
     /// Starts to read part of a file, or joins a reading of all of it. `None` if there is no `room`.
@@ -238,6 +240,7 @@ impl Spills {
         if is_damaged {
             self.damaged_copies += 1;
             self.remove_file(value);
+            self.order.remove(value).inspect(|_| self.order.put_last(value, Rank::Used));
         }
         is_damaged
     }

@@ -30,8 +30,8 @@ would lose to an idle peer. The sender can't count for it: a socket takes megaby
 **In a line, everyone behind the slow host sees the same trickle.** Each tries the host ahead, and only the slow one loses. Its follower asks the keeper for the place ahead of it,
 since that host's link is nearly idle. Going back to the keeper would halve the speed of the whole line.
 
-**A put can't carry on from the bytes that it has moved,** since the new backup has none of them. The first attempt goes on, and may still win. A put that is aimed at the
-slow host is left alone, since that host needs the bytes anyway.
+**A put can't carry on from the bytes that it has moved,** since the new backup has none of them. The first attempt goes on, and may still win. A put that was aimed at the
+slow host was at first left alone, since that host needs the bytes anyway. The audit then saw such a put of 137 MB raise `NotSaved` after its 10 s, which a hint must never cause. It now goes round like any other.
 
 ## What we got wrong
 

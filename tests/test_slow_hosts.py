@@ -102,6 +102,18 @@ def test_puts_go_round_a_slow_backup_which_is_named_until_it_recovers(tmp_path):
 
 
 @isolated
+def test_a_put_goes_round_a_slow_consumer(tmp_path):
+    owner, *_ = hosts = start_hosts(tmp_path, 4)
+    with owner.worker.put(noise(9 * MB)) as handle:
+        slow = at(hosts, owner.backup_of(handle))
+    slow.limit()
+    before = slow.received()
+    with owner.worker.put(noise(64 * MB), to=slow.worker.id) as handle:
+        assert MB < slow.received() - before < 16 * MB
+        assert owner.backup_of(handle) != slow.address
+
+
+@isolated
 def test_a_fetch_leaves_a_slow_source_and_carries_on_from_where_it_was(tmp_path):
     owner, *_ = hosts = start_hosts(tmp_path, 4)
     data = noise(60 * MB)

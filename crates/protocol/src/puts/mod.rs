@@ -54,8 +54,6 @@ struct Put {
     backup_was_full: bool,
     /// Each attempt for which a backup still has no room, and that backup.
     refusals: BTreeSet<(ValueId, NodeId)>,
-    /// Its latest attempt also delivers it.
-    is_kept_by_consumer: bool,
 }
 
 impl Put {
@@ -192,8 +190,7 @@ impl Puts {
         self.backups.shun(peer, until);
     }
 
-    /// Hedges the puts that wait for a peer that has been found slow, if there is a better group. But
-    /// a consumer would need the bytes all the same, and would have to start again.
+    /// Hedges the puts that wait for a peer that has been found slow, if there is a better group.
     pub fn on_trial<'a>(
         &mut self,
         cx: &mut Context,
@@ -203,7 +200,6 @@ impl Puts {
         self.backups.note_trial(peer);
         let is_held_up = |_, put: &Put| {
             cx.slow().contains(&peer)
-                && !put.is_kept_by_consumer
                 && put.attempts.last().is_some_and(|value| awaited(*value).contains(&peer))
                 && self.best_group(cx, put).is_some_and(|better| {
                     let (view, latest) = (cx.view(), put.attempts[put.attempts.len() - 1].group());
@@ -295,8 +291,6 @@ impl Puts {
         let handle = Handle { value, size, carried: false };
         cx.signal(Signal::BeginPut(handle));
         let consumers = std::mem::take(&mut self.put(key).consumers);
-        let keepers = &cx.view().groups[&group].keepers;
-        self.put(key).is_kept_by_consumer = consumers.iter().any(|node| keepers.contains(node));
         self.aims.deliver(cx, handle, consumers);
         self.backups.note_sent(value, size, cx.view().groups[&group].followers());
         self.attempts.insert(value, key);

@@ -503,7 +503,7 @@ impl Host {
                 None => self.petitions.receive(self.now, me, petition),
             }
         }
-        for node in self.petitions.settle(view).into_iter().filter(|node| *node != me) {
+        for node in self.petitions.settle(self.now, view).into_iter().filter(|node| *node != me) {
             self.transmit(node, 0, Some(Message::Settled));
         }
         let others = self.petitions.gathered(self.now);

@@ -16,6 +16,11 @@ const GATHER_FOR: Duration = Duration::from_millis(50);
 /// How long a node waits for that.
 const PATIENCE: Duration = Duration::from_millis(500);
 
+/// New groups are only a saving, and each view holds up every link. So after a view that opens some,
+/// the next are gathered for this long for each member, up to a limit.
+const REST_PER_MEMBER: Duration = Duration::from_millis(30);
+const LONGEST_REST: Duration = Duration::from_secs(2);
+
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Petitions {
     /// What this node still wants, and when it stops waiting for each.
@@ -23,6 +28,8 @@ pub(crate) struct Petitions {
     received: BTreeMap<NodeId, Vec<Change>>,
     /// When to propose those. Absent while there are none.
     due: Option<Time>,
+    /// No group is opened before then.
+    rests_until: Time,
 }
 
 impl Petitions {
@@ -40,19 +47,23 @@ impl Petitions {
         let petition: Vec<Change> = wanted.extract_if(.., |c| can_wait(view, c)).collect();
         let is_new = |change: &&Change| self.sent.iter().all(|(sent, _)| sent != *change);
         let new: Vec<_> = petition.iter().filter(is_new).cloned().collect();
-        self.sent.extend(new.iter().map(|change| (change.clone(), now + PATIENCE)));
+        let patience = |change| if opens(change) { PATIENCE + rest(view) } else { PATIENCE };
+        self.sent.extend(new.iter().map(|change| (change.clone(), now + patience(change))));
         (!new.is_empty()).then_some(petition)
     }
 
     /// It replaces that node's last.
     pub fn receive(&mut self, now: Time, from: NodeId, changes: Vec<Change>) {
         self.received.insert(from, changes);
-        self.due.get_or_insert(now + GATHER_FOR);
+        self.due = [self.due, self.next_due(now)].into_iter().flatten().min();
     }
 
     /// Forgets what this view has done or made void. Returns the nodes that have nothing left.
-    pub fn settle(&mut self, view: &View) -> Vec<NodeId> {
+    pub fn settle(&mut self, now: Time, view: &View) -> Vec<NodeId> {
         self.received.retain(|node, _| !view.has_expelled(*node));
+        if self.received.values().flatten().any(|c| opens(c) && !is_pending(view, c)) {
+            self.rests_until = now + rest(view);
+        }
         self.received.values_mut().for_each(|changes| changes.retain(|c| is_pending(view, c)));
         let settled = self.received.iter().filter(|(_, changes)| changes.is_empty());
         let settled = settled.map(|(node, _)| *node).collect();
@@ -66,14 +77,28 @@ impl Petitions {
         if self.due.is_none_or(|due| now < due) {
             return Vec::new();
         }
-        self.due = Some(now + GATHER_FOR);
-        self.received.values().flatten().cloned().collect()
+        self.due = self.next_due(now);
+        let changes = self.received.values().flatten();
+        changes.filter(|change| self.rests_until <= now || !opens(change)).cloned().collect()
+    }
+
+    fn next_due(&self, now: Time) -> Option<Time> {
+        let earliest = |change| if opens(change) { self.rests_until } else { now };
+        self.received.values().flatten().map(earliest).min().map(|at| at.max(now + GATHER_FOR))
     }
 
     /// When the view should next be read.
     pub fn next_timer(&self, now: Time) -> Option<Time> {
         self.sent.iter().map(|(_, until)| *until).filter(|at| *at > now).chain(self.due).min()
     }
+}
+
+fn opens(change: &Change) -> bool {
+    matches!(change, Change::OpenAimed(_))
+}
+
+fn rest(view: &View) -> Duration {
+    (REST_PER_MEMBER * view.members.len() as u32).min(LONGEST_REST)
 }
 
 /// A keeper is dropped only if the view has nobody to replace it, so that step is never left to wait.
@@ -114,7 +139,7 @@ mod tests {
             (petitions.send(now, cx.view(), &mut wanted), wanted.len())
         };
         assert_eq!(round(Time::ZERO), (Some(vec![aimed.clone()]), 1));
-        assert_eq!((round(PATIENCE / 2), round(PATIENCE)), ((None, 1), (None, 2)));
+        assert_eq!((round(PATIENCE), round(PATIENCE + rest(cx.view()))), ((None, 1), (None, 2)));
     }
 
     #[test]
@@ -123,11 +148,19 @@ mod tests {
         for owner in [B, C] {
             petitions.receive(Time::ZERO, owner, vec![Change::OpenAimed(vec![owner, D])]);
         }
-        assert_eq!((petitions.settle(cx.view()), petitions.gathered(Time::ZERO)), (vec![], vec![]));
+        assert_eq!(
+            (petitions.settle(Time::ZERO, cx.view()), petitions.gathered(Time::ZERO)),
+            (vec![], vec![])
+        );
         cx.change(petitions.gathered(GATHER_FOR));
         assert_eq!(
-            (petitions.settle(cx.view()), petitions.next_timer(PATIENCE)),
+            (petitions.settle(GATHER_FOR, cx.view()), petitions.next_timer(PATIENCE)),
             (vec![B, C], None)
         );
+
+        let (later, rested) = (vec![Change::OpenAimed(vec![D, B])], GATHER_FOR + rest(cx.view()));
+        petitions.receive(GATHER_FOR, D, later.clone());
+        assert_eq!(petitions.next_timer(GATHER_FOR), Some(rested));
+        assert_eq!(petitions.gathered(rested), later);
     }
 }

@@ -36,13 +36,17 @@ impl Crowd {
 
     /// Each host aims one put at each of the hosts that follow it, ten times a second.
     fn aim_at_the_next(&mut self, count: usize) {
+        self.aim_every(Duration::from_millis(100), count);
+    }
+
+    fn aim_every(&mut self, period: Duration, count: usize) {
         let hosts = self.workers.len();
         for (step, host) in (1..=count).flat_map(|step| (0..hosts).map(move |host| (step, host))) {
             let (worker, call) = self.begin(host);
             let consumer = [self.workers[(host + step) % hosts].node];
             self.cluster.write_draft(host, worker, call, Tag(call.0));
             self.cluster.call(host, |node| node.put_to(worker, call, 1 << 20, &consumer)).unwrap();
-            self.run(Duration::from_millis(100) / hosts as u32, |_| false);
+            self.run(period / hosts as u32, |_| false);
         }
         self.run(Duration::from_secs(2), |_| false);
         assert!(self.open.is_empty());
@@ -155,6 +159,15 @@ fn sixty_hosts_that_all_aim_at_each_other_open_their_groups_and_share_a_repair()
     let (waited, most_taken_on) = crowd.lose_a_host();
     assert!(waited < Duration::from_secs(5) && most_taken_on <= 8);
     assert!(crowd.views()[1] - before <= 2 * 60);
+}
+
+#[test]
+fn hosts_that_find_their_consumers_one_by_one_open_their_groups_in_few_views() {
+    let mut crowd = Crowd::new(60, 2);
+    let mark = crowd.mark();
+    crowd.aim_every(Duration::from_millis(750), 20);
+    assert!(crowd.report("opening slowly", mark) <= 10);
+    assert!(crowd.aimed_groups() > 60 * 50);
 }
 
 /// Each host aims at more others than its share of the view allows.

@@ -36,11 +36,11 @@ FAULTS = ("killed", "paused", "cut")
 class Network:
     """A relay in front of each node, so that hosts can be cut off without root.
 
-    A host that is cut off still reaches the registry, so it is never expelled.
+    A host that is cut off still reaches the registry, so its lease does not give it away.
     """
 
     def __init__(self, start, hosts, **settings):
-        self._cut, self._changed = set(), threading.Condition()
+        self._cut, self._pair, self._changed = set(), set(), threading.Condition()
         self._doors = [socket.create_server((f"127.0.0.{2 + i}", 0)) for i in range(hosts)]
         first, *rest = ("{}:{}".format(*door.getsockname()) for door in self._doors)
         self.cluster = start(1, advertise=first, **settings)
@@ -63,9 +63,23 @@ class Network:
         try:
             yield
         finally:
-            with self._changed:
-                self._cut = set()
-                self._changed.notify_all()
+            self._heal()
+
+    @contextlib.contextmanager
+    def cut_between(self, one, other):
+        self._pair = {one.host, other.host}
+        try:
+            yield
+        finally:
+            self._heal()
+
+    def _heal(self):
+        with self._changed:
+            self._cut, self._pair = set(), set()
+            self._changed.notify_all()
+
+    def _is_open(self, ends):
+        return ends != self._pair and (ends <= self._cut or not ends & self._cut)
 
     def _serve(self, door, node):
         with contextlib.suppress(OSError):
@@ -85,7 +99,7 @@ class Network:
             while True:
                 data = source.recv(MB)
                 with self._changed:
-                    self._changed.wait_for(lambda: ends <= self._cut or not ends & self._cut)
+                    self._changed.wait_for(lambda: self._is_open(ends))
                 if not data:
                     break
                 target.sendall(data)

@@ -32,7 +32,7 @@ CLEAN = {
     "partitions": ["isolate", "isolate-long", "one-way", "partial"],
     "two-at-once": ["lose-two", "isolate-two", "registry-for-one"],
     "early-repair": ["lose-two-apart", "partial-long"],
-    "detours": ["detour", "detour-one-way", "suspend"],
+    "detours": ["detour", "detour-one-way", "suspend", "stranded"],
     "slow-hosts": ["slow", "slow-and-lose", "starve"],
     "disks": ["disk-full", "disk-slow", "disk-damage"],
 }
@@ -207,6 +207,7 @@ def test_every_promise_holds(verdict_of, name):
         assert {"aimed puts", "background fetches", "hosts filled"} <= set(verdict["counts"])
     if name == "detours":
         assert verdict["counts"]["messages round a cut"] and verdict["faults"]["suspend"]
+        assert verdict["faults"]["cut"]
     if name == "published":
         assert {"changes of published names", "lookups"} <= set(verdict["counts"])
     if name == "early-repair":

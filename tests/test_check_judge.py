@@ -397,7 +397,12 @@ def test_new_keepers_count_against_a_loss_once_their_listing_has_ended(
         ("Timeout", 85, [cut_off(0, 40, 90), cut_off(1, 40, 90)], False),
         ("Timeout", 60, [Fault("cut", 40, 90, [4], [0, 1])], True),
         ("Expelled", 80, [Fault("cut", 40, 90, [4], [0])], False),
-        ("Expelled", 80, [Fault("cut", 40, 90, [4])], False),
+        ("Expelled", 80, [Fault("cut", 40, 90, [4])], True),
+        ("Expelled", 80, [Fault("cut", 56, 90, [4])], False),
+        ("Expelled", 80, [Fault("cut", 40, 64, [4])], False),
+        ("Expelled", 80, [Fault("cut", 40, 90, [2, 3, 4])], False),
+        ("Timeout", 60, [Fault("cut-direct", 40, 90, [4], [0, 1])], False),
+        ("Timeout", 60, [Fault("cut-direct", 40, 90, [4], [0, 1, 2]), death(3, 20)], True),
         ("Expelled", 80, [cut_off(4, 40, 90)], True),
     ],
 )
@@ -531,3 +536,30 @@ def test_only_a_put_may_wait_for_a_disk_and_only_while_its_memory_is_full_too(
 ):
     events = [*put(1), [20, "memory", used_bytes], [26, "slow", call, 12, None, KEY]]
     assert (f"{call} Timeout" not in violations({0: events}, [fault])) == is_explained
+
+
+@pytest.mark.parametrize(
+    ("arrivals", "faults", "late"),
+    [
+        ([(45, 47.9)], [], False),
+        ([(45, 48.1)], [], True),
+        ([(45, 50), (46, 47)], [], False),
+        ([(45, 50)], [Fault("delay", 44, 46, [0])], False),
+        ([(45, 50)], [Fault("delay", 44, 46, [2])], True),
+        ([(45, 50)], [Fault("busy-worker", 44, 50, [1], slot=1)], False),
+        ([(45, 50)], [death(2, 44), death(3, 44)], True),
+        ([(45, 50)], [death(2, 44), death(3, 44), Fault("cut-direct", 40, 60, [1], [4])], False),
+    ],
+)
+def test_a_message_goes_round_a_cut_in_three_seconds_if_there_is_a_third(
+    violations, arrivals, faults, late
+):
+    got = sorted([seen, "got", "w0", 1, sent] for sent, seen in arrivals)
+    found = violations({0: put(1), 1: got}, [Fault("cut-direct", 40, 60, [0], [1]), *faults])
+    assert found == ["no detour"] * late
+
+
+@pytest.mark.parametrize(("put_at", "late"), [(72, False), (74, True)])
+def test_a_host_that_reaches_only_the_registry_must_be_expelled(violations, put_at, late):
+    events = {0: [*put(put_at), [80, "fail", "recv", None, 80, "Expelled", ""]]}
+    assert violations(events, [Fault("cut", 40, 90, [0])]) == ["not expelled"] * late

@@ -86,12 +86,32 @@ class Stranded:
 
 
 def test_a_value_whose_keepers_are_cut_off_is_unavailable_and_then_whole(start, connect):
-    with recovery.Network(start, 5, expel_after=EXPEL_AFTER_SECONDS) as network:
+    with recovery.Network(start, 5, expel_after=60) as network:
         value = Stranded(network.cluster, connect)
         with network.cut_off(*value.keepers):
             value.assert_operators_see("unavailable")
             for _ in range(EXPEL_AFTER_SECONDS // 2):
                 value.assert_calls_raise(moorings.Unavailable, timeout=1)
+        value.assert_is_back()
+
+
+def test_keepers_that_reach_only_the_registry_are_expelled_and_return_with_the_value(
+    start, connect
+):
+    with recovery.Network(start, 5, expel_after=EXPEL_AFTER_SECONDS) as network:
+        value = Stranded(network.cluster, connect)
+        worker = connect(value.keepers[0])
+        lone = Saved.put(value.reader, MB).hand(value.reader, worker)
+        with network.cut_off(*value.keepers):
+            for _ in range(EXPEL_AFTER_SECONDS // 2):
+                value.assert_calls_raise(moorings.Unavailable, timeout=1)
+            eventually(lambda: len(value.reader.stats()["hosts"]) == 3)
+            with pytest.raises(moorings.Expelled):
+                lone.check()
+            await_stats(value.reader, values=0, handles=2)
+            value.assert_operators_see("unavailable")
+            time.sleep(SETTLE_SECONDS)
+            assert len(value.reader.stats()["hosts"]) == 3, "they have joined again"
         value.assert_is_back()
 
 

@@ -16,6 +16,7 @@ from types import SimpleNamespace
 from urllib.parse import urlsplit
 
 import pytest
+import recovery
 from prometheus_client.parser import text_string_to_metric_families
 
 import moorings
@@ -190,6 +191,31 @@ def test_the_metrics_the_page_and_top_tell_unavailable_values_from_lost_ones(
     top.await_screen("Lost values: 1")
     saved.handle.drop()
     eventually(lambda: counts() == [0, 0])
+
+
+class TestABrokenPair:
+    @pytest.fixture
+    def network(self, start):
+        with recovery.Network(start, 3, http="0") as network:
+            yield network
+
+    @pytest.fixture
+    def cluster(self, network):
+        return network.cluster
+
+    def test_the_metrics_the_page_and_top_name_it(self, network, cluster, a, b, top, tmp_path):
+        one, other, third = cluster.nodes
+        words = f"{one.id} and {other.id}, going through {third.id}"
+        with network.cut_between(one, other):
+            a.send(b.id, "ahoy")
+            assert b.recv(timeout=10).body == "ahoy"
+            top.await_screen(f"Broken pair: {words}")
+            assert f"1 broken pair {words}" in words_of(browse(one.page, tmp_path))
+            families = text_string_to_metric_families(request(one, "/metrics")[1])
+            (pair,) = next(f.samples for f in families if f.name == "moorings_broken_pair")
+            named = [pair.labels[label] for label in ("host", "peer", "through")]
+            assert named == [one.id, other.id, third.id]
+        eventually(lambda: "broken_pair{" not in request(one, "/metrics")[1])
 
 
 def test_up_serves_the_page():

@@ -125,8 +125,12 @@ pub(crate) fn alarms(machine: &Shared<Machine>) -> Alarms {
             let alone = unheard.iter().map(|peer| BTreeSet::from([*peer]));
             let silents: BTreeSet<_> = alone.chain([BTreeSet::new(), unheard.clone()]).collect();
             for (silent, is_isolated) in silents.iter().flat_map(|s| [(s, false), (s, true)]) {
-                let health =
-                    Health { unheard: unheard.clone(), silent: silent.clone(), is_isolated };
+                let health = Health {
+                    unheard: unheard.clone(),
+                    silent: silent.clone(),
+                    is_isolated,
+                    ..Health::default()
+                };
                 let changes = node.wanted_changes(&health);
                 if found.iter().all(|(_, known)| *known != changes) {
                     found.push((health, changes));

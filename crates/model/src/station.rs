@@ -58,6 +58,8 @@ pub struct Station {
     /// Until when it would answer its workers.
     pub lease_until: Time,
     pub expulsions: u32,
+    /// Once it has been expelled, it reaches no member.
+    pub is_stranded: bool,
     pub mismatch: Option<Mismatch>,
     /// What its node has said, oldest first.
     pub events: Vec<Event>,
@@ -76,6 +78,7 @@ impl Station {
             request: None,
             lease_until: Time::ZERO,
             expulsions: 0,
+            is_stranded: false,
             mismatch: None,
             events: Vec::new(),
             now: Time::ZERO,
@@ -135,6 +138,8 @@ impl Station {
                 HostEvent::Expelled => {
                     (self.lease_until, self.expulsions) = (Time::ZERO, self.expulsions + 1);
                 }
+                HostEvent::Seek(..) if self.is_stranded => {}
+                HostEvent::Seek(_, all) => all.into_iter().for_each(|n| self.host.on_reached(n)),
                 HostEvent::Mismatch(why) => {
                     (self.lease_until, self.mismatch) = (Time::ZERO, Some(why))
                 }

@@ -34,6 +34,9 @@ pub enum HostEvent {
     /// Every worker, call, link and pull of this membership has ended. The host joins again, unless
     /// it was leaving. Of its copies, only those for which no `Discard` came before are still wanted.
     Expelled,
+    /// It joins again only when enough of these members of that view answer. The driver tries each once,
+    /// and tells [`Host::on_reached`] of those that do.
+    Seek(Arc<View>, Vec<NodeId>),
     /// The host has stopped for good, with the same effect.
     Mismatch(Mismatch),
 }
@@ -145,6 +148,10 @@ impl Host {
         }
     }
 
+    pub fn on_reached(&mut self, member: NodeId) {
+        self.membership.on_reached(member);
+    }
+
     /// Asks for a drain, an expulsion or a death. A host that orders its own does not come back.
     pub fn order(&mut self, change: Change) {
         if !self.orders.contains(&change) {
@@ -218,7 +225,11 @@ impl Host {
         match self.membership.handle_reply(self.now, reply) {
             Some(Finding::View { me, view }) => self.adopt_view(me, view),
             Some(Finding::LeaseUntil(until)) => self.events.push_back(HostEvent::LeaseUntil(until)),
-            Some(Finding::Expelled) => self.end_membership(HostEvent::Expelled),
+            Some(Finding::Expelled) => {
+                self.end_membership(HostEvent::Expelled);
+                self.seek_members();
+            }
+            Some(Finding::Stranded) => self.seek_members(),
             Some(Finding::Mismatch(why)) => self.end_membership(HostEvent::Mismatch(why)),
             None => {}
         }
@@ -461,6 +472,7 @@ impl Host {
         }
         self.collect_node_events();
         self.events.push_back(HostEvent::View(view.clone()));
+        self.share_doubts_with_joiners(view);
         if !self.settings.has(Flaw::NoCutOff) {
             self.links.retain(|peer, _| !view.has_expelled(*peer));
             self.written_to.retain(|peer| !view.has_expelled(*peer));
@@ -474,6 +486,21 @@ impl Host {
             self.handle_incoming(peer);
         }
         self.turns_left = TURNS;
+    }
+
+    /// A stranded member is expelled only if they doubt it too.
+    fn share_doubts_with_joiners(&mut self, view: &View) {
+        let Some(node) = self.node.as_ref().filter(|_| !self.reach.doubts().is_empty()) else {
+            return;
+        };
+        let before = node.view().clone();
+        for joiner in view.members.keys().filter(|node| !before.members.contains_key(node)) {
+            self.transmit(*joiner, 0, Some(Message::Doubts(self.reach.doubts().clone())));
+        }
+    }
+
+    fn seek_members(&mut self) {
+        self.events.extend(self.membership.sought().map(|(view, all)| HostEvent::Seek(view, all)));
     }
 
     fn adopt_view(&mut self, me: NodeId, view: Arc<View>) {
@@ -491,6 +518,9 @@ impl Host {
         let mut changes = node.wanted_changes(self.reach.health());
         self.pool_changes(me, &view, &mut changes);
         changes.extend(self.orders.iter().cloned());
+        let stranded = self.reach.health().stranded.iter();
+        changes
+            .extend(stranded.filter(|n| view.members.contains_key(n)).map(|n| Change::Expel(*n)));
         self.membership.propose(changes);
     }
 

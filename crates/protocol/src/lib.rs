@@ -49,6 +49,7 @@ mod placement;
 pub mod published;
 mod puts;
 mod reach;
+mod rejoin;
 mod settings;
 mod silence;
 mod ticket_calls;

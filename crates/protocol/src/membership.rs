@@ -13,7 +13,9 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, ClusterId, Flaw, NodeId, Profile, Settings, Silence, Time, View};
+use crate::{
+    Change, ClusterId, Flaw, NodeId, Profile, Settings, Silence, Time, View, rejoin::Rejoin,
+};
 
 /// A member's lease only ever grows, in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -88,9 +90,14 @@ pub struct Seen {
 
 /// What a round has shown.
 pub(crate) enum Finding {
-    View { me: NodeId, view: Arc<View> },
+    View {
+        me: NodeId,
+        view: Arc<View>,
+    },
     LeaseUntil(Time),
     Expelled,
+    /// The host can't join again yet.
+    Stranded,
     Mismatch(Mismatch),
 }
 
@@ -101,6 +108,8 @@ pub(crate) struct Membership {
     /// The newest view seen, or the one to found the cluster from.
     view: Arc<View>,
     me: Option<NodeId>,
+    /// From an expulsion until the next membership.
+    rejoin: Option<Rejoin>,
     /// From the last read that was believed, with this node's own renewal since.
     leases: BTreeMap<NodeId, Lease>,
     /// The last renewal known to have been written.
@@ -125,6 +134,7 @@ impl Membership {
             profile,
             view: Arc::new(View::empty(cluster, settings)),
             me: None,
+            rejoin: None,
             leases: BTreeMap::new(),
             renewals: 0,
             attempted: 0,
@@ -160,6 +170,20 @@ impl Membership {
     pub fn seen(&self) -> Seen {
         let leases = self.leases.clone().into_iter().chain(self.awaited_lease()).collect();
         Seen { view: self.view.clone(), leases, is_disputed: self.is_disputed() }
+    }
+
+    /// The members that this host should try to reach, while it waits to join again.
+    pub fn sought(&self) -> Option<(Arc<View>, Vec<NodeId>)> {
+        let sought = self.rejoin.as_ref().filter(|_| !self.stopped)?.sought();
+        (!sought.is_empty()).then(|| (self.view.clone(), sought))
+    }
+
+    pub fn on_reached(&mut self, member: NodeId) {
+        let Some(rejoin) = &mut self.rejoin else { return };
+        rejoin.on_reached(member);
+        if self.sought().is_none() {
+            self.hurry();
+        }
     }
 
     /// A view that came from a peer has been seen too.
@@ -298,11 +322,11 @@ impl Membership {
             .map(|(node, _)| *node);
         let lease = me.and_then(|me| self.leases.get(&me).copied());
         let Some(me) = me.filter(|_| lease != Some(Lease::Expelled)) else {
-            return Ok(self.join());
+            return Ok(self.join(now));
         };
 
         let renewals = if let Some(Lease::Renewed(count)) = lease { count } else { 0 };
-        self.me = Some(me);
+        (self.me, self.rejoin) = (Some(me), None);
         self.attempted = self.attempted.max(renewals) + 1;
         let to = Some(Lease::Renewed(self.attempted));
         self.planned.push_back(RegistryRequest::SwapLease { node: me, from: lease, to });
@@ -321,13 +345,21 @@ impl Membership {
         Ok(())
     }
 
-    /// Asks to join, unless there is first an expulsion to tell of.
-    fn join(&mut self) -> Option<Finding> {
-        if self.me.take().is_some() {
+    /// Asks to join, unless there is first an expulsion to tell of, or members to reach.
+    fn join(&mut self, now: Time) -> Option<Finding> {
+        let was_member = self.me.take().is_some();
+        if was_member && !self.settings.has(Flaw::RejoinStranded) {
+            self.rejoin = Some(Rejoin::new(&self.settings));
+        }
+        self.rejoin.iter_mut().for_each(|rejoin| rejoin.observe(now, &self.view, &self.leases));
+        if was_member {
             (self.renewals, self.attempted) = (0, 0);
             self.profile.token = self.profile.token.wrapping_add(1);
             self.hurry();
             return Some(Finding::Expelled);
+        }
+        if self.sought().is_some() {
+            return Some(Finding::Stranded);
         }
         self.propose(vec![Change::Join(self.profile.clone())]);
         None

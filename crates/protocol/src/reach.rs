@@ -3,7 +3,10 @@
 //! A node *doubts* a peer that has left a message unacknowledged for half of `repair_after`, and tells
 //! everyone. They then send that peer something too, so each soon has an opinion of its own.
 //!
-//! These verdicts only ever start or stop copying, so a wrong one costs time and never an answer.
+//! These verdicts only start or stop copying, so a wrong one costs time and never an answer. The one
+//! exception is a member that renews its lease and that nobody here has heard for `expel_after`. It is
+//! *stranded*, and is expelled as any silent one is.
+//!
 //! Invariant: two nodes that can't reach each other don't both call the other silent, since that takes
 //! the agreement of the registry or of most members.
 
@@ -27,6 +30,8 @@ pub struct Health {
     pub unheard: BTreeSet<NodeId>,
     /// Those of them that others agree about. It takes over from them as owners.
     pub silent: BTreeSet<NodeId>,
+    /// Those of them that are due to be expelled, although they reach the registry.
+    pub stranded: BTreeSet<NodeId>,
     /// Most members don't answer this node, or say that it doesn't answer them.
     pub is_isolated: bool,
 }
@@ -39,6 +44,8 @@ pub(crate) struct Reach {
     doubts: BTreeSet<NodeId>,
     /// The doubts of each peer that has any.
     peers_doubts: BTreeMap<NodeId, BTreeSet<NodeId>>,
+    /// For each doubted peer: how long it has renewed its lease while everyone doubted it.
+    stranded_for: BTreeMap<NodeId, Duration>,
     health: Health,
 }
 
@@ -98,7 +105,19 @@ impl Reach {
                 || settings.has(Flaw::SeizeAlone)
         };
         let silent = unheard.iter().filter(is_agreed).copied().collect();
-        self.health = Health { unheard, silent, is_isolated };
+
+        // One whose lease has stopped may be only paused, and is judged by its lease.
+        let is_stranded = |node: &&NodeId| {
+            let answering = view.members.len() - self.doubts.len();
+            !lapsed.contains(node) && is_most(answering) && 1 + doubters(node) >= answering
+        };
+        let mut stranded: BTreeSet<_> = self.doubts.iter().filter(is_stranded).copied().collect();
+        self.stranded_for.retain(|node, _| self.doubts.contains(node));
+        stranded.retain(|node| {
+            let time = self.stranded_for.entry(*node).and_modify(|time| *time += step).or_default();
+            patience + *time >= settings.expel_after && !settings.has(Flaw::KeepStranded)
+        });
+        self.health = Health { unheard, silent, stranded, is_isolated };
     }
 
     /// What a peer last said is out of date once it has stopped answering itself.

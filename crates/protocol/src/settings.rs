@@ -144,6 +144,10 @@ pub enum Flaw {
     CountOwnPause,
     /// A minority may expel the rest.
     ExpelInMinority,
+    /// A member that reaches only the registry is never expelled.
+    KeepStranded,
+    /// An expelled host joins again although it reaches nobody.
+    RejoinStranded,
     /// The daemon reuses memory that a reader still has pinned.
     ReusePinned,
     /// The daemon never expels a silent worker.

@@ -75,7 +75,10 @@ impl Hosts {
     }
 
     fn work(&mut self, index: usize) {
+        let is_cut = |peer| self.stalled.contains(&(index, peer));
+        let is_stranded = (0..self.all.len()).filter(|peer| *peer != index).all(is_cut);
         let station = &mut self.all[index];
+        station.is_stranded = is_stranded;
         station.tick(self.now);
         while self.registry_is_down && station.request.is_some() {
             station.reply(RegistryReply::Failed);
@@ -389,6 +392,61 @@ mod membership {
         }
     }
 
+    /// Host 1 still has the registry, and is owed a message.
+    fn strand(count: usize) -> Hosts {
+        let mut hosts = Hosts::new(count);
+        (0..count).for_each(|peer| hosts.cut(1, peer));
+        hosts.send(0, 1, &[], Vec::new());
+        hosts
+    }
+
+    #[test]
+    fn a_member_that_reaches_only_the_registry_is_expelled_and_stays_out_until_that_changes() {
+        for count in 3..7 {
+            let mut hosts = strand(count);
+            hosts.run(seconds(29));
+            assert!(hosts.members().contains(&2) && hosts.has_lease(1));
+            hosts.run(seconds(4));
+            assert!(!hosts.members().contains(&2) && !hosts.has_lease(1));
+            hosts.run_watching(seconds(90), |hosts| assert_eq!(hosts.members().len(), count - 1));
+            hosts.stalled.clear();
+            hosts.run(seconds(2));
+            assert_eq!((hosts.members().len(), hosts.all[1].expulsions), (count, 1));
+        }
+    }
+
+    #[test]
+    fn a_host_that_joins_meanwhile_does_not_save_a_stranded_member() {
+        let mut hosts = strand(4);
+        hosts.run(seconds(10));
+        hosts.all.push(Station::new(5, &Settings::default()));
+        hosts.cut(1, 4);
+        hosts.run(seconds(25));
+        assert_eq!(hosts.members(), [1, 3, 4, 5]);
+    }
+
+    #[test]
+    fn a_stranded_host_does_not_wait_for_members_that_have_died() {
+        let mut hosts = strand(3);
+        hosts.run(seconds(40));
+        hosts.pause_for([0, 2], seconds(5));
+        assert_eq!(hosts.members(), [1, 3, 4]);
+    }
+
+    #[test]
+    fn nobody_is_stranded_while_one_member_hears_it_or_no_majority_hears_each_other() {
+        let mut heard_by_one = strand(5);
+        heard_by_one.stalled.retain(|way| *way != (1, 4) && *way != (4, 1));
+        let mut all_apart = strand(5);
+        all_apart.stalled.extend((0..5).flat_map(|one| (0..5).map(move |other| (one, other))));
+        (1..5).for_each(|host| all_apart.send(host, 0, &[], Vec::new()));
+        for mut hosts in [heard_by_one, all_apart, strand(2)] {
+            let before = hosts.members();
+            hosts.run(seconds(90));
+            assert_eq!(hosts.members(), before);
+        }
+    }
+
     #[test]
     fn a_paused_node_does_not_wake_and_expel_everyone() {
         // All are paused, as when a machine sleeps, and the first to wake sees no lease move.
@@ -647,8 +705,11 @@ mod newcomers {
     /// Host 0 puts a value, and its backup is expelled. Nothing more has yet come from any peer.
     /// Also returns the newcomer that it has named.
     fn bereaved(count: usize) -> (Hosts, Handle, NodeId) {
-        let mut hosts = Hosts::new(count);
-        let v = hosts.put(0);
+        bereave(Hosts::new(count))
+    }
+
+    fn bereave(mut hosts: Hosts) -> (Hosts, Handle, NodeId) {
+        let (v, count) = (hosts.put(0), hosts.all.len());
         let lost = hosts.group(v).keepers[1];
         hosts.paused.insert(index(lost));
         hosts.stalled.extend((1..count).map(|peer| (peer, 0)));
@@ -681,9 +742,12 @@ mod newcomers {
         assert!(named_within(&mut hosts, seconds(20), v).iter().all(|named| *named == first));
     }
 
+    /// However long it stays a member.
     #[test]
+    #[cfg(debug_assertions)]
     fn an_owner_that_nobody_hears_tries_no_host_twice() {
-        let (mut hosts, v, first) = bereaved(5);
+        let settings = flawed(moorings_protocol::Flaw::KeepStranded);
+        let (mut hosts, v, first) = bereave(Hosts::with(5, &settings));
         hosts.stalled = (1..5).map(|peer| (0, peer)).collect();
         hosts.stalled.insert((index(first), 0));
         let tried = named_within(&mut hosts, seconds(120), v);
@@ -791,6 +855,8 @@ mod early_repair {
     #[test]
     fn an_isolated_backup_seizes_nothing() {
         (3..6).for_each(|count| isolate_a_backup(&Settings::default(), count));
+        #[cfg(debug_assertions)]
+        (3..6).for_each(|n| isolate_a_backup(&flawed(moorings_protocol::Flaw::KeepStranded), n));
     }
 
     #[test]

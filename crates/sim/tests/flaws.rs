@@ -62,6 +62,8 @@ caught! {
     forget_when_sent: ForgetWhenSent breaks OnceInOrder;
     accept_duplicates: AcceptDuplicates breaks OnceInOrder;
     count_own_pause: CountOwnPause breaks Cause;
+    keep_stranded: KeepStranded breaks SilentExpelled with steady;
+    rejoin_stranded: RejoinStranded breaks SilentExpelled with steady;
     expel_in_minority: ExpelInMinority breaks Cause;
 }
 

@@ -99,6 +99,10 @@ pub enum Event {
     NewPath {
         peer: NodeId,
     },
+    /// It has answered a [`Transport::seek`].
+    Reached {
+        peer: NodeId,
+    },
     /// Every byte has arrived and been checked. This can cross with a cancellation.
     Pulled {
         pull: PullId,
@@ -351,6 +355,16 @@ impl Transport {
     /// It may be called as often as is convenient, and should be for as long as the wait lasts.
     pub fn doubt_path(&self, peer: NodeId) {
         self.shared.membership().inspect(|membership| membership.pool(peer).path.doubt());
+    }
+
+    /// Tries a peer's direct path, which needs no identity. It may lead to [`Event::Reached`].
+    pub fn seek(&self, cluster: ClusterId, peer: Peer) {
+        let (shared, nobody) = (self.shared.clone(), Membership::new(cluster, NodeId(0)));
+        self.shared.long_runtime.spawn(async move {
+            if path::answers(None, &shared, &nobody, &peer).await {
+                (shared.on_event)(Event::Reached { peer: peer.node });
+            }
+        });
     }
 
     /// The peers that are not reached directly, each with the member that forwards for it.

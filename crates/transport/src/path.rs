@@ -105,6 +105,19 @@ impl Taken {
     }
 }
 
+pub async fn answers(
+    through: Through,
+    shared: &Shared,
+    membership: &Membership,
+    peer: &Peer,
+) -> bool {
+    match handshake::dial_through(through, shared, membership, peer, Purpose::Probe).await {
+        // Whatever answers at that address is as wrong on any other path.
+        Err(Failure::WrongNode) => through.is_none(),
+        outcome => outcome.is_ok(),
+    }
+}
+
 /// Chooses the path to one member, for as long as it is one.
 pub struct Pathfinder {
     pub shared: Arc<Shared>,
@@ -196,11 +209,7 @@ impl Pathfinder {
 
     async fn probe(&self, through: Through) -> bool {
         let Self { shared, membership, peer, .. } = self;
-        match handshake::dial_through(through, shared, membership, peer, Purpose::Probe).await {
-            // Whatever answers at that address is as wrong on any other path.
-            Ok(_) | Err(Failure::WrongNode) if through.is_none() => true,
-            outcome => outcome.is_ok(),
-        }
+        answers(through, shared, membership, peer).await
     }
 
     fn choose(&self, through: Through) {

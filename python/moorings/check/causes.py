@@ -6,7 +6,7 @@ from math import inf
 
 from . import values
 from .client import NAME_CALLS, TIMEOUT_S
-from .detours import felt_cuts
+from .detours import beside, felt_cuts, is_well
 from .editions import Editions
 from .history import HELD_KINDS, Failure, History, Ticket, Worker
 from .keepers import Group, Keepers, Span
@@ -72,17 +72,26 @@ class Causes:
         for outage in self.outages:
             if outage.overlaps(start, expelled_by):
                 expelled_by = outage.end + outage.slack_s + EXPELLED_BY_S
-        total = kind == "cut" and fault.others is None and fault.registry and not fault.one_way
+        is_minority = 2 * len(fault.hosts) < self.history.hosts
+        stranded = kind == "cut" and fault.others is None and is_minority
+        total = kind == "cut" and fault.others is None and not fault.one_way
+        total = total and (fault.registry or stranded and self.is_alone_in(fault))
         certain = kind in ("kill-node", "stop-node", "pause-host") or total
-        # Only a lease that stands still expels a host, so only a cut from the registry can.
-        unleased = kind == "cut-registry" or fault.registry
-        safe_s = SAFE_PAUSE_S if kind == "pause-host" else SAFE_CUT_S if unleased else inf
+        # A host is expelled if it is cut off from the registry, or from all of a majority.
+        silent = kind == "cut-registry" or fault.registry or stranded
+        safe_s = SAFE_PAUSE_S if kind == "pause-host" else SAFE_CUT_S if silent else inf
         fatal = kind in ("kill-node", "stop-node")
         may = fatal or end - start >= safe_s
         must = fatal or certain and fault.end - fault.slack_s >= expelled_by
         silent_until = min(end, expelled_by) if certain else end
         for host in fault.hosts + (fault.others or []):
             yield Trouble(fault, host, start, end, silent_until, may, must)
+
+    def is_alone_in(self, cut: Fault) -> bool:
+        """Every other host was there to agree that it had gone silent."""
+        faults = beside(self.history, cut)
+        others = set(range(self.history.hosts)).difference(cut.hosts)
+        return all(is_well(host, faults) for host in others)
 
     def faults_of(self, worker: Worker) -> list[Fault]:
         """A fault on a slot hits the worker that had most lately joined there."""
@@ -125,8 +134,8 @@ class Causes:
         for trouble in self.threats(worker):
             fault = trouble.fault
             if trouble.must_expel and worker.joined < trouble.start:
-                # A host that is cut off can learn its fate only once it is back.
-                moment = trouble.end + SETTLE_S if fault.kind == "cut" else trouble.silent_until
+                # A host that is cut off from the registry can learn its fate only once it is back.
+                moment = trouble.end + SETTLE_S if fault.registry else trouble.silent_until
                 sentences.append((moment, fault))
         return min(sentences, key=lambda sentence: sentence[0])
 

@@ -151,6 +151,8 @@ EPISODES = {
     "disk-slow": Episode(20, lambda a, b, _: [Fault("disk-slow", 0, 15, [a])], "disks"),
     # Damage lies hidden until it is read, so it is always the same host's, and never a last copy.
     "disk-damage": Episode(12, lambda a, b, _: [Fault("disk-damage", 4, 4, [0])], "disks"),
+    # It keeps its lease, and what it held must be freed before the cut heals.
+    "stranded": Episode(72, lambda a, b, _: [Fault("cut", 0, 55, [a])], "proxies"),
     # The check's clock stands still meanwhile, so this is short.
     "suspend": Episode(20, lambda a, b, everyone: [Fault("suspend", 0, 0.2, everyone)]),
     "slow": Episode(40, lambda a, b, _: [Fault("slow", 0, 30, [a])], "proxies"),

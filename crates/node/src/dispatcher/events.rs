@@ -4,6 +4,7 @@ use std::{io, sync::Arc};
 
 use moorings_ipc::{Delivery, Notice};
 use moorings_protocol::{Event, HostEvent, NODE_ITSELF, NodeId, Outcome, View, WorkerId};
+use moorings_transport::Peer;
 use tracing::{info, warn};
 
 use super::Dispatcher;
@@ -19,9 +20,17 @@ impl Dispatcher {
                 if self.stop_at.is_some() {
                     self.stop_at = Some(self.now);
                 } else {
-                    warn!("this node was expelled, and its workers with it; joining again");
+                    warn!(
+                        "this node was expelled, and its workers with it; it will join again as soon as it reaches half of the other hosts"
+                    );
                 }
                 self.end_membership();
+            }
+            HostEvent::Seek(view, members) => {
+                for node in members {
+                    let address = view.members[&node].profile.address.clone();
+                    self.transport.seek(view.cluster, Peer { node, address });
+                }
             }
             HostEvent::Mismatch(mismatch) => self.fail(mismatch),
         }

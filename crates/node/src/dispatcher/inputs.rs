@@ -78,6 +78,7 @@ impl Dispatcher {
             transport::Event::NewPath { peer } => {
                 self.links.on_new_path(peer, &self.host, self.now)
             }
+            transport::Event::Reached { peer } => self.host.on_reached(peer),
             transport::Event::Pulled { pull, blob } => {
                 if let Some(value) = self.copies.value_of(pull) {
                     self.copies.on_pulled(value, blob, &mut self.host);

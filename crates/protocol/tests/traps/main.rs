@@ -83,7 +83,7 @@ fn call_and_rest(k: &mut Cluster, worker: WorkerId, op: Op) -> Result<Outcome, R
 
 /// The belief that this node alone does not answer, and that others agree.
 fn silence_of(worker: WorkerId) -> Health {
-    Health { unheard: [worker.node].into(), silent: [worker.node].into(), is_isolated: false }
+    Health { unheard: [worker.node].into(), silent: [worker.node].into(), ..Health::default() }
 }
 
 /// The value's owner catches up and has a newcomer named, which has yet to hear of it.

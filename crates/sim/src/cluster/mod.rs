@@ -416,6 +416,7 @@ impl Cluster {
                     let ended = process.node.take().map(Notice::Ended);
                     self.notices.extend(ended);
                 }
+                HostEvent::Seek(_, members) => self.seek(machine, members),
                 HostEvent::Mismatch(why) => self.notices.push_back(Notice::Stopped(why)),
             }
         }

@@ -84,6 +84,17 @@ impl Cluster {
         self.network.cut_until.get(&(from, to)).is_some_and(|until| *until > self.now)
     }
 
+    pub(super) fn seek(&mut self, machine: usize, members: Vec<NodeId>) {
+        for member in members {
+            let other = self.registry.machine_of(member);
+            let is_running =
+                self.host(other).is_some() && self.machines[other].paused_until <= self.now;
+            if is_running && !self.is_cut(machine, other) && !self.is_cut(other, machine) {
+                self.process(machine).host.on_reached(member);
+            }
+        }
+    }
+
     pub(super) fn latency(&mut self) -> Duration {
         let most_ns = self.network.latency.as_nanos() as u64;
         Duration::from_nanos(self.rng.u64(most_ns / 2..=most_ns))

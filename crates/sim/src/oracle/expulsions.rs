@@ -13,6 +13,9 @@ const FATAL: Duration = Duration::from_secs(33);
 /// After an outage of the registry, a node has at least this long to renew.
 const GRACE: Duration = Duration::from_secs(9);
 
+/// A link may take this long to connect again when a fault has ended.
+const RECONNECTED_WITHIN: Duration = Duration::from_secs(4);
+
 /// A fault that the trial has caused.
 #[derive(Clone, Debug)]
 pub struct Trouble {
@@ -89,19 +92,44 @@ impl Oracle {
         for node in view.members.keys().filter(|node| !before.members.contains_key(node)) {
             let is_new = self.renewed_at.insert(*node, cluster.now).is_none();
             ensure!(is_new, SilentExpelled, "{node} was used twice");
+            self.joined_at.insert(*node, cluster.now);
         }
         for &node in before.members.keys().filter(|node| !view.members.contains_key(node)) {
             // A process can ask to join and crash before it hears, so it never was anybody.
             let machine = cluster.registry.machine_of(node);
             let never_ran = cluster.node(machine).is_none_or(|running| running.id() != node);
             let caused = self.is_lost(node) || self.dismissed.contains(&node) || never_ran;
-            ensure!(caused, Cause, "{node} was expelled");
-            // An operator does not wait for the lease to run out.
+            ensure!(
+                caused || self.was_stranded(cluster, before, node),
+                Cause,
+                "{node} was expelled"
+            );
+            // Neither an operator nor the peers of a stranded node wait for its lease to run out.
             self.must_stop_at.entry(node).or_insert(cluster.now + cluster.settings.expel_after);
             self.lost.insert(node);
             self.last_expulsion = cluster.now;
         }
         Ok(())
+    }
+
+    /// Most members have had a reason not to hear it, and one has had that for long enough.
+    fn was_stranded(&self, cluster: &Cluster, view: &View, node: NodeId) -> bool {
+        let (machine, joined_at) = (cluster.registry.machine_of(node), self.joined_at[&node]);
+        // Mishaps on the whole network, and its own pauses, add to a cut.
+        let adds = |t: &&Trouble| t.machine == t.stops_renewals.then_some(machine);
+        let unheard_by = |peer: &NodeId| -> Duration {
+            let pair = [machine, cluster.registry.machine_of(*peer)];
+            let cuts = self.cuts.iter().filter(|(cut, _)| pair.iter().all(|m| cut.contains(m)));
+            (cuts.map(|cut| &cut.1).chain(self.troubles.iter().filter(adds).map(|t| &t.during)))
+                .map(|during| {
+                    let end = (during.end + RECONNECTED_WITHIN).min(cluster.now);
+                    end.saturating_sub(during.start.max(joined_at))
+                })
+                .sum()
+        };
+        let times = Vec::from_iter(view.members.keys().filter(|m| **m != node).map(unheard_by));
+        times.iter().filter(|time| !time.is_zero()).count() * 2 > view.members.len()
+            && times.iter().any(|time| *time > SURVIVED)
     }
 
     pub(super) fn on_ended(&mut self, cluster: &Cluster, node: NodeId) -> Verdict {

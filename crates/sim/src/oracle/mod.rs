@@ -15,6 +15,7 @@ mod values;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     time::Duration,
 };
 
@@ -82,6 +83,8 @@ pub struct Oracle {
     pub mail: Mail,
     pub tickets: Vec<TicketState>,
     pub troubles: Vec<Trouble>,
+    /// The two machines of each cut, in either order, and when it was.
+    pub cuts: Vec<([usize; 2], Range<Time>)>,
     /// Nodes that an operator has asked to expel, has asked to drain, or has called dead.
     pub dismissed: BTreeSet<NodeId>,
     pub drained: BTreeSet<NodeId>,
@@ -91,6 +94,7 @@ pub struct Oracle {
     lost: BTreeSet<NodeId>,
     /// When each expelled node must stop answering its workers.
     must_stop_at: BTreeMap<NodeId, Time>,
+    joined_at: BTreeMap<NodeId, Time>,
     renewed_at: BTreeMap<NodeId, Time>,
     values: FxHashMap<ValueId, values::Value>,
     /// The values that have a copy somewhere.

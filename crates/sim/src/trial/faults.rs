@@ -205,6 +205,7 @@ impl Trial {
             let cut_until = self.cluster.network.cut_until.entry(*pair).or_default();
             *cut_until = until.max(*cut_until);
         }
+        self.oracle.cuts.push(([one, other], self.cluster.now..until));
         self.note_trouble(Some(one), until, false);
     }
 

@@ -13,7 +13,7 @@ use crate::oracle::{Goal, Verdict, ensure};
 /// A silent keeper is replaced within this, plus the time to copy and to write the views.
 const REPAIRED_WITHIN: Duration = Duration::from_secs(5);
 
-/// After this, no group may change its keepers again.
+/// After this, no group may change its keepers again, unless a stranded member is expelled.
 const SETTLED_WITHIN: Duration = Duration::from_secs(12);
 
 /// Shorter than an expulsion takes.
@@ -22,6 +22,8 @@ const SILENCE: Duration = Duration::from_secs(20);
 /// Longer than any of the protocol's own patience.
 const LONGEST_CUT: Duration = Duration::from_secs(90);
 
+const EXPELLED_WITHIN: Duration = Duration::from_secs(33);
+
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug)]
@@ -29,6 +31,8 @@ pub(super) struct Steady {
     kind: Kind,
     victim: usize,
     began: Time,
+    /// That, or the last change of members that the fault has brought.
+    unsettled_at: Time,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,7 +69,8 @@ impl Kind {
 impl Trial {
     pub(super) fn hold_a_fault_steady(&mut self) -> Verdict {
         let (kind, began) = (Kind::ALL[self.rng.usize(..Kind::ALL.len())], self.cluster.now);
-        let steady = Steady { kind, victim: self.rng.usize(..self.shape.machines), began };
+        let victim = self.rng.usize(..self.shape.machines);
+        let steady = Steady { kind, victim, began, unsettled_at: began };
         let length = if kind.stops_renewals() { SILENCE } else { LONGEST_CUT };
         self.log(format_args!("{steady:?} for {length:?}"));
         (self.steady, self.next_fault, self.ambushes_left) = (Some(steady), Time::MAX, 0);
@@ -83,9 +88,15 @@ impl Trial {
     }
 
     /// Only a silent host loses a group that it owns, and soon no group changes any more.
-    pub(super) fn check_steady_change(&self, before: &View) -> Verdict {
-        let Some(steady @ Steady { kind, victim, began }) = self.steady else { return Ok(()) };
-        let registry = &self.cluster.registry;
+    pub(super) fn check_steady_change(&mut self, before: &View) -> Verdict {
+        let (Some(steady), registry) = (&mut self.steady, &self.cluster.registry) else {
+            return Ok(());
+        };
+        let can_strand = matches!(steady.kind, Kind::CutFromPeers | Kind::Tangle);
+        if can_strand && !before.members.keys().eq(registry.view.members.keys()) {
+            steady.unsettled_at = self.cluster.now;
+        }
+        let steady @ Steady { kind, victim, unsettled_at, .. } = *steady;
         let may_be_deposed = |owner: NodeId| {
             kind == Kind::Tangle
                 || !before.is_staying(owner)
@@ -95,8 +106,15 @@ impl Trial {
             let Some(old) = before.groups.get(id).filter(|old| *old != new) else { continue };
             let is_seized = old.owner != new.owner && !old.owner.is_some_and(may_be_deposed);
             ensure!(!is_seized, Cause, "in {steady:?}, {id:?} became {new:?} from {old:?}");
-            let is_late = self.cluster.now > began + SETTLED_WITHIN + self.time_to_repair();
-            ensure!(!is_late, Progress, "late in {steady:?}, {id:?} became {new:?} from {old:?}");
+            let is_late = self.cluster.now > unsettled_at + SETTLED_WITHIN + self.time_to_repair();
+            // With nobody to replace it, an absent keeper goes when a ticket call first waits for it.
+            let present = old.keepers.iter().filter(|keeper| !before.has_expelled(**keeper));
+            let is_given_up = new.keepers.len() < old.keepers.len() && present.eq(&new.keepers);
+            ensure!(
+                !is_late || is_given_up,
+                Progress,
+                "late in {steady:?}, {id:?} became {new:?} from {old:?}"
+            );
         }
         Ok(())
     }
@@ -148,13 +166,16 @@ impl Trial {
     }
 
     /// If the others can do without the victim they soon do, and their calls wait no longer.
-    fn check_others_go_on(&mut self, Steady { kind, victim, began }: Steady) -> Verdict {
+    fn check_others_go_on(&mut self, Steady { kind, victim, began, .. }: Steady) -> Verdict {
         let (now, registry) = (self.cluster.now, &self.cluster.registry);
         let (view, copies) = (&registry.view, self.cluster.settings.copies);
         let is_victim = |node: &NodeId| registry.machine_of(*node) == victim;
         let fit = view.members.keys().filter(|n| view.is_staying(**n) && !is_victim(n)).count();
         if kind == Kind::Tangle || fit < 2 {
             return Ok(());
+        }
+        if kind == Kind::CutFromPeers && now > began + EXPELLED_WITHIN + self.time_to_repair() {
+            ensure!(!view.members.keys().any(is_victim), SilentExpelled, "{victim} is a member");
         }
         let is_alone_with_it = |group: &Group| group.keepers.iter().all(is_victim);
         let is_replaceable = kind.silences_the_victim()

@@ -16,8 +16,8 @@ SUSPENDED_SECONDS = 22
 
 # Every kind of call, all the time, so that most are under way at any moment.
 JOB = """
-    import concurrent.futures, sys, threading, time
-    import numpy as np, moorings
+    import asyncio, concurrent.futures, sys, threading, time
+    import numpy as np, moorings, moorings.aio
 
     over = threading.Event()
     addresses = sys.argv[1:]
@@ -57,6 +57,26 @@ JOB = """
         threading.Timer(1, a.send, (b.id, 1)).start()
         b.recv(timeout=timeout)
 
+    def published(a, b):
+        with a.put(bytes(100_000), timeout=timeout) as handle:
+            a.publish("latest", handle, timeout=timeout)
+        b.lookup("latest", timeout=timeout).drop()
+
+    def sends_in_line(a, b):
+        # The receiver is slow, so one send waits for it, and the others for that one.
+
+        def receive():
+            time.sleep(0.5)
+            for _ in range(600):
+                b.recv(timeout=timeout)
+
+        async def send():
+            async with await moorings.aio.connect(addresses[0], timeout=timeout) as sender:
+                sends = (sender.send(b.id, bytes(60_000), timeout=timeout) for _ in range(600))
+                await asyncio.gather(asyncio.to_thread(receive), *sends)
+
+        asyncio.run(send())
+
     def repeat(index, work, *arguments):
         a, b = (moorings.connect(addresses[(index + n) % len(addresses)]) for n in (0, 1))
         while not over.wait(0.002):
@@ -64,6 +84,7 @@ JOB = """
 
     works = [(exchange, n, limit) for n in (100, 1 << 20, 20 << 20) for limit in (timeout, None)]
     works += [(columns,), (ticket,), (newcomer,), (stats,), (wait_for_message,)]
+    works += [(published,), (sends_in_line,)]
     with concurrent.futures.ThreadPoolExecutor(len(works)) as pool:
         runs = [pool.submit(repeat, index, *work) for index, work in enumerate(works)]
         time.sleep(1)

@@ -293,6 +293,26 @@ class Draft(_worker._Unsealed):
         return seal()
 
 
+@contextlib.asynccontextmanager
+async def _timeout(seconds: float | None) -> AsyncIterator[None]:
+    """Like `asyncio.timeout`, but the time for which the process is suspended does not count."""
+
+    async def run_out(deadline: float) -> None:
+        while (left := deadline - _native.awake_seconds()) > 0:
+            await asyncio.sleep(min(left, 1))
+        limit.reschedule(0)
+
+    if seconds is None:
+        yield
+        return
+    async with asyncio.timeout(None) as limit:
+        timer = asyncio.create_task(run_out(_native.awake_seconds() + seconds))
+        try:
+            yield
+        finally:
+            timer.cancel()
+
+
 class _Lines(dict[object, tuple[asyncio.Lock, int]]):
     """For each receiver that a send is waiting for, a lock and the number of its users."""
 
@@ -303,7 +323,7 @@ class _Lines(dict[object, tuple[asyncio.Lock, int]]):
         self[to] = lock, users + 1
         try:
             try:
-                async with asyncio.timeout(timeout if users else None):
+                async with _timeout(timeout if users else None):
                     await lock.acquire()
             except TimeoutError:
                 message = "timed out waiting for earlier sends to that worker; allow more time"

@@ -145,6 +145,16 @@ def test_another_third_takes_over_from_one_that_fails(tmp_path, fate):
 
 
 @isolated
+def test_two_racks_that_are_cut_apart_find_the_one_host_that_reaches_both(tmp_path):
+    hosts = Hosts(tmp_path, count=13)
+    with contextlib.ExitStack() as stack:
+        for one, other in zip(hosts.workers[:3], hosts.workers[6:9], strict=True):
+            stack.enter_context(conversation(one, other))
+        with hosts.losing(*itertools.product(range(6), range(6, 12))):
+            time.sleep(4)
+
+
+@isolated
 def test_a_host_that_was_paused_is_not_taken_for_one_that_is_cut_off(tmp_path):
     hosts = Hosts(tmp_path, count=4)
     a, b, *_ = hosts.workers

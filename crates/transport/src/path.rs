@@ -19,7 +19,7 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use moorings_types::NodeId;
 use tokio::{
     sync::{Notify, watch},
-    time::{Instant, sleep},
+    time::{Instant, MissedTickBehavior, interval, sleep},
 };
 
 use crate::{
@@ -32,10 +32,10 @@ use crate::{
 const DOUBT_AFTER: Duration = Duration::from_millis(500);
 /// How long the present path has to itself in a search, and again once another has answered.
 const HEAD_START: Duration = Duration::from_millis(250);
-const BETWEEN_PROBES: Duration = Duration::from_millis(100);
+const BETWEEN_PROBES: Duration = Duration::from_millis(50);
 const BETWEEN_SEARCHES: Duration = Duration::from_millis(500);
-const THIRDS_IN_A_SEARCH: usize = 8;
-/// Once a search has found nothing. Each probe waits in a paused peer's queue of connections.
+const THIRDS_IN_A_SEARCH: usize = 24;
+/// Just after one that found nothing. Each probe waits in a paused peer's queue of connections.
 const THIRDS_IN_A_FURTHER_SEARCH: usize = 2;
 const BETWEEN_TRIES_OF_DIRECT: Duration = Duration::from_secs(1);
 
@@ -132,12 +132,13 @@ impl Pathfinder {
     }
 
     async fn answer_doubts(&self) {
-        let mut thirds = THIRDS_IN_A_SEARCH;
+        let mut failed_at: Option<Instant> = None;
         loop {
             self.path.doubts.notified().await;
+            let is_further = failed_at.is_some_and(|at| at.elapsed() < BETWEEN_SEARCHES * 4);
+            let thirds = if is_further { THIRDS_IN_A_FURTHER_SEARCH } else { THIRDS_IN_A_SEARCH };
             // Boxed, so that a path that nobody doubts does not keep room for it.
-            let was_found = Box::pin(self.search(thirds)).await;
-            thirds = if was_found { THIRDS_IN_A_SEARCH } else { THIRDS_IN_A_FURTHER_SEARCH };
+            failed_at = (!Box::pin(self.search(thirds)).await).then(Instant::now);
             sleep(BETWEEN_SEARCHES).await;
         }
     }
@@ -180,31 +181,51 @@ impl Pathfinder {
     /// The first other path to answer, or the present one if that then answers too.
     async fn find_better(&self, present: Through, thirds: usize) -> Option<Through> {
         sleep(HEAD_START).await;
-        let others = [None].into_iter().chain(self.thirds().take(thirds).map(Some));
-        let try_in_turn = async |(turn, through)| {
-            sleep(BETWEEN_PROBES * turn).await;
-            let began = Instant::now();
-            self.probe(through).await.then(|| (through, began.elapsed()))
-        };
-        let mut probes: FuturesUnordered<_> =
-            (0..).zip(others.filter(|other| *other != present)).map(try_in_turn).collect();
-        let (found, took) = loop {
-            if let Some(answer) = probes.next().await? {
-                break answer;
-            }
-        };
-        drop(probes);
+        let (found, took) = self.first_to_answer(present, thirds).await?;
         // The peer may just have woken, or the network healed, and then every path works.
         let again = tokio::time::timeout(HEAD_START.max(took), self.probe(present)).await;
         Some(if again == Ok(true) { present } else { found })
     }
 
-    /// In a new order each time, which spreads the load, and in the end tries every member.
-    fn thirds(&self) -> impl Iterator<Item = NodeId> {
-        let (mut thirds, order) = (self.membership.reached_directly(), RandomState::new());
-        thirds.retain(|third| *third != self.peer.node);
-        thirds.sort_by_cached_key(|third| order.hash_one(third));
-        thirds.into_iter()
+    /// Also gives how long its probe took.
+    async fn first_to_answer(
+        &self,
+        present: Through,
+        thirds: usize,
+    ) -> Option<(Through, Duration)> {
+        let (mut tried, mut probes) = (vec![present], FuturesUnordered::new());
+        let (mut turns, mut has_more) = (interval(BETWEEN_PROBES), true);
+        turns.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                biased;
+                Some(answer) = probes.next() => if let Some(found) = answer { return Some(found) },
+                _ = turns.tick(), if has_more => {
+                    let next = self.most_promising(&tried).filter(|_| tried.len() <= thirds);
+                    has_more = next.is_some();
+                    tried.extend(next);
+                    probes.extend(next.map(async |through| {
+                        let began = Instant::now();
+                        self.probe(through).await.then(|| (through, began.elapsed()))
+                    }));
+                }
+                else => return None,
+            }
+        }
+    }
+
+    /// A third that already forwards for this node probably spans the same cut. The rest come at
+    /// random, which spreads the load, and in the end tries every member.
+    fn most_promising(&self, tried: &[Through]) -> Option<Through> {
+        let (detours, order) = (self.membership.detours(), RandomState::new());
+        let thirds = self.membership.reached_directly().into_iter();
+        let thirds = thirds.filter(|third| *third != self.peer.node).map(Some);
+        let untried = [None].into_iter().chain(thirds).filter(|path| !tried.contains(path));
+        untried.min_by_key(|path| {
+            path.map(|third| {
+                (detours.iter().all(|(_, used)| *used != third), order.hash_one(third))
+            })
+        })
     }
 
     async fn probe(&self, through: Through) -> bool {

@@ -37,6 +37,14 @@ def received_bytes(host):
 
 
 @contextlib.contextmanager
+def unplugged(host):
+    """All its paths heal at the same moment."""
+    shell(f"ip link set v{host} nomaster")
+    yield
+    shell(f"ip link set v{host} master switch")
+
+
+@contextlib.contextmanager
 def conversation(one, other):
     """Each sends the other a numbered handle every 20 ms. None may be lost, repeated or late."""
     over = threading.Event()
@@ -154,12 +162,13 @@ def test_two_racks_that_are_cut_apart_find_the_one_host_that_reaches_both(tmp_pa
             time.sleep(4)
 
 
+@pytest.mark.parametrize("fault", ["paused", "unplugged"])
 @isolated
-def test_a_host_that_was_paused_is_not_taken_for_one_that_is_cut_off(tmp_path):
+def test_a_host_that_comes_back_in_the_middle_of_a_search_gets_no_detour(tmp_path, fault):
     hosts = Hosts(tmp_path, count=4)
     a, b, *_ = hosts.workers
-    for seconds in (0.9, 1.0, 1.1, 1.2, 2.5):
-        with paused(hosts.nodes[1].pid):
+    for seconds in (1.0, 1.05, 1.1, 1.2, 2.5):
+        with paused(hosts.nodes[1].pid) if fault == "paused" else unplugged(1):
             a.send(b.id, seconds)
             time.sleep(seconds)
         assert b.recv(timeout=10).body == seconds

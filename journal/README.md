@@ -15,6 +15,7 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [Keepers and copies](keepers.md): one list of keepers and one way to pull, in place of four mechanisms.
 - [A new backup that never answers](new-backups.md): which backups can be replaced, and three ways to get that wrong.
 - [What a failed host costs](repair-figures.md): ticket calls and second deaths, before and after repairs began early.
+- [A suspended job](suspension.md): one clock that stands still, and the one thing that must not use it.
 - [Membership](membership.md): polling leases, and where 30 s really falls.
 - [Losing both keepers](losing-both-keepers.md): how contents and open tickets come back with a value.
 - [Nests](nests.md): why the holder of a container holds all that is inside it, and what that costs.
@@ -36,6 +37,7 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [A worker that is paused in a call](paused-workers.md): taking its room back, although it may yet write or read there.
 - [Bulk transfer](bulk-transfer.md): page faults, why `sendfile` lost and then won, and going round a silent source.
 - [The backup of a long put](long-puts.md): telling one that has stopped from one that is slow.
+- [Detours](detours.md): forwarding whole connections round a broken pair, and expelling a host that reaches only the registry.
 - [Slow hosts](slow-hosts.md): trials against another peer, so that a slow host is gone round and a slow network is left alone.
 - [A value that everyone fetches](broadcast.md): passing it on from host to host, chunk by chunk.
 - [The 1 MB exchange](exchange-latency.md): where the wait at full load goes, and what shortened it.

@@ -16,7 +16,7 @@ use crate::{
     link::{EXTRA_FOR_THE_UNHEARD, Link},
     membership::{Finding, Membership},
     petitions::Petitions,
-    reach::{LOOK_EVERY, Reach},
+    reach::{LOOK_EVERY, Leases, Reach},
     wire::Frame,
 };
 
@@ -407,10 +407,14 @@ impl Host {
         let Some(node) = &mut self.node else { return };
         let (me, view) = (node.id(), node.view().clone());
         let (old_doubts, old_health) = (self.reach.doubts().clone(), self.reach.health().clone());
-        let lapsed: BTreeSet<NodeId> = self.membership.silence.lapsed().collect();
+        let silence = &self.membership.silence;
+        let leases = Leases {
+            lapsed: silence.lapsed().collect(),
+            are_current: silence.is_current(self.now),
+        };
         let awaited =
             self.links.iter().filter_map(|(peer, link)| Some((*peer, link.awaited_after()?)));
-        self.reach.look(self.now, me, &view, &self.settings, awaited, &lapsed);
+        self.reach.look(self.now, me, &view, &self.settings, awaited, &leases);
 
         if *self.reach.health() != old_health {
             self.membership.hurry();
@@ -514,13 +518,16 @@ impl Host {
         for peer in self.membership.silence.lapsed().collect::<Vec<_>>() {
             self.probe(peer);
         }
+        if !self.reach.health().stranded.is_empty() {
+            // An expulsion must follow from this very view.
+            self.look_at_peers();
+        }
         let Some(node) = &self.node else { return };
         let mut changes = node.wanted_changes(self.reach.health());
         self.pool_changes(me, &view, &mut changes);
         changes.extend(self.orders.iter().cloned());
         let stranded = self.reach.health().stranded.iter();
-        changes
-            .extend(stranded.filter(|n| view.members.contains_key(n)).map(|n| Change::Expel(*n)));
+        changes.extend(stranded.map(|n| Change::Expel(*n)));
         self.membership.propose(changes);
     }
 

@@ -36,6 +36,13 @@ pub struct Health {
     pub is_isolated: bool,
 }
 
+/// What the registry has shown of the members' leases.
+#[derive(Default)]
+pub(crate) struct Leases {
+    pub lapsed: BTreeSet<NodeId>,
+    pub are_current: bool,
+}
+
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Reach {
     looked_at: Time,
@@ -68,8 +75,7 @@ impl Reach {
         self.credible_doubts().flatten().copied().collect()
     }
 
-    /// Takes each link that awaits an acknowledgement, with the number of its last, and the members
-    /// whose leases have stopped.
+    /// Takes each link that awaits an acknowledgement, with the number of its last.
     pub fn look(
         &mut self,
         now: Time,
@@ -77,7 +83,7 @@ impl Reach {
         view: &View,
         settings: &Settings,
         awaited: impl Iterator<Item = (NodeId, u64)>,
-        lapsed: &BTreeSet<NodeId>,
+        Leases { lapsed, are_current }: &Leases,
     ) {
         let step = now.saturating_sub(self.looked_at).min(LONGEST_STEP);
         self.looked_at = now;
@@ -106,10 +112,12 @@ impl Reach {
         };
         let silent = unheard.iter().filter(is_agreed).copied().collect();
 
-        // One whose lease has stopped may be only paused, and is judged by its lease.
+        // One whose lease has stopped may be only paused, and is judged by its lease. And without the
+        // registry, nothing shows that the members which agree still live, or are still a majority.
         let is_stranded = |node: &&NodeId| {
             let answering = view.members.len() - self.doubts.len();
-            !lapsed.contains(node) && is_most(answering) && 1 + doubters(node) >= answering
+            let is_renewing = *are_current && !lapsed.contains(node);
+            is_renewing && is_most(answering) && 1 + doubters(node) >= answering
         };
         let mut stranded: BTreeSet<_> = self.doubts.iter().filter(is_stranded).copied().collect();
         self.stranded_for.retain(|node, _| self.doubts.contains(node));
@@ -134,12 +142,12 @@ mod tests {
 
     /// What `B` believes after these links have stood still through ten looks.
     fn health(stalled: &[NodeId], doubters_of_a: &[NodeId], lapsed: &[NodeId]) -> Health {
-        let (mut reach, cx, lapsed) =
-            (Reach::default(), context(B), lapsed.iter().copied().collect());
+        let (mut reach, cx) = (Reach::default(), context(B));
+        let leases = Leases { lapsed: lapsed.iter().copied().collect(), are_current: true };
         doubters_of_a.iter().for_each(|peer| reach.on_doubts(*peer, [A].into()));
         for look in 0..10 {
             let awaited = stalled.iter().map(|peer| (*peer, 0));
-            reach.look(LOOK_EVERY * look, B, cx.view(), cx.settings(), awaited, &lapsed);
+            reach.look(LOOK_EVERY * look, B, cx.view(), cx.settings(), awaited, &leases);
         }
         reach.health
     }
@@ -158,7 +166,7 @@ mod tests {
     fn a_node_that_wakes_from_a_pause_doubts_nobody() {
         let (mut reach, cx) = (Reach::default(), context(B));
         for now in [Time::ZERO, Duration::from_secs(20)] {
-            reach.look(now, B, cx.view(), cx.settings(), [(A, 0)].into_iter(), &BTreeSet::new());
+            reach.look(now, B, cx.view(), cx.settings(), [(A, 0)].into_iter(), &Leases::default());
         }
         assert!(reach.doubts().is_empty());
     }

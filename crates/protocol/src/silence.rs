@@ -57,6 +57,11 @@ impl<K: Copy + Ord> Silence<K> {
         self.watched.iter().filter(|(_, seen)| seen.1 >= self.beat * 3 / 2).map(|(key, _)| *key)
     }
 
+    /// Whether the counters have been seen so lately that [`Self::lapsed`] means something.
+    pub(crate) fn is_current(&self, now: Time) -> bool {
+        now <= self.looked_at + self.beat * 3
+    }
+
     /// The silence may not be their fault, so leaves everyone time to show that they are alive.
     pub(crate) fn excuse(&mut self) {
         let most = self.limit - self.beat * 10;

@@ -539,22 +539,22 @@ def test_only_a_put_may_wait_for_a_disk_and_only_while_its_memory_is_full_too(
 
 
 @pytest.mark.parametrize(
-    ("arrivals", "faults", "late"),
+    ("overtaker_sent", "faults", "late"),
     [
-        ([(45, 47.9)], [], False),
-        ([(45, 48.1)], [], True),
-        ([(45, 50), (46, 47)], [], False),
-        ([(45, 50)], [Fault("delay", 44, 46, [0])], False),
-        ([(45, 50)], [Fault("delay", 44, 46, [2])], True),
-        ([(45, 50)], [Fault("busy-worker", 44, 50, [1], slot=1)], False),
-        ([(45, 50)], [death(2, 44), death(3, 44)], True),
-        ([(45, 50)], [death(2, 44), death(3, 44), Fault("cut-direct", 40, 60, [1], [4])], False),
+        (47.9, [], False),
+        (48.1, [], True),
+        (50, [Fault("delay", 44, 46, [0])], False),
+        (50, [Fault("delay", 44, 46, [2])], True),
+        (50, [Fault("busy-worker", 44, 50, [0], slot=0)], False),
+        (50, [death(2, 44), death(3, 44)], True),
+        (50, [death(2, 44), death(3, 44), Fault("cut-direct", 40, 60, [1], [4])], False),
     ],
 )
 def test_a_message_goes_round_a_cut_in_three_seconds_if_there_is_a_third(
-    violations, arrivals, faults, late
+    violations, overtaker_sent, faults, late
 ):
-    got = sorted([seen, "got", "w0", 1, sent] for sent, seen in arrivals)
+    """Its receiver is slow to look, so only the message ahead of it shows when it came."""
+    got = [[55, "got", "w1", 1, overtaker_sent], [55, "got", "w0", 1, 45]]
     found = violations({0: put(1), 1: got}, [Fault("cut-direct", 40, 60, [0], [1]), *faults])
     assert found == ["no detour"] * late
 

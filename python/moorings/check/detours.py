@@ -1,6 +1,6 @@
 """Cuts of the direct path alone: what little they excuse, and how long a message may wait."""
 
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import replace
 from itertools import product
@@ -21,6 +21,10 @@ def pairs_of(history: History) -> Iterator[Fault]:
                 yield replace(fault, kind="cut", hosts=[near], others=[far])
 
 
+def ends_of(cut: Fault) -> list[int]:
+    return cut.hosts + (cut.others or [])
+
+
 def beside(history: History, cut: Fault) -> list[Fault]:
     return [f for f in history.faults if f.overlaps(cut.start - cut.slack_s, cut.end + cut.slack_s)]
 
@@ -32,7 +36,7 @@ def is_well(host: int, faults: list[Fault]) -> bool:
 
 def has_third(history: History, cut: Fault) -> bool:
     """Some host was well throughout, and could reach both."""
-    ends, faults = cut.hosts + (cut.others or []), beside(history, cut)
+    ends, faults = ends_of(cut), beside(history, cut)
     cuts = [fault for fault in faults if fault.others]
     return any(
         is_well(third, faults) and not any(f.separates(third, end) for f in cuts for end in ends)
@@ -50,28 +54,23 @@ def felt_cuts(history: History) -> Iterator[Fault]:
     for cut in pairs_of(history):
         if not has_third(history, cut):
             yield cut
-        elif is_delayed(history, cut.hosts + (cut.others or []), cut.start, cut.start + DETOUR_S):
+        elif is_delayed(history, ends_of(cut), cut.start, cut.start + DETOUR_S):
             yield replace(cut, end=min(cut.end, cut.start + DETOUR_S))
 
 
 def late_messages(history: History, counts: Counter[str]) -> Iterator[tuple[float, str]]:
-    """A receiver may be slow to look. But links keep order, so a message had reached its host
-    by the time that any later one from the same host was seen there."""
-    between = defaultdict(list)
-    for sender, receiver, sent, seen in history.messages():
-        between[sender.host, receiver.host].append((sent, seen, receiver))
-    for cut in pairs_of(history):
-        ends, faults = cut.hosts + (cut.others or []), beside(history, cut)
-        if not has_third(history, cut) or not all(is_well(end, faults) for end in ends):
-            continue
-        for source, target in (ends, ends[::-1]):
-            arrived = inf
-            for sent, seen, receiver in sorted(between[source, target], key=lambda m: -m[0]):
-                arrived = min(arrived, seen)
-                own = (f for f in history.faults if f.slot == receiver.slot)
-                if not cut.overlaps(sent, sent) or any(f.overlaps(sent, seen) for f in own):
-                    continue
+    """A receiver may be slow to look. But a mailbox keeps order, so a message was still on its way
+    when every message ahead of it there was sent."""
+    cuts = [cut for cut in pairs_of(history) if has_third(history, cut)]
+    cuts = [cut for cut in cuts if all(is_well(end, beside(history, cut)) for end in ends_of(cut))]
+    for receiver in history.workers.values() if cuts else []:
+        latest = -inf
+        for sender, sent in history.messages_to(receiver):
+            latest, hosts = max(latest, sent), [sender.host, receiver.host]
+            if any(cut.separates(*hosts) and cut.overlaps(sent, sent) for cut in cuts):
                 counts["messages round a cut"] += 1
-                if arrived - sent > DETOUR_S and not is_delayed(history, ends, sent, arrived):
-                    text = f"a message from host {source} to {target} took {arrived - sent:.1f} s"
-                    yield sent, f"no detour: {text}"
+                if latest - sent > DETOUR_S and not is_delayed(history, hosts, sent, latest):
+                    own = (f for f in history.faults if f.slot in (sender.slot, receiver.slot))
+                    if not any(fault.overlaps(sent, latest) for fault in own):
+                        text = f"from host {hosts[0]} to {hosts[1]} took {latest - sent:.1f} s"
+                        yield sent, f"no detour: a message {text}"

@@ -35,9 +35,7 @@ class Worker:
     last_success: float = -inf  # when its last successful put or fetch began
     holds: Counter[str] = field(default_factory=Counter)
     heard: dict[str, int] = field(default_factory=dict)
-    got: list[tuple[str, float, float]] = field(
-        default_factory=list
-    )  # from, by its clock, and when
+    got: list[tuple[str, float]] = field(default_factory=list)  # sent by, and by its clock when
     correction: Correction | None = None  # of its clock, unless its record went with its machine
     sends: list[tuple[float, str, int, str]] = field(default_factory=list)
     promised: list[tuple[float, dict[str, int], bool]] = field(default_factory=list)
@@ -288,12 +286,11 @@ class History:
         inner = self.values[key].inner if key in self.values else None
         return [key, *(deeper for each in inner or [] for deeper in self.nest(each))]
 
-    def messages(self) -> Iterator[tuple[Worker, Worker, float, float]]:
-        """Sender, receiver, when it was sent and when it was seen, of those that were recorded."""
-        for receiver in self.workers.values():
-            for id, sent, seen in receiver.got:
-                if (sender := self.workers.get(id)) and sender.correction:
-                    yield sender, receiver, sent + sender.correction.at(sent), seen
+    def messages_to(self, receiver: Worker) -> Iterator[tuple[Worker, float]]:
+        """Those that were recorded, in the order of their arrival: who sent each, and when."""
+        for id, sent in receiver.got:
+            if (sender := self.workers.get(id)) and sender.correction:
+                yield sender, sent + sender.correction.at(sent)
 
     def promised_counts(self) -> Iterator[tuple[Worker, str, int, float, bool]]:
         """Sender, receiver, how many messages had been sent, when, and whether it had flushed."""
@@ -477,7 +474,7 @@ class Reader:
 
     def on_got(self, at: float, sender: str, number: int, sent_at: float) -> None:
         self.worker.heard[sender] = number
-        self.worker.got.append((sender, sent_at, at))
+        self.worker.got.append((sender, sent_at))
 
     def on_relay(self, at: float, key: str, carried: bool) -> None:
         self.use(at, key).carried_far = carried

@@ -606,3 +606,9 @@ Withdrawals now pass through an expulsion with the store. A spending that was un
 One of the model's 20,000 walks from `Nest` with open tickets, which [had been dropped and was restored](test-changes-recovery.md#weaker-for-no-rules-sake-and-restored). A newcomer had an inventory with the ticket in it, and the ticket's end was still on its way there.
 `moorings cancel` asked only whether the *keepers* had confirmed, and reported success. The newcomer was then promoted, which voided that message, and for a moment a keeper had a ticket that had ended.
 Had the owner died in that moment, the ticket would have loaded again. A worker's cancel always waited for the newcomer, and now an operator's does. (`an_operators_cancel_waits_for_the_newcomer_too`)
+
+## A dead member helped to expel a stranded one
+
+Seed 101765 with `--ambush --plots`, the first 3,000 after [that rule](detours.md#a-host-that-reaches-only-the-registry) was written. A node lost the registry and one of its two peers. The other peer said that it doubted that one too, and died.
+Nothing made the node try the dead one, so for 30 s it believed in a majority. When the registry came back, it expelled the only other member of the new view.
+That time now counts only while leases are being read, since a lapsed lease has the node try its holder. And the verdict is made again on the view in which it is proposed.

@@ -67,4 +67,5 @@ That is `part` in the check's plan, for `partial`, `partial-long` and two tests 
 | `an_owner_that_nobody_hears_tries_no_host_twice` | It runs with `KeepStranded`. `an_isolated_backup_seizes_nothing` runs both with and without. | They need a host that stays a member for minutes. |
 | `test_a_value_whose_keepers_are_cut_off_is_unavailable_and_then_whole` | `expel_after` is 60 s in place of 6. A new test has the 6 s, and expects the expulsion. | It is about keepers that are still members. |
 
-The check's new rule, that no message waits 3 s, does fail on the build before this one: messages took up to 39.7 s.
+The check's new rule, that no message waits 3 s, does fail on the build before this one: messages took up to 39.5 s. Its first version went by when the receiver saw a message, and blamed a detour
+for workers that were stuck in a `flush` to a third host. It now goes by the messages that are ahead of it in the same mailbox, which shows a wait only as far as the last of those.

@@ -69,3 +69,9 @@ That is `part` in the check's plan, for `partial`, `partial-long` and two tests 
 
 The check's new rule, that no message waits 3 s, does fail on the build before this one: messages took up to 39.5 s. Its first version went by when the receiver saw a message, and blamed a detour
 for workers that were stuck in a `flush` to a third host. It now goes by the messages that are ahead of it in the same mailbox, which shows a wait only as far as the last of those.
+
+## One miss that we did not explain
+
+In one run of `lose-two-apart,partial-long` with the workers' faults (seed 12, on a busy machine), a ticket's load took 7.1 s, which is a little more than the judge allows. No cut or detour was in force.
+Its owner had been killed, and the host that then took the group's 31 values was under a `delay`. Such a repair by itself takes as long as it did before detours: 5.7, 5.7 and 5.7 s for 26 to 37 values, against 5.7, 5.7 and 6.6.
+We changed neither the repair nor that limit.

@@ -535,7 +535,7 @@ These named places in the old handshake, or spoke it. No time limit or seed was 
 | `a_link_is_a_clean_socket…` | Now `a_link_is_encrypted…`. |
 | `listening_beyond_loopback_needs_a_secret` | Removed: the transport always has one. `tests/test_security.py` still checks the refusal on a real node. |
 
-## With [spilling](spilling.md)
+## With spilling
 
 These have not yet had a second reader.
 

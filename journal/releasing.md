@@ -12,7 +12,8 @@
 
 The wheel is 8.8 MB. It is built from the source archive, so a file that is missing there fails the build. From cold that took 3 min 47 s, and 14 minutes of
 CPU, on a busy machine. Its glibc is checked by auditwheel's reading of the symbols; only the workflow would run it on 2.28. Zig compiles jemalloc and aws-lc, where
-`make build` uses the system's compiler, and all published figures are of `make build`.
+`make build` uses the system's compiler, and all published figures are of `make build`. Three alternating runs of an encrypted exchange on the busy machine could not tell them apart:
+1.9 to 2.2 ms against 1.9 to 2.0 at 1 MB, and 29 to 65 against 33 to 69 at 64 MB.
 
 `ring` was linked beside aws-lc, for the registry's HMAC and for TLS to etcd. aws-lc has the same interface, so removing it changed five lines, and `deny.toml` keeps it out.
 `cargo deny` checks licences, bans and sources in `make test`. Advisories need the network, so they are left to the workflow, and have not been checked yet.

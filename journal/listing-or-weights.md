@@ -23,7 +23,7 @@ Then 5% of the workers crashed, and all the others dropped everything.
 | listing, batched by host, coalesced | model | 0.071, 14.4 | 0.071, 3.1 | | |
 | **listing as shipped** | real code | **0.088, 13.0** | **0.089, 10.6** | **0** | **0** |
 
-The models (`crates/sim/src/load/rivals.rs`) see the same puts, sends and drops as the real code, and count
+The models (`testing/sim/src/load/rivals.rs`) see the same puts, sends and drops as the real code, and count
 in our wire format. The weights are real 64-bit weights, which run out and are topped up. Every model is
 flattered: none pays for backups, early flushes or a link's acknowledgements, or lists a sender in transit.
 The last model row is there to check the method against the real code. The unbatched run of Tidewater's

@@ -4,7 +4,7 @@
 
 The listing rules and [the in-sync rules](in-sync-keepers.md) were each checked as a separate, abstract model. That left puts, addressed and reusable
 tickets, time limits, carried handles, retiring groups, three copies, repair before expulsion, links and membership only reasoned about.
-Another abstract model would have said nothing about the code that ships, so `crates/model` searches the states of the real `Node` and the
+Another abstract model would have said nothing about the code that ships, so `testing/model` searches the states of the real `Node` and the
 real `Host`, which can be cloned and hashed for this purpose.
 
 ## How it works
@@ -65,7 +65,7 @@ There are 95 searches, of 26 million states in all, and 30,000 walks. With the p
 [The old ones are back](test-changes-recovery.md#weaker-for-no-rules-sake-and-restored), so `cargo test` now runs 20 more searches than the table below shows, and 330,000 walks.
 With fewer than 16 cores only the small ones run, in about 75 s of CPU time. `MODEL_THREADS` overrides the number of cores.
 
-`crates/model/tests/checks.rs` has the bounds, and `starts/` beside it the starts. Node 1 owns the value and node 2 backs it up.
+`testing/model/tests/checks.rs` has the bounds, and `starts/` beside it the starts. Node 1 owns the value and node 2 backs it up.
 `AT_OWNER` and `AT_THIRD` are three nodes, and say where the first holder is.
 
 | part | searches | states | the largest |
@@ -172,7 +172,7 @@ It now joins them, and finds that bug in a quarter of a second if the cure is un
 
 `crates/protocol/tests/wire.rs` gives `wire::decode` 100,000 cases a run: whole frames, cut ones, flipped
 bits, random bytes, and random or mutated bodies with good checksums. A counting allocator holds it to 64
-bytes of memory for each byte of input. The target in `fuzz/` ran 5,379,682 inputs in 121 s, with any
+bytes of memory for each byte of input. The target in `testing/fuzz` ran 5,379,682 inputs in 121 s, with any
 allocation over 1 MB counted as a failure, and found nothing. On the wire format of `560416b`, four processes
 (`-jobs=4 -workers=4`) ran 15,643,280 inputs in 171 s. All four ended at the same 3,431 edges, and found nothing. A first try with `-fork=4`
 counts for nothing: it reported no coverage, stalled after its first job, and still exited with success.

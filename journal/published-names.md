@@ -49,7 +49,7 @@ So a commit can still land just after the name was taken, if its call began befo
 
 ## What the model found
 
-`crates/model/src/published.rs` drives the real errands through every order of steps, with expulsions, swaps that land late, a name that is taken, and a restore.
+`testing/model/src/published.rs` drives the real errands through every order of steps, with expulsions, swaps that land late, a name that is taken, and a restore.
 It found four things that the tests on real processes had not, all around a restore.
 
 1. A publisher whose attempt had been finished by a sweep ended its own ticket, if that was no longer current. But its successor might not be confirmed yet, and a restore then found no edition at all.

@@ -1,6 +1,6 @@
 # The simulator
 
-`crates/sim` runs a whole cluster of the real `Host` on one thread. Frames are really encoded, and
+`testing/sim` runs a whole cluster of the real `Host` on one thread. Frames are really encoded, and
 everything else (time, the network, the registry, the bytes of values) is drawn from a seed.
 
 ```
@@ -107,7 +107,7 @@ Each of the 23 rules that can be switched off is caught. Of the first 600 seeds,
 It found three bugs, which are in `bugs.md`. Each took from thousands to tens of thousands of seeds. It did
 not find those that the model checks found in the same code, so neither replaces the other.
 
-Most failures were the oracle's own. `crates/sim/tests/failed_seeds.txt` has every failing seed with its
+Most failures were the oracle's own. `testing/sim/tests/failed_seeds.txt` has every failing seed with its
 reason. A seed replays only on the code that it ran on, since any change moves the random draws. So each
 bug also has a scripted test.
 

@@ -2,7 +2,7 @@
 
 A test that was wrong may be replaced only by one as strict, and its author doesn't get to judge that.
 These verdicts are a second reader's. The repairs named here are that reader's own. Each is as it was written at the time:
-every seed that is said to fail has since been [mended](bugs.md), and is kept in `crates/sim/tests/failed_seeds.txt`.
+every seed that is said to fail has since been [mended](bugs.md), and is kept in `testing/sim/tests/failed_seeds.txt`.
 
 ## Garbage (`crates/cli/tests/client/garbage.rs`)
 
@@ -53,7 +53,7 @@ gained two violations, both for the name of a worker whose death was a violation
 groups stay put: the sixth node needs three backups, and only two nodes have fewer than four. The test now allows
 5 on two of the first four nodes, and 3 on every later node, which is tighter than it first was.
 
-## The simulator's oracle (`crates/sim`)
+## The simulator's oracle (`testing/sim`)
 
 | Change | Verdict |
 | --- | --- |
@@ -182,9 +182,9 @@ One that does await one is left to its own 2 s of patience. The oracle is unchan
 
 We also tried moving in every case, as the real node does. Both seeds that we compared then differed from their old traces within 0.3 s, and 85231, a real bug, passed by luck.
 With the narrower rule 85231's trace is the same line for line. That of 208099 changes at 46 s, before it got stuck, so its passing proves little. Two things do:
-with the rule switched on only from 67 s the old story is told and the repeats stop, and a test in [`network.rs`](../crates/sim/src/cluster/network.rs) plants a half-read frame, and fails without the rule.
+with the rule switched on only from 67 s the old story is told and the repeats stop, and a test in [`network.rs`](../testing/sim/src/cluster/network.rs) plants a half-read frame, and fails without the rule.
 
-**A second reader, against `crates/node/src/links.rs`: as strict, and no more forgiving in any way that matters.** For an accepted connection the real rule comes to just this exception,
+**A second reader, against `crates/daemon/src/links.rs`: as strict, and no more forgiving in any way that matters.** For an accepted connection the real rule comes to just this exception,
 with the same second. The simulated node moves in fewer cases, and its way back still suffers every cut and mishap. No oracle, limit or seed changed. It is kinder in two small ways, and neither can hide a stuck link.
 Its second runs from the first write, not from the end of a handshake. And it dials where a real node would use the peer's connection, which can give that peer a fresh one up to 2 s before a real stall would.
 As with seed 273354, a kept seed need not tell its old story any more. This verdict is from reading: the reader ran no seeds.

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use moorings_client::{Operation, Wait, operate};
-use moorings_node::report::{
+use moorings_daemon::report::{
     self, Counts, Expulsion, Holding, HostStatus, Inventory, Member, OutOfReach, Restored, Roll,
     Status, Why,
 };

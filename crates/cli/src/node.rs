@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use moorings_node::{Config, Daemon, Stopper, memory::Limits};
+use moorings_daemon::{Config, Daemon, Stopper, memory::Limits};
 use moorings_protocol::Settings;
 use moorings_registry::{Registry, Tls};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytesize::ByteSize;
-use moorings_node::report::{BrokenPair, HolderKind, SilentWorker, Status, Ticket, Value};
+use moorings_daemon::report::{BrokenPair, HolderKind, SilentWorker, Status, Ticket, Value};
 
 pub fn kind_of_holder(kind: HolderKind) -> &'static str {
     match kind {

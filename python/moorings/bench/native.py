@@ -1,4 +1,4 @@
-"""Rust workers (crates/bench) in place of Python ones. They follow the same script and phases."""
+"""Rust workers (bench/native) in place of Python ones. They follow the same script and phases."""
 
 import json
 import os
@@ -44,7 +44,7 @@ def _handed_over(descriptor: int) -> str:
 
 
 def _part(index: int, script: Script, load: Load | None) -> dict:
-    """One worker's share of the script, as crates/bench/src/script.rs reads it."""
+    """One worker's share of the script, as bench/native/src/script.rs reads it."""
     common = ("hosts", "workers", "warm_up_s", "duration_s", "load_ends_s")
     part = {name: getattr(script, name) for name in common}
     part |= {"index": index, "expected": script.expected[index]}

@@ -1,4 +1,4 @@
-//! Run with `cargo +nightly fuzz run decode -- -malloc_limit_mb=1 -max_total_time=120`.
+//! In `testing`: `cargo +nightly fuzz run --fuzz-dir fuzz decode -- -malloc_limit_mb=1 -max_total_time=120`.
 //!
 //! Inputs are at most 4 KB, so an allocation of 1 MB is out of all proportion.
 

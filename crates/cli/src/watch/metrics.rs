@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use moorings_node::report::{BrokenPair, HostStatus, Status};
+use moorings_daemon::report::{BrokenPair, HostStatus, Status};
 
 /// A name, what it means, and how to read it. Counters are those whose names end in `_total`.
 type Metric<Of = HostStatus> = (&'static str, &'static str, fn(&Of) -> u64);

@@ -11,7 +11,7 @@ use std::{path::Path, thread, time::Duration};
 
 use anyhow::Result;
 use moorings_client::{Operation, Wait, operate};
-use moorings_node::report::{Inventory, Member, Roll, Status, Ticket, Value, Why};
+use moorings_daemon::report::{Inventory, Member, Roll, Status, Ticket, Value, Why};
 use serde::{Serialize, de::DeserializeOwned};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(8);

@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use moorings_node::report::{HolderKind, Holding, HostStatus, Status, Value};
+use moorings_daemon::report::{HolderKind, Holding, HostStatus, Status, Value};
 use ratatui::{
     DefaultTerminal, Frame,
     crossterm::event::{self, Event, KeyCode, KeyModifiers},

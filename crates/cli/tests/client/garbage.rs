@@ -13,8 +13,8 @@ use std::{
 
 use fastrand::Rng;
 use moorings_client::{Operation, Wait, Worker, operate};
+use moorings_daemon::report::{Inventory, Status};
 use moorings_ipc::{Call, Hello, PublishedCall, Purpose, Request, VERSION, frame};
-use moorings_node::report::{Inventory, Status};
 use moorings_protocol::{
     CallId, ClusterId, GroupId, Handle, Message, NodeId, Slab, Ticket, TicketId, TicketKind,
     ValueId, wire,

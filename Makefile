@@ -38,7 +38,10 @@ require = $(BIN)/python -c 'import tomllib; \
 .PHONY: deny dist site
 .NOTPARALLEL:
 
+# The Python packages are used where they lie, so an edit to one needs no build.
 build: .venv/requirements.txt
+	@printf '%s\n' "$(CURDIR)"/python "$(CURDIR)"/bench/workloads "$(CURDIR)"/testing/check \
+		> "$$($(BIN)/python -c 'import site; print(site.getsitepackages()[0])')/moorings.pth"
 	cargo build --release -p moorings-cli -p moorings-python -p moorings-bench
 	@$(call replace,$(RELEASE)/moorings-bench,$(BIN)/moorings-bench)
 	@$(call replace,$(RELEASE)/moorings,$(BIN)/moorings)
@@ -139,13 +142,11 @@ clean:
 	rm -rf .venv .tools build python/moorings/*.so python/*.egg-info
 	cargo clean
 
-# The package is used where it lies, so an edit to it needs no build.
 $(BIN)/python:
 	@command -v cargo >/dev/null || { echo "Moorings is built with Rust: see https://rustup.rs"; exit 1; }
 	@$(PYTHON) -c 'import sys; sys.version_info >= (3, 11) or \
 		sys.exit("Moorings needs Python 3.11 or later: name one, as in make PYTHON=python3.12")'
 	$(PYTHON) -m venv .venv || { rm -rf .venv; exit 1; }
-	echo "$(CURDIR)/python" > "$$($@ -c 'import site; print(site.getsitepackages()[0])')/moorings.pth"
 
 .venv/requirements.txt: pyproject.toml | $(BIN)/python
 	@$(call require,["project"]["dependencies"])

@@ -16,7 +16,7 @@ import time
 import numpy as np
 
 import moorings
-from moorings.bench.stage import cpu_seconds
+from moorings_bench.stage import cpu_seconds
 
 ROUNDS = {1: 1000, 16: 80, 128: 14, 2048: 3}
 

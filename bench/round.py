@@ -14,7 +14,7 @@ from brief import brief, rounded
 
 ROOT = Path(__file__).resolve().parent.parent
 PYTHON, PEERS_PYTHON = ROOT / ".venv/bin/python", ROOT / ".tools/peers/bin/python"
-BENCH = ROOT / "python/moorings/bench"
+BENCH = ROOT / "bench/workloads/moorings_bench"
 FULL_LOADS = ["counts", "ensemble"]
 WAITS = ["gate", "exchange", "handoff", "floor", "idle", "rate", "cores", "errors"]
 

@@ -18,6 +18,12 @@ CPU, on a busy machine. Its glibc is checked by auditwheel's reading of the symb
 `ring` was linked beside aws-lc, for the registry's HMAC and for TLS to etcd. aws-lc has the same interface, so removing it changed five lines, and `deny.toml` keeps it out.
 `cargo deny` checks licences, bans and sources in `make test`. Advisories need the network, so they are left to the workflow, and have not been checked yet.
 
+## What the wheel leaves out
+
+The benchmark and the checker were over two thirds of the Python package, and the daemon linked the benchmark's native workers. They are now two packages, since neither imports the other,
+and a program, `moorings-bench`. The commands look for an installed package, then in the checkout that `moorings` lies in or that pip installed it from. They don't look in the
+current directory, which would run whatever code happened to be there.
+
 ## Different versions
 
 Both handshakes already had a version, and we took the matter for closed. It was not:

@@ -19,7 +19,7 @@ every seed that is said to fail has since been [mended](bugs.md), and is kept in
 - **Holding back the `fire_and_forget` task: as strict about early frees, and narrower about leaks.** The argument
   must now outlive a longer wait. A quick task is no longer tested, so its leak is listed in `docs/dask.md`.
 
-## The promise check (`python/moorings/check`)
+## The promise check (`testing/check/moorings_check`)
 
 | Change | Verdict |
 | --- | --- |

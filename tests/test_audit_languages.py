@@ -9,10 +9,10 @@ from pathlib import Path
 import pytest
 
 import moorings
-from moorings.check import machine
-from moorings.check.cluster import Cluster
-from moorings.check.plan import Plan
-from moorings.check.record import Clock, Fault
+from moorings_check import machine
+from moorings_check.cluster import Cluster
+from moorings_check.plan import Plan
+from moorings_check.record import Clock, Fault
 from support import MB, MOORINGS, await_empty, etcd_program, eventually
 from toolchain import PROGRAMS
 

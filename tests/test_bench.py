@@ -10,7 +10,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from moorings.bench import ensemble, handoffs, payload, plan, timing
+from moorings_bench import ensemble, handoffs, payload, plan, timing
 from support import free_port
 
 pytestmark = pytest.mark.slow

@@ -15,8 +15,8 @@ from dataclasses import replace
 import pytest
 
 import moorings
-from moorings.check import plan
-from moorings.check.record import Clock
+from moorings_check import plan
+from moorings_check.record import Clock
 from support import ROOT, available_cores, etcd_program
 
 pytestmark = [pytest.mark.heavy, pytest.mark.timeout(900)]

@@ -3,7 +3,7 @@
 import itertools
 import random
 
-from moorings.check.clocks import align
+from moorings_check.clocks import align
 
 
 def test_clocks_that_differ_and_drift_agree_once_aligned():

@@ -4,9 +4,9 @@ import json
 
 import pytest
 
-from moorings.check.history import History
-from moorings.check.judge import Judge
-from moorings.check.record import Fault
+from moorings_check.history import History
+from moorings_check.judge import Judge
+from moorings_check.record import Fault
 
 KEY = "0-128-00000000002a"
 TAG = 0x2A

@@ -2,7 +2,7 @@
 
 import pytest
 
-from moorings.check.record import Fault
+from moorings_check.record import Fault
 from test_check_judge import violations  # noqa: F401
 
 

@@ -3,12 +3,14 @@
 import json
 import os
 import re
+import shutil
 import subprocess
 import sys
 
+import numpy
 import pytest
 
-from support import MB, MOORINGS, await_stats, command, eventually, noise
+from support import MB, MOORINGS, ROOT, await_stats, command, eventually, noise
 
 
 def test_status_shows_the_cluster(cluster, a):
@@ -117,3 +119,14 @@ def test_a_node_among_the_dead_members_of_an_old_cluster_says_what_to_do(start, 
     cluster.add_node()
     assert connect(newcomer).put(b"saved").fetch() == b"saved"
     assert "expel" not in command("status", node=newcomer).stdout.replace("expelled", "")
+
+
+def test_the_checker_is_found_in_the_checkout_that_pip_installed_from(tmp_path):
+    import_path = tmp_path / "lib" / "site-packages"
+    shutil.copytree(ROOT / "python" / "moorings", import_path / "moorings")
+    (import_path / "numpy").symlink_to(numpy.__path__[0])
+    (record := import_path / "moorings-0.dist-info").mkdir()
+    (record / "direct_url.json").write_text(json.dumps({"url": ROOT.as_uri(), "dir_info": {}}))
+    # With -S, nothing that `make build` has put on the path is seen.
+    words = [sys.executable, "-S", "-m", "moorings.check", "--help"]
+    assert subprocess.check_output(words, cwd=import_path).startswith(b"usage: moorings check")

@@ -12,10 +12,10 @@ import pytest
 
 import moorings
 from faults import EXPELLED_BY_SECONDS, Saved
-from moorings.check.cluster import Cluster
-from moorings.check.plan import Plan, part
-from moorings.check.proxy import Proxy
-from moorings.check.record import Clock, Fault
+from moorings_check.cluster import Cluster
+from moorings_check.plan import Plan, part
+from moorings_check.proxy import Proxy
+from moorings_check.record import Clock, Fault
 from support import MB, MOORINGS, SETTLE_SECONDS, await_empty, etcd_program, eventually, takes
 
 pytestmark = pytest.mark.slow

@@ -14,7 +14,7 @@ import pytest
 
 import moorings
 from faults import Saved, fill
-from moorings.check import disk
+from moorings_check import disk
 from support import (
     MB,
     MOORINGS,

@@ -2,6 +2,7 @@
 
 import platform
 import re
+import shutil
 import subprocess
 import sys
 import zipfile
@@ -56,3 +57,16 @@ def test_the_command_is_of_the_same_release_and_finds_its_python(run):
 def test_the_wheel_has_the_types_and_the_settings_for_mpi(wheel):
     names = set(zipfile.ZipFile(wheel).namelist())
     assert {"moorings/py.typed", "moorings/_native.pyi", "moorings/run/open-mpi.conf"} <= names
+
+
+@pytest.mark.parametrize(
+    "command, folder", [("bench", "bench/workloads"), ("check", "testing/check")]
+)
+def test_a_tool_that_is_not_in_the_wheel_says_how_to_install_it(run, tmp_path, command, folder):
+    done = run("moorings", command, "--help")
+    assert done.returncode == 1 and f"`pip install ./{folder}`" in done.stderr
+    pip = run("python", "-c", "import sys; print(sys.prefix, end='/bin/pip')").stdout
+    subprocess.run(
+        [pip, "install", "-q", shutil.copytree(ROOT / folder, tmp_path / "copy")], check=True
+    )
+    assert run("moorings", command, "--help").stdout.startswith(f"usage: moorings {command}")

@@ -30,7 +30,7 @@ SHAPES = {
 def last_line_of(command: list, work: dict) -> dict:
     """Runs one system's script, which takes its work and gives its result as JSON."""
     # Every side uses the benchmark's own data, check and percentiles.
-    paths = os.pathsep.join(map(str, [HERE, ROOT / "python/moorings/bench"]))
+    paths = os.pathsep.join(map(str, [HERE, ROOT / "bench/workloads/moorings_bench"]))
     environment = os.environ | {"PYTHONPATH": paths, "OPENBLAS_NUM_THREADS": "1"}
     words = [*command, json.dumps(work)]
     done = subprocess.run(words, env=environment, capture_output=True, text=True, check=False)

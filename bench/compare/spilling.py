@@ -16,9 +16,9 @@ from pathlib import Path
 
 import numpy as np
 
-from moorings.bench import options, workloads
-from moorings.bench.payload import size_name
-from moorings.bench.timing import for_json, summarise
+from moorings_bench import options, workloads
+from moorings_bench.payload import size_name
+from moorings_bench.timing import for_json, summarise
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
@@ -39,7 +39,7 @@ def on_ray(words: list[str], scratch: str) -> dict:
     work = {"plan": plan, "workers": drawn.workers, "hosts": given.nodes, "seed": given.seed}
     work |= {"memory_bytes": given.memory, "keep_s": given.keep, "duration_s": given.duration}
     (file := Path(scratch, "work.json")).write_text(json.dumps(work))
-    paths = os.pathsep.join(map(str, [HERE, ROOT / "python/moorings/bench"]))
+    paths = os.pathsep.join(map(str, [HERE, ROOT / "bench/workloads/moorings_bench"]))
     command = [ROOT / ".tools/peers/bin/python", HERE / "bytes_ray.py", f'{{"file": "{file}"}}']
     output = subprocess.check_output(command, env=os.environ | {"PYTHONPATH": paths})
     found = json.loads(output.splitlines()[-1])

@@ -9,6 +9,8 @@ import threading
 import time
 from multiprocessing.connection import Connection
 
+import moorings
+
 from .timing import sleep_until
 
 COMMAND = os.path.join(os.path.dirname(sys.executable), "moorings")
@@ -18,9 +20,10 @@ GAP_SHARE = 0.25  # Each later gap is this share of the wait so far, and so is t
 
 
 def native_worker(kind: str) -> list[str]:
-    """The command that runs one. An older build has its native workers inside `moorings`."""
-    program = f"{COMMAND}-bench"
-    return [program, kind] if os.path.exists(program) else [COMMAND, f"bench-{kind}"]
+    """The command that runs one. Release 0.1 has its native workers inside `moorings`."""
+    if moorings.__version__.startswith("0.1."):
+        return [COMMAND, f"bench-{kind}"]
+    return [f"{COMMAND}-bench", kind]
 
 
 class Frees:

@@ -2,9 +2,11 @@
 
 import argparse
 import json
+import os
 import re
 import secrets
 
+from .frees import native_worker
 from .payload import GB, KB, MB
 
 FULL_LOADS = ("counts", "ensemble")
@@ -107,6 +109,8 @@ def parse(arguments: list[str] | None = None) -> argparse.Namespace:
         parser.error("--aimed is for the exchanges of Python workers; leave it out")
     if options.keep and (options.native or options.workload != "bytes"):
         parser.error("--keep is for bytes with Python workers; leave it out")
+    if options.native and not os.path.exists(native_worker("play")[0]):
+        parser.error("the native workers are missing; run `make build`, and use .venv/bin/moorings")
     if options.native and options.workload == "sizes":
         parser.error("sizes has no native workers; leave out --native")
     if options.native and options.workload == "relay" and options.fault:

@@ -38,11 +38,13 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [Bulk transfer](bulk-transfer.md): page faults, why `sendfile` lost and then won, and going round a silent source.
 - [The backup of a long put](long-puts.md): telling one that has stopped from one that is slow.
 - [Detours](detours.md): forwarding whole connections round a broken pair, and expelling a host that reaches only the registry.
+- [Several streams](stripes.md): stripes, the sizes beside Ray and MPI, and how RDMA would fit.
 - [Slow hosts](slow-hosts.md): trials against another peer, so that a slow host is gone round and a slow network is left alone.
 - [A value that everyone fetches](broadcast.md): passing it on from host to host, chunk by chunk.
 - [The 1 MB exchange](exchange-latency.md): where the wait at full load goes, and what shortened it.
+- [A node's loop](node-loop.md): what made four nodes fast, what did not help sixty, and where a handoff's microseconds go.
 - [Aimed puts](aimed-puts.md): one transfer that both saves and delivers, in place of two guesses.
-- [Fetching ahead](fetching-ahead.md): guessing from the line of code that made a put.
+- [Fetching ahead](fetching-ahead.md): guessing from the line of code that made a put. Removed.
 - [Sending ahead](sending-ahead.md): answering a pull before it is made, and measuring a small gain in much noise.
 - [TLS](tls.md): authenticating from one secret, arrays in the clear against encrypted, and what the main job paid.
 - [Huge pages](huge-pages.md): a safeguard that had switched them off.

@@ -29,6 +29,35 @@ Only the last two were built, and both are needed: the spare copy also serves a 
 - **A name that can't be found** costs a put 25 ms, and then nothing for 2 s. That was at first the whole limit, and on a starved machine one put in
   about twenty then lost a consumer whose look-up was merely slow. A put now waits up to 250 ms for the registry's first answer.
 
+## Round trips
+
+From the start of the put until the consumer has the bytes, between hosts:
+
+| | save | hand over | fetch | in all | transfers |
+| --- | --- | --- | --- | --- | --- |
+| 84e6679, when it had not guessed | 2 | ½ | 1 | 3½ | 2 |
+| plain, up to 4 MiB | 1 | ½ | 1 | 2½ | 2 |
+| aimed, up to 4 MiB | 1 | ½ | 0 | 1½ | 1 |
+| aimed, larger | 2 | ½ | 0 | 2½ | 1 |
+
+The last round trip of a short one is promise 1: `put` returns when the backup has answered, and only then can the program send the handle. A large value keeps its request, so that the backup has found room before any byte moves.
+
+Between two-core machines, one exchange at a time (`bench/two_machines.py`, one run, on cb18f29), the medians were these, in ms:
+
+| | one raw transfer | plain | aimed | aimed over raw | target |
+| --- | --- | --- | --- | --- | --- |
+| 1 MB | 17.1 | 38.0 | 20.6 | 1.21 | 1.5 |
+| 16 MB | 249 | 472 | 253 | 1.02 | 1.15 |
+| 128 MB | 2,006 | 2,821 | 1,501 | 0.75 | 1.15 |
+
+The last is under one because that link gave more to several streams than to one.
+
+## Opening the groups
+
+At full load on 60 nodes, aimed exchanges had a *longer* tail than plain ones: 72 to 273 ms against 48. On 60 machines the p99 was over 150 ms for the first 14 s, and then fell below the plain one. So it was the opening of the groups.
+The simulator had shown three views for that, but its hosts all found their consumers in the same moment. At the load's own pace of 1.3 exchanges a second it took 104, and each held up every link.
+The member that pools the petitions now rests after a view that opens groups, for 30 ms a member and at most 2 s. It then takes 6 views. Puts lose nothing but the saving, since a spare copy goes meanwhile.
+
 ## Trying to break them
 
 Someone who had not written aimed puts added them to all three checks, as new mixes, so that the older seeds draw what they did.

@@ -41,4 +41,5 @@ The rules are in [the protocol](../docs/protocol.md#keepers). There are now 21 k
 - The first round turned down a "ready" flag for a new backup, because it needed a rule for an owner lost before it was set, and another
   for a group with no copy. Those two rules are *down* and *lost*, and they are a few lines each. Avoiding them took about 1,700.
 - We expected the crate to lose those 1,700 lines. It lost about half as many, because early repair is new, and because parts with
-  private state need an interface where shared fields needed none.
+  private state need an interface where shared fields needed none. It went from 7,808 lines to 6,970 (0d1719c), and to 7,510 with each part's own tests and the fixes (7abb5ad).
+  Aimed puts, published names, selective receiving, spilling and steering have since taken it past 9,500.

@@ -3,7 +3,30 @@
 On one machine the nodes share a clock, a kernel and a loopback that never loses anything. These
 runs take that away. Every figure here is in [`bench/results/machines`](../bench/results/machines).
 
-## The latest results
+## The second round
+
+9fdc5f9 and 84e6679, in turn, with etcd. Runs of 20 s at full load. The raw link is the floor: a round trip of 1.5 to 4.3 ms, and 14 to 20 ms for the same two transfers of 1 MB on an idle cluster.
+On four machines the load nearly fills their links, and the floor's own p99 shows it. Waits are p50 and p99, in ms.
+
+| | exchange | loaded floor | any handoff | thousand handoffs a second | cores of all nodes |
+| --- | --- | --- | --- | --- | --- |
+| **4 machines of 8 cores**, `counts` | 45, 134; 74, 488; 46, 105 | 22, 118; 29, 4,044; 22, 134 | 8, 33; 13, 132; 9, 32 | 200; 197; 200 | 4.2 |
+| 84e6679 | 68, 300; 70, 289; 66, 322 | 21, 220; 21, 216; 20, 186 | 13, 51; 13, 53; 13, 56 | 195 | 3.3 |
+| aimed | 39, 105 | 21, 126 | 9, 33 | 200 | 4.3 |
+| `ensemble` | 125, 316; 140, 332 | 23, 326; 29, 268 | 28, 109; 31, 103 | 200 | 3.5 |
+| 84e6679, which missed its memory gate | 29,875, 62,761 | 19, 170 | 627, 8,672 | 72 | 3.3 |
+| **60 machines of 2 cores**, `counts` | 32, 122 | 25, 79 | 1.9, 18 | 200 | 13.3 |
+| 84e6679 | 27, 150 | 23, 111 | 19, 124 | 200 | 9.6 |
+| aimed, [while its groups opened](aimed-puts.md#opening-the-groups) | 24, 157 | 22, 51 | 2.2, 74 | 200 | 14.1 |
+| `ensemble` | 47, 191 | 23, 90 | 2.2, 25 | 200 | 13.5 |
+
+A first run on four machines (53, 187) is left out, because our script had hidden the command that follows frees.
+
+**One machine lost at peak.** Of 60, the worst wait between the others was 230 ms. **Of four it was 37 s.** No promise broke, but every worker stood still until the expulsion.
+A link kept 4 MiB for a peer before it throttled the senders. Among 60 hosts that outlasts the 30 s, and among four it lasted about three. A worker with one thread that is throttled for one receiver has stopped for all.
+A larger limit for every link would let a slow one put seconds of queue in front of its bookkeeping. So only the links to peers that don't answer get more, and they share 128 MiB. LOSE
+
+## The first round's last results
 
 The fault check ran on `cd2211b`, the hour on `d6a9e72`, and the rest on `1ced004`.
 Each machine has two cores and carries a sixtieth of the full load.

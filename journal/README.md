@@ -87,5 +87,6 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [Bugs](bugs.md): each one, with the run that showed it.
 - [Measuring](measuring.md): making a load that does not flatter.
 - [A second full load](second-load.md): one written without sight of the first, and timing every kind of handoff.
+- [The first round's figures](first-round-figures.md): every series up to 84e6679.
 - [The baseline](baseline.md): the figures of the first build that worked.
 - [Separate machines](separate-machines.md): the load and the faults across a real network.

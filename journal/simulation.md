@@ -196,7 +196,7 @@ a host, each second: 2434 messages (busiest 3541), 96 kB (busiest 122), 600 leas
 
 ### With faults
 
-`load --faults` kills and pauses while the load goes on. [The result](../docs/performance.md#six-hundred-simulated-hosts-with-faults)
+`load --faults` kills and pauses while the load goes on. [The result](first-round-figures.md#six-hundred-simulated-hosts-with-faults)
 is for a tenth of the load above, which by its rate would have taken about an hour. A value may wait only for a silent host that held
 it, stored it or was sent it from a second before the faults on. Counting holders is a weaker judge than the oracle. On 40 hosts it caught
 `DeadWorkerHolds` and `NoHoldInTransit`, but not `FreeWhileRebuilding`, presumably because a value with 20 holders is on some early report.

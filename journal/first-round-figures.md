@@ -1,4 +1,6 @@
-# Performance
+# The first round's figures
+
+This was the page on performance at 84e6679, with [slack](slack.md) and the first round's targets. [The present figures](../docs/performance.md).
 
 Moorings holds the full load, and passes handles over 300 times as fast as Ray. At full load, the p99 wait of a 1 MB exchange was 13.5, 16.9 and 16.9 ms in three runs, against the baseline's 28 to 46.
 **That wait meets none of its three targets in every run.** It is 1.88 to 2.01 times that of plain sockets under the same load, where the target is 2. It is 3.8 to 14 times that of idle sockets, and not 3. Beside Ray it is 1/4.7 to 1/6.5 of Ray's, where the target is 1/5.
@@ -23,7 +25,7 @@ That series ran over loopback on a development machine with 32 virtual Intel cor
 | the same at half of Ray's highest rate | 1/5 of Ray's | 1/5.3, 1/6.5, **1/4.7** (Ray: 27, 33, 21 ms) | not run | **missed** in one run, and in all three of `afe53c6`. It is mostly Ray's wait that moved |
 | handoffs/s from Python | 200,000 held, to within 1% | 199,773, 199,661, 199,780 | held | met |
 | the same, in a relay | 50 × Ray's best | 354, 328, 424 × (Ray: 10,849; Dask: 1,449 †) | [about as fast](#the-other-workloads) | met |
-| handoffs/s, native | 2 million | **1.86**, 3.02, **1.91** million | 2.39, 2.33, 2.32 † | **missed** in two runs, by up to 7%, and in two of [five more](../journal/exchange-latency.md#was-it-the-machine-or-a-regression). `0e3157e` does no better on this machine, and had 2.3 to 2.9 on an AMD one |
+| handoffs/s, native | 2 million | **1.86**, 3.02, **1.91** million | 2.39, 2.33, 2.32 † | **missed** in two runs, by up to 7%, and in two of [five more](exchange-latency.md#was-it-the-machine-or-a-regression). `0e3157e` does no better on this machine, and had 2.3 to 2.9 on an AMD one |
 | bookkeeping for a handoff | 0.1 messages, 40 bytes | 0.078, 14 | 0.078, 14 † | met |
 | CPU of a node | 0.2 core | 0.171, 0.159, 0.182 | 0.211, 0.205, 0.195 | met on average; **the busiest takes 0.26 to 0.30** |
 | node memory for a handle, after 300 s | 128 bytes | 98, 98, 98 | 215, 214, 215 after 60 s | met |
@@ -35,16 +37,16 @@ That series ran over loopback on a development machine with 32 virtual Intel cor
 | same-host fetch, 2 GB against 1 MB | within 2 × | 0.90, **2.08**, 1.80 × (2 GB took 0.08 ms each time) | 1.3, 0.87, 1.1 × † | met in two runs of three, as on 24 machines. Each is the median of 25 calls |
 | 256 MB to all, on 24 machines, on `1ced004` | 3 × one transfer | 1.43, 1.28, 1.15 × | 1.58, 1.75, 1.70 ×, on other machines | met |
 | worst surviving wait after a fault, on `cd2211b` | 1 s | killed 23 ms, paused 149 ms; 419 ms on 24 machines, on `1ced004` | not run | met for 1 MB, in one run each |
-| the whole wait of [a long put that loses its backup](../journal/long-puts.md), on an idle cluster and an earlier commit | 1 s | 64 MB: killed 0.09 s, paused 0.48 s. 1 GB: 1.0 to 1.9 s. 2 GB: 2.0 to 3.5 s | not run | met at 64 MB. **Missed** at 1 and 2 GB, which take 1.0 and 2.1 s undisturbed; the fault adds up to 0.8 and 1.4 s |
-| 10,000 workers on 600 simulated hosts | promises hold; own traffic and a constant for each peer | 4 messages and 100 bytes a second for each peer | not run | [met](../journal/simulation.md#six-hundred-hosts-again), with 130 bytes; [with faults](#six-hundred-simulated-hosts-with-faults) at a tenth of that load |
+| the whole wait of [a long put that loses its backup](long-puts.md), on an idle cluster and an earlier commit | 1 s | 64 MB: killed 0.09 s, paused 0.48 s. 1 GB: 1.0 to 1.9 s. 2 GB: 2.0 to 3.5 s | not run | met at 64 MB. **Missed** at 1 and 2 GB, which take 1.0 and 2.1 s undisturbed; the fault adds up to 0.8 and 1.4 s |
+| 10,000 workers on 600 simulated hosts | promises hold; own traffic and a constant for each peer | 4 messages and 100 bytes a second for each peer | not run | [met](simulation.md#six-hundred-hosts-again), with 130 bytes; [with faults](#six-hundred-simulated-hosts-with-faults) at a tenth of that load |
 
-[Separate machines](../journal/separate-machines.md) has the runs on 8, 24 and 60 machines, whose links are slow enough to hide
+[Separate machines](separate-machines.md) has the runs on 8, 24 and 60 machines, whose links are slow enough to hide
 most of what Moorings adds. Those on 24 are of `1ced004`. The hour on 60, of `d6a9e72`, held the rate with no error, at 0.166 of a core for each node. Its p99 was 49.5 ms, beside 37.5 for
 the loaded floor and 30.6 for the idle one, and its worst direct wait 0.3 s. Earlier hours, on other machines, had 59.2 ms beside 52.5 (`b112802`), 37.8 beside 38.3 (`535651b`), and 216 on noisy ones (`1ced004`).
 
 ![The nodes' memory in each of four hour-long runs](../bench/results/machines/memory.png)
 
-[jemalloc](../journal/bookkeeping-memory.md#leaving-glibc) made the line flatter, but not lower. A node at rest is 0.4 MB larger with it, which the figure for each handle leaves out.
+[jemalloc](bookkeeping-memory.md#leaving-glibc) made the line flatter, but not lower. A node at rest is 0.4 MB larger with it, which the figure for each handle leaves out.
 
 ## The exchange at full load
 
@@ -95,9 +97,9 @@ The series before that, on a quieter AMD machine, had 300 s for both:
 | | 0.06% | 8.33 | 18.5 | 27.4 | 43.0 | 24.9 | 2.53 | 5.40 | 1.88 |
 | | 0.25% | 8.80 | 25.5 | 38.9 | 58.9 | 35.3 | 2.58 | 6.37 | 1.96 |
 
-- **The quiet run of `0e3157e` met both floors' targets, at 5.4 ms, and the present code has not run on such a machine.** The difference is the machine's: [in turn on the Intel one](../journal/exchange-latency.md#was-it-the-machine-or-a-regression), `0e3157e` had 9.0 to 15.3 ms and `afe53c6` 10.1 to 11.6, in runs of 60 s.
+- **The quiet run of `0e3157e` met both floors' targets, at 5.4 ms, and the present code has not run on such a machine.** The difference is the machine's: [in turn on the Intel one](exchange-latency.md#was-it-the-machine-or-a-regression), `0e3157e` had 9.0 to 15.3 ms and `afe53c6` 10.1 to 11.6, in runs of 60 s.
 - **Over three relays** the p99 is 2.3, 2.5 and 2.4 times that of its own floor.
-- The load alone doubles the floor, which leaves little of the three times that the idle floor allows. [The journal](../journal/exchange-latency.md) says where the time goes and what was tried.
+- The load alone doubles the floor, which leaves little of the three times that the idle floor allows. [The journal](exchange-latency.md) says where the time goes and what was tried.
 - The load takes about 23 cores, or 21 of the AMD ones, and **the wait grows quickly when fewer are left**. An exchange wakes a process more than twice as often as the floor does, and each waking can then queue.
 
 ### Higher rates
@@ -168,22 +170,22 @@ cargo run --release -p moorings-sim -- load --hosts 600 --workers 10000 --second
 ```
 
 That takes 15 minutes of one core and 1.6 GB. It is Tidewater's load spread over ten times the hosts, so a batch is nearly empty and a
-handoff costs 4.2 messages. Ten times the load has been run [only without faults](../journal/simulation.md#ten-times-the-cluster).
+handoff costs 4.2 messages. Ten times the load has been run [only without faults](simulation.md#ten-times-the-cluster).
 The hosts that are lost are drawn so that no value loses both keepers, and this load has no tickets or containers.
 
 ## What the gains cost
 
 Against the baseline at full load, the p99 of a quiet AMD run fell from 19 ms to between 5 and 7, the machine's busy cores from 28 to 21, and the memory for a handle from 234 bytes to 97.
 
-- [Slack](../journal/slack.md) gave much of that, by holding messages back for up to 0.2 s. It has been removed.
+- [Slack](slack.md) gave much of that, by holding messages back for up to 0.2 s. It has been removed.
 - In `bytes`, on `1ced004`, a node used 15 to 32% more CPU, and its workers 15 to 20% less. The p99 of 16 MB was worse in two runs of three, and so was the time to free a large value.
 - The busiest node at full load rose from about 0.29 of a core to 0.31.
 - The relays gained nothing that we can show in alternating runs.
-- On 24 noisy machines the p99 of `1ced004` was worse than that of `5da8105` in [all three pairs](../journal/separate-machines.md#how-cost-grows-with-the-machines). We can't say whether that is the code.
+- On 24 noisy machines the p99 of `1ced004` was worse than that of `5da8105` in [all three pairs](separate-machines.md#how-cost-grows-with-the-machines). We can't say whether that is the code.
 
 ### Fetching ahead, and overlapping the steps
 
-[This work](../journal/exchange-latency.md#a-second-look-at-each-step) ran in turn with the commit before it, in short runs. Waits are in ms.
+[This work](exchange-latency.md#a-second-look-at-each-step) ran in turn with the commit before it, in short runs. Waits are in ms.
 
 | | before, `e787eaf` | after, `f93b04c` |
 | --- | --- | --- |
@@ -207,23 +209,5 @@ in every pair of `counts`, and the quietest pair is level. The 300 s runs of `1c
 
 ### Sending ahead, and huge pages
 
-[Each](../journal/sending-ahead.md) of [these](../journal/huge-pages.md) was switched on and off within single runs on a shared machine, and took 0.1 to 0.3 ms off the median there. **They never ran in turn with the commit before them.**
+[Each](sending-ahead.md) of [these](huge-pages.md) was switched on and off within single runs on a shared machine, and took 0.1 to 0.3 ms off the median there. **They never ran in turn with the commit before them.**
 Across two machines, the quiet median at full load fell from 2.96 ms to 2.67, and **the wait beside Ray's load did not change**. A wrong guess moves a value for nothing, and huge pages may take a hundredth of a core.
-
-## Repeating it
-
-```
-make build && . .venv/bin/activate
-make .tools/peers/requirements.txt
-BASELINE=../baseline python bench/round.py  # one round of most of this page, in 12 minutes
-moorings bench counts --duration 15 --fault kill
-moorings bench counts --duration 20 --fault pause
-moorings bench steps --duration 12
-python bench/idle.py
-make compare-sizes
-make compare-load COMPARE="--duration 20"   # this searches for the best shapes again
-.tools/peers/bin/python bench/plot.py       # draws the recorded runs; plot_memory.py, the hours
-```
-
-Add `--json | python bench/brief.py NAME` for a line like the recorded ones.
-[The benchmark's page](../bench/README.md#driving-an-older-build) says how to build the baseline.

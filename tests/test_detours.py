@@ -153,6 +153,26 @@ def test_another_third_takes_over_from_one_that_fails(tmp_path, fate):
 
 
 @isolated
+def test_long_messages_arrive_soon_after_the_only_third_is_restarted(tmp_path):
+    hosts = Hosts(tmp_path, count=7)
+    alone, _, *others = hosts.workers
+    body = noise(40_000).tobytes()
+    with hosts.losing(*(pair for host in range(2, 7) for pair in [(0, host), (host, 0)])):
+        third = hosts.nodes[1]
+        third.kill()
+        third.wait()
+        for other in others:
+            alone.send(other.id, body)
+            other.send(alone.id, body)
+        time.sleep(5)
+        hosts.nodes[1] = subprocess.Popen(third.args, stdout=subprocess.PIPE)
+        assert hosts.nodes[1].stdout.readline()
+        with takes(at_most=8):
+            for receiver in [*others, *[alone] * len(others)]:
+                assert receiver.recv(timeout=30).body == body
+
+
+@isolated
 def test_two_racks_that_are_cut_apart_find_the_one_host_that_reaches_both(tmp_path):
     hosts = Hosts(tmp_path, count=13)
     with contextlib.ExitStack() as stack:

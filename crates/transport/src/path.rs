@@ -37,6 +37,8 @@ const BETWEEN_SEARCHES: Duration = Duration::from_millis(500);
 const THIRDS_IN_A_SEARCH: usize = 24;
 /// Just after one that found nothing. Each probe waits in a paused peer's queue of connections.
 const THIRDS_IN_A_FURTHER_SEARCH: usize = 2;
+/// A member that has just joined may be the only third, and the peer may not know of it yet.
+const FULL_SEARCHES_AFTER_A_JOIN: u32 = 2;
 const BETWEEN_TRIES_OF_DIRECT: Duration = Duration::from_secs(1);
 
 /// The third member, or `None` for the direct path.
@@ -133,10 +135,18 @@ impl Pathfinder {
 
     async fn answer_doubts(&self) {
         let mut failed_at: Option<Instant> = None;
+        let (mut newest_member, mut full_searches_left) = (None, 0);
         loop {
             self.path.doubts.notified().await;
-            let is_further = failed_at.is_some_and(|at| at.elapsed() < BETWEEN_SEARCHES * 4);
-            let thirds = if is_further { THIRDS_IN_A_FURTHER_SEARCH } else { THIRDS_IN_A_SEARCH };
+            let newest = self.membership.introductions().into_iter().max();
+            if failed_at.is_none_or(|at| at.elapsed() >= BETWEEN_SEARCHES * 4) {
+                full_searches_left = 1;
+            } else if newest > newest_member {
+                full_searches_left = FULL_SEARCHES_AFTER_A_JOIN;
+            }
+            let is_full = full_searches_left > 0;
+            let thirds = if is_full { THIRDS_IN_A_SEARCH } else { THIRDS_IN_A_FURTHER_SEARCH };
+            (newest_member, full_searches_left) = (newest, full_searches_left.saturating_sub(1));
             // Boxed, so that a path that nobody doubts does not keep room for it.
             failed_at = (!Box::pin(self.search(thirds)).await).then(Instant::now);
             sleep(BETWEEN_SEARCHES).await;

@@ -146,6 +146,7 @@ struct Shared {
     /// What has arrived of each stripe of the values that are being passed on.
     arriving: Mutex<HashMap<(ValueId, PullId), Stripes>>,
     lines: Lines,
+    sent_bytes: AtomicU64,
     complaints: Complaints,
 }
 
@@ -211,6 +212,7 @@ impl Transport {
             spilled: Mutex::default(),
             arriving: Mutex::default(),
             lines: Lines::default(),
+            sent_bytes: AtomicU64::default(),
             complaints: Complaints::default(),
         });
         long.handle.spawn(accept::run(shared.clone(), listener));

@@ -81,10 +81,10 @@ async fn answer(
     let part = offset as usize..offset.saturating_add(len) as usize;
     match route {
         Route::Zeros => return trial::send_zeros(channel).await,
-        Route::Ping => return channel.send(&Reply::Timed { micros: None }).await,
+        Route::Ping => return channel.send(&pong(shared)).await,
         Route::Warning(sick) => {
             shared.membership().inspect(|membership| trial::heed_warning(membership, sick));
-            return channel.send(&Reply::Timed { micros: None }).await;
+            return channel.send(&pong(shared)).await;
         }
         Route::TimeZeros { limit_ms, counting } => {
             let membership = shared.membership().ok_or(io::ErrorKind::ConnectionAborted)?;
@@ -158,6 +158,11 @@ async fn answer(
     send_reply(shared, channel, &Reply::Sending, here, part, stopwatch.flatten()).await
 }
 
+fn pong(shared: &Shared) -> Reply {
+    let received = shared.membership().map_or(0, |membership| membership.received_bytes());
+    Reply::Pong { moved_bytes: received + shared.sent_bytes.load(Ordering::Relaxed) }
+}
+
 /// A reply that goes with the first bytes saves the puller a wake-up, so it waits a moment for them.
 async fn send_reply(
     shared: &Shared,
@@ -198,6 +203,7 @@ async fn send_part(
         channel.queue(&Next::Some(Piece { len: (end - start) as u32, cover, sum }));
         let origin = so_far.range().start;
         channel.send_piece(&so_far.as_slice()[start - origin..end - origin], cover).await?;
+        shared.sent_bytes.fetch_add((end - start) as u64, Ordering::Relaxed);
         if let Some(stopwatch) = &mut stopwatch {
             stopwatch.excuse(waited);
             stopwatch.count((end - start) as u64);

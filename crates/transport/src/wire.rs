@@ -45,7 +45,7 @@ pub enum Route {
     Around(PullId, NodeId),
     /// Of no value, for a trial.
     Zeros,
-    /// Also for a trial. The reply is a time that says nothing.
+    /// Also for a trial.
     Ping,
     /// The asker has found this node sick. The reply is the same.
     Warning(NodeId),
@@ -66,6 +66,10 @@ pub enum Reply {
     /// A whole value of this length follows unasked. If the next request is for all of it, this is
     /// its reply. Otherwise the reply comes after it.
     Ahead(ValueId, u64),
+    /// To a ping, with all that the node has sent and received of values.
+    Pong {
+        moved_bytes: u64,
+    },
     /// Absent if it was beyond the limit.
     Timed {
         micros: Option<u32>,

@@ -2,6 +2,7 @@
 //! what was found.
 
 pub mod paces;
+mod pings;
 pub mod trial;
 
 use std::{
@@ -118,8 +119,7 @@ impl Stopwatch {
     fn judge(&mut self, lap: Lap) {
         let (mut paces, now) = (lock(&self.membership.paces), Instant::now());
         let is_late = paces.is_late(self.peer, lap, now) && !replace(&mut self.was_late, true);
-        let has_stalled = is_late && lap.would_be_a_stall();
-        if has_stalled && self.role != Role::Ahead {
+        if is_late && lap.would_be_a_stall() && self.role != Role::Ahead {
             paces.note_stall(self.peer, now);
         }
         let is_due =
@@ -134,7 +134,7 @@ impl Stopwatch {
             let (shared, membership) = (self.shared.clone(), self.membership.clone());
             let closed = membership.pool(self.peer).closed.clone();
             let (suspect, late) = (self.peer, is_late.then_some(lap.kind));
-            let trial = Trial { shared, membership, suspect, ways, late, has_stalled }.run();
+            let trial = Trial { shared, membership, suspect, ways, late }.run();
             self.shared.short_runtime.spawn(closed.run_until_cancelled_owned(trial));
         }
     }

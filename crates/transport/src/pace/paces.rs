@@ -89,7 +89,7 @@ impl Lap {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
     Well,
-    /// It stalls now and then while others don't, as with lost packets or too little CPU.
+    /// It stalls or dawdles while others don't, as with lost packets or too little CPU.
     Unsteady,
     Slow,
 }

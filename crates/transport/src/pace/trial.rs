@@ -22,6 +22,7 @@ use tracing::{debug, info};
 use super::{
     Way,
     paces::{Kind, Verdict},
+    pings::Pings,
 };
 use crate::{
     Shared,
@@ -45,11 +46,9 @@ const COUNT_EVERY: Duration = Duration::from_millis(2);
 const ROUNDS_TO_LOSE: u32 = 2;
 const WELL_TO_RECOVER: u32 = 2;
 
-/// Lost packets and a starved CPU may spare a round. They don't spare this many pings.
-const PINGS: usize = 100;
+/// Lost packets and a starved CPU may spare a round. They don't spare a hundred pings.
+const PINGING: Duration = Duration::from_millis(1500);
 const BETWEEN_PINGS: Duration = Duration::from_millis(10);
-/// Beyond the quickest.
-const STALLED_PING: Duration = Duration::from_millis(60);
 
 const LONGEST_EXAMINATION: Duration = Duration::from_secs(3);
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
@@ -71,7 +70,6 @@ pub struct Trial {
     pub ways: &'static [Way],
     /// Of the transfer that was late, if one was.
     pub late: Option<Kind>,
-    pub has_stalled: bool,
 }
 
 impl Trial {
@@ -127,32 +125,29 @@ impl Trial {
             }
         }
         let is_unsteady = match latest {
-            Verdict::Well => self.has_stalled && self.stalls_alone(2).await,
-            Verdict::Unsteady | Verdict::Slow => self.stalls_alone(1).await,
+            Verdict::Well => self.late.is_some() && self.is_unsteady(2).await,
+            Verdict::Unsteady | Verdict::Slow => self.is_unsteady(1).await,
         };
         if is_unsteady { Verdict::Unsteady } else { Verdict::Well }
     }
 
-    async fn stalls_alone(&self, count: usize) -> bool {
+    async fn is_unsteady(&self, stalls: usize) -> bool {
         let Some(other) = self.reference() else { return false };
-        let (own, others) = tokio::join!(self.stalls(self.suspect, count), self.stalls(other, 1));
-        own && !others
+        let (own, others) = tokio::join!(self.ping(self.suspect, stalls), self.ping(other, 1));
+        others.stalls() == 0 && (own.stalls() >= stalls || own.dawdles_beside(&others))
     }
 
-    /// Whether this many of its pings stall.
-    async fn stalls(&self, node: NodeId, count: usize) -> bool {
-        let (mut times, mut quickest) = (Vec::new(), LONGEST_DELAY - STALLED_PING);
-        for _ in 0..PINGS {
+    async fn ping(&self, node: NodeId, most_stalls: usize) -> Pings {
+        let (mut pings, until) = (Pings::default(), Instant::now() + PINGING);
+        while Instant::now() < until && pings.stalls() < most_stalls {
             let began = Instant::now();
-            let answer = self.ask(node, Route::Ping, Duration::ZERO).await;
-            times.push(answer.map_or(LONGEST_DELAY, |_| began.elapsed()));
-            quickest = quickest.min(times[times.len() - 1]);
-            if times.iter().filter(|time| **time >= quickest + STALLED_PING).count() >= count {
-                return true;
-            }
+            pings.push(match self.ask(node, Route::Ping, Duration::ZERO).await {
+                Some(Reply::Pong { moved_bytes }) => Some((began.elapsed(), moved_bytes)),
+                _ => None,
+            });
             sleep(BETWEEN_PINGS).await;
         }
-        false
+        pings
     }
 
     async fn loses_rounds(&self, way: Way, count: u32) -> bool {

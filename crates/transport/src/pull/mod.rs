@@ -460,7 +460,7 @@ impl Race {
                 }
                 self.be_patient_with(source);
             }
-            Ok((_, Reply::Timed { .. })) => self.ask_next(),
+            Ok((_, Reply::Timed { .. } | Reply::Pong { .. })) => self.ask_next(),
             Err(error) => {
                 tracing::debug!("can't pull {} from {source}: {error}", self.order.value);
                 self.suspect(source);

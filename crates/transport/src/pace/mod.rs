@@ -47,6 +47,8 @@ pub struct Stopwatch {
     lap_began: Instant,
     lap_bytes: u64,
     was_late: bool,
+    /// Of the late laps in a row before this one.
+    late_for: Duration,
 }
 
 impl Stopwatch {
@@ -67,6 +69,7 @@ impl Stopwatch {
             lap_began: Instant::now(),
             lap_bytes: if matches!(kind, Kind::Short { .. }) { whole_len } else { 0 },
             was_late: false,
+            late_for: Duration::ZERO,
         })
     }
 
@@ -78,6 +81,8 @@ impl Stopwatch {
             Kind::Long { .. } if lap.time >= LAP => {
                 self.judge(lap);
                 self.learn(lap);
+                self.late_for =
+                    if self.was_late { self.late_for + lap.time } else { Duration::ZERO };
                 (self.lap_began, self.lap_bytes, self.was_late) = (Instant::now(), 0, false);
             }
             Kind::Long { .. } => {}
@@ -124,7 +129,10 @@ impl Stopwatch {
         }
         let is_due =
             matches!(lap.kind, Kind::Long { .. }) && paces.is_due_for_trial(self.peer, now);
-        if (is_late || is_due) && paces.begin_trial(self.peer, now) {
+        let late_for = if is_late { self.late_for + lap.time } else { Duration::ZERO };
+        // A socket takes bytes in lumps, so one late lap may say nothing.
+        let is_suspect = is_late && (lap.would_be_a_stall() || !self.late_for.is_zero());
+        if (is_suspect || is_due) && paces.begin_trial(self.peer, late_for, now) {
             drop(paces);
             let ways: &[Way] = match self.role {
                 Role::Receiver => &[Way::To],

@@ -42,8 +42,10 @@ const BYTES_BETWEEN_TRIALS: u64 = 128 << 20;
 const BETWEEN_TRIALS: Duration = Duration::from_millis(500);
 /// A busy cluster is full of late transfers. So in the long run a node has one trial in this time...
 const ONE_TRIAL_IN: Duration = secs(5);
-/// ...and may save up this many.
-const MOST_TRIALS_SAVED: u32 = 6;
+/// ...and may save up this many...
+const MOST_TRIALS_SAVED: u32 = 8;
+/// ...of which half are kept for a transfer that has been late for this long.
+const LONG_LATE: Duration = Duration::from_millis(250);
 /// On slow links a trial is a real load. So one that finds nothing also costs the time for this many bytes.
 const VAIN_TRIAL_COSTS_BYTES: f64 = 200e6;
 
@@ -195,12 +197,13 @@ impl Paces {
     }
 
     /// Whether the caller is to hold one, and then call [`Self::end_trial`].
-    pub fn begin_trial(&mut self, peer: NodeId, now: Instant) -> bool {
+    pub fn begin_trial(&mut self, peer: NodeId, late_for: Duration, now: Instant) -> bool {
+        let most = if late_for < LONG_LATE { MOST_TRIALS_SAVED / 2 } else { MOST_TRIALS_SAVED };
         let record = self.records.entry(peer).or_default();
         let saved_at = self.trials_saved_at.unwrap_or(now).max(now) + ONE_TRIAL_IN;
         let may_begin = !record.is_on_trial
             && record.trial_ended_at.is_none_or(|at| now >= at + BETWEEN_TRIALS)
-            && saved_at <= now + ONE_TRIAL_IN * MOST_TRIALS_SAVED;
+            && saved_at <= now + ONE_TRIAL_IN * most;
         if may_begin {
             (record.is_on_trial, self.trials_saved_at) = (true, Some(saved_at));
         }
@@ -336,7 +339,7 @@ mod tests {
         let (mut paces, start, mut trials) = (Paces::default(), Instant::now(), 0);
         for tick in 0..6000 {
             let (peer, now) = (NodeId(tick % 60), start + Duration::from_millis(10) * tick);
-            if paces.begin_trial(peer, now) {
+            if paces.begin_trial(peer, LONG_LATE, now) {
                 paces.end_trial(peer, now);
                 trials += 1;
             }

@@ -21,7 +21,7 @@ Only the last was built. The rule behind it: *choosing another host is free, so 
 
 - A transfer is **late** at three times the usual for its size, and 20 ms more if it is short. That only starts a trial, and for 2 s makes new puts and fetches prefer others.
 - A peer is **slow** if it twice needs three times as long as another, and 10 ms more. Then transfers that are under way leave it.
-- It is **unsteady** if two of 100 pings stall for 60 ms while none of another peer's do. New transfers keep away, but none starts again.
+- It is **unsteady** if two of about 100 pings stall for 60 ms, or most dawdle, while none of another peer's do. New transfers keep away, but none starts again.
 - Trials go on in the background until it has passed two in a row. No caller ever waits for one.
 
 **The receiver does the timing, and counts real bytes too.** Beside four stripes of our own put, the zeros get a fifth of the suspect's link, and any backup
@@ -68,3 +68,44 @@ Five hosts, each with two threads that put, hand on and fetch as fast as they ca
 | 1,000 Mbit/s; 1, 16 and 80 MB | 1.03 | 1.03 | 1.01 |
 
 Each of those runs found a host sick once or twice, when it was only the busiest for a moment. So a host is named to operators only once a second look agrees.
+
+## On separate machines
+
+Six 2-core virtual machines, 2 to 4 ms apart. Their traffic goes through tunnels that share those cores, so even the raw link's p99 is two to five times its median. *Before* is 9fdc5f9 and
+*after* is d85a9a7. Each cell is one run of 6 to 40 s: the median and the p99 in ms, and in brackets the count. **Below 100, the p99 is just the slowest.**
+[Every run is here](../bench/results/slow-host.txt), with the raw link beside each: about 10 ms for 1 MB, 95 for 16 MB and 700 for 128 MB.
+
+| | | all well | capped at 100 Mbit/s | 5% of its packets lost | 48 busy loops |
+| --- | --- | --- | --- | --- | --- |
+| bystander, 1 MB | before | 22, 37 (418) | 21, 213 (241) | 21, 164 (399) | 19, 109 (344) |
+| | after | 22, 57 (508) | 20, 40 (436) | 20, 44 (445)\* | 25, **120** (337)\* |
+| bystander, 16 MB | before | 200, 463 (49) | 1,446, 2,703 (9) | 309, 662 (35) | 570, 858 (25) |
+| | after | 193, 624 (56) | 180, 383 (151)\* | 179, 354 (52) | 196, 359 (52) |
+| bystander, 128 MB | before | 1,050, 1,476 (6) | 1,196, 11,384 (3) | | |
+| | after | 1,109, 2,634 (7) | 1,072, 1,291 (6) | | |
+| slow owner, 1 MB | before | 12, 24 (145) | 11, 126 (73) | 11, 288 (126) | 15, 112 (50) |
+| | after | 10, 29 (166) | 11, 41 (87) | 10, **221** (129) | 14, 49 (68) |
+| slow owner, 16 MB | before | 98, 142 (18) | 90, 1,362 (7) | 90, 411 (17) | 88, 301 (6) |
+| | after | 83, 161 (20) | 92, 137 (8) | 91, **303** (19) | 111, 126 (4) |
+| broadcast, 16 MB | before | 104, 144 (25) | 1,354, 2,712 (6) | 337, 970 (18) | 267, 334 (7) |
+| | after | 142, 225 (20) | 127, 144 (10) | 146, 224 (23) | 136, 184 (6) |
+| broadcast, 128 MB | before | 662, 791 (3) | 8,447 (1) | | |
+| | after | 879, 946 (3) | 805, 967 (2) | | |
+
+\* The host was found during this run. In the other *after* runs of its column it was known already.
+
+The target is a p99 within 1.5 times that with all well. The three in bold miss it. The two with a lossy owner are unexplained. With the busy loops, another run from the start of the fault gave 47 beside 46.
+With all well, *after* is worse than *before* in the tails and in the broadcasts. The raw link's tails were about twice as long in those minutes too, and the runs did not alternate, so we can't say how much of it is ours.
+Each node held a trial about every 10 s, for nothing.
+
+**Finding the host costs the transfer that finds it.** The slowest 16 MB exchange at the start of a cap took 0.7 and 0.9 s in two runs. It is worse on nodes that have only just started: one or two fetches of 16 MB
+went the whole way at 100 Mbit/s (1.4 s), and a 128 MB exchange took 4.9 s. The log showed why. Over an idle connection the other peer needs 15 to 50 ms for 1 MB, and not 7, so 84 ms is not three times that.
+A round that is close now times the other peer again. In one run each, that gave one such fetch and 3.2 s, so it is no cure. Trials of more than 1 MB might be.
+
+**Real starvation is not a quota.** Against 48 busy loops the first build that we took there found nothing: puts took three times as long, but no ping stalled for 60 ms, and 1 MB fits in a few time slices.
+Pings took 16 ms on average in place of 3. We nearly had the node time its own sleep, but that overran by only 2 ms. So a peer is also unsteady if its median ping is 5 ms over its quickest, and four times as far over
+as the other's. Only pings that find it idle count, or any host with a queue on its link would be named.
+
+**Noise spent every trial.** A single late lap began one, so a host that really slowed down might wait 8 s for its own. It now takes two laps, and half the trials are kept for a transfer that has been late for 250 ms.
+
+**One machine was 3.5 times slower than the rest with no help from us, and puts did not go round it** (86c1b91). That is about where a trial stops seeing a difference. We replaced it before the runs above.

@@ -160,25 +160,34 @@ impl Trial {
     }
 
     async fn loses_round(&self, way: Way) -> bool {
-        let Some(time) = self.time_others(way).await else { return false };
+        let Some((other, others)) = self.time_others(way).await else { return false };
         let counting = if way == Way::To { Counting::Everyones } else { Counting::Sources };
-        self.time(self.suspect, way, time * LOSING_FACTOR + GRACE, counting).await.is_none()
+        let limit = |others: Duration| others * LOSING_FACTOR + GRACE;
+        let own = self.time(self.suspect, way, limit(others), counting).await;
+        debug!("in a trial, {} took {own:?} and {other} took {others:?}", self.suspect);
+        let Some(own) = own else { return true };
+        // The other's connection had been idle, and may have spent most of its time opening its window.
+        own > others * 3 / 2 + GRACE
+            && self.time(other, way, others, Counting::Sources).await.is_some_and(|again| {
+                lock(&self.membership.paces).note_others_speed(TRIAL_BYTES, again, Instant::now());
+                own > limit(again)
+            })
     }
 
     /// Absent if two in turn are late. Then there is nowhere better to go, and few bytes have shown it.
-    async fn time_others(&self, way: Way) -> Option<Duration> {
+    async fn time_others(&self, way: Way) -> Option<(NodeId, Duration)> {
         let paces = &self.membership.paces;
         let limit = lock(paces).allowance(Kind::of(TRIAL_BYTES), TRIAL_BYTES, Instant::now());
-        let mut time = None;
+        let limit = limit.min(LONGEST_REFERENCE);
         for _ in 0..2 {
-            if time.is_none() {
-                let limit = limit.min(LONGEST_REFERENCE);
-                time = self.time(self.reference()?, way, limit, Counting::Sources).await;
+            let other = self.reference()?;
+            if let Some(time) = self.time(other, way, limit, Counting::Sources).await {
+                lock(paces).note_others_speed(TRIAL_BYTES, time, Instant::now());
+                return Some((other, time));
             }
         }
-        let at_least = time.unwrap_or(limit).min(LONGEST_REFERENCE);
-        lock(paces).note_others_speed(TRIAL_BYTES, at_least, Instant::now());
-        time
+        lock(paces).note_others_speed(TRIAL_BYTES, limit, Instant::now());
+        None
     }
 
     /// The peers that are doing best take turns.

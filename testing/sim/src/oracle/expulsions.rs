@@ -1,6 +1,6 @@
 //! Who was expelled and why: a pause of 29 s is survived, and one of 33 s is not.
 
-use std::{ops::Range, time::Duration};
+use std::{cmp::Reverse, ops::Range, time::Duration};
 
 use moorings_protocol::{NodeId, Time, View, WorkerId};
 
@@ -112,24 +112,31 @@ impl Oracle {
         Ok(())
     }
 
-    /// Most members have had a reason not to hear it, and one has had that for long enough.
+    /// Most members are cut off from it, and one has not been able to hear it for long enough.
     fn was_stranded(&self, cluster: &Cluster, view: &View, node: NodeId) -> bool {
-        let (machine, joined_at) = (cluster.registry.machine_of(node), self.joined_at[&node]);
-        // Mishaps on the whole network, and its own pauses, add to a cut.
-        let adds = |t: &&Trouble| t.machine == t.stops_renewals.then_some(machine);
-        let unheard_by = |peer: &NodeId| -> Duration {
-            let pair = [machine, cluster.registry.machine_of(*peer)];
-            let cuts = self.cuts.iter().filter(|(cut, _)| pair.iter().all(|m| cut.contains(m)));
-            (cuts.map(|cut| &cut.1).chain(self.troubles.iter().filter(adds).map(|t| &t.during)))
-                .map(|during| {
-                    let end = (during.end + RECONNECTED_WITHIN).min(cluster.now);
-                    end.saturating_sub(during.start.max(joined_at))
-                })
-                .sum()
+        let peers = view.members.keys().filter(|peer| **peer != node);
+        let times = Vec::from_iter(peers.filter_map(|peer| self.parted_for(cluster, node, *peer)));
+        times.len() * 2 > view.members.len() && times.iter().any(|time| *time > SURVIVED)
+    }
+
+    /// For how long these two have been parted, up to now and with no break. That takes a cut, which
+    /// their own pauses and mishaps on the whole network can prolong.
+    fn parted_for(&self, cluster: &Cluster, node: NodeId, peer: NodeId) -> Option<Duration> {
+        let pair = [node, peer].map(|node| cluster.registry.machine_of(node));
+        let cuts = self.cuts.iter().filter(|(cut, _)| pair.iter().all(|m| cut.contains(m)));
+        let cuts = cuts.map(|(_, during)| during);
+        let prolongs = |t: &&Trouble| match t.machine {
+            Some(machine) => t.stops_renewals && pair.contains(&machine),
+            None => !t.stops_renewals,
         };
-        let times = Vec::from_iter(view.members.keys().filter(|m| **m != node).map(unheard_by));
-        times.iter().filter(|time| !time.is_zero()).count() * 2 > view.members.len()
-            && times.iter().any(|time| *time > SURVIVED)
+        let others = self.troubles.iter().filter(prolongs).map(|trouble| &trouble.during);
+        let mut spans = Vec::from_iter(cuts.clone().chain(others));
+        spans.sort_by_key(|span| Reverse(span.end));
+        let lasts_to = |span: &Range<Time>, time| span.end + RECONNECTED_WITHIN >= time;
+        let extend =
+            |since: Time, span| if lasts_to(span, since) { since.min(span.start) } else { since };
+        let since = spans.into_iter().fold(cluster.now, extend).max(self.joined_at[&node]);
+        cuts.into_iter().any(|cut| lasts_to(cut, since)).then(|| cluster.now - since)
     }
 
     pub(super) fn on_ended(&mut self, cluster: &Cluster, node: NodeId) -> Verdict {

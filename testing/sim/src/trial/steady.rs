@@ -31,7 +31,7 @@ pub(super) struct Steady {
     kind: Kind,
     victim: usize,
     began: Time,
-    /// That, or the last change of members that the fault has brought.
+    /// That, or the last expulsion that the fault has brought.
     unsettled_at: Time,
 }
 
@@ -93,7 +93,7 @@ impl Trial {
             return Ok(());
         };
         let can_strand = matches!(steady.kind, Kind::CutFromPeers | Kind::Tangle);
-        if can_strand && !before.members.keys().eq(registry.view.members.keys()) {
+        if can_strand && before.members.keys().any(|node| registry.view.has_expelled(*node)) {
             steady.unsettled_at = self.cluster.now;
         }
         let steady @ Steady { kind, victim, unsettled_at, .. } = *steady;

@@ -559,6 +559,14 @@ def test_a_message_goes_round_a_cut_in_three_seconds_if_there_is_a_third(
     assert found == ["no detour"] * late
 
 
+@pytest.mark.parametrize(("empty_at", "late"), [(47.9, False), (48.1, True)])
+def test_a_lone_message_is_late_if_its_mailbox_was_empty_after_three_seconds(
+    violations, empty_at, late
+):
+    events = {0: put(1), 1: [[55, "got", "w0", 1, 45, empty_at]]}
+    assert violations(events, [Fault("cut-direct", 40, 60, [0], [1])]) == ["no detour"] * late
+
+
 @pytest.mark.parametrize(("put_at", "late"), [(72, False), (74, True)])
 def test_a_host_that_reaches_only_the_registry_must_be_expelled(violations, put_at, late):
     events = {0: [*put(put_at), [80, "fail", "recv", None, 80, "Expelled", ""]]}

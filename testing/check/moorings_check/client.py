@@ -57,6 +57,7 @@ class Client:
         self.greetings_flushed: set[tuple[int, int]] = set()
         self.crowd_arrivals: list[Any] = []
         self.last_error: type[Exception] | None = None
+        self.empty_at = 0.0  # when the mailbox was last seen to be empty
 
     def later(self, seconds: float, action: Callable[..., object], *arguments: object) -> None:
         entry = (self.log.now() + seconds, next(self.order), action, arguments)
@@ -218,10 +219,11 @@ class Client:
         self.failed("send", [peer], began, error)
 
     def receive(self, timeout: float) -> list[tuple[str, str, tuple]]:
-        began = self.log.now()
+        began = self.log.stamp()
         try:
             messages = self.worker.recv_many(256, timeout=timeout)
         except moorings.Timeout:
+            self.empty_at = began
             return []
         except moorings.Error as error:
             self.failed("recv", None, began, error)
@@ -244,7 +246,7 @@ class Client:
         self, sender: str, number: int | None, sent_at: float, kind: str, contents: tuple
     ) -> tuple[str, str, tuple]:
         if number is not None and kind != "relay":
-            self.log("got", sender, number, sent_at)
+            self.log("got", sender, number, sent_at, self.empty_at)
         if kind == "value":
             contents = (self.hold(*contents[0]), *contents[1:])
         return sender, kind, contents

@@ -59,14 +59,14 @@ def felt_cuts(history: History) -> Iterator[Fault]:
 
 
 def late_messages(history: History, counts: Counter[str]) -> Iterator[tuple[float, str]]:
-    """A receiver may be slow to look. But a mailbox keeps order, so a message was still on its way
-    when every message ahead of it there was sent."""
+    """A receiver may be slow to look. But a message was still on its way when its mailbox was last
+    empty, and since that keeps order, when every message ahead of it there was sent."""
     cuts = [cut for cut in pairs_of(history) if has_third(history, cut)]
     cuts = [cut for cut in cuts if all(is_well(end, beside(history, cut)) for end in ends_of(cut))]
     for receiver in history.workers.values() if cuts else []:
         latest = -inf
-        for sender, sent in history.messages_to(receiver):
-            latest, hosts = max(latest, sent), [sender.host, receiver.host]
+        for sender, sent, empty in history.messages_to(receiver):
+            latest, hosts = max(latest, sent, empty), [sender.host, receiver.host]
             if any(cut.separates(*hosts) and cut.overlaps(sent, sent) for cut in cuts):
                 counts["messages round a cut"] += 1
                 if latest - sent > DETOUR_S and not is_delayed(history, hosts, sent, latest):

@@ -35,7 +35,8 @@ class Worker:
     last_success: float = -inf  # when its last successful put or fetch began
     holds: Counter[str] = field(default_factory=Counter)
     heard: dict[str, int] = field(default_factory=dict)
-    got: list[tuple[str, float]] = field(default_factory=list)  # sent by, and by its clock when
+    # Each message's sender, when it was sent by that clock, and when the mailbox was last empty.
+    got: list[tuple[str, float, float]] = field(default_factory=list)
     correction: Correction | None = None  # of its clock, unless its record went with its machine
     sends: list[tuple[float, str, int, str]] = field(default_factory=list)
     promised: list[tuple[float, dict[str, int], bool]] = field(default_factory=list)
@@ -286,11 +287,11 @@ class History:
         inner = self.values[key].inner if key in self.values else None
         return [key, *(deeper for each in inner or [] for deeper in self.nest(each))]
 
-    def messages_to(self, receiver: Worker) -> Iterator[tuple[Worker, float]]:
-        """Those that were recorded, in the order of their arrival: who sent each, and when."""
-        for id, sent in receiver.got:
+    def messages_to(self, receiver: Worker) -> Iterator[tuple[Worker, float, float]]:
+        """Those in `got`, in the order of their arrival and by the common clock."""
+        for id, sent, empty in receiver.got:
             if (sender := self.workers.get(id)) and sender.correction:
-                yield sender, sent + sender.correction.at(sent)
+                yield sender, sent + sender.correction.at(sent), empty
 
     def promised_counts(self) -> Iterator[tuple[Worker, str, int, float, bool]]:
         """Sender, receiver, how many messages had been sent, when, and whether it had flushed."""
@@ -472,9 +473,9 @@ class Reader:
     def on_sent(self, at: float, counts: dict[str, int], flushed: bool) -> None:
         self.worker.promised.append((at, counts, flushed))
 
-    def on_got(self, at: float, sender: str, number: int, sent_at: float) -> None:
+    def on_got(self, at: float, sender: str, number: int, sent_at: float, empty_at=-inf) -> None:
         self.worker.heard[sender] = number
-        self.worker.got.append((sender, sent_at))
+        self.worker.got.append((sender, sent_at, empty_at + self.correction_s))
 
     def on_relay(self, at: float, key: str, carried: bool) -> None:
         self.use(at, key).carried_far = carried

@@ -48,6 +48,8 @@ pub struct Published {
     lookup: Option<Record>,
     left: NameFaults,
     was_restored: bool,
+    /// The tickets that were being saved during a restore.
+    saved_across: BTreeSet<TicketId>,
     is_name_lost: bool,
     /// Somebody has seen or changed the name since then, so the worker's fate is settled.
     is_fence_up: bool,
@@ -94,6 +96,7 @@ impl Published {
             lookup: None,
             left: faults,
             was_restored: false,
+            saved_across: BTreeSet::new(),
             is_name_lost: false,
             is_fence_up: false,
             committed: Vec::new(),
@@ -181,6 +184,9 @@ impl Published {
         if was_sound && self.record.restored(&entries, &self.view) != self.record {
             return Err("a restore would change a sound record".into());
         }
+        let is_saving =
+            |r: &&Runner| matches!(r.action, Some(Action::Keepers(KeepersTask::Save { .. })));
+        self.saved_across.extend(self.runners.iter().filter(is_saving).map(|r| r.errand.id()));
         self.record = Record::default().restored(&entries, &self.view);
         let current = self.record.current().map(|edition| edition.ticket.id);
         while let Some(id) = self.committed.pop_if(|id| Some(*id) != current) {
@@ -350,7 +356,7 @@ impl Model for Published {
         // expelled too, the ticket is promised to go only with a second restore.
         let is_stray =
             |id: &TicketId| Some(*id) != current && self.view.has_expelled(id.maker.node);
-        if self.was_restored && kept.iter().any(is_stray) {
+        if self.was_restored && kept.intersection(&self.saved_across).any(is_stray) {
             return Ok(Some(NameStep::RestoreAgain));
         }
         if !kept.iter().eq(&current) {

@@ -131,6 +131,28 @@ mod tests {
     use crate::fixture::*;
 
     #[test]
+    fn a_repair_waits_for_no_rest() {
+        let (mut petitions, mut cx) = (Petitions::default(), context(B));
+        petitions.receive(Time::ZERO, B, vec![Change::OpenAimed(vec![B, D])]);
+        cx.change(petitions.gathered(GATHER_FOR));
+        petitions.settle(GATHER_FOR, cx.view());
+        let (&group, aimed) = cx.view().groups.iter().find(|(_, g)| g.aim.is_some()).unwrap();
+        let repair = Change::Step { group, epoch: aimed.epoch, step: Step::Recruit(Some(C)) };
+
+        petitions.receive(GATHER_FOR, B, vec![repair.clone(), Change::OpenAimed(vec![B, C])]);
+        assert_eq!(petitions.gathered(GATHER_FOR * 2), std::slice::from_ref(&repair));
+        let mut proposes_itself = |now| {
+            let mut wanted = vec![repair.clone()];
+            petitions.send(now, cx.view(), &mut wanted);
+            !wanted.is_empty()
+        };
+        assert_eq!(
+            [Time::ZERO, PATIENCE / 2, PATIENCE].map(&mut proposes_itself),
+            [false, false, true]
+        );
+    }
+
+    #[test]
     fn a_node_proposes_for_itself_what_the_member_has_not_done_in_time() {
         let (mut petitions, cx) = (Petitions::default(), context(B));
         let (plain, aimed) = (Change::Open(vec![B, C]), Change::OpenAimed(vec![B, D]));

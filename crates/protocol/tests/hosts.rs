@@ -742,15 +742,19 @@ mod newcomers {
         assert!(named_within(&mut hosts, seconds(20), v).iter().all(|named| *named == first));
     }
 
-    /// However long it stays a member.
     #[test]
-    #[cfg(debug_assertions)]
     fn an_owner_that_nobody_hears_tries_no_host_twice() {
-        let settings = flawed(moorings_protocol::Flaw::KeepStranded);
-        let (mut hosts, v, first) = bereave(Hosts::with(5, &settings));
+        leave_an_owner_unheard(&Settings::default(), seconds(26));
+        // However long it stays a member.
+        #[cfg(debug_assertions)]
+        leave_an_owner_unheard(&flawed(moorings_protocol::Flaw::KeepStranded), seconds(120));
+    }
+
+    fn leave_an_owner_unheard(settings: &Settings, duration: Duration) {
+        let (mut hosts, v, first) = bereave(Hosts::with(5, settings));
         hosts.stalled = (1..5).map(|peer| (0, peer)).collect();
         hosts.stalled.insert((index(first), 0));
-        let tried = named_within(&mut hosts, seconds(120), v);
+        let tried = named_within(&mut hosts, duration, v);
         assert_eq!(tried.len(), BTreeSet::from_iter(&tried).len(), "{tried:?}");
         hosts.stalled.clear();
         hosts.run(seconds(2));

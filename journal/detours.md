@@ -70,7 +70,7 @@ That is `part` in the check's plan, for `partial`, `partial-long` and two tests 
 | `test_a_value_whose_keepers_are_cut_off_is_unavailable_and_then_whole` | `expel_after` is 60 s in place of 6. A new test has the 6 s, and expects the expulsion. | It is about keepers that are still members. |
 
 The check's new rule, that no message waits 3 s, does fail on the build before this one: messages took up to 39.5 s. Its first version went by when the receiver saw a message, and blamed a detour
-for workers that were stuck in a `flush` to a third host. It now goes by the messages that are ahead of it in the same mailbox, which shows a wait only as far as the last of those.
+for workers that were stuck in a `flush` to a third host. It now goes by the messages that are ahead of it in the same mailbox, and by [when that was last empty](test-changes-sick-hosts.md).
 
 ## One miss that we did not explain
 

@@ -537,7 +537,7 @@ These named places in the old handshake, or spoke it. No time limit or seed was 
 
 ## With spilling
 
-These have not yet had a second reader.
+A second reader's verdicts are [on their own page](test-changes-sick-hosts.md).
 
 | test | before | now |
 | --- | --- | --- |

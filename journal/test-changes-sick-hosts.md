@@ -1,0 +1,47 @@
+# The tests that changed with detours, slow hosts, spilling and published names
+
+These are the verdicts of a reader who wrote none of it, on every change to a fault test, an oracle or a judge since `9fdc5f9`.
+The repairs are that reader's own, and have had no further reader. None of them found a fault in the system.
+
+## Weaker than the rule behind them, and repaired
+
+| change | what was wrong | now |
+| --- | --- | --- |
+| The simulator's `was_stranded` | It added up every cut since the node joined, however long healed, and counted overlaps twice. Mishaps on the whole network counted with no cut at all. | A majority must be parted from the node now, and one of them for 29 s with no break. With an expulsion planted at 22.5 s, 41 of 1,000 seeds fail where 18 did, and with `--steady` 203 where 75 did. Without it, 13,200 seeds pass. |
+| The simulator's steady faults | Any change of members gave the groups 12 s more, so joins did too. | Only an expulsion does. That an absent keeper may be given up late is right: it is the documented step, and needs that expulsion. |
+| The judge's 3 s for a detour (`e1f832c`) | The first rule was wrong, since it blamed a detour for a busy receiver. But its replacement saw a wait only as far as the last message ahead, so a lone message could take 20 s. | A worker also records when its mailbox was last empty. In one run, the part of a wait that the judge can't see fell from 0.8 to 0.3 s at the median, and from 3.0 to 1.1 s at p90. Relays are still not timed. |
+| The model of published names | After any restore, it let a second one free any ticket of an expelled host. | Only a ticket that was being saved during the restore, which is what the limits say. |
+| `an_owner_that_nobody_hears_tries_no_host_twice` | It does need `KeepStranded` for 120 s: we tried without, and it fails, since the value rightly goes with its expelled holder. But it no longer ran on the real protocol. | It also runs with no flaw, for 26 s. |
+| The unit test of petitions (`aa85252`) | Patience grew only for opening aimed groups, which nothing promises to be quick. But that was the only test of a repair's patience too. | `a_repair_waits_for_no_rest` demands the old half second. |
+
+## Looser, and left so
+
+| change | verdict |
+| --- | --- |
+| The judge lets a minority that is cut from all the rest be expelled | Demanded for one host, which reaches only the registry. **For two that still reach each other it is our own choice,** and promise 4's limits were reworded to allow it. The case that flipped is the one host. Three new cases bound it, and the judge now also demands the expulsion. |
+| `partial` and `partial-long` leave no third | Needed, or they would part nobody. For 219 seeds of each of three mixes, all other faults are drawn as before. **The added cuts do excuse a little more:** 8 s under a `delay`, and their whole length if no one third is well throughout, as can happen with `--series`. |
+| The judge lets a put wait for a full or slow disk | Changed after it failed, but rightly: a put may wait 20 s for room. It is wide in that one sample of full memory is enough. The 20 s is checked by `test_spilling.py`, and not by the judge. |
+| The judge does not look at a disk while it is slow | A new rule with a gap: no promise lets spilled bytes stay late for that reason. They are judged once it is well. |
+| The leak that needs a second restore | It is a leak, and a stated limit. No promise asked for it. |
+| `test_puts_go_round_a_slow_backup…` (`86c1b91`) | Every host had to name the slow one at once, and now has 15 s. That follows from naming a host only when two agree. No time is promised. |
+| The test of `pip install` became `test_wheel.py` | Not a fault test. It builds from the source archive and runs with no compiler, but no longer runs `pip install` on a checkout. |
+
+The promises themselves also gave way in places where the [audit](audit-second-round.md) found them broken: tickets whose maker or loader is expelled, plain pickles that fail,
+and `ValueLost` for a small value that is later carried in. Those are stated limits, and not repairs.
+
+## As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| Two tests in `test_overlapping_faults.py` leave no third | The same limits, with more paths cut. |
+| The check's clock stands still during `suspend` | So a suspension excuses nothing. With none, the clock is as it was. |
+| `test_a_value_whose_keepers_are_cut_off…` has `expel_after` 60 | With 6, such keepers must now be expelled. A new test has the 6 and demands that, and the same value back. |
+| The simulator's room oracle | Stricter: any refusal in the last minute used to excuse every group, and two waits of 60 s have gone. It does take the bytes from the nodes' own counts. |
+| The simulator's oracle for damage | Each excuse needs a damaged copy, so without `--damage` nothing changes. |
+| `test_audit_ahead.py` | The same twelve exchanges, and twelve aimed ones. |
+| The check's reads with gaps | They replace a third of the reads of rows, draw the same numbers, and are verified word by word. |
+| `slow` and `starve` in the judge | They excuse nothing. |
+| `test_bodies.py` | Such a class must now be sent with its definition, where it was refused. |
+| Two waits in `test_watching.py` | The snapshot now lists workers, so each waits for the part that it meant. The assertions are the same, or more. |
+| The property test of views | One or two changes in a step. For one, the new assertions imply the old. |
+| The model's bounds, its wait for a repair, the judge's wait for a nest, flipped bits, a client of another version | Each is stricter. |

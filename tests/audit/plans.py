@@ -1,6 +1,8 @@
 """The passes. A run is one cluster's life; an episode is one story of faults within it."""
 
+import random
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from time import sleep
 from typing import NamedTuple
 
@@ -140,6 +142,35 @@ def two_of_three_die(stage):
         sleep(20)
 
 
+def storm(seconds, deaths):
+    """Three series of faults at once, each on hosts of its own. At most one has deaths, far apart."""
+
+    def series(stage, number):
+        dice, hosts = random.Random(f"{stage.run.name} {number}"), stage.hosts[number::3]
+        end = now() + seconds
+        while now() < end:
+            host, way = dice.choice(hosts), dice.choice(["both", "in", "out"])
+            other = dice.choice([each for each in stage.hosts if each != host])
+            faults = [
+                stage.frozen(host),
+                stage.cut([host], registry=True, way=way),
+                stage.cut([host], way=way),
+                stage.cut([host], [other], way=way),
+                stage.no_registry(host),
+                *[stage.registry_down()] * (number == 1),
+            ]
+            is_death = deaths and number == 0
+            with stage.dead(host, power=way == "both") if is_death else dice.choice(faults):
+                sleep(dice.choice([1, 2.5, 3, 4, 6, 12] + [38] * (not deaths)))
+            sleep(40 if is_death else dice.uniform(0, 6))
+
+    def episode(stage):
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(series, [stage] * 3, range(3)))
+
+    return episode
+
+
 def isolated(seconds, count=1, **how):
     return during(seconds, lambda stage: stage.cut(stage.fellow_keepers()[:count], **how))
 
@@ -188,5 +219,10 @@ PASSES = {
         ),
         Run("three-copies", [two_of_three_die, frozen(40, 3), flapping, dead(5, 3)], copies=3),
         Run("three-hosts", [dead(40, power=True), flapping, frozen(40, 2)], hosts=3, load=2),
+    ],
+    "storms": [
+        Run("storm", [storm(200, deaths=False)]),
+        Run("deadly-storm", [storm(200, deaths=True)]),
+        Run("storm-of-three", [storm(200, deaths=False)], copies=3, flags=ENCRYPTED),
     ],
 }

@@ -36,6 +36,7 @@ class Stage:
         self.hosts, self.nodes, self.clients = list(range(run.hosts)), {}, {}
         self.folder, self.recorder = Path("/run/audit"), Recorder(record)
         self.out, self.host_of, self.listing = collections.Counter(), {}, []
+        self.dropped, self.rerouting = collections.Counter(), threading.Lock()
         self.is_done = threading.Event()
 
     def start(self):
@@ -163,15 +164,23 @@ class Stage:
 
     @contextlib.contextmanager
     def dropping(self, routes):
-        def each(verb, tail):
-            for source, target in routes:
-                device = "switch" if source == REGISTRY else "eth0"
-                words = f"ip neigh {verb} {self.places[target][0]} dev {device} {tail}"
-                yield " ".join([*self.places[source][1], words])
+        """Faults that overlap may drop the same route."""
 
-        shell("\n".join(each("replace", f"lladdr {NOWHERE} nud permanent")))
+        def change(step, verb, tail=""):
+            lines = []
+            with self.rerouting:
+                for source, target in routes:
+                    was_dropped = self.dropped[source, target] > 0
+                    self.dropped[source, target] += step
+                    if was_dropped != (self.dropped[source, target] > 0):
+                        device = "switch" if source == REGISTRY else "eth0"
+                        words = f"ip neigh {verb} {self.places[target][0]} dev {device} {tail}"
+                        lines.append(" ".join([*self.places[source][1], words]))
+                shell("\n".join(lines))
+
+        change(1, "replace", f"lladdr {NOWHERE} nud permanent")
         yield
-        shell("\n".join(each("del", "")))
+        change(-1, "del")
 
     def routes(self, hosts, others, way="both"):
         out = [(host, other) for host in hosts for other in others]

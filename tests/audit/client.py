@@ -23,10 +23,12 @@ import numpy as np
 import moorings
 
 from .record import Recorder, now
-from .values import KB, MB, contents, digest, ids, log_uniform, new_label
+from .values import KB, MB, contents, digest, ids, log_uniform, new_label, random_index
 
 TIMEOUT = 10
 LONG_BODY = 40 * KB
+TAGS = [None, 1, "1"]
+NAMES = [f"checkpoint/{number}" for number in range(12)]
 # Each worker's puts: how many a second, and the least and most bytes.
 PUTS = [(4, 1, 16 * KB), (4, 16 * KB, MB), (0.25, MB, 16 * MB), (0.012, 65 * MB, 140 * MB)]
 
@@ -56,7 +58,7 @@ class Life:
         # Tickets can wait for a silent host, and must not take every thread with them.
         self.ticket_makers = threading.Semaphore(3)
         self.sending, self.numbers = threading.Lock(), itertools.count()
-        self.is_over, self.opened = threading.Event(), set()
+        self.is_over, self.opened, self.watched = threading.Event(), set(), set()
 
     def call(self, op, **sent):
         return self.process.recorder.call(op, worker=self.worker.id, **sent)
@@ -66,7 +68,15 @@ class Life:
 
     def chores(self):
         puts = [lambda row=row: self.produce(*row) for row in PUTS]
-        return [*puts, self.receive, self.flush, *[self.act] * 6, *[self.open_post] * 4]
+        return [
+            *puts,
+            self.receive,
+            self.flush,
+            self.look_up,
+            self.watch,
+            *[self.act] * 6,
+            *[self.open_post] * 4,
+        ]
 
     def run(self):
         threads = [threading.Thread(target=self.repeat, args=[each]) for each in self.chores()]
@@ -147,8 +157,8 @@ class Life:
         elif label.is_hot:
             step = self.hand_on
         else:
-            steps = [self.hand_on, self.make_ticket_if_free, self.nest, self.peek]
-            (step,) = random.choices(steps, [8, 4, 1.5, 2])
+            steps = [self.hand_on, self.make_ticket_if_free, self.nest, self.peek, self.publish]
+            (step,) = random.choices(steps, [8, 4, 1.5, 2, 0.1])
             while step != self.peek and random.random() < 0.3 and (more := self.items.take(1)):
                 items.append(more)
         try:
@@ -172,24 +182,65 @@ class Life:
         pad = os.urandom(LONG_BODY if random.random() < 0.01 else 8)
         carried = any(handle.carried or label.kind == "nest" for handle, label in items)
         sent = {"to": to, "values": ids(items), "digest": digest(memoryview(pad))}
+        sent["tag"] = tag = random.choice(TAGS)
         with self.sending:
             number = next(self.numbers)
             with self.call("send", number=number, frail=carried or len(pad) > 8, **sent):
-                self.worker.send(to, (number, items, pad), timeout=TIMEOUT)
+                self.worker.send(to, (number, items, pad), tag=tag, timeout=TIMEOUT)
 
     def receive(self):
-        start = now()
+        """It is choosy for a fifth of each second, so that messages pile up and are passed over."""
+        start, choice = now(), {}
+        if start % 1 < 0.2:
+            sender = self.process.some_peers(1)[0][1]
+            choice = {"tag": random.choice(TAGS), "sender": random.choice([None, sender])}
         try:
-            message = self.worker.recv(timeout=0.5)
+            message = self.worker.recv(timeout=0.02, **choice)
         except moorings.Timeout:
             return
         except moorings.Error as error:
-            self.note("recv", start=start, error=type(error).__name__, why=str(error))
+            self.note(
+                "recv", start=start, error=type(error).__name__, why=str(error), choice=choice
+            )
             raise
         number, items, pad = message.body
         facts = {"sender": message.sender, "number": number, "digest": digest(memoryview(pad))}
-        self.note("recv", start=start, got=ids(items), **facts)
+        self.note("recv", start=start, got=ids(items), tag=message.tag, choice=choice, **facts)
         self.keep(items)
+
+    def watch(self):
+        def tell(future, peer):
+            error = future.exception()
+            self.note("news", of=peer, error=error and type(error).__name__)
+
+        if self.is_over.wait(1) or self.process.is_ending:
+            return
+        for peer in {id for _, id in self.process.peers} - self.watched - {self.worker.id}:
+            self.watched.add(peer)
+            self.note("watch", of=peer)
+            self.worker.watch(peer).add_done_callback(lambda future, peer=peer: tell(future, peer))
+        if random.random() < 0.05:
+            with self.call("workers") as got:
+                got.update(ids=[each.id for each in self.worker.workers(timeout=TIMEOUT)])
+
+    def publish(self, items):
+        name, version = random.choice(NAMES), uuid.uuid4().hex[:12]
+        with self.call("publish", name=name, version=version, values=ids(items)):
+            self.worker.publish(name, (version, items), timeout=TIMEOUT)
+        self.drop(items)
+
+    def look_up(self):
+        if self.is_over.wait(random.expovariate(1)) or self.process.is_ending:
+            return
+        name = random.choice([*NAMES, "role-0", "role-1"])
+        if random.random() < 0.03:
+            with self.call("unpublish", name=name):
+                self.worker.unpublish(name, timeout=TIMEOUT)
+        else:
+            with self.call("lookup", name=name) as got:
+                version, items = self.worker.lookup(name)
+                got.update(version=version, got=ids(items))
+            self.keep(items)
 
     def flush(self):
         if not self.is_over.wait(0.5) and not self.process.is_ending:
@@ -238,10 +289,10 @@ class Life:
         return value
 
     def fetch_part(self, handle, label):
-        start, stop = sorted(random.sample(range(label.shape[0] + 1), 2))
-        wanted = digest(np.ascontiguousarray(contents(label)[start:stop]))
-        with self.call("fetch", value=handle.id, how="rows", wanted=wanted) as got:
-            part = handle.fetch_rows(start, stop, timeout=TIMEOUT)
+        index = tuple(random_index(length) for length in label.shape)
+        wanted = digest(np.ascontiguousarray(contents(label)[index]))
+        with self.call("fetch", value=handle.id, how=repr(index), wanted=wanted) as got:
+            part = handle.fetch_slab(index if index[1:] else index[0], timeout=TIMEOUT)
             got.update(digest=digest(np.ascontiguousarray(part)))
 
     def make_ticket_if_free(self, items):

@@ -31,6 +31,9 @@ class History:
         self.loads = grouped(self.of["loads"], lambda event: event.ticket)
         self.cancels = grouped(self.of["cancel"], lambda event: event.ticket)
         self.arrivals = grouped(self.of["recv"], lambda event: (event.sender, event.number))
+        self.writes = grouped(self.of["publish"] + self.of["unpublish"], lambda event: event.name)
+        self.claims = grouped(self.of["connect"], lambda event: event.name)
+        self.last = events[-1].start
         self.closes = {event.worker: event for event in self.of["close"]}
         self.silences = [fault for fault in self.faults if self.silences_hosts(fault)]
         self.sightings = collections.defaultdict(list)
@@ -102,7 +105,7 @@ class History:
                 return True
             if fault.kind == "no-registry" and born.host in fault.hosts and is_long:
                 return True
-            if fault.kind in ("dead", "frozen", "cut") and born.host in fault.hosts:
+            if fault.kind in ("dead", "frozen", "cut", "slow") and born.host in fault.hosts:
                 return True
             if fault.kind == "frozen-workers" and born.slot in fault.slots:
                 return True
@@ -112,14 +115,27 @@ class History:
         return self.run.hosts - len(silent) < self.run.copies
 
     def is_apart(self, call, worker):
-        """That worker's host is silent, or cut off from the caller's."""
+        """That worker's host is silent or slow, or a detour to it may have failed."""
         here, there = self.host(call.worker), self.host(worker)
+        near = self.near(call.start, call.end)
         return any(
-            {here, there} <= {*fault.hosts, *fault.others}
+            {here, there} <= {*fault.hosts, *fault.others} and len(near) > 1
             if fault.kind == "pair"
-            else self.silences_hosts(fault) and there in fault.hosts
+            else fault.kind != "drain" and there in fault.hosts
+            for fault in near
+        )
+
+    def lacks_registry(self, call):
+        return any(
+            fault.kind == "registry-down"
+            or (fault.kind == "no-registry" and self.host(call.worker) in fault.hosts)
             for fault in self.near(call.start, call.end)
         )
+
+    def duration(self, start, end):
+        """No time counts while the whole job is suspended."""
+        breaks = [fault for fault in self.faults if fault.kind == "suspended"]
+        return end - start - sum(max(0, min(end, b.end) - max(start, b.start)) for b in breaks)
 
     # Keepers
 
@@ -212,6 +228,17 @@ class History:
             for value in made["values"]:
                 yield value, workers, sure if made.ok else (inf, inf), latest
 
+        everyone = list({self.host(worker): worker for worker in self.workers}.values())
+        for write in (write for write in self.of["publish"] if write["values"]):
+            others = [each for each in self.writes[write.name] if each is not write]
+            over = min(write.end, self.gone(write.worker))
+            first = min((each.start for each in others if each.end > write.start), default=inf)
+            latest = min(
+                (each.end for each in others if each.ok and each.start > over), default=inf
+            )
+            for value in write["values"]:
+                yield value, everyone, (write.end if write.ok else inf, first), latest
+
     def is_safe(self, send):
         """Its sender's host was not lost around then."""
         host = self.host(send.worker)
@@ -264,8 +291,10 @@ class History:
             if not fault.overlaps(released - 2, deadline):
                 continue
             others = [f for f in self.near(fault.start - RECLAIM, fault.end) if f is not fault]
-            is_involved = hosts & {*fault.hosts, *(fault.others if fault.kind == "pair" else ())}
-            if fault.kind == "registry-down" or (fault.hosts and (is_involved or others)):
+            is_involved = hosts & set(fault.hosts) and fault.kind != "pair"
+            if fault.kind == "suspended":
+                deadline += fault.end - fault.start
+            elif fault.kind == "registry-down" or (fault.hosts and (is_involved or others)):
                 can_expel = fault.registry or fault.kind in ("dead", "frozen", "no-registry")
                 is_expelled = can_expel and not self.stops_repair(fault.start, fault.end)
                 over = min(fault.end, fault.start + SURELY_EXPELLED if is_expelled else inf)

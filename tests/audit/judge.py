@@ -3,26 +3,36 @@
 import collections
 from math import inf
 
+from . import names
 from .client import TIMEOUT
-from .history import CARRIED, GRACE, RECLAIM, History, grouped
+from .history import CARRIED, GRACE, RECLAIM, REPAIRED, History, grouped
 from .values import MB
 
 WAITS = ("Timeout", "Unavailable", "NotSaved")
 TICKET_CALLS = ("dumps", "loads", "cancel")
-CALLS = ("put", "fetch", "send", "recv", "flush", "smuggle", *TICKET_CALLS)
+NAME_CALLS = ("publish", "lookup", "unpublish")
+CALLS = ("put", "fetch", "send", "recv", "flush", "smuggle", "workers", *TICKET_CALLS, *NAME_CALLS)
+# Under a cut between two hosts, no message may wait longer. The client itself takes up to 0.2 s.
+DETOUR = 3.2
 
 
 class Judge:
     def __init__(self, events):
         self.history = History(events)
         self.of, self.broken = self.history.of, collections.defaultdict(list)
-        self.calls = [event for event in events if event.op in CALLS]
+        self.calls = [event for event in events if event.op in CALLS and event.worker]
         self.checked = collections.Counter()
-        for check in self.checks():
+        for check in (
+            self.run,
+            self.bytes,
+            self.messages,
+            self.errors,
+            self.expulsions,
+            self.freeing,
+        ):
             check()
-
-    def checks(self):
-        return [self.run, self.bytes, self.messages, self.errors, self.expulsions, self.freeing]
+        for check in (names.check_lookups, names.check_take_overs, names.check_news):
+            check(self)
 
     def demand(self, promise, holds, *evidence):
         self.checked[promise] += 1
@@ -51,13 +61,29 @@ class Judge:
     def messages(self):
         history = self.history
         sends = {(send.worker, send.number): send for send in self.of["send"]}
+        # For each pair, the latest number that was taken with no choice of tag, and with each.
         latest = collections.defaultdict(lambda: -1)
-        for got in (event for event in self.of["recv"] if event.ok):
+        gone = {}
+        for got in self.of["recv"]:
+            sender, tag = got.choice.get("sender"), got.choice.get("tag")
+            if got.error == "PeerGone" and tag is None:
+                gone[sender, got.worker] = got
+            if got.error:
+                continue
             send, pair = sends.get((got.sender, got.number)), (got.sender, got.worker)
-            sent = send and (send.to, send["values"], send.digest)
-            self.demand("exact bytes", sent == (got.worker, got.got, got.digest), got, send)
-            self.demand("once and in order", got.number > latest[pair], got)
-            latest[pair] = got.number
+            sent = send and (send.to, send["values"], send.digest, send.tag)
+            self.demand(
+                "exact bytes", sent == (got.worker, got.got, got.digest, got.tag), got, send
+            )
+            self.demand("chosen", sender in (None, got.sender) and tag in (None, got.tag), got)
+            is_next = got.number > max(latest[pair], latest[pair, got.tag]) and pair not in gone
+            self.demand("once and in order", is_next, got, gone.get(pair))
+            latest[pair, got.tag] = got.number
+            if tag is None:
+                latest[pair] = got.number
+            near = history.near(send.start, got.end) if send else []
+            if [fault.kind for fault in near] == ["pair"]:
+                self.demand("detours are prompt", got.end - send.start < DETOUR, got, send.start)
         flushed = {flush.worker: flush.start for flush in self.of["flush"] if flush.ok}
         for key, send in sends.items():
             if send.ok:
@@ -73,7 +99,7 @@ class Judge:
     def errors(self):
         history = self.history
         for call in self.calls:
-            limit = GRACE if call.op in TICKET_CALLS else TIMEOUT + 1
+            limit = GRACE if call.op in TICKET_CALLS + NAME_CALLS else TIMEOUT + 1
             if call.end == inf:
                 is_cut_short = history.may_be_gone(call.worker) or not self.of["sweep"]
                 self.demand("calls end", is_cut_short, call)
@@ -83,7 +109,7 @@ class Judge:
                 )
                 self.demand(promise, self.explains(call), call)
             else:
-                is_prompt = call.end - call.start < limit
+                is_prompt = history.duration(call.start, call.end) < limit
                 self.demand("waits have causes", is_prompt or self.explains_wait(call), call)
         lost = {}
         for fetch in self.of["fetch"]:
@@ -101,6 +127,22 @@ class Judge:
         match call.error:
             case "Expelled":
                 return history.may_be_gone(call.worker, call.end)
+            case "NotFound":
+                return call.op == "lookup"
+            case "Refused":
+                is_named = call.op == "publish" and history.workers[call.worker].name
+                rivals = names.successors(history, call.worker) if is_named else []
+                return any(rival.start < call.end for rival in rivals)
+            case "ValueLost" if call.op in NAME_CALLS:
+                # Nothing says where the object itself is kept.
+                deaths = [f for f in history.faults if f.kind == "dead" and f.start < call.end]
+                return any(
+                    sum(len(f.hosts) for f in deaths if 0 <= f.start - first.start < REPAIRED)
+                    >= history.run.copies
+                    for first in deaths
+                )
+            case "PeerGone" if call.op == "recv":
+                return history.may_be_gone(call.choice["sender"], call.end)
             case "ValueLost":
                 return any(history.may_be_lost(value, call.end) for value in self.values_of(call))
             case "PeerGone" if call.op == "flush":
@@ -132,6 +174,11 @@ class Judge:
         if history.own_trouble(call) or history.may_be_gone(call.worker, call.end):
             return True
         near = history.near(call.start, call.end)
+        waits_for_keeper = (
+            history.repair_may_run(call.end - GRACE, call.end)
+            or any(fault.kind == "slow" for fault in near)
+            or (len(near) > 1 and any(fault.kind == "pair" for fault in near))
+        )
         match call.op:
             case "put":
                 host = history.host(call.worker)
@@ -144,13 +191,17 @@ class Judge:
                 return any(history.is_apart(call, worker) for worker in history.workers)
             case "dumps" | "loads" | "cancel":
                 holders = made.to or [made.worker] * (made.kind == "reusable")
-                host = history.host(call.worker)
                 return (
                     any(history.is_apart(call, worker) for worker in holders)
                     or any(history.is_out_of_reach(v, call) for v in history.nest(made["values"]))
-                    or any(f.kind == "pair" and host in f.hosts + f.others for f in near)
-                    or history.repair_may_run(call.end - GRACE, call.end)
+                    or waits_for_keeper
                 )
+            case "publish" | "lookup" | "unpublish":
+                silent = {h for f in near if history.silences_hosts(f) for h in f.hosts}
+                is_down = len(silent) >= history.run.copies
+                return history.lacks_registry(call) or is_down or waits_for_keeper
+            case "workers":
+                return history.lacks_registry(call)
         return False
 
     def expulsions(self):
@@ -230,9 +281,10 @@ class Judge:
         errors = collections.Counter(f"{c.op} {c.error}" for c in self.calls if c.error)
         sizes = [put.size for put in history.puts.values()]
         waits = collections.defaultdict(float)
-        for call in self.calls:
-            if call.ok and call.end - call.start > waits[call.op] and not history.own_trouble(call):
-                waits[call.op] = round(call.end - call.start, 1)
+        for call in (call for call in self.calls if call.ok and call.end - call.start > 0.05):
+            if not history.own_trouble(call):
+                seconds = round(history.duration(call.start, call.end), 1)
+                waits[call.op] = max(seconds, waits[call.op])
         late = max((sample.late for sample in self.of["memory"]), default=0)
         lines = [
             f"{history.run.name}: {'BROKEN' if self.broken else 'held'}",

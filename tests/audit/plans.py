@@ -31,13 +31,13 @@ def during(seconds, fault):
 
 def workers_end(stage):
     for how in [signal.SIGKILL, signal.SIGTERM] * (3 if stage.run.load >= 1 else 1):
-        stage.end_worker(stage.random.choice(list(stage.clients)), how)
+        stage.end_worker(stage.random.choice(stage.loaders), how)
         sleep(2)
 
 
 def workers_freeze(stage):
     """One for just under the limit, one for just over, and one until its values must be freed."""
-    short, over, long = stage.random.sample(list(stage.clients), 3)
+    short, over, long = stage.random.sample(stage.loaders, 3)
     with stage.frozen_workers(long):
         with stage.frozen_workers(over):
             with stage.frozen_workers(short):
@@ -143,7 +143,7 @@ def two_of_three_die(stage):
 
 
 def storm(seconds, deaths):
-    """Three series of faults at once, each on hosts of its own. At most one has deaths, far apart."""
+    """Three series of faults at once, on hosts of their own. Only one has deaths, far apart."""
 
     def series(stage, number):
         dice, hosts = random.Random(f"{stage.run.name} {number}"), stage.hosts[number::3]
@@ -183,6 +183,24 @@ def dead(seconds, count=1, **how):
     return during(seconds, lambda stage: stage.dead(*stage.fellow_keepers()[:count], **how))
 
 
+def slow(seconds, mbit):
+    return during(seconds, lambda stage: stage.slow(stage.fellow_keepers()[0], mbit))
+
+
+def suspended(seconds, registry=False):
+    return during(seconds, lambda stage: stage.suspended(registry))
+
+
+def cut_from_most(stage):
+    """It reaches only one other host, which then dies."""
+    host, third = stage.fellow_keepers()[:2]
+    with stage.cut([host], [each for each in stage.hosts if each not in (host, third)]):
+        sleep(20)
+        with stage.dead(third):
+            sleep(8)
+        sleep(10)
+
+
 def registry_down(seconds, **how):
     return during(seconds, lambda stage: stage.registry_down(**how))
 
@@ -220,7 +238,12 @@ PASSES = {
         Run("three-copies", [two_of_three_die, frozen(40, 3), flapping, dead(5, 3)], copies=3),
         Run("three-hosts", [dead(40, power=True), flapping, frozen(40, 2)], hosts=3, load=2),
     ],
-    "storms": [
+    "second": [
+        Run(
+            "suspended", [suspended(60), suspended(40, registry=True), suspended(3), suspended(12)]
+        ),
+        Run("detours", [cut_from_most, keepers_parted(20, "out"), keepers_parted(5, "both")]),
+        Run("slow", [slow(45, 100), slow(45, 10)]),
         Run("storm", [storm(200, deaths=False)]),
         Run("deadly-storm", [storm(200, deaths=True)]),
         Run("storm-of-three", [storm(200, deaths=False)], copies=3, flags=ENCRYPTED),

@@ -22,10 +22,13 @@ from faults import Etcd, paused
 from network import SWITCH, add_host, shell
 from support import MOORINGS, eventually, shared_bytes
 
+from .client import NAMES
+from .deputy import ROLES
 from .record import Recorder, now
 
 REGISTRY = "registry"
-WORKERS_PER_HOST = 2
+# The last on each host is its deputy.
+WORKERS_PER_HOST = 3
 # Nobody has this hardware address, so what is sent to it vanishes without an error.
 NOWHERE = "02:00:00:00:00:01"
 
@@ -58,11 +61,12 @@ class Stage:
         for host in self.hosts:
             self.start_node(host)
         slots = range(len(self.hosts) * WORKERS_PER_HOST)
-        for slot in slots:
+        self.loaders = [slot for slot in slots if (slot + 1) % WORKERS_PER_HOST]
+        for slot in self.loaders:
             (self.folder / f"post-{slot}").mkdir()
         for slot in slots:
             self.start_client(slot)
-        eventually(lambda: len(list(self.folder.glob("slot-*"))) == len(slots), 60)
+        eventually(lambda: len(list(self.folder.glob("slot-*"))) == len(self.loaders), 60)
         self.watchers = [threading.Thread(target=each) for each in (self.watch, self.weigh)]
         for watcher in self.watchers:
             watcher.start()
@@ -78,7 +82,8 @@ class Stage:
 
     def start_client(self, slot):
         arguments = self.folder, slot, slot // WORKERS_PER_HOST, self.run.load
-        words = [sys.executable, "-m", "audit.client", *map(str, arguments)]
+        module = "audit.client" if slot in self.loaders else "audit.deputy"
+        words = [sys.executable, "-m", module, *map(str, arguments)]
         self.clients[slot] = subprocess.Popen(words)
 
     def slots(self, *hosts):
@@ -134,6 +139,12 @@ class Stage:
             while sizes != (sizes := [path.stat().st_size for path in files]):
                 assert now() < deadline, "the clients are still busy"
                 time.sleep(3)
+        for name in {*NAMES, *ROLES}:
+            with (
+                self.recorder.call("unpublish", name=name),
+                contextlib.suppress(subprocess.CalledProcessError),
+            ):
+                self.command("unpublish", name)
         time.sleep(15)
         # A worker that was killed with a new ticket in its hands has lost it.
         with self.recorder.call("sweep") as got:
@@ -220,6 +231,23 @@ class Stage:
         pids = [process.pid for process in processes[: None if workers else len(hosts)]]
         with self.fault("frozen", hosts, workers=workers), paused(*pids):
             yield
+
+    @contextlib.contextmanager
+    def suspended(self, registry):
+        """The whole job, in any order, as a batch scheduler does it."""
+        processes = [*self.nodes.values(), *self.clients.values(), *self.etcd.processes * registry]
+        self.random.shuffle(processes)
+        with self.fault("suspended"), paused(*(process.pid for process in processes)):
+            yield
+
+    @contextlib.contextmanager
+    def slow(self, host, mbit):
+        ends = [("tc", f"v{host}"), (f"tc -n h{host}", "eth0")]
+        limit = f"tbf rate {mbit}mbit burst 256k latency 50ms"
+        with self.fault("slow", [host], mbit=mbit):
+            shell("\n".join(f"{tc} qdisc add dev {device} root {limit}" for tc, device in ends))
+            yield
+            shell("\n".join(f"{tc} qdisc del dev {device} root" for tc, device in ends))
 
     @contextlib.contextmanager
     def frozen_workers(self, *slots):

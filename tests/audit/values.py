@@ -42,6 +42,12 @@ def contents(label):
     return words.reshape(label.shape, order=label.kind)
 
 
+def random_index(length):
+    start, stop = sorted(random.sample(range(length + 1), 2))
+    steps = [slice(start, stop, step) for step in (1, 1, 3)]
+    return random.choice([*steps, slice(None), slice(stop, start, -2), slice(start, start + 1)])
+
+
 def digest(value):
     if isinstance(value, dict):
         return f"{digest(value['pad'])} {zlib.crc32(repr(ids(value['inner'])).encode())}"

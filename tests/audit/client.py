@@ -4,6 +4,7 @@ An item is a handle with its label. Whoever hands one on drops it at once, so ne
 has one holder. Tickets go through folders, a channel that no fault touches.
 """
 
+import asyncio
 import contextlib
 import heapq
 import itertools
@@ -21,6 +22,7 @@ from pathlib import Path
 import numpy as np
 
 import moorings
+import moorings.aio
 
 from .record import Recorder, now
 from .values import KB, MB, contents, digest, ids, log_uniform, new_label, random_index
@@ -31,6 +33,10 @@ TAGS = [None, 1, "1"]
 NAMES = [f"checkpoint/{number}" for number in range(12)]
 # Each worker's puts: how many a second, and the least and most bytes.
 PUTS = [(4, 1, 16 * KB), (4, 16 * KB, MB), (0.25, MB, 16 * MB), (0.012, 65 * MB, 140 * MB)]
+
+
+class Cancelled(moorings.Error):
+    """The client itself gave up a call that it awaited."""
 
 
 class Agenda:
@@ -54,6 +60,7 @@ class Life:
 
     def __init__(self, process, worker):
         self.process, self.folder, self.worker = process, process.folder, worker
+        self.awaited = moorings.aio.Worker(worker)
         self.items, self.retries = Agenda(), Agenda()
         # Tickets can wait for a silent host, and must not take every thread with them.
         self.ticket_makers = threading.Semaphore(3)
@@ -65,6 +72,25 @@ class Life:
 
     def note(self, op, **facts):
         self.process.recorder.note(op, worker=self.worker.id, **facts)
+
+    def either_way(self, op, *arguments, **options):
+        """A quarter of the calls are awaited, and a quarter of those are cancelled very soon."""
+        if random.random() < 0.75:
+            return getattr(self.worker, op)(*arguments, **options)
+        return self.awaiting(op, *arguments, **options)
+
+    def awaiting(self, op, *arguments, **options):
+        async def call():
+            patience = random.random() ** 3 / 100 if random.random() < 0.25 else None
+            try:
+                async with asyncio.timeout(patience) as limit:
+                    return await getattr(self.awaited, op)(*arguments, **options)
+            except TimeoutError:
+                if not limit.expired():
+                    raise
+            raise Cancelled
+
+        return asyncio.run_coroutine_threadsafe(call(), self.process.loop).result()
 
     def chores(self):
         puts = [lambda row=row: self.produce(*row) for row in PUTS]
@@ -130,7 +156,7 @@ class Life:
         how = random.choice(["put", "put", "async", "draft" if array.ndim > 1 else "put"])
         with self.call("put", how=how, aim=[id for _, id in aim], size=array.nbytes, **sent) as got:
             if how == "put":
-                handle = worker.put(value, to=to, timeout=TIMEOUT)
+                handle = self.either_way("put", value, to=to, timeout=TIMEOUT)
             elif how == "async":
                 future = worker.put_async(value, to=to, timeout=TIMEOUT)
                 array.fill(0)
@@ -186,17 +212,17 @@ class Life:
         with self.sending:
             number = next(self.numbers)
             with self.call("send", number=number, frail=carried or len(pad) > 8, **sent):
-                self.worker.send(to, (number, items, pad), tag=tag, timeout=TIMEOUT)
+                self.either_way("send", to, (number, items, pad), tag=tag, timeout=TIMEOUT)
 
     def receive(self):
         """It is choosy for a fifth of each second, so that messages pile up and are passed over."""
         start, choice = now(), {}
-        if start % 1 < 0.2:
+        if start % 1 < 0.2 and not self.process.is_ending:
             sender = self.process.some_peers(1)[0][1]
             choice = {"tag": random.choice(TAGS), "sender": random.choice([None, sender])}
         try:
-            message = self.worker.recv(timeout=0.02, **choice)
-        except moorings.Timeout:
+            message = self.either_way("recv", timeout=0.02, **choice)
+        except (moorings.Timeout, Cancelled):
             return
         except moorings.Error as error:
             self.note(
@@ -238,7 +264,7 @@ class Life:
                 self.worker.unpublish(name, timeout=TIMEOUT)
         else:
             with self.call("lookup", name=name) as got:
-                version, items = self.worker.lookup(name)
+                version, items = self.either_way("lookup", name)
                 got.update(version=version, got=ids(items))
             self.keep(items)
 
@@ -275,12 +301,14 @@ class Life:
             self.process.arrays.add(random.uniform(1, 40), (handle.id, value))
 
     def fetch(self, handle, label):
-        how = random.choice(["fetch", "fetch", "async", "many"])
+        how = random.choice(["fetch", "fetch", "async", "many", "awaited"])
         with self.call("fetch", value=handle.id, how=how) as got:
             if how == "fetch":
                 value = handle.fetch(timeout=TIMEOUT)
             elif how == "async":
                 value = handle.fetch_async().result()
+            elif how == "awaited":
+                value = self.awaiting("fetch", handle, timeout=TIMEOUT)
             else:
                 (value,) = self.worker.fetch_many([handle], timeout=TIMEOUT)
             got.update(
@@ -315,7 +343,9 @@ class Life:
                 data = pickle.dumps(items)
             else:
                 reusable = kind == "reusable"
-                data = self.worker.dumps(items, reusable=reusable, timeout=TIMEOUT, **options)
+                data = self.either_way(
+                    "dumps", items, reusable=reusable, timeout=TIMEOUT, **options
+                )
         due = now() + random.choice([0, 1, 5, 45]) * random.random()
         is_withdrawn = kind != "pickle" and random.random() < 0.1
         letter = ticket, kind, data, self.worker.id
@@ -360,7 +390,9 @@ class Life:
             return
         with self.call("loads", ticket=ticket) as got:
             is_pickle = kind == "pickle"
-            items = pickle.loads(data) if is_pickle else self.worker.loads(data, timeout=TIMEOUT)
+            items = (
+                pickle.loads(data) if is_pickle else self.either_way("loads", data, timeout=TIMEOUT)
+            )
             if items[-1][0].holder != self.worker.id:
                 # With no live worker, `pickle.loads` connects one, which the record doesn't know.
                 got.update(is_stray=True)
@@ -402,6 +434,8 @@ class Process:
         )
         self.recorder, self.arrays = Recorder(self.folder / "record"), Agenda()
         self.peers, self.is_ending, self.is_leaving = [], False, False
+        self.loop = asyncio.new_event_loop()
+        threading.Thread(target=self.loop.run_forever, daemon=True).start()
         signal.signal(signal.SIGTERM, lambda *_: setattr(self, "is_leaving", True))
 
     def look_around(self):

@@ -82,7 +82,7 @@ class History:
         for fault in self.faults:
             is_hit = born.host in fault.hosts or born.slot in (fault.slots or ())
             # Whoever connects while a fault lasts has met the restarted node, or been let back in.
-            if not is_hit or born.end > (fault.known or fault.end):
+            if not is_hit or (born.end > fault.known if fault.known else born.start > fault.end):
                 continue
             start, length = fault.start, fault.end - fault.start
             is_cut_off = fault.kind == "no-registry" or fault.registry
@@ -90,7 +90,11 @@ class History:
             if fault.kind in ("dead", "killed-worker"):
                 fates.append((start, start + SURELY_EXPELLED))
             elif (is_cut_off or fault.kind.startswith("frozen")) and length > limit:
-                is_sure = length > SURELY_EXPELLED + 0.5 and not self.stops_repair(start, fault.end)
+                is_sure = (
+                    born.end < start
+                    and length > SURELY_EXPELLED + 0.5
+                    and not self.stops_repair(start, fault.end)
+                )
                 fates.append((start + limit, start + SURELY_EXPELLED + 0.5 if is_sure else inf))
         return min(may for may, _ in fates), min(must for _, must in fates)
 
@@ -105,7 +109,10 @@ class History:
                 return True
             if fault.kind == "no-registry" and born.host in fault.hosts and is_long:
                 return True
-            if fault.kind in ("dead", "frozen", "cut", "slow") and born.host in fault.hosts:
+            if (
+                fault.kind in ("dead", "frozen", "cut", "slow", "disk-full")
+                and born.host in fault.hosts
+            ):
                 return True
             if fault.kind == "frozen-workers" and born.slot in fault.slots:
                 return True
@@ -121,7 +128,7 @@ class History:
         return any(
             {here, there} <= {*fault.hosts, *fault.others} and len(near) > 1
             if fault.kind == "pair"
-            else fault.kind != "drain" and there in fault.hosts
+            else fault.kind not in ("drain", "damage") and there in fault.hosts
             for fault in near
         )
 
@@ -173,7 +180,10 @@ class History:
         return any(self.stranders(value, self.near(call.start, call.end, self.silences)))
 
     def may_be_lost(self, value, by):
-        """All its keepers died, and that was made known."""
+        """All its keepers' disks were damaged, or they all died and that was made known."""
+        damaged = {h for f in self.faults if f.kind == "damage" and f.start < by for h in f.hosts}
+        if any(set(keepers) <= damaged for _, keepers in self.sightings[value]):
+            return True
         deaths = [f for f in self.faults if f.kind == "dead" and (f.known or inf) < by]
         return any(self.stranders(value, deaths))
 
@@ -195,7 +205,8 @@ class History:
             for time in (fault.start, fault.end, *(fault.start + after for after in expelled)):
                 if time < end and start < time + due:
                     return True
-            if fault.overlaps(start, end) and self.stops_repair(start - due, end):
+            is_hindered = fault.kind in ("slow", "disk-full") and fault.overlaps(start, end)
+            if is_hindered or (fault.overlaps(start, end) and self.stops_repair(start - due, end)):
                 return True
         return False
 
@@ -231,13 +242,18 @@ class History:
         everyone = list({self.host(worker): worker for worker in self.workers}.values())
         for write in (write for write in self.of["publish"] if write["values"]):
             others = [each for each in self.writes[write.name] if each is not write]
-            over = min(write.end, self.gone(write.worker))
+            over = min(self.settled(write), self.gone(write.worker))
             first = min((each.start for each in others if each.end > write.start), default=inf)
             latest = min(
                 (each.end for each in others if each.ok and each.start > over), default=inf
             )
             for value in write["values"]:
                 yield value, everyone, (write.end if write.ok else inf, first), latest
+
+    def settled(self, write):
+        """A call about a name that has failed may take effect while its node is held up."""
+        held_up = [] if write.ok else self.near(write.start, write.end)
+        return max([write.end, *(fault.end + GRACE for fault in held_up)])
 
     def is_safe(self, send):
         """Its sender's host was not lost around then."""
@@ -259,6 +275,10 @@ class History:
     def ticket_end(self, made, was_posted):
         gone = self.gone
         loads, swept = self.loads[made.ticket], self.of["sweep"][0].end if self.of["sweep"] else inf
+        last_tries = {call.worker: call for call in [made, *loads]}.values()
+        is_in_parts = made.kind == "pickle" and len(made["values"]) > 1
+        if is_in_parts and not all(call.ok for call in last_tries):
+            return swept
         if made.error and not self.may_be_gone(made.worker, made.end):
             return made.end
         ends = [call.end for call in self.cancels[made.ticket] if call.ok]
@@ -277,7 +297,7 @@ class History:
         end = min(ends, default=inf)
         # A load that was given up may have left the ticket with that worker alone.
         for call in loads:
-            if call.error in ("Timeout", "Unavailable") or call.end == inf:
+            if call.error in ("Timeout", "Unavailable", "Cancelled") or call.end == inf:
                 retried = [c.end for c in loads if c.worker == call.worker and c.start > call.start]
                 end = max(end, min(max(retried, default=inf), gone(call.worker)))
         if not was_posted:

@@ -14,6 +14,7 @@ NAME_CALLS = ("publish", "lookup", "unpublish")
 CALLS = ("put", "fetch", "send", "recv", "flush", "smuggle", "workers", *TICKET_CALLS, *NAME_CALLS)
 # Under a cut between two hosts, no message may wait longer. The client itself takes up to 0.2 s.
 DETOUR = 3.2
+ROOM = 20
 
 
 class Judge:
@@ -86,7 +87,9 @@ class Judge:
                 self.demand("detours are prompt", got.end - send.start < DETOUR, got, send.start)
         flushed = {flush.worker: flush.start for flush in self.of["flush"] if flush.ok}
         for key, send in sends.items():
-            if send.ok:
+            if send.error == "Cancelled":
+                self.demand("a cancelled send sends nothing", key not in history.arrivals, send)
+            elif send.ok:
                 is_overtaken = latest[send.worker, send.to] > send.number
                 is_frail = send.frail or not (
                     is_overtaken or send.end < flushed.get(send.worker, 0)
@@ -100,6 +103,8 @@ class Judge:
         history = self.history
         for call in self.calls:
             limit = GRACE if call.op in TICKET_CALLS + NAME_CALLS else TIMEOUT + 1
+            if (made := history.tickets.get(call.ticket)) and made.kind == "pickle":
+                limit *= len(made["values"])  # Each handle is a ticket of its own.
             if call.end == inf:
                 is_cut_short = history.may_be_gone(call.worker) or not self.of["sweep"]
                 self.demand("calls end", is_cut_short, call)
@@ -127,6 +132,13 @@ class Judge:
         match call.error:
             case "Expelled":
                 return history.may_be_gone(call.worker, call.end)
+            case "Cancelled":
+                return True
+            case "StoreFull":
+                is_prompt = history.duration(call.start, call.end) < ROOM + 1
+                near = history.near(call.start, call.end)
+                is_full = any(fault.kind == "disk-full" for fault in near)
+                return is_full and history.own_trouble(call) and is_prompt
             case "NotFound":
                 return call.op == "lookup"
             case "Refused":
@@ -162,7 +174,7 @@ class Judge:
         if made.to or made.kind == "reusable":
             uses = [each for each in uses if each.worker == load.worker and made.to]
         # A worker's own load that failed has lost nothing.
-        uses = [u for u in uses if u.worker != load.worker or u.error not in WAITS]
+        uses = [u for u in uses if u.worker != load.worker or u.error not in (*WAITS, "Cancelled")]
         return (
             any(use.start < load.end for use in uses + history.cancels[made.ticket])
             or (made.ttl and made.start + made.ttl < load.end)
@@ -174,10 +186,8 @@ class Judge:
         if history.own_trouble(call) or history.may_be_gone(call.worker, call.end):
             return True
         near = history.near(call.start, call.end)
-        waits_for_keeper = (
-            history.repair_may_run(call.end - GRACE, call.end)
-            or any(fault.kind == "slow" for fault in near)
-            or (len(near) > 1 and any(fault.kind == "pair" for fault in near))
+        waits_for_keeper = history.repair_may_run(call.end - GRACE, call.end) or (
+            len(near) > 1 and any(fault.kind == "pair" for fault in near)
         )
         match call.op:
             case "put":
@@ -273,6 +283,7 @@ class Judge:
             status, sample = self.of["status"][-1].status, self.of["memory"][-1]
             left = {key: status[key] for key in ("values", "stored_bytes", "handles", "lost")}
             self.demand("memory comes back", not any(left.values()), left)
+            self.demand("disks are freed", not any(sample.spilled.values()), sample)
             self.demand("memory comes back", max(sample.used.values()) <= 16 * MB, sample)
 
     def report(self):
@@ -285,11 +296,13 @@ class Judge:
             if not history.own_trouble(call):
                 seconds = round(history.duration(call.start, call.end), 1)
                 waits[call.op] = max(seconds, waits[call.op])
+        spilled = max((sum(sample.spilled.values()) for sample in self.of["memory"]), default=0)
         late = max((sample.late for sample in self.of["memory"]), default=0)
         lines = [
             f"{history.run.name}: {'BROKEN' if self.broken else 'held'}",
             f"  calls: {dict(counts)}",
             f"  put {sum(sizes) // MB} MB; {sum(size > 64 * MB for size in sizes)} over 64 MB",
+            f"  most on the disks: {spilled // MB} MB",
             f"  errors: {dict(errors)}",
             f"  longest good call on a sound host: {dict(waits)}; the machine stalled {late:.1f} s",
             f"  checks: {dict(self.checked)}",

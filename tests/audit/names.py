@@ -24,7 +24,7 @@ def check_lookups(judge):
         for read in (read for read in reads if read.ok or read.error == "NotFound"):
             floor = max((w.start for w in writes if done(w) < read.start), default=-inf)
             sources = [w for w in writes if w.version == read.version and w.start < read.end]
-            is_fresh = any(min(w.end, done(w)) >= floor for w in sources)
+            is_fresh = any(min(history.settled(w), done(w)) >= floor for w in sources)
             is_fresh |= not read.version and floor == -inf
             judge.demand("lookups are fresh", is_fresh, read, *sources[-1:])
             if read.version and sources:
@@ -65,13 +65,13 @@ def check_news(judge):
     news = {(each.worker, each.of): each for each in judge.of["news"]}
     for watch in judge.of["watch"]:
         heard = news.get((watch.worker, watch.of))
-        if heard and heard.ok:
+        if heard and heard.error in (None, "PeerGone"):
             judge.demand("news is true", history.may_be_gone(watch.of, heard.end), heard)
         due = history.deadline(
             max(history.gone(watch.of), watch.start), set(range(history.run.hosts))
         )
         if due < history.last and not history.may_be_gone(watch.worker, due):
-            is_told = heard and heard.ok and (heard.end < due or history.own_trouble(heard))
+            is_told = heard and (heard.end < due or history.own_trouble(heard))
             judge.demand("news comes", is_told, watch, heard)
     for call in judge.of["workers"]:
         if call.ok and not history.near(call.start, call.end):

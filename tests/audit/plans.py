@@ -17,6 +17,7 @@ class Run(NamedTuple):
     flags: tuple = ("--memory=3GiB",)
     load: float = 1.0
     rest: float = 15
+    spills: bool = False
 
 
 def during(seconds, fault):
@@ -191,12 +192,35 @@ def suspended(seconds, registry=False):
     return during(seconds, lambda stage: stage.suspended(registry))
 
 
+def damage(count):
+    def episode(stage):
+        hosts = stage.fellow_keepers()[:count]
+        for host in hosts * 4:
+            stage.damage(host)
+            sleep(4)
+
+    return episode
+
+
+def one_disk_fills(stage):
+    with stage.full_disks(*stage.pick()):
+        sleep(45)
+
+
+def death_with_no_room(stage):
+    (host,) = stage.pick()
+    with stage.full_disks(*stage.hosts):
+        sleep(25)
+        with stage.dead(host):
+            sleep(35)
+
+
 def cut_from_most(stage):
     """It reaches only one other host, which then dies."""
     host, third = stage.fellow_keepers()[:2]
     with stage.cut([host], [each for each in stage.hosts if each not in (host, third)]):
         sleep(20)
-        with stage.dead(third):
+        with stage.fault("cut", [host]), stage.dead(third):
             sleep(8)
         sleep(10)
 
@@ -210,6 +234,7 @@ def no_registry(seconds):
 
 
 ENCRYPTED = ("--memory=3GiB", "--encrypt-values")
+SPILLING = {"flags": ("--memory=384MiB",), "spills": True, "hosts": 5, "rest": 25}
 
 PASSES = {
     "short": [Run("short", [dead(6), frozen(4), workers_end], hosts=4, load=0.3, rest=4)],
@@ -243,6 +268,9 @@ PASSES = {
             "suspended", [suspended(60), suspended(40, registry=True), suspended(3), suspended(12)]
         ),
         Run("detours", [cut_from_most, keepers_parted(20, "out"), keepers_parted(5, "both")]),
+        Run("spill-deaths", [keepers_die(10, 8), frozen(40, 2), flapping], **SPILLING),
+        Run("spill-full", [one_disk_fills, death_with_no_room], **SPILLING),
+        Run("spill-damage", [damage(1), damage(2)], **SPILLING),
         Run("slow", [slow(45, 100), slow(45, 10)]),
         Run("storm", [storm(200, deaths=False)]),
         Run("deadly-storm", [storm(200, deaths=True)]),

@@ -33,6 +33,16 @@ WORKERS_PER_HOST = 3
 NOWHERE = "02:00:00:00:00:01"
 
 
+def spoil(file, dice):
+    size = os.fstat(file).st_size
+    if dice.random() < 0.2:
+        return os.ftruncate(file, dice.randrange(size))
+    for _ in range(1 + size // (4 << 20)):
+        # Writing in a hole would make a page that the node knows nothing of.
+        with contextlib.suppress(OSError):
+            os.pwrite(file, b"spoilt", os.lseek(file, dice.randrange(size - 8), os.SEEK_DATA))
+
+
 class Stage:
     def __init__(self, record, run):
         self.record, self.run, self.random = record, run, random.Random(run.name)
@@ -59,6 +69,7 @@ class Stage:
         self.etcd.clients = [f"{SWITCH}:{7100 + member}" for member in range(3)]
         self.etcd.start()
         for host in self.hosts:
+            shell(f"mkdir {self.disk(host)}; mount -t tmpfs -o size=4g none {self.disk(host)}")
             self.start_node(host)
         slots = range(len(self.hosts) * WORKERS_PER_HOST)
         self.loaders = [slot for slot in slots if (slot + 1) % WORKERS_PER_HOST]
@@ -71,11 +82,15 @@ class Stage:
         for watcher in self.watchers:
             watcher.start()
 
+    def disk(self, host):
+        return self.folder / f"disk-{host}"
+
     def start_node(self, host):
         address, prefix = self.places[host]
         words = [*prefix, MOORINGS, "node", f"--listen={address}:7400", *self.run.flags]
         words += [f"--registry=etcd://{','.join(self.etcd.clients)}", f"--copies={self.run.copies}"]
         words += [f"--socket={self.folder}/node-{host}", f"--secret-file={self.folder}/secret"]
+        words += [f"--spill-directory={self.disk(host)}"] * self.run.spills
         with open(self.record / f"node-{host}.log", "a") as log:
             self.nodes[host] = subprocess.Popen(words, stdout=subprocess.PIPE, stderr=log)
         assert self.nodes[host].stdout.readline(), f"node {host} did not start"
@@ -127,7 +142,8 @@ class Stage:
             for host, node in list(self.nodes.items()):
                 with contextlib.suppress(OSError):
                     used[host] = shared_bytes(SimpleNamespace(pid=node.pid))
-            self.recorder.note("memory", used=used, late=late)
+            spilled = {host: shutil.disk_usage(self.disk(host)).used for host in self.hosts}
+            self.recorder.note("memory", used=used, spilled=spilled, late=late)
 
     def finish(self):
         """The clients let go of everything but stay, since closing would hide a leaked hold."""
@@ -248,6 +264,35 @@ class Stage:
             shell("\n".join(f"{tc} qdisc add dev {device} root {limit}" for tc, device in ends))
             yield
             shell("\n".join(f"{tc} qdisc del dev {device} root" for tc, device in ends))
+
+    @contextlib.contextmanager
+    def full_disks(self, *hosts):
+        """Each shrinks to what is on it, every second."""
+
+        def shrink():
+            while not is_over.wait(1):
+                for disk in map(self.disk, hosts):
+                    size = shutil.disk_usage(disk).used + 4096
+                    shell(f"mount -o remount,size={size} {disk} 2>/dev/null || true")
+
+        is_over, thread = threading.Event(), threading.Thread(target=shrink, daemon=True)
+        with self.fault("disk-full", hosts):
+            thread.start()
+            yield
+            is_over.set()
+            thread.join()
+            shell("\n".join(f"mount -o remount,size=4g {self.disk(host)}" for host in hosts))
+
+    def damage(self, host):
+        """Overwrites a few bytes of each of its spill files, or cuts it short."""
+        with self.fault("damage", [host]) as got:
+            got["files"] = 0
+            for link in Path(f"/proc/{self.nodes[host].pid}/fd").iterdir():
+                with contextlib.suppress(OSError, ValueError):
+                    if os.readlink(link).startswith(str(self.disk(host))):
+                        with open(link, "r+b") as file:
+                            spoil(file.fileno(), self.random)
+                        got["files"] += 1
 
     @contextlib.contextmanager
     def frozen_workers(self, *slots):

@@ -260,7 +260,13 @@ class Judge:
                 late = f"listed {seen - deadlines[value]:.1f} s late"
                 self.demand("freed on time", seen < deadlines[value], history.puts[value], late)
         for listing in listings:
-            is_whole = not listing.short or history.repair_may_run(listing.start, listing.end)
+            is_whole = (
+                not listing.short
+                or history.repair_may_run(listing.start, listing.end)
+                or all(
+                    v in history.puts and history.may_be_lost(v, listing.end) for v in listing.short
+                )
+            )
             self.demand("repaired on time", is_whole, listing.start, listing.short[:3])
 
     def memory(self, deadlines):

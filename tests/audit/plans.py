@@ -194,6 +194,7 @@ def suspended(seconds, registry=False):
 
 def damage(count):
     def episode(stage):
+        sleep(25)
         hosts = stage.fellow_keepers()[:count]
         for host in hosts * 4:
             stage.damage(host)

@@ -147,6 +147,9 @@ class Stage:
 
     def finish(self):
         """The clients let go of everything but stay, since closing would hide a leaked hold."""
+        ended = [each for each in (*self.nodes.values(), *self.clients.values()) if each.poll()]
+        for process in ended:
+            self.recorder.note("crash", why=f"{process.args} ended with {process.returncode}")
         (self.folder / "ending").touch()
         with self.recorder.call("ending"):
             sizes, deadline = None, now() + 120

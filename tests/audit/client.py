@@ -395,8 +395,7 @@ class Life:
             )
             if items[-1][0].holder != self.worker.id:
                 # With no live worker, `pickle.loads` connects one, which the record doesn't know.
-                got.update(is_stray=True)
-                return moorings.current_worker().close()
+                return got.update(is_stray=True)
             got.update(got=ids(items))
         self.keep(items)
 

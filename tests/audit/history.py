@@ -85,17 +85,21 @@ class History:
             if not is_hit or (born.end > fault.known if fault.known else born.start > fault.end):
                 continue
             start, length = fault.start, fault.end - fault.start
-            is_cut_off = fault.kind == "no-registry" or fault.registry
+            is_cut_off = fault.kind in ("no-registry", "cut")
             limit = LEASE if is_cut_off else NEVER_EXPELLED
             if fault.kind in ("dead", "killed-worker"):
                 fates.append((start, start + SURELY_EXPELLED))
             elif (is_cut_off or fault.kind.startswith("frozen")) and length > limit:
+                # A host that still has the registry must first be found stranded, and then be told.
+                is_stranded = fault.kind == "cut" and not fault.registry
+                sure = SURELY_EXPELLED + (GRACE if is_stranded else 0.5)
                 is_sure = (
                     born.end < start
-                    and length > SURELY_EXPELLED + 0.5
+                    and length > sure
                     and not self.stops_repair(start, fault.end)
+                    and not (is_stranded and len(self.near(start, fault.end)) > 1)
                 )
-                fates.append((start + limit, start + SURELY_EXPELLED + 0.5 if is_sure else inf))
+                fates.append((start + limit, start + sure if is_sure else inf))
         return min(may for may, _ in fates), min(must for _, must in fates)
 
     def may_be_gone(self, worker, by=inf):
@@ -279,12 +283,16 @@ class History:
         is_in_parts = made.kind == "pickle" and len(made["values"]) > 1
         if is_in_parts and not all(call.ok for call in last_tries):
             return swept
-        if made.error and not self.may_be_gone(made.worker, made.end):
+        # An addressed ticket can stay if its maker's host was on its way to expulsion.
+        if made.error and not self.may_be_gone(made.worker, made.end + (LEASE if made.to else 0)):
             return made.end
         ends = [call.end for call in self.cancels[made.ticket] if call.ok]
         if made.ttl:
-            # A load that was given up starts it afresh.
-            ends.append(max(c.end for c in [made, *loads] if c is made or not c.ok) + made.ttl)
+            # A load that was given up starts it afresh, and a node counts no time while stopped.
+            due = max(c.end for c in [made, *loads] if c is made or not c.ok) + made.ttl
+            for stop in (fault for fault in self.faults if fault.kind in ("frozen", "suspended")):
+                due += (stop.end - stop.start) * stop.overlaps(made.start, due)
+            ends.append(due)
         if made.kind == "reusable":
             ends.append(gone(made.worker))
         elif made.to:

@@ -121,7 +121,9 @@ class Judge:
             if fetch.error == "ValueLost":
                 lost.setdefault((fetch.value, fetch.worker), fetch.end)
             elif fetch.start > lost.get((fetch.value, fetch.worker), inf):
-                self.demand("lost is final", not fetch.ok, fetch)
+                # A carried handle to the same value may have brought the bytes to this host since.
+                is_small = history.puts[fetch.value].nbytes <= CARRIED
+                self.demand("lost is final", not fetch.ok or is_small, fetch)
 
     def values_of(self, call):
         made = self.history.tickets.get(call.ticket)
@@ -173,8 +175,10 @@ class Judge:
         uses = [each for each in history.loads[made.ticket] if each is not load]
         if made.to or made.kind == "reusable":
             uses = [each for each in uses if each.worker == load.worker and made.to]
-        # A worker's own load that failed has lost nothing.
-        uses = [u for u in uses if u.worker != load.worker or u.error not in (*WAITS, "Cancelled")]
+        # A worker's own load that failed has lost nothing, unless it would have raised `ValueLost`.
+        if not any(history.may_be_lost(value, load.end) for value in made["values"]):
+            given_up = (*WAITS, "Cancelled")
+            uses = [u for u in uses if u.worker != load.worker or u.error not in given_up]
         return (
             any(use.start < load.end for use in uses + history.cancels[made.ticket])
             or (made.ttl and made.start + made.ttl < load.end)
@@ -216,8 +220,10 @@ class Judge:
 
     def expulsions(self):
         history = self.history
-        # A flush with nothing to wait for uses no handle, and a stray load is another worker's.
-        for call in (call for call in self.calls if call.op != "flush" and not call.is_stray):
+        # A flush and a list of workers use no handle, and a stray load is another worker's.
+        for call in (
+            call for call in self.calls if call.op not in ("flush", "workers") and not call.is_stray
+        ):
             if call.start > history.told.get(call.worker, inf):
                 self.demand("no revival", not call.ok, call)
             if call.start > history.fates[call.worker][1]:

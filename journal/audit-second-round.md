@@ -5,7 +5,7 @@ Recovery had been rewritten, and much had been added since [the first audit](aud
 while things fail, and judges the record.
 
 ```sh
-make audit                         # every pass, three runs side by side
+make audit                         # every pass, three runs side by side: half an hour on five cores
 make audit AUDIT="apart pairs"     # passes or runs by name; --help lists them
 ```
 
@@ -29,6 +29,12 @@ The names are the judge's.
 | errors have causes; waits have causes; calls end | [The table of explanations](../docs/promises.md#what-counts-as-an-explanation). It covers expulsions before 29 s, `HandleExpired` after a load that failed, and `Unavailable` for a value that is known to be lost. |
 | repaired on time | No value is short of a copy once its repair is due. |
 | freed on time | No listing shows a value 15 s after its last hold ended, or after a silent host that had to do with it returned or was expelled. |
+| lookups are fresh | A `lookup` gives what some call published, or `NotFound`, and nothing had surely been written over that. A name holds its values like any other holder. |
+| senders switch; a replaced worker can't publish | A second after a take-over, nothing that is sent to the name reaches the old holder. |
+| chosen; news is true; news comes; workers are listed | `recv` gives the oldest message that matches. Neither it nor `watch` reports the death of a live worker, and `watch` reports every real one. |
+| a cancelled send sends nothing | Nor does any other cancelled call lose or leak anything. |
+| detours are prompt | Under a cut between two hosts, no message takes over 3 s, and the cut explains no error. A suspended job explains none either, nor a slow host one of another host's puts or fetches. |
+| disks are freed | Nothing is spilled at the end. A full disk explains only `StoreFull`, within 21 s, and that host's waits. Damage explains `ValueLost` only if it hit every keeper. |
 | memory comes back | At the end, with every worker still connected, there are no values or handles, and the kernel counts at most 16 MB for each node. |
 
 ## The load
@@ -36,6 +42,9 @@ The names are the judge's.
 Seven hosts in network namespaces, a three-member etcd, and two worker processes on each host. Cuts drop packets without a word. In all, about 110 puts a second of 1 byte to
 16 MB, and one of 65 to 140 MB every 6 s: plain, asynchronous or drafted, and half of them aimed. Each handle has one holder as a rule, who after up to 40 s sends it, nests it, reads part of it, or puts it in an open,
 pickled, addressed or reusable ticket, and drops it at once. Some tickets have deadlines, are cancelled, or are loaded twice. Whatever fails is tried again.
+
+For the second pass it also publishes and looks up a dozen names, tags its messages and chooses among them, watches every peer, and reads slabs. A quarter of
+its calls are awaited, and a quarter of those are cancelled within 10 ms if they have not ended. A third process on each host takes four names over from the others, writes to them and publishes.
 
 ## The first pass
 
@@ -68,15 +77,58 @@ No run was repeated. The same records were judged again.
 - The judge first gave a repair the time to copy a whole host, up to 60 s, which could hardly fail. It now gives that of the largest group, as the page says. That showed that
   the repair of a host that has lost only the registry starts at its expulsion, which is right, since it answers until then.
 
+## The second pass
+
+It is `second` in the plans, and was made together with the first again as the features arrived. Each part was planned before it ran. The machine was busy throughout.
+
+| run | faults |
+| --- | --- |
+| `suspended` | The whole job stopped for 60, 40 (with etcd), 3 and 12 s. |
+| `detours` | A host reaches only one other, which dies and is restarted. Keepers cut from each other, one way and both. |
+| `slow` | A keeper's link capped at 100, then 10 Mbit/s. |
+| `spill-deaths`, `spill-full`, `spill-damage` | Five hosts of 384 MiB, with up to 3 GB on their disks. Deaths, pauses and flapping; one disk full, then all of them while a host dies; one keeper's files damaged or cut short, then both keepers'. |
+| `storm`, `storm-of-three`, `deadly-storm` | 200 s of three overlapping series of pauses, cuts of every kind and outages of the registry: 45 to 60 faults. With three copies and encryption. With a death every 40 s. |
+
+| at | held | did not |
+| --- | --- | --- |
+| 7853738 | `storm-of-three` | `deadly-storm` (finding 3), `detours` (5, and e), `storm` (2, 6, and f), `slow` (a put stayed with the slow host, before anything went round one; and h). In `slow`, `suspended` and `storm`, 16 ticket calls and publishes took 5 to 8 s with no fault near. Most were pickles of several handles (g), and all but three came in the same 15 s, when the load average was over 100. They are not explained otherwise. |
+| fbdece4 | `spill-deaths`, `spill-full`, `storm-of-three`; `spill-damage` (h) | `deadly-storm` (3), `detours` (5), `slow` (7). `suspended` and `storm` were void: their stopped processes got SIGHUP from outside, when the shell that had started them ended. |
+| 9bb13ac | `suspended`, `workers`, `apart`, `frozen`, `cuts`, `pairs`, `three-hosts`; `registry` and `both-away` (i) | `storm` (6), `three-copies` (8), `both-die` (9). Findings 1 and 2 were gone. |
+@@LAST@@
+
+One start of the storms failed at once, on a stale build. The audit's own mistakes were these.
+
+- (e) When a host's only third dies, that host is cut off, and the judge did not know it.
+- (f) A `connect` that spans a cut can give a worker that is already expelled.
+- (g) Each handle of a pickle is a ticket call, with its own 5 s.
+- (h) A listing shows a value as short of a copy if it is lost to damage, or if its keeper is too slow to answer the listing.
+- (i) `workers()` uses no handle, so it may work for a worker that does not yet know that it is expelled. A `ttl` stands still on a stopped node. And the client
+  closed the stray worker of (c) under another of its threads.
+
+The judge now also passes what the pages have come to state: the rest of finding 1, and findings 6, 8 and 9.
+
 ## Findings
 
-1. **A plain pickle of several handles did not survive a failed load.** Each handle is a ticket of its own. If the second raised `Unavailable`, the first had been spent, and was
-   collected and freed. The retry raised `HandleExpired`, and the rest leaked. A `pickle.dumps` that failed half way leaked too. So a mere cut lost a value.
-2. **An open `dumps` that had raised `Timeout` stayed for good** if its host was then expelled, though the node lived. The pages excused only a node's death.
+| | what broke | what became of it |
+| --- | --- | --- |
+| 1 | **A mere cut lost a value,** in a plain pickle of several handles. Each is a ticket of its own. If the second raised `Unavailable`, the first had been spent, and was collected and freed. The retry raised `HandleExpired`, and the rest leaked. | The load is mended. A `pickle.dumps` that fails half way, or a load that fails for good, still leaks, and the reference says so. |
+| 2 | An open `dumps` that had raised `Timeout` stayed for good if its host was then expelled, though the node lived. | Mended. |
+| 3 | **`recv(sender=…)` said for good that a live worker was gone,** if it was first asked before its node had heard of that worker's host. | Mended. |
+| 4 | From a host that was cut off, `watch` of such a worker blocked for 45 s, and then reported its death. Found while reducing 3. | Mended with 3. |
+| 5 | When a host's only third was restarted, some of its messages stayed stuck for over 15 s, or until the cut healed. | @@F5@@ |
+| 6 | As 2, for an addressed ticket, which stays until its addressees are gone. | Stated as a limit. |
+| 7 | A put of 137 MB that was aimed at a slow consumer stayed with it, and raised `NotSaved` after 10 s. So, once, did one of 11 MB that was not aimed there, which could not be reproduced. | Mended for the first. The second has not come back. |
+| 8 | `ValueLost` is not final for a small value: a carried handle can bring its bytes to that host later. | Stated. |
+| 9 | A cancelled load of an open ticket with a lost value ends the ticket unseen, so the retry raises `HandleExpired`. | Stated. |
+
+In no run did a fetch give wrong bytes, or a listing lack a value that was held. Apart from finding 1, no value was lost unless all its keepers had died or been damaged.
 
 ## What it can't see
 
 - A value of up to 16 KiB may be carried, so an early free of it shows only in a fetch that fails.
 - Under load, memory is bounded only loosely. A leaked copy that no listing shows is caught at the end of the run.
 - There is no delay or loss of packets, since the kernel here had no `netem`, and no tampering, which `tests/test_wire.py` has.
+- It has no slow disk, no starved CPU, no racks, no `moorings run`, and no C or Fortran.
+- When faults overlap, nearly any wait has a cause. The storms test what is lost, leaked or wrong, and hardly the waits.
+- Nothing says where a published object itself is kept, so any double death explains `ValueLost` from a `lookup`.
 - The load is light beside the full one: about 400 handoffs a second.

@@ -284,7 +284,11 @@ class History:
         if is_in_parts and not all(call.ok for call in last_tries):
             return swept
         # An addressed ticket can stay if its maker's host was on its way to expulsion.
-        if made.error and not self.may_be_gone(made.worker, made.end + (LEASE if made.to else 0)):
+        troubled_until = made.end
+        for fault in self.silences if made.to and made.error else ():
+            if self.host(made.worker) in fault.hosts and fault.start < troubled_until:
+                troubled_until = max(troubled_until, fault.end + GRACE)
+        if made.error and not self.may_be_gone(made.worker, troubled_until):
             return made.end
         ends = [call.end for call in self.cancels[made.ticket] if call.ok]
         if made.ttl:

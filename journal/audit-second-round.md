@@ -91,10 +91,11 @@ It is `second` in the plans, and was made together with the first again as the f
 
 | at | held | did not |
 | --- | --- | --- |
-| 7853738 | `storm-of-three` | `deadly-storm` (finding 3), `detours` (5, and e), `storm` (2, 6, and f), `slow` (a put stayed with the slow host, before anything went round one; and h). In `slow`, `suspended` and `storm`, 16 ticket calls and publishes took 5 to 8 s with no fault near. Most were pickles of several handles (g), and all but three came in the same 15 s, when the load average was over 100. They are not explained otherwise. |
+| 7853738 | `storm-of-three` | `deadly-storm` (finding 3), `detours` (5, and e), `storm` (2, 6, and f), `slow` (a put stayed with the slow host, before anything went round one; and h). In `slow`, `suspended` and `storm`, 16 ticket calls and publishes took 5 to 8 s with no fault near. Most were pickles of several handles (g), and all but three came in the same 15 s, in two runs at once, while the machine's load average was about 100. They are not explained otherwise. |
 | fbdece4 | `spill-deaths`, `spill-full`, `storm-of-three`; `spill-damage` (h) | `deadly-storm` (3), `detours` (5), `slow` (7). `suspended` and `storm` were void: their stopped processes got SIGHUP from outside, when the shell that had started them ended. |
 | 9bb13ac | `suspended`, `workers`, `apart`, `frozen`, `cuts`, `pairs`, `three-hosts`; `registry` and `both-away` (i) | `storm` (6), `three-copies` (8), `both-die` (9). Findings 1 and 2 were gone. |
-@@LAST@@
+| d348eb6 | @@HELD@@ | `detours` (5). |
+| d85a9a7 | `detours` and `slow`, the only two that were run. | |
 
 One start of the storms failed at once, on a stale build. The audit's own mistakes were these.
 
@@ -104,6 +105,7 @@ One start of the storms failed at once, on a stale build. The audit's own mistak
 - (h) A listing shows a value as short of a copy if it is lost to damage, or if its keeper is too slow to answer the listing.
 - (i) `workers()` uses no handle, so it may work for a worker that does not yet know that it is expelled. A `ttl` stands still on a stopped node. And the client
   closed the stray worker of (c) under another of its threads.
+- (j) The test that doctors a record failed once: the value that it showed as leaked was a killed worker's, whose deadline had not come. It now shows a whole early listing again.
 
 The judge now also passes what the pages have come to state: the rest of finding 1, and findings 6, 8 and 9.
 
@@ -115,7 +117,7 @@ The judge now also passes what the pages have come to state: the rest of finding
 | 2 | An open `dumps` that had raised `Timeout` stayed for good if its host was then expelled, though the node lived. | Mended. |
 | 3 | **`recv(sender=…)` said for good that a live worker was gone,** if it was first asked before its node had heard of that worker's host. | Mended. |
 | 4 | From a host that was cut off, `watch` of such a worker blocked for 45 s, and then reported its death. Found while reducing 3. | Mended with 3. |
-| 5 | When a host's only third was restarted, some of its messages stayed stuck for over 15 s, or until the cut healed. | @@F5@@ |
+| 5 | When a host's only third was restarted, some of its messages stayed stuck for over 15 s, or until the cut healed. | Mended: a new sole third is found within 6 s. |
 | 6 | As 2, for an addressed ticket, which stays until its addressees are gone. | Stated as a limit. |
 | 7 | A put of 137 MB that was aimed at a slow consumer stayed with it, and raised `NotSaved` after 10 s. So, once, did one of 11 MB that was not aimed there, which could not be reproduced. | Mended for the first. The second has not come back. |
 | 8 | `ValueLost` is not final for a small value: a carried handle can bring its bytes to that host later. | Stated. |
@@ -131,4 +133,4 @@ In no run did a fetch give wrong bytes, or a listing lack a value that was held.
 - It has no slow disk, no starved CPU, no racks, no `moorings run`, and no C or Fortran.
 - When faults overlap, nearly any wait has a cause. The storms test what is lost, leaked or wrong, and hardly the waits.
 - Nothing says where a published object itself is kept, so any double death explains `ValueLost` from a `lookup`.
-- The load is light beside the full one: about 400 handoffs a second.
+- The load is light beside the full one: a few hundred handoffs a second.

@@ -57,7 +57,8 @@ def early_free(events):
 
 
 def leak(events):
-    last(events, "ls").keepers[first(events, "put").value] = [0, 1]
+    """Any one value might be a killed worker's, whose deadline is after the run's end."""
+    last(events, "ls").keepers.update(first(events[len(events) // 4 :], "ls").keepers)
 
 
 def kept_pages(events):

@@ -94,7 +94,7 @@ It is `second` in the plans, and was made together with the first again as the f
 | 7853738 | `storm-of-three` | `deadly-storm` (finding 3), `detours` (5, and e), `storm` (2, 6, and f), `slow` (a put stayed with the slow host, before anything went round one; and h). In `slow`, `suspended` and `storm`, 16 ticket calls and publishes took 5 to 8 s with no fault near. Most were pickles of several handles (g), and all but three came in the same 15 s, in two runs at once, while the machine's load average was about 100. They are not explained otherwise. |
 | fbdece4 | `spill-deaths`, `spill-full`, `storm-of-three`; `spill-damage` (h) | `deadly-storm` (3), `detours` (5), `slow` (7). `suspended` and `storm` were void: their stopped processes got SIGHUP from outside, when the shell that had started them ended. |
 | 9bb13ac | `suspended`, `workers`, `apart`, `frozen`, `cuts`, `pairs`, `three-hosts`; `registry` and `both-away` (i) | `storm` (6), `three-copies` (8), `both-die` (9). Findings 1 and 2 were gone. |
-| d348eb6 | @@HELD@@ | `detours` (5). |
+| d348eb6 | 18 of the 19 runs of both passes | `detours` (5). |
 | d85a9a7 | `detours` and `slow`, the only two that were run. | |
 
 One start of the storms failed at once, on a stale build. The audit's own mistakes were these.

@@ -108,3 +108,14 @@ pub fn eventually(condition: impl Fn() -> bool) {
         thread::sleep(Duration::from_millis(2));
     }
 }
+
+/// Well under every time limit, so a pull this quick did not wait for one.
+pub const PROMPT: Duration = Duration::from_secs(1);
+
+/// A puller, and two sources that both have the value.
+pub fn three_hosts(len: usize) -> ([Host; 3], ValueId, Vec<u8>) {
+    let (id, bytes) = value(1, len);
+    let hosts = [1, 2, 3].map(Host::new);
+    hosts[1..].iter().for_each(|host| host.publish(id, &bytes));
+    (hosts, id, bytes)
+}

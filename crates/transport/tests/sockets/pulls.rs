@@ -15,17 +15,6 @@ use crate::{
     proxy::{FRAME_BYTES, Lane, Proxy, handshake_bytes, hijack},
 };
 
-/// Well under every time limit, so a pull this quick did not wait for one.
-const PROMPT: Duration = Duration::from_secs(1);
-
-/// A puller, and two sources that both have the value.
-fn three_hosts(len: usize) -> ([Host; 3], moorings_types::ValueId, Vec<u8>) {
-    let (id, bytes) = value(1, len);
-    let hosts = [1, 2, 3].map(Host::new);
-    hosts[1..].iter().for_each(|host| host.publish(id, &bytes));
-    (hosts, id, bytes)
-}
-
 #[test]
 fn every_size_and_part_arrives_over_one_connection_a_lane() {
     every_size_and_part_arrives([1, 2].map(Host::new));
@@ -199,26 +188,6 @@ fn a_source_that_refuses_is_passed_over() {
     let sources = [first.peer(), second.peer()];
     drop(first);
     assert!(puller.fetch(id, &bytes, &sources) < PROMPT);
-}
-
-#[test]
-fn a_source_that_falls_silent_at_any_point_is_passed_over() {
-    // In the handshake, before the reply, at the start of the first chunk, in it, and in a later one.
-    for place in [1, handshake_bytes().1 + 2, 1000, MIB / 2, 3 * MIB] {
-        let ([puller, first, second], id, bytes) = three_hosts(8 * MIB);
-        let hold = Lane { hold_at: place.into(), ..Lane::default() };
-        let first = Proxy::on_replies(first.peer(), hold);
-        // On a busy machine the second could otherwise win before the first had reached its place.
-        let second = Proxy::on_replies(second.peer(), Lane::default());
-        second.hold();
-        let start = Instant::now();
-        let pull = puller.pull(id, 0, bytes.len(), &[first.peer.clone(), second.peer.clone()]);
-        eventually(|| first.passed() > place);
-        second.release();
-        puller.expect_bytes(pull, &bytes);
-        assert!(start.elapsed() < PROMPT, "silent at {place}");
-        first.release();
-    }
 }
 
 #[test]

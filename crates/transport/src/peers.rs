@@ -24,7 +24,7 @@ use crate::{
     pace::paces::Paces,
     path::{Path, Taken},
     socket::{STALL_LIMIT, within},
-    wire::{CHUNK_BYTES, Next, Reply, Request},
+    wire::{Next, Reply, Request},
 };
 
 const SHORT_PULL_BYTES: u64 = 4 << 20;
@@ -49,15 +49,6 @@ pub enum Lane {
 impl Lane {
     pub fn for_len(len: u64) -> Self {
         if len <= SHORT_PULL_BYTES { Self::Short } else { Self::Long }
-    }
-
-    /// How much a transfer moves before it lets others have its thread. Each time, that wakes
-    /// another thread, which may take the transfer away from its cache.
-    pub fn bytes_in_a_turn(self) -> usize {
-        match self {
-            Self::Short => CHUNK_BYTES,
-            Self::Long => 4 * CHUNK_BYTES,
-        }
     }
 }
 

@@ -189,7 +189,7 @@ async fn send_part(
     mut stopwatch: Option<Stopwatch>,
 ) -> io::Result<()> {
     let longest_wait = line::longest_wait_for_chunk(part.len() as u64);
-    let (lane, mut start) = (Lane::for_len(part.len() as u64), part.start);
+    let mut start = part.start;
     loop {
         let chunk_start = start - (start - part.start) % CHUNK_BYTES;
         let chunk = chunk_start..part.end.min(chunk_start.saturating_add(CHUNK_BYTES));
@@ -202,11 +202,7 @@ async fn send_part(
         let sum = if end == chunk.end { kept_sum(&so_far, &chunk) } else { None };
         channel.queue(&Next::Some(Piece { len: (end - start) as u32, cover, sum }));
         let origin = so_far.range().start;
-        let piece = &so_far.as_slice()[start - origin..end - origin];
-        if lane == Lane::Long {
-            bring_into_cache(piece);
-        }
-        channel.send_piece(piece, cover).await?;
+        channel.send_piece(&so_far.as_slice()[start - origin..end - origin], cover).await?;
         shared.sent_bytes.fetch_add((end - start) as u64, Ordering::Relaxed);
         if let Some(stopwatch) = &mut stopwatch {
             stopwatch.excuse(waited);
@@ -216,7 +212,8 @@ async fn send_part(
             stopwatch.into_iter().for_each(Stopwatch::finish);
             return Ok(());
         }
-        if (end - part.start).is_multiple_of(lane.bytes_in_a_turn()) {
+        if end == chunk.end {
+            // Other pulls share this thread.
             tokio::task::yield_now().await;
         }
         start = end;
@@ -228,20 +225,6 @@ fn cover_for(shared: &Shared, value: &Prefix) -> Cover {
         true => Cover::Clear,
         false => Cover::Encrypted,
     }
-}
-
-/// The cipher reads a page at a time, and waits for memory at the start of each. Reading a line
-/// of sixteen pages in turn has them all on their way at once.
-fn bring_into_cache(bytes: &[u8]) {
-    const PAGE_BYTES: usize = 4096;
-    const LINE_BYTES: usize = 64;
-    let mut seen = 0;
-    for pages in bytes.as_chunks::<PAGE_BYTES>().0.as_chunks::<16>().0 {
-        for line in (0..PAGE_BYTES).step_by(LINE_BYTES) {
-            pages.iter().for_each(|page| seen ^= page[line]);
-        }
-    }
-    std::hint::black_box(seen);
 }
 
 /// Only if the request's chunk is one of the value's own, as it is for a pull that resumes.

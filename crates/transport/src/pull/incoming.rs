@@ -27,24 +27,12 @@ pub struct Incoming {
     piece: Option<Piece>,
     /// How much of the current chunk came before that piece.
     arrived: usize,
-    /// Of the current chunk. Each piece is summed while the next is on its way.
-    running: sums::Running,
 }
 
 impl Incoming {
     pub fn new(source: NodeId, connection: Connection, stopwatch: Option<Stopwatch>) -> Self {
         let (heard_at, sums, has_begun) = (Instant::now(), Vec::new(), false);
-        Self {
-            source,
-            heard_at,
-            connection,
-            sums,
-            stopwatch,
-            has_begun,
-            piece: None,
-            arrived: 0,
-            running: sums::Running::default(),
-        }
+        Self { source, heard_at, connection, sums, stopwatch, has_begun, piece: None, arrived: 0 }
     }
 
     /// Reads a little, and says whether the blob is now whole. Nothing is lost if this is cancelled.
@@ -60,7 +48,7 @@ impl Incoming {
             self.has_begun |= self.piece.is_some();
         }
         let Some(Piece { len, cover, sum }) = self.piece else { return Ok(false) };
-        let (whole_len, missing) = (blob.finished().whole_len(), blob.unfinished().len());
+        let missing = blob.unfinished().len();
         let chunk = &mut blob.unfinished()[..missing.min(CHUNK_BYTES)];
         let end = self.arrived + len as usize;
         let piece = chunk.get_mut(self.arrived..end);
@@ -74,14 +62,11 @@ impl Incoming {
             return Ok(false);
         }
         (self.piece, self.arrived) = (None, end);
-        let is_summed = sum.is_some() || SUMMED_BYTES.contains(&whole_len);
-        if is_summed {
-            self.running.catch_up(&chunk[..end]);
-        }
-        if end < chunk.len() && whole_len <= *SUMMED_BYTES.end() {
+        if end < chunk.len() && blob.finished().whole_len() <= *SUMMED_BYTES.end() {
             return Ok(false);
         }
-        if is_summed && let [found] = std::mem::take(&mut self.running).sums()[..] {
+        if sum.is_some() || SUMMED_BYTES.contains(&blob.finished().whole_len()) {
+            let found = sums::of_chunk(&blob.unfinished()[..end]);
             if sum.is_some_and(|sum| sum != found) {
                 return Err(wire::garbled("the source's copy no longer matches its checksum"));
             }

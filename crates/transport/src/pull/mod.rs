@@ -476,22 +476,14 @@ impl Race {
         self.replies.clear();
         self.awaited.clear();
         if checked.as_slice().len() > self.checked {
-            let before = std::mem::replace(&mut self.checked, checked.as_slice().len());
+            self.checked = checked.as_slice().len();
             self.pass_on(checked);
             self.tried = vec![source];
             self.backoff = FIRST_BACKOFF;
-            let turn = self.order.lane.bytes_in_a_turn();
-            // The task that serves a follower has just been woken, and waits for this very thread.
-            if self.is_followed() || before / turn < self.checked / turn {
-                tokio::task::yield_now().await;
-            }
+            // Other pulls share this thread.
+            tokio::task::yield_now().await;
         }
         self.leave_if_slow();
-    }
-
-    fn is_followed(&self) -> bool {
-        // One receiver is only the offer to be followed.
-        self.followers.as_ref().is_some_and(|followers| followers.receiver_count() > 1)
     }
 
     fn on_broken_reply(&mut self, error: &io::Error) {

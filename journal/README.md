@@ -79,7 +79,7 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [Garbage](garbage.md): attacking real nodes while honest workers carry on.
 - [Changes to tests](test-changes.md): whether each is as strict as before.
 - [The tests that changed with the in-sync rules](test-changes-recovery.md): a second reader's verdicts, and what was restored.
-- [The tests that changed with sick hosts](test-changes-sick-hosts.md): the same, and six that were repaired.
+- [The tests that changed with sick hosts](test-changes-sick-hosts.md): the same, with what was repaired and what was left.
 - [The harsher mix](harsher-mix.md): finding its plan again, and its runs with in-sync keepers.
 - [The order of the tests](test-schedule.md): what `make test` runs side by side, and what it keeps apart.
 - [Any machine](any-machine.md): a test that compared a spin with a sleep, and what two cores leave out.

@@ -1,7 +1,7 @@
 # The tests that changed with detours, slow hosts, spilling and published names
 
 These are the verdicts of a reader who wrote none of it, on every change to a fault test, an oracle or a judge since `9fdc5f9`.
-The repairs are that reader's own, and have had no further reader. None of them found a fault in the system.
+The repairs are that reader's own, and have had no further reader. One of them [fails](#the-audits-judge), and that is not mended.
 
 ## Weaker than the rule behind them, and repaired
 
@@ -9,7 +9,7 @@ The repairs are that reader's own, and have had no further reader. None of them 
 | --- | --- | --- |
 | The simulator's `was_stranded` | It added up every cut since the node joined, however long healed, and counted overlaps twice. Mishaps on the whole network counted with no cut at all. | A majority must be parted from the node now, and one of them for 29 s with no break. With an expulsion planted at 22.5 s, 41 of 1,000 seeds fail where 18 did, and with `--steady` 203 where 75 did. Without it, 13,200 seeds pass. |
 | The simulator's steady faults | Any change of members gave the groups 12 s more, so joins did too. | Only an expulsion does. That an absent keeper may be given up late is right: it is the documented step, and needs that expulsion. |
-| The judge's 3 s for a detour (`e1f832c`) | The first rule was wrong, since it blamed a detour for a busy receiver. But its replacement saw a wait only as far as the last message ahead, so a lone message could take 20 s. | A worker also records when its mailbox was last empty. In one run, the part of a wait that the judge can't see fell from 0.8 to 0.3 s at the median, and from 3.0 to 1.1 s at p90. Relays are still not timed. |
+| The judge's 3 s for a detour (`e1f832c`) | The first rule was wrong, since it blamed a detour for a busy receiver. But its replacement saw a wait only as far as the last message ahead, so a lone message could take 20 s. | A worker also records when its mailbox was last empty. In one run, the part of a wait that the judge can't see fell from 0.8 to 0.3 s at the median, and from 3.0 to 1.1 s at p90. Relays are still not timed. Four runs of 180 s pass. |
 | The model of published names | After any restore, it let a second one free any ticket of an expelled host. | Only a ticket that was being saved during the restore, which is what the limits say. |
 | `an_owner_that_nobody_hears_tries_no_host_twice` | It does need `KeepStranded` for 120 s: we tried without, and it fails, since the value rightly goes with its expelled holder. But it no longer ran on the real protocol. | It also runs with no flaw, for 26 s. |
 | The unit test of petitions (`aa85252`) | Patience grew only for opening aimed groups, which nothing promises to be quick. But that was the only test of a repair's patience too. | `a_repair_waits_for_no_rest` demands the old half second. |
@@ -28,6 +28,20 @@ The repairs are that reader's own, and have had no further reader. None of them 
 
 The promises themselves also gave way in places where the [audit](audit-second-round.md) found them broken: tickets whose maker or loader is expelled, plain pickles that fail,
 and `ValueLost` for a small value that is later carried in. Those are stated limits, and not repairs.
+
+## The audit's judge
+
+It gained excuses in its second pass.
+
+| change | verdict |
+| --- | --- |
+| Any slow host excused any short group, and any wait of a ticket | **Too wide, and it hid a miss.** Now only the groups that the slow host owns may be short. The one record that we had of `slow`, made at `fbdece4`, then fails: with a backup at 10 Mbit/s, groups with a healthy owner were listed as short for 37 s. Nothing was lost, and at 100 Mbit/s it passes. We have not found the cause or run it again, so that run of `make audit` may fail. |
+| `ValueLost` need not be final for any value of up to 16 KiB | Wider than the stated limit. Now a message or a ticket must have brought a handle to that host. |
+| A stranded host has 38 s to be expelled | **Looser than promise 4, and left.** `moorings check` demands 33 s, and passes. |
+| A plain pickle of several handles may stay to the end if its last load failed | **Looser than the page, and left:** after `Unavailable`, it should go with its loader. |
+| A cancelled load may end a ticket whose value is lost; each handle in a plain pickle has its own 5 s | The first is a stated limit, and the second follows from each being a ticket. But a load that timed out gets the first excuse too. |
+| A suspension, or any frozen host, prolongs a `ttl` | Right for the job, and wide for a host that has no part in the ticket. |
+| The planted leak in `test_recorded_faults.py` is many values, and not one | Easier to catch. One value might be a killed worker's, which is rightly still there. |
 
 ## As strict, or stricter
 

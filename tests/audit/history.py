@@ -209,7 +209,7 @@ class History:
             for time in (fault.start, fault.end, *(fault.start + after for after in expelled)):
                 if time < end and start < time + due:
                     return True
-            is_hindered = fault.kind in ("slow", "disk-full") and fault.overlaps(start, end)
+            is_hindered = fault.kind == "disk-full" and fault.overlaps(start, end)
             if is_hindered or (fault.overlaps(start, end) and self.stops_repair(start - due, end)):
                 return True
         return False

@@ -121,9 +121,17 @@ class Judge:
             if fetch.error == "ValueLost":
                 lost.setdefault((fetch.value, fetch.worker), fetch.end)
             elif fetch.start > lost.get((fetch.value, fetch.worker), inf):
-                # A carried handle to the same value may have brought the bytes to this host since.
-                is_small = history.puts[fetch.value].nbytes <= CARRIED
-                self.demand("lost is final", not fetch.ok or is_small, fetch)
+                self.demand("lost is final", not fetch.ok or self.may_be_carried_in(fetch), fetch)
+
+    def may_be_carried_in(self, fetch):
+        """A carried handle to the same value may have brought the bytes to that host."""
+        history, here = self.history, self.history.host(fetch.worker)
+        sends = (s for s in self.of["send"] if s.frail and history.host(s.to) == here)
+        loads = (load for load in self.of["loads"] if history.host(load.worker) == here)
+        brought = [send["values"] for send in sends if send.start < fetch.end]
+        brought += [self.values_of(load) for load in loads if load.start < fetch.end]
+        is_small = history.puts[fetch.value].nbytes <= CARRIED
+        return is_small and any(fetch.value in history.nest(values) for values in brought)
 
     def values_of(self, call):
         made = self.history.tickets.get(call.ticket)
@@ -266,14 +274,17 @@ class Judge:
                 late = f"listed {seen - deadlines[value]:.1f} s late"
                 self.demand("freed on time", seen < deadlines[value], history.puts[value], late)
         for listing in listings:
-            is_whole = (
-                not listing.short
-                or history.repair_may_run(listing.start, listing.end)
-                or all(
-                    v in history.puts and history.may_be_lost(v, listing.end) for v in listing.short
-                )
-            )
-            self.demand("repaired on time", is_whole, listing.start, listing.short[:3])
+            near = history.near(listing.start, listing.end)
+            slow = {host for fault in near if fault.kind == "slow" for host in fault.hosts}
+            short = [
+                value
+                for value in listing.short
+                # A copy from a slow owner takes longer, but a slow backup holds up no repair.
+                if not slow.intersection(listing.keepers.get(value, [])[:1])
+                and not (value in history.puts and history.may_be_lost(value, listing.end))
+            ]
+            is_whole = not short or history.repair_may_run(listing.start, listing.end)
+            self.demand("repaired on time", is_whole, listing.start, short[:3])
 
     def memory(self, deadlines):
         """By the end nothing may be left. Until then, no host has more than all that may exist."""

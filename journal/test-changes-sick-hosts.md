@@ -24,6 +24,7 @@ The repairs are that reader's own, and have had no further reader. One of them [
 | The judge does not look at a disk while it is slow | A new rule with a gap: no promise lets spilled bytes stay late for that reason. They are judged once it is well. |
 | The leak that needs a second restore | It is a leak, and a stated limit. No promise asked for it. |
 | `test_puts_go_round_a_slow_backup…` (`86c1b91`) | Every host had to name the slow one at once, and now has 15 s. That follows from naming a host only when two agree. No time is promised. |
+| `a_source_that_falls_silent_at_any_point_is_passed_over` has a process of its own (`b5f8b67`) | The same body and limit, **but under less load, and moved after it failed.** The reason is plausible, since real hosts share no address space, but we did not measure it. It no longer shows that the 1 s holds in a crowded process. |
 | The test of `pip install` became `test_wheel.py` | Not a fault test. It builds from the source archive and runs with no compiler, but no longer runs `pip install` on a checkout. |
 
 The promises themselves also gave way in places where the [audit](audit-second-round.md) found them broken: tickets whose maker or loader is expelled, plain pickles that fail,

@@ -114,6 +114,16 @@ def test_a_put_goes_round_a_slow_consumer(tmp_path):
 
 
 @isolated
+def test_a_slow_host_with_a_long_listing_is_not_taken_for_silent(tmp_path):
+    slow, asked, _ = start_hosts(tmp_path, 3)
+    handles = [slow.worker.put(b"tide") for _ in range(3000)]
+    slow.limit(1)
+    values = json.loads(asked.ask("ls", "--json", "--limit=3000"))["values"]
+    assert len(values) == len(handles)
+    assert not any(value["under_replicated"] or value["silent_keepers"] for value in values)
+
+
+@isolated
 def test_a_fetch_leaves_a_slow_source_and_carries_on_from_where_it_was(tmp_path):
     owner, *_ = hosts = start_hosts(tmp_path, 4)
     data = noise(60 * MB)

@@ -27,6 +27,8 @@ impl Answerer {
     }
 }
 
+/// The answer must begin within `limit`, and then never stand still for as long. A host that takes
+/// longer over a long answer is slow, and would otherwise be reported as silent.
 pub async fn ask(
     shared: &Shared,
     peer: &Peer,
@@ -38,13 +40,15 @@ pub async fn ask(
         let session = handshake::dial(shared, &membership, peer, Purpose::Question).await?;
         let mut channel = session.into_channel();
         send(&mut channel, question).await?;
-        receive(&mut channel).await
+        Ok((channel.receive().await?, channel))
     };
-    within(limit, exchange).await.ok()
+    let (len, mut channel) = within(limit, exchange).await.ok()?;
+    within(TRANSFER_LIMIT, receive(&mut channel, len, limit)).await.ok()
 }
 
 pub async fn answer(shared: Arc<Shared>, mut channel: Channel) -> io::Result<()> {
-    let question = within(TRANSFER_LIMIT, receive(&mut channel)).await?;
+    let len = within(TRANSFER_LIMIT, channel.receive()).await?;
+    let question = within(TRANSFER_LIMIT, receive(&mut channel, len, TRANSFER_LIMIT)).await?;
     let (answerer, answer) = oneshot::channel();
     (shared.on_event)(Event::Question { question, answer: Answerer(answerer) });
     let answer = tokio::select! {
@@ -67,14 +71,13 @@ async fn send(channel: &mut Channel, message: &[u8]) -> io::Result<()> {
     Ok(())
 }
 
-async fn receive(channel: &mut Channel) -> io::Result<Vec<u8>> {
-    let len: u64 = channel.receive().await?;
+async fn receive(channel: &mut Channel, len: u64, stall_limit: Duration) -> io::Result<Vec<u8>> {
     if len > MAX_MESSAGE_BYTES {
         return Err(wire::garbled("a question or answer was too long"));
     }
     let mut message = vec![0; len as usize];
     for piece in message.chunks_mut(MOST_PIECE_BYTES) {
-        while !channel.receive_piece(piece, Cover::Encrypted, false).await? {}
+        while !within(stall_limit, channel.receive_piece(piece, Cover::Encrypted, false)).await? {}
     }
     Ok(message)
 }

@@ -245,6 +245,8 @@ fn unpack_tagged(
     sender: &str,
     tag: Option<Tag>,
 ) -> Result<moorings_message> {
+    // A short body lies within `encoded` itself, and must stay where it is when the pin takes that.
+    let encoded = Box::new(encoded);
     let Some(bytes) = body::decode(&encoded) else {
         return Err(Error {
             status: moorings_status::MOORINGS_BAD_MESSAGE,

@@ -23,7 +23,7 @@ pub(super) type Failure = Box<dyn std::error::Error + Send + Sync>;
 const FRAME_HEADER_BYTES: usize = 5;
 /// Room for 100,000 names. Without a bound, whoever can write to etcd could use up a node's memory.
 const MOST_ANSWER_BYTES: usize = 16 << 20;
-const TOO_MUCH: &str = "it holds far more than the nodes have written; delete everything under the \
+pub const TOO_MUCH: &str = "it holds far more than the nodes have written; delete everything under the \
     cluster's prefix, and run `moorings restore`";
 
 /// Clones share the connection, which closes when the last one goes.

@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use tokio_rustls::rustls::ClientConfig;
 
 use super::Location;
-use super::grpc::{Connection, Failure};
+use super::grpc::{Connection, Failure, TOO_MUCH};
 use super::messages::{Compact, Range, RangeResponse, Txn};
 use crate::Error;
 
@@ -58,13 +58,19 @@ impl Members {
             let attempt = self.clone().read_from(member, kept.take(), range.clone());
             attempts.spawn(async move { attempt.await.map_err(|failure| (member, failure)) });
 
-            let next_turn = deadline.min(Instant::now() + PATIENCE);
+            // A member that is only busy gets no quicker for being asked again.
+            let rounds = (turn / members.len()) as u32;
+            let next_turn = deadline.min(Instant::now() + PATIENCE * (rounds + 1));
             loop {
                 match timeout_at(next_turn, attempts.join_next()).await {
                     Ok(Some(joined)) => match joined.expect("a read panicked") {
                         Ok(answer) => {
                             *self.preferred() = (answer.member, Some(answer.connection.clone()));
                             return Ok(answer);
+                        }
+                        // Every member would say the same, and each try makes it copy all of that.
+                        Err((member, failure)) if failure.to_string() == TOO_MUCH => {
+                            return Err(Error::Unavailable(self.explain(member, &failure)));
                         }
                         Err((member, failure)) => drop(failures.insert(member, failure)),
                     },

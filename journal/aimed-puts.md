@@ -26,6 +26,7 @@ Only the last two were built, and both are needed: the spare copy also serves a 
   The owner says when it frees the value.
 - **A consumer that is avoided as a backup still gets its spare copy.** At first it did not, and a test lost one consumer in about fifteen new clusters. We blamed
   slow look-ups, and then a stale view, and mended both to no effect. A host that has just joined may refuse its first connection, and is then avoided for 3 s.
+- **A put that was hedged lost its consumers,** since they had been told only of its first attempt. They are now told of whichever is saved. We found that by reading, after the same test had failed once more on a busy machine.
 - **A name that can't be found** costs a put 25 ms, and then nothing for 2 s. That was at first the whole limit, and on a starved machine one put in
   about twenty then lost a consumer whose look-up was merely slow. A put now waits up to 250 ms for the registry's first answer.
 

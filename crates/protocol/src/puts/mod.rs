@@ -44,8 +44,10 @@ pub(crate) struct Puts {
 #[derive(Clone, Debug, Default, Hash)]
 struct Put {
     size: u64,
-    /// The other members that it is aimed at, until its first attempt.
+    /// The other members that it is aimed at.
     consumers: Vec<NodeId>,
+    /// The attempt that they were told of, which is the first.
+    announced: Option<ValueId>,
     attempts: Vec<ValueId>,
     /// Absent once it has tried every group, and waits for another.
     hedge_at: Option<Time>,
@@ -290,8 +292,9 @@ impl Puts {
         let value = self.name_value(cx, key, group);
         let handle = Handle { value, size, carried: false };
         cx.signal(Signal::BeginPut(handle));
-        let consumers = std::mem::take(&mut self.put(key).consumers);
-        self.aims.deliver(cx, handle, consumers);
+        if *self.put(key).announced.get_or_insert(value) == value {
+            self.aims.deliver(cx, handle, self.puts[&key].consumers.clone());
+        }
         self.backups.note_sent(value, size, cx.view().groups[&group].followers());
         self.attempts.insert(value, key);
         let put = self.put(key);
@@ -319,7 +322,8 @@ impl Puts {
                 group.followers().map(|backup| self.backups.shunned_for(backup, cx.now())).max();
             let burden =
                 group.followers().map(|backup| self.backups.burden(backup, put.size)).max();
-            let misses = !put.consumers.iter().any(|consumer| group.keepers.contains(consumer));
+            let misses = put.announced.is_none()
+                && !put.consumers.iter().any(|consumer| group.keepers.contains(consumer));
             (self.faults(cx, group), misses, group.aim.is_some(), shunned_for, burden)
         };
         let groups = self.open_groups.iter().filter(is_untried).map(|id| (*id, &view.groups[id]));
@@ -367,6 +371,11 @@ impl Puts {
         let handle = saved.map(|value| Handle { value, size: put.size, carried: false });
         if let Ok(handle) = handle {
             cx.signal(Signal::Acquire(smallvec![handle], holder, Grip::Handle));
+            if put.announced != Some(handle.value) {
+                let consumers = put.consumers.into_iter().filter(|node| cx.is_member(*node));
+                let consumers = consumers.collect();
+                self.aims.deliver(cx, handle, consumers);
+            }
         }
         for value in put.attempts {
             self.attempts.remove(&value);
@@ -412,6 +421,21 @@ mod tests {
         let groups = [true, true, false, true, true, false].map(&mut put);
         assert_ne!(groups[0], groups[3]);
         assert_eq!(groups, [0, 0, 0, 3, 3, 3].map(|same_as| groups[same_as]));
+    }
+
+    #[test]
+    fn consumers_are_told_of_a_later_attempt_only_if_that_is_the_one_saved() {
+        let (mut puts, mut cx) = (Puts::new(0), context(A));
+        puts.install(&mut cx);
+        puts.begin(&mut cx, CALL, 100, &[B, C, D]);
+        let backup = puts.puts[&CALL].latest_backups(&cx)[0];
+        cx.sent_to(backup);
+        puts.suspect(&mut cx, backup);
+        assert_eq!(cx.sent_to(backup), []);
+        let value = puts.puts[&CALL].attempts[1];
+        puts.on_saved(&mut cx, value);
+        let saved = Handle { value, size: 100, carried: false };
+        assert_eq!(cx.sent_to(backup), [crate::Message::Expect(saved)]);
     }
 
     #[test]

@@ -41,7 +41,7 @@ the other has answered. Without that, both cases of the test for it take a detou
 A search now tries up to 24, 50 ms apart, and first those that already forward for this node. Of 45 conversations, the worst then waited 1.67 s. Trying every member at once would cost 3,400 handshakes for each dead host among 60, all of which wait in a paused host's queue.
 So a search that follows a failed one tries only two.
 
-**Two was too few after a join.** The audit restarted the only third. The links came back as soon as either end found it, but each end finds its own path, and a long body's pull waited up to 40 s for the right draw. A join now brings two full searches.
+**Two was too few after a join.** The audit restarted the only third. The links came back as soon as either end found it, but each end finds its own path, and a long body's pull waited up to 40 s for the right draw. A join then brought two full searches, and the audit still saw 3.6 s, spent waiting for the search that was under way. So a join now ends that one.
 
 ## A host that reaches only the registry
 

@@ -167,7 +167,7 @@ def test_long_messages_arrive_soon_after_the_only_third_is_restarted(tmp_path):
         time.sleep(5)
         hosts.nodes[1] = subprocess.Popen(third.args, stdout=subprocess.PIPE)
         assert hosts.nodes[1].stdout.readline()
-        with takes(at_most=8):
+        with takes(at_most=LONGEST_WAIT_SECONDS):
             for receiver in [*others, *[alone] * len(others)]:
                 assert receiver.recv(timeout=30).body == body
 

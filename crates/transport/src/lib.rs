@@ -345,6 +345,7 @@ impl Transport {
         let Some(membership) = self.shared.membership() else { return };
         let pool = membership.pool(peer.node);
         if pool.set_address(peer.address.clone()) {
+            membership.joins.send_replace(());
             let (shared, path) = (self.shared.clone(), pool.path.clone());
             let finder = Pathfinder { shared, membership, peer: peer.clone(), path };
             let finding = pool.closed.clone().run_until_cancelled_owned(finder.run());

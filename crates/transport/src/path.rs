@@ -135,20 +135,25 @@ impl Pathfinder {
 
     async fn answer_doubts(&self) {
         let mut failed_at: Option<Instant> = None;
-        let (mut newest_member, mut full_searches_left) = (None, 0);
+        let (mut joins, mut full_searches_left) = (self.membership.joins.subscribe(), 0_u32);
         loop {
             self.path.doubts.notified().await;
-            let newest = self.membership.introductions().into_iter().max();
             if failed_at.is_none_or(|at| at.elapsed() >= BETWEEN_SEARCHES * 4) {
+                joins.mark_unchanged();
                 full_searches_left = 1;
-            } else if newest > newest_member {
-                full_searches_left = FULL_SEARCHES_AFTER_A_JOIN;
             }
-            let is_full = full_searches_left > 0;
-            let thirds = if is_full { THIRDS_IN_A_SEARCH } else { THIRDS_IN_A_FURTHER_SEARCH };
-            (newest_member, full_searches_left) = (newest, full_searches_left.saturating_sub(1));
-            // Boxed, so that a path that nobody doubts does not keep room for it.
-            failed_at = (!Box::pin(self.search(thirds)).await).then(Instant::now);
+            let found = loop {
+                let is_full = full_searches_left > 0;
+                let thirds = if is_full { THIRDS_IN_A_SEARCH } else { THIRDS_IN_A_FURTHER_SEARCH };
+                full_searches_left = full_searches_left.saturating_sub(1);
+                tokio::select! {
+                    biased;
+                    Ok(()) = joins.changed() => full_searches_left = FULL_SEARCHES_AFTER_A_JOIN,
+                    // Boxed, so that a path that nobody doubts does not keep room for it.
+                    found = Box::pin(self.search(thirds)) => break found,
+                }
+            };
+            failed_at = (!found).then(Instant::now);
             sleep(BETWEEN_SEARCHES).await;
         }
     }

@@ -59,14 +59,16 @@ pub struct Membership {
     pub paces: Mutex<Paces>,
     /// So that peers take turns at being compared with a suspect.
     pub references_taken: AtomicUsize,
+    /// Changes whenever a member is introduced.
+    pub joins: watch::Sender<()>,
     ended: CancellationToken,
     pools: Mutex<HashMap<NodeId, Arc<Pool>>>,
 }
 
 impl Membership {
     pub fn new(cluster: ClusterId, me: NodeId) -> Self {
-        let (paces, references_taken, ended, pools) = Default::default();
-        Self { cluster, me, paces, references_taken, ended, pools }
+        let (paces, references_taken, joins, ended, pools) = Default::default();
+        Self { cluster, me, paces, references_taken, joins, ended, pools }
     }
 
     pub fn pool(&self, node: NodeId) -> Arc<Pool> {

@@ -58,6 +58,9 @@ when a trial shows that others are as slow, and a much-used peer has a trial aft
 **Each owner paid for its own discovery:** 4 of the first 33 exchanges of 16 MB took about 0.5 s in place of 0.17. A host that finds a peer sick now warns the rest, and it was 1 of 41 (0.76 s).
 They only shun the peer until the next warning is due, so nobody needs to be believed, and a slow link is not crowded with trials.
 
+**Trials could run out.** On an overloaded machine the audit saw a host at 10 Mbit/s that nobody had found slow after 35 s, and two puts that raised `NotSaved` for it. From reading, vain trials had spent all that were saved.
+A transfer that has been late for a second now has one regardless, though each peer has at most one in 3 s.
+
 ## When every link is busy
 
 Five hosts, each with two threads that put, hand on and fetch as fast as they can for 15 s. The figure is the bytes on the links over those that were needed, headers included. One run each.

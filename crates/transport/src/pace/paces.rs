@@ -46,6 +46,10 @@ const ONE_TRIAL_IN: Duration = secs(5);
 const MOST_TRIALS_SAVED: u32 = 8;
 /// ...of which half are kept for a transfer that has been late for this long.
 const LONG_LATE: Duration = Duration::from_millis(250);
+/// A transfer that has been this late has one whatever is saved, or it could run into its timeout...
+const OVERDUE: Duration = secs(1);
+/// ...but its peer has no more than one in this time.
+const BETWEEN_OVERDUE_TRIALS: Duration = secs(3);
 /// On slow links a trial is a real load. So one that finds nothing also costs the time for this many bytes.
 const VAIN_TRIAL_COSTS_BYTES: f64 = 200e6;
 
@@ -201,11 +205,13 @@ impl Paces {
         let most = if late_for < LONG_LATE { MOST_TRIALS_SAVED / 2 } else { MOST_TRIALS_SAVED };
         let record = self.records.entry(peer).or_default();
         let saved_at = self.trials_saved_at.unwrap_or(now).max(now) + ONE_TRIAL_IN;
-        let may_begin = !record.is_on_trial
-            && record.trial_ended_at.is_none_or(|at| now >= at + BETWEEN_TRIALS)
-            && saved_at <= now + ONE_TRIAL_IN * most;
+        let has_rested = |time| record.trial_ended_at.is_none_or(|at| now >= at + time);
+        let is_saved_up = saved_at <= now + ONE_TRIAL_IN * most && has_rested(BETWEEN_TRIALS);
+        let is_overdue = late_for >= OVERDUE && has_rested(BETWEEN_OVERDUE_TRIALS);
+        let may_begin = !record.is_on_trial && (is_saved_up || is_overdue);
         if may_begin {
-            (record.is_on_trial, self.trials_saved_at) = (true, Some(saved_at));
+            let all_spent = now + ONE_TRIAL_IN * MOST_TRIALS_SAVED;
+            (record.is_on_trial, self.trials_saved_at) = (true, Some(saved_at.min(all_spent)));
         }
         may_begin
     }
@@ -345,5 +351,9 @@ mod tests {
             }
         }
         assert_eq!(trials, MOST_TRIALS_SAVED + 60 / 5 - 1);
+        let (peer, now) = (NodeId(60), start + secs(59));
+        assert!(!paces.begin_trial(peer, LONG_LATE, now) && paces.begin_trial(peer, OVERDUE, now));
+        paces.end_trial(peer, now);
+        assert!(!paces.begin_trial(peer, OVERDUE, now + secs(2)));
     }
 }

@@ -307,8 +307,9 @@ def load_handle(
         handle: Handle = worker.loads(ticket)
     except (Unavailable, KeyboardInterrupt):
         # The pickle's earlier handles are about to be dropped, and a retry needs their values.
-        for loader, spent, _ in earlier:
-            loader._unload(spent)
+        for loader, spent, loaded in earlier:
+            if not loaded.dropped:
+                loader._unload(spent)
         raise
     earlier.append((worker, ticket, handle))
     return handle

@@ -614,5 +614,5 @@ Nothing made the node try the dead one, so for 30 s it believed in a majority. W
 That time now counts only while leases are being read, since a lapsed lease has the node try its holder. And the verdict is made again on the view in which it is proposed.
 
 **A slow host was reported as silent, and all its values as short of a copy.** An operator's question had 2 s for its whole answer, and a listing of a thousand values took longer at 10 Mbit/s. Every copy was in sync, so no repair began,
-and the audit saw groups that stayed short for 37 s. Its judge had at first excused that, until a second reader narrowed the excuse. The 2 s are now for the start of the answer, and for each pause in it.
+and the audit saw groups that stayed short for 37 s. Its judge had at first excused that, until a second reader narrowed the excuse. The 2 s are now for the start of the answer, and for each pause in it. The whole may take 10 s.
 (`test_a_slow_host_with_a_long_listing_is_not_taken_for_silent`)

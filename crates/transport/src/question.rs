@@ -15,6 +15,8 @@ use crate::{
 const MAX_MESSAGE_BYTES: u64 = 64 << 20;
 /// How long an asker that has gone silent can make this node keep a message.
 const TRANSFER_LIMIT: Duration = Duration::from_secs(60);
+/// For an answer that has begun. The others' are held back for it, and an operator waits only 15 s.
+const LONGEST_ANSWER: Duration = Duration::from_secs(10);
 
 /// The way back to whoever asked. Dropping it tells them at once that there is no answer.
 #[derive(Debug)]
@@ -43,7 +45,7 @@ pub async fn ask(
         Ok((channel.receive().await?, channel))
     };
     let (len, mut channel) = within(limit, exchange).await.ok()?;
-    within(TRANSFER_LIMIT, receive(&mut channel, len, limit)).await.ok()
+    within(LONGEST_ANSWER, receive(&mut channel, len, limit)).await.ok()
 }
 
 pub async fn answer(shared: Arc<Shared>, mut channel: Channel) -> io::Result<()> {

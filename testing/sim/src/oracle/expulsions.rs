@@ -120,13 +120,13 @@ impl Oracle {
     }
 
     /// For how long these two have been parted, up to now and with no break. That takes a cut, which
-    /// their own pauses and mishaps on the whole network can prolong.
+    /// the node's own pauses and mishaps on the whole network can prolong.
     fn parted_for(&self, cluster: &Cluster, node: NodeId, peer: NodeId) -> Option<Duration> {
         let pair = [node, peer].map(|node| cluster.registry.machine_of(node));
         let cuts = self.cuts.iter().filter(|(cut, _)| pair.iter().all(|m| cut.contains(m)));
         let cuts = cuts.map(|(_, during)| during);
         let prolongs = |t: &&Trouble| match t.machine {
-            Some(machine) => t.stops_renewals && pair.contains(&machine),
+            Some(machine) => t.stops_renewals && machine == pair[0],
             None => !t.stops_renewals,
         };
         let others = self.troubles.iter().filter(prolongs).map(|trouble| &trouble.during);

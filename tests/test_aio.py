@@ -183,6 +183,8 @@ async def test_a_cancelled_recv_loses_no_message(a, b):
     await sending
     assert received == list(range(count)) and cancelled > 100
     del got
+    # A `wait_for` that ended at its deadline leaves its result in a callback until the next turn.
+    await asyncio.sleep(0)
     await_empty(a)
 
 

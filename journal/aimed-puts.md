@@ -58,6 +58,7 @@ The last is under one because that link gave more to several streams than to one
 At full load on 60 nodes, aimed exchanges had a *longer* tail than plain ones: 72 to 273 ms against 48. On 60 machines the p99 was over 150 ms for the first 14 s, and then fell below the plain one. So it was the opening of the groups.
 The simulator had shown three views for that, but its hosts all found their consumers in the same moment. At the load's own pace of 1.3 exchanges a second it took 104, and each held up every link.
 The member that pools the petitions now rests after a view that opens groups, for 30 ms a member and at most 2 s. It then takes 6 views. Puts lose nothing but the saving, since a spare copy goes meanwhile.
+The aimed p99 on 60 nodes was then 93, 34 and 43 ms, beside 63, 36 and 46 plain: level, and no longer double.
 
 ## Trying to break them
 

@@ -85,3 +85,6 @@ started fourteen clusters at once. The load average passed 60, and most of them 
 that ended early. The raw record shows that it was cancelled a second before it was loaded: the judge had aligned two clocks 2.1 s wrongly, from messages that all waited for a core.
 
 One cluster now runs for each core. No run's seed, load, length or limits changed, and with sixteen cores they still all start together.
+
+On two such machines, at about d85a9a7, `test_check.py` then passed all 23 in 34 minutes, and 1,010 of the other Python tests passed in 31, with none failing. Twelve could not start, since the machines had no means to build the C library.
+The tests of C and Fortran, the other heavy ones, and the Rust tests were not run there.

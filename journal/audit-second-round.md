@@ -109,6 +109,19 @@ One start of the storms failed at once, on a stale build. The audit's own mistak
 
 The judge now also passes what the pages have come to state: the rest of finding 1, and findings 6, 8 and 9.
 
+## The last passes
+
+All 20 runs, on separate 8-core machines, three at a time. That overloaded them: the load average was about 40.
+
+| at | held | did not |
+| --- | --- | --- |
+| d85a9a7, with the judge as a second reader had narrowed it | 16; the last two storms' verdicts were not read | `slow`: a slow host was listed as silent, and two puts raised `NotSaved`, which is the second half of finding 7. `detours`: a restarted third took 3.6 s to find. All three were mended. |
+| 7b14637 | all 20 | |
+| 854c63d, the final code | 18 | "Repaired on time", in one listing each of `slow` and `detours`. |
+
+**Those two are open, and we did not run them again.** In `slow`, one listing, 28 s into a cap of 10 Mbit/s, showed the slow host's groups as short. It took 3.6 s, so that host's answer must have missed the 2 s in which it has to start or go on.
+In `detours`, the short groups were kept by a dead host and by one that this death had cut off from all the rest. Nobody could have repaired them, so that alarm may be the judge's mistake; no second reader has seen it. Neither run lost a value or gave a wrong byte.
+
 ## Findings
 
 | | what broke | what became of it |
@@ -117,7 +130,7 @@ The judge now also passes what the pages have come to state: the rest of finding
 | 2 | An open `dumps` that had raised `Timeout` stayed for good if its host was then expelled, though the node lived. | Mended. |
 | 3 | **`recv(sender=…)` said for good that a live worker was gone,** if it was first asked before its node had heard of that worker's host. | Mended. |
 | 4 | From a host that was cut off, `watch` of such a worker blocked for 45 s, and then reported its death. Found while reducing 3. | Mended with 3. |
-| 5 | When a host's only third was restarted, some of its messages stayed stuck for over 15 s, or until the cut healed. | Mended: a new sole third is found within 6 s. |
+| 5 | When a host's only third was restarted, some of its messages stayed stuck for over 15 s, or until the cut healed. | Mended, in two steps. |
 | 6 | As 2, for an addressed ticket, which stays until its addressees are gone. | Stated as a limit. |
 | 7 | A put of 137 MB that was aimed at a slow consumer stayed with it, and raised `NotSaved` after 10 s. So, once, did one of 11 MB that was not aimed there, which could not be reproduced. | Mended for the first. The second has not come back. |
 | 8 | `ValueLost` is not final for a small value: a carried handle can bring its bytes to that host later. | Stated. |

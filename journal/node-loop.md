@@ -97,6 +97,8 @@ so a millisecond shares no packet and no worker's wake-up. Slack saved six cores
 
 This is a cost of putting 60 hosts' work on one machine. On [60 machines](separate-machines.md#the-second-round) a node takes 0.22 of a core, and in one run the exchange's p99 was no worse than with slack.
 
+Naps on few nodes, in runs of 10 s: a p50 and p99 of 7.0 and 13 ms on four, against 5.9 and 14 without, for the same CPU. The one run on eight had 7% of its time stolen, and shows nothing.
+
 ## What is left to try
 
 A worker could write to the receiver's node itself, and the kernel could wake the receiver. That would remove two of the three wake-ups. But the nodes would no longer see each handoff in order, so it is another protocol.

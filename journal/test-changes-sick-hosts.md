@@ -60,3 +60,10 @@ It gained excuses in its second pass.
 | Two waits in `test_watching.py` | The snapshot now lists workers, so each waits for the part that it meant. The assertions are the same, or more. |
 | The property test of views | One or two changes in a step. For one, the new assertions imply the old. |
 | The model's bounds, its wait for a repair, the judge's wait for a nest, flipped bits, a client of another version | Each is stricter. |
+
+## A third reader
+
+fb19719, 340611f, f3e208b and e1edbb5 are at least as strict as before. 61dc9a1 was looser in one way, since a peer's troubles could prolong a cut. That is undone.
+
+`test_a_cancelled_recv_loses_no_message` failed once, with two handles left. It blocked its own loop while a callback of `wait_for` still had the last result. In 263 short copies, 52 ended that way,
+and one turn of the loop freed them all. The test now takes that turn, and another reader found it as strict.

@@ -616,3 +616,6 @@ That time now counts only while leases are being read, since a lapsed lease has 
 **A slow host was reported as silent, and all its values as short of a copy.** An operator's question had 2 s for its whole answer, and a listing of a thousand values took longer at 10 Mbit/s. Every copy was in sync, so no repair began,
 and the audit saw groups that stayed short for 37 s. Its judge had at first excused that, until a second reader narrowed the excuse. The 2 s are now for the start of the answer, and for each pause in it. The whole may take 10 s.
 (`test_a_slow_host_with_a_long_listing_is_not_taken_for_silent`)
+
+**Probes answered probes.** A probe carries its sender's doubts, and a node probed whoever a message doubted. Where many pairs were cut, that fed itself: seed 602681 (`--aimed --tight`) sent 245,000 messages a second, and seemed to hang.
+Only a new doubt now brings a probe at once. The others wait for the next look. No oracle bounds the rate of messages under faults, so only the time that the seed took gave it away.

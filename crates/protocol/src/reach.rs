@@ -65,9 +65,11 @@ impl Reach {
         &self.doubts
     }
 
-    pub fn on_doubts(&mut self, from: NodeId, doubts: BTreeSet<NodeId>) {
-        self.peers_doubts.insert(from, doubts);
+    /// Returns those that the peer did not doubt before.
+    pub fn on_doubts(&mut self, from: NodeId, doubts: BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+        let old = self.peers_doubts.insert(from, doubts.clone()).unwrap_or_default();
         self.peers_doubts.retain(|_, doubts| !doubts.is_empty());
+        &doubts - &old
     }
 
     /// The nodes that some peer doubts, and that this node should therefore try for itself.
@@ -144,7 +146,7 @@ mod tests {
     fn health(stalled: &[NodeId], doubters_of_a: &[NodeId], lapsed: &[NodeId]) -> Health {
         let (mut reach, cx) = (Reach::default(), context(B));
         let leases = Leases { lapsed: lapsed.iter().copied().collect(), are_current: true };
-        doubters_of_a.iter().for_each(|peer| reach.on_doubts(*peer, [A].into()));
+        doubters_of_a.iter().for_each(|peer| drop(reach.on_doubts(*peer, [A].into())));
         for look in 0..10 {
             let awaited = stalled.iter().map(|peer| (*peer, 0));
             reach.look(LOOK_EVERY * look, B, cx.view(), cx.settings(), awaited, &leases);

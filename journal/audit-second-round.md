@@ -117,7 +117,7 @@ All 20 runs, on separate 8-core machines, three at a time. That overloaded them:
 | --- | --- | --- |
 | d85a9a7, with the judge as a second reader had narrowed it | 16; the last two storms' verdicts were not read | `slow`: a slow host was listed as silent, and two puts raised `NotSaved`, which is the second half of finding 7. `detours`: a restarted third took 3.6 s to find. All three were mended. |
 | 7b14637 | all 20 | |
-| 854c63d, the final code | 18 | "Repaired on time", in one listing each of `slow` and `detours`. |
+| 854c63d, which lacks only [the fix of probes](bugs.md#two-from-the-audit-of-the-second-round) | 18 | "Repaired on time", in one listing each of `slow` and `detours`. |
 
 **Those two are open, and we did not run them again.** In `slow`, one listing, 28 s into a cap of 10 Mbit/s, showed the slow host's groups as short. It took 3.6 s, so that host's answer must have missed the 2 s in which it has to start or go on.
 In `detours`, the short groups were kept by a dead host and by one that this death had cut off from all the rest. Nobody could have repaired them, so that alarm may be the judge's mistake; no second reader has seen it. Neither run lost a value or gave a wrong byte.

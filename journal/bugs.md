@@ -619,3 +619,4 @@ and the audit saw groups that stayed short for 37 s. Its judge had at first excu
 
 **Probes answered probes.** A probe carries its sender's doubts, and a node probed whoever a message doubted. Where many pairs were cut, that fed itself: seed 602681 (`--aimed --tight`) sent 245,000 messages a second, and seemed to hang.
 Only a new doubt now brings a probe at once. The others wait for the next look. No oracle bounds the rate of messages under faults, so only the time that the seed took gave it away.
+The checker's next run had one failure in 23, which is open: in `crowd`, a message took 6.1 s across a cut. The rest of the Python tests were running beside it, which `make test` never does. It had passed twice before this change.

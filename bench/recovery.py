@@ -41,20 +41,20 @@ class Network:
 
     def __init__(self, start, hosts, **settings):
         self._cut, self._pair, self._changed = set(), set(), threading.Condition()
-        self._doors = [socket.create_server((f"127.0.0.{2 + i}", 0)) for i in range(hosts)]
-        first, *rest = ("{}:{}".format(*door.getsockname()) for door in self._doors)
+        self._listeners = [socket.create_server((f"127.0.0.{2 + i}", 0)) for i in range(hosts)]
+        first, *rest = ("{}:{}".format(*listener.getsockname()) for listener in self._listeners)
         self.cluster = start(1, advertise=first, **settings)
-        in_thread(self._serve, self._doors[0], self.cluster.nodes[0])
-        for door, address in zip(self._doors[1:], rest, strict=True):
-            in_thread(self._serve, door, self.cluster.add_node(advertise=address))
+        in_thread(self._serve, self._listeners[0], self.cluster.nodes[0])
+        for listener, address in zip(self._listeners[1:], rest, strict=True):
+            in_thread(self._serve, listener, self.cluster.add_node(advertise=address))
 
     def __enter__(self):
         return self
 
     def __exit__(self, *_):
-        for door in self._doors:
-            door.shutdown(socket.SHUT_RDWR)
-            door.close()
+        for listener in self._listeners:
+            listener.shutdown(socket.SHUT_RDWR)
+            listener.close()
 
     @contextlib.contextmanager
     def cut_off(self, *nodes):
@@ -81,10 +81,10 @@ class Network:
     def _is_open(self, ends):
         return ends != self._pair and (ends <= self._cut or not ends & self._cut)
 
-    def _serve(self, door, node):
+    def _serve(self, listener, node):
         with contextlib.suppress(OSError):
             while True:
-                in_thread(self._relay, *door.accept(), node)
+                in_thread(self._relay, *listener.accept(), node)
 
     def _relay(self, near, caller, node):
         host, port = node.listen.split(":")

@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 
 import moorings
-from moorings.run.deputy import REFUSED_SECONDS
+from moorings.run.supervisor import REFUSED_SECONDS
 from network import (
     HOSTS,
     PORT,
@@ -162,13 +162,13 @@ def test_strangers_do_not_keep_out_members_that_must_keep_reconnecting(tmp_path)
     assert "ulimit" not in hosts.logs()
 
 
-# In place of srun: one deputy on each host, and each told to call the attacker's port.
+# In place of srun: one supervisor on each host, and each told to call the attacker's port.
 LAUNCHER = """#!{python}
 import subprocess, sys
 *_, python, flag, m, module, host, port, directory = sys.argv
 open("/run/port", "w").write(port)
-deputy = [python, flag, m, module, "{switch}", "{port}"]
-for process in [subprocess.Popen([*it, *deputy, f"/run/{{it[-1]}}"]) for it in {enter}]:
+supervisor = [python, flag, m, module, "{switch}", "{port}"]
+for process in [subprocess.Popen([*it, *supervisor, f"/run/{{it[-1]}}"]) for it in {enter}]:
     process.wait()
 """
 

@@ -151,7 +151,7 @@ impl<'a> Part<'a> {
 #[allow(unsafe_code)]
 fn map_every_page(file: File) -> io::Result<Readable<()>> {
     let len = file.metadata()?.len();
-    let arena = std::sync::Arc::new(Arena::open_unclaimed(file.into())?);
+    let arena = std::sync::Arc::new(Arena::open_unlocked(file.into())?);
     // SAFETY: the payload is written once, before any player starts.
     let mapped = unsafe { arena.readable(0, len, ()) }.ok_or(io::ErrorKind::UnexpectedEof)?;
     for byte in mapped.iter().step_by(page_bytes()) {

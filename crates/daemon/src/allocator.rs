@@ -38,7 +38,7 @@ pub struct Allocator {
 
 /// A worker's call for room.
 #[derive(Clone, Copy)]
-pub struct Claim {
+pub struct RoomRequest {
     pub call: (WorkerId, CallId),
     pub len: u64,
     pub since: Time,
@@ -46,8 +46,8 @@ pub struct Claim {
 
 #[derive(Clone, Copy)]
 struct Refused {
-    claim: Claim,
-    /// Smaller claims have been refused too, and they would take all room as it came free.
+    request: RoomRequest,
+    /// Smaller requests have been refused too, and they would take all room as it came free.
     holds_line: bool,
 }
 
@@ -77,24 +77,24 @@ impl Allocator {
     /// Room for a put, unless it must wait. `is_open` says whether a call is still waiting.
     pub fn grant(
         &mut self,
-        claim: Claim,
+        request: RoomRequest,
         now: Time,
         is_open: impl Fn((WorkerId, CallId)) -> bool,
     ) -> Option<BlobMut> {
         let largest = (self.largest_refused)
-            .filter(|r| now < r.claim.since + LONGEST_HOLD && is_open(r.claim.call));
-        let larger = largest.filter(|r| r.claim.len > claim.len);
-        if larger.is_some_and(|r| r.holds_line && r.claim.since <= claim.since) {
+            .filter(|r| now < r.request.since + LONGEST_HOLD && is_open(r.request.call));
+        let larger = largest.filter(|r| r.request.len > request.len);
+        if larger.is_some_and(|r| r.holds_line && r.request.since <= request.since) {
             return None;
         }
-        let room = self.allocate(claim.len, Room::Saved);
+        let room = self.allocate(request.len, Room::Saved);
         if room.is_none() {
-            let refused = Refused { claim, holds_line: false };
+            let refused = Refused { request, holds_line: false };
             self.largest_refused = match larger {
-                // An older claim counts too: newer ones may each find room that they just freed.
+                // An older request counts too: newer ones may each find room that they just freed.
                 Some(larger) => Some(Refused { holds_line: true, ..larger }),
-                None if now >= claim.since + LONGEST_HOLD => largest,
-                None => largest.filter(|r| r.claim.len >= claim.len).or(Some(refused)),
+                None if now >= request.since + LONGEST_HOLD => largest,
+                None => largest.filter(|r| r.request.len >= request.len).or(Some(refused)),
             };
         }
         room

@@ -17,8 +17,8 @@ use crate::{
     allocator::{self, Allocator},
     copies::Copies,
     dispatcher::Dispatcher,
-    door::Door,
     inbox::{Inbox, Input},
+    listener::Listener,
     names::Names,
     poller::{Poller, Source},
     publications::Publications,
@@ -45,7 +45,7 @@ pub struct Daemon {
     inbox: Inbox,
     inputs: mpsc::Receiver<Input>,
     doorbell: Doorbell,
-    door: Door,
+    listener: Listener,
 }
 
 impl Daemon {
@@ -82,7 +82,7 @@ impl Daemon {
         let names = Names::start(records.clone(), inbox.clone())?;
         let publications = Publications::start(&config.settings, records.clone(), inbox.clone())?;
         let registry = registry::start(records.clone(), inbox.clone())?;
-        let door = Door::open(&config, records, &store, &doorbell, inbox.clone())?;
+        let listener = Listener::open(&config, records, &store, &doorbell, inbox.clone())?;
         let dispatcher = Dispatcher::new(
             &config,
             host,
@@ -92,7 +92,7 @@ impl Daemon {
             (names, publications),
             poller,
         )?;
-        Ok(Self { dispatcher, transport, poll, inbox, inputs, doorbell, door })
+        Ok(Self { dispatcher, transport, poll, inbox, inputs, doorbell, listener })
     }
 
     pub fn listening_on(&self) -> SocketAddr {
@@ -121,7 +121,7 @@ impl Daemon {
                 on_joined(node);
             }
         }
-        self.door.close();
+        self.listener.close();
         self.dispatcher.finish()
     }
 

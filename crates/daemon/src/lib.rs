@@ -8,15 +8,15 @@
 //! and knows nothing of those two.
 
 mod allocator;
+mod call_handler;
 mod calls;
-mod clerk;
 mod copies;
 mod daemon;
 mod dispatcher;
-mod door;
 mod failures;
 mod inbox;
 mod links;
+mod listener;
 pub mod memory;
 mod names;
 mod operations;

@@ -9,7 +9,7 @@ use std::{
 use crate::{
     CallId, Event, Flaw, Handle, Handles, Holder, Message, NodeId, Outcome, Purpose, Reason,
     Settings, TicketId, Time, ValueId, View, WorkerId,
-    holder::{Grip, Handoff},
+    holder::{Handoff, HoldKind},
 };
 
 /// The room that a queue keeps once a burst has passed.
@@ -28,8 +28,8 @@ pub(crate) enum Signal {
     /// A call has ended. Its worker is told, if it is still here.
     Done(CallKey, Result<Outcome, Reason>),
 
-    Acquire(Handles, Holder, Grip),
-    Release(Handles, Holder, Grip),
+    Acquire(Handles, Holder, HoldKind),
+    Release(Handles, Holder, HoldKind),
     /// The sender of a handle of this size need hold it no longer.
     Cover(Handoff, u64),
 

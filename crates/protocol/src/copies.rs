@@ -21,7 +21,7 @@ use crate::{
     Event, Flaw, Handle, Holder, LocalHold, Message, NodeId, Outcome, Purpose, Reason, Table,
     ValueId,
     context::{CallKey, Context, Signal},
-    holder::{Entries, Grip, Handoff},
+    holder::{Entries, Handoff, HoldKind},
 };
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -125,13 +125,13 @@ impl Copies {
         }
     }
 
-    pub fn acquire(&mut self, handle: Handle, holder: Holder, grip: Grip) {
+    pub fn acquire(&mut self, handle: Handle, holder: Holder, kind: HoldKind) {
         debug_assert!(handle.carried);
-        self.copy_of(handle).carriers.add(holder, grip);
+        self.copy_of(handle).carriers.add(holder, kind);
     }
 
-    pub fn release(&mut self, cx: &mut Context, handle: Handle, holder: Holder, grip: Grip) {
-        if self.copies.get_mut(&handle.value).is_some_and(|c| c.carriers.remove(holder, grip)) {
+    pub fn release(&mut self, cx: &mut Context, handle: Handle, holder: Holder, kind: HoldKind) {
+        if self.copies.get_mut(&handle.value).is_some_and(|c| c.carriers.remove(holder, kind)) {
             cx.signal(Signal::Review(handle.value));
         }
     }
@@ -314,7 +314,7 @@ impl Copies {
             .and_modify(|copy| copy.fetches.retain(|other| *other != key));
         // In this order, so that the driver hears of the result before any discard.
         cx.finish(key, result);
-        cx.signal(Signal::Release(smallvec![handle], Holder::Worker(key.0), Grip::Transit));
+        cx.signal(Signal::Release(smallvec![handle], Holder::Worker(key.0), HoldKind::Transit));
         cx.signal(Signal::Review(handle.value));
     }
 

@@ -14,7 +14,7 @@ use crate::{
     Handle, Handles, Holder, TicketId, Time,
     context::{Context, Signal},
     deadline::Deadline,
-    holder::Grip,
+    holder::HoldKind,
 };
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -54,7 +54,7 @@ impl HeldTickets {
         if let Some(at) = held.deadline.time() {
             assert!(self.expiries.remove(&(at, worker, id)), "{id} had a time limit and no expiry");
         }
-        cx.signal(Signal::Release(held.handles, Holder::Ticket(worker), Grip::Handle));
+        cx.signal(Signal::Release(held.handles, Holder::Ticket(worker), HoldKind::Handle));
     }
 
     /// Returns whether there were any.
@@ -101,6 +101,6 @@ mod tests {
         cx.set_time(Duration::from_secs(1));
         tickets.advance(&mut cx);
         tickets.end(&mut cx, 7, TICKET);
-        assert_eq!(cx.signals(), [Signal::Release(handles, Holder::Ticket(7), Grip::Handle)]);
+        assert_eq!(cx.signals(), [Signal::Release(handles, Holder::Ticket(7), HoldKind::Handle)]);
     }
 }

@@ -12,10 +12,10 @@ use std::{
 use crate::{
     Change, ClusterId, Event, Flaw, Health, LinkError, Message, Mismatch, Node, NodeId, Profile,
     RegistryReply, RegistryRequest, Seen, Settings, Stall, Store, TicketId, Time, ValueId, View,
+    change_requests::ChangeRequests,
     context::QUEUE_KEPT,
     link::{EXTRA_FOR_THE_UNHEARD, Link},
     membership::{Finding, Membership},
-    petitions::Petitions,
     reach::{LOOK_EVERY, Leases, Reach},
     wire::Frame,
 };
@@ -55,7 +55,7 @@ pub struct Host {
     membership: Membership,
     /// What the operator has asked for, until a view shows it.
     orders: Vec<Change>,
-    petitions: Petitions,
+    change_requests: ChangeRequests,
     node: Option<Node>,
     /// What the last membership kept, until the next begins.
     store: Store,
@@ -86,7 +86,7 @@ impl Host {
             settings,
             now: Time::ZERO,
             orders: Vec::new(),
-            petitions: Petitions::default(),
+            change_requests: ChangeRequests::default(),
             node: None,
             store: Store::default(),
             reach: Reach::default(),
@@ -375,7 +375,7 @@ impl Host {
                 Message::AskView
                     | Message::View(_)
                     | Message::Doubts(_)
-                    | Message::Petition(_)
+                    | Message::ChangeRequest(_)
                     | Message::Settled
             ))
         );
@@ -388,9 +388,9 @@ impl Host {
                 self.membership.note(&view);
                 self.install(me, &view)
             }
-            Some((_, Message::Petition(changes))) => {
-                self.petitions.receive(self.now, from, changes);
-                self.look_out_for_petitions();
+            Some((_, Message::ChangeRequest(changes))) => {
+                self.change_requests.receive(self.now, from, changes);
+                self.look_out_for_change_requests();
             }
             Some((_, Message::Settled)) => self.membership.hurry(),
             Some((_, Message::Doubts(doubts))) => {
@@ -531,26 +531,31 @@ impl Host {
         self.membership.propose(changes);
     }
 
-    /// Petitions go to the first member that answers.
+    /// Change requests go to the first member that answers.
     fn pool_changes(&mut self, me: NodeId, view: &View, changes: &mut Vec<Change>) {
         let first = view.members.keys().copied().find(|node| !self.reach.doubts().contains(node));
-        if let Some(petition) = self.petitions.send(self.now, view, changes) {
+        if let Some(request) = self.change_requests.send(self.now, view, changes) {
             match first.filter(|first| *first != me) {
-                Some(first) => self.transmit(first, 0, Some(Message::Petition(petition))),
-                None => self.petitions.receive(self.now, me, petition),
+                Some(first) => self.transmit(first, 0, Some(Message::ChangeRequest(request))),
+                None => self.change_requests.receive(self.now, me, request),
             }
         }
-        for node in self.petitions.settle(self.now, view).into_iter().filter(|node| *node != me) {
+        for node in
+            self.change_requests.settle(self.now, view).into_iter().filter(|node| *node != me)
+        {
             self.transmit(node, 0, Some(Message::Settled));
         }
-        let others = self.petitions.gathered(self.now);
+        let others = self.change_requests.gathered(self.now);
         changes.retain(|change| !others.contains(change));
         changes.extend(others);
-        self.look_out_for_petitions();
+        self.look_out_for_change_requests();
     }
 
-    fn look_out_for_petitions(&mut self) {
-        self.petitions.next_timer(self.now).into_iter().for_each(|at| self.membership.hurry_by(at));
+    fn look_out_for_change_requests(&mut self) {
+        self.change_requests
+            .next_timer(self.now)
+            .into_iter()
+            .for_each(|at| self.membership.hurry_by(at));
     }
 
     fn end_membership(&mut self, why: HostEvent) {
@@ -568,7 +573,7 @@ impl Host {
         }
         self.reach = Reach::default();
         self.orders.clear();
-        self.petitions = Petitions::default();
+        self.change_requests = ChangeRequests::default();
         self.events.push_back(why);
     }
 }

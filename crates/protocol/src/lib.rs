@@ -28,6 +28,7 @@
 #![forbid(unsafe_code)]
 
 mod ahead;
+mod change_requests;
 mod context;
 mod copies;
 mod deadline;
@@ -44,7 +45,6 @@ mod mail;
 mod membership;
 mod message;
 mod node;
-mod petitions;
 mod placement;
 pub mod published;
 mod puts;
@@ -63,7 +63,7 @@ pub use host::{Host, HostEvent, Traffic};
 pub use keeper::Store;
 pub use link::LinkError;
 pub use membership::{Lease, Mismatch, RegistryReply, RegistryRequest, Seen, Stall};
-pub use message::{Books, Content, Message, Parcel, Term, TicketEntry, TicketOp};
+pub use message::{Content, ListUpdate, Message, Parcel, Term, TicketEntry, TicketOp};
 pub use moorings_types::*;
 pub use node::{Census, Listing, NODE_ITSELF, Node};
 pub use puts::LONG_PUT_BYTES;

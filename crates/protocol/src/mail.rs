@@ -13,7 +13,7 @@ use std::{
 use crate::{
     Content, Event, Flaw, Message, NodeId, Outcome, Parcel, Reason, ValueId, WorkerId,
     context::{CallKey, Context, Signal},
-    holder::Grip,
+    holder::HoldKind,
 };
 
 /// A receiver with this many parcels held back is congested.
@@ -332,7 +332,11 @@ impl Mail {
         let mut taken = Vec::new();
         for pair @ (receiver, sender) in pairs {
             for parcel in self.held_back.remove(&pair).unwrap_or_default() {
-                cx.signal(Signal::Release(parcel.handles.clone(), parcel.holder(), Grip::Handle));
+                cx.signal(Signal::Release(
+                    parcel.handles.clone(),
+                    parcel.holder(),
+                    HoldKind::Handle,
+                ));
                 self.update_mailbox(cx, receiver, |mailbox| mailbox.held_back -= 1);
                 taken.push((sender, parcel));
             }

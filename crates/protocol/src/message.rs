@@ -51,7 +51,7 @@ pub enum Message {
         from: Option<WorkerId>,
     },
 
-    Books(Books),
+    ListUpdate(ListUpdate),
 
     /// Owner to follower, first in each epoch: keep exactly this. Answered by `Synced` once the
     /// `values` are there. Each of the `puts` is answered as a `Keep` is.
@@ -123,8 +123,8 @@ pub enum Message {
     /// All the peers that the sender has stopped hearing from.
     Doubts(BTreeSet<NodeId>),
     /// For the host: changes to aimed groups, to be proposed with those of other members.
-    Petition(Vec<Change>),
-    /// For the host: the latest view leaves nothing of its petition.
+    ChangeRequest(Vec<Change>),
+    /// For the host: the latest view leaves nothing of its request.
     Settled,
 }
 
@@ -200,7 +200,7 @@ pub enum Content {
 ///
 /// The first that a node sends in a view is its report for that view.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Books {
+pub struct ListUpdate {
     /// With `deletes` and `stand_ins`, one batch of changes to lists that the receiver owns.
     #[serde(with = "differences")]
     pub adds: Vec<(ValueId, Holder)>,
@@ -254,7 +254,7 @@ mod differences {
     }
 }
 
-impl Books {
+impl ListUpdate {
     pub fn has_batch(&self) -> bool {
         !(self.adds.is_empty() && self.deletes.is_empty() && self.stand_ins.is_empty())
     }

@@ -17,7 +17,7 @@ use crate::{
     Flaw, GroupId, Handle, Handles, Holder, Message, NODE_ITSELF, Outcome, Reason, Term, Ticket,
     TicketId, TicketOp,
     context::{CallKey, Context, Signal},
-    holder::Grip,
+    holder::HoldKind,
     published::Edition,
 };
 
@@ -138,7 +138,7 @@ impl TicketCalls {
             unanswered: 0,
             are_all_there: true,
         };
-        cx.signal(Signal::Acquire(call.held(), Holder::Worker(key.0), Grip::Transit));
+        cx.signal(Signal::Acquire(call.held(), Holder::Worker(key.0), HoldKind::Transit));
         self.begin_round(cx, key, call);
     }
 
@@ -166,7 +166,7 @@ impl TicketCalls {
     pub fn remove_worker(&mut self, cx: &mut Context, worker: u32) {
         for key in self.calls.keys().copied().filter(|key| key.0 == worker).collect::<Vec<_>>() {
             let call = self.calls.get_mut(&key).expect("it was there a moment ago");
-            cx.signal(Signal::Release(call.held(), Holder::Worker(worker), Grip::Transit));
+            cx.signal(Signal::Release(call.held(), Holder::Worker(worker), HoldKind::Transit));
             call.has_worker = false;
             if matches!(call.goal, Goal::Make(_) | Goal::Check) {
                 self.end(cx, key, Err(Reason::Abandoned));
@@ -300,11 +300,11 @@ impl TicketCalls {
                 self.ask_owners(cx, None, TicketOp::End(call.ticket), &call.handles, true);
             }
             (Goal::Check | Goal::Spend, Ok(_)) => {
-                cx.signal(Signal::Acquire(call.held(), holder, Grip::Handle));
+                cx.signal(Signal::Acquire(call.held(), holder, HoldKind::Handle));
             }
             _ => {}
         }
-        cx.signal(Signal::Release(call.held(), holder, Grip::Transit));
+        cx.signal(Signal::Release(call.held(), holder, HoldKind::Transit));
         cx.finish(key, result);
     }
 }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use moorings_protocol::{
-    Books, CallId, Change, Content, GroupId, Handle, Holder, Message, NodeId, Parcel, Step, Term,
-    TicketId, TicketOp, ValueId, WorkerId,
+    CallId, Change, Content, GroupId, Handle, Holder, ListUpdate, Message, NodeId, Parcel, Step,
+    Term, TicketId, TicketOp, ValueId, WorkerId,
     published::Label,
     wire::{self, Frame, MAX_BODY_LEN, Malformed},
 };
@@ -60,7 +60,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
     let parcel = |content| {
         Message::Parcel(Parcel { sender: small, receiver: 1, handles: handles[..].into(), content })
     };
-    let books = Books {
+    let update = ListUpdate {
         adds: list.iter().map(|n| (value(*n), Holder::Worker(*n as u32))).collect(),
         deletes: list.iter().map(|n| (value(*n), Holder::Ticket(small))).collect(),
         stand_ins: list.iter().map(|n| (value(*n), NodeId(small))).collect(),
@@ -83,7 +83,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::Gone { worker: small },
         Message::Inquire { worker: small },
         Message::Claimed { name: n.to_string().into(), worker: small, from: Some(ticket.maker) },
-        Message::Books(books),
+        Message::ListUpdate(update),
         Message::Inventory {
             group,
             values: handles.clone(),
@@ -117,7 +117,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::AskView,
         Message::Expect(Handle { value: value(n), size: n, carried: false }),
         Message::Unexpect(value(n)),
-        Message::Petition(vec![Change::Step { group, epoch: n, step: Step::Retire }]),
+        Message::ChangeRequest(vec![Change::Step { group, epoch: n, step: Step::Retire }]),
         Message::Settled,
         Message::Doubts(list.iter().map(|n| NodeId(*n as u32)).collect()),
     ];

@@ -1,4 +1,4 @@
-//! TLS for the connection between `moorings run` and its deputies. The socket is the caller's.
+//! TLS for the connection between `moorings run` and its supervisors. The socket is the caller's.
 
 use std::io::{self, Read, Write};
 

@@ -63,7 +63,7 @@ use std::{
 use rustix::mm::ProtFlags;
 
 use crate::{
-    claim::Claim,
+    arena_lock::ArenaLock,
     fork,
     mapping::{Mapping, READ_WRITE},
     uncached,
@@ -83,24 +83,24 @@ const LEAST_BYTES_TO_OPEN: usize = 64 << 10;
 pub struct Arena {
     file: OwnedFd,
     mapping: Mapping,
-    /// Without one, `file` is the node's own opening, whose claim then outlives the node.
-    claim: Option<Arc<Claim>>,
+    /// Without one, `file` is the node's own opening, whose lock then outlives the node.
+    lock: Option<Arc<ArenaLock>>,
 }
 
 impl Arena {
     /// If the node is dead by the time that this is dropped, that frees all that no other process keeps.
     pub fn open(file: OwnedFd) -> io::Result<Self> {
-        let claim = Claim::on_all_of(file.as_fd()).ok();
-        let file = claim.as_ref().map_or(Ok(file), |claim| claim.file_to_map())?;
-        Ok(Self { claim, ..Self::open_unclaimed(file)? })
+        let lock = ArenaLock::on_all_of(file.as_fd()).ok();
+        let file = lock.as_ref().map_or(Ok(file), |lock| lock.file_to_map())?;
+        Ok(Self { lock, ..Self::open_unlocked(file)? })
     }
 
     /// For a file that is not a node's. None of it is ever freed.
-    pub fn open_unclaimed(file: OwnedFd) -> io::Result<Self> {
+    pub fn open_unlocked(file: OwnedFd) -> io::Result<Self> {
         let len = rustix::fs::fstat(&file)?.st_size as usize;
         let mapping = Mapping::shared(file.as_fd(), 0, len, ProtFlags::READ)?;
         mapping.leave_out_of_core_dumps();
-        Ok(Self { file, mapping, claim: None })
+        Ok(Self { file, mapping, lock: None })
     }
 
     /// If the node is dead, frees all that neither these stretches nor another process's cover.
@@ -108,13 +108,13 @@ impl Arena {
     /// # Safety
     /// They must cover every [`Readable`], [`Writable`] and [`Window`] that this has or will have.
     pub unsafe fn keep_only(&self, stretches: Vec<Range<u64>>) -> io::Result<()> {
-        self.claim.as_ref().map_or(Ok(()), |claim| claim.shrink_to(stretches))
+        self.lock.as_ref().map_or(Ok(()), |lock| lock.shrink_to(stretches))
     }
 
     /// Just before a fork: keeps these stretches from [`Self::keep_only`], in any process, for as
     /// long as the descriptor is open.
     pub fn keep_for_child(&self, stretches: Vec<Range<u64>>) -> Option<OwnedFd> {
-        self.claim.as_ref()?.for_child(stretches)
+        self.lock.as_ref()?.for_child(stretches)
     }
 
     /// `None` if the stretch is not inside the arena.

@@ -5,8 +5,8 @@
 #![allow(unsafe_code)]
 
 mod arena;
+mod arena_lock;
 mod awake;
-mod claim;
 mod connection;
 mod doorbell;
 pub mod fork;

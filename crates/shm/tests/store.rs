@@ -66,7 +66,7 @@ fn step() -> impl Strategy<Value = Step> {
 
 proptest! {
     #[test]
-    fn blobs_keep_their_bytes_and_the_books_balance(steps in prop::collection::vec(step(), 0..300)) {
+    fn blobs_keep_their_bytes_and_the_counts_balance(steps in prop::collection::vec(step(), 0..300)) {
         let store = Store::new(MIB).unwrap();
         let page = rustix::param::page_size() as u64;
         let mut live: Vec<(Blob, u8)> = Vec::new();
@@ -305,7 +305,7 @@ fn workers_free_around_their_stretches_only_once_the_node_and_every_other_worker
 #[test]
 fn a_fence_keeps_addresses_but_no_memory() {
     let store = Store::new(64 * MIB).unwrap();
-    let arena = Arc::new(Arena::open_unclaimed(file(&store).into()).unwrap());
+    let arena = Arc::new(Arena::open_unlocked(file(&store).into()).unwrap());
     let (neighbour, room) = (saved(&store, 5000), saved(&store, 63 * MIB));
     let (fence, offset) = (room.fence().unwrap(), room.offset());
     thread::sleep(Duration::from_millis(50));

@@ -72,23 +72,23 @@ async fn admit(
     knows_name: Arc<AtomicBool>,
 ) {
     let handshake = handshake::accept(&shared, stream, || knows_name.store(true, Relaxed));
-    let (session, claim, membership) = match handshake.await {
+    let (session, greeting, membership) = match handshake.await {
         Ok(admitted) => admitted,
         Err(failure) => return shared.complaints.make(&from.to_string(), &failure),
     };
-    match claim.purpose {
+    match greeting.purpose {
         Purpose::Link => {
-            if claim.is_forwarded {
+            if greeting.is_forwarded {
                 // The way back is probably cut too, and a pull need not wait to find that out.
-                membership.pool(claim.from).path.doubt();
+                membership.pool(greeting.from).path.doubt();
             }
             if let Ok(stream) = session.into_link() {
-                let (me, peer) = (membership.me, claim.from);
+                let (me, peer) = (membership.me, greeting.from);
                 (shared.on_event)(Event::Link { me, peer, dialed: false, stream });
             }
         }
         Purpose::Bulk(lane) => {
-            let pool = membership.pool(claim.from);
+            let pool = membership.pool(greeting.from);
             let runtime = match lane {
                 Lane::Short => shared.short_runtime.clone(),
                 Lane::Long => shared.long_runtime.clone(),
@@ -100,9 +100,9 @@ async fn admit(
                 return;
             };
             runtime.spawn(async move {
-                let serve = serve::run(&shared, channel, claim.from, lane, &pool);
+                let serve = serve::run(&shared, channel, greeting.from, lane, &pool);
                 if let Some(Err(error)) = pool.closed.run_until_cancelled(serve).await {
-                    shared.complaints.make_if_garbled(claim.from, &error);
+                    shared.complaints.make_if_garbled(greeting.from, &error);
                 }
             });
         }
@@ -111,7 +111,12 @@ async fn admit(
         }
         Purpose::Probe => {}
         Purpose::Forward(to) => {
-            tokio::spawn(forward::run(shared, membership, session.into_socket(), (claim.from, to)));
+            tokio::spawn(forward::run(
+                shared,
+                membership,
+                session.into_socket(),
+                (greeting.from, to),
+            ));
         }
     }
 }

@@ -53,7 +53,7 @@ pub enum Purpose {
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Claim {
+pub struct Greeting {
     cluster: ClusterId,
     pub from: NodeId,
     to: NodeId,
@@ -181,7 +181,7 @@ pub async fn dial_through(
     peer: &Peer,
     purpose: Purpose,
 ) -> Result<Session, Failure> {
-    let claim = |to, purpose, is_forwarded| Claim {
+    let greeting = |to, purpose, is_forwarded| Greeting {
         cluster: membership.cluster,
         from: membership.me,
         to,
@@ -195,22 +195,22 @@ pub async fn dial_through(
             Some(third) => {
                 let third = membership.introduced(third).ok_or(Failure::WrongNode)?;
                 let socket = socket::connect(shared.local_addr, &third.address).await?;
-                let claim = claim(third.node, Purpose::Forward(peer.node), false);
-                greet(shared, socket, claim).await?.into_socket()
+                let greeting = greeting(third.node, Purpose::Forward(peer.node), false);
+                greet(shared, socket, greeting).await?.into_socket()
             }
         };
-        greet(shared, socket, claim(peer.node, purpose, through.is_some())).await
+        greet(shared, socket, greeting(peer.node, purpose, through.is_some())).await
     };
     unless_late(TIME_LIMIT, handshake).await.unwrap_or(Err(Failure::TimedOut))
 }
 
-async fn greet(shared: &Shared, socket: TcpStream, claim: Claim) -> Result<Session, Failure> {
+async fn greet(shared: &Shared, socket: TcpStream, greeting: Greeting) -> Result<Session, Failure> {
     let mut session = Session { socket, tls: Box::new(shared.endpoint.dial()?) };
     while session.tls.is_handshaking() {
         session.flush().await?;
         session.read_record().await?;
     }
-    session.send(&claim).await?;
+    session.send(&greeting).await?;
     session.receive::<Verdict>().await?.into_result().map(|()| session)
 }
 
@@ -220,7 +220,7 @@ pub async fn accept(
     shared: &Shared,
     socket: TcpStream,
     on_named: impl FnOnce(),
-) -> Result<(Session, Claim, Arc<Membership>), Failure> {
+) -> Result<(Session, Greeting, Arc<Membership>), Failure> {
     let handshake = async {
         let mut session = Session { socket, tls: Box::new(shared.endpoint.accept()?) };
         let hello = session.read_record().await;
@@ -232,17 +232,17 @@ pub async fn accept(
             _ => return hello.and(Err(Failure::Garbage)),
         }
         session.flush().await?;
-        let claim: Claim = session.receive().await?;
+        let greeting: Greeting = session.receive().await?;
         let membership = shared.membership();
         let verdict = match &membership {
-            Some(here) if here.cluster != claim.cluster => Verdict::WrongCluster,
-            _ if claim.encrypts_values != shared.encrypts_values => Verdict::WrongEncryption,
-            Some(here) if here.me == claim.to => Verdict::Welcome,
+            Some(here) if here.cluster != greeting.cluster => Verdict::WrongCluster,
+            _ if greeting.encrypts_values != shared.encrypts_values => Verdict::WrongEncryption,
+            Some(here) if here.me == greeting.to => Verdict::Welcome,
             _ => Verdict::WrongNode,
         };
         session.send(&verdict).await?;
         verdict.into_result()?;
-        Ok((session, claim, membership.ok_or(Failure::WrongNode)?))
+        Ok((session, greeting, membership.ok_or(Failure::WrongNode)?))
     };
     unless_late(TIME_LIMIT, handshake).await.unwrap_or(Err(Failure::TimedOut))
 }

@@ -1,6 +1,6 @@
 """A cluster across a job's hosts, as the launcher sees it.
 
-srun or mpirun starts a deputy on each host, which calls back here and then starts its node. That
+srun or mpirun starts a supervisor on each host, which calls back here and then starts its node. That
 connection also carries the node's calls to the registry, and the node stops when the launcher says
 so or is gone. So no shared filesystem is needed, and nothing outlives the launcher for long.
 """
@@ -45,7 +45,7 @@ class Job:
         self._listener, self._is_over = socket.socket(), False
         self._channels: set[Channel] = set()
         self._news: queue.Queue[tuple[Channel, dict[str, Any]]] = queue.Queue()
-        self._deputies: subprocess.Popen[bytes] | None = None
+        self._supervisors: subprocess.Popen[bytes] | None = None
         # Where the nodes that have ended listened. Each answer from the registry carries them.
         self._dead: list[str] = []
 
@@ -62,10 +62,10 @@ class Job:
         for channel in list(self._channels):
             with contextlib.suppress(OSError):
                 channel.send(STOP)
-        if self._deputies:
-            for harder in (self._deputies.terminate, self._deputies.kill):
+        if self._supervisors:
+            for harder in (self._supervisors.terminate, self._supervisors.kill):
                 try:
-                    self._deputies.wait(STOP_SECONDS)
+                    self._supervisors.wait(STOP_SECONDS)
                 except subprocess.TimeoutExpired:
                     harder()
         with self._listener, contextlib.suppress(OSError):
@@ -88,7 +88,7 @@ class Job:
         self._listener.bind((here, 0))
         self._listener.listen(4096)
         in_background(self._accept)
-        self._start_deputies(here or socket.gethostname(), self._listener.getsockname()[1])
+        self._start_supervisors(here or socket.gethostname(), self._listener.getsockname()[1])
         hellos = self._hear_from_all("called back", deadline)
         # A host's own name often means loopback to it, so it goes by where the others reached it.
         reached_at = [channel.stream.getsockname()[0] for channel in hellos]
@@ -107,12 +107,12 @@ class Job:
         if not (self._directory / "node.sock").exists():
             say("this host has no node: start the workers on the job's hosts, with srun or mpirun")
 
-    def _start_deputies(self, host: str, port: int) -> None:
+    def _start_supervisors(self, host: str, port: int) -> None:
         # -P keeps the user's own modules, in the current directory, from shadowing ours.
-        deputy = [sys.executable, "-P", "-m", "moorings.run.deputy"]
+        supervisor = [sys.executable, "-P", "-m", "moorings.run.supervisor"]
         arguments = [host, str(port), str(self._directory), *filter(None, [self._interface])]
-        self._deputies = subprocess.Popen(
-            [*self._launcher.words, *deputy, *arguments],
+        self._supervisors = subprocess.Popen(
+            [*self._launcher.words, *supervisor, *arguments],
             env=os.environ | {SECRET_VARIABLE: self._secret},
             # The input, the output and Ctrl-C are all the command's.
             stdin=subprocess.DEVNULL,
@@ -121,14 +121,14 @@ class Job:
         )
 
     def _hear_from_all(self, what: str, deadline: float) -> dict[Channel, dict[str, Any]]:
-        assert self._deputies
+        assert self._supervisors
         heard: dict[Channel, dict[str, Any]] = {}
         while len(heard) < self._launcher.hosts:
             progress = f"{len(heard)} of {self._launcher.hosts} hosts have {what}"
             try:
                 channel, news = self._news.get(timeout=0.1)
             except queue.Empty:
-                if (code := self._deputies.poll()) is not None:
+                if (code := self._supervisors.poll()) is not None:
                     program = self._launcher.words[0]
                     raise Refused(f"{program} ended with code {code}, and {progress}") from None
                 if time.monotonic() > deadline:
@@ -140,7 +140,7 @@ class Job:
         return heard
 
     def _accept(self) -> None:
-        """Until the job ends, since a deputy whose connection breaks calls again."""
+        """Until the job ends, since a supervisor whose connection breaks calls again."""
         strangers: list[Channel] = []
         while self._listener.fileno() >= 0:
             try:

@@ -161,8 +161,8 @@ impl Cluster {
         for machine in &self.machines {
             let (node, view) = (machine.node.id(), machine.node.view());
             let peers = view.members.keys().filter(|peer| **peer != node);
-            let has_books = |to| !effect(machine, &Input::Flush(to)).letters.is_empty();
-            steps.extend(peers.filter(|to| has_books(**to)).map(|to| Step::Flush(node, *to)));
+            let has_update = |to| !effect(machine, &Input::Flush(to)).letters.is_empty();
+            steps.extend(peers.filter(|to| has_update(**to)).map(|to| Step::Flush(node, *to)));
             let later = self.registry.views[view.number as usize..].iter();
             let later = later.filter(|view| view.members.contains_key(&node));
             steps.extend(later.map(|view| Step::Install(node, view.number)));

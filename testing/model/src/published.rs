@@ -1,6 +1,6 @@
-//! One published name: the real errands and the real record, with keepers that are only a set.
+//! One published name: the real transactions and the real record, with keepers that are only a set.
 //!
-//! Each ticket has values in two groups, which are saved and ended one at a time. Any errand can be
+//! Each ticket has values in two groups, which are saved and ended one at a time. Any transaction can be
 //! held up at any point for any time, so every pause is among the orders that are tried.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use moorings_protocol::{
     Change, ClusterId, Flaw, GroupId, Handle, NodeId, Reason, Settings, TicketId, ValueId, View,
     WorkerId,
-    published::{Action, Errand, Failure, KeepersTask, Label, Proposal, Record, Reply},
+    published::{Action, Failure, KeepersTask, Label, Proposal, Record, Reply, Transaction},
 };
 
 use crate::{Model, Violation, profile, settings, shared::Shared};
@@ -59,7 +59,7 @@ pub struct Published {
 
 #[derive(Clone, Hash)]
 struct Runner {
-    errand: Errand,
+    transaction: Transaction,
     /// A sweep has none.
     wish: Option<Wish>,
     action: Option<Action>,
@@ -117,17 +117,22 @@ impl Published {
         let handles = if has_handles { handles_of(id).to_vec() } else { Vec::new() };
         let by_name = is_by_name(Some(wish)).then(|| (WORKERS_NAME.into(), maker));
         self.run(
-            Errand::new(id, Proposal { handles, required: 0, by_name }, &self.settings),
+            Transaction::new(id, Proposal { handles, required: 0, by_name }, &self.settings),
             Some(wish),
         );
     }
 
-    fn run(&mut self, errand: Errand, wish: Option<Wish>) {
-        self.runners.push(Runner { action: errand.action(1), errand, wish, groups_done: 0 });
+    fn run(&mut self, transaction: Transaction, wish: Option<Wish>) {
+        self.runners.push(Runner {
+            action: transaction.action(1),
+            transaction,
+            wish,
+            groups_done: 0,
+        });
     }
 
     fn is_cut_off(&self, runner: &Runner) -> bool {
-        runner.wish.is_some() && self.view.has_expelled(runner.errand.id().maker.node)
+        runner.wish.is_some() && self.view.has_expelled(runner.transaction.id().maker.node)
     }
 
     fn act(&mut self, index: usize) -> Result<(), Violation> {
@@ -154,8 +159,8 @@ impl Published {
 
     fn reply(&mut self, index: usize, reply: Reply) {
         let runner = &mut self.runners[index];
-        runner.errand.on_reply(reply);
-        (runner.action, runner.groups_done) = (runner.errand.action(1), 0);
+        runner.transaction.on_reply(reply);
+        (runner.action, runner.groups_done) = (runner.transaction.action(1), 0);
         if runner.action.is_none() && runner.wish.is_none() {
             self.runners.remove(index);
         }
@@ -167,7 +172,7 @@ impl Published {
         }
         self.record = to.clone();
         for id in to.committed().filter(|id| from.committed().all(|before| before != *id)) {
-            let wish = self.runners.iter().find(|runner| runner.errand.id() == id);
+            let wish = self.runners.iter().find(|runner| runner.transaction.id() == id);
             if self.is_fence_up && is_by_name(wish.and_then(|runner| runner.wish)) {
                 return Err(format!("{id} was committed after others saw its worker replaced"));
             }
@@ -186,11 +191,11 @@ impl Published {
         }
         let is_saving =
             |r: &&Runner| matches!(r.action, Some(Action::Keepers(KeepersTask::Save { .. })));
-        self.saved_across.extend(self.runners.iter().filter(is_saving).map(|r| r.errand.id()));
+        self.saved_across.extend(self.runners.iter().filter(is_saving).map(|r| r.transaction.id()));
         self.record = Record::default().restored(&entries, &self.view);
         let current = self.record.current().map(|edition| edition.ticket.id);
         while let Some(id) = self.committed.pop_if(|id| Some(*id) != current) {
-            let is_told = |r: &Runner| r.errand.id() == id && r.wish.is_some() && is_ok(r);
+            let is_told = |r: &Runner| r.transaction.id() == id && r.wish.is_some() && is_ok(r);
             if self.runners.iter().any(is_told) {
                 return Err(format!("the restore has lost {id}, whose publisher was told"));
             }
@@ -208,7 +213,7 @@ fn is_by_name(wish: Option<Wish>) -> bool {
 }
 
 fn is_ok(runner: &Runner) -> bool {
-    runner.errand.verdict().is_some_and(|verdict| verdict.is_ok())
+    runner.transaction.verdict().is_some_and(|verdict| verdict.is_ok())
 }
 
 fn handles_of(id: TicketId) -> [Handle; 2] {
@@ -245,7 +250,9 @@ impl Model for Published {
         let acts =
             runners.filter(|(_, runner)| runner.action.is_some() && !self.is_cut_off(runner));
         let is_swept = |id: &TicketId| {
-            self.runners.iter().any(|runner| runner.wish.is_none() && runner.errand.id() == *id)
+            self.runners
+                .iter()
+                .any(|runner| runner.wish.is_none() && runner.transaction.id() == *id)
         };
         let unfinished = self.record.orphans(&self.view).chain(self.record.committed());
         let sweeps = unfinished.filter(|id| !is_swept(id)).map(NameStep::Sweep);
@@ -262,7 +269,10 @@ impl Model for Published {
             let is_swap = matches!(action, Action::Swap { .. });
             offer(is_cut_off, NameStep::Act(index));
             offer(left.expulsions > 0 && is_wished && !is_cut_off, NameStep::Expel(index));
-            offer(left.abandons > 0 && runner.errand.verdict().is_none(), NameStep::Abandon(index));
+            offer(
+                left.abandons > 0 && runner.transaction.verdict().is_none(),
+                NameStep::Abandon(index),
+            );
             offer(left.lost_swaps > 0 && is_swap, NameStep::LoseSwap(index));
         }
         (0..self.late_swaps.len()).for_each(|index| offer(true, NameStep::LandSwap(index)));
@@ -278,16 +288,16 @@ impl Model for Published {
     fn take(&mut self, step: &NameStep) -> Result<(), Violation> {
         match *step {
             NameStep::Act(index) => self.act(index)?,
-            NameStep::Sweep(id) => self.run(Errand::sweep(id, &self.settings), None),
+            NameStep::Sweep(id) => self.run(Transaction::sweep(id, &self.settings), None),
             NameStep::Expel(index) => {
                 self.left.expulsions -= 1;
-                let node = self.runners[index].errand.id().maker.node;
+                let node = self.runners[index].transaction.id().maker.node;
                 self.view = Shared::new(self.view.after([Change::Expel(node)]));
             }
             NameStep::Abandon(index) => {
                 self.left.abandons -= 1;
                 let runner = &mut self.runners[index];
-                runner.errand.abandon();
+                runner.transaction.abandon();
                 if matches!(runner.action, Some(Action::Keepers(KeepersTask::Save { .. }))) {
                     self.reply(index, Reply::Keepers(Err(Reason::Abandoned)));
                 }
@@ -337,7 +347,7 @@ impl Model for Published {
             return Err(format!("the name means {id}, which is not kept whole"));
         }
         for runner in self.runners.iter().filter(|runner| runner.wish.is_some()) {
-            let (id, verdict) = (runner.errand.id(), runner.errand.verdict());
+            let (id, verdict) = (runner.transaction.id(), runner.transaction.verdict());
             let is_wrong = match verdict {
                 None | Some(Err(Failure::Unknown)) => false,
                 Some(verdict) => verdict.is_ok() != self.committed.contains(&id),
@@ -352,7 +362,7 @@ impl Model for Published {
     fn check_at_rest(&self) -> Result<Option<NameStep>, Violation> {
         let current = self.record.current().map(|edition| edition.ticket.id);
         let kept: BTreeSet<TicketId> = self.kept.keys().map(|key| key.1).collect();
-        // Only its errand knows of a ticket that was saved across a restore. If that node has been
+        // Only its transaction knows of a ticket that was saved across a restore. If that node has been
         // expelled too, the ticket is promised to go only with a second restore.
         let is_stray =
             |id: &TicketId| Some(*id) != current && self.view.has_expelled(id.maker.node);
@@ -371,9 +381,9 @@ impl Model for Published {
     fn describe(&self, step: &NameStep) -> String {
         match *step {
             NameStep::Act(index) => {
-                let Runner { errand, wish, action, .. } = &self.runners[index];
+                let Runner { transaction, wish, action, .. } = &self.runners[index];
                 let action = format!("{action:?}");
-                format!("{} ({wish:?}): {}", errand.id(), &action[..action.len().min(40)])
+                format!("{} ({wish:?}): {}", transaction.id(), &action[..action.len().min(40)])
             }
             other => format!("{other:?}"),
         }

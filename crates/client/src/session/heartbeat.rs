@@ -46,7 +46,7 @@ fn run(session: &Session) {
     }
     session.connection.close();
     session.disconnect();
-    // Letting go frees what nobody claims, and a dying node's claim can outlast its socket.
+    // Letting go frees what nobody has locked, and a dying node's lock can outlast its socket.
     if dead_nodes_arena.is_some() {
         thread::sleep(FREEING_INTERVAL);
     }

@@ -344,8 +344,8 @@ impl Session {
 
 impl fork::Watcher for Session {
     fn before_fork(&self) -> Vec<OwnedFd> {
-        let claim = self.pins().claim_for_child();
-        claim.into_iter().chain(self.pin_for_child()).collect()
+        let lock = self.pins().lock_for_child();
+        lock.into_iter().chain(self.pin_for_child()).collect()
     }
 
     fn in_child(&self) {

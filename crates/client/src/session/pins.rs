@@ -50,7 +50,7 @@ impl Pins {
     }
 
     /// Should the node die, no worker frees what is pinned now while the descriptor is open.
-    pub fn claim_for_child(&self) -> Option<OwnedFd> {
+    pub fn lock_for_child(&self) -> Option<OwnedFd> {
         self.arena().filter(|_| !self.live.is_empty())?.keep_for_child(self.stretches())
     }
 

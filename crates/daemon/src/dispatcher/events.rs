@@ -51,10 +51,10 @@ impl Dispatcher {
             Event::Done { worker, call, result } => {
                 let saved = if let Ok(Outcome::Handle(h)) = result { Some(h.value) } else { None };
                 self.steering.on_done((worker, call), saved);
-                self.clerk().on_done((worker, call), result);
+                self.call_handler().on_done((worker, call), result);
             }
             Event::Adopt { worker, call, value } => {
-                self.clerk().on_adopt((worker, call), value);
+                self.call_handler().on_adopt((worker, call), value);
                 // They are about to be told to keep it, and would then have to ask for it.
                 let group = self.view.as_ref().and_then(|view| view.group_of(value));
                 let followers = || group.into_iter().flat_map(|group| group.followers());

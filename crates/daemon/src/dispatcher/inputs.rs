@@ -35,7 +35,7 @@ impl Dispatcher {
         match input {
             Input::Transport(event) => self.on_transport_event(event),
             Input::Registry(reply) => self.on_registry_reply(reply),
-            Input::Name(name, holder) => self.clerk().on_name(name, holder),
+            Input::Name(name, holder) => self.call_handler().on_name(name, holder),
             Input::Published(job, finding) => {
                 self.publish(|names, means| names.on_finding(job, finding, means));
             }
@@ -83,7 +83,7 @@ impl Dispatcher {
                 if let Some(value) = self.copies.value_of(pull) {
                     self.copies.on_pulled(value, blob, &mut self.host);
                 } else if let Some(call) = self.calls.caller_of(pull) {
-                    self.clerk().on_part_pulled(call, blob);
+                    self.call_handler().on_part_pulled(call, blob);
                 }
             }
             // A keeper has every value that is held, unless it has left the group or can't read it.

@@ -20,8 +20,8 @@ use moorings_transport::Transport;
 use self::steps::Step;
 use crate::{
     Config,
+    call_handler::CallHandler,
     calls::Calls,
-    clerk::Clerk,
     copies::Copies,
     inbox::Input,
     links::Links,
@@ -158,9 +158,9 @@ impl Dispatcher {
         self.failure.take().map_or(Ok(()), Err)
     }
 
-    fn clerk(&mut self) -> Clerk<'_> {
+    fn call_handler(&mut self) -> CallHandler<'_> {
         let Self { host, calls, workers, copies, names, publications, view, now, .. } = self;
-        Clerk {
+        CallHandler {
             host,
             calls,
             workers,
@@ -173,7 +173,7 @@ impl Dispatcher {
     }
 
     fn publish(&mut self, step: impl FnOnce(&mut Publications, &mut Means)) {
-        self.clerk().with_publications(step);
+        self.call_handler().with_publications(step);
     }
 
     fn tick(&mut self) {
@@ -210,7 +210,7 @@ impl Dispatcher {
             self.step(Step::Advance(call));
             if deadline <= self.now {
                 self.step(Step::Abandon(call));
-                self.clerk().warn_if_unstoppable(call);
+                self.call_handler().warn_if_unstoppable(call);
             }
         }
         self.step(Step::TendPublications);

@@ -86,8 +86,8 @@ impl Dispatcher {
             (Request::Follow(sender), Some(node)) => {
                 node.follow(worker, sender, self.names.is_gone(sender, node))
             }
-            (Request::Call(id, call), _) => self.clerk().on_call((worker, id), call)?,
-            (Request::Abandon(id), _) => self.clerk().abandon((worker, id)),
+            (Request::Call(id, call), _) => self.call_handler().on_call((worker, id), call)?,
+            (Request::Abandon(id), _) => self.call_handler().abandon((worker, id)),
         }
         Ok(())
     }

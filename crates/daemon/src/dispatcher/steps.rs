@@ -67,9 +67,9 @@ impl Dispatcher {
             Step::MailboxFull(worker, is_full) => {
                 host.node_mut().into_iter().for_each(|node| node.set_mailbox_full(worker, is_full));
             }
-            Step::RemoveWorker(worker) => self.clerk().remove_worker(worker),
-            Step::Advance(call) => self.clerk().advance(call),
-            Step::Abandon(call) => self.clerk().abandon(call),
+            Step::RemoveWorker(worker) => self.call_handler().remove_worker(worker),
+            Step::Advance(call) => self.call_handler().advance(call),
+            Step::Abandon(call) => self.call_handler().abandon(call),
             Step::SeekRoom { value, unsaved_bytes } => self.copies.seek(value, unsaved_bytes, host),
             Step::ReviewPulls => {
                 self.copies.retry_repairs(now, host);

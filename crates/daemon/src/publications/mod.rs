@@ -1,7 +1,7 @@
 //! Carries out calls about published names, and sweeps up after nodes that could not finish theirs.
 //!
 //! Invariant: each job awaits exactly one reply, from the registry's threads or from the protocol, or else
-//! is put off in [`Lingering`]. An errand runs to its end whatever becomes of its caller, unless this node's membership ends first.
+//! is put off in [`Lingering`]. A transaction runs to its end whatever becomes of its caller, unless this node's membership ends first.
 
 mod lingering;
 mod stored;
@@ -16,7 +16,7 @@ use std::{
 use moorings_ipc::{Failure, MAX_NAME_BYTES, Notice, Outcome, PublishedCall, check_published_name};
 use moorings_protocol::{
     CallId, Host, Misuse, NODE_ITSELF, Reason, Settings, TicketId, Time, WorkerId,
-    published::{Action, Errand, Proposal, Reply},
+    published::{Action, Proposal, Reply, Transaction},
 };
 
 pub use self::stored::{Finding, restore};
@@ -62,7 +62,7 @@ struct Job {
 }
 
 enum Work {
-    Change(String, Box<Errand>),
+    Change(String, Box<Transaction>),
     LookUp(String),
     List(String),
     Sweep,
@@ -176,12 +176,12 @@ impl Publications {
         let Some(job) = self.jobs.get_mut(&number) else { return };
         job.trouble = finding.as_ref().err().cloned();
         match (&mut job.work, finding) {
-            (Work::Change(name, errand), finding) => {
-                errand.on_reply(match finding {
+            (Work::Change(name, transaction), finding) => {
+                transaction.on_reply(match finding {
                     Ok(Finding::Reply(reply)) => reply,
                     _ => Reply::Failed,
                 });
-                if let Some(verdict) = errand.verdict() {
+                if let Some(verdict) = transaction.verdict() {
                     let answer = verdict.map_err(|failure| failures::not_published(name, failure));
                     job.answer(answer.map(Outcome::WasPublished), means);
                 }
@@ -197,7 +197,7 @@ impl Publications {
         // The worker's own tickets count from 1 too, so this one is made in the node's name.
         let id =
             TicketId { maker: WorkerId { index: NODE_ITSELF, ..by }, serial: self.last_job + 1 };
-        Work::Change(name, Box::new(Errand::new(id, proposal, &self.settings)))
+        Work::Change(name, Box::new(Transaction::new(id, proposal, &self.settings)))
     }
 
     fn begin(&mut self, work: Work, caller: Option<(Caller, Time)>, means: &mut Means) {
@@ -212,8 +212,8 @@ impl Publications {
     }
 
     fn advance(&mut self, number: u64, means: &mut Means) {
-        if let Some(Work::Change(name, errand)) = self.jobs.get(&number).map(|job| &job.work)
-            && errand.is_about_to_end_a_ticket()
+        if let Some(Work::Change(name, transaction)) = self.jobs.get(&number).map(|job| &job.work)
+            && transaction.is_about_to_end_a_ticket()
             && self.lingering.put_off(number, name, means.now)
         {
             return;
@@ -227,7 +227,7 @@ impl Publications {
             return;
         };
         let question = match (&job.work, &job.caller) {
-            (Work::Change(name, errand), _) => match errand.action(node.view().number) {
+            (Work::Change(name, transaction), _) => match transaction.action(node.view().number) {
                 Some(Action::Keepers(task)) => return node.ask_keepers(CallId(number), name, task),
                 Some(Action::Read) => Some(Question::Read(name.clone())),
                 Some(Action::Swap { from, to }) => Some(Question::Swap(name.clone(), from, to)),
@@ -248,7 +248,7 @@ impl Publications {
         let Some(view) = means.host.node().map(|node| node.view().clone()) else { return };
         let mut in_hand: BTreeSet<(String, TicketId)> = (self.jobs.values())
             .filter_map(|job| match &job.work {
-                Work::Change(name, errand) => Some((name.clone(), errand.id())),
+                Work::Change(name, transaction) => Some((name.clone(), transaction.id())),
                 _ => None,
             })
             .collect();
@@ -258,8 +258,8 @@ impl Publications {
             let held_up = record.committed().filter(|id| seen_before.contains(id));
             for id in record.orphans(&view).chain(held_up) {
                 if in_hand.insert((name.clone(), id)) {
-                    let errand = Box::new(Errand::sweep(id, &self.settings));
-                    self.begin(Work::Change(name.clone(), errand), None, means);
+                    let transaction = Box::new(Transaction::sweep(id, &self.settings));
+                    self.begin(Work::Change(name.clone(), transaction), None, means);
                 }
             }
         }
@@ -271,8 +271,8 @@ impl Publications {
                 continue;
             }
             let changed = match &mut job.work {
-                Work::Change(name, errand) => {
-                    errand.abandon();
+                Work::Change(name, transaction) => {
+                    transaction.abandon();
                     means.host.node_mut().into_iter().for_each(|n| n.stop_saving(CallId(number)));
                     Some(&**name)
                 }

@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, mem::take};
 
 use super::{changed::Changed, numbered::Numbered};
-use crate::{Books, Handle, Holder, NodeId, ValueId};
+use crate::{Handle, Holder, ListUpdate, NodeId, ValueId};
 
 /// Beyond this many unacknowledged batches, changes for a silent owner coalesce instead of queueing.
 const BATCHES_IN_FLIGHT: usize = 8;
@@ -60,14 +60,14 @@ impl Account {
         self.batches_owed += 1;
     }
 
-    /// Books with all that the peer is owed, and no batch.
-    pub fn take_replies(&mut self) -> Books {
+    /// An update with all that the peer is owed, and no batch.
+    pub fn take_replies(&mut self) -> ListUpdate {
         let mut covered = take(&mut self.covered);
         covered.sort_unstable();
         for index in (1..covered.len()).rev() {
             covered[index] -= covered[index - 1];
         }
-        Books { acknowledged: take(&mut self.batches_owed), covered, ..Books::default() }
+        ListUpdate { acknowledged: take(&mut self.batches_owed), covered, ..ListUpdate::default() }
     }
 
     pub fn has_room_for_a_batch(&self) -> bool {

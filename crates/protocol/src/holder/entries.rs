@@ -27,7 +27,7 @@ pub struct LocalHold {
 
 /// The two ways to hold a value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Grip {
+pub(crate) enum HoldKind {
     /// The holder can use it, and it ends with the holder.
     Handle,
     /// The node holds it in the holder's name, for a handoff or a call. It outlasts the holder.
@@ -102,22 +102,22 @@ impl Entry {
         self.packed = NonZeroU32::MIN | self.packed.get() & !TOLD | if told { TOLD } else { 0 };
     }
 
-    fn add(&mut self, grip: Grip) {
-        match grip {
-            Grip::Handle => self.handles += 1,
+    fn add(&mut self, kind: HoldKind) {
+        match kind {
+            HoldKind::Handle => self.handles += 1,
             // Each has its handoff or its call, so 2^28 of them would take 8 GB.
-            Grip::Transit => {
+            HoldKind::Transit => {
                 self.packed =
                     self.packed.checked_add(1 << TRANSIT_SHIFT).expect("too many handoffs")
             }
         }
     }
 
-    fn remove(&mut self, grip: Grip) {
-        match grip {
-            Grip::Handle => self.handles = self.handles.saturating_sub(1),
-            Grip::Transit if self.in_transit() == 0 => {}
-            Grip::Transit => {
+    fn remove(&mut self, kind: HoldKind) {
+        match kind {
+            HoldKind::Handle => self.handles = self.handles.saturating_sub(1),
+            HoldKind::Transit if self.in_transit() == 0 => {}
+            HoldKind::Transit => {
                 self.packed = NonZeroU32::MIN | (self.packed.get() - (1 << TRANSIT_SHIFT))
             }
         }
@@ -137,19 +137,19 @@ pub(crate) struct Entries(TinyVec<[Entry; 3]>);
 
 impl Entries {
     /// Returns whether the owner has yet to be told of this holder.
-    pub fn add(&mut self, holder: Holder, grip: Grip) -> bool {
+    pub fn add(&mut self, holder: Holder, kind: HoldKind) -> bool {
         let index = self.find(holder).unwrap_or_else(|index| {
             self.0.insert(index, Entry::new(holder));
             index
         });
         let entry = &mut self.0[index];
-        entry.add(grip);
+        entry.add(kind);
         !entry.is_told()
     }
 
     /// Returns whether that was the last that this holder had.
-    pub fn remove(&mut self, holder: Holder, grip: Grip) -> bool {
-        self.reduce(holder, |entry| entry.remove(grip))
+    pub fn remove(&mut self, holder: Holder, kind: HoldKind) -> bool {
+        self.reduce(holder, |entry| entry.remove(kind))
     }
 
     pub fn remove_handles(&mut self, holder: Holder) -> bool {

@@ -22,10 +22,10 @@ use std::{
 use smallvec::{SmallVec, smallvec};
 
 use self::account::{Account, Batch, StandIn};
-pub(crate) use self::entries::{Entries, Grip};
+pub(crate) use self::entries::{Entries, HoldKind};
 pub use self::entries::{Holder, LocalHold};
 use crate::{
-    Books, Flaw, GroupId, Handle, Message, NodeId, Table, ValueId, View,
+    Flaw, GroupId, Handle, ListUpdate, Message, NodeId, Table, ValueId, View,
     ahead::{RUN, read_ahead, run_at},
     context::{Context, Signal},
     dense::DenseTable,
@@ -48,7 +48,7 @@ pub(crate) struct Holdings {
     /// Peers with enough bookkeeping to fill a message.
     full: BTreeSet<NodeId>,
     /// This node has bookkeeping for itself, which waits for no window.
-    has_own_books: bool,
+    has_own_update: bool,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -75,25 +75,25 @@ enum Standing {
 
 /// Holding and handing on.
 impl Holdings {
-    pub fn acquire(&mut self, cx: &Context, handle: Handle, holder: Holder, grip: Grip) {
+    pub fn acquire(&mut self, cx: &Context, handle: Handle, holder: Holder, kind: HoldKind) {
         debug_assert!(!handle.carried);
-        self.handles += u64::from(matches!((holder, grip), (Holder::Worker(_), Grip::Handle)));
+        self.handles += u64::from(matches!((holder, kind), (Holder::Worker(_), HoldKind::Handle)));
         let hold = self.holds.get_or_default(handle.value);
         // A ticket that is being loaded is only the worker's word, so it can't overrule a handle.
-        if grip == Grip::Handle || hold.entries.is_empty() {
+        if kind == HoldKind::Handle || hold.entries.is_empty() {
             hold.size = handle.size;
         }
-        if hold.entries.add(holder, grip) {
+        if hold.entries.add(holder, kind) {
             let was_changed = replace(&mut hold.is_changed, true);
             self.note_change(cx, handle.value, handle.size, was_changed);
         }
     }
 
-    pub fn release(&mut self, cx: &mut Context, handle: Handle, holder: Holder, grip: Grip) {
+    pub fn release(&mut self, cx: &mut Context, handle: Handle, holder: Holder, kind: HoldKind) {
         if handle.carried {
-            return cx.signal(Signal::Release(smallvec![handle], holder, grip));
+            return cx.signal(Signal::Release(smallvec![handle], holder, kind));
         }
-        self.reduce(cx, handle.value, holder, |entries| entries.remove(holder, grip));
+        self.reduce(cx, handle.value, holder, |entries| entries.remove(holder, kind));
     }
 
     /// What the holder had sent stays held until it is covered.
@@ -130,7 +130,7 @@ impl Holdings {
     pub fn cover(&mut self, cx: &Context, (sender, number): Handoff, size: u64) {
         if let Some(account) = self.accounts.get_mut(&sender) {
             account.cover(number);
-            self.note_books(cx, sender, size >= cx.settings().large_size);
+            self.note_update(cx, sender, size >= cx.settings().large_size);
         }
     }
 
@@ -182,12 +182,12 @@ impl Holdings {
         if !was_changed {
             self.account(owner).changed.insert(value);
         }
-        self.note_books(cx, owner, size >= cx.settings().large_size);
+        self.note_update(cx, owner, size >= cx.settings().large_size);
     }
 
-    fn note_books(&mut self, cx: &Context, peer: NodeId, is_hurried: bool) {
+    fn note_update(&mut self, cx: &Context, peer: NodeId, is_hurried: bool) {
         if peer == cx.me() {
-            self.has_own_books = true;
+            self.has_own_update = true;
         } else if is_hurried {
             self.hurried.insert(peer);
         }
@@ -210,25 +210,25 @@ enum Extent {
     Report(Vec<StandIn>),
 }
 
-/// The books that go between nodes.
+/// The list updates that go between nodes.
 impl Holdings {
     /// Sends a member whatever bookkeeping there is for it.
     pub fn flush(&mut self, cx: &mut Context, to: NodeId) {
-        self.send_books(cx, to, Extent::Paced);
+        self.send_update(cx, to, Extent::Paced);
     }
 
     /// The same, however many batches it has yet to acknowledge.
     pub fn flush_everything(&mut self, cx: &mut Context, to: NodeId) {
-        self.send_books(cx, to, Extent::Everything);
+        self.send_update(cx, to, Extent::Everything);
     }
 
     /// Returns whether there were any.
-    pub fn flush_own_books(&mut self, cx: &mut Context) -> bool {
-        let has_own_books = take(&mut self.has_own_books);
-        if has_own_books {
+    pub fn flush_own_update(&mut self, cx: &mut Context) -> bool {
+        let has_own_update = take(&mut self.has_own_update);
+        if has_own_update {
             self.flush(cx, cx.me());
         }
-        has_own_books
+        has_own_update
     }
 
     pub fn next_hurried_peer(&mut self) -> Option<NodeId> {
@@ -239,17 +239,17 @@ impl Holdings {
         self.full.pop_first()
     }
 
-    /// Takes a peer's books, whose batch has been applied.
-    pub fn on_books(&mut self, cx: &mut Context, from: NodeId, books: Books) {
-        if books.has_batch() {
+    /// Takes a peer's update, whose batch has been applied.
+    pub fn on_list_update(&mut self, cx: &mut Context, from: NodeId, update: ListUpdate) {
+        if update.has_batch() {
             self.account(from).owe_acknowledgement();
-            self.note_books(cx, from, books.hurried);
+            self.note_update(cx, from, update.hurried);
         }
-        for _ in 0..books.acknowledged {
+        for _ in 0..update.acknowledged {
             let Some((number, batch)) = self.account(from).take_acknowledged() else { break };
             self.on_acknowledged(cx, from, number, batch);
         }
-        let mut numbers = books.covered;
+        let mut numbers = update.covered;
         for index in 1..numbers.len() {
             numbers[index] = numbers[index].wrapping_add(numbers[index - 1]);
         }
@@ -259,7 +259,7 @@ impl Holdings {
                 numbers.iter().filter_map(|number| uncovered.remove(*number)).collect();
             self.expect(handoffs.iter().map(|(handle, _)| handle.value));
             for (handle, sender) in handoffs {
-                self.release(cx, handle, sender, Grip::Transit);
+                self.release(cx, handle, sender, HoldKind::Transit);
             }
         }
     }
@@ -270,33 +270,33 @@ impl Holdings {
         read_ahead(values.into_iter().map(read));
     }
 
-    fn send_books(&mut self, cx: &mut Context, to: NodeId, extent: Extent) {
+    fn send_update(&mut self, cx: &mut Context, to: NodeId, extent: Extent) {
         let is_hurried = self.hurried.remove(&to);
         self.full.remove(&to);
         let Some(account) = self.accounts.get_mut(&to) else { return };
-        let (mut books, is_report) = (account.take_replies(), matches!(extent, Extent::Report(_)));
+        let (mut update, is_report) = (account.take_replies(), matches!(extent, Extent::Report(_)));
         match extent {
             Extent::Paced if !account.has_room_for_a_batch() => {}
-            Extent::Paced | Extent::Everything => self.fill_batch(to, &mut books, Vec::new()),
-            Extent::Report(stand_ins) => self.fill_batch(to, &mut books, stand_ins),
+            Extent::Paced | Extent::Everything => self.fill_batch(to, &mut update, Vec::new()),
+            Extent::Report(stand_ins) => self.fill_batch(to, &mut update, stand_ins),
         }
-        books.hurried = is_hurried && !books.adds.is_empty();
-        if is_report || books != Books::default() {
-            cx.tell(to, Message::Books(books));
+        update.hurried = is_hurried && !update.adds.is_empty();
+        if is_report || update != ListUpdate::default() {
+            cx.tell(to, Message::ListUpdate(update));
         }
     }
 
-    fn fill_batch(&mut self, to: NodeId, books: &mut Books, stand_ins: Vec<StandIn>) {
+    fn fill_batch(&mut self, to: NodeId, update: &mut ListUpdate, stand_ins: Vec<StandIn>) {
         let account = self.account(to);
         let (number, changed) = (account.next_batch_number(), account.changed.take_sorted());
-        books.stand_ins = stand_ins.iter().map(|s| (s.handle.value, s.receiver)).collect();
+        update.stand_ins = stand_ins.iter().map(|s| (s.handle.value, s.receiver)).collect();
         let mut batch = Batch { listed: Vec::new(), stand_ins };
         for (index, &value) in changed.iter().enumerate() {
             self.expect(run_at(&changed, index).iter().copied());
             let hold = self.holds.get_mut(&value).expect("a value leaves `changed` with its hold");
             hold.is_changed = false;
             hold.entries.take_changes(|holder, is_add| {
-                if is_add { &mut books.adds } else { &mut books.deletes }.push((value, holder));
+                if is_add { &mut update.adds } else { &mut update.deletes }.push((value, holder));
             });
             if hold.entries.is_empty() {
                 self.holds.remove(&value);
@@ -305,7 +305,7 @@ impl Holdings {
                 batch.listed.push(value);
             }
         }
-        if books.has_batch() {
+        if update.has_batch() {
             self.account(to).note_sent(batch);
         }
     }
@@ -324,7 +324,7 @@ impl Holdings {
             }
         }
         for StandIn { handle, sender, .. } in batch.stand_ins {
-            self.release(cx, handle, sender, Grip::Transit);
+            self.release(cx, handle, sender, HoldKind::Transit);
         }
     }
 }
@@ -360,12 +360,12 @@ impl Holdings {
                 .filter(|_| !handle.carried && !cx.has(Flaw::NoStandIn))
             {
                 Some(owner) => by_owner.entry(owner).or_default().push(stand_in),
-                None => self.release(cx, handle, sender, Grip::Transit),
+                None => self.release(cx, handle, sender, HoldKind::Transit),
             }
         }
         for peer in view.members.keys().filter(|peer| is_barrier || !old.members.contains_key(peer))
         {
-            self.send_books(cx, *peer, Extent::Report(by_owner.remove(peer).unwrap_or_default()));
+            self.send_update(cx, *peer, Extent::Report(by_owner.remove(peer).unwrap_or_default()));
         }
         assert!(by_owner.is_empty(), "an expulsion raised no barrier");
     }
@@ -454,17 +454,17 @@ mod tests {
         let (mut holdings, mut cx) = (Holdings::default(), context(C));
         let none = View::empty(ClusterId(1), cx.settings());
         holdings.install(&mut cx, &none);
-        holdings.acquire(&cx, handle(1), WORKER, Grip::Handle);
+        holdings.acquire(&cx, handle(1), WORKER, HoldKind::Handle);
         cx.events();
         (holdings, cx)
     }
 
-    fn books_for(to: NodeId, holdings: &mut Holdings, cx: &mut Context) -> Books {
+    fn update_for(to: NodeId, holdings: &mut Holdings, cx: &mut Context) -> ListUpdate {
         holdings.flush(cx, to);
-        if let [Message::Books(books)] = &cx.sent_to(to)[..] {
-            books.clone()
+        if let [Message::ListUpdate(update)] = &cx.sent_to(to)[..] {
+            update.clone()
         } else {
-            Books::default()
+            ListUpdate::default()
         }
     }
 
@@ -473,19 +473,23 @@ mod tests {
         let (mut holdings, mut cx) = holdings_on_c();
         let handoff = holdings.receive_handoff(D);
         holdings.cover_once_listed(&cx, handle(1), handoff);
-        assert_eq!(books_for(A, &mut holdings, &mut cx).adds, [(handle(1).value, WORKER)]);
-        assert_eq!(books_for(D, &mut holdings, &mut cx).covered, []);
-        holdings.on_books(&mut cx, A, Books { acknowledged: 1, ..Books::default() });
-        assert_eq!(books_for(D, &mut holdings, &mut cx).covered, [1]);
+        assert_eq!(update_for(A, &mut holdings, &mut cx).adds, [(handle(1).value, WORKER)]);
+        assert_eq!(update_for(D, &mut holdings, &mut cx).covered, []);
+        holdings.on_list_update(
+            &mut cx,
+            A,
+            ListUpdate { acknowledged: 1, ..ListUpdate::default() },
+        );
+        assert_eq!(update_for(D, &mut holdings, &mut cx).covered, [1]);
     }
 
     #[test]
     fn an_uncovered_handoff_to_an_expelled_node_is_in_the_report() {
         let (mut holdings, mut cx) = holdings_on_c();
-        holdings.acquire(&cx, handle(1), WORKER, Grip::Transit);
+        holdings.acquire(&cx, handle(1), WORKER, HoldKind::Transit);
         holdings.hand_off(D, handle(1), WORKER);
         let old = cx.change([Change::Expel(D)]);
         holdings.install(&mut cx, &old);
-        assert_eq!(books_for(A, &mut holdings, &mut cx).stand_ins, [(handle(1).value, D)]);
+        assert_eq!(update_for(A, &mut holdings, &mut cx).stand_ins, [(handle(1).value, D)]);
     }
 }

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use super::holder_list::HolderList;
 use crate::{
-    Books, Flaw, GroupId, Holder, NodeId, ValueId,
+    Flaw, GroupId, Holder, ListUpdate, NodeId, ValueId,
     ahead::{read_ahead, run_at},
     context::Context,
     dense::DenseTable,
@@ -57,17 +57,23 @@ impl Lists {
     }
 
     /// Applies a batch that was made in the view `view`. Returns the values whose lists it emptied.
-    pub fn apply(&mut self, cx: &Context, from: NodeId, view: u64, books: &Books) -> Vec<ValueId> {
-        let adds = books.adds.iter().map(|&(value, holder)| (value, (from, holder)));
-        let stand_ins = books.stand_ins.iter().map(|&(v, node)| (v, (node, Holder::StandIn)));
+    pub fn apply(
+        &mut self,
+        cx: &Context,
+        from: NodeId,
+        view: u64,
+        update: &ListUpdate,
+    ) -> Vec<ValueId> {
+        let adds = update.adds.iter().map(|&(value, holder)| (value, (from, holder)));
+        let stand_ins = update.stand_ins.iter().map(|&(v, node)| (v, (node, Holder::StandIn)));
         for (index, (value, entry)) in adds.chain(stand_ins).enumerate() {
-            self.read_ahead(run_at(&books.adds, index));
+            self.read_ahead(run_at(&update.adds, index));
             self.add(cx, view, value, entry);
         }
 
         let mut emptied = Vec::new();
-        for (index, &(value, holder)) in books.deletes.iter().enumerate() {
-            self.read_ahead(run_at(&books.deletes, index));
+        for (index, &(value, holder)) in update.deletes.iter().enumerate() {
+            self.read_ahead(run_at(&update.deletes, index));
             if let Some(lists) = self.lists_as_of(value, view)
                 && lists
                     .get_mut(&value)
@@ -86,7 +92,7 @@ impl Lists {
         }
     }
 
-    /// Any books that a member makes after a barrier are its report. Returns whether this was the
+    /// Any update that a member makes after a barrier is its report. Returns whether this was the
     /// last, so that any value may now be unlisted.
     pub fn note_report(&mut self, cx: &Context, from: NodeId, view: u64) -> bool {
         let Some(index) =
@@ -173,9 +179,17 @@ mod tests {
         lists.add(&cx, 1, value, (C, WORKER));
         let (adds, deletes) = (vec![(value, Holder::Worker(8))], vec![(value, WORKER)]);
         assert_eq!(
-            lists.apply(&cx, C, 1, &Books { adds: adds.clone(), deletes, ..Books::default() }),
+            lists.apply(
+                &cx,
+                C,
+                1,
+                &ListUpdate { adds: adds.clone(), deletes, ..ListUpdate::default() }
+            ),
             []
         );
-        assert_eq!(lists.apply(&cx, C, 1, &Books { deletes: adds, ..Books::default() }), [value]);
+        assert_eq!(
+            lists.apply(&cx, C, 1, &ListUpdate { deletes: adds, ..ListUpdate::default() }),
+            [value]
+        );
     }
 }

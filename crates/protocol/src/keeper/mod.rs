@@ -37,8 +37,8 @@ use self::{
     repair::{Repair, Situation},
 };
 use crate::{
-    Books, Change, Flaw, Group, GroupId, Handle, Health, Holder, Message, NodeId, Purpose, Table,
-    TicketEntry, TicketId, TicketOp, Time, ValueId,
+    Change, Flaw, Group, GroupId, Handle, Health, Holder, ListUpdate, Message, NodeId, Purpose,
+    Table, TicketEntry, TicketId, TicketOp, Time, ValueId,
     context::{Context, Signal},
     published::Label,
     ticket_calls::Withdrawal,
@@ -252,13 +252,19 @@ impl Keeper {
         }
     }
 
-    pub fn on_books(&mut self, cx: &mut Context, from: NodeId, view: u64, books: &Books) {
+    pub fn on_list_update(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        view: u64,
+        update: &ListUpdate,
+    ) {
         if cx.has(Flaw::SplitBatch) {
-            let deletes = Books { deletes: books.deletes.clone(), ..Books::default() };
+            let deletes = ListUpdate { deletes: update.deletes.clone(), ..ListUpdate::default() };
             let emptied = self.lists.apply(cx, from, view, &deletes);
             emptied.into_iter().for_each(|value| self.free_if_unheld(cx, value));
         }
-        let emptied = self.lists.apply(cx, from, view, books);
+        let emptied = self.lists.apply(cx, from, view, update);
         emptied.into_iter().for_each(|value| self.free_if_unheld(cx, value));
         if self.lists.note_report(cx, from, view) {
             self.free_all_unheld(cx);

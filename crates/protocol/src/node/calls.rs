@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::Node;
 use crate::{
     Body, CallId, Content, Flaw, Handle, Handles, Holder, Message, Misuse, NodeId, Outcome, Parcel,
-    Reason, WorkerId, context::CallKey, holder::Grip,
+    Reason, WorkerId, context::CallKey, holder::HoldKind,
 };
 
 impl Node {
@@ -110,7 +110,7 @@ impl Node {
         let handle =
             Handle { value: self.puts.name_value(&mut self.cx, key, group), size, carried: true };
         self.copies.adopt(handle);
-        self.acquire(handle, Holder::Worker(worker.index), Grip::Handle);
+        self.acquire(handle, Holder::Worker(worker.index), HoldKind::Handle);
         self.cx.finish(key, Ok(Outcome::Handle(handle)));
         self.route_signals();
         Ok(())
@@ -153,7 +153,7 @@ impl Node {
     /// Brings the whole value to this host. The node holds the handle until the call ends.
     pub fn fetch(&mut self, worker: WorkerId, call: CallId, handle: Handle) -> Result<(), Misuse> {
         let key = self.check_call(worker, call, &[handle])?;
-        self.acquire(handle, Holder::Worker(worker.index), Grip::Transit);
+        self.acquire(handle, Holder::Worker(worker.index), HoldKind::Transit);
         self.copies.fetch(&mut self.cx, key, handle);
         self.route_signals();
         Ok(())
@@ -165,19 +165,19 @@ impl Node {
         if handle.carried || !self.copies.has(handle.value) {
             return Err(Misuse);
         }
-        self.acquire(Handle { carried: true, ..handle }, holder, Grip::Handle);
+        self.acquire(Handle { carried: true, ..handle }, holder, HoldKind::Handle);
         self.drop_handle(worker, handle)
     }
 
     pub fn duplicate(&mut self, worker: WorkerId, handle: Handle) -> Result<(), Misuse> {
         let holder = self.check_holds(worker, &[handle])?;
-        self.acquire(handle, holder, Grip::Handle);
+        self.acquire(handle, holder, HoldKind::Handle);
         Ok(())
     }
 
     pub fn drop_handle(&mut self, worker: WorkerId, handle: Handle) -> Result<(), Misuse> {
         let holder = self.check_holds(worker, &[handle])?;
-        self.release(handle, holder, Grip::Handle);
+        self.release(handle, holder, HoldKind::Handle);
         self.route_signals();
         Ok(())
     }
@@ -221,7 +221,7 @@ impl Node {
     fn post(&mut self, sender: u32, to: WorkerId, handles: Handles, content: Content) {
         if !self.cx.has(Flaw::NoHoldInTransit) {
             for &handle in &handles {
-                self.acquire(handle, Holder::Worker(sender), Grip::Transit);
+                self.acquire(handle, Holder::Worker(sender), HoldKind::Transit);
                 self.holdings.hand_off(to.node, handle, Holder::Worker(sender));
             }
         }

@@ -19,7 +19,7 @@ use crate::{
     context::{Context, Signal},
     copies::Copies,
     held_tickets::HeldTickets,
-    holder::{Grip, Holdings},
+    holder::{HoldKind, Holdings},
     keeper::Keeper,
     mail::Mail,
     puts::Puts,
@@ -257,9 +257,9 @@ impl Node {
             Message::Claimed { name, worker, from } => {
                 cx.emit(Event::Claimed { name, worker: there(worker), from });
             }
-            Message::Books(books) => {
-                self.keeper.on_books(cx, from, view, &books);
-                self.holdings.on_books(cx, from, books);
+            Message::ListUpdate(update) => {
+                self.keeper.on_list_update(cx, from, view, &update);
+                self.holdings.on_list_update(cx, from, update);
             }
             Message::Kept(_) => {
                 self.puts.on_kept(cx, from);
@@ -288,7 +288,7 @@ impl Node {
                 self.holdings.cover(&self.cx, handoff, handle.size);
                 continue;
             }
-            self.acquire(handle, parcel.holder(), Grip::Handle);
+            self.acquire(handle, parcel.holder(), HoldKind::Handle);
             match handle.carried {
                 true => self.copies.cover_once_here(&mut self.cx, handle, handoff),
                 false => self.holdings.cover_once_listed(&self.cx, handle, handoff),
@@ -297,13 +297,13 @@ impl Node {
         self.mail.on_parcel(&mut self.cx, from, parcel, |value| self.copies.has(value));
     }
 
-    /// A node's books for itself wait until nothing else is left, so that they too are net changes.
+    /// A node's update for itself waits until nothing else is left, so that it too has only net changes.
     fn route_signals(&mut self) {
         loop {
             while let Some(signal) = self.cx.next_signal() {
                 self.route_signal(signal);
             }
-            if !self.holdings.flush_own_books(&mut self.cx) {
+            if !self.holdings.flush_own_update(&mut self.cx) {
                 return;
             }
         }
@@ -323,11 +323,11 @@ impl Node {
                 cx.emit(Event::Done { worker: cx.worker(index), call, result });
             }
             Signal::Done(..) => {}
-            Signal::Acquire(handles, holder, grip) => {
-                handles.into_iter().for_each(|handle| self.acquire(handle, holder, grip));
+            Signal::Acquire(handles, holder, kind) => {
+                handles.into_iter().for_each(|handle| self.acquire(handle, holder, kind));
             }
-            Signal::Release(handles, holder, grip) => {
-                handles.into_iter().for_each(|handle| self.release(handle, holder, grip));
+            Signal::Release(handles, holder, kind) => {
+                handles.into_iter().for_each(|handle| self.release(handle, holder, kind));
             }
             Signal::Cover(handoff, size) => self.holdings.cover(cx, handoff, size),
             Signal::Review(value) => self.copies.review(cx, value, || self.holdings.is_held(value)),
@@ -362,17 +362,17 @@ impl Node {
     }
 
     /// A listed handle is a hold on the value, and a carried one on this host's copy.
-    fn acquire(&mut self, handle: Handle, holder: Holder, grip: Grip) {
+    fn acquire(&mut self, handle: Handle, holder: Holder, kind: HoldKind) {
         match handle.carried {
-            true => self.copies.acquire(handle, holder, grip),
-            false => self.holdings.acquire(&self.cx, handle, holder, grip),
+            true => self.copies.acquire(handle, holder, kind),
+            false => self.holdings.acquire(&self.cx, handle, holder, kind),
         }
     }
 
-    fn release(&mut self, handle: Handle, holder: Holder, grip: Grip) {
+    fn release(&mut self, handle: Handle, holder: Holder, kind: HoldKind) {
         match handle.carried {
-            true => self.copies.release(&mut self.cx, handle, holder, grip),
-            false => self.holdings.release(&mut self.cx, handle, holder, grip),
+            true => self.copies.release(&mut self.cx, handle, holder, kind),
+            false => self.holdings.release(&mut self.cx, handle, holder, kind),
         }
     }
 }

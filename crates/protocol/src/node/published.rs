@@ -1,6 +1,6 @@
 //! The keepers' part in a change to a published name.
 //!
-//! These calls are the node's own, since an errand outlives the worker that began it. They hold
+//! These calls are the node's own, since a transaction outlives the worker that began it. They hold
 //! nothing: the worker holds the values while they are saved, and its going abandons that.
 
 use std::sync::Arc;
@@ -25,7 +25,7 @@ impl Node {
     /// Ends with an event for [`NODE_ITSELF`]. `call` must not be open.
     pub fn ask_keepers(&mut self, call: CallId, name: &str, task: KeepersTask) {
         let key = (NODE_ITSELF, call);
-        assert!(!self.ticket_calls.is_open(key), "an errand asks one thing at a time");
+        assert!(!self.ticket_calls.is_open(key), "a transaction asks one thing at a time");
         let (goal, id, handles, required) = match task {
             KeepersTask::Save { id, handles, required } => {
                 let label = Label { name: name.into(), confirmed: None };

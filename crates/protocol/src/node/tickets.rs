@@ -16,7 +16,7 @@ use std::time::Duration;
 use super::Node;
 use crate::{
     CallId, Content, Handle, Holder, Misuse, Outcome, Reason, Term, Ticket, TicketId, TicketKind,
-    WorkerId, context::CallKey, holder::Grip, ticket_calls::Goal,
+    WorkerId, context::CallKey, holder::HoldKind, ticket_calls::Goal,
 };
 
 impl Node {
@@ -43,7 +43,7 @@ impl Node {
                 ticket
                     .handles
                     .iter()
-                    .for_each(|handle| self.acquire(*handle, holder, Grip::Handle));
+                    .for_each(|handle| self.acquire(*handle, holder, HoldKind::Handle));
                 self.held_tickets.hold(
                     &mut self.cx,
                     worker.index,
@@ -82,7 +82,10 @@ impl Node {
         };
         if self.held_tickets.holds(worker.index, ticket.id, &ticket.handles) {
             let holder = Holder::Worker(worker.index);
-            ticket.handles.iter().for_each(|handle| self.acquire(*handle, holder, Grip::Handle));
+            ticket
+                .handles
+                .iter()
+                .for_each(|handle| self.acquire(*handle, holder, HoldKind::Handle));
             if ticket.kind != TicketKind::Reusable {
                 self.held_tickets.end(&mut self.cx, worker.index, ticket.id);
             }

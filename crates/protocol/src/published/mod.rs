@@ -1,11 +1,11 @@
 //! Published names: a [`Record`] in the registry for each, and a ticket that no load spends.
 //!
 //! The record says which ticket the name means, and the ticket's keepers hold its values. The two
-//! can't change in one step, so an [`Errand`] goes from one to the other in an order that leaves
+//! can't change in one step, so a [`Transaction`] goes from one to the other in an order that leaves
 //! something true at every point. `docs/protocol.md` gives the rules.
 
-mod errand;
 mod record;
+mod transaction;
 
-pub use errand::{Action, Errand, Failure, KeepersTask, Proposal, Reply};
 pub use record::{Edition, Label, PublishedTicket, Record};
+pub use transaction::{Action, Failure, KeepersTask, Proposal, Reply, Transaction};

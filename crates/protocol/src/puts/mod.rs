@@ -25,7 +25,7 @@ use self::{
 use crate::{
     Change, Event, Group, GroupId, Handle, Health, Holder, NodeId, Outcome, Reason, Time, ValueId,
     context::{CallKey, Context, Signal},
-    holder::Grip,
+    holder::HoldKind,
     placement::{GROUPS_PER_NODE, MOST_GROUPS_PER_NODE, Placement},
 };
 
@@ -370,7 +370,7 @@ impl Puts {
         let holder = Holder::Worker(key.0);
         let handle = saved.map(|value| Handle { value, size: put.size, carried: false });
         if let Ok(handle) = handle {
-            cx.signal(Signal::Acquire(smallvec![handle], holder, Grip::Handle));
+            cx.signal(Signal::Acquire(smallvec![handle], holder, HoldKind::Handle));
             if put.announced != Some(handle.value) {
                 let consumers = put.consumers.into_iter().filter(|node| cx.is_member(*node));
                 let consumers = consumers.collect();

@@ -212,7 +212,7 @@ impl Blob {
     /// `None` if it shares a page with others.
     pub fn fence(&self) -> Option<Fence> {
         let Lease { store, offset, len, fence, .. } = &*self.0;
-        let pages = store.shared().lock().ledger.own_pages(*offset, *len)?;
+        let pages = store.shared().lock().space_map.own_pages(*offset, *len)?;
         let new = || Fence(Arc::new(FencedPages { store: store.clone(), pages }));
         Some(fence.get_or_init(new).clone())
     }

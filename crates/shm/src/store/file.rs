@@ -16,8 +16,8 @@ use rustix::{
 };
 
 use crate::{
+    arena_lock::lock_all,
     boottime,
-    claim::claim,
     mapping::{HUGE_PAGE_BYTES, Mapping, READ_WRITE},
 };
 
@@ -74,7 +74,7 @@ impl MappedFile {
         fs::ftruncate(&fd, len)?;
         // A worker that shrank the file would kill the node with SIGBUS.
         fs::fcntl_add_seals(&fd, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
-        claim(fd.as_fd())?;
+        lock_all(fd.as_fd())?;
         let bytes = usize::try_from(len).map_err(io::Error::other)?;
         let mapping = Mapping::shared(fd.as_fd(), 0, bytes, READ_WRITE)?;
         mapping.leave_out_of_core_dumps();

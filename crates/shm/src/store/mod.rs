@@ -7,7 +7,7 @@
 mod ages;
 mod blob;
 mod file;
-mod ledger;
+mod space_map;
 mod stretches;
 
 use std::{
@@ -20,7 +20,7 @@ use std::{
 
 pub use blob::{Blob, BlobMut, Fence, Filling, Prefaulter, Prefix};
 use file::{Allowance, MappedFile};
-use ledger::Ledger;
+use space_map::SpaceMap;
 
 use crate::{
     mapping::HUGE_PAGE_BYTES,
@@ -36,7 +36,7 @@ const LEAST_BYTES_TO_LOOK: u64 = 8 << 20;
 const SPAN_PER_CAPACITY: u64 = 16;
 const LEAST_SPAN_BYTES: u64 = 4 << 30;
 const GREATEST_CAPACITY: u64 = 2 << 40;
-const POISONED: &str = "the store's ledger is broken";
+const POISONED: &str = "the store's space map is broken";
 const PUNCHABLE: &str = "a memfd that is not write-sealed can be punched";
 
 /// Which limit an allocation must respect.
@@ -96,7 +96,7 @@ struct Shared {
 }
 
 struct State {
-    ledger: Ledger,
+    space_map: SpaceMap,
     /// Fenced stretches that nothing refers to any more, whose memory is still to be given back.
     to_clear: Vec<Fence>,
     /// The reclaimer is waiting with no timer.
@@ -126,15 +126,15 @@ impl Store {
         let span =
             (capacity * SPAN_PER_CAPACITY).max(LEAST_SPAN_BYTES).next_multiple_of(page_bytes);
         let sweeps = lasts.div_duration_f64(SWEEP_PERIOD) as usize;
-        let mut ledger = Ledger::new(capacity, span, page_bytes, sweeps);
+        let mut space_map = SpaceMap::new(capacity, span, page_bytes, sweeps);
         let file = MappedFile::new(span)?;
         let reserve_bytes = reserve_bytes.next_multiple_of(page_bytes);
         file.reserve(reserve_bytes)?;
-        ledger.reserve(reserve_bytes);
+        space_map.reserve(reserve_bytes);
         let shared = Arc::new(Shared {
             file,
             state: Mutex::new(State {
-                ledger,
+                space_map,
                 to_clear: Vec::new(),
                 dormant: false,
                 refused: false,
@@ -156,24 +156,24 @@ impl Store {
             return Some(BlobMut::new(self.clone(), 0, 0));
         }
         let mut state = self.shared().lock();
-        let offset = state.ledger.allocate(len, room);
+        let offset = state.space_map.allocate(len, room);
         state.refused |= offset.is_none();
-        if state.ledger.wants_warming() || state.ledger.has_excess() {
+        if state.space_map.wants_warming() || state.space_map.has_excess() {
             self.shared().wake_reclaimer.notify_one();
         }
         Some(BlobMut::new(self.clone(), offset?, len))
     }
 
     pub fn usage(&self) -> Usage {
-        self.shared().lock().ledger.usage()
+        self.shared().lock().space_map.usage()
     }
 
     /// Gives the whole warm pool back to the system before it returns.
     pub fn empty_pool(&self) {
         let mut state = self.shared().lock();
-        while let Some(pages) = state.ledger.begin_last_punch() {
+        while let Some(pages) = state.space_map.begin_last_punch() {
             self.shared().file.punch(&pages).expect(PUNCHABLE);
-            state.ledger.finish_punch(pages);
+            state.space_map.finish_punch(pages);
         }
     }
 
@@ -209,18 +209,18 @@ impl Shared {
 
     fn release(&self, offset: u64, len: u64) {
         let mut state = self.lock();
-        state.ledger.release(offset, len);
+        state.space_map.release(offset, len);
         self.on_pool_grown(state);
     }
 
     fn unfence(&self, pages: Range<u64>) {
         let mut state = self.lock();
-        state.ledger.reopen(pages);
+        state.space_map.reopen(pages);
         self.on_pool_grown(state);
     }
 
     fn on_pool_grown(&self, state: MutexGuard<'_, State>) {
-        if state.ledger.has_excess() || (state.dormant && state.ledger.surplus() > 0) {
+        if state.space_map.has_excess() || (state.dormant && state.space_map.surplus() > 0) {
             self.wake_reclaimer.notify_one();
         }
         announce_room(state);
@@ -238,7 +238,7 @@ impl Shared {
             let pages = rest.start..(rest.start + 1).next_multiple_of(step).min(rest.end);
             self.file.punch(&pages).expect(PUNCHABLE);
             let mut state = self.lock();
-            state.ledger.stop_counting(&pages);
+            state.space_map.stop_counting(&pages);
             announce_room(state);
             rest.start = pages.end;
         }
@@ -252,37 +252,37 @@ impl Shared {
         while !state.stopped {
             let now = Instant::now();
             if next_sweep <= now {
-                state.ledger.sweep();
+                state.space_map.sweep();
                 next_sweep = now + SWEEP_PERIOD;
             }
-            let is_worth_a_look = state.ledger.surplus() > LEAST_BYTES_TO_LOOK;
+            let is_worth_a_look = state.space_map.surplus() > LEAST_BYTES_TO_LOOK;
             if is_worth_a_look && next_look <= now {
                 drop(state);
                 let is_short = is_memory_short();
                 state = self.lock();
-                state.ledger.set_memory_short(is_short);
+                state.space_map.set_memory_short(is_short);
                 next_look = now + LOOK_PERIOD;
             } else if let Some(fence) = state.to_clear.pop() {
                 drop(state);
                 self.clear(fence);
                 state = self.lock();
-            } else if let Some(pages) = state.ledger.begin_warming() {
+            } else if let Some(pages) = state.space_map.begin_warming() {
                 drop(state);
                 self.file.warm(&pages, &mut allowance);
                 state = self.lock();
-                state.ledger.finish_warming(pages);
-            } else if let Some(pages) = state.ledger.begin_punch() {
+                state.space_map.finish_warming(pages);
+            } else if let Some(pages) = state.space_map.begin_punch() {
                 drop(state);
                 self.file.punch(&pages).expect(PUNCHABLE);
                 let has_failed = self.file.has_memory_in(&pages);
                 state = self.lock();
                 match has_failed {
-                    true => state.ledger.finish_failed_punch(pages),
-                    false => state.ledger.finish_punch(pages),
+                    true => state.space_map.finish_failed_punch(pages),
+                    false => state.space_map.finish_punch(pages),
                 }
                 announce_room(state);
                 state = self.lock();
-            } else if state.ledger.needs_sweeping() {
+            } else if state.space_map.needs_sweeping() {
                 let until = if is_worth_a_look { next_sweep.min(next_look) } else { next_sweep };
                 state = self.wake_reclaimer.wait_timeout(state, until - now).expect(POISONED).0;
             } else {

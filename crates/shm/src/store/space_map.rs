@@ -17,7 +17,7 @@ const HUGE_PAGE_BYTES: u64 = crate::mapping::HUGE_PAGE_BYTES as u64;
 /// A store smaller than this warms nothing ahead of need.
 const LEAST_CAPACITY_TO_WARM: u64 = 256 << 20;
 
-pub(super) struct Ledger {
+pub(super) struct SpaceMap {
     capacity: u64,
     /// The system's page: the unit in which memory comes and goes.
     page_bytes: u64,
@@ -42,7 +42,7 @@ pub(super) struct Ledger {
     vacancies: [BTreeMap<u64, u64>; SLOT_SIZES],
 }
 
-impl Ledger {
+impl SpaceMap {
     /// Warm pages are given back once `sweeps` calls of [`Self::sweep`] have found them unused.
     pub fn new(capacity: u64, span_bytes: u64, page_bytes: u64, sweeps: usize) -> Self {
         let mut free = Stretches::default();
@@ -64,7 +64,7 @@ impl Ledger {
         }
     }
 
-    /// For a new ledger, whose first `bytes` have been brought in.
+    /// For a new space map, whose first `bytes` have been brought in.
     pub fn reserve(&mut self, bytes: u64) {
         self.reserve = bytes;
         self.add_to_pool(0..bytes, 0);

@@ -10,7 +10,7 @@ use moorings_registry::Error;
 use moorings_shm::Blob;
 
 use crate::{
-    allocator::Claim,
+    allocator::RoomRequest,
     calls::{CallKey, Calls, NextPut, ROOM_WAIT, Waiting},
     copies::Copies,
     failures,
@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// All that a call can need, borrowed for one step. The lender then acts on the protocol's events.
-pub struct Clerk<'a> {
+pub struct CallHandler<'a> {
     pub host: &'a mut Host,
     pub calls: &'a mut Calls,
     pub workers: &'a mut Workers,
@@ -33,7 +33,7 @@ pub struct Clerk<'a> {
     pub now: Time,
 }
 
-impl Clerk<'_> {
+impl CallHandler<'_> {
     pub fn on_call(&mut self, key @ (worker, id): CallKey, call: Call) -> Result<(), Misuse> {
         if matches!(call, Call::Allocate { .. } | Call::Create { .. } | Call::AllocateAndPut { .. })
         {
@@ -141,7 +141,7 @@ impl Clerk<'_> {
         let view = self.view_number();
         match self.calls.waiting(key) {
             Some(&mut Waiting::Room { len, since, purpose, .. }) => {
-                self.find_room(Claim { call: key, len, since }, purpose)
+                self.find_room(RoomRequest { call: key, len, since }, purpose)
             }
             Some(Waiting::Part { handle, part, .. }) => {
                 let (value, part) = (handle.value, part.clone());
@@ -327,15 +327,16 @@ impl Clerk<'_> {
         self.answer(key, Err(failure));
     }
 
-    fn find_room(&mut self, claim: Claim, mut purpose: PinUse) {
-        let Claim { call: key, len, since } = claim;
+    fn find_room(&mut self, request: RoomRequest, mut purpose: PinUse) {
+        let RoomRequest { call: key, len, since } = request;
         if let PinUse::Put { waited_for_room } = &mut purpose {
             *waited_for_room = self.now.saturating_sub(since);
         }
         if len > self.copies.allocator.capacity() {
             return self.answer(key, Err(self.store_full(len)));
         }
-        if let Some(room) = self.copies.allocator.grant(claim, self.now, |k| self.calls.is_open(k))
+        if let Some(room) =
+            self.copies.allocator.grant(request, self.now, |k| self.calls.is_open(k))
             && let Some(pin) = self.workers.pin(key.0, Arc::new(room.lend()), purpose)
         {
             self.answer(key, Ok(Outcome::Pinned(pin)));

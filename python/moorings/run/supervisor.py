@@ -1,6 +1,6 @@
 """Runs one host's node until the launcher says stop, or is gone.
 
-Started by srun or mpirun as `python -m moorings.run.deputy HOST PORT DIRECTORY [INTERFACE]`.
+Started by srun or mpirun as `python -m moorings.run.supervisor HOST PORT DIRECTORY [INTERFACE]`.
 """
 
 import contextlib
@@ -23,7 +23,7 @@ from .channel import STOP, Channel, address_of, say
 from .launchers import SECRET_VARIABLE
 
 CALL_SECONDS = 20
-# Well within the time for which the launcher, at the end, waits to tell each deputy so.
+# Well within the time for which the launcher, at the end, waits to tell each supervisor so.
 ANSWER_SECONDS = 3
 # How long the launcher's port must refuse, or its host be out of reach, for it to count as gone.
 REFUSED_SECONDS = 5
@@ -36,7 +36,7 @@ class Stopped(Exception):
 
 
 class Launcher:
-    """The deputy's connection to the launcher."""
+    """The supervisor's connection to the launcher."""
 
     def __init__(self, host: str, port: int, secret: str) -> None:
         self._address, self._secret = (host, port), secret
@@ -132,7 +132,7 @@ def serve(launcher: Launcher, registry: socket.socket, output: IO[bytes], direct
                 # Again on each new connection, since the last may have lost it.
                 launcher.channel.send({"dead": joined["listen"]})
             if output in wait(*watched) and not output.readline():
-                # Ending now could make mpirun end the other hosts' deputies too.
+                # Ending now could make mpirun end the other hosts' supervisors too.
                 say(f"the node on {HOST} has stopped, and its workers are expelled")
                 watched.clear()
         except OSError as error:

@@ -43,7 +43,7 @@ const ADMIT_WITHIN: Duration = Duration::from_secs(10);
 /// A name's last holder may have only just died, and its node not noticed yet.
 const NAME_FREED_WITHIN: Duration = Duration::from_secs(1);
 
-pub struct Door {
+pub struct Listener {
     path: PathBuf,
 }
 
@@ -57,7 +57,7 @@ struct Porter {
     descriptors: [OwnedFd; 3],
 }
 
-impl Door {
+impl Listener {
     pub fn open(
         config: &Config,
         records: Records,
@@ -85,7 +85,7 @@ impl Door {
                 sleep.try_clone_to_owned()?,
             ],
         });
-        thread::Builder::new().name("door".into()).spawn(move || {
+        thread::Builder::new().name("listener".into()).spawn(move || {
             for stream in listener.incoming() {
                 let porter = porter.clone();
                 let greet = |stream| thread::Builder::new().spawn(move || porter.greet(stream));

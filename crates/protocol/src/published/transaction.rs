@@ -1,7 +1,7 @@
 //! One change to a published name, from its intent to the end of the ticket that it leaves over.
 //!
-//! The driver does each [`Action`] and gives back one [`Reply`]. An errand may stop for good between
-//! any two, and one made by [`Errand::sweep`] then goes on from what the record says.
+//! The driver does each [`Action`] and gives back one [`Reply`]. A transaction may stop for good between
+//! any two, and one made by [`Transaction::sweep`] then goes on from what the record says.
 //!
 //! Invariants:
 //!
@@ -16,13 +16,13 @@ use super::{
 use crate::{Flaw, Handle, Reason, Settings, TicketId, WorkerId};
 
 #[derive(Clone, Debug, Hash)]
-pub struct Errand {
+pub struct Transaction {
     id: TicketId,
     proposal: Proposal,
     stage: Stage,
     /// Absent when it must be read.
     record: Option<Record>,
-    /// Why this errand must not commit.
+    /// Why this transaction must not commit.
     failure: Option<Failure>,
     /// Whether the name meant anything before, or why it has not changed.
     verdict: Option<Result<bool, Failure>>,
@@ -33,7 +33,7 @@ pub struct Errand {
 pub struct Proposal {
     /// The body, and then the object's handles. To unpublish, none.
     pub handles: Vec<Handle>,
-    /// The errand fails if one of this many, from the first, is of a lost value.
+    /// The transaction fails if one of this many, from the first, is of a lost value.
     pub required: usize,
     /// The worker that asks, if it connected with a name.
     pub by_name: Option<(String, WorkerId)>,
@@ -103,7 +103,7 @@ enum Stage {
     Done,
 }
 
-impl Errand {
+impl Transaction {
     /// `id` names the attempt and its ticket. Its maker's node must be the one that drives it.
     pub fn new(id: TicketId, proposal: Proposal, settings: &Settings) -> Self {
         let (stage, settings) = (Stage::Intend { may_turn_up: false }, settings.clone());
@@ -120,7 +120,7 @@ impl Errand {
         self.id
     }
 
-    /// It never changes once there is one. The errand may have more to do.
+    /// It never changes once there is one. The transaction may have more to do.
     pub fn verdict(&self) -> Option<Result<bool, Failure>> {
         self.verdict
     }

@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use crate::{Change, NodeId, Step, Time, View};
 
-/// How long the member gathers petitions before it proposes them.
+/// How long the member gathers requests before it proposes them.
 const GATHER_FOR: Duration = Duration::from_millis(50);
 
 /// How long a node waits for that.
@@ -22,7 +22,7 @@ const REST_PER_MEMBER: Duration = Duration::from_millis(30);
 const LONGEST_REST: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Default, Hash)]
-pub(crate) struct Petitions {
+pub(crate) struct ChangeRequests {
     /// What this node still wants, and when it stops waiting for each.
     sent: Vec<(Change, Time)>,
     received: BTreeMap<NodeId, Vec<Change>>,
@@ -32,7 +32,7 @@ pub(crate) struct Petitions {
     rests_until: Time,
 }
 
-impl Petitions {
+impl ChangeRequests {
     /// Takes from `wanted` what may yet be left to the member. Returns that, if any of it is new.
     pub fn send(
         &mut self,
@@ -44,12 +44,12 @@ impl Petitions {
         if self.sent.iter().any(|(_, until)| *until <= now) {
             return None;
         }
-        let petition: Vec<Change> = wanted.extract_if(.., |c| can_wait(view, c)).collect();
+        let request: Vec<Change> = wanted.extract_if(.., |c| can_wait(view, c)).collect();
         let is_new = |change: &&Change| self.sent.iter().all(|(sent, _)| sent != *change);
-        let new: Vec<_> = petition.iter().filter(is_new).cloned().collect();
+        let new: Vec<_> = request.iter().filter(is_new).cloned().collect();
         let patience = |change| if opens(change) { PATIENCE + rest(view) } else { PATIENCE };
         self.sent.extend(new.iter().map(|change| (change.clone(), now + patience(change))));
-        (!new.is_empty()).then_some(petition)
+        (!new.is_empty()).then_some(request)
     }
 
     /// It replaces that node's last.
@@ -111,7 +111,7 @@ fn can_wait(view: &View, change: &Change) -> bool {
     }
 }
 
-/// The petition may be from a later view than this.
+/// The request may be from a later view than this.
 fn is_pending(view: &View, change: &Change) -> bool {
     match change {
         Change::OpenAimed(keepers) if keepers.len() > 1 => {
@@ -132,18 +132,18 @@ mod tests {
 
     #[test]
     fn a_repair_waits_for_no_rest() {
-        let (mut petitions, mut cx) = (Petitions::default(), context(B));
-        petitions.receive(Time::ZERO, B, vec![Change::OpenAimed(vec![B, D])]);
-        cx.change(petitions.gathered(GATHER_FOR));
-        petitions.settle(GATHER_FOR, cx.view());
+        let (mut requests, mut cx) = (ChangeRequests::default(), context(B));
+        requests.receive(Time::ZERO, B, vec![Change::OpenAimed(vec![B, D])]);
+        cx.change(requests.gathered(GATHER_FOR));
+        requests.settle(GATHER_FOR, cx.view());
         let (&group, aimed) = cx.view().groups.iter().find(|(_, g)| g.aim.is_some()).unwrap();
         let repair = Change::Step { group, epoch: aimed.epoch, step: Step::Recruit(Some(C)) };
 
-        petitions.receive(GATHER_FOR, B, vec![repair.clone(), Change::OpenAimed(vec![B, C])]);
-        assert_eq!(petitions.gathered(GATHER_FOR * 2), std::slice::from_ref(&repair));
+        requests.receive(GATHER_FOR, B, vec![repair.clone(), Change::OpenAimed(vec![B, C])]);
+        assert_eq!(requests.gathered(GATHER_FOR * 2), std::slice::from_ref(&repair));
         let mut proposes_itself = |now| {
             let mut wanted = vec![repair.clone()];
-            petitions.send(now, cx.view(), &mut wanted);
+            requests.send(now, cx.view(), &mut wanted);
             !wanted.is_empty()
         };
         assert_eq!(
@@ -154,35 +154,35 @@ mod tests {
 
     #[test]
     fn a_node_proposes_for_itself_what_the_member_has_not_done_in_time() {
-        let (mut petitions, cx) = (Petitions::default(), context(B));
+        let (mut requests, cx) = (ChangeRequests::default(), context(B));
         let (plain, aimed) = (Change::Open(vec![B, C]), Change::OpenAimed(vec![B, D]));
         let mut round = |now| {
             let mut wanted = vec![plain.clone(), aimed.clone()];
-            (petitions.send(now, cx.view(), &mut wanted), wanted.len())
+            (requests.send(now, cx.view(), &mut wanted), wanted.len())
         };
         assert_eq!(round(Time::ZERO), (Some(vec![aimed.clone()]), 1));
         assert_eq!((round(PATIENCE), round(PATIENCE + rest(cx.view()))), ((None, 1), (None, 2)));
     }
 
     #[test]
-    fn the_member_proposes_many_petitions_at_once_and_none_twice() {
-        let (mut petitions, mut cx) = (Petitions::default(), context(A));
+    fn the_member_proposes_many_requests_at_once_and_none_twice() {
+        let (mut requests, mut cx) = (ChangeRequests::default(), context(A));
         for owner in [B, C] {
-            petitions.receive(Time::ZERO, owner, vec![Change::OpenAimed(vec![owner, D])]);
+            requests.receive(Time::ZERO, owner, vec![Change::OpenAimed(vec![owner, D])]);
         }
         assert_eq!(
-            (petitions.settle(Time::ZERO, cx.view()), petitions.gathered(Time::ZERO)),
+            (requests.settle(Time::ZERO, cx.view()), requests.gathered(Time::ZERO)),
             (vec![], vec![])
         );
-        cx.change(petitions.gathered(GATHER_FOR));
+        cx.change(requests.gathered(GATHER_FOR));
         assert_eq!(
-            (petitions.settle(GATHER_FOR, cx.view()), petitions.next_timer(PATIENCE)),
+            (requests.settle(GATHER_FOR, cx.view()), requests.next_timer(PATIENCE)),
             (vec![B, C], None)
         );
 
         let (later, rested) = (vec![Change::OpenAimed(vec![D, B])], GATHER_FOR + rest(cx.view()));
-        petitions.receive(GATHER_FOR, D, later.clone());
-        assert_eq!(petitions.next_timer(GATHER_FOR), Some(rested));
-        assert_eq!(petitions.gathered(rested), later);
+        requests.receive(GATHER_FOR, D, later.clone());
+        assert_eq!(requests.next_timer(GATHER_FOR), Some(rested));
+        assert_eq!(requests.gathered(rested), later);
     }
 }

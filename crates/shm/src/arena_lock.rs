@@ -28,27 +28,27 @@ const ALL: Range<u64> = 0..0;
 const MOST_LOCKS_FOR_A_CHILD: usize = 256;
 
 /// Locks the whole file for as long as this opening of it lasts, in any process.
-pub(crate) fn claim(file: BorrowedFd) -> io::Result<()> {
+pub(crate) fn lock_all(file: BorrowedFd) -> io::Result<()> {
     lock(file, libc::F_OFD_SETLK, libc::F_RDLCK, &ALL).map(drop)
 }
 
-/// One worker's claim. Dropping it frees all that nobody else claims.
-pub(crate) struct Claim {
+/// One worker's lock. Dropping it frees all that nobody else has locked.
+pub(crate) struct ArenaLock {
     /// An opening that is never mapped, since a child's mappings would keep its locks alive.
     locked: OwnedFd,
     /// An opening with no locks, for mapping.
     plain: OwnedFd,
     len: u64,
-    /// A child relies on this very claim, or this is a child's copy. Either way it must not shrink.
+    /// A child relies on this very lock, or this is a child's copy. Either way it must not shrink.
     is_shared: AtomicBool,
 }
 
-impl Claim {
+impl ArenaLock {
     pub fn on_all_of(file: BorrowedFd) -> io::Result<Arc<Self>> {
         let len = rustix::fs::fstat(file)?.st_size as u64;
         fork::watched(|| {
             let (locked, plain) = (reopen(file)?, reopen(file)?);
-            claim(locked.as_fd())?;
+            lock_all(locked.as_fd())?;
             Ok(Self { locked, plain, len, is_shared: AtomicBool::new(false) })
         })
     }
@@ -71,7 +71,7 @@ impl Claim {
         Ok(())
     }
 
-    /// A claim on these stretches that lasts as long as the descriptor. Failing that, the child
+    /// A lock on these stretches that lasts as long as the descriptor. Failing that, the child
     /// shares this one.
     pub fn for_child(&self, mut stretches: Vec<Range<u64>>) -> Option<OwnedFd> {
         stretches.retain(|stretch| !stretch.is_empty());
@@ -88,7 +88,7 @@ impl Claim {
     }
 }
 
-impl fork::Watcher for Claim {
+impl fork::Watcher for ArenaLock {
     fn in_child(&self) {
         if !self.is_shared.swap(true, SeqCst) {
             // SAFETY: both descriptors are ours, and the number stays taken by a copy of the other.
@@ -97,7 +97,7 @@ impl fork::Watcher for Claim {
     }
 }
 
-impl Drop for Claim {
+impl Drop for ArenaLock {
     fn drop(&mut self) {
         let _ = self.shrink_to(Vec::new());
     }
@@ -113,7 +113,7 @@ fn pages_of(stretch: Range<u64>) -> Range<u64> {
     stretch.start / page * page..stretch.end.next_multiple_of(page)
 }
 
-/// Gives up this part of a claim, and frees the pages of it that nobody else claims.
+/// Gives up this part of a lock, and frees the pages of it that nobody else has locked.
 fn give_up(file: BorrowedFd, pages: Range<u64>) -> io::Result<()> {
     let mut parts = vec![pages];
     while let Some(part) = parts.pop() {

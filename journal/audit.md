@@ -18,7 +18,7 @@ None of these saw a wrong byte. Every round of checking has found a bug that the
 ## Each promise, and what checks it
 
 "The check" is [`moorings check`](checking.md), with its episodes by name. "Probe" is one of the
-tests in `tests/test_audit*.py`, none of which is expected to fail. Other names are files in `tests/`.
+tests that were then in `tests/test_audit*.py` (since renamed for their subjects), none of which is expected to fail. Other names are files in `tests/`.
 
 | promise | checked by |
 | --- | --- |

@@ -1,15 +1,18 @@
 """`put(value, to=consumer)` and `fetch_async`, on real nodes."""
 
 import concurrent.futures
+import itertools
+import os
 import time
 from contextlib import ExitStack
+from pathlib import Path
 
 import numpy as np
 import pytest
 
 import moorings
-from faults import keepers, paused
-from support import MB, await_empty, eventually, noise, takes
+from faults import Saved, await_pools_only, keepers, paused
+from support import MB, RECLAIM_SECONDS, await_empty, eventually, noise, takes
 
 HOSTS = 6  # So that some are not among a host's three ordinary backups.
 
@@ -153,3 +156,59 @@ def test_a_fetch_in_the_background_fails_when_its_node_dies(start, workers_of):
         future = theirs.fetch_async()
         node.kill()
         assert isinstance(future.exception(timeout=10), moorings.Expelled)
+
+
+# Bytes sent ahead to a put's consumer, when something fails before anyone has read them
+
+EXPEL_AFTER_SECONDS = 6
+
+
+def unread_bytes(node):
+    """What lies in this node's own sockets. Other tests' nodes have the same addresses."""
+    own = {os.readlink(file) for file in Path(f"/proc/{node.pid}/fd").iterdir()}
+    rows = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines())
+    return sum(int(row[4].split(":")[1], 16) for row in rows if f"socket:[{row[9]}]" in own)
+
+
+def exchange_all_ways(workers):
+    """Uses every connection that bytes can be sent ahead on."""
+    for sender, receiver in itertools.permutations(workers, 2):
+        # Aimed, so that the receiver reads the very bytes that came ahead.
+        for to in [receiver] * 12 + [None] * 12:
+            saved = Saved.put(sender, MB, to=to).hand(sender, receiver)
+            with saved.handle:
+                saved.check()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("fate", ["nobody reads", "sender's host dies", "receiver is expelled"])
+def test_they_are_right_or_unseen_and_leave_nothing(start, connect, fate):
+    cluster = start(3, expel_after=EXPEL_AFTER_SECONDS)
+    workers = {node: connect(node) for node in cluster.nodes}
+    exchange_all_ways(workers.values())
+    sender = workers[cluster.nodes[0]]
+    owner, backup, host = cluster.nodes
+    receiver = workers[host]
+
+    with paused(host.pid):
+        saved = Saved.put(sender, MB, to=receiver)
+        with saved.handle:
+            sender.send(receiver.id, saved.handle)
+        # A node that is paused has asked for nothing.
+        eventually(lambda: unread_bytes(host) > MB // 32, 3)
+        if fate == "sender's host dies":
+            owner.kill()
+        elif fate == "receiver is expelled":
+            eventually(lambda: len(sender.stats()["hosts"]) == 2, 2 * RECLAIM_SECONDS)
+            await_empty(sender)
+    if fate != "receiver is expelled":
+        with receiver.recv(timeout=10).body as handle:
+            if fate != "nobody reads":
+                Saved(handle, saved.seed).check()
+
+    # Values of the same size now take the same room, and the same connections.
+    survivors = [node for node in cluster.nodes if node.running]
+    eventually(lambda: len(workers[backup].stats()["hosts"]) == len(survivors), 2 * RECLAIM_SECONDS)
+    exchange_all_ways([connect(node) for node in survivors])
+    await_empty(workers[backup])
+    await_pools_only(*survivors)

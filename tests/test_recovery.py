@@ -325,3 +325,158 @@ def test_no_ticket_call_between_the_others_waits_long_for_a_failed_host(start, f
 def test_a_host_and_its_backup_may_die_ten_seconds_apart(start):
     figures = recovery.two_deaths(start, 64 * MB)
     assert figures["kept_by_both"] > 0 and figures["lost"] == 0
+
+
+# What a caller is told once a keeper that was expelled has come back
+
+
+@pytest.mark.parametrize("holder", ["worker", "open ticket"])
+@pytest.mark.parametrize("returning", [0, 1], ids=["owner", "backup"])
+def test_a_value_is_never_called_lost_while_a_member_has_it(start, connect, returning, holder):
+    """The first keeper is expelled and back before the second is expelled."""
+    cluster = start(6)
+    writer = connect(cluster.nodes[0])
+    saved = Saved.put(writer, MB)
+    hosts = keepers(saved.handle, cluster)
+    back, last = hosts[returning], hosts[1 - returning]
+    well = next(node for node in reversed(cluster.nodes) if node not in hosts)
+    reader = connect(well)
+    if holder == "worker":
+        saved = saved.hand(writer, reader)
+    else:
+        with saved.handle:
+            ticket = writer.dumps(saved.handle)
+    time.sleep(SETTLE_SECONDS)
+    with paused(last.pid):
+        with paused(back.pid):
+            command("expel", back.id, node=well)
+        eventually(lambda: rejoined(reader, cluster))
+        time.sleep(SETTLE_SECONDS)
+        command("expel", last.id, node=well)
+        if holder == "open ticket":
+            saved = Saved(reader.loads(ticket, timeout=10), saved.seed)
+        with saved.handle:
+            saved.check()
+        last.kill()
+    await_empty(reader)
+
+
+@pytest.mark.parametrize("returning", [0, 1], ids=["owner", "backup"])
+def test_a_returned_copy_is_fetched_while_the_other_keeper_is_silent(start, connect, returning):
+    cluster = start(6)
+    writer = connect(cluster.nodes[0])
+    saved = Saved.put(writer, MB)
+    hosts = keepers(saved.handle, cluster)
+    back, last = hosts[returning], hosts[1 - returning]
+    well = next(node for node in reversed(cluster.nodes) if node not in hosts)
+    reader = connect(well)
+    saved = saved.hand(writer, reader)
+    time.sleep(SETTLE_SECONDS)
+    with paused(last.pid):
+        with paused(back.pid):
+            command("expel", back.id, node=well)
+        eventually(lambda: rejoined(reader, cluster))
+        with saved.handle:
+            saved.check()
+    await_empty(reader)
+
+
+@pytest.mark.parametrize("first", [1, 2], ids=["keeper first", "third host first"])
+@pytest.mark.parametrize("third", range(4))
+def test_ended_tickets_have_expired_once_a_keeper_is_back_although_a_third_host_was_lost(
+    start, connect, third, first
+):
+    """Any host may be named as the dead one's successor, and never hear of it."""
+    cluster = start(6)
+    with connect(cluster.nodes[0]).put(bytes(MB // 8)) as handle:
+        lost = keepers(handle, cluster)
+    others = sorted(set(cluster.nodes) - set(lost), key=lambda node: node.id)
+    lost.append(others.pop(third))
+    well = others[0]
+    tickets = []
+    for worker in map(connect, lost):
+        for _ in range(6):
+            with worker.put(bytes(MB // 8)) as handle:
+                tickets.append(worker.dumps(handle))
+            worker.cancel(tickets[-1])
+    reader = connect(well)
+    await_empty(reader)
+    with paused(lost[1].pid, lost[2].pid):
+        lost[0].kill()
+        for node in (lost[0], lost[first], lost[3 - first]):
+            command("expel", node.id, node=well)
+            time.sleep(1)
+    eventually(lambda: len(rejoined(reader, cluster)) == 2)
+    for ticket in tickets:
+        eventually(lambda ticket=ticket: has_expired(reader, ticket))
+
+
+def has_expired(worker, ticket):
+    with pytest.raises((moorings.HandleExpired, moorings.ValueLost)) as refusal:
+        worker.loads(ticket, timeout=10)
+    return refusal.type is moorings.HandleExpired
+
+
+def rejoined(worker, cluster):
+    """A host that was expelled has a new id."""
+    return set(worker.stats()["hosts"]) - {node.id for node in cluster.nodes}
+
+
+# A host falls silent just before another is expelled, and so may be named as a new backup
+
+# What promise 1 allows, and half of the time until the silent host is expelled too.
+NEW_BACKUP_SECONDS = 15
+PUTS_ON_EACH_HOST = 9  # enough for each of its backups to get some
+
+
+def open_tickets(cluster, connect, lost, apart_from):
+    """For values that `lost` keeps: the other keeper, the id, the seed and the only holder."""
+    made = []
+    for node in cluster.nodes:
+        worker = connect(node)
+        for _ in range(PUTS_ON_EACH_HOST):
+            saved = Saved.put(worker, MB // 4)
+            with saved.handle as handle:
+                hosts = set(keepers(handle, cluster))
+                if lost in hosts and apart_from not in hosts:
+                    (other,) = hosts - {lost}
+                    made.append((other, handle.id, saved.seed, worker.dumps(handle)))
+    time.sleep(SETTLE_SECONDS)
+    return made
+
+
+def with_two_copies(asked, apart_from):
+    listed = json.loads(command("ls", "--json", "--limit", "1000", node=asked).stdout)["values"]
+    return {
+        value["id"]
+        for value in listed
+        if not value["under_replicated"] and not apart_from & {value["owner"], *value["backups"]}
+    }
+
+
+@pytest.mark.parametrize("silent_index", range(1, 5))
+def test_values_get_their_second_copy_and_tickets_load_while_it_is_silent(
+    start, connect, silent_index
+):
+    """Any host may be the one that is named, so each has its turn."""
+    cluster = start(5)
+    lost, silent = cluster.nodes[0], cluster.nodes[silent_index]
+    well = [node for node in cluster.nodes if node not in (lost, silent)]
+    made = open_tickets(cluster, connect, lost, apart_from=silent)
+    ids = {id for _, id, _, _ in made}
+    assert ids
+    readers = {node: connect(node) for node in well}
+    lost.kill()
+    with paused(silent.pid):
+        command("expel", lost.id, node=well[0])  # so that it surely comes just after the pause
+        eventually(
+            lambda: ids <= with_two_copies(well[0], {lost.id, silent.id}), NEW_BACKUP_SECONDS
+        )
+        loaded = []
+        for keeper, _, seed, ticket in made:
+            reader = next(reader for node, reader in readers.items() if node is not keeper)
+            loaded.append((keeper, Saved(reader.loads(ticket, timeout=5), seed)))
+    for keeper, saved in loaded:
+        with paused(keeper.pid), saved.handle:  # only the new copy can answer
+            saved.check()
+    await_empty(readers[well[0]])

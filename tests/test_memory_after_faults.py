@@ -1,4 +1,4 @@
-"""The audit's probes of shared memory after a worker is expelled, or its node dies."""
+"""Shared memory after a worker is expelled, or its node dies."""
 
 import contextlib
 import os

@@ -1,4 +1,4 @@
-"""The audit's probes of the registry: restored, leaderless, full and dead."""
+"""A registry that is restored, leaderless, full or dead."""
 
 import contextlib
 import json

@@ -1,4 +1,4 @@
-"""Promises that `moorings check` leaves out, with the real limits of 30 s and 15 s.
+"""Lost hosts and restarted workers, with the real limits of 30 s and 15 s.
 
 Written from the documents and the public interface alone. See journal/audit.md.
 """

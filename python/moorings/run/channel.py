@@ -1,4 +1,4 @@
-"""The connection between the launcher and a host's supervisor, and what else the two have in common."""
+"""The connection between the launcher and a host's supervisor, and what else both use."""
 
 import fcntl
 import json

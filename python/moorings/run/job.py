@@ -1,8 +1,8 @@
 """A cluster across a job's hosts, as the launcher sees it.
 
-srun or mpirun starts a supervisor on each host, which calls back here and then starts its node. That
-connection also carries the node's calls to the registry, and the node stops when the launcher says
-so or is gone. So no shared filesystem is needed, and nothing outlives the launcher for long.
+srun or mpirun starts a supervisor on each host, which calls back here and then starts its node.
+That connection also carries the node's calls to the registry, and the node stops when the launcher
+says so or is gone. So no shared filesystem is needed, and nothing outlives the launcher for long.
 """
 
 import contextlib

@@ -124,7 +124,7 @@ Among them were three false alarms, two handoffs while a group is down, and a lo
 ## What each missing rule leads to
 
 Each `Flaw` is given to a small check that the real code passes, and must make it fail. So are two flaws of the model's workers.
-`SeizeAlone` needs a clock, and is caught in `crates/protocol/tests/hosts.rs`. The two flaws of the daemon are left to `moorings check`.
+`SeizeAlone` needs a clock, and is caught in `crates/protocol/tests/hosts/`. The two flaws of the daemon are left to `moorings check`.
 
 | flaws | what the oracle sees |
 | --- | --- |
@@ -159,7 +159,7 @@ It now joins them, and finds that bug in a quarter of a second if the cure is un
 ## What is not covered
 
 - More than four members, three handoffs or two expulsions in a search, which only the walks sample, and messages with several outer handles.
-- A host that stays silent and stays a member. At rest every member answers, so waits for a silent one are left to `hosts.rs` and the simulator.
+- A host that stays silent and stays a member. At rest every member answers, so waits for a silent one are left to `tests/hosts/` and the simulator.
 - Pulls take one step, so none ends after its source has been replaced. Range fetches and the size of a store are the daemon's.
 - The client's own code for nests. The model's workers only follow its rule.
 - The three models are separate: no check has handles, broken connections and leases together.

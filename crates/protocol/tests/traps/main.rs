@@ -1,6 +1,6 @@
 //! The races that broke other systems, each as a script. An oracle checks every step, so a script
 //! fails at the moment of an early free. The traps that need a clock or a link are in
-//! `../hosts.rs`.
+//! `../hosts/`.
 //!
 //! A value is owned by the node of the worker that puts it. The first that `o` puts is backed up on `b`.
 //! No repair happens unless a script grants it or comes to rest.

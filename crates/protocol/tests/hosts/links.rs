@@ -1,0 +1,122 @@
+//! Each message arrives once and in order, and a link that is stalled or full holds back its senders.
+
+use super::*;
+
+/// Host 2 has been handed a value of host 0's. Returns its add, which has been written.
+fn add_on_the_wire(hosts: &mut Hosts) -> (Handle, Vec<u8>) {
+    let v = hosts.put(0);
+    hosts.stalled.insert((2, 0));
+    hosts.send(0, 2, &[v], Vec::new());
+    hosts.run(seconds(1));
+    hosts.stalled.clear();
+    (v, hosts.write(2, 0))
+}
+
+#[test]
+fn a_retried_add_does_not_revive_a_deleted_entry() {
+    let mut hosts = Hosts::new(3);
+    let (v, add) = add_on_the_wire(&mut hosts);
+    // The connection stalls, so the add is sent again on another, and a delete follows it.
+    hosts.all[2].host.reconnected(node(0));
+    hosts.drop(2, v);
+    hosts.run(seconds(1));
+    // Then the first connection delivers after all.
+    hosts.read(2, 0, &add).unwrap();
+    assert_eq!(hosts.holders(0, v), [node(0)]);
+}
+
+#[test]
+fn a_batch_is_kept_until_it_is_acknowledged() {
+    let mut hosts = Hosts::new(3);
+    let (v, _lost) = add_on_the_wire(&mut hosts);
+    hosts.drop(0, v);
+    assert!(hosts.all[2].host.awaits_acknowledgement(node(0)));
+    hosts.all[2].host.reconnected(node(0));
+    hosts.run(seconds(1));
+    assert_eq!((hosts.holders(0, v), hosts.all[2].host.backlog(node(0))), (vec![node(2)], 0));
+}
+
+#[test]
+fn a_gap_is_an_error_and_a_new_connection_mends_it() {
+    let mut hosts = Hosts::new(2);
+    hosts.send(0, 1, &[], vec![1]);
+    let _lost = hosts.write(0, 1);
+    hosts.send(0, 1, &[], vec![2]);
+    let second = hosts.write(0, 1);
+    assert_eq!(hosts.read(0, 1, &second), Err(LinkError::Gap));
+    hosts.all[0].host.reconnected(node(1));
+    hosts.run(seconds(1));
+    assert_eq!(hosts.count(1, |event| matches!(event, Event::Deliver { .. })), 2);
+}
+
+#[test]
+fn a_stalled_link_throttles_its_senders_until_it_drains() {
+    let mut hosts = Hosts::new(2);
+    hosts.stalled.insert((0, 1));
+    (0..6).for_each(|_| hosts.send(0, 1, &[], vec![0; 1 << 20]));
+    assert_eq!(hosts.count(0, |event| matches!(event, Event::Throttle { .. })), 1);
+    hosts.stalled.clear();
+    hosts.run(seconds(1));
+    assert_eq!(hosts.count(0, |event| matches!(event, Event::Resume { .. })), 1);
+    assert_eq!(hosts.all[0].host.backlog(node(1)), 0);
+}
+
+#[test]
+fn senders_to_a_silent_peer_go_on_for_longer_but_not_for_ever() {
+    let mut hosts = Hosts::new(2);
+    let is_throttle = |event: &Event| matches!(event, Event::Throttle { .. });
+    hosts.stalled.insert((0, 1));
+    (0..6).for_each(|_| hosts.send(0, 1, &[], vec![0; 1 << 20]));
+    hosts.run(seconds(3));
+    assert_eq!(hosts.count(0, |event| matches!(event, Event::Resume { .. })), 1);
+    (0..120).for_each(|_| hosts.send(0, 1, &[], vec![0; 1 << 20]));
+    assert_eq!(hosts.count(0, is_throttle), 1);
+    (0..10).for_each(|_| hosts.send(0, 1, &[], vec![0; 1 << 20]));
+    assert_eq!(hosts.count(0, is_throttle), 2);
+    hosts.stalled.clear();
+    hosts.run(seconds(1));
+    assert_eq!(hosts.count(0, |event| matches!(event, Event::Resume { .. })), 2);
+    assert_eq!(hosts.count(1, |event| matches!(event, Event::Deliver { .. })), 136);
+}
+
+#[test]
+fn a_full_mailbox_throttles_its_senders_until_it_is_read() {
+    let mut hosts = Hosts::new(2);
+    hosts.all[1].node_mut().set_mailbox_full(worker(1), true);
+    for _ in 0..2 {
+        hosts.send(0, 1, &[], Vec::new());
+        hosts.run(seconds(1));
+    }
+    hosts.all[1].node_mut().set_mailbox_full(worker(1), false);
+    hosts.run(seconds(1));
+    let (sender, receiver) = (worker(0), worker(1));
+    let expected = [Event::Throttle { sender, receiver }, Event::Resume { sender, receiver }];
+    assert_eq!(hosts.all[0].events, expected);
+}
+
+#[test]
+fn changes_for_a_silent_owner_coalesce_instead_of_queueing() {
+    let mut hosts = Hosts::new(3);
+    let v = hosts.put(0);
+    hosts.send(0, 1, &[v], Vec::new());
+    hosts.run(seconds(1));
+    hosts.paused.insert(0);
+    let backlogs = [0; 2].map(|_| {
+        for _ in 0..10 {
+            hosts.send(1, 2, &[v], Vec::new());
+            hosts.run(seconds(1) / 2);
+            hosts.drop(2, v);
+            hosts.run(seconds(1) / 2);
+        }
+        hosts.all[2].host.backlog(node(0))
+    });
+    assert!(backlogs[0] > 0 && backlogs[1] == backlogs[0], "{backlogs:?}");
+}
+
+#[test]
+fn an_idle_cluster_sends_nothing() {
+    let mut hosts = Hosts::new(3);
+    let before = hosts.all[0].host.bookkeeping();
+    hosts.run(seconds(10));
+    assert_eq!(hosts.all[0].host.bookkeeping(), before);
+}

@@ -1,0 +1,301 @@
+//! Leases, expulsion, a registry that fails or goes back, restarts and drains.
+
+use super::*;
+
+#[test]
+fn a_pause_of_29_seconds_is_survived_whenever_it_begins() {
+    for offset in (0..40).map(|steps| STEP * steps) {
+        let mut hosts = Hosts::new(3);
+        hosts.run(offset);
+        hosts.pause_for([1], seconds(29));
+        hosts.run(seconds(5));
+        assert_eq!(hosts.members(), [1, 2, 3], "{offset:?}");
+    }
+}
+
+#[test]
+fn a_pause_of_33_seconds_is_expulsion_and_the_host_returns_as_a_new_member() {
+    for offset in (0..40).map(|steps| STEP * steps) {
+        let mut hosts = Hosts::new(3);
+        hosts.run(offset);
+        hosts.pause_for([1], seconds(33));
+        assert_eq!((hosts.members(), hosts.has_lease(1)), (vec![1, 3], false), "{offset:?}");
+        hosts.run(seconds(1));
+        assert_eq!((hosts.members(), hosts.has_lease(1)), (vec![1, 3, 4], true));
+        assert!(!hosts.all[1].node_mut().has_worker(worker(1)));
+    }
+}
+
+/// Host 1 still has the registry, and is owed a message.
+fn strand(count: usize) -> Hosts {
+    let mut hosts = Hosts::new(count);
+    (0..count).for_each(|peer| hosts.cut(1, peer));
+    hosts.send(0, 1, &[], Vec::new());
+    hosts
+}
+
+#[test]
+fn a_member_that_reaches_only_the_registry_is_expelled_and_stays_out_until_that_changes() {
+    for count in 3..7 {
+        let mut hosts = strand(count);
+        hosts.run(seconds(29));
+        assert!(hosts.members().contains(&2) && hosts.has_lease(1));
+        hosts.run(seconds(4));
+        assert!(!hosts.members().contains(&2) && !hosts.has_lease(1));
+        hosts.run_watching(seconds(90), |hosts| assert_eq!(hosts.members().len(), count - 1));
+        hosts.stalled.clear();
+        hosts.run(seconds(2));
+        assert_eq!((hosts.members().len(), hosts.all[1].expulsions), (count, 1));
+    }
+}
+
+#[test]
+fn a_host_that_joins_meanwhile_does_not_save_a_stranded_member() {
+    let mut hosts = strand(4);
+    hosts.run(seconds(10));
+    hosts.all.push(Station::new(5, &Settings::default()));
+    hosts.cut(1, 4);
+    hosts.run(seconds(25));
+    assert_eq!(hosts.members(), [1, 3, 4, 5]);
+}
+
+#[test]
+fn a_stranded_host_does_not_wait_for_members_that_have_died() {
+    let mut hosts = strand(3);
+    hosts.run(seconds(40));
+    hosts.pause_for([0, 2], seconds(5));
+    assert_eq!(hosts.members(), [1, 3, 4]);
+}
+
+#[test]
+fn nobody_is_stranded_while_one_member_hears_it_or_no_majority_hears_each_other() {
+    let mut heard_by_one = strand(5);
+    heard_by_one.stalled.retain(|way| *way != (1, 4) && *way != (4, 1));
+    let mut all_apart = strand(5);
+    all_apart.stalled.extend((0..5).flat_map(|one| (0..5).map(move |other| (one, other))));
+    (1..5).for_each(|host| all_apart.send(host, 0, &[], Vec::new()));
+    for mut hosts in [heard_by_one, all_apart, strand(2)] {
+        let before = hosts.members();
+        hosts.run(seconds(90));
+        assert_eq!(hosts.members(), before);
+    }
+}
+
+#[test]
+fn a_paused_node_does_not_wake_and_expel_everyone() {
+    // All are paused, as when a machine sleeps, and the first to wake sees no lease move.
+    let mut hosts = Hosts::new(2);
+    hosts.pause_for([0, 1], seconds(300));
+    hosts.pause_for([1], seconds(5));
+    hosts.run(seconds(40));
+    assert_eq!(hosts.members(), [1, 2]);
+}
+
+#[test]
+fn a_busy_worker_is_not_taken_for_dead() {
+    // Its heart beats on a thread of its own, but it shares the machine's pauses with its node.
+    let mut silence = Silence::new(&Settings::default());
+    let (busy, dead) = ("busy", "dead");
+    silence.observe(seconds(0), [(busy, 0), (dead, 0)]);
+    silence.observe(seconds(300), [(busy, 0), (dead, 0)]);
+    assert_eq!(silence.overdue().count(), 0);
+    (1..=30).for_each(|beat| silence.observe(seconds(300 + beat), [(busy, beat), (dead, 0)]));
+    assert_eq!(silence.overdue().collect::<Vec<_>>(), [dead]);
+}
+
+#[test]
+fn a_link_that_is_full_does_not_starve_renewals() {
+    let mut hosts = Hosts::new(2);
+    hosts.stalled.extend([(0, 1), (1, 0)]);
+    (0..8).for_each(|_| hosts.send(0, 1, &[], vec![0; 1 << 20]));
+    hosts.run(seconds(60));
+    assert!(hosts.members() == [1, 2] && hosts.has_lease(0));
+}
+
+#[test]
+fn a_mass_expulsion_costs_the_survivors_no_renewal() {
+    let mut hosts = Hosts::new(12);
+    hosts.paused.extend(0..6);
+    for _ in 0..34 {
+        hosts.run(seconds(1));
+        assert!(hosts.all[6..].iter().all(|host| host.lease_until >= hosts.now + seconds(28)));
+    }
+    assert_eq!(hosts.members(), [7, 8, 9, 10, 11, 12]);
+    assert_eq!(hosts.store.leases.len(), 6);
+}
+
+#[test]
+fn an_outage_ends_every_lease_and_expels_nobody() {
+    let mut hosts = Hosts::new(3);
+    hosts.registry_is_down = true;
+    hosts.run(seconds(100));
+    assert!((0..3).all(|index| !hosts.has_lease(index)));
+    hosts.registry_is_down = false;
+    // One host takes a while longer to reach the registry again.
+    hosts.pause_for([2], seconds(5));
+    hosts.run(seconds(1));
+    assert!(hosts.members() == [1, 2, 3] && (0..3).all(|index| hosts.has_lease(index)));
+}
+
+#[test]
+fn a_minority_expels_nobody_unless_an_operator_says_so() {
+    let mut hosts = Hosts::new(3);
+    hosts.paused.extend([1, 2]);
+    hosts.run(seconds(100));
+    assert_eq!(hosts.members(), [1, 2, 3]);
+    hosts.all[0].host.order(Change::Expel(node(1)));
+    hosts.run(seconds(1));
+    assert_eq!(hosts.members(), [1, 3]);
+}
+
+#[test]
+fn a_registry_that_goes_back_stalls_every_host_until_it_catches_up() {
+    for damage in ["emptied", "restored", "one lease deleted"] {
+        let mut hosts = Hosts::new(3);
+        let mut damaged = hosts.store.clone();
+        hosts.run(seconds(3));
+        let latest = hosts.store.clone();
+        match damage {
+            "emptied" => damaged = Store::default(),
+            "restored" => {}
+            _ => {
+                damaged = latest.clone();
+                damaged.leases.remove(&node(1));
+            }
+        }
+        hosts.store = damaged.clone();
+        hosts.run(seconds(100));
+        assert_eq!(hosts.store, damaged, "{damage}");
+        for (index, station) in hosts.all.iter().enumerate() {
+            assert!(station.host.stall().is_some() && !hosts.has_lease(index), "{damage}");
+        }
+        hosts.store = latest;
+        hosts.run(seconds(1));
+        for (index, station) in hosts.all.iter().enumerate() {
+            assert!(hosts.has_lease(index) && station.expulsions == 0, "{damage}");
+        }
+    }
+}
+
+#[test]
+fn a_host_that_is_shown_two_views_of_one_number_waits_for_an_operator() {
+    let mut hosts = Hosts::new(2);
+    let before = hosts.store.view.clone().unwrap();
+    hosts.store.view = Some(before.after([]).into());
+    hosts.run(seconds(2));
+    let (genuine, rival) = (hosts.store.clone(), before.after([Change::Expel(node(1))]));
+    let later = rival.after([]);
+    let stall = Some(Stall::TwoViews(rival.number));
+    for view in [Some(rival.into()), Some(later.into()), None, genuine.view] {
+        hosts.store.view = view;
+        hosts.run(seconds(2));
+        assert!(hosts.all.iter().all(|s| s.host.stall() == stall && s.expulsions == 0));
+        assert_eq!(hosts.store.leases, genuine.leases);
+    }
+    for (index, station) in hosts.all.iter().enumerate() {
+        hosts.store.leases.insert(node(index), station.host.seen().leases[&node(index)]);
+    }
+    hosts.run(seconds(1));
+    assert!(hosts.all.iter().all(|station| station.host.stall().is_none()));
+}
+
+#[test]
+fn a_host_does_not_obey_a_later_view_that_gives_its_id_to_another() {
+    let mut hosts = Hosts::new(3);
+    let mut fork = Hosts::new(1).store.view.unwrap().after([]);
+    let genuine = hosts.store.clone();
+    let seen = genuine.view.clone().unwrap();
+    fork.cluster = seen.cluster;
+    for stranger in 10..14 {
+        let address = format!("stranger-{stranger}");
+        let profile = Profile { address, rack: None, token: stranger, store: stranger };
+        fork = fork.after([Change::Join(profile)]);
+    }
+    fork.number += seen.number;
+    hosts.store.view = Some(fork.into());
+    hosts.run(seconds(60));
+    let is_stalled = |s: &Station| s.host.stall() == Some(Stall::OtherHistory);
+    assert!(hosts.all.iter().all(|s| is_stalled(s) && s.expulsions == 0));
+    hosts.store = genuine;
+    hosts.run(seconds(1));
+    assert!(hosts.all.iter().all(|station| station.host.stall().is_none()));
+}
+
+#[test]
+fn a_host_with_other_settings_is_refused() {
+    let mut hosts = Hosts::new(2);
+    hosts.all.push(Station::new(3, &Settings { copies: 1, ..Settings::default() }));
+    hosts.run(seconds(1));
+    assert_eq!((hosts.all[2].mismatch, hosts.members()), (Some(Mismatch::Settings), vec![1, 2]));
+}
+
+#[test]
+fn a_host_that_leaves_does_not_come_back() {
+    let mut hosts = Hosts::new(3);
+    hosts.all[1].host.order(Change::Expel(node(1)));
+    hosts.run(seconds(5));
+    assert_eq!((hosts.members(), hosts.all[1].id()), (vec![1, 3], None));
+}
+
+fn restart(hosts: &mut Hosts, index: usize, settings: &Settings) {
+    let profile = Profile { address: profile(index + 1).address, ..profile(index + 100) };
+    hosts.all[index] = Station::with_profile(profile, settings);
+    hosts.run(seconds(2));
+}
+
+/// The owner is restarted while its backup is expelled and has the only other copy.
+fn restart_the_owner(settings: &Settings) {
+    let mut hosts = Hosts::with(3, settings);
+    let v = hosts.put(0);
+    hosts.send(0, 2, &[v], Vec::new());
+    hosts.run(seconds(1));
+    hosts.are_pulls_held = true;
+    hosts.pause_for([1], seconds(33));
+    hosts.paused.insert(1);
+    restart(&mut hosts, 0, settings);
+    (hosts.are_pulls_held, hosts.paused) = Default::default();
+    hosts.run(seconds(2));
+    hosts.all[2].node_mut().fetch(worker(2), CallId(0), v).unwrap();
+    hosts.run(seconds(1));
+    let fetched = Some(Ok(Outcome::Fetched(v.value)));
+    assert_eq!(hosts.take_result(2), fetched, "an empty store is believed");
+}
+
+#[test]
+fn a_new_process_at_a_keepers_address_does_not_take_its_place() {
+    restart_the_owner(&Settings::default());
+}
+
+#[test]
+#[cfg(debug_assertions)]
+#[should_panic(expected = "an empty store is believed")]
+fn a_store_must_be_named_by_more_than_its_address() {
+    restart_the_owner(&flawed(moorings_protocol::Flaw::SameStoreAfterRestart));
+}
+
+#[test]
+fn a_drain_moves_every_copy_and_then_lets_the_host_go() {
+    let mut hosts = Hosts::new(3);
+    let v = hosts.put(0);
+    hosts.all[2].host.order(Change::Drain(node(0)));
+    hosts.run(seconds(5));
+    let copies = hosts.all.iter().map(|host| host.host.node().unwrap().has_copy(v.value));
+    assert_eq!(copies.skip(1).collect::<Vec<_>>(), [true, true]);
+    let view = hosts.store.view.as_ref().unwrap();
+    assert!(view.groups.values().all(|group| !group.keepers.contains(&node(0))));
+}
+
+#[test]
+fn a_view_written_just_before_the_registry_fails_reaches_the_others_from_its_writer() {
+    let mut hosts = Hosts::new(4);
+    let (old, drained) = (hosts.all[1].node_mut().view().number, hosts.all[3].id().unwrap());
+    hosts.all[0].host.order(Change::Drain(drained));
+    hosts.pause_for(1..4, STEP * 4);
+    assert!(hosts.all[0].node_mut().view().number > old);
+    assert_eq!(hosts.all[1].node_mut().view().number, old);
+
+    hosts.registry_is_down = true;
+    hosts.all[0].node_mut().put(worker(0), CallId(0), 1000).unwrap();
+    hosts.run(seconds(3));
+    assert!(matches!(hosts.all[0].events.pop(), Some(Event::Done { result: Ok(_), .. })));
+}

@@ -1,0 +1,28 @@
+//! A put goes round backups that are silent.
+
+use super::*;
+
+#[test]
+fn a_put_whose_every_backup_is_silent_gets_another_long_before_they_are_expelled() {
+    let mut hosts = Hosts::new(7);
+    let view = hosts.all[0].node_mut().view().clone();
+    let own = view.groups.values().filter(|group| group.owner == Some(node(0)));
+    hosts.paused.extend(own.map(|group| index(group.keepers[1])));
+    assert_eq!(hosts.paused.len(), 3);
+
+    hosts.all[0].node_mut().put(worker(0), CallId(0), 1000).unwrap();
+    hosts.run(seconds(2));
+    let events = &hosts.all[0].events;
+    assert!(events.iter().any(|e| matches!(e, Event::Done { result: Ok(_), .. })), "{events:?}");
+    assert_eq!(hosts.all[0].node_mut().view().groups.len(), view.groups.len() + 1);
+}
+
+#[test]
+fn a_put_with_three_copies_goes_round_the_third_of_three_hosts_long_before_it_is_expelled() {
+    let mut hosts = Hosts::with(3, &Settings { copies: 3, ..Settings::default() });
+    assert!(hosts.view().groups.values().all(|group| group.keepers.len() == 3));
+    hosts.paused.insert(2);
+    hosts.all[0].node_mut().put(worker(0), CallId(0), 1000).unwrap();
+    hosts.run(seconds(4));
+    assert!(matches!(hosts.take_result(0), Some(Ok(_))));
+}

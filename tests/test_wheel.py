@@ -59,6 +59,17 @@ def test_the_wheel_has_the_types_and_the_settings_for_mpi(wheel):
     assert {"moorings/py.typed", "moorings/_native.pyi", "moorings/run/open-mpi.conf"} <= names
 
 
+def test_the_wheel_has_the_licences_of_what_is_linked_into_it(wheel):
+    folder = zipfile.Path(wheel, f"moorings-{moorings.__version__}.dist-info/licenses/")
+    assert (folder / "LICENSE").read_text() == (ROOT / "LICENSE").read_text()
+    notices = (folder / "LICENSE-THIRD-PARTY").read_text()
+    crates = set(re.findall(r"(?m)^(\S+) \S+: ", notices))
+    assert {"tokio", "rustls", "pyo3", "aws-lc-sys"} <= crates and "proptest" not in crates
+    # The last two are of C libraries that lie inside crates.
+    for holder in "Tokio Contributors", "The OpenSSL Project", "Jason Evans":
+        assert holder in notices
+
+
 @pytest.mark.parametrize(
     "command, folder", [("bench", "bench/workloads"), ("check", "testing/check")]
 )

@@ -16,25 +16,14 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
+from namespaces import add_host, limit, shell
 
 import moorings
 
 
-def shell(script: str) -> None:
-    subprocess.run(["sh", "-ec", script], check=True)
-
-
 def start_node(host: int, options: argparse.Namespace, folder: Path) -> subprocess.Popen:
-    limit = f"root tbf rate {options.mbit}mbit burst 256kb latency 20ms"
-    shell(f"""
-        ip netns add h{host}
-        ip link add v{host} mtu 9000 type veth peer name eth0 mtu 9000 netns h{host}
-        ip link set v{host} master switch up
-        ip -n h{host} address add 10.9.0.{host + 1}/24 dev eth0
-        ip -n h{host} link set eth0 up
-        tc qdisc add dev v{host} {limit}
-        tc -n h{host} qdisc add dev eth0 {limit}
-    """)
+    add_host(host)
+    limit(host, options.mbit, queue_ms=20)
     command = f"""
         ip netns exec h{host} {options.binary} node --listen 10.9.0.{host + 1}:7000 --memory 2GB
         --registry file://{folder}/registry --socket {folder}/{host}.sock

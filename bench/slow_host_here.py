@@ -23,27 +23,14 @@ import threading
 import time
 from pathlib import Path
 
+from namespaces import add_host, limit, shell
+
 PORT = "7500"
 MEASURE = [sys.executable, str(Path(__file__).with_name("slow_host.py")), "--port", PORT]
 
 
-def shell(script: str) -> None:
-    subprocess.run(["sh", "-ec", script], check=True)
-
-
-def limit(host: int, mbit: int) -> None:
-    rule = f"root tbf rate {mbit}mbit burst 256kb latency 50ms"
-    shell(f"tc qdisc replace dev v{host} {rule}; tc -n h{host} qdisc replace dev eth0 {rule}")
-
-
 def start_host(host: int, options: argparse.Namespace, folder: Path) -> list[subprocess.Popen]:
-    shell(f"""
-        ip netns add h{host}
-        ip link add v{host} mtu 9000 type veth peer name eth0 mtu 9000 netns h{host}
-        ip link set v{host} master switch up
-        ip -n h{host} address add 10.9.0.{host + 1}/24 dev eth0
-        ip -n h{host} link set eth0 up
-    """)
+    add_host(host)
     limit(host, options.mbit)
     inside, socket = ["ip", "netns", "exec", f"h{host}"], f"{folder}/{host}.sock"
     node = f"""

@@ -7,7 +7,7 @@ import pytest
 
 import moorings
 from support import ROOT, await_empty, noise
-from toolchain import PROGRAMS, in_shared_memory, need
+from toolchain import PROGRAMS, cross_published_names, in_shared_memory, need
 
 DTYPES = "? f4 f8 i1 i2 i4 i8 u1 u2 u4 u8 c8 c16".split()
 
@@ -117,12 +117,7 @@ def test_tickets_cross_both_ways(tools, peer, cluster, a, b, c):
 
 
 def test_published_names_cross_both_ways(tools, peer, cluster, a):
-    a.publish("from/python", (b"step 3", [a.put(b"one"), a.put(b"two")]))
-    a.publish("other", None)
-    tools.run(peer, "republish", node=cluster.nodes[2])
-    assert a.published() == ["from/c", "other"]
-    data, handles = a.lookup("from/c")
-    assert (data, [handle.fetch() for handle in handles]) == (b"step 3", [b"one", b"two"])
+    cross_published_names(tools, peer, cluster, a, "from/c")
 
 
 def test_misuse_gives_codes_and_messages(tools, peer, cluster, a):

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from support import await_empty, command
-from toolchain import PROGRAMS, in_shared_memory
+from toolchain import PROGRAMS, cross_published_names, in_shared_memory
 
 # Each dtype's declaration, and its element number i.
 KINDS = {
@@ -131,12 +131,7 @@ def test_messages_and_tickets_cross_both_ways(tools, peer, cluster, a, b):
 
 
 def test_published_names_cross_both_ways(tools, peer, cluster, a):
-    a.publish("from/python", (b"step 3", [a.put(b"one"), a.put(b"two")]))
-    a.publish("other", None)
-    tools.run(peer, "republish", node=cluster.nodes[2])
-    assert a.published() == ["from/fortran", "other"]
-    data, handles = a.lookup("from/fortran")
-    assert (data, [handle.fetch() for handle in handles]) == (b"step 3", [b"one", b"two"])
+    cross_published_names(tools, peer, cluster, a, "from/fortran")
 
 
 def test_a_failure_sets_stat_or_stops_the_program(tools, peer, cluster):

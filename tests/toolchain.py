@@ -95,3 +95,13 @@ def in_shared_memory(address, pid="self"):
         if start <= address < stop:
             return "moorings-arena" in line and " r--s " in line
     return False
+
+
+def cross_published_names(tools, peer, cluster, a, name):
+    """The peer looks up what Python published, unpublishes that, and publishes it as `name`."""
+    a.publish("from/python", (b"step 3", [a.put(b"one"), a.put(b"two")]))
+    a.publish("other", None)
+    tools.run(peer, "republish", node=cluster.nodes[2])
+    assert a.published() == [name, "other"]
+    data, handles = a.lookup(name)
+    assert (data, [handle.fetch() for handle in handles]) == (b"step 3", [b"one", b"two"])

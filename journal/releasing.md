@@ -18,6 +18,10 @@ CPU, on a busy machine. Its glibc is checked by auditwheel's reading of the symb
 `ring` was linked beside aws-lc, for the registry's HMAC and for TLS to etcd. aws-lc has the same interface, so removing it changed five lines, and `deny.toml` keeps it out.
 `cargo deny` checks licences, bans and sources in `make test`. Advisories need the network, so they are left to the workflow, and have not been checked yet.
 
+The crates' licences ask for their notices to go with any binary, and the first wheel had none. `scripts/licence-notices` gathers them in 50 lines, from what `cargo tree` says is linked:
+358 KB of text. cargo-about was not tried, since it would be one more tool to compile. A first version looked only for files named like `LICENSE`, and missed a crate that has a folder of them, so now a crate
+with no notice fails the build. A `pip install .` from a checkout has none, as nothing is then passed on.
+
 ## What the wheel leaves out
 
 The benchmark and the checker were over two thirds of the Python package, and the daemon linked the benchmark's native workers. They are now two packages, since neither imports the other,

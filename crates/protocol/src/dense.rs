@@ -16,7 +16,7 @@ const SPLIT_AT: usize = 4096;
 const PARTS: usize = 64;
 
 /// While keys come and go, a hash table settles at under half full. So here its buckets hold only
-/// positions, and the entries lie side by side. Otherwise it is like [`crate::table::Table`].
+/// positions, and the entries lie side by side. Otherwise it is like [`crate::Table`].
 #[derive(Clone, Debug)]
 pub(crate) struct DenseTable<K, V> {
     entries: Vec<(K, V)>,

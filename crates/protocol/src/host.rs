@@ -395,7 +395,9 @@ impl Host {
             Some((_, Message::Settled)) => self.membership.hurry(),
             Some((_, Message::Doubts(doubts))) => {
                 // A probe carries doubts too, so answering old ones with probes would never end.
-                self.reach.on_doubts(from, doubts).into_iter().for_each(|peer| self.probe(peer));
+                let new = self.reach.on_doubts(from, doubts.clone());
+                let probed = if self.settings.has(Flaw::ProbeOldDoubts) { doubts } else { new };
+                probed.into_iter().for_each(|peer| self.probe(peer));
                 self.next_look.get_or_insert(self.now + LOOK_EVERY);
             }
             _ => {}

@@ -146,6 +146,8 @@ pub enum Flaw {
     ExpelInMinority,
     /// A member that reaches only the registry is never expelled.
     KeepStranded,
+    /// A node probes whoever a peer doubts each time that it hears so, and not only the first.
+    ProbeOldDoubts,
     /// An expelled host joins again although it reaches nobody.
     RejoinStranded,
     /// The daemon reuses memory that a reader still has pinned.

@@ -64,6 +64,7 @@ caught! {
     count_own_pause: CountOwnPause breaks Cause;
     keep_stranded: KeepStranded breaks SilentExpelled with steady;
     rejoin_stranded: RejoinStranded breaks SilentExpelled with steady;
+    probe_old_doubts: ProbeOldDoubts breaks NoStorm with aimed;
     expel_in_minority: ExpelInMinority breaks Cause;
 }
 

@@ -159,7 +159,10 @@ impl Cluster {
         let process = self.process(machine);
         let Some(node) = process.host.node_mut() else { return };
         match answer {
-            Answer::Bytes(_) if lacks_room => node.no_room(value),
+            Answer::Bytes(_) if lacks_room => {
+                node.no_room(value);
+                self.refusals += 1;
+            }
             Answer::Bytes(bytes) => {
                 process.pulls.remove(&value);
                 process.store.insert(value, bytes);

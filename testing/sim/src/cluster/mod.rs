@@ -86,6 +86,8 @@ pub struct Cluster {
     pub notices: VecDeque<Notice>,
     /// Copies may be damaged, so the driver reports each source that lacks a value.
     pub has_disks: bool,
+    /// How often a driver has said that it has no room. Unlike the daemon, it does at every try.
+    pub refusals: u64,
     /// Prints every frame.
     pub trace: bool,
     rng: Rng,
@@ -159,6 +161,7 @@ impl Cluster {
             network: Network::default(),
             notices: VecDeque::new(),
             has_disks: false,
+            refusals: 0,
             trace: false,
             rng: Rng::with_seed(seed),
             agenda: agenda::Agenda::new(),

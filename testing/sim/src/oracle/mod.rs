@@ -11,6 +11,7 @@ mod expulsions;
 mod keeping;
 mod reclaiming;
 mod roots;
+mod storms;
 mod values;
 
 use std::{
@@ -26,6 +27,7 @@ use crate::cluster::{Cluster, Notice};
 pub use calls::{Call, Goal};
 pub use expulsions::Trouble;
 pub use roots::{Bundle, Mail, TicketState, Worker};
+pub use storms::Storms;
 
 /// Promise 5.
 pub const RECLAIM_WITHIN: Duration = Duration::from_secs(15);
@@ -50,6 +52,8 @@ pub enum Promise {
     Cause,
     /// Once the faults are over or steady, every call, repair and drain ends.
     Progress,
+    /// No fault makes a node send messages without bound.
+    NoStorm,
     NoPanic,
 }
 

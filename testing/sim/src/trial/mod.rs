@@ -20,7 +20,7 @@ use rustc_hash::FxHashMap;
 use crate::{
     Promise, Violation,
     cluster::{Cluster, Notice},
-    oracle::{Oracle, RECLAIM_WITHIN, Verdict, Worker, ensure},
+    oracle::{Oracle, RECLAIM_WITHIN, Storms, Verdict, Worker, ensure},
 };
 use actions::Actor;
 pub use client::ClientFlaw;
@@ -146,6 +146,7 @@ struct Trial {
     shape: Shape,
     cluster: Cluster,
     oracle: Oracle,
+    storms: Storms,
     /// What each worker's client holds because the worker holds containers.
     nests: FxHashMap<WorkerId, BTreeSet<Handle>>,
     client_flaw: Option<ClientFlaw>,
@@ -195,6 +196,7 @@ impl Trial {
             shape,
             cluster,
             oracle: Oracle::default(),
+            storms: Storms::default(),
             nests: FxHashMap::default(),
             client_flaw: options.client_flaw,
             rng,
@@ -376,6 +378,7 @@ impl Trial {
             }
             self.next_audit += AUDIT_EVERY;
             self.oracle.audit(&self.cluster)?;
+            self.storms.check(&self.cluster, self.shape.action_gap)?;
             self.note_who_lacks_room();
             (0..self.shape.machines).try_for_each(|machine| self.tend(machine))?;
         }

@@ -618,5 +618,10 @@ and the audit saw groups that stayed short for 37 s. Its judge had at first excu
 (`test_a_slow_host_with_a_long_listing_is_not_taken_for_silent`)
 
 **Probes answered probes.** A probe carries its sender's doubts, and a node probed whoever a message doubted. Where many pairs were cut, that fed itself: seed 602681 (`--aimed --tight`) sent 245,000 messages a second, and seemed to hang.
-Only a new doubt now brings a probe at once. The others wait for the next look. No oracle bounds the rate of messages under faults, so only the time that the seed took gave it away.
-The checker's next run had one failure in 23, which is open: in `crowd`, a message took 6.1 s across a cut. The rest of the Python tests were running beside it, which `make test` never does. It had passed twice before this change.
+Only a new doubt now brings a probe at once. The others wait for the next look. Only the time that the seed took gave it away, though storms are the first danger that the user named.
+The simulator now has `NoStorm`: in any 5 s a node sends at most 400 messages for each peer and 20 for each action of a worker. The median trial peaks at 2 to 4% of that, and the worst of 4,000 at about half.
+It catches this storm, planted again as `ProbeOldDoubts`, in 3 s. Its only alarms were the simulator's own: that driver says `NoRoom` at every try, where the daemon says it once, so those are allowed for.
+
+**One late message that we could not explain.** In the checker's first run after that fix, a message in `crowd` took 6.1 s across a cut. The rest of the Python tests were running beside it, which `make test` never does, and its record was not kept.
+We suspected the fix, the overload, and a delay of 6 s that this seed puts on one of the thirds just as the detours are being found. So we made all three worse, on the same code: the same seed, 15 more such cuts with delays at random, and 36 with the delay always on a possible third and begun 0.6 to 1.2 s into the cut,
+at load averages of 50 to 217 on 32 cores. Where neither end was delayed, the worst message of any cut took 1.78 s. The test is unchanged.

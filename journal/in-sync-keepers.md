@@ -36,6 +36,20 @@ The rules are in [the protocol](../docs/protocol.md#keepers). There are now 21 k
 - **A lone keeper may make open tickets.** That was refused because a backup might return without them. A backup that was dropped can't return.
 - **A source that lacks a value no longer means anything** but that the asker's view is old. The view alone says down or lost, so a fetch asks nobody.
 
+## What it costs the main job
+
+Nothing that we could measure. These are alternating runs of `counts` for 10 s on a quiet 32-core machine, just before the new recovery was merged (4ad6c06) and just after (c1bc1df).
+Both held messages back, had TLS and let holders hold nests, so this is the cost of the in-sync rules and of dividing the protocol into parts. All held 200,000 handoffs a second, with no error.
+
+| | 1 MB exchange, p50, ms | p99, ms | the loaded floor's p99, ms | the nodes' cores |
+| --- | --- | --- | --- | --- |
+| 60 nodes, before | 8.2, 6.4, 5.2 | 30.0, 13.6, 11.6 | 9.9, 5.0, 4.1 | 12.3, 12.7, 12.7 |
+| 60 nodes, after | 5.9, 5.0, 4.7 | 16.1, 10.0, 9.8 | 6.4, 4.4, 4.2 | 12.4, 12.5, 12.9 |
+| 4 nodes, before | 9.0, 10.5, 7.0 | 43.7, 52.1, 28.1 | 3.4, 3.9, 3.1 | 3.6, 3.6, 3.4 |
+| 4 nodes, after | 6.9, 6.9, 7.1 | 36.4, 27.5, 23.7 | 3.4, 3.2, 3.1 | 3.5, 3.5, 3.5 |
+
+It is no gain either: the machine's host grew quieter throughout, the old code always ran first, and each p99 rests on about 400 exchanges.
+
 ## Wrong guesses
 
 - The first round turned down a "ready" flag for a new backup, because it needed a rule for an owner lost before it was set, and another

@@ -40,6 +40,47 @@ Both handshakes already had a version, and we took the matter for closed. It was
 
 A real 0.1 node that was pointed at a 0.2 registry logged that it can't read the view, and did not join.
 
+## The words
+
+Private words went for the field's, or for plain ones. Older pages here keep them.
+
+| was | is |
+| --- | --- |
+| clerk, door | call handler, listener |
+| grip, books | hold kind, list update |
+| errand, petition | transaction, change request |
+| deputy | supervisor |
+| the store's ledger | space map |
+| three types called `Claim` | `RoomRequest`, `Greeting`, `ArenaLock`; a claim is now only of a worker's name |
+
+Then a reader who had seen nothing but the glossary explained three files, drawn by one run of `shuf`: `python/src/lib.rs`, `registry/src/sealed.rs` and `daemon/src/registry.rs`.
+They got the purpose and the invariant of each right, and what is safe to touch. But they listed 45 places where they had to guess, or could not.
+
+| what stopped them | example | what we did |
+| --- | --- | --- |
+| Words too common for us to notice. This was the largest kind. | secret, cluster, beat, meta, protocol, restore, join | Added them to the glossary. |
+| A word of the glossary in its everyday sense. | "a holder of the secret", a record's "value", "unfit to join", `own` | Reworded or renamed. |
+| Comments cut too short. | "Has the view." read as a boolean; "is the likely cause", of what? | Wrote them out, and four more like the first in other files. |
+| Two words in one row of the glossary. | "arena, store" was taken for synonyms. | One row each. |
+| Traps that no comment named. | Removing forgeries in the wrong scope removes good records. What looks like a cache also decides which errors are fatal. | Said so. |
+
+We had expected invented words to be the trouble. They hardly were: what is missing is what the authors no longer see. *Seal*, *trial*, *join* and *address* still have two senses, and the glossary says so.
+The three files were of 220, none of them in the protocol, and the trial was not repeated. So expect as many guesses in the others.
+
+## How large the protocol is
+
+It was meant to shrink below 7,800 lines, and grew. These are the lines of `crates/protocol/src`:
+
+| | all | without the tests in them | without comments and blank lines too |
+| --- | --- | --- | --- |
+| `84e6679` | 7,808 | 7,693 | 5,963 |
+| `dc30967` | 9,772 | 8,950 | 6,838 |
+| the same, with `crates/types`, which was split off | 10,354 | 9,462 | 7,208 |
+
+Witnesses, gaps, lineage and guessed fetches went. Early repair, aimed puts, published names, following a sender and more than two copies came. To look for dead code, we marked every public function,
+field and variant as deprecated in a copy, and counted the compiler's warnings for each. In the protocol none was unused, and three functions serve only the checks. Elsewhere three serve only tests.
+So making it smaller means removing a feature.
+
 ## The site
 
 The pages link to each other, to the journal and to code by relative paths, and must go on working in a checkout. So no page moved: a hook of 35 lines gives MkDocs the

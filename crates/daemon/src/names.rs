@@ -26,7 +26,7 @@ const FIRST_RETRY: Duration = Duration::from_millis(10);
 const SLOWEST_RETRY: Duration = Duration::from_millis(250);
 
 pub fn holder(records: &Records, name: &str) -> Result<Option<WorkerId>, Error> {
-    Ok(records.own().get(&format!("{FOLDER}/{name}"))?.and_then(|bytes| parse(&bytes)))
+    Ok(records.of_this_cluster().get(&format!("{FOLDER}/{name}"))?.and_then(|bytes| parse(&bytes)))
 }
 
 /// Gives the worker that keeps the name, if it may not be taken from that one.
@@ -57,7 +57,7 @@ fn swap(
     to: Option<WorkerId>,
 ) -> Result<bool, Error> {
     let [from, to] = [from, to].map(|worker| worker.map(|worker| worker.to_string().into_bytes()));
-    records.own().swap(&format!("{FOLDER}/{name}"), from.as_deref(), to.as_deref())
+    records.of_this_cluster().swap(&format!("{FOLDER}/{name}"), from.as_deref(), to.as_deref())
 }
 
 fn parse(bytes: &[u8]) -> Option<WorkerId> {
@@ -109,7 +109,7 @@ impl Names {
             }
             Job::Release(name, worker) => _ = swap(&records, &name, Some(worker), None),
             Job::ReleaseAllOn(node) => {
-                for (name, bytes) in records.own().list(FOLDER).unwrap_or_default() {
+                for (name, bytes) in records.of_this_cluster().list(FOLDER).unwrap_or_default() {
                     if let worker @ Some(_) = parse(&bytes).filter(|worker| worker.node == node) {
                         _ = swap(&records, &name, worker, None);
                     }

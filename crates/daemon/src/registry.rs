@@ -1,7 +1,9 @@
-//! What the cluster keeps in the registry, and the thread that carries out the protocol's requests.
+//! What the cluster keeps in the registry, and the thread that reads and writes it for the protocol,
+//! so that the dispatcher never waits.
 //!
-//! Every record is sealed with the secret. Clusters may share a secret and ids repeat between them,
-//! so leases and both kinds of name are also sealed to their cluster. The view says itself whose it is.
+//! Every record is sealed with the secret. Clusters may share a secret, and node ids repeat between
+//! them. So the seals of leases, workers' names and published names also cover the cluster's id. The
+//! view's seal can't, since the view is where a node learns that id.
 //!
 //! The view's record starts with the wire version. A node reads the view before it writes anything,
 //! so one of another version never becomes a member that the others can't talk to.
@@ -42,20 +44,25 @@ pub type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
 #[derive(Clone)]
 pub struct Records {
-    /// Has the view.
+    /// For the view, whose seal covers no cluster's id.
     pub root: Sealed,
-    /// A node belongs for good to the first cluster that it finds.
-    own: Arc<OnceLock<Sealed>>,
+    /// Set by the first view that this process reads. The protocol stalls on a view of any other.
+    this_cluster: Arc<OnceLock<Sealed>>,
 }
 
 impl Records {
     pub fn new(config: &Config) -> Self {
-        Self { root: Sealed::new(config.registry.clone(), &config.secret), own: Arc::default() }
+        Self {
+            root: Sealed::new(config.registry.clone(), &config.secret),
+            this_cluster: Arc::default(),
+        }
     }
 
-    /// Has the leases and names of this node's cluster.
-    pub fn own(&self) -> &Sealed {
-        self.own.get().expect("only a member has a lease or workers, and it has read a view")
+    /// For leases and names. Panics unless a view has been read.
+    pub fn of_this_cluster(&self) -> &Sealed {
+        self.this_cluster
+            .get()
+            .expect("only a member has a lease or workers, and it has read a view")
     }
 
     pub fn view(&self) -> Result<Option<View>> {
@@ -79,6 +86,7 @@ pub fn get<T: DeserializeOwned>(sealed: &Sealed, key: &str) -> Result<Option<T>>
     sealed.get(key)?.map(|bytes| decode(&bytes)).transpose()
 }
 
+/// `from` is compared as bytes, so a `T` must always encode in the same way.
 pub fn swap<T: Serialize>(
     sealed: &Sealed,
     key: &str,
@@ -101,16 +109,18 @@ fn decode_view(bytes: &[u8]) -> Result<View> {
     }
 }
 
+/// Each request gets one reply in the inbox, in order, unless this node turns out unable to join.
 pub fn start(records: Records, inbox: Inbox) -> io::Result<mpsc::Sender<RegistryRequest>> {
     let (requests, pending) = mpsc::channel();
-    let (mut reader, mut health) = (Reader { records, last_view: None }, Health::default());
+    let (mut executor, mut health) = (Executor { records, last_view: None }, Health::default());
     thread::Builder::new().name("registry".into()).spawn(move || {
         for request in pending {
             let is_read = matches!(request, RegistryRequest::Read);
-            let reply = reader.carry_out(request);
-            // This node has nothing to lose yet, and is the likely cause.
-            if reader.last_view.is_none()
-                && let Some(why) = why_unfit_to_join(&reply)
+            let reply = executor.carry_out(request);
+            // Before any view has been read, a wrong secret or version is most likely this node's
+            // own, and it loses nothing by exiting.
+            if executor.last_view.is_none()
+                && let Some(why) = why_it_cannot_join(&reply)
             {
                 return inbox.send(Input::Fail(why));
             }
@@ -129,7 +139,7 @@ pub fn log_stall(before: Option<Stall>, now: Option<Stall>) {
     }
 }
 
-fn why_unfit_to_join(reply: &Result<RegistryReply>) -> Option<String> {
+fn why_it_cannot_join(reply: &Result<RegistryReply>) -> Option<String> {
     match reply {
         Err(error) if error.is::<WrongVersion>() => Some(error.to_string()),
         _ => is_forged(reply).then(|| WRONG_SECRET.into()),
@@ -141,10 +151,11 @@ fn is_forged(reply: &Result<RegistryReply>) -> bool {
     matches!(error, Some(registry::Error::Forged(_)))
 }
 
+/// Logs when the registry begins to fail, and when it recovers.
 #[derive(Default)]
 struct Health {
     reads_fail: bool,
-    /// A registry that is full can still be read, and has not recovered by that.
+    /// Kept apart, since a full registry answers reads and refuses writes.
     writes_fail: bool,
     has_forgery: bool,
 }
@@ -165,18 +176,20 @@ impl Health {
     }
 }
 
-struct Reader {
+struct Executor {
     records: Records,
     /// The view is read every beat and seldom changes, so it is decoded only when it has.
+    /// It is never cleared, so it also shows whether a view has ever been read.
     last_view: Option<(Vec<u8>, Arc<View>)>,
 }
 
-impl Reader {
+impl Executor {
     fn carry_out(&mut self, request: RegistryRequest) -> Result<RegistryReply> {
         match request {
             RegistryRequest::Read => self.read(),
             RegistryRequest::SwapLease { node, from, to } => {
-                swap(self.records.own(), &lease_key(node), from, to).map(RegistryReply::Swapped)
+                swap(self.records.of_this_cluster(), &lease_key(node), from, to)
+                    .map(RegistryReply::Swapped)
             }
             RegistryRequest::SwapView { from, to } => {
                 self.records.swap_view(from.as_deref(), &to).map(RegistryReply::Swapped)
@@ -191,7 +204,7 @@ impl Reader {
             for (node, lease) in cluster.list(LEASES)? {
                 leases.insert(node.parse()?, decode(&lease)?);
             }
-            self.records.own.get_or_init(|| cluster);
+            self.records.this_cluster.get_or_init(|| cluster);
         }
         Ok(RegistryReply::Read { view, leases })
     }

@@ -81,7 +81,7 @@ impl Plan {
         inbox: &Inbox,
         ask_keepers: impl FnOnce(Vec<NodeId>) -> Kept,
     ) -> Result<Restored> {
-        let own = records.own();
+        let ours = records.of_this_cluster();
         let mut removed = records.root.remove_forgery(VIEW)?;
         let found = records.view()?;
         if let Some(other) = found.as_ref().filter(|v| v.cluster != self.newest.view.cluster) {
@@ -99,7 +99,7 @@ impl Plan {
                         and try again"
                 .into());
         }
-        removed += own.remove_forgeries_in(LEASES)? + own.remove_forgeries_in(names::FOLDER)?;
+        removed += ours.remove_forgeries_in(LEASES)? + ours.remove_forgeries_in(names::FOLDER)?;
 
         let (mut written, forged) =
             publications::restore(records, newest, || self.published_entries(ask_keepers))?;
@@ -184,11 +184,11 @@ fn listed(nodes: &[NodeId]) -> String {
 fn raise_lease(records: &Records, node: NodeId, to: Lease) -> Result<usize> {
     let key = registry::lease_key(node);
     loop {
-        let found = registry::get(records.own(), &key)?;
+        let found = registry::get(records.of_this_cluster(), &key)?;
         if found >= Some(to) {
             return Ok(0);
         }
-        if registry::swap(records.own(), &key, found, Some(to))? {
+        if registry::swap(records.of_this_cluster(), &key, found, Some(to))? {
             return Ok(1);
         }
     }

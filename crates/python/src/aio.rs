@@ -14,9 +14,9 @@ use crate::{
     call::Call,
     errors::{duration, raise},
     exit,
+    hand_over::{with_own, with_own_in_task},
     handle::{Handle, slab},
     message::{self, Message},
-    own::{with_own, with_own_in_task},
     worker::{Packed, Worker, addressee, join, listed},
 };
 

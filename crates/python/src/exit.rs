@@ -21,7 +21,7 @@ pub fn forget(worker: &Worker) {
 /// Python's own `atexit` is too early: other hooks, such as the one that flushes a
 /// `multiprocessing.Queue`, may still need to pickle handles.
 #[allow(unsafe_code)]
-pub fn close_all_after_the_interpreter() {
+pub fn close_workers_after_the_interpreter() {
     // SAFETY: this only records the pointer, and Python never unloads an extension. If the table
     // is full, the node sees the process die instead, which lets go of as much.
     unsafe { pyo3::ffi::Py_AtExit(Some(close_all)) };

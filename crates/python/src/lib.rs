@@ -1,7 +1,16 @@
-//! `moorings._native`: the part of the Python package that every handoff goes through.
+//! `moorings._native`: Python's bindings of the client, and whatever else is too slow in Python.
 //!
 //! It links to neither NumPy nor pickle. `python/moorings` builds those on top, and
 //! `_native.pyi` there gives the types.
+//!
+//! | module | has |
+//! | --- | --- |
+//! | `worker`, `handle`, `message`, `buffers` | the classes that a program uses, and fetched bytes |
+//! | `aio`, `call` | the same calls for asyncio, and the `Bell` that wakes its event loop |
+//! | `body`, `plain`, `classes` | a message's body as bytes: common types directly, and the rest by pickle |
+//! | `hand_over` | using the handle of another worker in this process |
+//! | `errors`, `exit` | waiting without the GIL, exceptions, and closing workers at exit |
+//! | `tls` | the encrypted connections of `moorings run` |
 
 mod aio;
 mod body;
@@ -10,9 +19,9 @@ mod call;
 mod classes;
 mod errors;
 mod exit;
+mod hand_over;
 mod handle;
 mod message;
-mod own;
 mod plain;
 mod tls;
 mod worker;
@@ -27,6 +36,7 @@ use pyo3::prelude::*;
 
 use crate::errors::{blocking, raise};
 
+// The GIL is needed: see `lock`.
 #[pymodule(gil_used = true)]
 mod _native {
     use super::*;
@@ -47,17 +57,18 @@ mod _native {
 
     #[pymodule_init]
     fn init(module: &Bound<PyModule>) -> PyResult<()> {
-        exit::close_all_after_the_interpreter();
+        exit::close_workers_after_the_interpreter();
         module.add("VERSION", env!("CARGO_PKG_VERSION"))
     }
 }
 
-/// The clock of every timeout, which stands still while the process is suspended.
+/// The clock of every timeout, which stands still while the process is stopped or its host sleeps.
 #[pyfunction]
 fn awake_seconds() -> f64 {
     moorings_client::awake_time().as_secs_f64()
 }
 
+/// The socket of this host's node, for a program that names none.
 #[pyfunction]
 fn default_address() -> PathBuf {
     moorings_client::default_address()
@@ -83,10 +94,12 @@ fn describe_pickle() -> Vec<u8> {
 /// The dtype, the shape, and whether the order is Fortran's.
 type ArrayDescription<'a> = (&'a str, Vec<u64>, bool);
 
-/// The array that `meta` describes, if it does, and whatever follows the description.
+/// Splits a handle's `meta` into the array that it describes, if it does, and the rest. That is a
+/// pickle which `_values.py` adds for what only Python can describe, such as a structured dtype.
 #[pyfunction]
 fn read_description(meta: &[u8]) -> PyResult<(Option<ArrayDescription<'_>>, &[u8])> {
     let description = Description::from_meta(meta).map_err(raise)?;
+    // A description has only one encoding, so this is the length that was read.
     let rest = meta.get(description.to_meta().len()..).unwrap_or_default();
     match description {
         Description::Array { dtype, shape, order } => {
@@ -96,7 +109,8 @@ fn read_description(meta: &[u8]) -> PyResult<(Option<ArrayDescription<'_>>, &[u8
     }
 }
 
-/// These locks are taken under the GIL and no Python runs inside them, so a fork finds them free.
+/// This crate's mutexes are taken under the GIL and no Python runs inside them, so a fork finds
+/// them free.
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

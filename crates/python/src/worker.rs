@@ -19,10 +19,10 @@ use crate::{
     buffers::{Borrowed, Draft},
     errors::{PeerGone, Refused, blocking, duration, raise},
     exit,
+    hand_over::with_own,
     handle::Handle,
     lock,
     message::{self, Message},
-    own::with_own,
 };
 
 #[pyclass(frozen, subclass, module = "moorings._native")]

@@ -1,9 +1,11 @@
-//! Records that only a holder of the secret can make.
+//! Records that nobody can make without the cluster's secret.
 //!
-//! Each is its value followed by an HMAC-SHA-256 of the whole key and the value, so it means nothing
-//! under any other key. The same value always gives the same record, which lets the registry go on
-//! comparing them. A seal hides nothing, and does not show that a record is the latest: callers
-//! must know an old value when they see one.
+//! A record is its contents followed by a seal: an HMAC-SHA-256 of its key (folder and name) and those
+//! contents. So it means nothing under any other key. The same contents always give the same record,
+//! which lets the registry go on comparing them.
+//!
+//! A seal hides nothing, and does not show that a record is the latest. Callers must notice an old
+//! one that has been put back, as nodes do by the numbers in views and leases.
 
 use aws_lc_rs::hmac;
 
@@ -11,7 +13,7 @@ use crate::{Error, Key, Registry};
 
 const SEAL_BYTES: usize = 32;
 
-/// The calls of a [`Registry`], which fail with [`Error::Forged`] on a record with a wrong seal.
+/// A [`Registry`] that seals what it writes. Reading a wrong seal gives [`Error::Forged`].
 #[derive(Clone, Debug)]
 pub struct Sealed {
     registry: Registry,
@@ -20,12 +22,14 @@ pub struct Sealed {
 
 impl Sealed {
     pub fn new(registry: Registry, secret: &[u8]) -> Self {
+        // Clusters in one etcd differ in this prefix. Other registries have none, so a directory may move.
         let prefix = registry.0.prefix().to_owned();
         let sealer = hmac::Key::new(hmac::HMAC_SHA256, secret);
         Self { registry, sealer }.within("moorings registry").within(&prefix)
     }
 
-    /// The same keys, with seals that hold in this scope alone.
+    /// The same registry, with seals that are valid in this scope alone, such as one cluster's id.
+    /// A record from any other scope looks forged, and `remove_forgery` would remove it.
     pub fn within(&self, scope: &str) -> Self {
         let derived = hmac::sign(&self.sealer, &signed_text("", scope.as_bytes()));
         let sealer = hmac::Key::new(hmac::HMAC_SHA256, derived.as_ref());
@@ -33,24 +37,25 @@ impl Sealed {
     }
 
     pub fn get(&self, key: &str) -> Result<Option<Vec<u8>>, Error> {
-        self.registry.get(key)?.map(|record| self.open(key, &record)).transpose()
+        self.registry.get(key)?.map(|record| self.verify(key, &record)).transpose()
     }
 
     pub fn list(&self, folder: &str) -> Result<Vec<(String, Vec<u8>)>, Error> {
-        let open = |(name, record): (String, Vec<u8>)| {
-            self.open(&format!("{folder}/{name}"), &record).map(|value| (name, value))
+        let verify = |(name, record): (String, Vec<u8>)| {
+            self.verify(&format!("{folder}/{name}"), &record).map(|contents| (name, contents))
         };
-        self.registry.list(folder)?.into_iter().map(open).collect()
+        self.registry.list(folder)?.into_iter().map(verify).collect()
     }
 
-    /// A forgery equals no `expected`, so it stays until it is removed.
+    /// A forgery equals no `expected`, so it stays until `moorings restore` removes it.
     pub fn swap(
         &self,
         key: &str,
         expected: Option<&[u8]>,
         new: Option<&[u8]>,
     ) -> Result<bool, Error> {
-        let [expected, new] = [expected, new].map(|value| value.map(|value| self.seal(key, value)));
+        let [expected, new] =
+            [expected, new].map(|contents| contents.map(|contents| self.seal(key, contents)));
         self.registry.swap(key, expected.as_deref(), new.as_deref())
     }
 
@@ -70,24 +75,24 @@ impl Sealed {
     }
 
     fn remove_if_forged(&self, key: Key, record: &[u8]) -> Result<usize, Error> {
-        let is_forged = self.open(&key.to_string(), record).is_err();
+        let is_forged = self.verify(&key.to_string(), record).is_err();
         Ok(usize::from(is_forged && self.registry.0.swap(key, Some(record), None)?))
     }
 
-    fn seal(&self, key: &str, value: &[u8]) -> Vec<u8> {
-        [value, hmac::sign(&self.sealer, &signed_text(key, value)).as_ref()].concat()
+    fn seal(&self, key: &str, contents: &[u8]) -> Vec<u8> {
+        [contents, hmac::sign(&self.sealer, &signed_text(key, contents)).as_ref()].concat()
     }
 
-    fn open(&self, key: &str, record: &[u8]) -> Result<Vec<u8>, Error> {
-        let (value, seal) = record.split_at(record.len().saturating_sub(SEAL_BYTES));
-        hmac::verify(&self.sealer, &signed_text(key, value), seal)
-            .map(|()| value.to_vec())
+    fn verify(&self, key: &str, record: &[u8]) -> Result<Vec<u8>, Error> {
+        let (contents, seal) = record.split_at(record.len().saturating_sub(SEAL_BYTES));
+        hmac::verify(&self.sealer, &signed_text(key, contents), seal)
+            .map(|()| contents.to_vec())
             .map_err(|_| Error::Forged(key.to_owned()))
     }
 }
 
-/// The length keeps the end of the key apart from the start of the value. No key is empty, so no
-/// record's seal gives away the key of a scope.
-fn signed_text(key: &str, value: &[u8]) -> Vec<u8> {
-    [&(key.len() as u64).to_le_bytes(), key.as_bytes(), value].concat()
+/// The length keeps the end of the key apart from what follows. A scope's secret is the seal of its
+/// name under the empty key, which [`Key::parse`] refuses, so no record gives that secret away.
+fn signed_text(key: &str, contents: &[u8]) -> Vec<u8> {
+    [&(key.len() as u64).to_le_bytes(), key.as_bytes(), contents].concat()
 }

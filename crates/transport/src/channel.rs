@@ -70,7 +70,7 @@ impl Channel {
         }
     }
 
-    /// Has the caller's runtime watch the socket, in place of the one that has so far.
+    /// Makes the caller's runtime watch the socket, in place of the one that has so far.
     pub fn move_here(self) -> io::Result<Self> {
         Ok(Self { socket: TcpStream::from_std(self.socket.into_std()?)?, ..self })
     }

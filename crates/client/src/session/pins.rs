@@ -70,7 +70,7 @@ impl Loan {
         self.pin.id
     }
 
-    /// Has the node keep the stretch even if this worker is expelled.
+    /// Tells the node to keep the stretch even if this worker is expelled.
     pub fn take(&self) -> Result<()> {
         let too_late =
             || self.session.check().err().unwrap_or_else(|| nonsense("this worker's standing"));
@@ -145,7 +145,7 @@ impl Session {
         let _ = unsafe { arena.keep_only(stretches) };
     }
 
-    /// Has the node keep what is pinned now for as long as the returned descriptor is open.
+    /// Tells the node to keep what is pinned now for as long as the returned descriptor is open.
     pub(super) fn pin_for_child(&self) -> Option<OwnedFd> {
         if self.pins().live.is_empty() || self.is_disconnected() {
             return None;

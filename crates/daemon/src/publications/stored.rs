@@ -135,7 +135,7 @@ impl Reader<'_> {
     }
 
     fn check_lease(&self) -> Result<()> {
-        let found = registry::get(self.records.own(), &registry::lease_key(self.me))?;
+        let found = registry::get(self.records.of_this_cluster(), &registry::lease_key(self.me))?;
         match found {
             Some(Lease::Expelled) => Err("this host is being expelled".into()),
             _ if found < self.lease => Err(BEHIND.into()),
@@ -175,7 +175,7 @@ pub fn restore(
     view: &View,
     ask_keepers: impl FnOnce() -> Result<Vec<(ValueId, TicketId, Label)>>,
 ) -> Result<(usize, usize)> {
-    let removed = records.own().remove_forgeries_in(FOLDER)?;
+    let removed = records.of_this_cluster().remove_forgeries_in(FOLDER)?;
     let found = list(records)?.into_iter().map(|(name, record)| (name, (record, Vec::new())));
     let mut names: BTreeMap<_, _> = found.collect();
     for entry in ask_keepers()? {
@@ -191,15 +191,15 @@ pub fn restore(
 }
 
 fn get(records: &Records, name: &str) -> Result<Record> {
-    Ok(registry::get(records.own(), &format!("{FOLDER}/{name}"))?.unwrap_or_default())
+    Ok(registry::get(records.of_this_cluster(), &format!("{FOLDER}/{name}"))?.unwrap_or_default())
 }
 
 fn swap(records: &Records, name: &str, from: &Record, to: &Record) -> Result<bool> {
     let [from, to] = [from, to].map(|record| Some(record).filter(|record| !record.is_absent()));
-    registry::swap(records.own(), &format!("{FOLDER}/{name}"), from, to)
+    registry::swap(records.of_this_cluster(), &format!("{FOLDER}/{name}"), from, to)
 }
 
 fn list(records: &Records) -> Result<Named> {
-    let found = records.own().list(FOLDER)?.into_iter();
+    let found = records.of_this_cluster().list(FOLDER)?.into_iter();
     found.map(|(name, bytes)| Ok((name, registry::decode(&bytes)?))).collect()
 }

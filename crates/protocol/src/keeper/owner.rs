@@ -101,7 +101,7 @@ impl Owner {
         }
     }
 
-    /// Has the followers apply the op too.
+    /// Tells the followers to apply the op too.
     pub fn mirror(&mut self, cx: &mut Context, op: TicketOp, values: Vec<ValueId>) {
         self.mirrors_sent += 1;
         self.tell_followers(cx, &Message::Mirror { group: self.group, op, values });

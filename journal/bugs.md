@@ -625,3 +625,10 @@ It catches this storm, planted again as `ProbeOldDoubts`, in 3 s. Its only alarm
 **One late message that we could not explain.** In the checker's first run after that fix, a message in `crowd` took 6.1 s across a cut. The rest of the Python tests were running beside it, which `make test` never does, and its record was not kept.
 We suspected the fix, the overload, and a delay of 6 s that this seed puts on one of the thirds just as the detours are being found. So we made all three worse, on the same code: the same seed, 15 more such cuts with delays at random, and 36 with the delay always on a possible third and begun 0.6 to 1.2 s into the cut,
 at load averages of 50 to 217 on 32 cores. Where neither end was delayed, the worst message of any cut took 1.78 s. The test is unchanged.
+
+## From the audit at full load
+
+**A change of sources started all of a repair at once.** Repairs go six at a time for each list of sources. A view that dropped a dead keeper moved the running ones to the new list, one event at a time.
+Each so freed a turn in the old list, which started the next value, which was then moved too. So 10,000 pulls queued for the eight connections to the last keeper, and every fetch and backup from it queued behind them: a fetch of 18 bytes
+timed out after 10 s. Light loads never showed it, since their repairs were over before the view changed. Repairs now start only at the end of a turn, when all its events have been handled.
+With 8,000 values behind a link of 100 Mbit/s, fetches went from up to 10 s and `Timeout` to under 0.05 s. (`test_a_fetch_does_not_queue_behind_a_repair_whose_sources_have_changed`)

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from network import Hosts, isolated, shell
+from network import PORT, Hosts, isolated, shell
 from support import MB, MOORINGS, eventually, noise
 
 pytestmark = pytest.mark.slow
@@ -190,3 +190,26 @@ def test_nothing_is_sent_twice_when_every_link_is_as_slow(tmp_path, size_mb, cou
     handles = [put.result() for put in puts]
     assert owner.sent() - before < 1.35 * sum(handle.nbytes for handle in handles)
     assert owner.slow_hosts() == []
+
+
+@isolated
+def test_a_fetch_does_not_queue_behind_a_repair_whose_sources_have_changed(tmp_path):
+    source, newcomer, dead = hosts = start_hosts(tmp_path, 3)
+    count, size = 1000, 30_000
+    held = [
+        source.hand(source.worker.put(noise(size), to=dead.worker.id), newcomer)
+        for _ in range(count)
+    ]
+    kept = [handle for handle in held[::-50] if source.backup_of(handle) == dead.address]
+    source.limit()
+    before = newcomer.received()
+    dead.node.kill()
+    eventually(lambda: newcomer.received() > before + MB)
+    newcomer.ask("expel", f"{dead.address}:{PORT}", "--dead")
+    eventually(lambda: len(newcomer.worker.stats()["hosts"]) < len(hosts))
+
+    # The newest value's turn comes last.
+    before = newcomer.received()
+    assert kept[0].fetch(timeout=60).nbytes == size
+    assert newcomer.received() - before < count * size // 10
+    assert newcomer.worker.stats()["repairs"]

@@ -155,7 +155,7 @@ impl Copies {
         self.insert(value, blob, Rank::Used);
     }
 
-    pub fn discard(&mut self, value: ValueId, host: &mut Host) {
+    pub fn discard(&mut self, value: ValueId) {
         self.transport.withdraw(value);
         self.blobs.remove(&value);
         self.origins.remove(&value);
@@ -163,7 +163,7 @@ impl Copies {
             spills.forget(value);
             self.transport.set_spilled(value, None);
         }
-        self.stop_wanting(value, host);
+        self.stop_wanting(value);
     }
 
     /// Starts to get a value, or changes where from and why.
@@ -191,14 +191,13 @@ impl Copies {
             }
             None => self.seek(value, 0, host),
         }
-        self.start_repairs(&old_sources, host);
     }
 
     pub fn on_pulled(&mut self, value: ValueId, blob: Blob, host: &mut Host) {
         // A fetched copy ranks as used once it is lent.
         let is_expected = self.wanted.get(&value).is_some_and(|w| w.purpose == Purpose::Prefetch);
         self.publish(value, Arc::new(blob), if is_expected { Rank::Used } else { Rank::Backup });
-        self.stop_wanting(value, host);
+        self.stop_wanting(value);
         if let Some(node) = host.node_mut() {
             node.pulled(value);
         }
@@ -227,10 +226,17 @@ impl Copies {
                 let beyond = self.spills.as_ref().map_or(0, to_spill).max(unsaved_bytes);
                 self.start_pull(value, Room::Overdrawn(beyond), host);
             }
-            Purpose::Repair => {
-                let sources = wanted.sources.clone();
-                self.repairs.enqueue(value, &sources);
-                self.start_repairs(&sources, host);
+            Purpose::Repair => self.repairs.enqueue(value, &wanted.sources),
+        }
+    }
+
+    /// Call it only when all the protocol's events have been handled. A view changes the sources of
+    /// a group's values one event at a time, and each would otherwise pass its turn to the next.
+    pub fn start_repairs(&mut self, host: &mut Host) {
+        while let Some((value, sources)) = self.repairs.next_due() {
+            let is_due = |w: &Wanted| w.purpose == Purpose::Repair && w.sources == sources;
+            if self.wanted.get(&value).is_some_and(is_due) {
+                self.start_pull(value, Room::Saved, host);
             }
         }
     }
@@ -268,24 +274,13 @@ impl Copies {
         self.blobs.insert(value, blob);
     }
 
-    fn stop_wanting(&mut self, value: ValueId, host: &mut Host) {
+    fn stop_wanting(&mut self, value: ValueId) {
         let Some(wanted) = self.wanted.remove(&value) else { return };
         self.wanted_bytes -= wanted.size;
         if let Some(pull) = wanted.pull {
             self.pulls.remove(&pull.id());
         }
-        if self.repairs.forget(value, wanted.size, &wanted.sources) {
-            self.start_repairs(&wanted.sources, host);
-        }
-    }
-
-    fn start_repairs(&mut self, sources: &[NodeId], host: &mut Host) {
-        while let Some(value) = self.repairs.next_due(sources) {
-            let is_due = |w: &Wanted| w.purpose == Purpose::Repair && w.sources == sources;
-            if self.wanted.get(&value).is_some_and(is_due) {
-                self.start_pull(value, Room::Saved, host);
-            }
-        }
+        self.repairs.forget(value, wanted.size, &wanted.sources);
     }
 
     fn start_pull(&mut self, value: ValueId, limit: Room, host: &mut Host) {

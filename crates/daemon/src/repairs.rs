@@ -51,14 +51,12 @@ impl Repairs {
         self.queues.entry(sources.to_vec()).or_default().due.push_back(value);
     }
 
-    /// The next one whose turn it is, which may have ended or changed its sources since it was queued.
-    pub fn next_due(&mut self, sources: &[NodeId]) -> Option<ValueId> {
-        let queue = self.queues.get_mut(sources)?;
-        if queue.due.is_empty() && queue.running.is_empty() {
-            self.queues.remove(sources);
-            return None;
-        }
-        queue.has_a_turn().then(|| queue.due.pop_front()).flatten()
+    /// The next one whose turn it is, with the sources that it was queued for. It may have ended or
+    /// changed its sources since.
+    pub fn next_due(&mut self) -> Option<(ValueId, &[NodeId])> {
+        self.queues.retain(|_, queue| !queue.due.is_empty() || !queue.running.is_empty());
+        let mut ready = self.queues.iter_mut().filter(|(_, queue)| queue.has_a_turn());
+        ready.find_map(|(sources, queue)| Some((queue.due.pop_front()?, &sources[..])))
     }
 
     pub fn started(&mut self, value: ValueId, size: u64, sources: &[NodeId]) {

@@ -67,7 +67,7 @@ impl Dispatcher {
             Event::Pull { value, size, sources, purpose } => {
                 self.copies.want(value, size, sources, purpose, &mut self.host);
             }
-            Event::Discard(value) => self.copies.discard(value, &mut self.host),
+            Event::Discard(value) => self.copies.discard(value),
             Event::Throttle { sender, receiver } => {
                 self.workers.notify(sender, &Notice::Throttle(receiver))
             }

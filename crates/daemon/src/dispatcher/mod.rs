@@ -149,6 +149,7 @@ impl Dispatcher {
         self.call_registry();
         self.write_to_workers();
         self.step(Step::WriteLinks);
+        self.step(Step::StartRepairs);
     }
 
     /// After the last turn.

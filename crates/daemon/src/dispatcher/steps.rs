@@ -24,6 +24,7 @@ pub(super) enum Step<'a> {
     Abandon(CallKey),
     SeekRoom { value: ValueId, unsaved_bytes: u64 },
     ReviewPulls,
+    StartRepairs,
     TendPublications,
     Steer,
     Evict(ValueId),
@@ -75,6 +76,7 @@ impl Dispatcher {
                 self.copies.retry_repairs(now, host);
                 self.copies.report_backups(host);
             }
+            Step::StartRepairs => self.copies.start_repairs(host),
             Step::TendPublications => self.publish(|names, means| names.do_chores(means)),
             Step::Steer => self.steering.advise(host),
             Step::Evict(value) => host.node_mut().into_iter().for_each(|node| node.evict(value)),

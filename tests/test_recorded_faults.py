@@ -69,6 +69,15 @@ def no_repair(events):
     last(events, "ls").update(short=["a value"])
 
 
+def no_repair_from_a_sound_keeper(events):
+    """Of a value's two keepers, one never comes back."""
+    listing = last(events, "ls")
+    death = first(events, "fault", kind="dead")
+    death.update(end=listing.end + 1)
+    (dead,) = death.hosts
+    listing.update(short=["a value"], keepers={"a value": [dead, (dead + 1) % 4]})
+
+
 DOCTORINGS = [
     (wrong_bytes, "exact bytes"),
     (failing("fetch", "ValueLost"), "saved values survive"),
@@ -82,6 +91,7 @@ DOCTORINGS = [
     (leak, "freed on time"),
     (kept_pages, "memory comes back"),
     (no_repair, "repaired on time"),
+    (no_repair_from_a_sound_keeper, "repaired on time"),
 ]
 
 

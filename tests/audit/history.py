@@ -214,6 +214,17 @@ class History:
                 return True
         return False
 
+    def lacks_source(self, keepers, listing):
+        """Every keeper is silent, or was too recently for a repair from it to be due."""
+        silent = {
+            host
+            for fault in self.silences
+            if fault.kind != "no-registry"
+            and fault.overlaps(listing.start - self.repair_times[fault.start], listing.end)
+            for host in fault.hosts
+        }
+        return bool(keepers) and set(keepers) <= silent
+
     # Holds
 
     def holds(self):

@@ -281,6 +281,7 @@ class Judge:
                 for value in listing.short
                 # A copy from a slow owner takes longer, but a slow backup holds up no repair.
                 if not slow.intersection(listing.keepers.get(value, [])[:1])
+                and not history.lacks_source(listing.keepers.get(value), listing)
                 and not (value in history.puts and history.may_be_lost(value, listing.end))
             ]
             is_whole = not short or history.repair_may_run(listing.start, listing.end)

@@ -3,7 +3,7 @@
 # test   everything: lint, the Rust tests and the Python tests
 # quick  the same without the model checks, the full simulator, and the slow or heavy Python tests
 # audit  every promise, judged from what clients record under faults: 30 minutes on 5 cores.
-#        AUDIT=--help lists its passes and runs
+#        AUDIT=full does it under full load: 12 minutes on 32 cores. AUDIT=--help lists the rest
 # install  the C library and the Fortran modules, under PREFIX (default ~/.local)
 # dist   a manylinux wheel and a source archive, in DIST (default dist)
 # site   the documents as a site, in build/site; a broken link fails it

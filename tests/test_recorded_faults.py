@@ -1,5 +1,6 @@
-"""The audit's short run, and that its judge objects when that run's record is doctored."""
+"""The audit's short runs, and that its judge objects when their records are doctored."""
 
+import itertools
 import os
 import subprocess
 import sys
@@ -8,8 +9,12 @@ import pytest
 
 from audit import record
 from audit.judge import Judge
+from network import add_host, isolated
 from support import MB, ROOT, etcd_program, leave_out
 from toolchain import need
+
+AUDIT = [sys.executable, "-m", "audit"]
+ENVIRONMENT = os.environ | {"PYTHONPATH": str(ROOT / "tests")}
 
 
 def first(events, op, **facts):
@@ -101,9 +106,77 @@ def test_a_record_made_under_faults_keeps_every_promise_unless_it_is_doctored(tm
     etcd_program()
     if subprocess.run("unshare --map-root-user --net true".split()).returncode:
         leave_out("needs user namespaces")
-    words = [sys.executable, "-m", "audit", "short", "--records", tmp_path]
-    subprocess.run(words, env=os.environ | {"PYTHONPATH": str(ROOT / "tests")}, check=True)
+    subprocess.run([*AUDIT, "short", "--records", tmp_path], env=ENVIRONMENT, check=True)
     for doctor, promise in DOCTORINGS:
         events = record.read(tmp_path / "short")
+        doctor(events)
+        assert promise in Judge(events).broken, doctor
+
+
+def survivor(events):
+    return first(events, "connect", is_crowd=True, host=0).worker
+
+
+def crowds_wrong_bytes(events):
+    first(events, "fetch", worker=survivor(events)).update(digest="uint8(1,) 0")
+
+
+def out_of_turn(step):
+    def doctor(events):
+        facts = {"op": "out-of-turn", "sender": survivor(events), "due": 5, "number": 5 + step}
+        events.append(record.Event(**last(events, "tally") | facts))
+
+    return doctor
+
+
+def lost_last_message(events):
+    last(events, "parted").missing.append(survivor(events))
+
+
+def live_worker_called_gone(events):
+    tally = last(events, "tally")
+    tally.gone[survivor(events)] = tally.end
+
+
+def crowds_early_free(events):
+    values = [event.value for event in events if event.op == "put" and event.until]
+    for listing, value in itertools.product((e for e in events if e.op == "ls"), values):
+        listing.keepers.pop(value, None)
+
+
+def crowds_leak(events):
+    """The run may end before the dead host's values are due, so the last listing is put off."""
+    listing, put = last(events, "ls"), next(e for e in events if e.op == "put" and e.until)
+    listing.update(start=listing.start + 25, end=listing.end + 25, keepers={put.value: [0, 1]})
+
+
+CROWDS_DOCTORINGS = [
+    (crowds_wrong_bytes, "exact bytes"),
+    (out_of_turn(-1), "once and in order"),
+    (out_of_turn(1), "messages arrive"),
+    (lost_last_message, "messages arrive"),
+    (live_worker_called_gone, "errors have causes"),
+    (crowds_early_free, "nothing is freed early"),
+    (crowds_leak, "freed on time"),
+]
+
+
+@pytest.mark.slow
+@isolated
+def test_a_crowd_on_several_machines_keeps_every_promise_unless_its_record_is_doctored(tmp_path):
+    etcd_program()
+    (tmp_path / "secret").write_text(os.urandom(32).hex())
+    addresses, entries = zip(*map(add_host, range(4)), strict=True)
+    words = [*AUDIT, "short-crowd", "--secret-file", tmp_path / "secret", "--machines", *addresses]
+    machines = [
+        subprocess.Popen(
+            [*enter, *words, f"--rank={rank}", f"--records={tmp_path}/{rank}"], env=ENVIRONMENT
+        )
+        for rank, enter in enumerate(entries)
+    ]
+    assert [machine.wait() for machine in machines] == [0] * 4
+    folder = tmp_path / "0" / "short-crowd"
+    for doctor, promise in CROWDS_DOCTORINGS:
+        events = record.read(folder)
         doctor(events)
         assert promise in Judge(events).broken, doctor

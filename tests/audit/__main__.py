@@ -1,74 +1,118 @@
 """make audit AUDIT='PASS-OR-RUN...', or with tests on PYTHONPATH, python -m audit."""
 
 import argparse
-import concurrent.futures
+import gc
 import os
+import resource
 import subprocess
 import sys
 import tempfile
 import time
+import traceback
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from . import record
 from .judge import Judge
-from .plans import PASSES
+from .plans import PASSES, crowded_passes
 
-RUNS = {run.name: run for runs in PASSES.values() for run in runs}
 # When the first process in these ends, so do all the others.
-NAMESPACES = "unshare --map-root-user --net --mount --pid --kill-child --mount-proc".split()
+NAMESPACES = "unshare --mount --pid --kill-child --mount-proc".split()
+OWN_NETWORK = "--map-root-user --net".split()
+ENVIRONMENT = os.environ | {"PYTHONPATH": str(Path(__file__).parents[1])}
+ENVIRONMENT.pop("MOORINGS_NODE", None)
+AUDIT = [sys.executable, "-m", "audit"]
 
 
-def perform(run, folder):
+def perform(run, folder, options):
+    from .machines import Machine
     from .stage import Stage
 
-    stage = Stage(folder, run)
-    stage.start()
+    resource.setrlimit(resource.RLIMIT_NOFILE, resource.getrlimit(resource.RLIMIT_NOFILE)[1:] * 2)
+    if options.machines:
+        secret = options.secret_file.read_bytes()
+        stage = Machine(folder, run, options.rank, options.machines, secret)
+    else:
+        stage = Stage(folder, run)
     try:
+        stage.start()
         for episode in run.episodes:
             time.sleep(run.rest)
             episode(stage)
         time.sleep(run.rest)
         stage.finish()
-    finally:
-        stage.is_done.set()
+    except BaseException:
+        traceback.print_exc()
+        stage.close()
+        os._exit(1)
+    stage.close()
+    # Waiting for paused or busy workers would never end, and the namespace takes them with it.
+    os._exit(0)
 
 
 def judge(folder):
+    gc.disable()  # A full load's record is millions of objects, and none is garbage.
     verdict = Judge(record.read(folder))
     report = verdict.report()
     (folder / "verdict.txt").write_text(report)
     print(f"{folder}\n{report}", flush=True)
-    return not verdict.broken
+    os._exit(bool(verdict.broken))  # Freeing them one by one would take long too.
 
 
-def perform_and_judge(run, folder):
-    folder.mkdir(parents=True)
-    words = [sys.executable, "-m", "audit", "--records", folder]
-    environment = os.environ | {"PYTHONPATH": str(Path(__file__).parents[1])}
-    environment.pop("MOORINGS_NODE", None)
-    performed = subprocess.run([*NAMESPACES, *words, "--inside", run.name], env=environment)
-    judged = subprocess.run([*words, "--judge"], env=environment)
-    return not performed.returncode and not judged.returncode
+def perform_all(runs, folder, options):
+    """Gives the names of those that failed. Of several machines, the first judges."""
+
+    def succeeds(run, *words):
+        words = [*words, "--records", folder / run.name]
+        return subprocess.run(words, env=ENVIRONMENT).returncode == 0
+
+    def perform_one(run):
+        (folder / run.name).mkdir(parents=True)
+        namespaces = NAMESPACES + ([] if options.machines else OWN_NETWORK)
+        performed = succeeds(run, *namespaces, *AUDIT, *sys.argv[1:], "--inside", run.name)
+        return performed, options.rank == 0 and judges.submit(succeeds, run, *AUDIT, "--judge")
+
+    at_once = 1 if any(run.crowd for run in runs) else options.at_once
+    with ThreadPoolExecutor(at_once) as judges, ThreadPoolExecutor(at_once) as stages:
+        results = list(stages.map(perform_one, runs))
+    return [
+        run.name
+        for run, (performed, verdict) in zip(runs, results, strict=True)
+        if not performed or (verdict and not verdict.result())
+    ]
 
 
 def main():
+    passes = PASSES | crowded_passes()
+    known = [run.name for runs in passes.values() for run in runs]
     parser = argparse.ArgumentParser(prog="audit", description=__doc__)
-    parser.add_argument("names", nargs="*", help=f"passes {[*PASSES]}, or runs {[*RUNS]}")
-    parser.add_argument("--records", type=Path, help="where to keep the records and nodes' logs")
-    parser.add_argument("--at-once", type=int, default=3, help="runs side by side: 2 cores each")
-    parser.add_argument("--judge", action="store_true", help="only judge one run's --records")
-    parser.add_argument("--inside", help=argparse.SUPPRESS)
+    add = parser.add_argument
+    add("names", nargs="*", help=f"passes {[*passes]}, or runs {known}")
+    add("--records", type=Path, help="where to keep the records and nodes' logs")
+    add("--at-once", type=int, default=3, help="runs side by side: 2 cores each")
+    add("--judge", action="store_true", help="only judge one run's --records")
+    add("--inside", help=argparse.SUPPRESS)
+    add = parser.add_argument_group("the pass `full`, which needs 32 cores in all").add_argument
+    add("--share", type=float, default=1.0, help="of the full load")
+    add("--machines", nargs="+", metavar="IP", help="four or more: run this as root on each")
+    add("--rank", type=int, default=0, help="this machine's place among them; 0 gives the verdict")
+    add("--secret-file", type=Path, help="the same on each")
     options = parser.parse_args()
+    if options.machines and (len(options.machines) < 4 or not options.secret_file):
+        parser.error("--machines needs four addresses or more, and --secret-file")
+    passes = {} if options.machines else dict(PASSES)
+    names = options.names or list(passes) or ["full"]
+    passes |= crowded_passes(len(options.machines or range(8)), options.share)
+    by_name = {run.name: run for runs in passes.values() for run in runs}
     folder = (options.records or Path(tempfile.mkdtemp(prefix="audit-"))).resolve()
     if options.inside:
-        return perform(RUNS[options.inside], folder)
+        return perform(by_name[options.inside], folder, options)
     if options.judge:
-        return not judge(folder)
-    runs = [run for name in options.names or PASSES for run in PASSES.get(name) or [RUNS[name]]]
-    with concurrent.futures.ThreadPoolExecutor(options.at_once) as pool:
-        held = list(pool.map(lambda run: perform_and_judge(run, folder / run.name), runs))
-    failed = [run.name for run, is_held in zip(runs, held, strict=True) if not is_held]
-    print(f"Failed: {', '.join(failed)}" if failed else "Every promise held.")
+        return judge(folder)
+    runs = [run for name in names for run in passes.get(name) or [by_name[name]]]
+    failed = perform_all(runs, folder, options)
+    success = "The first machine has the verdict." if options.rank else "Every promise held."
+    print(f"Failed: {', '.join(failed)}" if failed else success)
     return bool(failed)
 
 

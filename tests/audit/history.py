@@ -34,6 +34,7 @@ class History:
         self.writes = grouped(self.of["publish"] + self.of["unpublish"], lambda event: event.name)
         self.claims = grouped(self.of["connect"], lambda event: event.name)
         self.last = events[-1].start
+        self.skew = max((clock.skew for clock in self.of["clock"]), default=0)
         self.closes = {event.worker: event for event in self.of["close"]}
         self.silences = [fault for fault in self.faults if self.silences_hosts(fault)]
         self.sightings = collections.defaultdict(list)

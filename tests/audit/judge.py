@@ -1,9 +1,12 @@
 """Checks a record against each promise. journal/audit-second-round.md lists them by these names."""
 
 import collections
+from bisect import bisect
 from math import inf
 
-from . import names
+import numpy as np
+
+from . import crowd_checks, names
 from .client import TIMEOUT
 from .history import CARRIED, GRACE, RECLAIM, REPAIRED, History, grouped
 from .values import MB
@@ -11,7 +14,8 @@ from .values import MB
 WAITS = ("Timeout", "Unavailable", "NotSaved")
 TICKET_CALLS = ("dumps", "loads", "cancel")
 NAME_CALLS = ("publish", "lookup", "unpublish")
-CALLS = ("put", "fetch", "send", "recv", "flush", "smuggle", "workers", *TICKET_CALLS, *NAME_CALLS)
+MESSAGE_CALLS = ("send", "recv", "flush", "forward")
+CALLS = ("put", "fetch", "smuggle", "workers", *MESSAGE_CALLS, *TICKET_CALLS, *NAME_CALLS)
 # Under a cut between two hosts, no message may wait longer. The client itself takes up to 0.2 s.
 DETOUR = 3.2
 ROOM = 20
@@ -34,6 +38,7 @@ class Judge:
             check()
         for check in (names.check_lookups, names.check_take_overs, names.check_news):
             check(self)
+        crowd_checks.check_handoffs(self)
 
     def demand(self, promise, holds, *evidence):
         self.checked[promise] += 1
@@ -209,6 +214,8 @@ class Judge:
                 return history.is_out_of_reach(call.value, call)
             case "send":
                 return history.is_apart(call, call.to)
+            case "forward":
+                return call.to and history.is_apart(call, call.to)
             case "flush":
                 return any(history.is_apart(call, worker) for worker in history.workers)
             case "dumps" | "loads" | "cancel":
@@ -255,6 +262,9 @@ class Judge:
             for value in nest:
                 hosts[value] |= around
         deadlines = {value: history.deadline(released[value], hosts[value]) for value in released}
+        for value, span, latest in crowd_checks.holds(history):
+            sure[value].append(span)
+            deadlines[value] = history.deadline(latest, set(range(history.run.hosts)))
         self.listings(sure, deadlines)
         self.memory(deadlines)
 
@@ -262,10 +272,16 @@ class Judge:
         history, listings = self.history, self.of["ls"]
         host_faults = [fault for fault in history.faults if not fault.slots]
         calm = [each for each in listings if not history.near(each.start, each.end, host_faults)]
+        starts = [each.start for each in calm]
         for value, spans in sure.items():
             if history.puts[value].nbytes > CARRIED:
-                held = [ls for ls in calm for a, b in spans if a < ls.start and ls.end < b]
-                missed = [ls.start for ls in held if value not in ls.keepers]
+                held = [
+                    ls
+                    for a, b in spans
+                    for ls in calm[bisect(starts, a) : bisect(starts, b)]
+                    if ls.end < b
+                ]
+                missed = sorted(ls.start for ls in held if value not in ls.keepers)
                 is_kept = not missed or history.may_be_lost(value, missed[0])
                 self.demand("nothing is freed early", is_kept, history.puts[value], missed[:1])
         last_seen = {value: listing.start for listing in listings for value in listing.keepers}
@@ -276,16 +292,17 @@ class Judge:
         for listing in listings:
             near = history.near(listing.start, listing.end)
             slow = {host for fault in near if fault.kind == "slow" for host in fault.hosts}
+            is_early = history.repair_may_run(listing.start, listing.end)
             short = [
                 value
-                for value in listing.short
+                for value in ([] if is_early else listing.short)
                 # A copy from a slow owner takes longer, but a slow backup holds up no repair.
                 if not slow.intersection(listing.keepers.get(value, [])[:1])
                 and not history.lacks_source(listing.keepers.get(value), listing)
                 and not (value in history.puts and history.may_be_lost(value, listing.end))
             ]
-            is_whole = not short or history.repair_may_run(listing.start, listing.end)
-            self.demand("repaired on time", is_whole, listing.start, short[:3])
+            shown = {value: listing.keepers.get(value) for value in short[:3]}
+            self.demand("repaired on time", not short, listing.start, len(short), shown)
 
     def memory(self, deadlines):
         """By the end nothing may be left. Until then, no host has more than all that may exist."""
@@ -297,18 +314,19 @@ class Judge:
             (put.start, ends.get(put.value) or history.deadline(put.end, set()), put.size)
             for put in self.of["put"]
         ]
+        births, deaths, sizes = np.array(spans).T
         for sample in self.of["memory"]:
-            most = sum(
-                2 * size + 4096 for a, b, size in spans if a < sample.end and sample.start < b
-            )
+            most = (2 * sizes + 4096)[(births < sample.end) & (sample.start < deaths)].sum()
             is_bounded = max(sample.used.values(), default=0) <= most + 16 * MB
             self.demand("memory comes back", is_bounded, sample, most)
         if self.of["sweep"]:
-            status, sample = self.of["status"][-1].status, self.of["memory"][-1]
+            status = self.of["status"][-1].status
             left = {key: status[key] for key in ("values", "stored_bytes", "handles", "lost")}
             self.demand("memory comes back", not any(left.values()), left)
-            self.demand("disks are freed", not any(sample.spilled.values()), sample)
-            self.demand("memory comes back", max(sample.used.values()) <= 16 * MB, sample)
+            # Each machine's last.
+            for sample in {min(each.spilled): each for each in self.of["memory"]}.values():
+                self.demand("disks are freed", not any(sample.spilled.values()), sample)
+                self.demand("memory comes back", max(sample.used.values()) <= 16 * MB, sample)
 
     def report(self):
         history = self.history
@@ -326,13 +344,17 @@ class Judge:
             f"{history.run.name}: {'BROKEN' if self.broken else 'held'}",
             f"  calls: {dict(counts)}",
             f"  put {sum(sizes) // MB} MB; {sum(size > 64 * MB for size in sizes)} over 64 MB",
-            f"  most on the disks: {spilled // MB} MB",
+            f"  most on one machine's disks: {spilled // MB} MB",
             f"  errors: {dict(errors)}",
             f"  longest good call on a sound host: {dict(waits)}; the machine stalled {late:.1f} s",
             f"  checks: {dict(self.checked)}",
         ]
+        if self.of["tally"] and history.faults:
+            lines.append(crowd_checks.achieved(history))
+        if history.skew:
+            lines.append(f"  each machine's clock was right to {history.skew * 1000:.1f} ms")
         for fault in history.faults if self.broken else []:
-            where = fault.hosts or fault.slots
+            where = fault.hosts or (fault.slots or [])[:4]
             lines.append(f"  {fault.start:.1f} to {fault.end:.1f}: {fault.kind} {where}")
         for promise, cases in self.broken.items():
             lines.append(f"  BROKEN, {len(cases)} times: {promise}")

@@ -18,6 +18,7 @@ class Run(NamedTuple):
     load: float = 1.0
     rest: float = 15
     spills: bool = False
+    crowd: float = 0  # The share of the full load that runs beside the clients.
 
 
 def during(seconds, fault):
@@ -32,7 +33,7 @@ def during(seconds, fault):
 
 def workers_end(stage):
     for how in [signal.SIGKILL, signal.SIGTERM] * (3 if stage.run.load >= 1 else 1):
-        stage.end_worker(stage.random.choice(stage.loaders), how)
+        stage.end_workers(how, stage.random.choice(stage.loaders))
         sleep(2)
 
 
@@ -205,7 +206,7 @@ def damage(count):
 
 def one_disk_fills(stage):
     with stage.full_disks(*stage.pick()):
-        sleep(45)
+        sleep(30 if stage.crowd else 45)
 
 
 def death_with_no_room(stage):
@@ -232,6 +233,60 @@ def registry_down(seconds, **how):
 
 def no_registry(seconds):
     return during(seconds, lambda stage: stage.no_registry(*stage.pick()))
+
+
+def many_workers_fail(stage):
+    """In each of four ways, one client. In three of them, a fiftieth of the crowd with it."""
+    clients = stage.random.sample(stage.loaders, 4)
+    crowd = stage.random.sample(list(stage.crowd), len(stage.crowd) // 50 * 3)
+    killed, short, over = ([clients[way], *crowd[way::3]] for way in range(3))
+    stage.end_workers(signal.SIGKILL, *killed)
+    stage.end_workers(signal.SIGTERM, clients[3])
+    with stage.frozen_workers(*over):
+        with stage.frozen_workers(*short):
+            sleep(27)
+        sleep(8)
+
+
+def one_disk_is_damaged(stage):
+    for _ in range(3):
+        stage.damage(stage.hosts[-1])
+        sleep(3)
+
+
+def crowded_passes(hosts=8, share=1.0):
+    """The last host has the busiest owner, and the first may have the registry."""
+    last = hosts - 1
+    in_memory = [
+        during(12, lambda stage: stage.dead(last, power=True)),
+        many_workers_fail,
+        keepers_parted(12, "both"),
+        during(10, lambda stage: stage.frozen(1)),
+        during(38, lambda stage: stage.cut([last - 1], registry=True)),
+        dead(4, 2),
+    ]
+    spilling = [
+        one_disk_fills,
+        leader_dies,
+        registry_down(35),
+        death_without_registry,
+        registry_down(3, emptied=True),
+        one_disk_is_damaged,
+    ]
+    # About 12 GiB are alive, with every copy.
+    roomy, tight = (f"--memory={int(mib * max(share, 0.4) / hosts)}MiB" for mib in (40960, 8192))
+    common = {"hosts": hosts, "crowd": share, "rest": 16}
+    brief = [
+        during(6, lambda stage: stage.cut([last], registry=True)),
+        during(2, lambda stage: stage.dead(last, power=True)),
+    ]
+    return {
+        "short-crowd": [Run("short-crowd", brief, hosts, load=0.1, rest=3, crowd=0.012)],
+        "full": [
+            Run("full-hosts", in_memory, flags=(roomy,), **common),
+            Run("full-disks-registry", spilling, flags=(tight,), spills=True, **common),
+        ],
+    }
 
 
 ENCRYPTED = ("--memory=3GiB", "--encrypt-values")

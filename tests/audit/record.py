@@ -11,7 +11,18 @@ import math
 import os
 import time
 
-now = time.monotonic
+LEAD = "AUDIT_CLOCK_LEAD"
+lead = float(os.environ.get(LEAD, 0))
+
+
+def now():
+    return time.monotonic() + lead
+
+
+def set_clock(seconds):
+    """Of this process, and of those that it starts, to agree with another machine's."""
+    global lead
+    lead, os.environ[LEAD] = seconds, str(seconds)
 
 
 class Recorder:
@@ -45,6 +56,10 @@ class Event(dict):
 
     __getattr__ = dict.get
 
+    def __init__(self, **facts):
+        super().__init__(facts)
+        self.__dict__ = self  # Many times faster than `__getattr__`.
+
     @property
     def ok(self):
         return self.end < math.inf and not self.error
@@ -54,12 +69,18 @@ class Event(dict):
 
 
 def read(folder):
+    """Each event is widened by as much as the machines' clocks may have been out."""
     events = []
-    for path in folder.glob("*.jsonl"):
+    for path in folder.rglob("*.jsonl"):
         calls = {}
         for line in path.open():
             if line.endswith("\n"):
                 facts = json.loads(line)
-                calls.setdefault(facts.pop("n"), Event(end=math.inf)).update(facts)
+                if (number := facts.pop("n")) not in calls:
+                    calls[number] = Event(end=math.inf)
+                calls[number].update(facts)
         events += calls.values()
+    if skew := max((event.skew for event in events if event.op == "clock"), default=0):
+        for event in events:
+            event.update(start=event.start - skew, end=event.end + skew)
     return sorted(events, key=lambda event: event.start)

@@ -6,6 +6,7 @@ has ended.
 
 import collections
 import contextlib
+import itertools
 import json
 import os
 import random
@@ -22,6 +23,7 @@ from faults import Etcd, paused
 from network import SWITCH, add_host, shell
 from support import MOORINGS, eventually, shared_bytes
 
+from . import crowd
 from .client import NAMES
 from .deputy import ROLES
 from .record import Recorder, now
@@ -44,43 +46,81 @@ def spoil(file, dice):
 
 
 class Stage:
+    """It acts only on the places that are `here`. On one machine, that is all of them."""
+
+    secret = None
+
     def __init__(self, record, run):
         self.record, self.run, self.random = record, run, random.Random(run.name)
         self.hosts, self.nodes, self.clients = list(range(run.hosts)), {}, {}
+        self.here = [*self.hosts, REGISTRY]
         self.folder, self.recorder = Path("/run/audit"), Recorder(record)
         self.out, self.host_of, self.listing = collections.Counter(), {}, []
         self.dropped, self.rerouting = collections.Counter(), threading.Lock()
-        self.is_done = threading.Event()
+        self.is_done, self.disk_size = threading.Event(), "16g" if run.crowd else "4g"
+        self.loaders = [
+            s for s in range(run.hosts * WORKERS_PER_HOST) if (s + 1) % WORKERS_PER_HOST
+        ]
+        self.crowd = dict(enumerate(crowd.put_rates(run.crowd), crowd.FIRST_SLOT))
 
-    def start(self):
+    @property
+    def leads(self):
+        return REGISTRY in self.here
+
+    def meet(self, news=None):
+        """Waits for the other machines, and gives the news of the one that leads."""
+        return news
+
+    def call(self, op, **facts):
+        """Records something that all the machines do together."""
+        return self.recorder.call(op, **facts) if self.leads else contextlib.nullcontext({})
+
+    def lay_network(self):
         shell(f"""
-            mount -t tmpfs none /run
-            mkdir {self.folder}
-            ln -s '{self.record}' {self.folder}/record
-            (umask 077; head -c 32 /dev/urandom | base64 > {self.folder}/secret)
             ip link set lo up
             ip link add switch address 02:00:00:00:00:fe type bridge
             ip address add {SWITCH}/24 dev switch
             ip link set switch up
         """)
-        self.recorder.note("run", name=self.run.name, hosts=self.run.hosts, copies=self.run.copies)
-        self.places = {REGISTRY: (SWITCH, []), **{host: add_host(host) for host in self.hosts}}
+        return {REGISTRY: (SWITCH, []), **{host: add_host(host) for host in self.hosts}}
+
+    def start(self):
+        shell(f"""
+            mount -t tmpfs none /run
+            mkdir {self.folder} {self.folder}/crowd
+            ln -s '{self.record}' {self.folder}/record
+        """)
+        (self.folder / "secret").touch(0o600)
+        (self.folder / "secret").write_bytes(self.secret or os.urandom(32).hex().encode())
+        self.places = self.lay_network()
         self.etcd = Etcd(self.folder / "etcd", 3)
-        self.etcd.clients = [f"{SWITCH}:{7100 + member}" for member in range(3)]
-        self.etcd.start()
-        for host in self.hosts:
-            shell(f"mkdir {self.disk(host)}; mount -t tmpfs -o size=4g none {self.disk(host)}")
+        self.etcd.clients = [f"{self.places[REGISTRY][0]}:{7100 + member}" for member in range(3)]
+        if self.leads:
+            run = self.run
+            self.recorder.note("run", name=run.name, hosts=run.hosts, copies=run.copies)
+            self.etcd.start()
+        self.meet()
+        for host in self.local(self.hosts):
+            self.disk(host).mkdir()
+            shell(f"mount -t tmpfs -o size={self.disk_size} none {self.disk(host)}")
             self.start_node(host)
-        slots = range(len(self.hosts) * WORKERS_PER_HOST)
-        self.loaders = [slot for slot in slots if (slot + 1) % WORKERS_PER_HOST]
-        for slot in self.loaders:
-            (self.folder / f"post-{slot}").mkdir()
-        for slot in slots:
-            self.start_client(slot)
+        self.meet()
+        self.start_clients()
         eventually(lambda: len(list(self.folder.glob("slot-*"))) == len(self.loaders), 60)
-        self.watchers = [threading.Thread(target=each) for each in (self.watch, self.weigh)]
+        chores = [self.watch, self.weigh] + [self.call_roll] * bool(self.crowd)
+        eventually(lambda: crowd.write_roll(self.folder) == len(self.crowd), 60)
+        (self.folder / "opening").write_text(str(self.meet(now())))
+        (self.folder / "opening").rename(self.folder / "opened")
+        self.watchers = [threading.Thread(target=each) for each in chores]
         for watcher in self.watchers:
             watcher.start()
+        time.sleep(crowd.WARM_UP if self.crowd else 0)
+
+    def close(self):
+        self.is_done.set()
+
+    def local(self, hosts):
+        return [host for host in hosts if host in self.here]
 
     def disk(self, host):
         return self.folder / f"disk-{host}"
@@ -95,32 +135,61 @@ class Stage:
             self.nodes[host] = subprocess.Popen(words, stdout=subprocess.PIPE, stderr=log)
         assert self.nodes[host].stdout.readline(), f"node {host} did not start"
 
+    def start_clients(self):
+        for slot in self.loaders:
+            (self.folder / f"post-{slot}").mkdir()
+        for slot in [*range(len(self.hosts) * WORKERS_PER_HOST), *self.crowd]:
+            if self.host_of_slot(slot) in self.here:
+                self.start_client(slot)
+
     def start_client(self, slot):
-        arguments = self.folder, slot, slot // WORKERS_PER_HOST, self.run.load
+        arguments = self.folder, slot, self.host_of_slot(slot)
+        if slot in self.crowd:
+            self.clients[slot] = crowd.Forked(*arguments, self.crowd[slot])
+            return
         module = "audit.client" if slot in self.loaders else "audit.deputy"
-        words = [sys.executable, "-m", module, *map(str, arguments)]
+        words = [sys.executable, "-m", module, *map(str, (*arguments, self.run.load))]
         self.clients[slot] = subprocess.Popen(words)
 
+    def host_of_slot(self, slot):
+        """The crowd's busiest owner is on the last host."""
+        if slot in self.crowd:
+            return (slot - crowd.FIRST_SLOT - len(self.crowd)) % len(self.hosts)
+        return slot // WORKERS_PER_HOST
+
     def slots(self, *hosts):
-        return [slot for slot in self.clients if slot // WORKERS_PER_HOST in hosts]
+        return [slot for slot in self.clients if self.host_of_slot(slot) in hosts]
+
+    def call_roll(self):
+        while not self.is_done.wait(1):
+            crowd.write_roll(self.folder)
 
     def command(self, *words, host=None):
         """Asks a node that no fault touches, if there is one."""
-        well = [each for each in self.hosts if not self.out[each]] or self.hosts
+        well = [each for each in self.nodes if not self.out[each]] or list(self.nodes)
         host = random.choice(well) if host is None else host
         words = [MOORINGS, *words, f"--node={self.folder}/node-{host}"]
         return subprocess.run(words, capture_output=True, text=True, timeout=90, check=True).stdout
 
     def watch(self):
-        while not self.is_done.wait(1.5):
-            with contextlib.suppress(subprocess.SubprocessError):
-                self.look()
+        """Machines take turns, and one whose only host has a fault leaves its turn out."""
+        period, machines = 3 if self.crowd else 1.5, len(self.hosts) // len(self.nodes)
+        first = min(self.nodes)
+
+        def until_turn():
+            return period if machines == 1 else (period * first - now()) % (period * machines)
+
+        while not self.is_done.wait(until_turn()):
+            if machines == 1 or not self.out[first]:
+                with contextlib.suppress(subprocess.SubprocessError):
+                    self.look()
 
     def look(self):
         start = now()
         status = json.loads(self.command("status", "--json"))
+        host_at = {f"{self.places[host][0]}:7400": host for host in self.hosts}
         for id, host in status["hosts"].items():
-            self.host_of[id] = int(host["address"].split(":")[0].split(".")[3]) - 1
+            self.host_of[id] = host_at[host["address"]]
         self.recorder.note("status", start=start, status=status)
         start = now()
         listed = json.loads(self.command("ls", "--json", "--limit=1000000"))
@@ -142,22 +211,35 @@ class Stage:
             for host, node in list(self.nodes.items()):
                 with contextlib.suppress(OSError):
                     used[host] = shared_bytes(SimpleNamespace(pid=node.pid))
-            spilled = {host: shutil.disk_usage(self.disk(host)).used for host in self.hosts}
+            spilled = {host: shutil.disk_usage(self.disk(host)).used for host in self.nodes}
             self.recorder.note("memory", used=used, spilled=spilled, late=late)
 
     def finish(self):
         """The clients let go of everything but stay, since closing would hide a leaked hold."""
         ended = [each for each in (*self.nodes.values(), *self.clients.values()) if each.poll()]
         for process in ended:
-            self.recorder.note("crash", why=f"{process.args} ended with {process.returncode}")
-        (self.folder / "ending").touch()
-        with self.recorder.call("ending"):
+            self.recorder.note("crash", why=f"{process.args} ended with {process.poll()}")
+        with self.call("ending"):
+            self.meet()
+            (self.folder / "ending").touch()
             sizes, deadline = None, now() + 120
             own = self.record / f"{os.getpid()}.jsonl"
             files = [path for path in self.record.glob("*.jsonl") if path != own]
             while sizes != (sizes := [path.stat().st_size for path in files]):
                 assert now() < deadline, "the clients are still busy"
                 time.sleep(3)
+            self.meet()
+        if self.leads:
+            self.sweep()
+        self.meet()
+        self.is_done.set()
+        for watcher in self.watchers:
+            watcher.join()
+        if self.leads:
+            self.look()
+        self.meet()
+
+    def sweep(self):
         for name in {*NAMES, *ROLES}:
             with (
                 self.recorder.call("unpublish", name=name),
@@ -172,45 +254,48 @@ class Stage:
                 with contextlib.suppress(subprocess.CalledProcessError):
                     self.command("cancel", ticket["id"])
         time.sleep(18 if left["tickets"] else 2)
-        self.is_done.set()
-        for watcher in self.watchers:
-            watcher.join()
-        self.look()
 
     def pick(self, count=1):
         return self.random.sample([host for host in self.hosts if not self.out[host]], count)
 
     def fellow_keepers(self):
         """The hosts that keep the most values together, the owner first."""
-        return list(collections.Counter(map(tuple, self.listing)).most_common(1)[0][0])
+        return list(self.meet(collections.Counter(map(tuple, self.listing)).most_common(1))[0][0])
 
     @contextlib.contextmanager
     def fault(self, kind, hosts=(), **facts):
         touched = [*hosts, *(facts["others"] if kind == "pair" else ())]
         self.out.update(touched)
-        with self.recorder.call("fault", kind=kind, hosts=list(hosts), **facts) as got:
+        self.meet()
+        with self.call("fault", kind=kind, hosts=list(hosts), **facts) as got:
+            self.meet()
             yield got
+            self.meet()
+        self.meet()
         self.out.subtract(touched)
 
     @contextlib.contextmanager
     def dropping(self, routes):
         """Faults that overlap may drop the same route."""
 
-        def change(step, verb, tail=""):
+        def change(step):
             lines = []
             with self.rerouting:
                 for source, target in routes:
                     was_dropped = self.dropped[source, target] > 0
                     self.dropped[source, target] += step
-                    if was_dropped != (self.dropped[source, target] > 0):
-                        device = "switch" if source == REGISTRY else "eth0"
-                        words = f"ip neigh {verb} {self.places[target][0]} dev {device} {tail}"
-                        lines.append(" ".join([*self.places[source][1], words]))
+                    if source in self.here and was_dropped != (self.dropped[source, target] > 0):
+                        lines += self.rerouting_commands(source, target, not was_dropped)
                 shell("\n".join(lines))
 
-        change(1, "replace", f"lladdr {NOWHERE} nud permanent")
+        change(1)
         yield
-        change(-1, "del")
+        change(-1)
+
+    def rerouting_commands(self, source, target, is_dropped):
+        entry = f"{self.places[target][0]} dev {'switch' if source == REGISTRY else 'eth0'}"
+        change = f"replace {entry} lladdr {NOWHERE} nud permanent" if is_dropped else f"del {entry}"
+        return [" ".join([*self.places[source][1], "ip neigh", change])]
 
     def routes(self, hosts, others, way="both"):
         out = [(host, other) for host in hosts for other in others]
@@ -227,6 +312,10 @@ class Stage:
         ):
             yield
 
+    def processes(self, hosts=(), slots=()):
+        nodes = [self.nodes[host] for host in self.local(hosts)]
+        return nodes + [self.clients[slot] for slot in slots if slot in self.clients]
+
     @contextlib.contextmanager
     def dead(self, *hosts, power=False):
         """Without power, the workers die too, and nothing tells the peers' sockets."""
@@ -234,11 +323,12 @@ class Stage:
         others = [place for place in self.places if place not in hosts] if power else []
         with self.fault("dead", hosts) as got:
             with self.dropping(self.routes(hosts, others)):
-                for process in [*map(self.nodes.get, hosts), *map(self.clients.get, slots)]:
+                for process in self.processes(hosts, slots):
                     process.kill()
                 yield got
             got.setdefault("known", now())
-            for host in hosts:
+            self.meet()
+            for host in self.local(hosts):
                 self.nodes[host].wait()
                 self.start_node(host)
             for slot in slots:
@@ -246,8 +336,7 @@ class Stage:
 
     @contextlib.contextmanager
     def frozen(self, *hosts, workers=True):
-        processes = [*map(self.nodes.get, hosts), *map(self.clients.get, self.slots(*hosts))]
-        pids = [process.pid for process in processes[: None if workers else len(hosts)]]
+        pids = [process.pid for process in self.processes(hosts, self.slots(*hosts) * workers)]
         with self.fault("frozen", hosts, workers=workers), paused(*pids):
             yield
 
@@ -274,40 +363,44 @@ class Stage:
 
         def shrink():
             while not is_over.wait(1):
-                for disk in map(self.disk, hosts):
+                for disk in disks:
                     size = shutil.disk_usage(disk).used + 4096
                     shell(f"mount -o remount,size={size} {disk} 2>/dev/null || true")
 
+        disks = [self.disk(host) for host in self.local(hosts)]
         is_over, thread = threading.Event(), threading.Thread(target=shrink, daemon=True)
         with self.fault("disk-full", hosts):
             thread.start()
             yield
             is_over.set()
             thread.join()
-            shell("\n".join(f"mount -o remount,size=4g {self.disk(host)}" for host in hosts))
+            shell("\n".join(f"mount -o remount,size={self.disk_size} {disk}" for disk in disks))
 
     def damage(self, host):
         """Overwrites a few bytes of each of its spill files, or cuts it short."""
         with self.fault("damage", [host]) as got:
-            got["files"] = 0
-            for link in Path(f"/proc/{self.nodes[host].pid}/fd").iterdir():
+            got["files"], dice = 0, random.Random(self.random.random())
+            links = [Path(f"/proc/{node.pid}/fd").iterdir() for node in self.processes([host])]
+            for link in itertools.chain(*links):
                 with contextlib.suppress(OSError, ValueError):
                     if os.readlink(link).startswith(str(self.disk(host))):
                         with open(link, "r+b") as file:
-                            spoil(file.fileno(), self.random)
+                            spoil(file.fileno(), dice)
                         got["files"] += 1
 
     @contextlib.contextmanager
     def frozen_workers(self, *slots):
-        pids = [self.clients[slot].pid for slot in slots]
+        pids = [process.pid for process in self.processes(slots=slots)]
         with self.fault("frozen-workers", slots=slots), paused(*pids):
             yield
 
-    def end_worker(self, slot, how):
-        with self.fault("killed-worker" if how == signal.SIGKILL else "left", slots=[slot]):
-            self.clients[slot].send_signal(how)
-            self.clients[slot].wait(90)
-        self.start_client(slot)
+    def end_workers(self, how, *slots):
+        with self.fault("killed-worker" if how == signal.SIGKILL else "left", slots=slots):
+            for process in self.processes(slots=slots):
+                process.send_signal(how)
+                process.wait(90)
+        for slot in self.clients.keys() & slots:
+            self.start_client(slot)
 
     @contextlib.contextmanager
     def no_registry(self, *hosts):
@@ -319,14 +412,17 @@ class Stage:
         with self.fault("registry-down"):
             self.etcd.kill()
             yield
-            if emptied:
+            if emptied and self.leads:
                 shutil.rmtree(self.etcd.data)
-            self.etcd.start()
-            if emptied:
+            if self.leads:
+                self.etcd.start()
+            if emptied and self.leads:
                 self.command("restore")
 
     def kill_registry_leader(self):
         with self.fault("registry-down"):
+            if not self.leads:
+                return
             leader = self.etcd.leader()
             leader.kill()
             eventually(self.etcd.leader, 60)

@@ -5,13 +5,14 @@ Recovery had been rewritten, and much had been added since [the first audit](aud
 while things fail, and judges the record.
 
 ```sh
-make audit                         # every pass, three runs side by side: half an hour on five cores
+make audit                         # the light passes, three runs side by side: half an hour on five cores
 make audit AUDIT="apart pairs"     # passes or runs by name; --help lists them
+make audit AUDIT=full              # under full load: 11 minutes on 32 cores
 ```
 
 It needs user namespaces, `ip` and etcd, and no root. It prints a verdict for each run, keeps the records and the nodes' logs, and exits with 0 only if
-every promise held. `AUDIT="--judge --records FOLDER"` judges one run again. `tests/test_recorded_faults.py` makes the short run, then doctors its
-record in a dozen ways, and the judge must object to each.
+every promise held. `AUDIT="--judge --records FOLDER"` judges one run again. `tests/test_recorded_faults.py` makes two short runs, then doctors their
+records in twenty ways, and the judge must object to each.
 
 ## The promises
 
@@ -27,7 +28,7 @@ The names are the judge's.
 | once and in order; messages arrive | A message is missing only if its receiver has gone, or its sender's host went before a flush. |
 | the silent are expelled; no revival | After 33 s of silence, or after the first `Expelled`, no call of that worker succeeds, and no new worker can use its handles. |
 | errors have causes; waits have causes; calls end | [The table of explanations](../docs/promises.md#what-counts-as-an-explanation). It covers expulsions before 29 s, `HandleExpired` after a load that failed, and `Unavailable` for a value that is known to be lost. |
-| repaired on time | No value is short of a copy once its repair is due. |
+| repaired on time | No value is short of a copy once its repair is due, unless all its keepers are silent. |
 | freed on time | No listing shows a value 15 s after its last hold ended, or after a silent host that had to do with it returned or was expelled. |
 | lookups are fresh | A `lookup` gives what some call published, or `NotFound`, and nothing had surely been written over that. A name holds its values like any other holder. |
 | senders switch; a replaced worker can't publish | A second after a take-over, nothing that is sent to the name reaches the old holder. |
@@ -36,6 +37,16 @@ The names are the judge's.
 | detours are prompt | Under a cut between two hosts, no message takes over 3 s, and the cut explains no error. A suspended job explains none either, nor a slow host one of another host's puts or fetches. |
 | disks are freed | Nothing is spilled at the end. A full disk explains only `StoreFull`, within 21 s, and that host's waits. Damage explains `ValueLost` only if it hit every keeper. |
 | memory comes back | At the end, with every worker still connected, there are no values or handles, and the kernel counts at most 16 MB for each node. |
+
+A second independent reader went through the pages again. These promises are made there and are not checked here.
+
+| promise | what checks it |
+| --- | --- |
+| `published()` takes effect at one moment. | `moorings check --published` |
+| With no timeout, a fetch or a put gives up in 50 s. Once all keepers are expelled, only `Unavailable` will do. | `moorings check`. Here any wait with a cause passes. |
+| Nothing can write to a sealed draft, nor an expelled worker to another value. Damage on the wire is detected. | `moorings check` |
+| Memory comes back on time *on each host* while the load runs. | `moorings check`. Here it is exact only in the listings, and at the end. |
+| What `status`, `why` and the metrics say; the limits on memory beyond `--memory`; C, Fortran and the integrations. | Their own tests, with no load. |
 
 ## The load
 
@@ -120,7 +131,61 @@ All 20 runs, on separate 8-core machines, three at a time. That overloaded them:
 | 854c63d, which lacks only [the fix of probes](bugs.md#two-from-the-audit-of-the-second-round) | 18 | "Repaired on time", in one listing each of `slow` and `detours`. |
 
 **Those two are open, and we did not run them again.** In `slow`, one listing, 28 s into a cap of 10 Mbit/s, showed the slow host's groups as short. It took 3.6 s, so that host's answer must have missed the 2 s in which it has to start or go on.
-In `detours`, the short groups were kept by a dead host and by one that this death had cut off from all the rest. Nobody could have repaired them, so that alarm may be the judge's mistake; no second reader has seen it. Neither run lost a value or gave a wrong byte.
+In `detours`, the short groups were kept by a dead host and by one that this death had cut off from all the rest. Nobody could have repaired them, so that alarm was the judge's mistake: the page says that a repair's time starts again after "the other keepers out too".
+The judge now excuses a short value only if *every* keeper that the listing names is dead, frozen or cut off, or was too recently for a repair to be due. With one sound keeper it objects as before, and a doctored record shows that.
+Neither run lost a value or gave a wrong byte.
+
+## Under full load
+
+The pass `full` has a **crowd** on the same nodes as the recording clients: 1,000 more Python processes, which put 460 values a second of 1 KB to 1 MB, with Zipf owners.
+Each value goes to 110 workers, who pass it on about every 20 s until it is 65 s old. One handoff in 250 is fetched. That offers 220,000 handoffs a second on 3.3 million handles.
+A dead host takes its share of the handles with it, so the load falls and takes a minute to recover. Each verdict gives the load that there really was.
+
+| the crowd could have been | |
+| --- | --- |
+| `moorings bench counts` on the same nodes | It ends when one of its workers is expelled, and counts its errors with no times, so none could be matched with a cause. |
+| the recording clients, a thousand of them | 50 million handoffs would be 20 GB of record. |
+| **a program of the same shape that records selectively** | Every put and fetch is recorded, and judged like any other. Messages between each two workers are numbered, and each ends with a last one to everybody, so a tally, the errors and any number out of turn say all. A run is 200 MB, and is judged in a minute. |
+
+Its first version waited for each put. Between machines the busiest owner then fell a minute behind, and the handles never reached 3 million. It now uses `put_async`.
+
+| run | faults, 16 s apart |
+| --- | --- |
+| `full-hosts` | The busiest owner's host loses power for 12 s. 21 workers are killed, 21 paused for 27 s and 21 for 35 s, and one leaves. Two keepers are cut from each other for 12 s. A host is paused for 10 s. One is cut off from everything for 38 s, and so expelled. Two keepers die at once, and are restarted. |
+| `full-disks-registry` | With 8 GiB of memory in all for about 12 of copies: one disk is full for 30 s. etcd's leader is killed. All of etcd is down for 35 s; is down while a host dies; is emptied and restored. The busiest host's spill files are damaged three times. |
+
+### On separate machines
+
+Each machine is one host, and the first has etcd too. Run this as root on each, with its own rank. Eight machines of 8 cores carry the full load. On four, give `--share 0.5`.
+
+```sh
+PYTHONPATH=tests .venv/bin/python -m audit full --records /tmp/audit --secret-file secret \
+    --rank 3 --machines 10.0.0.1 10.0.0.2 10.0.0.3 10.0.0.4 10.0.0.5 10.0.0.6 10.0.0.7 10.0.0.8
+```
+
+All go through the same plan, meet before and after each fault, and do their own part. A cut is an `ip rule` that sends the nodes' and etcd's ports nowhere, so the machines' own line, on port 7500, is spared.
+That line also carries the tickets, and at the end the records, to the first machine, which gives the verdict. Each machine takes the first's clock at the start, and compares again at the end.
+Every event is widened by the largest error that this shows, which was 10 to 12 ms.
+
+### Trials
+
+| where | share | handoffs a second under faults | result |
+| --- | --- | --- | --- |
+| one busy machine, both runs | 0.1 | 18,000 and 20,000 | held |
+| four machines, `full-hosts`, with the crowd that waited for its puts | 1 | 117,000; each node's loop had a whole core | **finding 10**. Three puts and a flush also ran out of time during repairs. |
+| four machines, both runs | 0.5 | 82,000 and 94,000 | **finding 10** in the first; the second held |
+
+### The final pass
+
+This was planned before it began. It is made once, on the frozen code, with the plans, seeds and judge of that commit.
+
+| part | command | where |
+| --- | --- | --- |
+| the 20 light runs | `make audit` | any machines, with two cores for each run |
+| full load on one machine | `make audit AUDIT=full` | 32 cores, with nothing else running |
+| full load on several | the command above | eight machines of 8 cores |
+
+It is clean only if all 24 verdicts say `held`. A run that fails is not repeated until the system has been mended. A full run whose mean is under 180,000 handoffs a second counts as a run at that lesser load, and is reported so.
 
 ## Findings
 
@@ -135,6 +200,7 @@ In `detours`, the short groups were kept by a dead host and by one that this dea
 | 7 | A put of 137 MB that was aimed at a slow consumer stayed with it, and raised `NotSaved` after 10 s. So, once, did one of 11 MB that was not aimed there, which could not be reproduced. | Mended for the first. The second has not come back. |
 | 8 | `ValueLost` is not final for a small value: a carried handle can bring its bytes to that host later. | Stated. |
 | 9 | A cancelled load of an open ticket with a lost value ends the ticket unseen, so the retry raises `HandleExpired`. | Stated. |
+| 10 | **A repair starved the fetches of the host that it was filling,** for up to 30 s, though a sound keeper had the value. A fetch waited until the repair came to its value. It takes thousands of values in a group, so only the full load showed it. | Open. |
 
 In no run did a fetch give wrong bytes, or a listing lack a value that was held. Apart from finding 1, no value was lost unless all its keepers had died or been damaged.
 
@@ -146,4 +212,5 @@ In no run did a fetch give wrong bytes, or a listing lack a value that was held.
 - It has no slow disk, no starved CPU, no racks, no `moorings run`, and no C or Fortran.
 - When faults overlap, nearly any wait has a cause. The storms test what is lost, leaked or wrong, and hardly the waits.
 - Nothing says where a published object itself is kept, so any double death explains `ValueLost` from a `lookup`.
-- The load is light beside the full one: a few hundred handoffs a second.
+- Under full load the largest group is about 1 GB, so by the page's 20 MB/s a repair is not due for 40 to 55 s. Late repairs and slow ticket calls can hardly show there, and are left to the light runs.
+- The full runs have no slow link, no suspension, no overlapping faults of hosts, and no two deaths 10 s apart. The crowd's fetches are uniform, and not Zipf.

@@ -85,6 +85,7 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [Any machine](any-machine.md): a test that compared a spin with a sleep, and what two cores leave out.
 - [Loom](loom.md): the ring and the store in every order of their threads, and twelve bugs planted to test that.
 - [Releasing](releasing.md): a wheel with no container, nodes of different versions, and the site.
+- [The promises' last exceptions](exceptions.md): what "final" can mean, tickets that nobody got, and what no design can know.
 - [Bugs](bugs.md): each one, with the run that showed it.
 - [Measuring](measuring.md): making a load that does not flatter.
 - [A second full load](second-load.md): one written without sight of the first, and timing every kind of handoff.

@@ -453,6 +453,15 @@ def test_a_value_that_is_held_is_listed_while_any_keeper_answers(
     assert violations(events, faults) == ["not listed"] * missing
 
 
+def test_a_handle_to_a_small_value_that_was_called_lost_never_fetches(violations):
+    key = "0-1000-00000000002c"
+    events = {
+        0: [[30, "make", key, []], [30, "saved", key, "v1", 30]],
+        4: [[50, "fail", "fetch", key, 50, "ValueLost", ""], [54, "found", key]],
+    }
+    assert violations(events, [death(0, 40), death(1, 40)]) == ["fetched after ValueLost"]
+
+
 def test_a_value_that_was_called_lost_is_never_fetched(violations):
     key = "0-9000-00000000002c"
     events = {

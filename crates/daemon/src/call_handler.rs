@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use moorings_ipc::{Address, Call, Failure, Notice, Outcome, Pin};
 use moorings_protocol::{
-    self as protocol, Host, Misuse, NodeId, Reason, Slab, Time, ValueId, View, WorkerId,
+    self as protocol, Handle, Host, Misuse, NodeId, Reason, Slab, Time, ValueId, View, WorkerId,
 };
 use moorings_registry::Error;
 use moorings_shm::Blob;
@@ -144,8 +144,8 @@ impl CallHandler<'_> {
                 self.find_room(RoomRequest { call: key, len, since }, purpose)
             }
             Some(Waiting::Part { handle, part, .. }) => {
-                let (value, part) = (handle.value, part.clone());
-                self.fetch_part(key, value, part)
+                let (handle, part) = (*handle, part.clone());
+                self.fetch_part(key, handle, part)
             }
             Some(Waiting::Saving { room_by, .. }) if *room_by <= self.now => {
                 self.host.node_mut().into_iter().for_each(|n| n.abandon_if_refused(key.0, key.1));
@@ -357,7 +357,11 @@ impl CallHandler<'_> {
     }
 
     /// Called again for as long as the fetch waits, since room may come free or the keepers change.
-    fn fetch_part(&mut self, key: CallKey, value: ValueId, part: Slab) {
+    fn fetch_part(&mut self, key: CallKey, handle: Handle, part: Slab) {
+        if self.host.node().is_some_and(|node| node.refuses_to_fetch(handle)) {
+            return self.fetch_whole_for_part(key);
+        }
+        let value = handle.value;
         if let Some(blob) = self.copies.use_blob(value) {
             return self.lend(key, blob, part.span());
         }

@@ -42,6 +42,8 @@ pub(crate) enum Signal {
     /// The last holder on this node has let go of it.
     Unheld(ValueId),
     CarriedBytesArrived,
+    /// A ticket call is about to fail because this value is lost.
+    CallLost(ValueId),
     /// This node keeps the value, so it needs the bytes.
     Keep(Handle, Purpose),
     Unkeep(ValueId),

@@ -9,9 +9,11 @@
 //!
 //! A repair keeps a copy only within the host's capacity. The room beyond that is for fetches, and a
 //! kept copy would never leave it.
+//!
+//! Once this node has called a value lost, it fetches it for no listed handle, whatever bytes are here.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     mem::{replace, take},
 };
 
@@ -32,6 +34,8 @@ pub(crate) struct Copies {
     fetches: BTreeMap<CallKey, Handle>,
     /// The size of all the copies that are [`Keeping::Kept`].
     kept_bytes: u64,
+    /// Never forgotten, since a carried handle can bring the bytes at any time.
+    called_lost: BTreeSet<ValueId>,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -111,6 +115,9 @@ impl Copies {
     /// The caller has acquired the handle in transit. The end of the fetch releases it.
     pub fn fetch(&mut self, cx: &mut Context, key: CallKey, handle: Handle) {
         self.fetches.insert(key, handle);
+        if self.refuses(handle) {
+            return self.end_fetch(cx, key, Err(Reason::ValueLost));
+        }
         self.copy_of(handle).fetches.push(key);
         cx.signal(Signal::Review(handle.value));
     }
@@ -235,13 +242,27 @@ impl Copies {
 
     /// A keeper has turned out to lack the value. Only the owner can say whether all of them do.
     pub fn on_lacking(&self, cx: &mut Context, value: ValueId) {
-        let is_fetched = self.copies.get(&value).is_some_and(|copy| !copy.fetches.is_empty());
-        if let Some(owner) = cx.view().owner_of(value).filter(|_| is_fetched) {
+        if let Some(owner) = cx.view().owner_of(value).filter(|_| self.is_fetched(value)) {
             cx.tell(owner, Message::IsLost(value));
         }
     }
 
-    pub fn fail_fetches(&mut self, cx: &mut Context, value: ValueId, reason: Reason) {
+    /// A worker here is about to be told that the value is lost, so no fetch may still succeed.
+    pub fn call_lost(&mut self, cx: &mut Context, value: ValueId) {
+        if !cx.has(Flaw::TakeBackLost) {
+            self.called_lost.insert(value);
+        }
+        self.fail_fetches(cx, value, Reason::ValueLost);
+    }
+
+    /// No keeper will ever have the value. That is said only to a fetch that still lacks it.
+    pub fn on_lost(&mut self, cx: &mut Context, value: ValueId) {
+        if self.is_fetched(value) {
+            self.call_lost(cx, value);
+        }
+    }
+
+    fn fail_fetches(&mut self, cx: &mut Context, value: ValueId, reason: Reason) {
         for key in self.copies.get(&value).map(|copy| copy.fetches.clone()).unwrap_or_default() {
             self.end_fetch(cx, key, Err(reason));
         }
@@ -291,8 +312,10 @@ impl Copies {
             // A keeper that is still looking for the bytes waits for an absent one.
             let may_return = cx.view().is_down(value.group()) || copy.keeping != Keeping::No;
             cx.want_view();
-            let reason = if may_return { Reason::Down } else { Reason::ValueLost };
-            return self.fail_fetches(cx, value, reason);
+            return match may_return {
+                true => self.fail_fetches(cx, value, Reason::Down),
+                false => self.on_lost(cx, value),
+            };
         }
 
         let purpose = match copy.keeping {
@@ -337,6 +360,15 @@ impl Copies {
         self.copies.get(&value).filter(|copy| copy.bytes == Bytes::Here).map(|copy| copy.size)
     }
 
+    /// Whether a fetch through this handle fails, even if the bytes are here.
+    pub fn refuses(&self, handle: Handle) -> bool {
+        !handle.carried && self.called_lost.contains(&handle.value)
+    }
+
+    fn is_fetched(&self, value: ValueId) -> bool {
+        self.copies.get(&value).is_some_and(|copy| !copy.fetches.is_empty())
+    }
+
     pub fn has_handle(&self, holder: Holder, handle: Handle) -> bool {
         let copy = self.copies.get(&handle.value);
         copy.is_some_and(|copy| copy.size == handle.size && copy.carriers.has_handle(holder))
@@ -368,7 +400,7 @@ impl Copies {
         self.copies.values().map(|copy| copy.carriers.handles_of_workers()).sum()
     }
 
-    /// Entries in every table.
+    /// Entries in every table that empties.
     pub fn len(&self) -> usize {
         self.copies.len() + self.fetches.len()
     }

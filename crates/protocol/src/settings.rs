@@ -126,6 +126,8 @@ pub enum Flaw {
     ForgetUnreadable,
     /// A carried handle is delivered and covered before its bytes have arrived.
     CarriedWithoutBytes,
+    /// A host that has called a value lost fetches it after all, if its bytes turn up.
+    TakeBackLost,
     /// An owner frees a value without telling those that expect it.
     NoUnexpect,
     /// A host goes on expecting a value from a node that has been expelled.

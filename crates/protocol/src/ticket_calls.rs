@@ -15,7 +15,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use crate::{
     Flaw, GroupId, Handle, Handles, Holder, Message, NODE_ITSELF, Outcome, Reason, Term, Ticket,
-    TicketId, TicketOp,
+    TicketId, TicketOp, ValueId,
     context::{CallKey, Context, Signal},
     holder::HoldKind,
     published::Edition,
@@ -54,8 +54,8 @@ struct Call {
     goal: Goal,
     ticket: TicketId,
     handles: Vec<Handle>,
-    /// The call fails if one of this many handles, from the first, is of a lost value.
-    required: usize,
+    /// The call fails if one of these is lost.
+    required: Vec<ValueId>,
     /// Nothing is held for a worker that has gone, or for the node itself.
     has_worker: bool,
     unanswered: usize,
@@ -121,7 +121,7 @@ impl TicketCalls {
         key: CallKey,
         goal: Goal,
         ticket: Ticket,
-        required: usize,
+        required: Vec<ValueId>,
     ) {
         let Ticket { id, handles, .. } = ticket;
         let is_down = |handle: &Handle| !handle.carried && cx.view().is_down(handle.value.group());
@@ -272,13 +272,15 @@ impl TicketCalls {
             let call = self.calls.remove(&key).expect("it was there a moment ago");
             return self.begin_round(cx, key, Call { goal: Goal::Spend, ..call });
         }
-        let is_lost =
-            |handle: &Handle| !handle.carried && cx.view().lost.contains(&handle.value.group());
+        let is_lost = |value: &ValueId| cx.view().lost.contains(&value.group());
+        let lost = call.required.iter().copied().find(is_lost);
+        lost.into_iter().for_each(|value| cx.signal(Signal::CallLost(value)));
         let result = match call.goal {
             Goal::CancelOpen | Goal::Confirm(_) | Goal::EndPublished => Ok(Outcome::Nothing),
+            // Ahead of `Expired`, since an earlier load that found it lost has let the others go.
+            _ if lost.is_some() => Err(Reason::ValueLost),
             Goal::Make(_) if !call.are_all_there => Err(Reason::ValueLost),
             _ if !call.are_all_there => Err(Reason::Expired),
-            _ if call.handles.iter().take(call.required).any(is_lost) => Err(Reason::ValueLost),
             _ => Ok(Outcome::Nothing),
         };
         self.end(cx, key, result);
@@ -318,7 +320,7 @@ mod tests {
         let (mut calls, mut cx) = (TicketCalls::default(), context(C));
         let ticket =
             Ticket { id: TICKET, kind: TicketKind::Open, handles: vec![handle(1), handle(2)] };
-        calls.begin(&mut cx, CALL, goal, ticket, 1);
+        calls.begin(&mut cx, CALL, goal, ticket, vec![handle(1).value]);
         (calls, cx)
     }
 

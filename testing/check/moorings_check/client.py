@@ -34,6 +34,7 @@ class Held:
     form: str  # "array", "bytes", or "object": a dict of an array and the handles nested in it
     handle: moorings.Handle
     aimed_at: tuple[str, ...] = ()
+    was_lost: bool = False
 
     def packed(self) -> tuple[str, str, moorings.Handle]:
         return self.key, self.form, self.handle
@@ -151,6 +152,7 @@ class Client:
             data = self.call("fetch", held.key, self._fetch_async, held.handle, timed=False)
         else:
             data = self.call("fetch", held.key, held.handle.fetch)
+        self.note_fetch(held, data)
         if data is FAILED:
             return None, []
         inner = []
@@ -158,6 +160,12 @@ class Client:
             data, inner = data["words"], [self.hold(*packed) for packed in data["inner"]]
         self.log("read", held.key, began, values.difference(held.key, data))
         return data, inner
+
+    def note_fetch(self, held: Held, data: object) -> None:
+        if data is FAILED:
+            held.was_lost |= self.last_error is moorings.ValueLost
+        elif held.was_lost:
+            self.log("found", held.key)
 
     def _fetch_async(self, handle: moorings.Handle, timeout: None) -> object:
         self.log("fetch-async")
@@ -173,6 +181,7 @@ class Client:
             data = self.call("fetch", held.key, held.handle.fetch_rows, start * unit, stop * unit)
         else:
             data = self.call("fetch", held.key, held.handle.fetch_slab, slice(start, stop, step))
+        self.note_fetch(held, data)
         if data is not FAILED:
             self.log("read", held.key, began, values.difference(held.key, data, start, stop, step))
 

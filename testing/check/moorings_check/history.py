@@ -452,8 +452,12 @@ class Reader:
         self.history.last_read[key] = max(self.history.last_read[key], self.worker.last_success)
         if wrong:
             self.odd("misread", at, key, wrong)
-        if key in self.told_lost and not is_small(key):  # a small one may come with another handle
-            self.odd("found", at, key)
+        # A small one may be read through a carried handle, so its client judges each handle itself.
+        if key in self.told_lost and not is_small(key):
+            self.on_found(at, key)
+
+    def on_found(self, at: float, key: str) -> None:
+        self.odd("found", at, key)
 
     def on_keep(self, at: float, number: int, key: str) -> None:
         self.keeping[number, key] = at, self.worker

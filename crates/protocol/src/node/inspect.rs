@@ -119,6 +119,11 @@ impl Node {
         self.copies.has(value)
     }
 
+    /// Whether this node has called the value lost. The driver must then read none of it for this handle.
+    pub fn refuses_to_fetch(&self, handle: Handle) -> bool {
+        self.copies.refuses(handle)
+    }
+
     /// Copies that are here only to make the next fetch quick.
     pub fn spares(&self) -> Vec<ValueId> {
         self.copies.spares()

@@ -14,8 +14,8 @@ pub use inspect::{Census, Listing};
 pub use published::NODE_ITSELF;
 
 use crate::{
-    Change, Event, Flaw, Handle, Health, Holder, Message, NodeId, Parcel, Reason, Settings, Store,
-    Time, ValueId, View, WorkerId,
+    Change, Event, Flaw, Handle, Health, Holder, Message, NodeId, Parcel, Settings, Store, Time,
+    ValueId, View, WorkerId,
     context::{Context, Signal},
     copies::Copies,
     held_tickets::HeldTickets,
@@ -269,7 +269,7 @@ impl Node {
             Message::Expect(handle) if self.keeper.is_unreadable(handle.value) => {}
             Message::Expect(handle) => self.copies.expect(cx, handle, from),
             Message::Unexpect(value) => self.unexpect(value),
-            Message::Lost(value) => self.copies.fail_fetches(cx, value, Reason::ValueLost),
+            Message::Lost(value) => self.copies.on_lost(cx, value),
             Message::Pulling => self.puts.on_pulling(cx, from),
             Message::NoRoom(value) => self.puts.on_no_room(cx, from, value),
             Message::FoundRoom(value) => self.puts.on_found_room(from, value),
@@ -337,6 +337,7 @@ impl Node {
             Signal::CarriedBytesArrived => {
                 self.mail.open_held_back(cx, |value| self.copies.has(value))
             }
+            Signal::CallLost(value) => self.copies.call_lost(cx, value),
             Signal::Keep(handle, purpose) => self.copies.keep(cx, handle, purpose),
             Signal::Unkeep(value) => {
                 self.puts.on_unkept(cx, value);

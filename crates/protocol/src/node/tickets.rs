@@ -16,12 +16,12 @@ use std::time::Duration;
 use super::Node;
 use crate::{
     CallId, Content, Handle, Holder, Misuse, Outcome, Reason, Term, Ticket, TicketId, TicketKind,
-    WorkerId, context::CallKey, holder::HoldKind, ticket_calls::Goal,
+    ValueId, WorkerId, context::CallKey, holder::HoldKind, ticket_calls::Goal,
 };
 
 impl Node {
     /// Ends once the ticket holds its handles. The worker keeps its own. An open ticket is refused if
-    /// one of its first `required` handles is of a lost value.
+    /// one of its first `required` handles is of a lost value that this host can't fetch.
     pub fn make_ticket(
         &mut self,
         worker: WorkerId,
@@ -54,6 +54,7 @@ impl Node {
                 self.cx.finish(key, Ok(Outcome::Nothing));
             }
             TicketKind::Open => {
+                let required = self.needing_keepers(&ticket, required);
                 self.ticket_calls.begin(
                     &mut self.cx,
                     key,
@@ -68,7 +69,7 @@ impl Node {
     }
 
     /// Ends once the worker holds one of each of the ticket's handles. A value that is lost fails
-    /// the load only if it is among the first `required`.
+    /// the load only if it is among the first `required`, and this host can't fetch it.
     pub fn load(
         &mut self,
         worker: WorkerId,
@@ -94,6 +95,7 @@ impl Node {
             self.cx.finish(key, Err(Reason::Expired));
         } else {
             let goal = if ticket.kind == TicketKind::Open { Goal::Prepare } else { Goal::Check };
+            let required = self.needing_keepers(&ticket, required);
             self.ticket_calls.begin(&mut self.cx, key, goal, ticket, required);
         }
         self.route_signals();
@@ -108,7 +110,7 @@ impl Node {
             TicketKind::Addressed(to) => self.post_for_receipts(key, to, &[], content),
             TicketKind::Reusable => self.post_for_receipts(key, &[ticket.id.maker], &[], content),
             TicketKind::Open => {
-                self.ticket_calls.begin(&mut self.cx, key, Goal::CancelOpen, ticket, 0)
+                self.ticket_calls.begin(&mut self.cx, key, Goal::CancelOpen, ticket, Vec::new())
             }
         }
         self.route_signals();
@@ -129,6 +131,13 @@ impl Node {
     /// Whether all who could own this node's groups after it know of every ticket that has ended.
     pub fn has_confirmed_ends(&self) -> bool {
         self.keeper.is_confirmed()
+    }
+
+    /// Of the ticket's first `count` values, those that this host can't fetch by itself. To call any
+    /// other lost would throw away what may be its last copy.
+    fn needing_keepers(&self, ticket: &Ticket, count: usize) -> Vec<ValueId> {
+        let is_at_hand = |h: &&Handle| self.copies.has(h.value) && !self.copies.refuses(**h);
+        ticket.handles.iter().take(count).filter(|h| !is_at_hand(h)).map(|h| h.value).collect()
     }
 
     /// Checks a call about a ticket, for which the worker must hold the handles `held`.

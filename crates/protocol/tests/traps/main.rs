@@ -11,6 +11,7 @@ mod down;
 mod failover;
 mod fetching;
 mod late_loads;
+mod lost;
 mod nests;
 mod newcomers;
 mod pairs;

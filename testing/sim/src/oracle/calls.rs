@@ -140,6 +140,8 @@ impl Oracle {
                     RightBytes,
                     "{worker} read {found:?} in {value}"
                 );
+                let is_back = self.called_lost.contains(&(worker.node, value));
+                ensure!(!is_back || call.handles[0].carried, StaysLost, "{worker} read {value}");
                 return Ok(written.inner.clone());
             }
             (Goal::Flush(receivers, last), Outcome::Nothing) => {
@@ -174,6 +176,9 @@ impl Oracle {
 
     fn on_failure(&mut self, cluster: &Cluster, to: WorkerId, call: &Call, why: Reason) -> Verdict {
         ensure!(self.has_cause(cluster, to, call, why), Cause, "{to} got {why:?} for {call:?}");
+        if why == Reason::ValueLost {
+            self.note_called_lost(to, call);
+        }
         match (&call.goal, why) {
             (Goal::Fetch, Reason::ValueLost)
                 if self.is_live(to) && self.is_unreadable(cluster, &call.handles[0]) =>
@@ -193,6 +198,21 @@ impl Oracle {
             _ => {}
         }
         Ok(())
+    }
+
+    /// A ticket call does not say which value it means, so it counts if only one can be meant.
+    fn note_called_lost(&mut self, worker: WorkerId, call: &Call) {
+        let meant: Vec<&Handle> = match call.goal {
+            Goal::MakeTicket(index) | Goal::Load(index) if self.is_live(worker) => {
+                let is_lost = |h: &&Handle| self.lost_groups.contains(&h.value.group());
+                self.tickets[index].outer().iter().filter(is_lost).collect()
+            }
+            Goal::Fetch => call.handles.iter().collect(),
+            _ => Vec::new(),
+        };
+        if let [handle] = meant[..] {
+            self.called_lost.insert((worker.node, handle.value));
+        }
     }
 
     pub fn note_spent(&mut self, index: usize) {

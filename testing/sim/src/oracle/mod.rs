@@ -46,6 +46,8 @@ pub enum Promise {
     Reclaimed,
     /// An open ticket that has been loaded or cancelled never holds a value again.
     StaysEnded,
+    /// A node that has called a value lost never fetches it for a listed handle.
+    StaysLost,
     /// Messages arrive once and in order.
     OnceInOrder,
     /// Every error, expulsion and take-over has a cause.
@@ -107,6 +109,8 @@ pub struct Oracle {
     damaged: BTreeSet<ValueId>,
     /// The groups that left the view when all their keepers were dead.
     lost_groups: BTreeSet<GroupId>,
+    /// What each node has told a worker is lost.
+    called_lost: BTreeSet<(NodeId, ValueId)>,
     /// The open tickets whose load or cancel has returned.
     ended_tickets: FxHashSet<TicketId>,
     clean_up: reclaiming::CleanUp,

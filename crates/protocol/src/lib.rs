@@ -19,6 +19,7 @@
 //! | `copies` | which values' bytes this host has, and where it gets them |
 //! | `mail` | when a parcel is delivered, and when its sender must wait |
 //! | `held_tickets`, `ticket_calls` | when a ticket ends, and how a call about one does |
+//! | `withdrawals` | how an addressed ticket ends that its maker never got |
 //!
 //! [`published`] stands beside the node. It orders the steps of a change to a published name, some of
 //! which are in the registry.
@@ -55,6 +56,7 @@ mod silence;
 mod ticket_calls;
 mod view;
 pub mod wire;
+mod withdrawals;
 
 pub use ahead::RUN;
 pub use event::{Event, Misuse, Outcome, Purpose, Reason};

@@ -14,6 +14,7 @@ use crate::{
     Content, Event, Flaw, Message, NodeId, Outcome, Parcel, Reason, ValueId, WorkerId,
     context::{CallKey, Context, Signal},
     holder::HoldKind,
+    withdrawals::Share,
 };
 
 /// A receiver with this many parcels held back is congested.
@@ -66,8 +67,15 @@ impl Flow {
 #[derive(Clone, Debug, Hash)]
 struct Receipts {
     awaited: Vec<NodeId>,
+    /// What it makes or cancels of a ticket. A flush has none.
+    shares: Vec<Share>,
+}
+
+impl Receipts {
     /// A flush fails if a host is expelled. A ticket has just lost an addressee.
-    is_flush: bool,
+    fn is_flush(&self) -> bool {
+        self.shares.is_empty()
+    }
 }
 
 /// Workers.
@@ -114,8 +122,9 @@ impl Mail {
             });
             self.flows.remove(&node);
             self.mailboxes.values_mut().for_each(|mailbox| _ = mailbox.warned.remove(&node));
-            self.awaiting_receipts.retain(|key, Receipts { awaited, is_flush }| {
-                let has_failed = *is_flush && awaited.contains(&node);
+            self.awaiting_receipts.retain(|key, receipts| {
+                let has_failed = receipts.is_flush() && receipts.awaited.contains(&node);
+                let awaited = &mut receipts.awaited;
                 awaited.retain(|other| *other != node);
                 let has_ended = has_failed || awaited.is_empty();
                 if has_ended {
@@ -160,12 +169,12 @@ impl Mail {
         cx: &mut Context,
         key: CallKey,
         awaited: Vec<NodeId>,
-        is_flush: bool,
+        shares: Vec<Share>,
     ) {
         if awaited.is_empty() {
             return cx.finish(key, Ok(Outcome::Nothing));
         }
-        self.awaiting_receipts.insert(key, Receipts { awaited, is_flush });
+        self.awaiting_receipts.insert(key, Receipts { awaited, shares });
     }
 
     pub fn on_receipt(&mut self, cx: &mut Context, key: CallKey, from: NodeId) {
@@ -181,10 +190,16 @@ impl Mail {
 
     /// Only a flush can be stopped. A ticket's parcels take effect anyway.
     pub fn abandon(&mut self, cx: &mut Context, key: CallKey) {
-        if self.awaiting_receipts.get(&key).is_some_and(|receipts| receipts.is_flush) {
+        if self.awaiting_receipts.get(&key).is_some_and(Receipts::is_flush) {
             self.awaiting_receipts.remove(&key);
             cx.finish(key, Err(Reason::Abandoned));
         }
+    }
+
+    /// The tickets that calls are still making or cancelling, each with the caller's index.
+    pub fn unfinished_shares(&self) -> impl Iterator<Item = (u32, Share)> {
+        let calls = self.awaiting_receipts.iter();
+        calls.flat_map(|(key, receipts)| receipts.shares.iter().map(|share| (key.0, *share)))
     }
 
     pub fn is_open(&self, key: CallKey) -> bool {
@@ -385,6 +400,10 @@ fn open(cx: &mut Context, sender: WorkerId, Parcel { receiver, handles, content,
             cx.signal(Signal::EndHeldTicket(receiver, ticket));
             call
         }
+        Content::Withdraw(ticket) => {
+            cx.signal(Signal::EndHeldTicket(receiver, ticket));
+            return cx.tell(sender.node, Message::Withdrawn { receiver, ticket });
+        }
     };
     cx.tell(sender.node, Message::Receipt { sender: sender.index, call });
 }
@@ -397,6 +416,7 @@ fn return_parcel(cx: &mut Context, from: NodeId, parcel: &Parcel) {
         Content::Probe(call) | Content::Ticket { call, .. } | Content::Cancel { call, .. } => {
             Message::Receipt { sender, call }
         }
+        Content::Withdraw(ticket) => Message::Withdrawn { receiver, ticket },
     };
     cx.tell(from, answer);
 }

@@ -21,6 +21,11 @@ pub enum Message {
         sender: u32,
         call: CallId,
     },
+    /// The answer to a parcel's `Withdraw`.
+    Withdrawn {
+        receiver: u32,
+        ticket: TicketId,
+    },
     /// A message found its receiver gone.
     Bounced {
         sender: u32,
@@ -194,6 +199,8 @@ pub enum Content {
         call: CallId,
         ticket: TicketId,
     },
+    /// The same for a ticket whose call has no worker any more.
+    Withdraw(TicketId),
 }
 
 /// All the bookkeeping that one node has for another, in one message a window.

@@ -134,6 +134,10 @@ pub enum Flaw {
     ExpectFromExpelled,
     /// A worker's handles stay held after it has gone.
     DeadWorkerHolds,
+    /// An addressed ticket stays, although its maker went before it had the bytes.
+    NoWithdrawal,
+    /// An expelled host forgets the tickets that it was making, or withdrawing.
+    NoWithdrawalOnReturn,
     /// A publisher whose commit met another record does not check its worker's name again.
     CheckNameOnce,
     /// A publisher ends the old ticket, and answers, before the keepers know the new edition.

@@ -60,6 +60,8 @@ caught! {
     no_unexpect: NoUnexpect breaks Reclaimed with aimed;
     expect_from_expelled: ExpectFromExpelled breaks Reclaimed with aimed;
     dead_worker_holds: DeadWorkerHolds breaks Reclaimed;
+    no_withdrawal: NoWithdrawal breaks Reclaimed;
+    no_withdrawal_on_return: NoWithdrawalOnReturn breaks Reclaimed;
     forget_when_sent: ForgetWhenSent breaks OnceInOrder;
     accept_duplicates: AcceptDuplicates breaks OnceInOrder;
     count_own_pause: CountOwnPause breaks Cause;

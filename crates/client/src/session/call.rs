@@ -95,6 +95,11 @@ impl Pending<'_> {
         self.session.notices().answers.contains_key(&self.id)
     }
 
+    fn has_succeeded(&self) -> bool {
+        !self.session.is_inherited()
+            && self.session.notices().answers.get(&self.id).is_some_and(Result::is_ok)
+    }
+
     pub fn finish(mut self, what: &str, wait: Wait) -> Result<Outcome> {
         self.await_outcome(what, wait)
     }
@@ -136,7 +141,9 @@ impl Pending<'_> {
         let session = self.session;
         let is_due = || self.is_answered() || session.notices().overdue.contains(&self.id);
         let answer = session.wait_until_due(what, wait, is_due, || {
-            session.check()?;
+            // A ticket that was made outlasts its maker, and only its bytes can load or cancel it.
+            let is_ticket_made = || matches!(self.undo, Undo::Cancel(_)) && self.has_succeeded();
+            session.check().or_else(|error| if is_ticket_made() { Ok(()) } else { Err(error) })?;
             let mut notices = session.notices();
             if notices.overdue.contains(&self.id) {
                 return Err(waited_too_long(what));

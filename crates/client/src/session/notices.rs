@@ -102,6 +102,11 @@ impl Notices {
     /// Discards the call's answer, now or when it comes.
     pub fn give_up(&mut self, call: CallId, undo: Undo, session: &Session) {
         match self.answers.remove(&call) {
+            // Now, since the node may be expelled before this worker hears that the ticket was made.
+            None if matches!(undo, Undo::Cancel(_)) => {
+                self.abandoned.insert(call, Undo::Nothing);
+                self.undo(undo, session);
+            }
             None => _ = self.abandoned.insert(call, undo),
             Some(Err(_)) => {}
             Some(Ok(outcome)) => {

@@ -137,7 +137,14 @@ impl Dispatcher {
                 Source::Fork(id) => self.workers.on_fork_ended(id),
             }
         }
-        inputs.try_iter().for_each(|input| self.step(Step::Input(input)));
+        for input in inputs.try_iter() {
+            if matches!(input, Input::Registry(_)) {
+                // It may expel this node. Each ticket must by then be with its maker, or withdrawn.
+                self.serve_workers();
+                self.write_to_workers();
+            }
+            self.step(Step::Input(input));
+        }
         // Whoever waits for what has just come need not wait for the rest of the turn.
         self.write_to_workers();
         self.serve_workers();

@@ -42,6 +42,7 @@ use crate::{
     context::{Context, Signal},
     published::Label,
     ticket_calls::Withdrawal,
+    withdrawals::Share,
 };
 
 /// How long an owner remembers that a member had no room for a group.
@@ -95,7 +96,9 @@ enum Role {
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Store {
     keeper: Keeper,
+    /// The open tickets, and the shares of addressed ones, that it has still to withdraw.
     pub(crate) withdrawals: Vec<Withdrawal>,
+    pub(crate) shares: Vec<Share>,
 }
 
 impl Store {
@@ -141,7 +144,7 @@ impl Keeper {
             *replica =
                 Replica { values: std::mem::take(&mut replica.values), ..Replica::default() };
         }
-        Store { keeper: Self { lists: Lists::default(), ..self }, withdrawals: Vec::new() }
+        Store { keeper: Self { lists: Lists::default(), ..self }, ..Store::default() }
     }
 
     pub fn install(&mut self, cx: &mut Context) {

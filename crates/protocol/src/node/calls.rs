@@ -25,6 +25,10 @@ impl Node {
             return;
         }
         let (index, cx) = (worker.index, &mut self.cx);
+        let unfinished = self.mail.unfinished_shares().filter(|_| !cx.has(Flaw::NoWithdrawal));
+        for (_, share) in unfinished.filter(|(caller, _)| *caller == index).collect::<Vec<_>>() {
+            self.withdrawals.withdraw(cx, index, share);
+        }
         self.mail.remove_worker(cx, index);
         self.puts.abandon_all_of(cx, index);
         self.copies.abandon_all_of(cx, index);
@@ -215,7 +219,13 @@ impl Node {
         let receivers: BTreeSet<WorkerId> = members.collect();
         receivers.iter().for_each(|to| self.post(key.0, *to, handles.into(), content.clone()));
         let awaited = receivers.iter().map(|receiver| receiver.node).collect();
-        self.mail.await_receipts(&mut self.cx, key, awaited, matches!(content, Content::Probe(_)));
+        let shares = match content {
+            Content::Ticket { ticket, .. } | Content::Cancel { ticket, .. } => {
+                receivers.iter().map(|receiver| (*receiver, ticket)).collect()
+            }
+            _ => Vec::new(),
+        };
+        self.mail.await_receipts(&mut self.cx, key, awaited, shares);
     }
 
     fn post(&mut self, sender: u32, to: WorkerId, handles: Handles, content: Content) {

@@ -163,7 +163,7 @@ impl Node {
     }
 
     fn entries(&self) -> usize {
-        let tickets = self.held_tickets.len() + self.ticket_calls.len();
+        let tickets = self.held_tickets.len() + self.ticket_calls.len() + self.withdrawals.len();
         self.mail.len()
             + self.holdings.len()
             + self.copies.len()

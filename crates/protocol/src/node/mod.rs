@@ -24,6 +24,7 @@ use crate::{
     mail::Mail,
     puts::Puts,
     ticket_calls::TicketCalls,
+    withdrawals::Withdrawals,
 };
 
 #[derive(Clone, Debug, Hash)]
@@ -36,6 +37,7 @@ pub struct Node {
     keeper: Keeper,
     held_tickets: HeldTickets,
     ticket_calls: TicketCalls,
+    withdrawals: Withdrawals,
     last_worker: u32,
 }
 
@@ -54,6 +56,7 @@ impl Node {
             copies,
             puts: Puts::new(random >> 25),
             ticket_calls: TicketCalls::new(std::mem::take(&mut store.withdrawals)),
+            withdrawals: Withdrawals::new(std::mem::take(&mut store.shares)),
             keeper: Keeper::from_store(store),
             held_tickets: HeldTickets::default(),
             last_worker: (random >> 44) as u32,
@@ -64,7 +67,11 @@ impl Node {
     pub fn into_store(self) -> (Store, Vec<ValueId>) {
         let is_wiped = self.cx.has(Flaw::WipeWhenExpelled);
         let mut store = if is_wiped { Store::default() } else { self.keeper.into_store() };
-        store.withdrawals = self.ticket_calls.into_withdrawals();
+        if !self.cx.has(Flaw::NoWithdrawalOnReturn) {
+            let unfinished = self.mail.unfinished_shares().map(|(_, share)| share);
+            store.shares = self.withdrawals.into_shares().chain(unfinished).collect();
+            store.withdrawals = self.ticket_calls.into_withdrawals();
+        }
         let kept: BTreeSet<ValueId> = store.values().map(|handle| handle.value).collect();
         (store, self.copies.values().into_iter().filter(|value| !kept.contains(value)).collect())
     }
@@ -91,6 +98,7 @@ impl Node {
         self.keeper.install(cx);
         self.puts.install(cx);
         self.ticket_calls.install(cx);
+        self.withdrawals.install(cx);
         self.copies.install(cx);
         self.route_signals();
     }
@@ -243,6 +251,9 @@ impl Node {
         match message {
             Message::Parcel(parcel) => self.route_parcel(from, parcel),
             Message::Receipt { sender, call } => self.mail.on_receipt(cx, (sender, call), from),
+            Message::Withdrawn { receiver, ticket } => {
+                self.withdrawals.on_withdrawn((there(receiver), ticket))
+            }
             Message::Bounced { sender, receiver } => {
                 self.mail.on_bounced(cx, sender, there(receiver))
             }

@@ -82,3 +82,55 @@ fn a_load_that_gives_up_on_a_silent_keeper_spends_nothing() {
         k.assert_last_holder(a, v);
     }
 }
+
+#[test]
+fn an_addressed_ticket_that_its_maker_never_got_is_withdrawn() {
+    for (exits, is_expelled) in [(true, false), (false, true), (true, true)] {
+        let (mut k, [o, _b, c, d, a]) = cluster();
+        let v = k.put_for(o, a);
+        k.begin(a, Op::MakeTicket(k.ticket(a, TicketKind::Addressed(vec![c, d]), v), None));
+        k.settle_with_slow_link(c, a);
+        if exits {
+            k.begin(a, Op::Exit);
+        }
+        if is_expelled {
+            k.expel(a);
+            come_back(&mut k, a);
+        }
+        k.assert_all_freed();
+    }
+}
+
+#[test]
+fn a_cancel_that_an_expulsion_cut_short_is_finished_when_the_host_returns() {
+    let (mut k, [o, _b, c, a]) = cluster();
+    let v = k.put_for(o, a);
+    let ticket = k.make_ticket(a, TicketKind::Addressed(vec![c]), v);
+    k.begin(a, Op::Cancel(ticket));
+    k.expel(a);
+    k.install(c);
+    come_back(&mut k, a);
+    k.assert_all_freed();
+}
+
+#[test]
+fn a_withdrawal_does_not_overtake_a_ticket_that_waits_for_carried_bytes() {
+    let (mut k, [o, _b, c, a]) = cluster();
+    let v = k.put_for(o, a);
+    k.fetch(a, v).unwrap();
+    let carried = k.carry(a, v);
+    k.begin(a, Op::MakeTicket(k.ticket(a, TicketKind::Addressed(vec![c]), carried), None));
+    k.begin(a, Op::Exit);
+    k.settle_only(all_but_pulls);
+    k.assert_all_freed();
+}
+
+#[test]
+fn an_addressed_ticket_that_its_maker_got_outlasts_that_hosts_return() {
+    let (mut k, [o, _b, c, a]) = cluster();
+    let v = k.put_for(o, a);
+    let ticket = k.make_ticket(a, TicketKind::Addressed(vec![c]), v);
+    k.expel(a);
+    bring_back(&mut k, a);
+    assert_loads(&mut k, c, ticket, &[v]);
+}

@@ -139,16 +139,17 @@ impl Cluster {
         };
         let Ticket { id, kind, .. } = &facts.ticket;
         let is_over = facts.has_ended || facts.has_ttl || facts.cancellers.iter().any(gets_through);
+        let store = self.registry.profile_of(id.maker.node).store;
+        // The maker's host withdraws a ticket that nobody got, unless it has died or stays away.
+        let can_withdraw = self.view().members.values().any(|member| member.profile.store == store);
         !is_over
+            && (facts.is_made || !can_withdraw)
             && match kind {
                 TicketKind::Addressed(to) => {
                     to.iter().any(|worker| self.is_live(*worker) && !facts.loaders.contains(worker))
                 }
                 TicketKind::Reusable => self.is_live(id.maker),
-                TicketKind::Open => {
-                    (facts.is_made || !self.is_member(id.maker.node))
-                        && !facts.loaders.iter().any(gets_through)
-                }
+                TicketKind::Open => !facts.loaders.iter().any(gets_through),
             }
     }
 }

@@ -92,6 +92,7 @@ impl Oracle {
         for node in view.members.keys().filter(|node| !before.members.contains_key(node)) {
             let is_new = self.renewed_at.insert(*node, cluster.now).is_none();
             ensure!(is_new, SilentExpelled, "{node} was used twice");
+            self.note_return(cluster, *node);
             self.joined_at.insert(*node, cluster.now);
         }
         for &node in before.members.keys().filter(|node| !view.members.contains_key(node)) {
@@ -110,6 +111,12 @@ impl Oracle {
             self.last_expulsion = cluster.now;
         }
         Ok(())
+    }
+
+    fn note_return(&mut self, cluster: &Cluster, node: NodeId) {
+        let registry = &cluster.registry;
+        let is_same = |old: &&NodeId| registry.process_of(**old) == registry.process_of(node);
+        self.returned_as.extend(self.joined_at.keys().filter(is_same).map(|old| (*old, node)));
     }
 
     /// Most members are cut off from it, and one has not been able to hear it for long enough.

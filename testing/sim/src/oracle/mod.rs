@@ -98,6 +98,8 @@ pub struct Oracle {
     pub last_expulsion: Time,
     /// Nodes that have crashed or been expelled, whether they know it or not.
     lost: BTreeSet<NodeId>,
+    /// For each of those whose process has joined again, its latest id.
+    returned_as: BTreeMap<NodeId, NodeId>,
     /// When each expelled node must stop answering its workers.
     must_stop_at: BTreeMap<NodeId, Time>,
     joined_at: BTreeMap<NodeId, Time>,

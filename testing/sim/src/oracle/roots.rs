@@ -93,14 +93,22 @@ impl Oracle {
             && held.chain(sent).filter(|other| **other == handle).count() == 1
     }
 
-    /// Whether the ticket could still be holding something.
+    /// Whether the ticket could still be holding something. Its maker's host withdraws one that nobody
+    /// got, unless that host has died or stays away.
     pub fn may_hold(&self, state: &TicketState, now: Time) -> bool {
+        let maker = state.ticket.id.maker;
+        let host = self.returned_as.get(&maker.node).unwrap_or(&maker.node);
+        let is_withdrawn = state.made_at.is_none() && !self.is_live(maker) && !self.is_lost(*host);
+        self.is_unspent(state, now) && !is_withdrawn
+    }
+
+    /// Whether nothing that a worker did, and no time limit, has ended the ticket.
+    pub fn is_unspent(&self, state: &TicketState, now: Time) -> bool {
         if state.spent || state.made_at.zip(state.ttl).is_some_and(|(at, ttl)| at + ttl <= now) {
             return false;
         }
         let maker = state.ticket.id.maker;
         match state.ticket.kind {
-            // The maker's node withdraws a ticket that nobody got, if it lives to do so.
             TicketKind::Open if state.made_at.is_none() => {
                 self.is_lost(maker.node) || (self.is_live(maker) && !state.refused)
             }

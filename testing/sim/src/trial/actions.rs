@@ -356,7 +356,7 @@ impl Trial {
     ) -> Verdict {
         let now = self.cluster.now;
         let handles = self.some_handles(id, 1, matches!(kind, TicketKind::Addressed(_)));
-        let unspent = self.oracle.tickets.iter().filter(|t| self.oracle.may_hold(t, now));
+        let unspent = self.oracle.tickets.iter().filter(|t| self.oracle.is_unspent(t, now));
         if handles.is_empty() || unspent.count() >= TICKET_LIMIT {
             return Ok(());
         }

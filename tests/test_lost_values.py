@@ -1,13 +1,12 @@
 """Both of a value's keepers are dead, and some other host may still have its bytes."""
 
 import pickle
-import time
 
 import pytest
 
 import moorings
 from faults import Saved, keepers
-from support import MB, SETTLE_SECONDS, await_empty, await_stats, eventually
+from support import MB, await_empty, await_stats, eventually
 
 pytestmark = pytest.mark.slow
 
@@ -82,3 +81,19 @@ def test_a_second_load_says_lost_too_when_the_first_has_freed_the_rest(start, co
         with pytest.raises(moorings.ValueLost):
             value.other.loads(ticket)
         await_stats(value.other, values=0)
+
+
+def test_a_lost_value_in_a_plain_pickle_leaves_no_ticket_unspent(start, connect):
+    value = Doomed(start(4), connect, MB)
+    sound = value.sound_value()
+    with sound.handle, value.unread.handle:
+        data = pickle.dumps([value.unread.handle, sound.handle])
+    value.lose()
+    assert moorings.current_worker() is value.other
+    lost, handle = pickle.loads(data)
+    with lost, handle:
+        Saved(handle, sound.seed).check()
+        with pytest.raises(moorings.ValueLost):
+            lost.fetch()
+    value.read.handle.drop()
+    await_empty(value.other)

@@ -1,5 +1,7 @@
 """A ticket is either in its maker's hands or withdrawn, and its bytes are enough to end it."""
 
+import io
+import pickle
 import time
 
 import pytest
@@ -90,3 +92,41 @@ def test_a_maker_that_is_expelled_in_dumps_still_gets_a_ticket_that_was_made(sta
     with scene.reader.loads(ticket) as handle:
         Saved(handle, scene.saved.seed).check()
     await_empty(scene.reader)
+
+
+class Unloadable:
+    def __reduce__(self):
+        return int, ("not a number",)
+
+
+@pytest.mark.parametrize("protocol", [0, 2, 5])
+def test_a_pickle_that_failed_to_load_can_be_cancelled(a, b, protocol):
+    with a.put(b"before") as before, a.put(b"after") as after, a.put(b"last") as last:
+        data = pickle.dumps([before, Unloadable(), after, {"deeper": last}], protocol)
+    with pytest.raises(ValueError, match="not a number"):
+        pickle.loads(data)
+    await_stats(a, values=2)
+    b.cancel(data)
+    await_empty(a)
+
+
+def test_a_pickle_with_no_handles_is_no_ticket(a):
+    with pytest.raises(moorings.BadHandle):
+        a.cancel(pickle.dumps([b"moor", "moor"]))
+
+
+def test_what_a_failed_pickler_has_written_is_still_its_readers_to_load_or_cancel(a):
+    """To a handle, these two calls of `dump` look like one, so neither can withdraw on failure."""
+    file = io.BytesIO()
+    pickler = pickle.Pickler(file)
+    with a.put(b"whole") as whole, a.put(b"cut short") as cut_short:
+        pickler.dump(whole)
+        with pytest.raises(TypeError):
+            pickler.dump([cut_short, bytes(MB), (n for n in ())])
+    time.sleep(SETTLE_SECONDS)
+    file.seek(0)
+    with pickle.load(file) as handle:
+        assert handle.fetch() == b"whole"
+    await_stats(a, values=1)
+    a.cancel(file.read())
+    await_empty(a)

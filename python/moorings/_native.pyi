@@ -135,6 +135,7 @@ class Worker:
         """The values of all these handles, fetched in parallel."""
     def loads(self, data: _Bytes, *, timeout: float | None = None) -> Any:
         """The object that `dumps` packed, with handles that are this worker's own."""
+    def _load_pickled(self, data: bytes) -> Handle: ...
     def _unload(self, data: bytes) -> None: ...
     def cancel(self, data: _Bytes, *, timeout: float | None = None) -> None:
         """Withdraws a ticket that `dumps` made, so that it keeps nothing alive."""

@@ -4,7 +4,7 @@ import contextlib
 import io
 import pickle
 import sys
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from . import _notebook
@@ -122,6 +122,18 @@ def instead_of_ticket(handle: Handle) -> Any:
             "inside an object; use numpy.savez(path, **handles), or save what fetch() returns"
         )
     return (tuple, (("moorings.Handle", handle.id),)) if module == "dask.tokenize" else None
+
+
+def strings_in(data: bytes) -> Iterator[bytes]:
+    """The byte strings in a pickle, for as far as it is one. Nothing in it is run."""
+    import pickletools
+
+    with contextlib.suppress(ValueError, OverflowError):
+        for _, argument, _ in pickletools.genops(data):
+            if isinstance(argument, bytes):
+                yield argument
+            elif isinstance(argument, str):  # as bytes are written before protocol 3
+                yield argument.encode("latin-1", "ignore")
 
 
 def load(data: bytes | memoryview, handles: list[Handle], buffers: Iterable[Any] = ()) -> Any:

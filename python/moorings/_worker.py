@@ -304,7 +304,7 @@ def load_handle(
     """What a pickled handle calls. A spawned child knows of no node but its parent's."""
     worker = _current_worker(makers_address)
     try:
-        handle: Handle = worker.loads(ticket)
+        handle: Handle = worker._load_pickled(ticket)
     except (Unavailable, KeyboardInterrupt):
         # The pickle's earlier handles are about to be dropped, and a retry needs their values.
         for loader, spent, loaded in earlier:

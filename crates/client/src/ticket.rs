@@ -127,6 +127,25 @@ impl Worker {
 
     /// The payload, and a new handle for each that the ticket was made with.
     pub fn loads<'a>(&self, data: &'a [u8], wait: Wait) -> Result<(&'a [u8], Vec<Handle>)> {
+        self.load(data, true, wait)
+    }
+
+    /// The same for a caller with more tickets to load. A lost value fails only its own fetch, so
+    /// that those are not left unspent.
+    pub fn loads_among_others<'a>(
+        &self,
+        data: &'a [u8],
+        wait: Wait,
+    ) -> Result<(&'a [u8], Vec<Handle>)> {
+        self.load(data, false, wait)
+    }
+
+    fn load<'a>(
+        &self,
+        data: &'a [u8],
+        fails_if_lost: bool,
+        wait: Wait,
+    ) -> Result<(&'a [u8], Vec<Handle>)> {
         self.admit(&[], wait)?;
         let envelope = self.open_ticket(data)?;
         if !envelope.admits(self.worker_id()) {
@@ -142,8 +161,8 @@ impl Worker {
                     Undo::Keep { id, handles: held.clone(), ttl: envelope.ttl }
                 }
             };
-            let load = session
-                .start(|| Ok(Call::Load { ticket: envelope.ticket, required: envelope.outer }))?;
+            let required = if fails_if_lost { envelope.outer } else { 0 };
+            let load = session.start(|| Ok(Call::Load { ticket: envelope.ticket, required }))?;
             load.or_undo(undo).finish("a ticket to be loaded", wait)?;
             session.notices().forget_loads(id, session);
         }

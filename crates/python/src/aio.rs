@@ -17,7 +17,7 @@ use crate::{
     hand_over::{with_own, with_own_in_task},
     handle::{Handle, slab},
     message::{self, Message},
-    worker::{Packed, Worker, addressee, join, listed},
+    worker::{Packed, Worker, addressee, join, listed, tickets_in},
 };
 
 /// A worker that has connected, for `Worker` to be made of. Dropping it leaves.
@@ -211,8 +211,10 @@ impl AsyncWorker {
     }
 
     fn _cancel(&self, data: &Bound<PyAny>, timeout: Option<f64>) -> PyResult<Call> {
-        let data = Borrowed::new(data)?.bytes().to_vec();
-        self.plain(timeout, move |worker, wait| worker.cancel(&data, wait))
+        let tickets = tickets_in(data)?;
+        self.plain(timeout, move |worker, wait| {
+            tickets.iter().try_for_each(|ticket| worker.cancel(ticket, wait))
+        })
     }
 
     fn _publish(

@@ -246,15 +246,25 @@ impl Worker {
         body::decode(py, bytes, handles)
     }
 
+    fn _load_pickled<'py>(&self, py: Python<'py>, data: &[u8]) -> PyResult<Bound<'py, PyAny>> {
+        let (bytes, handles) =
+            blocking(py, None, |wait| self.worker.loads_among_others(data, wait))?;
+        body::decode(py, bytes, handles)
+    }
+
     fn _unload(&self, py: Python, data: &[u8]) -> PyResult<()> {
         blocking(py, None, |_| self.worker.unload(data))
     }
 
     /// Withdraws a ticket that `dumps` made, so that it keeps nothing alive.
+    ///
+    /// Given a plain pickle, or the start of one, it withdraws every ticket in that.
     #[pyo3(signature = (data, *, timeout=None))]
     fn cancel(&self, data: &Bound<PyAny>, timeout: Option<f64>) -> PyResult<()> {
-        let (py, data) = (data.py(), Borrowed::new(data)?);
-        blocking(py, timeout, |wait| self.worker.cancel(data.bytes(), wait))
+        let tickets = tickets_in(data)?;
+        blocking(data.py(), timeout, |wait| {
+            tickets.iter().try_for_each(|ticket| self.worker.cancel(ticket, wait))
+        })
     }
 
     /// Gives a name to any picklable object and the handles in it, in place of whatever it meant.
@@ -422,4 +432,20 @@ pub fn addressee<'a>(to: &'a Bound<PyAny>) -> PyResult<To<'a>> {
         Ok(worker) => Ok(To::Text(worker.get().id())),
         Err(_) => Err(PyTypeError::new_err(format!("{to:?} is not a worker's id or name"))),
     }
+}
+
+/// Those in a plain pickle. Any other bytes are taken for a ticket themselves.
+pub fn tickets_in(data: &Bound<PyAny>) -> PyResult<Vec<Vec<u8>>> {
+    let whole = Borrowed::new(data)?.bytes().to_vec();
+    if client::ticket_id(&whole).is_ok() {
+        return Ok(vec![whole]);
+    }
+    let mut tickets = Vec::new();
+    let strings = data.py().import("moorings._pickling")?.call_method1("strings_in", (&whole,))?;
+    for string in strings.try_iter()? {
+        let string = string?;
+        let bytes: &[u8] = string.extract()?;
+        tickets.extend(client::ticket_id(bytes).is_ok().then(|| bytes.to_vec()));
+    }
+    Ok(if tickets.is_empty() { vec![whole] } else { tickets })
 }

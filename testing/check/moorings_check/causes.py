@@ -329,6 +329,8 @@ class Causes:
             return subject.get("turn") == "stranger"
         if error == "PeerGone":
             return any(self.explains_send(failure, peer) for peer in subject.get("to") or [])
+        if error == "ValueLost" and (failure.call, subject["kind"]) == ("loads", "pickled"):
+            return False
         if error == "ValueLost":  # a lost value inside it fails only its own fetch
             return any(group.may_be_lost() for group in self.groups_for(failure, nested=False))
         if error != "HandleExpired" or failure.call != "loads":

@@ -191,7 +191,12 @@ part!(six_rules {
 part!(addressed_tickets {
     small: [
         nodes!(AT_OWNER, tickets: 1, loads: 1, expulsions: 1),
-        nodes!(AT_THIRD, tickets: 1, loads: 1, exits: 1),
+        nodes!(AT_THIRD, tickets: 1, loads: 1, exits: 1) => {
+            one_that_its_maker_never_got_is_withdrawn: NoWithdrawal;
+        },
+        nodes!(AT_THIRD, tickets: 1, expulsions: 1, returns: 1) => {
+            a_withdrawal_outlasts_an_expulsion: NoWithdrawalOnReturn;
+        },
     ],
     large: [
         nodes!(AT_OWNER, tickets: 1, loads: 1, cancels: 1, expulsions: 1),

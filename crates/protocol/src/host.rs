@@ -14,7 +14,7 @@ use crate::{
     RegistryReply, RegistryRequest, Seen, Settings, Stall, Store, TicketId, Time, ValueId, View,
     change_requests::ChangeRequests,
     context::QUEUE_KEPT,
-    link::{EXTRA_FOR_THE_UNHEARD, Link},
+    link::Link,
     membership::{Finding, Membership},
     reach::{LOOK_EVERY, Leases, Reach},
     wire::Frame,
@@ -420,13 +420,11 @@ impl Host {
 
         if *self.reach.health() != old_health {
             self.membership.hurry();
-            let unheard = &self.reach.health().unheard;
-            for (peer, link) in &mut self.links {
-                let is_unheard = unheard.contains(peer);
-                link.extra_backlog =
-                    if is_unheard { EXTRA_FOR_THE_UNHEARD / unheard.len() } else { 0 };
-                node.set_link_full(*peer, link.is_full());
-            }
+        }
+        let doubts = self.reach.doubts();
+        for (peer, link) in self.links.iter_mut().filter(|(peer, _)| doubts.contains(peer)) {
+            link.allow_for_silence(doubts.len());
+            node.set_link_full(*peer, link.is_full());
         }
         if !self.reach.health().is_isolated {
             self.reach

@@ -2,6 +2,9 @@
 //!
 //! A frame is kept until the peer acknowledges it, and each new connection starts again from the
 //! oldest that is kept. So the receiver may see repeats, but a gap means a broken connection.
+//!
+//! A throttled worker stops for all its receivers. So a link may keep far more while its peer does not
+//! answer, and gives that allowance up only as fast as it drains.
 
 use std::collections::VecDeque;
 
@@ -13,9 +16,8 @@ use crate::{
 /// Above this many unacknowledged bytes, workers that send on the link are throttled.
 const BACKLOG_LIMIT: usize = 4 << 20;
 
-/// The links to peers that don't answer share this much more. A throttled worker stops for all its
-/// receivers, so this has to last until a dead peer is expelled.
-pub(crate) const EXTRA_FOR_THE_UNHEARD: usize = 128 << 20;
+/// The links to peers that don't answer share this much more. It has to last until a dead one is expelled.
+const EXTRA_FOR_THE_DOUBTED: usize = 128 << 20;
 
 /// After this many messages an acknowledgement goes without waiting for the window.
 const ACKNOWLEDGE_EVERY: u64 = 64;
@@ -52,8 +54,8 @@ pub(crate) struct Link {
     pub incoming: VecDeque<(u64, Message)>,
     /// The latest view that the peer has been asked for.
     pub view_asked_for: u64,
-    /// This link's share of [`EXTRA_FOR_THE_UNHEARD`].
-    pub extra_backlog: usize,
+    /// What is left of this link's share of [`EXTRA_FOR_THE_DOUBTED`].
+    extra_backlog: usize,
 }
 
 impl Link {
@@ -131,6 +133,11 @@ impl Link {
         self.backlog() > BACKLOG_LIMIT + self.extra_backlog
     }
 
+    /// The peer is one of `doubted` that don't answer.
+    pub fn allow_for_silence(&mut self, doubted: usize) {
+        self.extra_backlog = EXTRA_FOR_THE_DOUBTED / doubted;
+    }
+
     fn forget_acknowledged(&mut self) {
         // A frame that is half written must be finished, even if an older connection delivered it.
         while let Some(&(sent, length)) = self.frames.front()
@@ -139,6 +146,9 @@ impl Link {
         {
             self.forgotten += length;
             self.frames.pop_front();
+            // Senders get half of the room that this makes, so they go on and the backlog still shrinks.
+            self.extra_backlog =
+                self.extra_backlog.saturating_sub(length.div_ceil(2)).min(self.backlog());
         }
         if self.forgotten > self.backlog() {
             self.outgoing.drain(..self.forgotten);

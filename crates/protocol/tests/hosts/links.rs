@@ -79,6 +79,48 @@ fn senders_to_a_silent_peer_go_on_for_longer_but_not_for_ever() {
     assert_eq!(hosts.count(1, |event| matches!(event, Event::Deliver { .. })), 136);
 }
 
+/// Host 1 returns to 32 MiB, and then takes in 128 KiB at each step, while host 0 sends `each_step` messages
+/// of 32 KiB unless it is throttled. Gives how often it was, and what is left.
+fn send_while_a_backlog_drains(each_step: usize) -> (usize, usize) {
+    let (mut hosts, body) = (Hosts::new(2), vec![0; 32 << 10]);
+    let throttles = |hosts: &Hosts| hosts.count(0, |event| matches!(event, Event::Throttle { .. }));
+    let resumes = |hosts: &Hosts| hosts.count(0, |event| matches!(event, Event::Resume { .. }));
+    hosts.stalled.insert((0, 1));
+    hosts.send(0, 1, &[], Vec::new());
+    hosts.run(seconds(3));
+    (0..1024).for_each(|_| hosts.send(0, 1, &[], body.clone()));
+    let mut on_the_wire = Vec::new();
+    for _ in 0..600 {
+        for _ in 0..each_step {
+            if throttles(&hosts) == resumes(&hosts) {
+                hosts.send(0, 1, &[], body.clone());
+            }
+        }
+        on_the_wire.extend(hosts.write(0, 1));
+        let mut arrived = 0;
+        while let Some((_, length)) = wire::decode(&on_the_wire[arrived..]).unwrap()
+            && arrived < 128 << 10
+        {
+            arrived += length;
+        }
+        hosts.read(0, 1, on_the_wire.drain(..arrived).as_slice()).unwrap();
+        hosts.run(STEP);
+    }
+    (throttles(&hosts), hosts.all[0].host.backlog(node(1)))
+}
+
+#[test]
+fn senders_do_not_stop_while_a_peer_that_has_returned_works_through_its_backlog() {
+    let (throttles, backlog) = send_while_a_backlog_drains(1);
+    assert!(throttles == 0 && backlog < 4 << 20, "{throttles} throttles, {backlog} bytes");
+}
+
+#[test]
+fn a_flood_does_not_keep_the_backlog_of_a_peer_that_has_returned() {
+    let (throttles, backlog) = send_while_a_backlog_drains(8);
+    assert!(throttles > 0 && backlog < 5 << 20, "{throttles} throttles, {backlog} bytes");
+}
+
 #[test]
 fn a_full_mailbox_throttles_its_senders_until_it_is_read() {
     let mut hosts = Hosts::new(2);

@@ -12,6 +12,7 @@
 //! through a third member, while the direct [`path`] is cut.
 
 mod accept;
+mod ahead;
 mod channel;
 mod forward;
 mod handshake;
@@ -282,12 +283,12 @@ impl Transport {
 
     /// Starts to send a short value that `to` is about to pull, which saves it a round trip. The
     /// bytes wait in the connection, and are thrown away if the next pull is of anything else.
-    /// Returns whether it has begun.
+    /// Returns whether it has begun, which it does not while too many such bytes are thrown away.
     pub fn send_ahead(&self, value: ValueId, to: NodeId) -> bool {
         let is_short = |len| len > 0 && Lane::for_len(len) == Lane::Short;
         let here = lock(&self.shared.published).get(&value).map(Published::watch);
         (here.filter(|here| is_short(here.borrow().whole_len())).zip(self.shared.membership()))
-            .is_some_and(|(here, membership)| membership.pool(to).send_ahead(value, here))
+            .is_some_and(|(here, membership)| lock(&membership.pool(to).ahead).offer(value, here))
     }
 
     /// Fills `into` with the bytes of `value` from `offset` on, from whichever source delivers,

@@ -10,14 +10,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use moorings_shm::store::Prefix;
-use moorings_types::{ClusterId, NodeId, ValueId};
+use moorings_types::{ClusterId, NodeId};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     Peer, Shared,
+    ahead::Ahead,
     channel::{Channel, Cover},
     handshake::{self, Purpose},
     lock,
@@ -78,6 +78,7 @@ impl Membership {
                 turns: [SHORT_PULLS_AT_ONCE, LONG_STRIPES_AT_ONCE]
                     .map(|n| Semaphore::new(n).into()),
                 path: Arc::default(),
+                ahead: Mutex::default(),
                 warming: Semaphore::new(1),
                 state: Mutex::default(),
                 received_bytes: AtomicU64::default(),
@@ -146,6 +147,7 @@ pub struct Pool {
     /// Ends the connections on which this peer is being served.
     pub closed: CancellationToken,
     pub path: Arc<Path>,
+    pub ahead: Mutex<Ahead>,
     /// For each lane.
     turns: [Arc<Semaphore>; 2],
     /// However many pulls a silent peer lets down, it is dialed once at a time for their sake.
@@ -160,8 +162,6 @@ struct PoolState {
     /// For each lane, with when it was last used. The latest is last and is taken first: its window
     /// has grown.
     idle: [Vec<(Box<Channel>, Instant)>; 2],
-    /// The other way round: the short connections on which the peer might ask next, latest last.
-    awaiting_requests: Vec<oneshot::Sender<(ValueId, watch::Receiver<Prefix>)>>,
     /// A moving average of the time from a request to its reply.
     reply_time: Duration,
     let_down_at: Option<Instant>,
@@ -267,25 +267,6 @@ impl Pool {
                 Err(error) => return Err(error),
             }
         }
-    }
-
-    /// For a short connection on which this peer is served, while it has no request.
-    pub fn next_to_send_ahead(&self) -> oneshot::Receiver<(ValueId, watch::Receiver<Prefix>)> {
-        let (sender, receiver) = oneshot::channel();
-        let awaiting = &mut lock(&self.state).awaiting_requests;
-        awaiting.retain(|other| !other.is_closed());
-        awaiting.push(sender);
-        receiver
-    }
-
-    /// Uses the connection that was used last, as the peer will. False if all are busy.
-    pub fn send_ahead(&self, value: ValueId, here: watch::Receiver<Prefix>) -> bool {
-        let latest = {
-            let awaiting = &mut lock(&self.state).awaiting_requests;
-            awaiting.retain(|other| !other.is_closed());
-            awaiting.pop()
-        };
-        latest.is_some_and(|connection| connection.send((value, here)).is_ok())
     }
 
     /// One short connection stays, since only a long pull can afford a handshake. But none stays

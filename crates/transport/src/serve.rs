@@ -59,16 +59,21 @@ async fn next_request(
     lane: Lane,
     pool: &Pool,
 ) -> io::Result<Option<Request>> {
+    let next_guess = || lock(&pool.ahead).next_guess();
     let (value, here) = tokio::select! {
         biased;
-        Ok(ahead) = async { pool.next_to_send_ahead().await }, if lane == Lane::Short => ahead,
+        Ok(guess) = async { next_guess().await }, if lane == Lane::Short => guess,
         request = channel.receive() => return request.map(Some),
     };
     let len = here.borrow().whole_len();
     let reply = Reply::Ahead(value, len);
     Box::pin(send_reply(shared, channel, &reply, here, 0..len as usize, None)).await?;
     let request: Request = channel.receive().await?;
-    Ok((!request.is_for_all_of(value, len)).then_some(request))
+    if !request.is_for_all_of(value, len) {
+        return Ok(Some(request));
+    }
+    lock(&pool.ahead).note_taken(len);
+    Ok(None)
 }
 
 async fn answer(

@@ -78,6 +78,31 @@ fn a_pull_of_anything_else_passes_over_it() {
 }
 
 #[test]
+fn wrong_guesses_waste_few_bytes_and_right_ones_cost_nothing() {
+    const PUTS: usize = 200;
+    let pair = Pair::new(Lane::default());
+    let [(guess, bytes), (other, other_bytes)] = [value(1, MIB), value(2, 100)];
+    pair.source.publish(guess, &bytes);
+    pair.source.publish(other, &other_bytes);
+    let offer_soon = || {
+        // The source may not yet be waiting for the next request.
+        thread::sleep(Duration::from_millis(2));
+        pair.source.transport.send_ahead(guess, pair.puller.id)
+    };
+    // Far more than would go if these counted as wasted.
+    let taken = (0..PUTS).filter(|_| (offer_soon(), pair.fetch(guess, &bytes)).0).count();
+    assert!(taken > PUTS / 4, "only {taken} went ahead");
+
+    let before = pair.proxy.passed();
+    for _ in 0..PUTS {
+        offer_soon();
+        pair.fetch(other, &other_bytes);
+    }
+    let wasted = pair.proxy.passed() - before;
+    assert!(wasted < (8 + PUTS / 64 + 1) * MIB, "{wasted} bytes were wasted");
+}
+
+#[test]
 fn one_that_is_damaged_or_cut_short_is_pulled_as_usual() {
     let place = Some(MIB / 2);
     for lane in
@@ -112,7 +137,9 @@ fn both_ends_stay_in_step_whatever_is_sent_ahead_and_when() {
         let mut pulls = HashMap::new();
         for turn in 0..=round % 4 {
             let (guess, _) = values[(round + turn) % 5];
-            sent_ahead += usize::from(source.transport.send_ahead(guess, puller.id));
+            // Each offer earns a little of what wrong guesses have used up.
+            let is_sent = (0..100).any(|_| source.transport.send_ahead(guess, puller.id));
+            sent_ahead += usize::from(is_sent);
             let (id, bytes) = &values[(round + turn + round / 5 % 2) % 5];
             let offset = usize::from(round % 7 == 0);
             let pull = puller.pull(*id, offset, bytes.len() - offset, &[source.peer()]);

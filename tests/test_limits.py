@@ -51,6 +51,24 @@ def test_a_full_store_waits_for_room_and_evicts_nothing_saved(start, connect):
     await_empty(a)
 
 
+def test_a_node_says_why_puts_wait_when_values_sent_to_a_paused_host_fill_it(start, connect):
+    nodes = start(3, memory=64 * MB, carry_limit=1).nodes
+    a, sleeper = connect(nodes[0]), connect(nodes[2])
+    a.send(sleeper.id, None)
+    with paused(nodes[2].pid):
+        for seed in range(7):
+            with a.put(noise(8 * MB, seed), timeout=20) as handle:
+                a.send(sleeper.id, handle)
+        with pytest.raises(moorings.StoreFull, match=r"Nothing that was sent to n\d can be freed"):
+            a.put(noise(16 * MB), timeout=5)
+    assert nodes[0].log.read_text().count("puts are waiting: no room for") == 1
+    assert sleeper.recv(timeout=10).body is None
+    for seed in range(7):
+        with sleeper.recv(timeout=10).body as handle:
+            assert np.array_equal(handle.fetch(timeout=10), noise(8 * MB, seed))
+    a.put(noise(16 * MB), timeout=20)
+
+
 @pytest.mark.slow
 def test_a_put_without_a_timeout_does_not_wait_for_room_for_ever(start, connect):
     worker = connect(start(2, memory=64 * MB).nodes[0])

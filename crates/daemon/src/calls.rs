@@ -203,6 +203,15 @@ impl Calls {
         self.for_room.iter().map(|&(_, key)| key).collect()
     }
 
+    /// When the first in that line began to wait, and for how many bytes.
+    pub fn first_in_line(&self) -> Option<(Time, u64)> {
+        let (since, (worker, id)) = self.for_room.first()?;
+        match self.by_worker[worker][id].waiting {
+            Waiting::Room { len, .. } => Some((*since, len)),
+            _ => unreachable!("only a call that waits for room is in line"),
+        }
+    }
+
     /// Notes the registry's latest word on a name, and gives the calls that wait for it.
     pub fn note_name(&mut self, name: &str, is_now_unused: bool) -> Vec<CallKey> {
         let mut callers = Vec::new();

@@ -177,6 +177,14 @@ pub fn store_full(len: u64, host: &Host, copies: &Copies, workers: &Workers) -> 
         ByteSize(usage.used),
         ByteSize(usage.capacity)
     );
+    let unheard: Vec<String> = host.health().unheard.iter().map(ToString::to_string).collect();
+    if !unheard.is_empty() {
+        _ = write!(
+            message,
+            ". Nothing that was sent to {} can be freed until it answers or is expelled",
+            unheard.join(" or ")
+        );
+    }
     for (rank, (value, size)) in copies.largest(NAMED).into_iter().enumerate() {
         let lead = if rank == 0 { ". The largest values here:" } else { ";" };
         _ = write!(message, "{lead} {value} ({})", ByteSize(size));

@@ -16,6 +16,7 @@ use mio::Events;
 use moorings_protocol::{Host, NodeId, RegistryRequest, Time, View, WorkerId};
 use moorings_shm::{Wake, awake_time, boottime};
 use moorings_transport::Transport;
+use tracing::warn;
 
 use self::steps::Step;
 use crate::{
@@ -23,6 +24,7 @@ use crate::{
     call_handler::CallHandler,
     calls::Calls,
     copies::Copies,
+    failures,
     inbox::Input,
     links::Links,
     names::Names,
@@ -36,6 +38,10 @@ use crate::{
 const CHORE_INTERVAL: Duration = Duration::from_millis(20);
 
 const TIDY_INTERVAL: Duration = Duration::from_secs(10);
+
+/// A put that gets its room in the end raises nothing, so only the log says why its program stood still.
+const WARN_OF_NO_ROOM_AFTER: Duration = Duration::from_secs(1);
+const WARN_OF_NO_ROOM_EVERY: Duration = Duration::from_secs(60);
 
 pub struct Dispatcher {
     host: Host,
@@ -57,6 +63,7 @@ pub struct Dispatcher {
     behind_at_read: Duration,
     next_chores: Time,
     next_tidying: Time,
+    next_warning_of_no_room: Time,
     /// The workers with work, kept only for its allocation.
     ready: Vec<WorkerId>,
     is_outnumbered: bool,
@@ -84,6 +91,7 @@ impl Dispatcher {
             behind_at_read: Duration::ZERO,
             next_chores: Time::ZERO,
             next_tidying: Time::ZERO,
+            next_warning_of_no_room: Time::ZERO,
             ready: Vec::new(),
             is_outnumbered: false,
             stop_at: None,
@@ -221,11 +229,22 @@ impl Dispatcher {
                 self.call_handler().warn_if_unstoppable(call);
             }
         }
+        self.warn_of_no_room();
         self.step(Step::TendPublications);
         self.links.mend(&self.host, self.now);
         if self.next_tidying <= self.now {
             self.next_tidying = self.now + TIDY_INTERVAL;
             self.workers.free_buffers();
+        }
+    }
+
+    fn warn_of_no_room(&mut self) {
+        if let Some((since, len)) = self.calls.first_in_line()
+            && self.next_warning_of_no_room.max(since + WARN_OF_NO_ROOM_AFTER) <= self.now
+        {
+            self.next_warning_of_no_room = self.now + WARN_OF_NO_ROOM_EVERY;
+            let why = failures::store_full(len, &self.host, &self.copies, &self.workers);
+            warn!("puts are waiting: {}", why.message);
         }
     }
 

@@ -41,6 +41,7 @@ def test_counts_keeps_its_handles_and_values_turning_over(workers):
     assert [row["count"] for row in result["exchange_ms"].values()] == [10, 10]
     assert result["puts_per_s"] == pytest.approx(50, abs=1)
     assert min(result["handles_held"]) > 0 and result["remote_fetches_per_s"] > 0
+    assert 0 < result["fullest_store"] < 1
 
 
 def test_counts_times_handoffs_of_every_kind_from_send_to_recv():

@@ -32,6 +32,7 @@ def figures(options: Namespace, stage: Stage, record: Record) -> dict:
         **_handoffs(options, players, record.machines[0]["samples"]),
         **_resources(record.machines),
         **_memory_back(options, record.machines),
+        **_causes_of_waiting(stage, players, record.machines[0]["samples"]),
     }
     if options.workload in FULL_LOADS:
         found |= _puts_and_fetches(options, stage.hosts, players)
@@ -63,6 +64,21 @@ def figures(options: Namespace, stage: Stage, record: Record) -> dict:
         for i in range(10)
     ]
     return found
+
+
+def _causes_of_waiting(stage: Stage, players: list, samples: list[dict]) -> dict:
+    """Waits that these cause are counted like any other. This only says where to look."""
+    late = [
+        (seconds, index)
+        for index, player in players
+        for seconds in player.get("late_starts", ())
+        if index % stage.hosts != stage.victim
+    ]
+    seconds, worker = max(late, default=(0.0, None))
+    return {
+        "fullest_store": max(sample["fullest_store"] for sample in samples),
+        "late_starts": {"count": len(late), "worst_ms": 1e3 * seconds, "worker": worker},
+    }
 
 
 def _grouped(pairs: Iterable[tuple[str, float]]) -> dict:

@@ -15,6 +15,7 @@ from .plan import Exchange
 BATCH = 256
 FLUSH_TRIES = 3
 IDLE_TICK_S = 0.25
+LATE_START_S = 0.25  # An exchange that starts later than this is reported.
 PATIENCE_S = 40  # Outlasts an expulsion. An exchange that needs longer has failed.
 
 
@@ -52,6 +53,7 @@ class Player:
         self.errors: Counter = Counter()
         self.handoffs = 0  # Received, of the load.
         self.marks: list[tuple[int, int]] = []
+        self.late_starts: list[float] = []
 
     def prepare(self) -> None:
         """Sets the load up before the clock starts."""
@@ -80,7 +82,9 @@ class Player:
         self.errors[type(error).__name__] += 1
 
     def start_exchange(self, numbered: tuple[int, Exchange]) -> None:
-        number, (_, _, size, offset, _, paths) = numbered
+        number, (_, start, size, offset, _, paths) = numbered
+        if start >= 0 and (late_s := monotonic() - self.origin - start) > LATE_START_S:
+            self.late_starts.append(late_s)
         watched = number in self.script.watched
         array = self.script.payload.array(offset, size)
         aim = self.script.aim(paths, self.ids.__getitem__)
@@ -199,4 +203,4 @@ class Player:
             pass
         self.let_go()
         result = {"finishes": self.finishes, "marks": self.marks, "errors": self.errors}
-        self.meet(parent, result | self.findings())
+        self.meet(parent, result | {"late_starts": self.late_starts} | self.findings())

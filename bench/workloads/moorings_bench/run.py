@@ -230,7 +230,10 @@ class Run:
         }
         if self.observer:
             stats = self.observer.stats()
-
+            sample["fullest_store"] = max(
+                host["used_bytes"] / max(host["memory_bytes"], 1)
+                for host in stats["hosts"].values()
+            )
             sample["stats"] = {name: stats.get(name, 0) for name in (*COUNTERS, *SIZES)}
         return sample
 

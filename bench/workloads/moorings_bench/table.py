@@ -83,6 +83,10 @@ def _facts(r: dict) -> Iterator[tuple[str, str]]:
         megabytes = [sample[f"{kind}_bytes"] / MB for sample in r["memory_over_time"]]
         shown = megabytes[:: math.ceil(len(megabytes) / 12)]
         yield f"nodes' {kind} MB", " ".join(f"{size:.0f}" for size in shown)
+    yield "fullest store", f"{r['fullest_store']:.0%} of its memory, spare copies included"
+    if r["late_starts"]["count"]:
+        late = "{count} exchanges, by up to {worst_ms:.0f} ms, while worker {worker} was busy"
+        yield "started late", late.format(**r["late_starts"])
     if "worst_surviving_wait_ms" in r:
         yield "worst surviving wait", f"{r['worst_surviving_wait_ms']:.0f} ms"
     yield "errors", ", ".join(f"{count} {name}" for name, count in r["errors"].items()) or "none"

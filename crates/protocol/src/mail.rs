@@ -257,6 +257,10 @@ impl Mail {
     fn update_flow(&mut self, cx: &mut Context, node: NodeId, update: impl FnOnce(&mut Flow)) {
         let Some(flow) = self.flows.get_mut(&node) else { return };
         update(flow);
+        if flow.is_link_full {
+            // Each frame on a full link leads here, and every pair of workers may be throttled.
+            return;
+        }
         let relieved: Vec<_> =
             flow.throttled.iter().copied().filter(|p| !flow.blocks(*p)).collect();
         for pair @ (sender, index) in relieved {
@@ -478,6 +482,23 @@ mod tests {
         let (mut mail, mut cx) = mail_with_worker_7();
         mail.follow(&mut cx, 7, WorkerId { node: NodeId(5), index: 1 }, false);
         assert_eq!(cx.events(), []);
+    }
+
+    /// Looking through the throttled for each message would take minutes.
+    #[test]
+    fn a_full_link_keeps_up_with_a_message_between_every_pair_of_two_large_hosts() {
+        const WORKERS: u32 = 400;
+        let (mut mail, mut cx) = mail_with_worker_7();
+        let began = std::time::Instant::now();
+        for pair in 0..WORKERS * WORKERS {
+            let (sender, index) = (cx.worker(pair / WORKERS), pair % WORKERS);
+            mail.set_link_full(&mut cx, B, true);
+            mail.admit(&mut cx, sender, WorkerId { node: B, index });
+            assert!(began.elapsed().as_secs() < 20, "the node would have lost its lease");
+        }
+        assert_eq!(cx.events().len() as u32, WORKERS * WORKERS);
+        mail.set_link_full(&mut cx, B, false);
+        assert_eq!((cx.events().len() as u32, mail.len()), (WORKERS * WORKERS, 0));
     }
 
     #[test]

@@ -61,6 +61,21 @@ They only shun the peer until the next warning is due, so nobody needs to be bel
 **Trials could run out.** On an overloaded machine the audit saw a host at 10 Mbit/s that nobody had found slow after 35 s, and two puts that raised `NotSaved` for it. From reading, vain trials had spent all that were saved.
 A transfer that has been late for a second now has one regardless, though each peer has at most one in 3 s.
 
+## Late is not silent
+
+`status` and `ls` took a host for silent if it had not answered in 2 s, and so showed its values as short of a copy. The first repair gave an answer that had begun 10 s more. Then the audit's `slow` failed again,
+on an answer that stood still. Worse, `expel --dead` would have taken such a host for dead. One list meant both "somebody else must describe its groups" and "its copies don't count", and only the first follows from a missing answer.
+
+| how to decide the second | against |
+| --- | --- |
+| Longer limits. | Every look at a paused host would wait for them, and some link is always slower. |
+| The protocol's verdict alone. | It has none on a host for which nothing waits, so the first look after a death would show all as well. |
+| This node's own verdict, `unheard`. | A full queue that holds up the answer holds up this node's link too. |
+| **Give the host something to acknowledge, and wait for that or for the protocol's agreed verdict.** | Chosen. The first look after a kill takes about 2 s, where a refused connection used to settle it at once. |
+
+Only the last was built. A host that is neither heard nor agreed to be silent in all of 6 s, as across a cut with no way round, is silent too.
+In the audit's next run of `slow`, on a machine with a load of about 80, three of the six listings at 10 Mbit/s waited the whole 6 s. None showed a value as short, and every promise held.
+
 ## When every link is busy
 
 Five hosts, each with two threads that put, hand on and fetch as fast as they can for 15 s. The figure is the bytes on the links over those that were needed, headers included. One run each.

@@ -124,6 +124,37 @@ def test_a_slow_host_with_a_long_listing_is_not_taken_for_silent(tmp_path):
 
 
 @isolated
+def test_a_host_whose_answer_does_not_come_is_late_while_it_lives_and_then_silent(tmp_path):
+    asked, owner, _ = hosts = start_hosts(tmp_path, 3)
+    handles = [owner.hand(owner.worker.put(noise(MB)), asked) for _ in range(8)]
+    ids = {h["address"].split(":")[0]: id for id, h in asked.worker.stats()["hosts"].items()}
+    others = [ids[host.address] for host in hosts[1:]]
+    kept = {handle.id for handle in handles if asked.backup_of(handle) == asked.address}
+    assert 0 < len(kept) < len(handles)
+    for host in hosts[1:]:
+        asked.hand(None, host)
+    # Its links stay, but it has no port left to ask a question from.
+    shell("ip netns exec h0 sh -c 'echo 1-65535 > /proc/sys/net/ipv4/ip_local_reserved_ports'")
+
+    status = asked.worker.stats()
+    assert [id for id, host in status["hosts"].items() if host["late"]] == others
+    assert (status["values"], status["undescribed"]) == (len(kept), len(handles) - len(kept))
+    assert (status["under_replicated"], status["unavailable"]) == (0, 0)
+    assert f"{others[0]} is alive, but did not answer in time" in asked.ask("status")
+    with pytest.raises(subprocess.CalledProcessError):
+        asked.ask("expel", others[0], "--dead")
+
+    owner.node.kill()
+    listed = json.loads(asked.ask("ls", "--json"))
+    assert (listed["late_hosts"], listed["unavailable"]) == (others[1:], [])
+    assert {v["id"] for v in listed["values"]} | {*listed["undescribed"]} == {h.id for h in handles}
+    for value in listed["values"]:
+        # The repair starts with the same verdict, and may be over already.
+        living = {value["owner"], *value["backups"]} - {others[0]}
+        assert value["under_replicated"] == (len(living) < 2)
+
+
+@isolated
 def test_a_fetch_leaves_a_slow_source_and_carries_on_from_where_it_was(tmp_path):
     owner, *_ = hosts = start_hosts(tmp_path, 4)
     data = noise(60 * MB)

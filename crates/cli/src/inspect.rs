@@ -22,6 +22,7 @@ use crate::words::{
 };
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(15);
+const IS_LATE: &str = "is alive, but did not answer in time";
 
 #[derive(clap::Args)]
 pub struct NodeToAsk {
@@ -92,6 +93,16 @@ pub fn status(target: &Target) -> Result<()> {
             "{under_replicated} values short of a backup, {unavailable} unavailable, {lost} lost, \
              {expelled} workers expelled"
         )?;
+        for (id, _) in hosts.iter().filter(|(_, host)| host.late) {
+            writeln!(out, "{id} {IS_LATE}, so its workers and its memory are left out")?;
+        }
+        if status.undescribed > 0 {
+            writeln!(
+                out,
+                "so are {} values that only such hosts could describe",
+                status.undescribed
+            )?;
+        }
         for host in slow_hosts(&status) {
             writeln!(out, "slow host: {host}; check its link and its load, or drain it")?;
         }
@@ -124,6 +135,7 @@ pub fn status(target: &Target) -> Result<()> {
 fn state(host: &HostStatus) -> &'static str {
     match (host.reachable, host.draining) {
         (false, _) => "silent",
+        (true, _) if host.late => "late",
         (true, true) => "draining",
         (true, false) if host.slow => "slow",
         (true, false) => "up",
@@ -151,6 +163,9 @@ pub fn workers(target: &Target) -> Result<()> {
             let hosts = roll.silent_hosts.join(", ");
             writeln!(out, "\nno answer from {hosts}, whose workers are left out")?;
         }
+        for host in roll.late_hosts {
+            writeln!(out, "\n{host} {IS_LATE}, so its workers are left out")?;
+        }
         Ok(())
     })
 }
@@ -165,11 +180,21 @@ pub fn list(target: &Target, limit: usize) -> Result<()> {
             let site = value.site.as_deref().unwrap_or_default();
             writeln!(out, "{id}\t{size}\t{owner}\t{backups}\t{holder_count}\t{age}\t{site}")?;
         }
-        for (ids, state) in [(inventory.unavailable, "unavailable"), (inventory.lost, "lost")] {
+        for (ids, state) in [
+            (inventory.undescribed, "undescribed"),
+            (inventory.unavailable, "unavailable"),
+            (inventory.lost, "lost"),
+        ] {
             ids.iter().try_for_each(|id| writeln!(out, "{id}\t{state}\t\t\t\t\t"))?;
         }
         if inventory.values.iter().any(|value| !value.silent_keepers.is_empty()) {
             writeln!(out, "\nA host in brackets is silent or absent.")?;
+        }
+        for host in inventory.late_hosts {
+            writeln!(
+                out,
+                "\n{host} {IS_LATE}, so its values' holders and its tickets are left out."
+            )?;
         }
         if !inventory.tickets.is_empty() {
             writeln!(out, "\nTICKET\tSIZE\tFOR\tAGE")?;
@@ -200,7 +225,7 @@ pub fn why(target: &Target, value: String) -> Result<()> {
                     writeln!(out, "short of a backup: no answer from {keepers}")?;
                 }
                 if value.holder_count.is_none() {
-                    writeln!(out, "it may have more holders, on hosts that are silent")?;
+                    writeln!(out, "it may have more holders, on hosts that are silent or late")?;
                 }
                 value.holders
             }

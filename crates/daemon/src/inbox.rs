@@ -34,11 +34,14 @@ pub enum Input {
     Claimed(String, WorkerId, Option<WorkerId>),
     /// Gets no reply while the node is not a member.
     Membership(mpsc::Sender<(NodeId, Arc<View>)>),
+    /// Gets one reply for each node, as soon as it is known.
     Ask {
         nodes: Vec<NodeId>,
         question: Question,
-        reply: mpsc::Sender<Answers>,
+        reply: mpsc::Sender<Answer>,
     },
+    /// For each of these members, what `Host::sound_out` says.
+    SoundOut(Vec<NodeId>, mpsc::Sender<Vec<Option<u64>>>),
     Order(Change),
     /// Leave the cluster, and then stop.
     Stop,
@@ -46,8 +49,8 @@ pub enum Input {
     Fail(String),
 }
 
-/// Each node's JSON, if it came in time.
-pub type Answers = Vec<(NodeId, Option<Vec<u8>>)>;
+/// A node's JSON, if it came in time.
+pub type Answer = (NodeId, Option<Vec<u8>>);
 
 #[derive(Clone)]
 pub struct Inbox {

@@ -8,6 +8,7 @@
 //! and knows nothing of those two.
 
 mod allocator;
+mod asking;
 mod call_handler;
 mod calls;
 mod copies;

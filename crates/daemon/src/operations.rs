@@ -11,12 +11,13 @@ use std::{
 
 use moorings_ipc::{Failure, FailureKind, Operation, Outcome, check_published_name};
 use moorings_protocol::{
-    Change, Group, NODE_ITSELF, NodeId, ParseIdError, TicketId, ValueId, View, WorkerId,
+    Change, Group, Missing, NODE_ITSELF, NodeId, ParseIdError, TicketId, ValueId, View, WorkerId,
 };
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::json;
 
 use crate::{
+    asking::{self, Answers},
     failures::{not_a_member, refused},
     inbox::{Inbox, Input},
     registry::Records,
@@ -61,20 +62,35 @@ pub fn perform(inbox: &Inbox, records: &Records, operation: Operation) -> Result
 /// True unless the worker is known to have gone.
 pub fn may_be_alive(inbox: &Inbox, worker: WorkerId) -> bool {
     Cluster::reach(inbox).ok().is_none_or(|cluster| {
+        let ask = || asking::ask(inbox, vec![worker.node], Question::IsAlive(worker));
         !cluster.view.has_expelled(worker.node)
-            && cluster.ask_one(worker.node, Question::IsAlive(worker)).unwrap_or(true)
+            && ask().given.into_values().all(|is_alive| is_alive)
     })
 }
 
 /// What the nodes that answered have said, with each group described by one of them.
 struct Surveyed<T> {
     findings: BTreeMap<NodeId, T>,
-    silent: Vec<NodeId>,
-    /// The values that somebody holds and nobody describes.
+    missing: Vec<Missing>,
+    /// The values that somebody holds and nobody describes: with a keeper that is late, or else...
+    undescribed: BTreeSet<ValueId>,
+    /// ...with one that may return, or else with none.
     unavailable: BTreeSet<ValueId>,
     lost: BTreeSet<ValueId>,
     /// If not, a group that was changing hands may have been described twice, or not at all.
     is_of_one_view: bool,
+}
+
+fn is_missing(missing: &[Missing], node: NodeId) -> bool {
+    missing.iter().any(|member| member.node == node)
+}
+
+fn is_late(missing: &[Missing], node: NodeId) -> bool {
+    missing.contains(&Missing { node, is_silent: false })
+}
+
+fn names(missing: &[Missing], is_silent: bool) -> Vec<String> {
+    missing.iter().filter(|m| m.is_silent == is_silent).map(|m| m.node.to_string()).collect()
 }
 
 struct Cluster<'a> {
@@ -104,58 +120,57 @@ impl<'a> Cluster<'a> {
         nodes: Vec<NodeId>,
         question: Question,
     ) -> Vec<(NodeId, Option<T>)> {
-        let answers = self.inbox.ask(|reply| Input::Ask { nodes: nodes.clone(), question, reply });
-        let answers = answers.unwrap_or_default();
-        let answer_of = |node| {
-            let (_, answer) = answers.iter().find(|(other, _)| *other == node)?;
-            serde_json::from_slice(answer.as_ref()?).ok()
-        };
-        nodes.into_iter().map(|node| (node, answer_of(node))).collect()
+        let mut answers = asking::ask(self.inbox, nodes.clone(), question).given;
+        nodes.into_iter().map(|node| (node, answers.remove(&node))).collect()
     }
 
-    fn ask_all<T: DeserializeOwned>(&self, question: Question) -> Vec<(NodeId, Option<T>)> {
-        self.ask(self.view.members.keys().copied().collect(), question)
+    fn ask_all<T: DeserializeOwned>(&self, question: Question) -> Answers<T> {
+        asking::ask(self.inbox, self.view.members.keys().copied().collect(), question)
     }
 
-    fn ask_one<T: DeserializeOwned>(&self, node: NodeId, question: Question) -> Option<T> {
-        self.ask(vec![node], question).pop()?.1
-    }
-
-    /// Asks again whenever a node turns out to be silent, so that another keeper speaks for it.
+    /// Asks again whenever a node gives no answer, so that another keeper speaks for it.
     fn survey<T: DeserializeOwned>(
         &mut self,
         topic: Topic,
         concerns: impl Fn(&View, NodeId) -> bool,
     ) -> Result<Surveyed<T>> {
-        let (mut silent, mut newest, mut give_up_at) = (Vec::new(), self.view.number, None);
+        let (mut missing, mut newest, mut give_up_at) = (Vec::new(), self.view.number, None);
         loop {
             let nodes = self.view.members.keys().copied().filter(|node| {
-                !silent.contains(node) && (*node == self.me || concerns(&self.view, *node))
+                !is_missing(&missing, *node) && (*node == self.me || concerns(&self.view, *node))
             });
-            let question = Question::Survey { topic, silent: silent.clone(), view: newest };
-            let (known_silent, answers) = (silent.len(), self.ask(nodes.collect(), question));
-            let mut shares: BTreeMap<NodeId, Share<T>> = BTreeMap::new();
-            for (node, answer) in answers {
-                match answer {
-                    Some(share) => _ = shares.insert(node, share),
-                    None => silent.push(node),
-                }
-            }
-            if silent.len() == known_silent {
+            let question = Question::Survey { topic, missing: missing.clone(), view: newest };
+            let answers = asking::ask::<Share<T>>(self.inbox, nodes.collect(), question);
+            let shares = answers.given;
+            missing.extend(&answers.missing);
+            if answers.missing.is_empty() {
                 let is_of_one_view = shares.values().all(|share| share.view == self.view.number);
                 let now = Instant::now();
                 if is_of_one_view || now > *give_up_at.get_or_insert(now + AGREE_WITHIN) {
                     let held = shares.values().flat_map(|share| &share.out_of_reach);
-                    let (lost, unavailable) =
+                    let (lost, rest): (BTreeSet<_>, _) =
                         held.partition(|value| self.view.lost.contains(&value.group()));
+                    let (undescribed, unavailable) =
+                        rest.into_iter().partition(|value| self.has_late_keeper(*value, &missing));
                     let findings = shares.into_iter().map(|(n, s)| (n, s.findings)).collect();
-                    return Ok(Surveyed { findings, silent, unavailable, lost, is_of_one_view });
+                    return Ok(Surveyed {
+                        findings,
+                        missing,
+                        undescribed,
+                        unavailable,
+                        lost,
+                        is_of_one_view,
+                    });
                 }
                 thread::sleep(AGREE_INTERVAL);
             }
             *self = Self::reach(self.inbox)?;
             newest = shares.values().map(|share| share.view).fold(self.view.number, u64::max);
         }
+    }
+
+    fn has_late_keeper(&self, value: ValueId, missing: &[Missing]) -> bool {
+        self.view.group_of(value).is_some_and(|g| g.keepers.iter().any(|k| is_late(missing, *k)))
     }
 
     fn status(&mut self) -> Result<Status> {
@@ -165,7 +180,9 @@ impl<'a> Cluster<'a> {
             let host = surveyed.findings.remove(node).unwrap_or_default();
             counts += &host.counts;
             let (address, draining) = (member.profile.address.clone(), member.draining);
-            (node.to_string(), HostStatus { address, draining, ..host })
+            let late = is_late(&surveyed.missing, *node);
+            let reachable = host.reachable || late;
+            (node.to_string(), HostStatus { address, reachable, late, draining, ..host })
         });
         let absent = view.absent.iter().map(|(node, profile)| {
             let groups = view.groups.values().filter(|group| group.names(*node));
@@ -184,6 +201,7 @@ impl<'a> Cluster<'a> {
             broken_pairs: BrokenPair::among(&hosts),
             hosts,
             counts,
+            undescribed: surveyed.undescribed.len() as u64,
             unavailable: surveyed.unavailable.len() as u64,
             lost: surveyed.lost.len() as u64,
             absent: absent.collect(),
@@ -193,14 +211,9 @@ impl<'a> Cluster<'a> {
     }
 
     fn roll(&self) -> Roll {
-        let mut roll = Roll { workers: Vec::new(), silent_hosts: Vec::new() };
-        for (node, members) in self.ask_all::<Vec<Member>>(Question::Workers) {
-            match members {
-                Some(members) => roll.workers.extend(members),
-                None => roll.silent_hosts.push(node.to_string()),
-            }
-        }
-        roll
+        let Answers { given, missing } = self.ask_all::<Vec<Member>>(Question::Workers);
+        let workers = given.into_values().flatten().collect();
+        Roll { workers, silent_hosts: names(&missing, true), late_hosts: names(&missing, false) }
     }
 
     fn inventory(&mut self, limit: usize) -> Result<Inventory> {
@@ -213,10 +226,12 @@ impl<'a> Cluster<'a> {
         }
         values.sort_by_key(|value| Reverse(value.nbytes));
         values.truncate(limit);
-        let [unavailable, lost] = [surveyed.unavailable, surveyed.lost]
-            .map(|ids| ids.into_iter().take(limit).map(|id| self.whole_id(id)).collect());
+        let [undescribed, unavailable, lost] =
+            [surveyed.undescribed, surveyed.unavailable, surveyed.lost]
+                .map(|ids| ids.into_iter().take(limit).map(|id| self.whole_id(id)).collect());
         let [tickets, published] = [tickets, published].map(|all| Ticket::oldest(all, limit));
-        Ok(Inventory { values, tickets, published, unavailable, lost })
+        let late_hosts = names(&surveyed.missing, false);
+        Ok(Inventory { values, tickets, published, undescribed, unavailable, lost, late_hosts })
     }
 
     fn why(&mut self, id: ValueId) -> Result<Why> {
@@ -224,21 +239,27 @@ impl<'a> Cluster<'a> {
         let may_keep = |view: &View, node| {
             !view.knows_group(id.group()) || view.group_of(id).is_some_and(|g| g.names(node))
         };
-        let Surveyed { findings, silent, is_of_one_view, .. } =
+        let Surveyed { findings, missing, is_of_one_view, .. } =
             self.survey::<Option<Value>>(Topic::Listing(id), may_keep)?;
         let mut why = Why { id: self.whole_id(id), stored: true, value: None, out_of_reach: None };
         let keepers = self.view.group_of(id).map_or(&[][..], |group| &group.keepers);
-        let is_out = |keeper: &NodeId| silent.contains(keeper) || self.view.has_expelled(*keeper);
+        let is_out =
+            |keeper: &NodeId| is_missing(&missing, *keeper) || self.view.has_expelled(*keeper);
         let lost = self.view.lost.contains(&id.group());
 
         if let Some(mut value) = findings.into_values().flatten().next() {
             let is_listed = value.holder_count.is_some();
-            self.name_holders(id, &mut value.holders, is_listed, &silent);
+            self.name_holders(id, &mut value.holders, is_listed, &missing);
             value.holder_count = is_listed.then_some(value.holders.len());
             why.value = Some(value);
+        } else if self.has_late_keeper(id, &missing) {
+            let hosts = names(&missing, false).join(", ");
+            let message =
+                format!("{hosts} keeps this value, but was too slow to answer; try again");
+            return Err(Failure::new(FailureKind::Unavailable, message));
         } else if lost || !keepers.is_empty() && keepers.iter().all(is_out) {
             let mut holders = Vec::new();
-            self.name_holders(id, &mut holders, false, &silent);
+            self.name_holders(id, &mut holders, false, &missing);
             let keepers = keepers.iter().map(NodeId::to_string).collect();
             (why.stored, why.out_of_reach) = (!lost, Some(OutOfReach { lost, keepers, holders }));
         } else if is_of_one_view {
@@ -261,13 +282,13 @@ impl<'a> Cluster<'a> {
         value: ValueId,
         holders: &mut Vec<Holding>,
         is_listed: bool,
-        silent: &[NodeId],
+        missing: &[Missing],
     ) {
         let is_on = |holder: &Holding, node: NodeId| {
             !matches!(holder.kind, HolderKind::OpenTicket | HolderKind::Published)
                 && holder.host == node.to_string()
         };
-        let nodes = self.view.members.keys().copied().filter(|node| !silent.contains(node));
+        let nodes = self.view.members.keys().copied().filter(|node| !is_missing(missing, *node));
         let nodes = nodes.filter(|node| {
             !is_listed || *node == self.me || holders.iter().any(|h| is_on(h, *node))
         });
@@ -295,23 +316,19 @@ impl<'a> Cluster<'a> {
             let cluster = Self::reach(self.inbox)?;
             // A view from before the ticket's maker joined may name none of the hosts that keep it.
             let mut is_finished = cluster.view.knows_node(ticket.maker.node);
-            let mut out_of_reach = BTreeSet::new();
-            for (node, answer) in cluster.ask_all(Question::Cancel(ticket)) {
-                match answer {
-                    Some(Cancellation { was_here, is_confirmed, view }) => {
-                        cancelled |= was_here;
-                        is_finished &= !was_here && is_confirmed && view == cluster.view.number;
-                    }
-                    None => _ = out_of_reach.insert(node),
-                }
+            let Answers { given, missing } = cluster.ask_all(Question::Cancel(ticket));
+            for Cancellation { was_here, is_confirmed, view } in given.into_values() {
+                cancelled |= was_here;
+                is_finished &= !was_here && is_confirmed && view == cluster.view.number;
             }
+            let mut out_of_reach: BTreeSet<_> = missing.iter().map(|member| member.node).collect();
             let down = cluster.view.groups.values().filter(|group| group.owner.is_none());
             out_of_reach.extend(down.flat_map(Group::named));
             if !out_of_reach.is_empty() {
                 let hosts = Vec::from_iter(out_of_reach.iter().map(NodeId::to_string)).join(", ");
                 let message = format!(
                     "{ticket} may still be kept on {hosts}, which can't be reached; cancel it again \
-                     when `moorings status` shows no silent host, and no group that is down"
+                     when `moorings status` shows no silent or late host, and no group that is down"
                 );
                 return Err(Failure::new(FailureKind::Unavailable, message));
             }
@@ -359,7 +376,12 @@ impl<'a> Cluster<'a> {
             self.order_and_wait(Change::Expel(node), |view| Ok(view.has_expelled(node)))?;
             return Ok(Expulsion { expelled: node.to_string(), lost_groups: 0 });
         }
-        if self.ask_one::<bool>(node, Question::IsAlive(WorkerId { node, index: 0 })).is_some() {
+        let question = Question::IsAlive(WorkerId { node, index: 0 });
+        if asking::ask::<bool>(self.inbox, vec![node], question)
+            .missing
+            .iter()
+            .all(|m| !m.is_silent)
+        {
             return Err(refused(format!(
                 "{node} answers, so it is not dead; run `moorings drain` there, and stop its node"
             )));

@@ -12,6 +12,8 @@ pub struct Status {
     /// Summed over the hosts that answered.
     #[serde(flatten)]
     pub counts: Counts,
+    /// Values that are held, and are not counted since the only keepers that could describe them are late.
+    pub undescribed: u64,
     /// Values that are held, and whose keepers are all silent or absent. Each is counted once.
     pub unavailable: u64,
     /// Values that are held, and whose keepers have all died.
@@ -84,8 +86,10 @@ pub struct Repair {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct HostStatus {
     pub address: String,
-    /// If not, its counts are all zero, and its values are counted where their other copies are.
+    /// If not, it is silent.
     pub reachable: bool,
+    /// It lives, and its copies count, but its answer did not come in time.
+    pub late: bool,
     pub draining: bool,
     /// The others agree that it does far worse than they do, and go round it.
     pub slow: bool,
@@ -99,6 +103,13 @@ pub struct HostStatus {
     pub expelled_workers: Vec<String>,
     /// The members that it can't reach directly, each with the one that forwards for it, if any does.
     pub cut_from: BTreeMap<String, Option<String>>,
+}
+
+impl HostStatus {
+    /// If not, its counts are all zero, and its values are counted where their other copies are.
+    pub fn has_answered(&self) -> bool {
+        self.reachable && !self.late
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -122,12 +133,12 @@ macro_rules! counts {
 }
 
 counts! {
-    /// Each counted once: at its owner, or if that is silent, at the first keeper that answers.
+    /// Each counted once: at its owner, or if that gives no answer, at the first keeper that answers.
     values,
     /// Every copy.
     stored_bytes,
     handles,
-    /// Values with fewer keepers that answer than `--copies`.
+    /// Values with fewer keepers than `--copies`, not counting silent ones.
     under_replicated,
     workers,
     /// Workers that their nodes have expelled, ever.
@@ -155,6 +166,7 @@ pub struct Roll {
     pub workers: Vec<Member>,
     /// The hosts that did not.
     pub silent_hosts: Vec<String>,
+    pub late_hosts: Vec<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -175,8 +187,11 @@ pub struct Inventory {
     pub tickets: Vec<Ticket>,
     pub published: Vec<Ticket>,
     /// The ids of some of the values that [`Status`] counts under the same names.
+    pub undescribed: Vec<String>,
     pub unavailable: Vec<String>,
     pub lost: Vec<String>,
+    /// Other keepers describe their values, but nobody the tickets that wait there.
+    pub late_hosts: Vec<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -191,7 +206,7 @@ pub struct Value {
     /// The line of code that put it, and when. Only the host where it was put knows these.
     pub site: Option<String>,
     pub age_s: Option<f64>,
-    /// Absent while the owner, which alone has the list, is silent.
+    /// Absent while the owner, which alone has the list, is silent or late.
     pub holder_count: Option<usize>,
     /// In an inventory, only the oldest few.
     pub holders: Vec<Holding>,

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use moorings_protocol::{
-    Health, Holder, Host, Node, NodeId, TicketId, Time, Traffic, ValueId, WorkerId,
+    Health, Holder, Host, Missing, Node, NodeId, TicketId, Time, Traffic, ValueId, WorkerId,
 };
 use moorings_transport::Transport;
 use rustc_hash::FxHashMap;
@@ -26,9 +26,9 @@ const HOLDERS_SHOWN: usize = 5;
 /// Each is answered with JSON of the type that it names.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Question {
-    /// A [`Share`]. The node describes the groups whose first keeper it is, leaving out `silent`
+    /// A [`Share`]. The node describes the groups whose first keeper it is, leaving out `missing`
     /// ones, and reads the view at once if it has yet to see this `view`.
-    Survey { topic: Topic, silent: Vec<NodeId>, view: u64 },
+    Survey { topic: Topic, missing: Vec<Missing>, view: u64 },
     /// `Vec<(String, Holding)>`: the node's holders, each beside what the owner calls it.
     Holdings(ValueId),
     /// `Cancellation`
@@ -85,10 +85,10 @@ pub fn answer(
     }
     let node = host.node()?;
     let survey =
-        Survey { node, health: host.health(), workers, copies, transport, now, silent: &[] };
+        Survey { node, health: host.health(), workers, copies, transport, now, missing: &[] };
     match *question {
-        Question::Survey { topic, ref silent, .. } => {
-            Survey { silent, ..survey }.share(topic, host.bookkeeping())
+        Question::Survey { topic, ref missing, .. } => {
+            Survey { missing, ..survey }.share(topic, host.bookkeeping())
         }
         Question::Holdings(value) => serde_json::to_vec(&survey.holdings(value)),
         Question::Cancel(ticket) => {
@@ -115,7 +115,7 @@ struct Survey<'a> {
     copies: &'a Copies,
     transport: &'a Transport,
     now: Time,
-    silent: &'a [NodeId],
+    missing: &'a [Missing],
 }
 
 impl Survey<'_> {
@@ -123,7 +123,7 @@ impl Survey<'_> {
         let (node, view) = (self.node, self.node.view().number);
         let out_of_reach = match topic {
             Topic::Listing(_) => Vec::new(),
-            _ => node.held_out_of_reach(self.silent),
+            _ => node.held_out_of_reach(self.missing),
         };
         let findings = match topic {
             Topic::Status => serde_json::to_value(self.status(traffic)),
@@ -134,7 +134,7 @@ impl Survey<'_> {
     }
 
     fn status(&self, traffic: Traffic) -> HostStatus {
-        let (census, usage) = (self.node.census(self.silent), self.copies.allocator.usage());
+        let (census, usage) = (self.node.census(self.missing), self.copies.allocator.usage());
         let pinned: FxHashMap<_, _> =
             self.workers.pinned().map(|blob| (Arc::as_ptr(blob), blob.len())).collect();
         let counts = Counts {
@@ -198,7 +198,7 @@ impl Survey<'_> {
             nbytes: handles.iter().map(|handle| handle.size).sum(),
             age_s: age.as_secs_f64(),
         });
-        let open = node.open_tickets(self.silent).map(|(value, id, age)| Ticket {
+        let open = node.open_tickets(self.missing).map(|(value, id, age)| Ticket {
             id: id.to_string(),
             worker: None,
             name: node.published_name(value, id).map(String::from),
@@ -207,14 +207,14 @@ impl Survey<'_> {
         });
         let (published, tickets) = held.chain(open).partition(|ticket| ticket.name.is_some());
         let [published, tickets] = [published, tickets].map(|all| Ticket::oldest(all, limit));
-        let largest = node.largest_values(limit, self.silent).into_iter();
+        let largest = node.largest_values(limit, self.missing).into_iter();
         let values = largest.filter_map(|value| self.describe(value, HOLDERS_SHOWN)).collect();
         Inventory { values, tickets, published, ..Inventory::default() }
     }
 
     fn describe(&self, value: ValueId, holders_shown: usize) -> Option<Value> {
         let (node, view) = (self.node, self.node.view());
-        let (listing, group) = (node.listing(value, self.silent)?, view.group_of(value)?);
+        let (listing, group) = (node.listing(value, self.missing)?, view.group_of(value)?);
         let owner = group.owner?;
         let listed = listing.holders.iter().map(|&(host, holder, age)| {
             let kind = match holder {
@@ -238,12 +238,13 @@ impl Survey<'_> {
         let keepers_where = |test: &dyn Fn(NodeId) -> bool| {
             group.keepers.iter().filter(|keeper| test(**keeper)).map(NodeId::to_string).collect()
         };
+        let is_silent = |node| self.missing.contains(&Missing { node, is_silent: true });
         Some(Value {
             id: format!("{}-{value}", view.cluster),
             nbytes: listing.size,
             owner: owner.to_string(),
             backups: keepers_where(&|keeper| keeper != owner),
-            silent_keepers: keepers_where(&|k| self.silent.contains(&k) || view.has_expelled(k)),
+            silent_keepers: keepers_where(&|k| is_silent(k) || view.has_expelled(k)),
             under_replicated: listing.under_replicated,
             site: origin.map(|origin| origin.site.to_string()),
             age_s: origin.map(|origin| self.now.saturating_sub(origin.put_at).as_secs_f64()),

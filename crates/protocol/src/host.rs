@@ -140,6 +140,17 @@ impl Host {
         self.reach.health()
     }
 
+    /// Gives a member something to acknowledge, and says how many messages it has so far, which grows
+    /// while it lives. Absent if it is taken for silent, and not only by this node unless that is cut off.
+    pub fn sound_out(&mut self, peer: NodeId) -> Option<u64> {
+        let Health { unheard, silent, is_isolated, .. } = self.reach.health();
+        if silent.contains(&peer) || *is_isolated && unheard.contains(&peer) {
+            return None;
+        }
+        self.probe(peer);
+        self.links.get(&peer)?.awaited_after()
+    }
+
     /// The driver can't reach this peer. Puts go round it, and the host finds out whether it answers.
     pub fn suspect(&mut self, peer: NodeId) {
         if let Some(node) = self.node_mut() {

@@ -67,7 +67,7 @@ pub use link::LinkError;
 pub use membership::{Lease, Mismatch, RegistryReply, RegistryRequest, Seen, Stall};
 pub use message::{Content, ListUpdate, Message, Parcel, Term, TicketEntry, TicketOp};
 pub use moorings_types::*;
-pub use node::{Census, Listing, NODE_ITSELF, Node};
+pub use node::{Census, Listing, Missing, NODE_ITSELF, Node};
 pub use puts::LONG_PUT_BYTES;
 pub use reach::Health;
 pub use settings::{Flaw, Settings};

@@ -15,8 +15,6 @@ use crate::{
 const MAX_MESSAGE_BYTES: u64 = 64 << 20;
 /// How long an asker that has gone silent can make this node keep a message.
 const TRANSFER_LIMIT: Duration = Duration::from_secs(60);
-/// For an answer that has begun. The others' are held back for it, and an operator waits only 15 s.
-const LONGEST_ANSWER: Duration = Duration::from_secs(10);
 
 /// The way back to whoever asked. Dropping it tells them at once that there is no answer.
 #[derive(Debug)]
@@ -29,8 +27,7 @@ impl Answerer {
     }
 }
 
-/// The answer must begin within `limit`, and then never stand still for as long. A host that takes
-/// longer over a long answer is slow, and would otherwise be reported as silent.
+/// No answer within `limit` does not show that the peer is silent. It may be only slow.
 pub async fn ask(
     shared: &Shared,
     peer: &Peer,
@@ -42,15 +39,13 @@ pub async fn ask(
         let session = handshake::dial(shared, &membership, peer, Purpose::Question).await?;
         let mut channel = session.into_channel();
         send(&mut channel, question).await?;
-        Ok((channel.receive().await?, channel))
+        receive(&mut channel).await
     };
-    let (len, mut channel) = within(limit, exchange).await.ok()?;
-    within(LONGEST_ANSWER, receive(&mut channel, len, limit)).await.ok()
+    within(limit, exchange).await.ok()
 }
 
 pub async fn answer(shared: Arc<Shared>, mut channel: Channel) -> io::Result<()> {
-    let len = within(TRANSFER_LIMIT, channel.receive()).await?;
-    let question = within(TRANSFER_LIMIT, receive(&mut channel, len, TRANSFER_LIMIT)).await?;
+    let question = within(TRANSFER_LIMIT, receive(&mut channel)).await?;
     let (answerer, answer) = oneshot::channel();
     (shared.on_event)(Event::Question { question, answer: Answerer(answerer) });
     let answer = tokio::select! {
@@ -73,13 +68,14 @@ async fn send(channel: &mut Channel, message: &[u8]) -> io::Result<()> {
     Ok(())
 }
 
-async fn receive(channel: &mut Channel, len: u64, stall_limit: Duration) -> io::Result<Vec<u8>> {
+async fn receive(channel: &mut Channel) -> io::Result<Vec<u8>> {
+    let len: u64 = channel.receive().await?;
     if len > MAX_MESSAGE_BYTES {
         return Err(wire::garbled("a question or answer was too long"));
     }
     let mut message = vec![0; len as usize];
     for piece in message.chunks_mut(MOST_PIECE_BYTES) {
-        while !within(stall_limit, channel.receive_piece(piece, Cover::Encrypted, false)).await? {}
+        while !channel.receive_piece(piece, Cover::Encrypted, false).await? {}
     }
     Ok(message)
 }

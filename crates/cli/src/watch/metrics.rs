@@ -17,11 +17,16 @@ const FOR_THE_CLUSTER: &[Metric<Status>] = &[
     ("broken_pairs", "Pairs of hosts with no direct path.", |s| s.broken_pairs.len() as u64),
 ];
 
-const UP: Metric = ("host_up", "Whether the host answered.", |h| h.reachable.into());
+const FOR_EVERY_HOST: &[Metric] =
+    &[("host_up", "0 if the host is silent.", |h| h.reachable.into())];
 
-const FOR_HOSTS_THAT_ANSWERED: &[Metric] = &[
+const FOR_HOSTS_THAT_ARE_UP: &[Metric] = &[
+    ("host_late", "Whether its answer did not come in time.", |h| h.late.into()),
     ("host_draining", "Whether the host is being drained.", |h| h.draining.into()),
     ("host_slow", "Whether others find the host slow, and go round it.", |h| h.slow.into()),
+];
+
+const FOR_HOSTS_THAT_ANSWERED: &[Metric] = &[
     ("memory_bytes", "What the node was given.", |h| h.counts.memory_bytes),
     ("used_bytes", "Copies, and whatever else programs have pinned.", |h| h.counts.used_bytes),
     ("stored_bytes", "Copies of values.", |h| h.counts.stored_bytes),
@@ -48,16 +53,10 @@ pub fn render(status: &Status) -> String {
         introduce(&mut text, name, help);
         _ = writeln!(text, r#"moorings_{name}{{cluster="{}"}} {}"#, status.cluster, read(status));
     }
-    for &(name, help, read) in [&UP].into_iter().chain(FOR_HOSTS_THAT_ANSWERED) {
-        introduce(&mut text, name, help);
-        // A zero for a silent host would look like a counter that had been reset.
-        for (id, host) in status.hosts.iter().filter(|(_, host)| host.reachable || name == UP.0) {
-            let address =
-                host.address.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
-            let labels = format!(r#"cluster="{}",host="{id}",address="{address}""#, status.cluster);
-            _ = writeln!(text, "moorings_{name}{{{labels}}} {}", read(host));
-        }
-    }
+    for_hosts(&mut text, status, FOR_EVERY_HOST, |_| true);
+    for_hosts(&mut text, status, FOR_HOSTS_THAT_ARE_UP, |host| host.reachable);
+    // A zero for any other host would look like a counter that had been reset.
+    for_hosts(&mut text, status, FOR_HOSTS_THAT_ANSWERED, HostStatus::has_answered);
     let (name, cluster) = ("broken_pair", &status.cluster);
     if !status.broken_pairs.is_empty() {
         introduce(&mut text, name, "Two hosts that can't reach each other directly.");
@@ -69,6 +68,18 @@ pub fn render(status: &Status) -> String {
         _ = writeln!(text, "moorings_{name}{{{labels}}} 1");
     }
     text
+}
+
+fn for_hosts(text: &mut String, status: &Status, metrics: &[Metric], has: fn(&HostStatus) -> bool) {
+    for &(name, help, read) in metrics {
+        introduce(text, name, help);
+        for (id, host) in status.hosts.iter().filter(|(_, host)| has(host)) {
+            let address =
+                host.address.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
+            let labels = format!(r#"cluster="{}",host="{id}",address="{address}""#, status.cluster);
+            _ = writeln!(text, "moorings_{name}{{{labels}}} {}", read(host));
+        }
+    }
 }
 
 fn introduce(text: &mut String, name: &str, help: &str) {

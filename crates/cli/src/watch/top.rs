@@ -109,7 +109,7 @@ impl Screen {
             let bars = self.history.entry(id.clone()).or_insert(vec![' '; HISTORY_SAMPLES]);
             let bar = BARS[(percent_used(host) as usize * BARS.len() / 100).min(BARS.len() - 1)];
             bars.remove(0);
-            bars.push(if host.reachable { bar } else { ' ' });
+            bars.push(if host.has_answered() { bar } else { ' ' });
         }
     }
 
@@ -155,12 +155,12 @@ impl Screen {
         let mut hosts: Vec<_> = self.snapshot.status.hosts.iter().collect();
         // Not all may fit, so the ones that matter come first.
         hosts.sort_by_key(|(id, host)| {
-            (host.reachable, Reverse(percent_used(host)), host_order(id))
+            (host.has_answered(), Reverse(percent_used(host)), host_order(id))
         });
         let rows = hosts.into_iter().map(|(id, host)| {
             let (counts, mut cells) = (&host.counts, vec![id.clone(), host.address.clone()]);
-            if !host.reachable {
-                cells.push("silent".into());
+            if !host.has_answered() {
+                cells.push(if host.late { "late" } else { "silent" }.into());
                 return cells.into_iter().map(Stylize::red).collect();
             }
             cells.push(format!("{} {}%", ByteSize(counts.used_bytes), percent_used(host)));

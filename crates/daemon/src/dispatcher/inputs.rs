@@ -2,22 +2,20 @@
 
 use std::{io, mem::replace, sync::mpsc, time::Duration};
 
-use moorings_protocol::{Change, NodeId, RegistryReply};
+use moorings_protocol::{Change, Node, NodeId, RegistryReply};
 use moorings_transport::{self as transport};
 use tracing::warn;
 
 use super::{Dispatcher, steps::Step};
 use crate::{
-    inbox::{Answers, Input},
+    asking::ANSWER_WITHIN,
+    inbox::{Answer, Input},
     peers, registry, report,
     survey::{self, Question},
 };
 
 /// How long a node that is stopping tries to leave the cluster properly.
 const LEAVE_WITHIN: Duration = Duration::from_secs(1);
-
-/// How long an operator's question waits for the other nodes.
-const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 
 impl Dispatcher {
     pub(super) fn on_link_ready(&mut self, id: u32, event: &mio::event::Event) {
@@ -60,7 +58,10 @@ impl Dispatcher {
             Input::Membership(reply) => {
                 self.host.node().inspect(|node| _ = reply.send((node.id(), node.view().clone())));
             }
-            Input::Ask { nodes, question, reply } => self.ask(&nodes, &question, reply),
+            Input::Ask { nodes, question, reply } => self.ask(&nodes, &question, &reply),
+            Input::SoundOut(nodes, reply) => {
+                _ = reply.send(nodes.into_iter().map(|node| self.host.sound_out(node)).collect());
+            }
             Input::Order(change) => self.host.order(change),
             Input::Stop => self.begin_to_stop(),
             Input::Fail(why) => self.fail(why),
@@ -121,16 +122,19 @@ impl Dispatcher {
         }
     }
 
-    fn ask(&mut self, nodes: &[NodeId], question: &Question, reply: mpsc::Sender<Answers>) {
-        let me = self.host.node().map(|node| node.id()).filter(|me| nodes.contains(me));
-        let own = me.map(|me| (me, self.answer(question)));
-        let mut peers = peers::among(nodes, &self.host);
-        peers.retain(|peer| Some(peer.node) != me);
-        let ids: Vec<NodeId> = peers.iter().map(|peer| peer.node).collect();
-        let question = serde_json::to_vec(question).expect("questions are plain data");
-        self.transport.ask(peers, question, ANSWER_WITHIN, move |answers| {
-            _ = reply.send(ids.into_iter().zip(answers).chain(own).collect());
-        });
+    fn ask(&mut self, nodes: &[NodeId], question: &Question, reply: &mpsc::Sender<Answer>) {
+        let me = self.host.node().map(Node::id);
+        let text = serde_json::to_vec(question).expect("questions are plain data");
+        for &node in nodes {
+            if Some(node) == me {
+                _ = reply.send((node, self.answer(question)));
+            } else {
+                let (peers, reply) = (peers::among(&[node], &self.host), reply.clone());
+                self.transport.ask(peers, text.clone(), ANSWER_WITHIN, move |mut answers| {
+                    _ = reply.send((node, answers.pop().flatten()));
+                });
+            }
+        }
     }
 
     fn answer(&mut self, question: &Question) -> Option<Vec<u8>> {

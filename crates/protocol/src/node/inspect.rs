@@ -1,14 +1,24 @@
 //! Read-only answers, for operators and tests.
 //!
 //! Each group is described by one of its keepers, so that a total counts every value once. That is
-//! its owner, unless the caller names that among the `silent` nodes, which it has found not to answer.
+//! its owner, unless the caller names that among the [`Missing`].
 
 use std::{cmp::Reverse, time::Duration};
+
+use serde::{Deserialize, Serialize};
 
 use super::Node;
 use crate::{
     Group, GroupId, Handle, Holder, LocalHold, NodeId, TicketId, ValueId, copies::keepers_to_ask,
 };
+
+/// A member that has not answered the caller, so that another keeper must describe its groups.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Missing {
+    pub node: NodeId,
+    /// If not, it is only late, and its copies count.
+    pub is_silent: bool,
+}
 
 /// How much this node has of everything that grows with the load.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -18,7 +28,7 @@ pub struct Census {
     pub handles: u64,
     /// The values in the groups that this node describes.
     pub values: usize,
-    /// Of those, the ones that are saved and have too few keepers that answer.
+    /// Of those, the ones that are saved and have too few keepers that are not silent.
     pub under_replicated: usize,
     pub copies: usize,
     pub copy_bytes: u64,
@@ -39,13 +49,13 @@ pub struct Listing {
 
 impl Node {
     /// Takes time in proportion to the values that are kept here, but not to those that are held.
-    pub fn census(&self, silent: &[NodeId]) -> Census {
-        let is_short = |(value, _): &(ValueId, u64)| self.is_under_replicated(*value, silent);
+    pub fn census(&self, missing: &[Missing]) -> Census {
+        let is_short = |(value, _): &(ValueId, u64)| self.is_under_replicated(*value, missing);
         Census {
             workers: self.mail.worker_count(),
             handles: self.holdings.handles_of_workers() + self.copies.handles_of_workers(),
-            values: self.described_values(silent).count(),
-            under_replicated: self.described_values(silent).filter(is_short).count(),
+            values: self.described_values(missing).count(),
+            under_replicated: self.described_values(missing).filter(is_short).count(),
             copies: self.copies.sizes().count(),
             copy_bytes: self.copies.sizes().sum(),
             entries: self.entries(),
@@ -53,15 +63,15 @@ impl Node {
     }
 
     /// The values that this node describes, with their sizes, in no order.
-    pub fn described_values(&self, silent: &[NodeId]) -> impl Iterator<Item = (ValueId, u64)> {
-        let groups = self.view().groups.keys().filter(move |id| self.describes(**id, silent));
+    pub fn described_values(&self, missing: &[Missing]) -> impl Iterator<Item = (ValueId, u64)> {
+        let groups = self.view().groups.keys().filter(move |id| self.describes(**id, missing));
         groups.flat_map(|id| self.keeper.values_in(*id))
     }
 
     /// The largest of them, largest first.
-    pub fn largest_values(&self, limit: usize, silent: &[NodeId]) -> Vec<ValueId> {
+    pub fn largest_values(&self, limit: usize, missing: &[Missing]) -> Vec<ValueId> {
         let mut sizes: Vec<_> =
-            self.described_values(silent).map(|(value, size)| (Reverse(size), value)).collect();
+            self.described_values(missing).map(|(value, size)| (Reverse(size), value)).collect();
         if limit < sizes.len() {
             sizes.select_nth_unstable(limit);
             sizes.truncate(limit);
@@ -73,10 +83,10 @@ impl Node {
     /// Each open ticket of each value that this node describes, with its age.
     pub fn open_tickets(
         &self,
-        silent: &[NodeId],
+        missing: &[Missing],
     ) -> impl Iterator<Item = (ValueId, TicketId, Duration)> {
         let entries = self.keeper.open_tickets(self.cx.now());
-        entries.filter(move |(value, ..)| self.describes(value.group(), silent))
+        entries.filter(move |(value, ..)| self.describes(value.group(), missing))
     }
 
     pub(crate) fn kept_tickets(&self) -> Vec<(ValueId, TicketId)> {
@@ -89,20 +99,21 @@ impl Node {
     }
 
     /// Absent unless this node describes the value.
-    pub fn listing(&self, value: ValueId, silent: &[NodeId]) -> Option<Listing> {
+    pub fn listing(&self, value: ValueId, missing: &[Missing]) -> Option<Listing> {
         Some(Listing {
             value,
-            size: self.keeper.size_of(value).filter(|_| self.describes(value.group(), silent))?,
-            under_replicated: self.is_under_replicated(value, silent),
+            size: self.keeper.size_of(value).filter(|_| self.describes(value.group(), missing))?,
+            under_replicated: self.is_under_replicated(value, missing),
             holders: self.keeper.holders(&self.cx, value),
             open_tickets: self.keeper.tickets_of(value, self.cx.now()),
         })
     }
 
-    /// The values that are held here and that nobody describes: their groups are lost, down or silent.
-    pub fn held_out_of_reach(&self, silent: &[NodeId]) -> Vec<ValueId> {
+    /// The values that are held here and that nobody describes: their groups are lost, down or missing.
+    pub fn held_out_of_reach(&self, missing: &[Missing]) -> Vec<ValueId> {
         let view = self.view();
-        let groups = view.groups.iter().filter(|(_, g)| self.answering(g, silent).next().is_none());
+        let groups =
+            view.groups.iter().filter(|(_, g)| self.answering(g, missing).next().is_none());
         let groups: Vec<GroupId> = groups.map(|(id, _)| *id).collect();
         if groups.is_empty() && view.lost.is_empty() {
             return Vec::new();
@@ -144,22 +155,26 @@ impl Node {
         self.held_tickets.iter(self.cx.now())
     }
 
-    fn describes(&self, group: GroupId, silent: &[NodeId]) -> bool {
+    fn describes(&self, group: GroupId, missing: &[Missing]) -> bool {
         let group = self.view().groups.get(&group);
-        group.is_some_and(|group| self.answering(group, silent).next() == Some(self.id()))
+        group.is_some_and(|group| self.answering(group, missing).next() == Some(self.id()))
     }
 
-    /// The group's keepers that are members and not silent, the owner first.
-    fn answering(&self, group: &Group, silent: &[NodeId]) -> impl Iterator<Item = NodeId> {
+    /// The group's keepers that are members, the owner first.
+    fn members_keeping(&self, group: &Group) -> impl Iterator<Item = NodeId> {
         let backups = group.followers().filter(|node| Some(*node) != group.newcomer);
-        let keepers = group.owner.into_iter().chain(backups);
-        keepers.filter(move |node| self.cx.is_member(*node) && !silent.contains(node))
+        group.owner.into_iter().chain(backups).filter(|node| self.cx.is_member(*node))
     }
 
-    fn is_under_replicated(&self, value: ValueId, silent: &[NodeId]) -> bool {
+    fn answering(&self, group: &Group, missing: &[Missing]) -> impl Iterator<Item = NodeId> {
+        self.members_keeping(group).filter(move |node| missing.iter().all(|m| m.node != *node))
+    }
+
+    fn is_under_replicated(&self, value: ValueId, missing: &[Missing]) -> bool {
         let (view, is_saved) = (self.view(), !self.keeper.is_saving(value));
-        let answering = self.answering(&view.groups[&value.group()], silent).count();
-        is_saved && (answering < view.copies || self.keeper.is_unreadable(value))
+        let counts = |&node: &NodeId| !missing.contains(&Missing { node, is_silent: true });
+        let copies = self.members_keeping(&view.groups[&value.group()]).filter(counts).count();
+        is_saved && (copies < view.copies || self.keeper.is_unreadable(value))
     }
 
     fn entries(&self) -> usize {

@@ -10,7 +10,7 @@ mod tickets;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-pub use inspect::{Census, Listing};
+pub use inspect::{Census, Listing, Missing};
 pub use published::NODE_ITSELF;
 
 use crate::{

@@ -5,7 +5,7 @@
 //! - A group is lost only with the death of its last keeper, and shrinks only by a keeper that has
 //!   died or been expelled.
 
-use moorings_protocol::{Change, Handle, Node, NodeId, Step, TicketId, ValueId};
+use moorings_protocol::{Change, Handle, Missing, Node, NodeId, Step, TicketId, ValueId};
 
 use super::{ensure, is_lost, tickets::TicketFacts};
 use crate::{Cluster, Violation};
@@ -115,6 +115,7 @@ impl Cluster {
 fn has_ticket(keeper: &Node, value: ValueId, ticket: TicketId) -> Option<bool> {
     let group =
         keeper.view().group_of(value).filter(|group| group.keepers.contains(&keeper.id()))?;
-    let others: Vec<NodeId> = group.named().filter(|node| *node != keeper.id()).collect();
+    let others = group.named().filter(|node| *node != keeper.id());
+    let others: Vec<_> = others.map(|node| Missing { node, is_silent: true }).collect();
     Some(keeper.open_tickets(&others).any(|entry| (entry.0, entry.1) == (value, ticket)))
 }

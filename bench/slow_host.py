@@ -9,7 +9,7 @@ Then, on a machine that stays well, before the last host is slowed down, while i
     python bench/slow_host.py bystander --port 7500 --hosts HOST HOST HOST SLOW_HOST
 
 bystander   Random pairs of the others exchange values, one at a time.
-owner       The slow host puts, which is not timed. One of the others fetches.
+owner       The slow host puts and sends the handle, which is not timed. One of the others fetches.
 broadcast   One of the others puts, untimed. All fetch, and the last of the others counts.
 
 `raw` is one transfer on a socket, between the pairs of the others. Every wait ends when the bytes
@@ -66,8 +66,10 @@ class Server:
                 with self.worker.put(self.expected, timeout=600) as handle:
                     for consumer in consumers:
                         self.worker.send(consumer, handle)
-            case ["fetch"]:
-                with self.worker.recv(timeout=600).body as handle:
+            case ["receive"]:
+                self.handle = self.worker.recv(timeout=600).body
+            case ["fetch", has_handle]:
+                with self.handle if has_handle else self.worker.recv(timeout=600).body as handle:
                     self.got = handle.fetch(timeout=600)
                 self.got.sum()
             case ["send raw", host]:
@@ -104,11 +106,12 @@ def deliver(producer: Line, consumers: list[Line], timed: list[Line], size: int,
     _, *ids = order_all([producer, *consumers], "prepare", time.time_ns(), size)
     if how == "fetch":
         order_all([producer], "put", ids)
+        order_all(consumers, "receive")
     began = time.perf_counter()
     if how in ("exchange", "fetch"):
         ordered = [producer] * (how == "exchange") + consumers
         for line in ordered:
-            line.say(*(["put", ids] if line is producer else ["fetch"]))
+            line.say(*(["put", ids] if line is producer else ["fetch", how == "fetch"]))
     else:
         ordered = timed = [producer]
         producer.say("send raw", how)

@@ -15,9 +15,9 @@ from dataclasses import replace
 import pytest
 
 import moorings
-from moorings_check import plan
+from moorings_check import loss, plan
 from moorings_check.record import Clock
-from support import ROOT, available_cores, etcd_program
+from support import ROOT, available_cores, etcd_program, leave_out
 
 pytestmark = [pytest.mark.heavy, pytest.mark.timeout(900)]
 
@@ -39,6 +39,7 @@ CLEAN = {
 CROWD = ["--handles", 1000 * CORES, "--forwards", 100 * CORES]
 CROWD += ["--faults", ",".join(["restart,isolate-long,partial,pause-host-33", *WORKER_FAULTS])]
 AIMED = ["restart", "pause-host-33", "isolate", "partial", "drain"]
+BROADCAST_SECONDS, BROADCAST = 130, ["lossy", "slow", "starve"]
 PUBLISHED = ["restart", "pause-host-33", "isolate", "registry-outage"]
 BROKEN = {
     "SavedWithoutBackup": ("1", "restart,delay"),
@@ -55,7 +56,7 @@ RUNS = [*list(CLEAN)[:4], *list(BROKEN)[:5], "crowd"]
 RUNS += ["KeepDisowned", "early-repair", "WipeWhenExpelled", "copies", "aimed", "NoUnexpect"]
 RUNS += ["detours"]
 RUNS += ["slow-hosts", "disks"]
-RUNS += ["published"]
+RUNS += ["published", "broadcasts"]
 
 
 def debug_build():
@@ -82,6 +83,8 @@ def verdict_of(tmp_path_factory):
     runs["aimed"] += ["--aimed", 0.7, "--fill"]
     runs["published"] = ["--seconds", CLEAN_SECONDS, "--published", 20]
     runs["published"] += ["--faults", ",".join(PUBLISHED + WORKER_FAULTS)]
+    runs["broadcasts"] = ["--seconds", BROADCAST_SECONDS, "--broadcasts", 0.5]
+    runs["broadcasts"] += ["--faults", ",".join(BROADCAST)]
     runs["NoUnexpect"] += ["--aimed", 1, "--puts", 60, "--handoffs", 50]
     folder = tmp_path_factory.mktemp("check")
     runs["disks"] += ["--spill-directory", folder / "spill"]
@@ -91,6 +94,8 @@ def verdict_of(tmp_path_factory):
         seed = RUNS.index(name) + 1
         options = [*runs[name], "--seed", seed, "--etcd", etcd, "--record", folder / name]
         command = [*CHECK, *LOAD, "--json", *map(str, options)]
+        if name == "broadcasts" and not loss.is_allowed():
+            command[:0] = loss.IN_OWN_NETWORK
         with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
             processes.append(process)
             return process.communicate()[0]
@@ -215,7 +220,16 @@ def test_every_promise_holds(verdict_of, name):
         assert hit <= set(verdict["counts"])
 
 
+def test_every_promise_holds_in_broadcasts_with_a_lossy_a_slow_and_a_starved_host(verdict_of):
+    if not loss.is_allowed() and subprocess.run(["env", *loss.IN_OWN_NETWORK, "true"]).returncode:
+        leave_out("needs user namespaces and ip")
+    verdict = verdict_of("broadcasts")
+    assert (broken(verdict), verdict["untested"]) == ({}, [])
+    assert set(verdict["faults"]) == set(BROADCAST)
+    assert verdict["counts"]["broadcasts"] > 20
+
+
 def test_the_clean_runs_have_time_for_every_kind_of_fault():
-    assert sorted(sum(CLEAN.values(), WORKER_FAULTS)) == sorted(plan.NAMES)
+    assert set(sum(CLEAN.values(), WORKER_FAULTS + BROADCAST)) == set(plan.NAMES)
     for names in [*CLEAN.values(), AIMED, PUBLISHED]:
         assert plan.WARM_UP_S + sum(plan.EPISODES[n].lasts_s for n in names) <= CLEAN_SECONDS

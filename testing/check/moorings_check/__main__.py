@@ -6,13 +6,14 @@ import json
 import os
 import random
 import resource
+import shlex
 import shutil
 import sys
 import tempfile
 import tomllib
 from pathlib import Path
 
-from . import machine, plan
+from . import loss, machine, plan
 from .cluster import Cluster
 from .history import History
 from .host import Host, drain_host
@@ -24,7 +25,7 @@ HAND_WRITTEN_SLACK_S = 2.0
 HAND_WRITTEN_KINDS = {
     *("kill-node", "stop-node", "absent", "drain", "pause-host", "cut", "cut-registry"),
     *("kill-worker", "pause-worker", "corrupt", "delay", "clock-jump", "cut-direct"),
-    *("slow", "starve"),
+    *("slow", "starve", "lossy"),
 }
 
 
@@ -48,6 +49,7 @@ def parser() -> argparse.ArgumentParser:
     add("--copies", type=int, default=2, help="of each value: the nodes' own --copies (2)")
     add("--aimed", type=float, default=0, help="the share of puts that name their consumers (0)")
     add("--published", type=float, default=0, help="calls a second about published names (0)")
+    add("--broadcasts", type=float, default=0, help="values a second that all hosts fetch (0)")
     add("--fill", action="store_true", help="leave one host after another with no room for 3 s")
     binary = argparse.ArgumentParser(add_help=False)
     binary.add_argument("--binary", default=machine.moorings_command(), help="the moorings command")
@@ -97,7 +99,7 @@ def make_plan(options: argparse.Namespace, names: list[str], series: int = 1) ->
     crowd = options.handles, options.forwards
     new = Plan(options.seed, *shape, *crowd, begin=0, stop=options.seconds, copies=options.copies)
     new.aimed, new.fills = options.aimed, options.fill
-    new.name_calls_per_s = options.published
+    new.name_calls_per_s, new.broadcasts_per_s = options.published, options.broadcasts
     plan.draw_faults(new, names, series)
     return new
 
@@ -113,6 +115,10 @@ def run_here(options: argparse.Namespace) -> int:
     """start a cluster on this machine, inject faults, and judge it (the default)"""
     possible = [name for name in plan.NAMES if options.etcd or plan.needs(name) != "etcd"]
     possible = [n for n in possible if options.spill_directory or plan.needs(n) != "disks"]
+    if not loss.is_allowed():
+        possible.remove("lossy")
+        if "lossy" in (options.faults or "lossy"):
+            note(f"For `lossy`, put this before the command: {shlex.join(loss.IN_OWN_NETWORK)}")
     names = fault_names(options.faults, possible)
     if "disk-damage" in names and any(n in plan.EPISODES and "disk" not in n for n in names):
         if options.faults:

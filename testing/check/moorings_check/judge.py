@@ -25,7 +25,8 @@ PROMISES = {
     "names": "A published name means the latest object that was published under it",
     "cause": "Every error, expulsion and long wait has a fault that explains it",
 }
-SIGNS_OF_DISK_FAULTS = {
+SIGNS_OF_FAULTS = {
+    "lossy": ("lost-packets", "connections that lost packets"),
     "disk-full": ("disk-refused", "writes that a full disk refused"),
     "disk-slow": ("disk-delayed", "calls that a slow disk delayed"),
     "disk-damage": ("damage-found", "damaged copies found"),
@@ -253,7 +254,8 @@ class Judge:
         }
         aimed = {"aim": "aimed puts", "fetch-async": "background fetches", "full": "hosts filled"}
         named = {"change_made": "changes of published names", "looked_up": "lookups"}
-        events.update({k: name for k, name in (aimed | named).items() if history.counts[k]})
+        optional = aimed | named | {"broadcast": "broadcasts"}
+        events.update({k: name for k, name in optional.items() if history.counts[k]})
         verdict.counts.update({name: history.counts[kind] for kind, name in events.items()})
         verdict.counts["changes of keepers"] = sum(
             set(one.hosts) != set(next.hosts)
@@ -273,7 +275,7 @@ class Judge:
         needed = ["puts", "fetches", "relays", "tickets loaded", "listings judged"]
         needed += ["memory samples under load", "idle memory samples"]
         needed += ["samples of a disk in use"] * bool(history.disk)
-        for kind, (sign, name) in SIGNS_OF_DISK_FAULTS.items():
+        for kind, (sign, name) in SIGNS_OF_FAULTS.items():
             if verdict.faults[kind]:
                 verdict.counts[name] = history.counts[sign]
                 needed.append(name)

@@ -15,6 +15,9 @@ RELAY_SHARE = 0.35
 RELAY_NOTE_S = 2.0  # a relay is recorded this often, and not at every hop
 RELAY_MOST_NOTES = 10  # so that relays can't pile up on a cluster that is too slow for them
 TICKET_TTL_S = 6
+AT_ONCE = -1  # in place of a wait before a value is used
+# Hosts pass the first two on in a tree, and the last in a chain.
+BROADCAST_BYTES = [1 << 20, 6 << 20, values.BALLAST_BYTES]
 STYLES = ["array", "array", "bytes", "object", "async", "draft"]
 TICKET_KINDS = ["addressed", "open", "pickled", "reusable", "expiring", "cancelled"]
 
@@ -59,6 +62,15 @@ class Load:
                 self.client.read(held)  # from now on a small value is carried
             self.hand_over(held, self.some_peers(held))
 
+    def start_broadcast(self) -> None:
+        """One peer on each host fetches it at the same moment, so that they pass it on."""
+        if held := self.client.put(self.rng.choice(BROADCAST_BYTES), "array"):
+            self.log("broadcast")
+            by_host = {slot % self.plan.hosts: peer for slot, peer in self.client.peers.items()}
+            for peer in by_host.values():
+                self.client.send(peer, "value", held.packed(), AT_ONCE, key=held.key)
+            self.client.drop(held)
+
     def make_nest(self) -> Held | None:
         held = self.make()
         for _ in range(self.rng.choice([1, 1, 2])):
@@ -72,7 +84,11 @@ class Load:
             self.hand_over(held, self.some_peers(held))
 
     def on_value(self, held: Held, wait_s: float) -> None:
-        self.client.later(wait_s or self.linger_s(), self.use, held)
+        if wait_s == AT_ONCE:
+            self.client.read(held)
+            self.client.drop(held)
+        else:
+            self.client.later(wait_s or self.linger_s(), self.use, held)
 
     def use(self, held: Held, retries: int = 3) -> None:
         """Passes a handle on, or else fetches it, as a rule for the first time, and drops it."""

@@ -33,6 +33,7 @@ class Plan:
     fills: bool = False
     spill_directory: Path | None = None
     name_calls_per_s: float = 0  # about published names
+    broadcasts_per_s: float = 0
     faults: list[Fault] = field(default_factory=list)
 
     @property
@@ -161,6 +162,7 @@ EPISODES = {
         40, lambda a, b, _: [Fault("slow", 0, 34, [a]), Fault("kill-node", 8, 20, [b])], "proxies"
     ),
     "starve": Episode(40, lambda a, b, _: [Fault("starve", 0, 30, [a])]),
+    "lossy": Episode(40, lambda a, b, _: [Fault("lossy", 0, 30, [a])], "proxies"),
 }
 
 # For each: the kind of fault, how long it lasts, and the share of the workers that it hits.

@@ -1,10 +1,11 @@
-"""The network in front of one node: it cuts, delays, slows and corrupts, without root."""
+"""The network in front of one node: it cuts, delays, slows, loses and corrupts, without root."""
 
 import asyncio
 import random
 from collections import deque
 from typing import cast
 
+from . import loss
 from .plan import Plan
 from .record import Clock, Fault, Log
 
@@ -12,9 +13,11 @@ LISTEN_PORT, PROXY_PORT, REGISTRY_PORT = 7001, 7000, 7002
 DELAY_S = 0.15
 SLOW_BYTES_PER_S = 12.5e6
 SLOW_QUEUE_BYTES = 256 << 10
+LOST_SHARE = 0.05
 CORRUPT_EVERY_S = 0.1
 QUEUE_LIMIT_BYTES = 16 << 20
 REGISTRY = -1
+KINDS = ("cut", "cut-direct", "cut-registry", "delay", "corrupt", "slow", "lossy")
 
 
 def blocks(fault: Fault, source: int, target: int) -> bool:
@@ -36,7 +39,7 @@ class End(asyncio.Protocol):
         self.other: End | None = None
         self.queue: deque[tuple[float, bytes | None]] = deque()  # None is the end of the stream
         self.queued_bytes = 0
-        self.full = False
+        self.full = self.lossy = False
         self.timer: asyncio.TimerHandle | None = None
         self.weather()
 
@@ -48,10 +51,17 @@ class End(asyncio.Protocol):
         self.blocked, self.doomed = bool(cuts), any(fault.reset for fault in cuts)
         self.delay_s = DELAY_S if "delay" in kinds else 0
         self.corrupting, self.slow = "corrupt" in kinds, "slow" in kinds
+        if self.transport and not self.transport.is_closing() and self.lossy != ("lossy" in kinds):
+            self.lossy, stream = not self.lossy, self.transport.get_extra_info("socket")
+            if self.lossy:
+                loss.begin(stream, LOST_SHARE)
+            elif loss.end(stream):
+                self.proxy.log("lost-packets")
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
         self.proxy.ends.add(self)
+        self.weather()
 
     def data_received(self, data: bytes) -> None:
         if self.corrupting:
@@ -114,11 +124,10 @@ class Accepted(End):
         self.destination = destination
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        super().connection_made(transport)
         caller = transport.get_extra_info("peername")[0]
         if self.target != REGISTRY:
             self.source = int(caller.rsplit(".", 1)[1]) - 1
-            self.weather()
+        super().connection_made(transport)
         self.task = self.proxy.loop.create_task(self.connect(caller))
 
     async def connect(self, caller: str) -> None:
@@ -180,7 +189,7 @@ class Proxy:
         if etcd:
             await listen(lambda: Accepted(self, REGISTRY, etcd), ip, REGISTRY_PORT)
         for fault in self.plan.faults:
-            if fault.kind in ("cut", "cut-direct", "cut-registry", "delay", "corrupt", "slow"):
+            if fault.kind in KINDS:
                 for at, begins in [(fault.start, True), (fault.end, False)]:
                     self.loop.call_later(self.clock.seconds_until(at), self.change, fault, begins)
         await asyncio.Event().wait()

@@ -87,6 +87,8 @@ class Life:
                 self.at(self.plan.begin, self.crowd.tick)
             if self.plan.name_calls_per_s:
                 self.at(self.plan.begin, self.publishing.tick, False)
+            if self.plan.broadcasts_per_s:
+                self.at(self.plan.begin, self.broadcast, False)
         self.serve(self.plan.stop)
         self.finish()
         if self.plan.name_calls_per_s:
@@ -153,6 +155,13 @@ class Life:
                     self.crowd.start_value()
                 if self.rng.random() < 0.02:
                     self.client.flush()
+
+    def broadcast(self, due: bool = True) -> None:
+        if not self.load.finishing:
+            mean_gap_s = self.plan.workers / self.plan.broadcasts_per_s
+            self.client.later(self.rng.expovariate(1 / mean_gap_s), self.broadcast)
+            if due:
+                self.load.start_broadcast()
 
     def finish(self) -> None:
         self.load.finishing = True

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a put is timed from its first attempt until its call ends, whichever attempt is saved.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use moorings_protocol::{Host, NodeId, ValueId};
 use moorings_transport::{Stopwatch, Transport};
@@ -48,7 +48,9 @@ impl Steering {
     pub fn advise(&self, host: &mut Host) {
         for (peer, pace) in self.transport.take_paces() {
             let Some(node) = host.node_mut() else { return };
-            node.shun(peer, pace.shunned_for);
+            if let Some(until) = pace.shunned_until {
+                node.shun(peer, until.saturating_duration_since(Instant::now()));
+            }
             if let Some(is_slow) = pace.is_slow {
                 node.note_trial(peer, is_slow);
             }

@@ -40,7 +40,7 @@ use std::{
         Arc, Mutex, MutexGuard, PoisonError,
         atomic::{AtomicU64, Ordering},
     },
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use moorings_shm::store::{Blob, BlobMut, Prefix};
@@ -385,8 +385,7 @@ impl Transport {
 
     /// The peers whose pace has changed since the last call.
     pub fn take_paces(&self) -> Vec<(NodeId, Pace)> {
-        let take =
-            |membership: Arc<Membership>| lock(&membership.paces).take_changes(Instant::now());
+        let take = |membership: Arc<Membership>| lock(&membership.paces).take_changes();
         self.shared.membership().map(take).unwrap_or_default()
     }
 

@@ -88,7 +88,7 @@ async fn answer(
         Route::Zeros => return trial::send_zeros(channel).await,
         Route::Ping => return channel.send(&pong(shared)).await,
         Route::Warning(sick) => {
-            shared.membership().inspect(|membership| trial::heed_warning(membership, puller, sick));
+            shared.membership().inspect(|membership| trial::heed_warning(membership, sick));
             return channel.send(&pong(shared)).await;
         }
         Route::TimeZeros { limit_ms, counting } => {

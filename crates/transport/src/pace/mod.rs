@@ -47,8 +47,6 @@ pub struct Stopwatch {
     lap_began: Instant,
     lap_bytes: u64,
     was_late: bool,
-    /// In this lap. A short transfer is one lap, and asks for a trial until it gets one.
-    has_had_trial: bool,
     /// Of the late laps in a row before this one.
     late_for: Duration,
 }
@@ -71,7 +69,6 @@ impl Stopwatch {
             lap_began: Instant::now(),
             lap_bytes: if matches!(kind, Kind::Short { .. }) { whole_len } else { 0 },
             was_late: false,
-            has_had_trial: false,
             late_for: Duration::ZERO,
         })
     }
@@ -126,9 +123,8 @@ impl Stopwatch {
 
     fn judge(&mut self, lap: Lap) {
         let (mut paces, now) = (lock(&self.membership.paces), Instant::now());
-        let is_late = paces.is_late(self.peer, lap, now);
-        let is_news = is_late && !replace(&mut self.was_late, true);
-        if is_news && lap.would_be_a_stall() && self.role != Role::Ahead {
+        let is_late = paces.is_late(self.peer, lap, now) && !replace(&mut self.was_late, true);
+        if is_late && lap.would_be_a_stall() && self.role != Role::Ahead {
             paces.note_stall(self.peer, now);
         }
         let is_due =
@@ -136,11 +132,8 @@ impl Stopwatch {
         let late_for = if is_late { self.late_for + lap.time } else { Duration::ZERO };
         // A socket takes bytes in lumps, so one late lap may say nothing.
         let is_suspect = is_late && (lap.would_be_a_stall() || !self.late_for.is_zero());
-        if (is_suspect && !self.has_had_trial || is_due)
-            && paces.begin_trial(self.peer, late_for, now)
-        {
+        if (is_suspect || is_due) && paces.begin_trial(self.peer, late_for, now) {
             drop(paces);
-            self.has_had_trial = matches!(lap.kind, Kind::Short { .. });
             let ways: &[Way] = match self.role {
                 Role::Receiver => &[Way::To],
                 Role::Source => &[Way::From],

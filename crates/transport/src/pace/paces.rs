@@ -4,8 +4,7 @@
 //! Starting again elsewhere costs bytes, so that takes a peer that is *slow*.
 //!
 //! Invariant: a peer is found *sick*, slow or unsteady, only in a trial against other peers, and never
-//! by its history. So when every link is as slow as the next, none is. And such a finding, this node's or
-//! another's, outweighs any number of stalls, which every peer has on a noisy network.
+//! by its history. So when every link is as slow as the next, none is.
 
 use std::{
     collections::BTreeMap,
@@ -33,7 +32,7 @@ const SMALL_BYTES: u64 = 64 << 10;
 
 /// How long a peer is shunned for its first stall, and for each that it has soon after a return.
 const SHUNNED_FOR: [Duration; 4] = [secs(2), secs(8), secs(30), secs(60)];
-/// Longer than for any stall. Each verdict or warning renews it.
+/// Each verdict renews this.
 const SHUNNED_WHILE_SICK: Duration = secs(300);
 const FORGIVEN_AFTER: Duration = secs(30);
 
@@ -93,7 +92,7 @@ impl Lap {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
     Well,
     /// It stalls or dawdles while others don't, as with lost packets or too little CPU.
@@ -106,14 +105,12 @@ pub enum Verdict {
 pub struct Pace {
     /// Absent until it has had a trial.
     pub is_slow: Option<bool>,
-    pub shunned_for: Duration,
+    pub shunned_until: Option<Instant>,
 }
 
 #[derive(Default)]
 pub struct Paces {
     records: BTreeMap<NodeId, Record>,
-    /// The peers that other hosts have found sick, and until when that stands.
-    warnings: BTreeMap<NodeId, Instant>,
     usual_s_per_byte: BTreeMap<Kind, f64>,
     /// What the latest trial showed, and when.
     others_s_per_byte: Option<(f64, Instant)>,
@@ -129,6 +126,8 @@ struct Record {
     is_on_trial: bool,
     trial_ended_at: Option<Instant>,
     bytes_since_trial: u64,
+    /// Another host has found it sick.
+    warned_until: Option<Instant>,
     /// Those in one spell of being shunned count as one.
     stalls: usize,
     shunned_until: Option<Instant>,
@@ -140,7 +139,8 @@ impl Record {
     }
 
     fn shunned_for(&self, now: Instant) -> Duration {
-        self.shunned_until.map_or(Duration::ZERO, |until| until.saturating_duration_since(now))
+        let until = self.shunned_until.max(self.warned_until);
+        until.map_or(Duration::ZERO, |until| until.saturating_duration_since(now))
     }
 
     fn recent_stalls(&self, now: Instant) -> usize {
@@ -179,8 +179,8 @@ impl Paces {
     }
 
     pub fn note_stall(&mut self, peer: NodeId, now: Instant) {
-        if self.rank(peer, now).1.is_zero() {
-            let record = self.records.entry(peer).or_default();
+        let record = self.records.entry(peer).or_default();
+        if record.shunned_for(now).is_zero() {
             record.stalls = record.recent_stalls(now) + 1;
             record.shunned_until =
                 Some(now + SHUNNED_FOR[record.stalls.min(SHUNNED_FOR.len()) - 1]);
@@ -188,12 +188,9 @@ impl Paces {
         }
     }
 
-    /// To a sick host any peer may seem so, and so its own warnings are ignored.
-    pub fn note_warning(&mut self, from: NodeId, peer: NodeId, lasts: Duration, now: Instant) {
-        if !self.is_said_to_be_sick(from, now) {
-            self.warnings.insert(peer, now + lasts);
-            self.note_change(peer);
-        }
+    pub fn note_warning(&mut self, peer: NodeId, until: Instant) {
+        self.records.entry(peer).or_default().warned_until = Some(until);
+        self.note_change(peer);
     }
 
     /// A trial can acquit by chance, and the peer's speed may then become usual. So one that is much used
@@ -220,10 +217,11 @@ impl Paces {
     }
 
     /// The trial goes on for as long as the peer is not well.
-    pub fn convict(&mut self, peer: NodeId, verdict: Verdict) {
+    pub fn convict(&mut self, peer: NodeId, verdict: Verdict, now: Instant) {
         self.records.entry(peer).and_modify(|record| {
             record.was_sick_before = record.is_sick();
-            record.verdict = Some(verdict);
+            (record.verdict, record.shunned_until) =
+                (Some(verdict), Some(now + SHUNNED_WHILE_SICK));
         });
         self.note_change(peer);
     }
@@ -261,7 +259,7 @@ impl Paces {
     }
 
     pub fn is_said_to_be_sick(&self, peer: NodeId, now: Instant) -> bool {
-        self.is_sick(peer) || self.warnings.get(&peer).is_some_and(|until| now < *until)
+        self.is_sick(peer) || self.get(peer).warned_until.is_some_and(|until| now < until)
     }
 
     /// For operators. A host that is busy for a moment is worth going round, but not naming.
@@ -271,25 +269,17 @@ impl Paces {
     }
 
     /// The least is the best.
-    pub fn rank(&self, peer: NodeId, now: Instant) -> (Verdict, Duration) {
-        if self.is_slow(peer) {
-            (Verdict::Slow, SHUNNED_WHILE_SICK)
-        } else if self.is_said_to_be_sick(peer, now) {
-            (Verdict::Unsteady, SHUNNED_WHILE_SICK)
-        } else {
-            (Verdict::Well, self.get(peer).shunned_for(now))
-        }
+    pub fn rank(&self, peer: NodeId, now: Instant) -> (bool, Duration) {
+        (self.is_slow(peer), self.get(peer).shunned_for(now))
     }
 
-    pub fn take_changes(&mut self, now: Instant) -> Vec<(NodeId, Pace)> {
-        let mut changed = take(&mut self.changed);
-        changed.extend(self.warnings.iter().filter(|(_, until)| **until <= now).map(|(p, _)| *p));
-        self.warnings.retain(|_, until| now < *until);
-        let pace = |peer| Pace {
-            is_slow: self.get(peer).verdict.map(|verdict| verdict == Verdict::Slow),
-            shunned_for: self.rank(peer, now).1,
+    pub fn take_changes(&mut self) -> Vec<(NodeId, Pace)> {
+        let pace = |r: Record| Pace {
+            is_slow: r.verdict.map(|verdict| verdict == Verdict::Slow),
+            shunned_until: r.shunned_until.max(r.warned_until),
         };
-        changed.into_iter().map(|peer| (peer, pace(peer))).collect()
+        let changed = take(&mut self.changed);
+        changed.into_iter().map(|peer| (peer, pace(self.get(peer)))).collect()
     }
 
     pub fn forget(&mut self, peer: NodeId) {
@@ -343,27 +333,11 @@ mod tests {
         for shunned_for in SHUNNED_FOR {
             now += paces.rank(A, now).1;
             (0..5).for_each(|_| paces.note_stall(A, now));
-            assert_eq!(paces.rank(A, now), (Verdict::Well, shunned_for));
+            assert_eq!(paces.rank(A, now), (false, shunned_for));
         }
         now += secs(60) + FORGIVEN_AFTER;
         paces.note_stall(A, now);
         assert_eq!(paces.rank(A, now).1, SHUNNED_FOR[0]);
-    }
-
-    #[test]
-    fn a_warning_outweighs_any_stalls_while_it_lasts_unless_it_comes_from_a_sick_host() {
-        let (mut paces, mut now, finder) = (Paces::default(), Instant::now(), NodeId(3));
-        for _ in SHUNNED_FOR {
-            now += paces.rank(B, now).1;
-            paces.note_stall(B, now);
-        }
-        paces.take_changes(now);
-        paces.note_warning(finder, A, secs(4), now);
-        paces.note_warning(A, B, secs(4), now);
-        assert!(paces.rank(B, now) < paces.rank(A, now));
-        let pace = |shunned_for| [(A, Pace { is_slow: None, shunned_for })];
-        assert_eq!(paces.take_changes(now), pace(SHUNNED_WHILE_SICK));
-        assert_eq!(paces.take_changes(now + secs(4)), pace(Duration::ZERO));
     }
 
     #[test]

@@ -88,7 +88,7 @@ impl Trial {
                         info!("{} is {how} beside other hosts, so going round it", self.suspect);
                     }
                     (latest, well) = (verdict, 0);
-                    lock(&self.membership.paces).convict(self.suspect, verdict);
+                    lock(&self.membership.paces).convict(self.suspect, verdict, Instant::now());
                     tokio::join!(self.warn_others(), sleep(pause));
                 }
             }
@@ -103,7 +103,7 @@ impl Trial {
         }
     }
 
-    /// That saves each of them a late transfer. They only shun the peer, so a wrong warning costs little.
+    /// That saves each of them a late transfer. They only shun the peer, so a wrong warning costs nothing.
     async fn warn_others(&self) {
         let warn = |node| self.ask(node, Route::Warning(self.suspect), Duration::ZERO);
         join_all(self.others().into_iter().map(warn)).await;
@@ -233,10 +233,10 @@ fn pause(membership: &Membership) -> Duration {
 }
 
 /// A warning lasts until the next is due.
-pub fn heed_warning(membership: &Membership, from: NodeId, sick: NodeId) {
+pub fn heed_warning(membership: &Membership, sick: NodeId) {
     if membership.introduced(sick).is_some() {
-        let lasts = pause(membership) + LONGEST_EXAMINATION;
-        lock(&membership.paces).note_warning(from, sick, lasts, Instant::now());
+        let until = Instant::now() + pause(membership) + LONGEST_EXAMINATION;
+        lock(&membership.paces).note_warning(sick, until);
     }
 }
 

@@ -325,9 +325,9 @@ impl Race {
                 !self.tried.contains(&peer.node) && self.engaged().all(|node| node != peer.node)
             };
             let rank = |peer: &&Peer| {
-                let (verdict, shunned_for) =
+                let (is_slow, shunned_for) =
                     lock(&membership.paces).rank(peer.node, Instant::now().into_std());
-                (verdict, membership.pool(peer.node).is_suspected(), shunned_for)
+                (is_slow, membership.pool(peer.node).is_suspected(), shunned_for)
             };
             let peer = self.sources.iter().filter(fresh).min_by_key(rank)?.clone();
             Some((membership, peer))

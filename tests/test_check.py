@@ -1,6 +1,7 @@
 """`moorings check` with the real 30 s and 15 s limits: clean on this build, and not on broken ones.
 
 The runs mostly wait, so one runs for each core, and each test takes the verdict of one.
+A small machine leaves the later runs out, unless `-k` picks them.
 """
 
 import json
@@ -57,6 +58,8 @@ RUNS += ["KeepDisowned", "early-repair", "WipeWhenExpelled", "copies", "aimed", 
 RUNS += ["detours"]
 RUNS += ["slow-hosts", "disks"]
 RUNS += ["published", "broadcasts"]
+# They take a quarter of an hour.
+RUNS_PER_CORE = 5
 
 
 def debug_build():
@@ -65,8 +68,16 @@ def debug_build():
     return ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "debug" / "moorings"
 
 
+def runs_with_time(session):
+    """Of the runs whose tests were picked, as many as this machine has time for. CI has for all."""
+    tests = [test for test in session.items if "verdict_of" in test.fixturenames]
+    cases = [test.callspec.params.values() for test in tests if hasattr(test, "callspec")]
+    picked = [name for name in RUNS if any(name in case for case in cases)]
+    return picked if os.environ.get("CI") == "true" else picked[: RUNS_PER_CORE * available_cores()]
+
+
 @pytest.fixture(scope="module")
-def verdict_of(tmp_path_factory):
+def verdict_of(request, tmp_path_factory):
     etcd = etcd_program()
     runs = {
         name: ["--seconds", CLEAN_SECONDS, "--faults", ",".join(faults + WORKER_FAULTS)]
@@ -101,12 +112,14 @@ def verdict_of(tmp_path_factory):
             return process.communicate()[0]
 
     def verdict(name):
+        if name not in outputs:
+            pytest.skip(f"needs {RUNS.index(name) // RUNS_PER_CORE + 1} cores, or to be run alone")
         print(f"To see why: moorings check judge {folder / name}")
         return json.loads(outputs[name].result())
 
     # Each is a cluster of its own, and sixteen of them on two cores can't even start.
     with ThreadPoolExecutor(available_cores()) as pool:
-        as_tested = sorted(runs, key=lambda name: name not in BROKEN)
+        as_tested = sorted(runs_with_time(request.session), key=[*BROKEN, *runs].index)
         outputs = {name: pool.submit(run, name) for name in as_tested}
         yield verdict
         pool.shutdown(wait=False, cancel_futures=True)

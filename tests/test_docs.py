@@ -92,6 +92,17 @@ def test_sample(sample, start, tmp_path):
     run(sample, start, tmp_path)
 
 
+def test_the_first_samples_can_be_pasted_at_pythons_prompt(cluster):
+    """There a blank line ends a block, and nothing else does."""
+    page = (ROOT / "docs" / "start.md").read_text(encoding="utf-8")
+    pasted = "".join(block["code"] + "\n" for block in BLOCK.finditer(page))
+    environment = os.environ | {"MOORINGS_NODE": cluster.nodes[0].address}
+    options = {"capture_output": True, "text": True, "timeout": SECONDS}
+    done = subprocess.run([sys.executable, "-iq"], input=pasted, env=environment, **options)
+    assert set(done.stderr.split()) == {">>>", "..."}, done.stderr
+    assert done.stdout == "(720, 1440) float64 8294400\n999999.0\n"
+
+
 def test_a_wrong_sample_is_caught_at_its_line(start, tmp_path, capfd):
     page = "```python\nx = 1\n```\n<!-- test: fragment -->\n```python\nx = y\n```\n"
     fragment, script = samples("page.md", page + "```python\nassert x == 2\n```\n")

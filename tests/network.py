@@ -57,7 +57,9 @@ def bytes_on_loopback():
 
 
 def shell(script):
-    subprocess.run(["sh", "-ec", script], check=True)
+    """Debian keeps `tc` where only root's PATH finds it."""
+    path = f"{os.environ['PATH']}:/usr/sbin:/sbin"
+    subprocess.run(["sh", "-ec", script], check=True, env=os.environ | {"PATH": path})
 
 
 def add_host(number):

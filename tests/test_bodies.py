@@ -175,6 +175,8 @@ class Zone(datetime.tzinfo):
 DIRECT = [Bag, Record, Frozen, Slotted, FrozenSlotted, Pair, PairWithDict, Outer.Abstract, Generic]
 DIRECT += [PrivateSlots, Restores, Guarded]
 PICKLED = [SlotsAndDict, Saves, Reduces, TakesArguments, Forwards, Backwards]
+# Early releases of Python 3.11, such as Debian 12's, pickle a member by name. So it needs pickle.
+MEMBERS_ARE_DIRECT = Tide.EBB.__reduce_ex__(5)[0] is Tide
 NUMBERS = ["i1", "i2", "i4", "i8", "u1", "u2", "u4", "u8", "f2", "f4", "f8", "c8", "c16"]
 
 
@@ -196,7 +198,8 @@ def standard_leaf(rng):
     members = rng.sample(range(1000), rng.randrange(20))
     return rng.choice(
         [
-            *(Tide.EBB, Mask(rng.randrange(4)), span, moment, moment.date(), moment.timetz()),
+            *((Tide.EBB, Mask(rng.randrange(4))) if MEMBERS_ARE_DIRECT else ()),
+            *(span, moment, moment.date(), moment.timetz()),
             *(set(members), frozenset([1, *members]), range(1, 9, 2), slice(None, [1])),
             moment.replace(fold=1),
         ]

@@ -30,6 +30,10 @@ impl Node {
         required: usize,
         ttl: Option<Duration>,
     ) -> Result<(), Misuse> {
+        // One in the node's own name would pass for a published name's, which nobody may cancel.
+        if ticket.id.maker != worker {
+            return Err(Misuse);
+        }
         let Some(key) = self.check_ticket_call(worker, call, &ticket, &ticket.handles)? else {
             return Ok(());
         };

@@ -1,5 +1,7 @@
 //! A handle is in bytes that are loaded twice, late or never.
 
+use moorings_protocol::NODE_ITSELF;
+
 use super::*;
 
 #[test]
@@ -14,6 +16,16 @@ fn the_same_bytes_are_loaded_twice_while_the_value_lives() {
         assert_eq!(k.call(c, Op::Load(ticket)), Ok(Outcome::Nothing));
         k.drop(a, v);
         k.assert_last_holder(c, v);
+    }
+}
+
+#[test]
+fn a_worker_makes_a_ticket_in_the_name_of_another_or_of_its_node() {
+    let (mut k, [o, _b, a]) = cluster();
+    let v = k.put(o, &[]);
+    for (maker, is_made) in [(o, true), (a, false), (WorkerId { index: NODE_ITSELF, ..o }, false)] {
+        let (ticket, mut node) = (k.ticket(maker, TicketKind::Open, v), k.node(o.node).clone());
+        assert_eq!(node.make_ticket(o, CallId(0), ticket, 1, None).is_ok(), is_made);
     }
 }
 

@@ -302,9 +302,10 @@ def announcing_deaths(cluster: LocalCluster, say: Callable[[str], object]) -> It
 
 
 def await_acquainted(nodes: list[LocalNode], deadline: float) -> None:
+    """A node that has joined and ended is not waited for: the cluster can do without it."""
     expected = {node.id for node in nodes}
     for node in nodes:
-        while missing := expected - set(known_to(node)):
+        while node.running and (missing := expected - set(known_to(node))):
             if time.monotonic() > deadline:
                 raise Unavailable(node._explain(f"has not heard of {', '.join(sorted(missing))}"))
             time.sleep(0.02)

@@ -25,6 +25,18 @@ def pytest_xdist_auto_num_workers():
     return min(max(CORES, 3), 24)
 
 
+def pytest_collection_modifyitems(items):
+    """So that `make test` ends in good time on a small machine, it tries each slow test once."""
+    if CORES >= 4 or "LEFT_OUT" not in os.environ or os.environ.get("CI") == "true":
+        return
+    tried = set()
+    for item in items:
+        if item.get_closest_marker("slow"):
+            if item.function in tried:
+                item.add_marker(pytest.mark.skip("needs 4 cores, or to be run alone"))
+            tried.add(item.function)
+
+
 def pytest_terminal_summary(terminalreporter, config):
     if not hasattr(config, "workerinput"):
         for report in terminalreporter.stats.get("skipped", []):

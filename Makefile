@@ -94,8 +94,8 @@ compare-load: build .tools/peers/requirements.txt
 test:
 	@mkdir -p .tools && : > "$$LEFT_OUT"
 	echo test-model test-sim prepare | xargs -n 1 -P 3 $(MAKE) --no-print-directory
-	$(MAKE) --no-print-directory test-rust test-python test-heavy
-	@$(report_left_out)
+	@$(MAKE) --no-print-directory --keep-going test-rust test-python test-heavy; \
+		status=$$?; $(report_left_out); exit $$status
 
 quick: lint build library test-rust
 	cargo run --profile test -p moorings-sim -- seeds --count 100

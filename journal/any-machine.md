@@ -88,3 +88,57 @@ One cluster now runs for each core. No run's seed, load, length or limits change
 
 On two such machines, at about d85a9a7, `test_check.py` then passed all 23 in 34 minutes, and 1,010 of the other Python tests passed in 31, with none failing. Twelve could not start, since the machines had no means to build the C library.
 The tests of C and Fortran, the other heavy ones, and the Rust tests were not run there.
+
+## A new user's trial
+
+Every earlier run had been as root, on one Python, in a tree that was already built. This one began from a clean clone of 32df030, as an ordinary user
+with an empty home and Debian 12's own Python 3.11.2, held to two cores by `taskset`. The other thirty were overloaded with other work. The machine had
+compilers, MPI and a browser installed, so the trial does not show that the README's list of needs is enough.
+
+| step | minutes | result |
+| --- | --- | --- |
+| `make demo` | 6.3, of which 6.0 compiling | passed |
+| `make test`: lint, the site, the wheel, the model checks, the simulator and the builds, side by side | 28.2 | passed |
+| in that: the model checks, the simulator, the wheel's tests, and building the Rust tests | 9, 11, 9 and 12 | |
+| `make test`: the other Rust tests | 3.8 | **one failed**, and `make` stopped |
+| `make dist`, on two other cores that were shared | 7.4 | passed |
+| `pip install` of that wheel, with no Rust in reach | 3 s | the README's example ran |
+| `pip install .`, and of the source archive | 6.1 and 5.9 | the same |
+| `make site` | 17 s | three pages looked right in a browser |
+
+**So `make test` did not pass in one run.** To learn of failures sooner, the same user also ran the Python tests on the shared cores, three at a time as on two:
+1,058 passed, three failed and three need root.
+
+### What failed, and why
+
+| test | cause | cure |
+| --- | --- | --- |
+| `garbage::in_senseless_requests_that_also_create_arrays` | **A bug.** A forged request made a ticket in the node's own name. `moorings cancel` took it for a published name's and refused, and it had no name to unpublish, so it held its values for good. The vandal's requests depend on timing, and this one is rare. | A worker makes tickets only in its own name. |
+| `test_a_launcher_says_that_a_node_which_has_ended_is_dead[up]` | **A bug.** The node was killed after it had joined, but before `moorings up` had asked whom it knew. `up` went on asking, and meanwhile told nobody of the death. Pausing `up` as it starts showed the same. | The start does not wait for a node that has ended. |
+| `test_a_fetch_that_is_cut_half_way_carries_on_through_a_third` | `tc` is in `/usr/sbin`, which is only on root's `PATH`. The tests of slow hosts and the audit use it too. | The tests look there. |
+| `test_random_bodies_arrive_as_pickle_gives_them[0]` | This Python pickles an enumeration's member by name, so such a body goes to pickle. It arrived right, but the test demanded that none needs pickle. | There the test leaves members out of that demand, and the reference says so. |
+
+None of the four came from having two cores. Two came from being another user, and two from other timing.
+
+### What a reader stumbled on
+
+- Two samples in [Five minutes](../docs/start.md) were syntax errors at the prompt to which that page sends the reader, since there a blank line ends a block and nothing else does.
+  They had only been tested as scripts. A test now pastes them.
+- That page did not say where to run `moorings ls`, or what to give `why`. Nothing said how long the silent `pip install` takes.
+- `make dist` printed 400 KB of the compiler's command lines. It now prints 9 KB.
+- `make test` stopped at the first stage that failed, and then did not say what it had left out. It now runs all three stages of tests, and says.
+- CONTRIBUTING.md promised 40 minutes and 7 GB. The builds took 13 GB.
+
+### Two stages that took over half an hour
+
+The Python tests mostly wait: 5,480 s in all, or 30.5 minutes three at a time, however many cores there are. The runs of `moorings check` had taken 34.
+
+| option | |
+| --- | --- |
+| More at once. | Not tried again. That is what failed on the machine that really has two. |
+| Shorter waits or runs. | No. The 30 s and 15 s are what is tested. |
+| Leave out every slow test. | Not built. A small machine would then test almost no fault. |
+| **Under four cores, one case of each slow test; and five of the checker's runs for each core.** | Leaves out 116 of 269 slow cases, which by their measured times brings that stage to 19 minutes, and 11 of 21 runs. |
+
+No case's seed, load or limits changed. With five cores or more, or with `CI=true`, all of them run. `make test` names each that it left out,
+with the larger model checks of 16 parts, which need 16 cores, and the three tests that need root.

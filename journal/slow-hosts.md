@@ -74,7 +74,8 @@ on an answer that stood still. Worse, `expel --dead` would have taken such a hos
 | **Give the host something to acknowledge, and wait for that or for the protocol's agreed verdict.** | Chosen. The first look after a kill takes about 2 s, where a refused connection used to settle it at once. |
 
 Only the last was built. A host that is neither heard nor agreed to be silent in all of 6 s, as across a cut with no way round, is silent too.
-In the audit's next run of `slow`, on a machine with a load of about 80, three of the six listings at 10 Mbit/s waited the whole 6 s. None showed a value as short, and every promise held.
+In the audit's next run of `slow`, on a machine with a load of about 80, three of the six listings at 10 Mbit/s waited the whole 6 s. None showed a value as short, and every promise held, as in a second run on the final code.
+There one listing took 11.4 s, which is two rounds of the question.
 
 ## When every link is busy
 
@@ -112,7 +113,7 @@ Six 2-core virtual machines, 2 to 4 ms apart. Their traffic goes through tunnels
 
 \* The host was found during this run. In the other *after* runs of its column it was known already.
 
-The target is a p99 within 1.5 times that with all well. The three in bold miss it. The two with a lossy owner are unexplained. With the busy loops, another run from the start of the fault gave 47 beside 46.
+The target is a p99 within 1.5 times that with all well. The three in bold miss it. [The second attempt](#a-second-attempt) explains the two with a lossy owner. With the busy loops, another run from the start of the fault gave 47 beside 46.
 With all well, *after* is worse than *before* in the tails and in the broadcasts. The raw link's tails were about twice as long in those minutes too, and the runs did not alternate, so we can't say how much of it is ours.
 Each node held a trial about every 10 s, for nothing.
 
@@ -127,3 +128,37 @@ as the other's. Only pings that find it idle count, or any host with a queue on 
 **Noise spent every trial.** A single late lap began one, so a host that really slowed down might wait 8 s for its own. It now takes two laps, and half the trials are kept for a transfer that has been late for 250 ms.
 
 **One machine was 3.5 times slower than the rest with no help from us, and puts did not go round it** (86c1b91). That is about where a trial stops seeing a difference. We replaced it before the runs above.
+
+## A second attempt
+
+Reading the code for those misses gave a good story. A fetch put a source that had once been 20 ms late behind one that was known to be sick. A put ranked backups by how long they were still shunned, so a healthy one with
+two stalls (8 s) came behind one that another host had found sick (4 s). A sick host's own warnings were believed. And a transfer of up to 4 MiB asked for its trial only once, so it was never overdue.
+Commit 1fcd663 changes all four. **It gained nothing that we could tell from noise, and 22be111 removes it.**
+
+Six other 2-core machines ran both builds side by side, timed in turn. Each figure is the p99 of one run, in ms: of 370 to 520 exchanges for a bystander, and of 100 to 240 fetches for an owner. At 16 MB it is the slowest of 14 to 31.
+
+| | as it is | with 1fcd663 |
+| --- | --- | --- |
+| bystander, 1 MB: all well | 89, 64, 71 | 77, 68, 75 |
+| 48 busy loops, from their start or 25 s after it | 102, **109**, 101 | 85, 91, 95 |
+| 5% of its packets lost | 59, 57 | 67, 54 |
+| slow owner, 1 MB: all well | 31, 29, 29 | 33, 29, 28 |
+| 5% lost, timed as before | **238, 231, 232** | **238, 243, 224** |
+| 5% lost, the fetch alone | 42, 24, 29, 31, 30, 29 | **73, 58**, 30, 36, 34, 37 |
+| slow owner, 16 MB: all well | 274, 394, 287 | 261, 329, 269 |
+| 5% lost, the fetch alone | 402, 297, 271 | **500**, 249, 243 |
+
+**The lossy owner's miss was its message, and not the fetch.** The same 230 ms in every run of both builds is TCP's wait to send a lone packet again. The benchmark said that it timed only the fetch, but its clock ran
+while the handle was still on its way from the owner. With the handle there first, the build as it is meets the target in every run. A program that waits for a message from such a host still pays that 0.2 s one time in twenty, and nothing goes round it.
+
+**The starved bystander is still missed, in one run of three** (1.14, 1.71 and 1.41 times). The other build's 1.10, 1.33 and 1.27 look better, but it found the host only once in the logs that we read, for 4 s, so the ranking can hardly be the cause.
+In the two series that we logged, the busy loops left the median ping at 1.6 and 3.5 ms, beside 0.8 and 3.5 for a peer, and in a trial it mostly needed under twice as long as another. That is below anything that a trial can tell from a healthy host.
+What might work is no verdict at all, but to choose backups and sources by their recent times. We did not try it.
+
+## In the check
+
+`moorings check` has no root, and its proxies carry streams and not packets. For `lossy` we could have held a stream back for 200 ms now and then, but that is our own idea of what TCP does. nftables would need a tool that few machines have.
+So each proxy attaches a socket filter of four instructions, which drops real packets at random, and the judge demands that the kernel has counted some. Newer kernels allow that only to root, or in a network namespace of one's own.
+
+Its values were of at most 1 MB, and fetched by up to three workers at random times, so hosts seldom passed one on. `--broadcasts` has every host fetch 1, 6 or 32 MB at once.
+With `lossy`, `slow` and `starve` in turn, two runs of 130 s had 62 and 72 broadcasts, the second on two cores. Every promise held, and no fault was allowed to explain anything.

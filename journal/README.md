@@ -40,6 +40,7 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [Detours](detours.md): forwarding whole connections round a broken pair, and expelling a host that reaches only the registry.
 - [Several streams](stripes.md): stripes, the sizes beside Ray and MPI, and how RDMA would fit.
 - [Slow hosts](slow-hosts.md): trials against another peer, so that a slow host is gone round and a slow network is left alone.
+- [Four hosts, and one of them silent](four-hosts.md): stores that were full, a backlog that stopped everyone, and bytes that went twice.
 - [A value that everyone fetches](broadcast.md): passing it on from host to host, chunk by chunk.
 - [The 1 MB exchange](exchange-latency.md): where the wait at full load goes, and what shortened it.
 - [A node's loop](node-loop.md): what made four nodes fast, what did not help sixty, and where a handoff's microseconds go.

@@ -27,7 +27,7 @@ A link kept 4 MiB for a peer before it throttled the senders. Among 60 hosts tha
 A larger limit for every link would let a slow one put seconds of queue in front of its bookkeeping. So only the links to peers that don't answer get more, and they share 128 MiB.
 
 With that (d85a9a7), nobody stood still, and the worst lateness of a send fell from 28 s to 1.5. **The worst exchange still waited 11 s,** and the p99 was 0.9 s. That was on four other machines, whose links were half as fast, and full even before the repair began: the floor's p99 was 2.5 s.
-With no fault on those, the p99 was 1,585 and 1,018 ms, against 599 and 840 for 84e6679, and in the second pair we counted 17% more bytes on the links. Each node held about seven trials, which can't account for that, and we have not found what does.
+With no fault on those, the p99 was 1,585 and 1,018 ms, against 599 and 840 for 84e6679, and in the second pair we counted 17% more bytes on the links. Each node held about seven trials, which can't account for that, and [it was values sent ahead in vain](four-hosts.md#the-bytes).
 
 ## The first round's last results
 

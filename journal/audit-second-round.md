@@ -174,6 +174,16 @@ Every event is widened by the largest error that this shows, which was 10 to 12 
 | one busy machine, both runs | 0.1 | 18,000 and 20,000 | held |
 | four machines, `full-hosts`, with the crowd that waited for its puts | 1 | 117,000; each node's loop had a whole core | **finding 10**. Three puts and a flush also ran out of time during repairs. |
 | four machines, both runs | 0.5 | 82,000 and 94,000 | **finding 10** in the first; the second held |
+| one 8-core machine, `full-hosts` | 0.2 | 36,000 | held |
+| the same, `full-disks-registry` | 0.2, 0.3 | 40,000 and 60,000 | held, once the audit was mended (k, l) |
+| the same, `full-hosts`, with twice what the cores can carry | 0.5 | 76,000 | Ticket calls took over 5 s or timed out with no fault near, and messages over 3 s. Nothing was wrong or lost. And (m). |
+
+The audit's own mistakes were these.
+
+- (k) One listing, 21 s after the damage to a disk, showed one value as short: its copy had just been read, and was being fetched again. Such a value must now be whole in the first listing 5 s later.
+- (l) Two puts raised `StoreFull` on a node that was 94% full and had been without the registry for 30 s. The judge knew only a full disk as a cause. It now takes this one too, if the kernel's count shows the node seven eighths full.
+  The error blamed the disk's speed, which misleads.
+- (m) Two addressed tickets stayed, whose `dumps` had been cancelled just before their node was killed. The pages state that case. The judge had taken the making to end with the cancelled call, and now gives the node the 5 s of a ticket call.
 
 ### The final pass
 

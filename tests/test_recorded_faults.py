@@ -83,6 +83,13 @@ def no_repair_from_a_sound_keeper(events):
     listing.update(short=["a value"], keepers={"a value": [dead, (dead + 1) % 4]})
 
 
+def no_repair_of_damage(events):
+    listings = [event for event in events if event.op == "ls"]
+    events.append(record.Event(**first(events, "fault") | {"kind": "damage", "hosts": [0]}))
+    for listing in listings[-12:]:
+        listing.update(short=["a value"], keepers={"a value": [0, 1]})
+
+
 DOCTORINGS = [
     (wrong_bytes, "exact bytes"),
     (failing("fetch", "ValueLost"), "saved values survive"),
@@ -96,6 +103,8 @@ DOCTORINGS = [
     (leak, "freed on time"),
     (kept_pages, "memory comes back"),
     (no_repair, "repaired on time"),
+    (no_repair_of_damage, "repaired on time"),
+    (failing("put", "StoreFull"), "errors have causes"),
     (no_repair_from_a_sound_keeper, "repaired on time"),
 ]
 

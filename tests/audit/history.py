@@ -226,6 +226,22 @@ class History:
         }
         return bool(keepers) and set(keepers) <= silent
 
+    def is_mended_in_time(self, value, listing):
+        """Damage is found only when it is read, and its repair is due 5 s after that."""
+        keepers = set(listing.keepers.get(value, ()))
+        later = [each for each in self.of["ls"] if each.start > listing.end + GRACE][:1]
+        return any(
+            fault.kind == "damage" and fault.start < listing.end and keepers & set(fault.hosts)
+            for fault in self.faults
+        ) and any(value not in each.short for each in later)
+
+    def lacks_room(self, call):
+        """Its node was into the eighth of its memory that spilling keeps free."""
+        host = str(self.host(call.worker))
+        memory = min(each["memory_bytes"] for each in self.of["status"][0].status["hosts"].values())
+        samples = [each for each in self.of["memory"] if each.overlaps(call.start, call.end)]
+        return any(each.used.get(host, 0) > memory * 7 / 8 for each in samples)
+
     # Holds
 
     def holds(self):

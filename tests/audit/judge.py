@@ -152,7 +152,10 @@ class Judge:
             case "StoreFull":
                 is_prompt = history.duration(call.start, call.end) < ROOM + 1
                 near = history.near(call.start, call.end)
-                is_full = any(fault.kind == "disk-full" for fault in near)
+                # A node that has been without the registry for too long frees nothing meanwhile.
+                is_full = any(fault.kind == "disk-full" for fault in near) or (
+                    history.lacks_registry(call) and history.lacks_room(call)
+                )
                 return is_full and history.own_trouble(call) and is_prompt
             case "NotFound":
                 return call.op == "lookup"
@@ -299,6 +302,7 @@ class Judge:
                 # A copy from a slow owner takes longer, but a slow backup holds up no repair.
                 if not slow.intersection(listing.keepers.get(value, [])[:1])
                 and not history.lacks_source(listing.keepers.get(value), listing)
+                and not history.is_mended_in_time(value, listing)
                 and not (value in history.puts and history.may_be_lost(value, listing.end))
             ]
             shown = {value: listing.keepers.get(value) for value in short[:3]}

@@ -12,7 +12,7 @@ make audit AUDIT=full              # under full load: 11 minutes on 32 cores
 
 It needs user namespaces, `ip` and etcd, and no root. It prints a verdict for each run, keeps the records and the nodes' logs, and exits with 0 only if
 every promise held. `AUDIT="--judge --records FOLDER"` judges one run again. `tests/test_recorded_faults.py` makes two short runs, then doctors their
-records in twenty ways, and the judge must object to each.
+records in over twenty ways, and the judge must object to each.
 
 ## The promises
 
@@ -21,7 +21,7 @@ The names are the judge's.
 | check | promise |
 | --- | --- |
 | saved values survive | `ValueLost` only when all of a value's keepers have died within 9.5 s of each other, or while no repair could run, and that has been made known. So no cut, pause or expulsion loses anything. |
-| lost is final | No fetch works after one has raised `ValueLost`. |
+| lost is final | Once a call has raised `ValueLost`, no fetch of that value works on that node, unless its handle is carried. |
 | exact bytes | Every fetch, part, message and load gives what was put or sent. So does an array that is read again up to 40 s after its drop, or after its node's death. |
 | ids are not reused; only addressees load | As they say. |
 | nothing is freed early | While a worker, a message, a ticket or a container holds a value that is too large to be carried, it is in every listing that is made between faults. And its last holder fetches it. |
@@ -118,7 +118,7 @@ One start of the storms failed at once, on a stale build. The audit's own mistak
   closed the stray worker of (c) under another of its threads.
 - (j) The test that doctors a record failed once: the value that it showed as leaked was a killed worker's, whose deadline had not come. It now shows a whole early listing again.
 
-The judge now also passes what the pages have come to state: the rest of finding 1, and findings 6, 8 and 9.
+The judge now also passes what the pages have come to state: the rest of finding 1, and findings 6, 8 and 9. Those three were mended later, and their excuses are gone.
 
 ## The last passes
 
@@ -206,11 +206,11 @@ It is clean only if all 24 verdicts say `held`. A run that fails is not repeated
 | 3 | **`recv(sender=…)` said for good that a live worker was gone,** if it was first asked before its node had heard of that worker's host. | Mended. |
 | 4 | From a host that was cut off, `watch` of such a worker blocked for 45 s, and then reported its death. Found while reducing 3. | Mended with 3. |
 | 5 | When a host's only third was restarted, some of its messages stayed stuck for over 15 s, or until the cut healed. | Mended, in two steps. |
-| 6 | As 2, for an addressed ticket, which stays until its addressees are gone. | Stated as a limit. |
+| 6 | As 2, for an addressed ticket, which stays until its addressees are gone. | Stated as a limit at first, then [mended](exceptions.md). |
 | 7 | A put of 137 MB that was aimed at a slow consumer stayed with it, and raised `NotSaved` after 10 s. So, once, did one of 11 MB that was not aimed there, which could not be reproduced. | Mended for the first. The second has not come back. |
-| 8 | `ValueLost` is not final for a small value: a carried handle can bring its bytes to that host later. | Stated. |
-| 9 | A cancelled load of an open ticket with a lost value ends the ticket unseen, so the retry raises `HandleExpired`. | Stated. |
-| 10 | **A repair starved the fetches of the host that it was filling,** for up to 30 s, though a sound keeper had the value. A fetch waited until the repair came to its value. It takes thousands of values in a group, so only the full load showed it. | Open. |
+| 8 | `ValueLost` is not final for a small value: a carried handle can bring its bytes to that host later. | The same. |
+| 9 | A cancelled load of an open ticket with a lost value ends the ticket unseen, so the retry raises `HandleExpired`. | The same. |
+| 10 | **A repair starved the fetches of the host that it was filling,** for up to 30 s, though a sound keeper had the value. A fetch waited until the repair came to its value. It takes thousands of values in a group, so only the full load showed it. | Mended: a new view had started all of a group's copies at once. |
 
 In no run did a fetch give wrong bytes, or a listing lack a value that was held. Apart from finding 1, no value was lost unless all its keepers had died or been damaged.
 

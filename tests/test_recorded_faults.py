@@ -56,6 +56,12 @@ def revival(events):
     next(e for e in reversed(events) if e.op == "fetch" and e.error == "Expelled").pop("error")
 
 
+def found_again(events):
+    fetch = first(reversed(events), "fetch", carried=False)
+    earlier = {"error": "ValueLost", "start": fetch.start - 2, "end": fetch.start - 1}
+    events.append(record.Event(**fetch | earlier))
+
+
 def early_free(events):
     for listing in (event for event in events if event.op == "ls"):
         listing.update(keepers={})
@@ -99,6 +105,7 @@ DOCTORINGS = [
     (lost_message, "messages arrive"),
     (repeated_message, "once and in order"),
     (revival, "no revival"),
+    (found_again, "lost is final"),
     (early_free, "nothing is freed early"),
     (leak, "freed on time"),
     (kept_pages, "memory comes back"),

@@ -302,7 +302,7 @@ class Life:
 
     def fetch(self, handle, label):
         how = random.choice(["fetch", "fetch", "async", "many", "awaited"])
-        with self.call("fetch", value=handle.id, how=how) as got:
+        with self.call("fetch", value=handle.id, carried=handle.carried, how=how) as got:
             if how == "fetch":
                 value = handle.fetch(timeout=TIMEOUT)
             elif how == "async":
@@ -319,7 +319,8 @@ class Life:
     def fetch_part(self, handle, label):
         index = tuple(random_index(length) for length in label.shape)
         wanted = digest(np.ascontiguousarray(contents(label)[index]))
-        with self.call("fetch", value=handle.id, how=repr(index), wanted=wanted) as got:
+        sent = {"value": handle.id, "carried": handle.carried, "how": repr(index)}
+        with self.call("fetch", wanted=wanted, **sent) as got:
             part = handle.fetch_slab(index if index[1:] else index[0], timeout=TIMEOUT)
             got.update(digest=digest(np.ascontiguousarray(part)))
 

@@ -131,6 +131,7 @@ class Life:
     def fetch(self, handle, _, wanted):
         """An error is only recorded. If it is `Expelled`, the next `recv` says so too."""
         sent = {"worker": self.worker.id, "value": handle.id, "wanted": wanted}
+        sent["carried"] = handle.carried
         with contextlib.suppress(moorings.Error), self.recorder.call("fetch", **sent) as got:
             got.update(digest=digest(handle.fetch(timeout=TIMEOUT)))
 

@@ -50,6 +50,12 @@ class History:
     def host(self, worker):
         return self.workers[worker].host
 
+    def node(self, worker):
+        """Its host, and how often that had been restarted."""
+        born = self.workers[worker]
+        deaths = (f for f in self.faults if f.kind == "dead" and born.host in f.hosts)
+        return born.host, sum((death.known or inf) < born.end for death in deaths)
+
     def nest(self, values):
         found, todo = set(), list(values)
         while todo:
@@ -304,6 +310,24 @@ class History:
         times += [self.fates[worker][0] for worker in made.to or ()]
         return min(*times, self.fates[made.worker][0] if made.kind == "reusable" else inf)
 
+    def withdrawal(self, made):
+        """When a `dumps` that raised must have been undone. Never, if it may be in force."""
+        born = self.workers[made.worker]
+        # The node may still be at it after a call that was cancelled.
+        withdrawn, busy_until = made.end, max(made.end, made.start + GRACE)
+        for fault in self.faults:
+            is_hit = born.host in fault.hosts or born.slot in (fault.slots or ())
+            if not is_hit or not fault.overlaps(made.start, busy_until):
+                continue
+            is_expelled = self.may_be_gone(made.worker, fault.end)
+            is_answer_unread = fault.kind.startswith("frozen") and fault.start < made.end
+            if fault.kind == "dead" or (is_expelled and is_answer_unread):
+                return inf
+            if self.silences_hosts(fault):
+                busy_until = max(busy_until, fault.end + GRACE)
+                withdrawn = busy_until if is_expelled else withdrawn
+        return withdrawn
+
     def ticket_end(self, made, was_posted):
         gone = self.gone
         loads, swept = self.loads[made.ticket], self.of["sweep"][0].end if self.of["sweep"] else inf
@@ -311,13 +335,8 @@ class History:
         is_in_parts = made.kind == "pickle" and len(made["values"]) > 1
         if is_in_parts and not all(call.ok for call in last_tries):
             return swept
-        # An addressed ticket can stay if its maker's host was on its way to expulsion.
-        troubled_until = made.end
-        for fault in self.silences if made.to and made.error else ():
-            if self.host(made.worker) in fault.hosts and fault.start < troubled_until:
-                troubled_until = max(troubled_until, fault.end + GRACE)
-        if made.error and not self.may_be_gone(made.worker, troubled_until):
-            return made.end
+        if made.error and (withdrawn := self.withdrawal(made)) < inf:
+            return withdrawn
         ends = [call.end for call in self.cancels[made.ticket] if call.ok]
         if made.ttl:
             # A load that was given up starts it afresh, and a node counts no time while stopped.

@@ -121,22 +121,15 @@ class Judge:
             else:
                 is_prompt = history.duration(call.start, call.end) < limit
                 self.demand("waits have causes", is_prompt or self.explains_wait(call), call)
-        lost = {}
-        for fetch in self.of["fetch"]:
-            if fetch.error == "ValueLost":
-                lost.setdefault((fetch.value, fetch.worker), fetch.end)
-            elif fetch.start > lost.get((fetch.value, fetch.worker), inf):
-                self.demand("lost is final", not fetch.ok or self.may_be_carried_in(fetch), fetch)
-
-    def may_be_carried_in(self, fetch):
-        """A carried handle to the same value may have brought the bytes to that host."""
-        history, here = self.history, self.history.host(fetch.worker)
-        sends = (s for s in self.of["send"] if s.frail and history.host(s.to) == here)
-        loads = (load for load in self.of["loads"] if history.host(load.worker) == here)
-        brought = [send["values"] for send in sends if send.start < fetch.end]
-        brought += [self.values_of(load) for load in loads if load.start < fetch.end]
-        is_small = history.puts[fetch.value].nbytes <= CARRIED
-        return is_small and any(fetch.value in history.nest(values) for values in brought)
+        lost = collections.defaultdict(lambda: inf)
+        for call in (call for call in self.calls if call.error == "ValueLost"):
+            if len(values := self.values_of(call)) == 1:
+                key = values[0], history.node(call.worker)
+                lost[key] = min(lost[key], call.end)
+        values = {value for value, _ in lost}
+        for fetch in (each for each in self.of["fetch"] if each.value in values):
+            if not fetch.carried and fetch.start > lost[fetch.value, history.node(fetch.worker)]:
+                self.demand("lost is final", not fetch.ok, fetch)
 
     def values_of(self, call):
         made = self.history.tickets.get(call.ticket)
@@ -173,6 +166,8 @@ class Judge:
                 )
             case "PeerGone" if call.op == "recv":
                 return history.may_be_gone(call.choice["sender"], call.end)
+            case "ValueLost" if call.op == "loads" and made.kind == "pickle":
+                return False  # A lost value in a pickle fails only its own fetch.
             case "ValueLost":
                 return any(history.may_be_lost(value, call.end) for value in self.values_of(call))
             case "PeerGone" if call.op == "flush":
@@ -191,10 +186,9 @@ class Judge:
         uses = [each for each in history.loads[made.ticket] if each is not load]
         if made.to or made.kind == "reusable":
             uses = [each for each in uses if each.worker == load.worker and made.to]
-        # A worker's own load that failed has lost nothing, unless it would have raised `ValueLost`.
-        if not any(history.may_be_lost(value, load.end) for value in made["values"]):
-            given_up = (*WAITS, "Cancelled")
-            uses = [u for u in uses if u.worker != load.worker or u.error not in given_up]
+        # A worker's own load that failed has lost nothing.
+        given_up = (*WAITS, "Cancelled")
+        uses = [use for use in uses if use.worker != load.worker or use.error not in given_up]
         return (
             any(use.start < load.end for use in uses + history.cancels[made.ticket])
             or (made.ttl and made.start + made.ttl < load.end)

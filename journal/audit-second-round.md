@@ -21,7 +21,7 @@ The names are the judge's.
 | check | promise |
 | --- | --- |
 | saved values survive | `ValueLost` only when all of a value's keepers have died within 9.5 s of each other, or while no repair could run, and that has been made known. So no cut, pause or expulsion loses anything. |
-| lost is final | Once a call has raised `ValueLost`, no fetch of that value works on that node, unless its handle is carried. |
+| lost is final | Once a call has raised `ValueLost`, no fetch of that value works on that node, unless its handle is carried, or the value has been saved again from one that was. None ever works through a handle that has raised it. |
 | exact bytes | Every fetch, part, message and load gives what was put or sent. So does an array that is read again up to 40 s after its drop, or after its node's death. |
 | ids are not reused; only addressees load | As they say. |
 | nothing is freed early | While a worker, a message, a ticket or a container holds a value that is too large to be carried, it is in every listing that is made between faults. And its last holder fetches it. |
@@ -211,6 +211,7 @@ It is clean only if all 24 verdicts say `held`. A run that fails is not repeated
 | 8 | `ValueLost` is not final for a small value: a carried handle can bring its bytes to that host later. | The same. |
 | 9 | A cancelled load of an open ticket with a lost value ends the ticket unseen, so the retry raises `HandleExpired`. | The same. |
 | 10 | **A repair starved the fetches of the host that it was filling,** for up to 30 s, though a sound keeper had the value. A fetch waited until the repair came to its value. It takes thousands of values in a group, so only the full load showed it. | Mended: a new view had started all of a group's copies at once. |
+| 11 | The new wording of "`ValueLost` is final" was too wide. A carried handle that goes into an open ticket, a container or a name is saved again, and what comes out works, though it is not carried. | Stated. The handle that raised never works again. |
 
 In no run did a fetch give wrong bytes, or a listing lack a value that was held. Apart from finding 1, no value was lost unless all its keepers had died or been damaged.
 

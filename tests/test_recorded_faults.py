@@ -57,7 +57,8 @@ def revival(events):
 
 
 def found_again(events):
-    fetch = first(reversed(events), "fetch", carried=False)
+    large = {event.value for event in events if event.nbytes and event.nbytes > MB}
+    fetch = last([event for event in events if event.value in large], "fetch")
     earlier = {"error": "ValueLost", "start": fetch.start - 2, "end": fetch.start - 1}
     events.append(record.Event(**fetch | earlier))
 

@@ -25,7 +25,7 @@ import moorings
 import moorings.aio
 
 from .record import Recorder, now
-from .values import KB, MB, contents, digest, ids, log_uniform, new_label, random_index
+from .values import KB, MB, carried, contents, digest, ids, log_uniform, new_label, random_index
 
 TIMEOUT = 10
 LONG_BODY = 40 * KB
@@ -61,7 +61,7 @@ class Life:
     def __init__(self, process, worker):
         self.process, self.folder, self.worker = process, process.folder, worker
         self.awaited = moorings.aio.Worker(worker)
-        self.items, self.retries = Agenda(), Agenda()
+        self.items, self.retries, self.lost = Agenda(), Agenda(), {}
         # Tickets can wait for a silent host, and must not take every thread with them.
         self.ticket_makers = threading.Semaphore(3)
         self.sending, self.numbers = threading.Lock(), itertools.count()
@@ -154,6 +154,7 @@ class Life:
         to = [random.choice([id, f"slot-{slot}"]) for slot, id in aim] or None
         sent = {"digest": digest(value if label.kind == "nest" else array), "inner": ids(inner)}
         how = random.choice(["put", "put", "async", "draft" if array.ndim > 1 else "put"])
+        sent["carrying"] = carried(inner)
         with self.call("put", how=how, aim=[id for _, id in aim], size=array.nbytes, **sent) as got:
             if how == "put":
                 handle = self.either_way("put", value, to=to, timeout=TIMEOUT)
@@ -206,12 +207,12 @@ class Life:
 
     def send(self, items, to):
         pad = os.urandom(LONG_BODY if random.random() < 0.01 else 8)
-        carried = any(handle.carried or label.kind == "nest" for handle, label in items)
+        is_carried = any(handle.carried or label.kind == "nest" for handle, label in items)
         sent = {"to": to, "values": ids(items), "digest": digest(memoryview(pad))}
         sent["tag"] = tag = random.choice(TAGS)
         with self.sending:
             number = next(self.numbers)
-            with self.call("send", number=number, frail=carried or len(pad) > 8, **sent):
+            with self.call("send", number=number, frail=is_carried or len(pad) > 8, **sent):
                 self.either_way("send", to, (number, items, pad), tag=tag, timeout=TIMEOUT)
 
     def receive(self):
@@ -251,7 +252,8 @@ class Life:
 
     def publish(self, items):
         name, version = random.choice(NAMES), uuid.uuid4().hex[:12]
-        with self.call("publish", name=name, version=version, values=ids(items)):
+        sent = {"version": version, "values": ids(items), "carrying": carried(items)}
+        with self.call("publish", name=name, **sent):
             self.worker.publish(name, (version, items), timeout=TIMEOUT)
         self.drop(items)
 
@@ -300,9 +302,19 @@ class Life:
         elif random.random() < 0.1 and not self.process.is_ending:
             self.process.arrays.add(random.uniform(1, 40), (handle.id, value))
 
+    @contextlib.contextmanager
+    def fetching(self, handle, **sent):
+        sent |= {"carried": handle.carried, "has_raised": id(handle) in self.lost}
+        with self.call("fetch", value=handle.id, **sent) as got:
+            try:
+                yield got
+            except moorings.ValueLost:
+                self.lost[id(handle)] = handle
+                raise
+
     def fetch(self, handle, label):
         how = random.choice(["fetch", "fetch", "async", "many", "awaited"])
-        with self.call("fetch", value=handle.id, carried=handle.carried, how=how) as got:
+        with self.fetching(handle, how=how) as got:
             if how == "fetch":
                 value = handle.fetch(timeout=TIMEOUT)
             elif how == "async":
@@ -319,8 +331,7 @@ class Life:
     def fetch_part(self, handle, label):
         index = tuple(random_index(length) for length in label.shape)
         wanted = digest(np.ascontiguousarray(contents(label)[index]))
-        sent = {"value": handle.id, "carried": handle.carried, "how": repr(index)}
-        with self.call("fetch", wanted=wanted, **sent) as got:
+        with self.fetching(handle, how=repr(index), wanted=wanted) as got:
             part = handle.fetch_slab(index if index[1:] else index[0], timeout=TIMEOUT)
             got.update(digest=digest(np.ascontiguousarray(part)))
 
@@ -339,7 +350,8 @@ class Life:
         if kind == "addressed":
             options["to"] = [id for _, id in readers]
         ticket = uuid.uuid4().hex[:12]
-        with self.call("dumps", ticket=ticket, kind=kind, values=ids(items), **options):
+        sent = {"kind": kind, "values": ids(items), "carrying": carried(items)}
+        with self.call("dumps", ticket=ticket, **sent, **options):
             if kind == "pickle":
                 data = pickle.dumps(items)
             else:

@@ -57,3 +57,7 @@ def digest(value):
 
 def ids(items):
     return [handle.id for handle, _ in items]
+
+
+def carried(items):
+    return [handle.id for handle, _ in items if handle.carried]

@@ -177,6 +177,9 @@ Every event is widened by the largest error that this shows, which was 10 to 12 
 | one 8-core machine, `full-hosts` | 0.2 | 36,000 | held |
 | the same, `full-disks-registry` | 0.2, 0.3 | 40,000 and 60,000 | held, once the audit was mended (k, l) |
 | the same, `full-hosts`, with twice what the cores can carry | 0.5 | 76,000 | Ticket calls took over 5 s or timed out with no fault near, and messages over 3 s. Nothing was wrong or lost. And (m). |
+| four machines, both runs, with finding 10 mended | 0.5 | 82,000 and 94,000 | held; the pass took 10 min 45 s |
+| `both-die` and `three-copies`, with the excuses for findings 6, 8 and 9 removed | none | | **finding 11** |
+| twelve light runs, after that | none | | held, once the audit was mended (n) |
 
 The audit's own mistakes were these.
 
@@ -184,6 +187,7 @@ The audit's own mistakes were these.
 - (l) Two puts raised `StoreFull` on a node that was 94% full and had been without the registry for 30 s. The judge knew only a full disk as a cause. It now takes this one too, if the kernel's count shows the node seven eighths full.
   The error blamed the disk's speed, which misleads.
 - (m) Two addressed tickets stayed, whose `dumps` had been cancelled just before their node was killed. The pages state that case. The judge had taken the making to end with the cancelled call, and now gives the node the 5 s of a ticket call.
+- (n) In `both-away`, a worker connected 30 ms after a cut of 43 s had healed, and was expelled with its node 130 ms later. That is (f) again. The cut now explains this too, but only if the worker is told within 5 s of its end.
 
 ### The final pass
 

@@ -89,7 +89,11 @@ class History:
         for fault in self.faults:
             is_hit = born.host in fault.hosts or born.slot in (fault.slots or ())
             # Whoever connects while a fault lasts has met the restarted node, or been let back in.
-            if not is_hit or (born.end > fault.known if fault.known else born.start > fault.end):
+            is_later = born.end > fault.known if fault.known else born.start > fault.end
+            # Unless it met the node in the moment before that learned of its own expulsion.
+            if fault.kind in ("frozen", "cut", "no-registry"):
+                is_later &= self.told.get(worker, inf) > fault.end + GRACE
+            if not is_hit or is_later:
                 continue
             start, length = fault.start, fault.end - fault.start
             is_cut_off = fault.kind in ("no-registry", "cut")

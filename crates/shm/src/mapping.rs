@@ -138,8 +138,9 @@ impl Mapping {
         }
     }
 
-    /// Whether the file has the page that starts here, mapped or not.
-    fn is_resident(&self, offset: usize) -> bool {
+    /// Whether the file has the page with this byte, mapped or not.
+    pub fn is_resident(&self, offset: usize) -> bool {
+        let offset = offset - offset % rustix::param::page_size();
         let mut found = 0;
         // SAFETY: the kernel writes one byte for the one page.
         unsafe { libc::mincore(self.start.wrapping_byte_add(offset), 1, &raw mut found) };

@@ -25,6 +25,9 @@ use crate::{
 const SHARES_OF_A_CORE: u32 = 100;
 const LONGEST_SAVING: Duration = Duration::from_secs(60);
 
+/// A stretch is taken for warm if pages this far apart are.
+const SAMPLED_EVERY_BYTES: usize = 512 << 10;
+
 /// For bringing in the reserve.
 const MOST_THREADS: usize = 8;
 
@@ -133,6 +136,11 @@ impl MappedFile {
 
     /// Takes the page faults of a coming write in one go. Only a hint.
     pub fn prefault(&self, range: Range<u64>) {
-        let _ = self.mapping.populate(range.start as usize..range.end as usize);
+        let (start, end) = (range.start as usize, range.end as usize);
+        // Warm pages are mapped here already, and only walking them costs as much as their checksum.
+        let mut samples = (start..end).step_by(SAMPLED_EVERY_BYTES).chain([end - 1]);
+        if !samples.all(|at| self.mapping.is_resident(at)) {
+            let _ = self.mapping.populate(start..end);
+        }
     }
 }

@@ -98,11 +98,7 @@ impl Cluster {
 
     /// How often the thread with the node's loop has gone to sleep.
     pub fn sleeps(&self, host: usize) -> u64 {
-        let threads = fs::read_dir(format!("/proc/{}/task", self.nodes[host].id())).unwrap();
-        let status = (threads
-            .filter_map(|t| fs::read_to_string(t.ok()?.path().join("status")).ok()))
-        .find(|status| status.starts_with("Name:\ttransport\n"))
-        .unwrap();
+        let status = fs::read_to_string(format!("/proc/{}/status", self.nodes[host].id())).unwrap();
         let count = status.lines().find_map(|line| line.strip_prefix("voluntary_ctxt_switches:"));
         count.unwrap().trim().parse().unwrap()
     }

@@ -107,7 +107,8 @@ async fn admit(
             });
         }
         Purpose::Question => {
-            tokio::spawn(question::answer(shared, session.into_channel()));
+            let closed = membership.pool(greeting.from).closed.clone();
+            tokio::spawn(question::serve(shared, session.into_channel(), closed));
         }
         Purpose::Probe => {}
         Purpose::Forward(to) => {

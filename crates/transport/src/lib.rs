@@ -16,6 +16,7 @@ mod ahead;
 mod channel;
 mod forward;
 mod handshake;
+mod inline;
 mod line;
 mod link;
 mod pace;
@@ -36,8 +37,9 @@ use std::{
     collections::HashMap,
     io,
     net::SocketAddr,
+    os::fd::OwnedFd,
     sync::{
-        Arc, Mutex, MutexGuard, PoisonError,
+        Arc, Mutex, MutexGuard, OnceLock, PoisonError,
         atomic::{AtomicU64, Ordering},
     },
     time::Duration,
@@ -53,6 +55,7 @@ use tokio::{
 
 pub use crate::{
     handshake::VERSION,
+    inline::InlinePulls,
     link::LinkStream,
     pace::{Stopwatch, paces::Pace},
     pull::{Pull, PullId},
@@ -125,7 +128,8 @@ pub enum Event {
 /// No method waits for the network. Dropping it closes everything but the links that it gave out.
 pub struct Transport {
     shared: Arc<Shared>,
-    _threads: [Threads; 2],
+    _threads: [Threads; 3],
+    inline: OnceLock<Arc<inline::Offer>>,
     next_pull: AtomicU64,
 }
 
@@ -134,8 +138,10 @@ struct Shared {
     local_addr: SocketAddr,
     endpoint: moorings_tls::Endpoint,
     encrypts_values: bool,
-    /// Runs short transfers. With two threads, a host can send one while it receives another.
+    /// Runs the short pulls that are not [`inline`].
     short_runtime: runtime::Handle,
+    /// Serves other hosts' short pulls.
+    serving_runtime: runtime::Handle,
     /// Runs all that could keep a short transfer waiting: long ones, new callers and questions.
     long_runtime: runtime::Handle,
     on_event: Box<dyn Fn(Event) + Send + Sync>,
@@ -194,8 +200,10 @@ impl Transport {
     ) -> io::Result<Self> {
         // Enough to send one value's stripes while another's arrive. Idle threads only sleep.
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let (short, long) =
-            (Threads::start("transport", 2)?, Threads::start("transport-long", cores.clamp(2, 8))?);
+        let long = Threads::start("transport-long", cores.clamp(2, 8))?;
+        // A host can send one while it receives another. Threads that shared either would wake each other.
+        let (short, serving) =
+            (Threads::start("transport-in", 1)?, Threads::start("transport-out", 1)?);
         let listener = {
             let _context = long.handle.enter();
             socket::listen(config.listen)?
@@ -205,6 +213,7 @@ impl Transport {
             endpoint: handshake::endpoint(&config.secret),
             encrypts_values: config.encrypts_values,
             short_runtime: short.handle.clone(),
+            serving_runtime: serving.handle.clone(),
             long_runtime: long.handle.clone(),
             on_event: Box::new(on_event),
             membership: Mutex::default(),
@@ -218,7 +227,16 @@ impl Transport {
         });
         long.handle.spawn(accept::run(shared.clone(), listener));
         long.handle.spawn(peers::sweep_pools(shared.clone()));
-        Ok(Self { shared, _threads: [short, long], next_pull: AtomicU64::default() })
+        let (inline, next_pull) = Default::default();
+        Ok(Self { shared, _threads: [short, serving, long], inline, next_pull })
+    }
+
+    /// For the one thread that starts pulls, if it sleeps on `poller`, an epoll descriptor. From now on
+    /// it must sleep through what this returns, and `on_event` must wake `poller`.
+    pub fn pull_inline(&self, poller: OwnedFd) -> io::Result<InlinePulls> {
+        let (pulls, offer) = InlinePulls::new(poller)?;
+        assert!(self.inline.set(offer).is_ok(), "only one thread can run pulls inline");
+        Ok(pulls)
     }
 
     pub fn local_addr(&self) -> SocketAddr {
@@ -332,7 +350,8 @@ impl Transport {
         let id = PullId(self.next_pull.fetch_add(1, Ordering::Relaxed));
         let lane = slab.as_ref().map_or(Lane::for_len(into.len()), slab::lane_for);
         let runtime = match lane {
-            Lane::Short => &self.shared.short_runtime,
+            Lane::Short => (self.inline.get().and_then(|offer| offer.runtime_for(into.len())))
+                .unwrap_or(&self.shared.short_runtime),
             Lane::Long => &self.shared.long_runtime,
         };
         let (shared, slab) = (self.shared.clone(), slab.as_ref().map(slab::encode));

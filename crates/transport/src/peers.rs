@@ -244,7 +244,10 @@ impl Pool {
             let pooled = lock(&self.state).idle[lane as usize].pop();
             let may_be_stale = pooled.is_some();
             let mut channel = match pooled {
-                Some((channel, _)) => channel,
+                Some((mut channel, _)) => {
+                    *channel = channel.move_here()?;
+                    channel
+                }
                 None => {
                     let session =
                         handshake::dial(shared, membership, peer, Purpose::Bulk(lane)).await?;

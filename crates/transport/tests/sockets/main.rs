@@ -3,6 +3,7 @@
 mod ahead;
 mod connections;
 mod harness;
+mod inline;
 mod proxy;
 mod pulls;
 mod slabs;

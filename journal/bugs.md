@@ -632,3 +632,13 @@ at load averages of 50 to 217 on 32 cores. Where neither end was delayed, the wo
 Each so freed a turn in the old list, which started the next value, which was then moved too. So 10,000 pulls queued for the eight connections to the last keeper, and every fetch and backup from it queued behind them: a fetch of 18 bytes
 timed out after 10 s. Light loads never showed it, since their repairs were over before the view changed. Repairs now start only at the end of a turn, when all its events have been handled.
 With 8,000 values behind a link of 100 Mbit/s, fetches went from up to 10 s and `Timeout` to under 0.05 s. (`test_a_fetch_does_not_queue_behind_a_repair_whose_sources_have_changed`)
+
+## From 100,000 more seeds
+
+With the bound on storms in place, 3 of 99,000 fresh seeds failed, for two reasons. A mended seed takes another course, so each also has a scripted test that fails without its fix.
+
+**A storm of views.** After a cut, a node can hear its peers a second or two before they hear it. They took over each group that it opened, found it empty and retired it, and it opened another: 1,000 views a second, most of them barriers.
+We had met this corner once before, and had then only shortened the window. The rule now bounds it, however long that is: a node that loses a group within 1 s of opening it rests for 250 ms. Seed 1044544 now writes at most 28 views in a second.
+
+**An expulsion on old testimony.** All doubted a stranded node. Then the cluster split in halves, and the node's own half heard it again, but could not say so. The other half was idle, so it did not notice that its witnesses had gone, and expelled the node as if it were a majority.
+For the last 3 s before such an expulsion, a node now probes everyone whose word it counts on.

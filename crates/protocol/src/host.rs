@@ -17,6 +17,7 @@ use crate::{
     link::Link,
     membership::{Finding, Membership},
     reach::{LOOK_EVERY, Leases, Reach},
+    reopening::Reopening,
     wire::Frame,
 };
 
@@ -60,6 +61,7 @@ pub struct Host {
     /// What the last membership kept, until the next begins.
     store: Store,
     reach: Reach,
+    reopening: Reopening,
     /// When to look at who answers. Absent while nothing waits.
     next_look: Option<Time>,
     links: BTreeMap<NodeId, Link>,
@@ -90,6 +92,7 @@ impl Host {
             node: None,
             store: Store::default(),
             reach: Reach::default(),
+            reopening: Reopening::default(),
             next_look: None,
             links: BTreeMap::new(),
             written_to: BTreeSet::new(),
@@ -451,6 +454,7 @@ impl Host {
         }
         let doubted = self.reach.doubted_by_peers();
         doubted.iter().for_each(|peer| self.probe(*peer));
+        self.reach.accusers(&self.settings).into_iter().for_each(|peer| self.probe(peer));
         if !doubted.is_empty() || self.links.values().any(Link::awaits_acknowledgement) {
             self.next_look = Some(self.now + LOOK_EVERY);
         }
@@ -495,6 +499,7 @@ impl Host {
         let node = self.node.get_or_insert_with(|| {
             Node::new(me, view, self.settings.clone(), std::mem::take(&mut self.store))
         });
+        self.reopening.install(self.now, me, node.view(), view);
         node.advance(self.now);
         node.install(view.clone());
         for peer in self.links.keys().copied().collect::<Vec<_>>() {
@@ -535,6 +540,10 @@ impl Host {
         }
         let Some(node) = &self.node else { return };
         let mut changes = node.wanted_changes(self.reach.health());
+        if let Some(end) = self.reopening.rests_until(self.now) {
+            changes.retain(|change| !matches!(change, Change::Open(_) | Change::OpenAimed(_)));
+            self.membership.hurry_by(end);
+        }
         self.pool_changes(me, &view, &mut changes);
         changes.extend(self.orders.iter().cloned());
         let stranded = self.reach.health().stranded.iter();

@@ -51,6 +51,7 @@ pub mod published;
 mod puts;
 mod reach;
 mod rejoin;
+mod reopening;
 mod settings;
 mod silence;
 mod ticket_calls;

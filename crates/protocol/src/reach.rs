@@ -77,6 +77,14 @@ impl Reach {
         self.credible_doubts().flatten().copied().collect()
     }
 
+    /// The peers on whose word a stranded node will soon be expelled. Each must show that it still
+    /// answers, since one that has been cut off in the meantime could not take its word back.
+    pub fn accusers(&self, settings: &Settings) -> Vec<NodeId> {
+        let is_due_soon = |time: &Duration| *time + patience(settings) * 4 >= settings.expel_after;
+        let is_needed = self.stranded_for.values().any(is_due_soon);
+        self.peers_doubts.keys().copied().filter(|_| is_needed).collect()
+    }
+
     /// Takes each link that awaits an acknowledgement, with the number of its last.
     pub fn look(
         &mut self,
@@ -97,8 +105,7 @@ impl Reach {
             awaited.filter(|(peer, _)| view.members.contains_key(peer)).map(wait).collect();
         self.peers_doubts.retain(|peer, _| !view.has_expelled(*peer));
 
-        // An acknowledgement may wait for the window.
-        let patience = (settings.repair_after / 2).max(settings.window * 2);
+        let patience = patience(settings);
         self.doubts =
             self.waits.keys().copied().filter(|peer| self.waits[peer].1 >= patience).collect();
         let is_unheard =
@@ -135,6 +142,11 @@ impl Reach {
         let credible = self.peers_doubts.iter().filter(|(peer, _)| !self.doubts.contains(peer));
         credible.map(|(_, doubts)| doubts)
     }
+}
+
+/// How long a peer has before it is doubted. An acknowledgement may wait for the window.
+fn patience(settings: &Settings) -> Duration {
+    (settings.repair_after / 2).max(settings.window * 2)
 }
 
 #[cfg(test)]

@@ -82,6 +82,32 @@ fn nobody_is_stranded_while_one_member_hears_it_or_no_majority_hears_each_other(
 }
 
 #[test]
+fn nobody_is_expelled_on_the_old_word_of_peers_that_have_since_been_cut_off() {
+    let mut hosts = strand(6);
+    hosts.run(seconds(10));
+    hosts.stalled.clear();
+    [0, 4, 5].into_iter().for_each(|one| (1..4).for_each(|other| hosts.cut(one, other)));
+    hosts.run(seconds(60));
+    assert_eq!(hosts.members(), [1, 2, 3, 4, 5, 6]);
+}
+
+#[test]
+fn a_node_that_wakes_unheard_does_not_replace_its_groups_as_fast_as_they_are_taken() {
+    for paused_for in (200..240).map(|steps| STEP * steps) {
+        let mut hosts = Hosts::new(5);
+        hosts.send(1, 0, &[], Vec::new());
+        hosts.pause_for([0], paused_for);
+        hosts.stalled.extend((1..5).map(|peer| (0, peer)));
+        let before = hosts.view().number;
+        hosts.run(seconds(2));
+        let views = hosts.view().number - before;
+        assert!(views < 25, "{views} views were written");
+        hosts.stalled.clear();
+        hosts.put(0);
+    }
+}
+
+#[test]
 fn a_paused_node_does_not_wake_and_expel_everyone() {
     // All are paused, as when a machine sleeps, and the first to wake sees no lease move.
     let mut hosts = Hosts::new(2);

@@ -642,3 +642,6 @@ We had met this corner once before, and had then only shortened the window. The 
 
 **An expulsion on old testimony.** All doubted a stranded node. Then the cluster split in halves, and the node's own half heard it again, but could not say so. The other half was idle, so it did not notice that its witnesses had gone, and expelled the node as if it were a majority.
 For the last 3 s before such an expulsion, a node now probes everyone whose word it counts on.
+
+**A fix that expelled honest workers.** On two cores, the test that sends senseless requests made a ticket in a node's own name, which nobody could then cancel. The first fix refused any name but the caller's.
+But a load that is given up makes its ticket again, under the first maker's name, so every cancelled load had its worker expelled for garbage. The audit saw it within minutes. Only a node's name is refused now.

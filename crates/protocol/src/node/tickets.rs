@@ -13,7 +13,7 @@
 
 use std::time::Duration;
 
-use super::Node;
+use super::{NODE_ITSELF, Node};
 use crate::{
     CallId, Content, Handle, Holder, Misuse, Outcome, Reason, Term, Ticket, TicketId, TicketKind,
     ValueId, WorkerId, context::CallKey, holder::HoldKind, ticket_calls::Goal,
@@ -30,8 +30,9 @@ impl Node {
         required: usize,
         ttl: Option<Duration>,
     ) -> Result<(), Misuse> {
-        // One in the node's own name would pass for a published name's, which nobody may cancel.
-        if ticket.id.maker != worker {
+        // One in a node's own name would pass for a published name's, which nobody may cancel. Another
+        // worker's name is allowed, since a load that is given up makes its ticket again.
+        if ticket.id.maker.index == NODE_ITSELF {
             return Err(Misuse);
         }
         let Some(key) = self.check_ticket_call(worker, call, &ticket, &ticket.handles)? else {

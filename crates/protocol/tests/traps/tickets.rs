@@ -23,7 +23,7 @@ fn the_same_bytes_are_loaded_twice_while_the_value_lives() {
 fn a_worker_makes_a_ticket_in_the_name_of_another_or_of_its_node() {
     let (mut k, [o, _b, a]) = cluster();
     let v = k.put(o, &[]);
-    for (maker, is_made) in [(o, true), (a, false), (WorkerId { index: NODE_ITSELF, ..o }, false)] {
+    for (maker, is_made) in [(o, true), (a, true), (WorkerId { index: NODE_ITSELF, ..o }, false)] {
         let (ticket, mut node) = (k.ticket(maker, TicketKind::Open, v), k.node(o.node).clone());
         assert_eq!(node.make_ticket(o, CallId(0), ticket, 1, None).is_ok(), is_made);
     }

@@ -26,7 +26,8 @@ impl Reopening {
             self.new.clear();
         }
         let open: BTreeSet<GroupId> = view.open_groups_of(me).map(|(id, _)| id).collect();
-        if self.new.extract_if(.., |group| !open.contains(group)).count() > 0 {
+        if !self.new.is_subset(&open) {
+            self.new = &self.new & &open;
             self.rests_until = now + REST;
         }
         for group in open.into_iter().filter(|group| !before.knows_group(*group)) {

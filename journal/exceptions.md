@@ -27,6 +27,7 @@ or a lost checkpoint would replace a whole one. So "final" is a fact about a hos
 A cancelled load of a ticket with a lost value ended that ticket unseen, and the retry found the other values freed and raised `HandleExpired`. `ValueLost` now comes first, so both say the same.
 
 The simulator's oracle had no statement about this. It now has `StaysLost`, which catches the flaw `TakeBackLost`.
+Chance alone did that so seldom that other changes to the schedules soon lost it from the first 5,000 seeds, so the option `--relics` now ends a trial with that very case.
 
 ## Tickets that nobody got
 

@@ -56,7 +56,7 @@ caught! {
     lose_while_absent: LoseWhileAbsent breaks Cause with damage;
     forget_unreadable: ForgetUnreadable breaks NotFreedEarly with damage;
     carried_without_bytes: CarriedWithoutBytes breaks NotFreedEarly;
-    take_back_lost: TakeBackLost breaks StaysLost;
+    take_back_lost: TakeBackLost breaks StaysLost with relics;
     no_unexpect: NoUnexpect breaks Reclaimed with aimed;
     expect_from_expelled: ExpectFromExpelled breaks Reclaimed with aimed;
     dead_worker_holds: DeadWorkerHolds breaks Reclaimed;

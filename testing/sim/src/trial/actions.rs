@@ -296,7 +296,7 @@ impl Trial {
         self.judge()
     }
 
-    fn carry(&mut self, actor @ (id, machine): Actor, handle: Handle) -> Verdict {
+    pub(super) fn carry(&mut self, actor @ (id, machine): Actor, handle: Handle) -> Verdict {
         let is_here = self.cluster.node(machine).is_some_and(|node| node.has_copy(handle.value));
         if handle.carried || !is_here || handle.size > self.shape.carry_limit {
             return Ok(());

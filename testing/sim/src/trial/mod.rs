@@ -7,6 +7,7 @@ mod damage;
 mod faults;
 mod losses;
 mod plots;
+mod relics;
 mod room;
 mod shape;
 mod steady;
@@ -61,6 +62,9 @@ pub struct Options {
     /// Damage copies, as a disk might. A host with a disk has no fixed room.
     #[arg(long, conflicts_with_all = ["steady", "tight"])]
     pub damage: bool,
+    /// At the end, bring the bytes of lost values to the hosts that have been told so.
+    #[arg(long)]
+    pub relics: bool,
     /// End without loading open tickets first, as trials did when the older failed seeds were found.
     #[arg(long)]
     pub plain_ending: bool,
@@ -85,6 +89,7 @@ impl Default for Options {
             aimed: false,
             tight: false,
             damage: false,
+            relics: false,
             plain_ending: false,
             flaw: None,
             client_flaw: None,
@@ -231,6 +236,9 @@ impl Trial {
         if options.steady {
             self.hold_a_fault_steady()?;
             self.heal()?;
+        }
+        if options.relics {
+            self.bring_lost_bytes()?;
         }
         if !options.plain_ending {
             self.read_tickets()?;

@@ -81,7 +81,8 @@ So we ran `counts` on both builds *at the same time*, on the same six overloaded
 | the longest exchange, s | 11.6, 10.7, 8.1, 7.5; 3.3, 7.6, 3.2 | 4.9, 8.2, 8.6, 10.7; 2.8, 7.1, 4.6 |
 
 There the new code's median was the lower in all seven. On 8 cores that lost half their time it was 594 against 570, and 314 against 593. So we kept it, **with no gain shown at full load on 60 nodes**, and four nodes not measured again.
-On an overloaded machine a few exchanges take seconds in both builds, while no handoff takes half of one. We have not found why.
+On an overloaded machine a few exchanges take seconds in both builds, while no handoff takes half of one. `perf trace` found workers standing for up to 2.5 s in one `sched_yield` or `mprotect`.
+So we blamed the yields of a worker's spin, and were wrong: with fewer yields, with none, and with no spin, the longest exchange still took 7 to 13 s. It seems to be a worker's wait for a core, but we have not shown that.
 
 ## Stripes from 16 MB
 

@@ -181,6 +181,7 @@ Every event is widened by the largest error that this shows, which was 10 to 12 
 | `both-die` and `three-copies`, with the excuses for findings 6, 8 and 9 removed | none | | **finding 11** |
 | twelve light runs, after that | none | | held, once the audit was mended (n) |
 | the two short runs and `detours`, after 743e61e | | | **finding 12** |
+| with that commit taken out: six more light runs, and both full runs on one 8-core machine | 0.25 | 46,000 and 50,000 | held |
 
 The audit's own mistakes were these.
 
@@ -217,7 +218,7 @@ It is clean only if all 24 verdicts say `held`. A run that fails is not repeated
 | 9 | A cancelled load of an open ticket with a lost value ends the ticket unseen, so the retry raises `HandleExpired`. | The same. |
 | 10 | **A repair starved the fetches of the host that it was filling,** for up to 30 s, though a sound keeper had the value. A fetch waited until the repair came to its value. It takes thousands of values in a group, so only the full load showed it. | Mended: a new view had started all of a group's copies at once. |
 | 11 | The new wording of "`ValueLost` is final" was too wide. A carried handle that goes into an open ticket, a container or a name is saved again, and what comes out works, though it is not carried. | Stated. The handle that raised never works again. |
-| 12 | **A live worker was expelled, with no fault,** when it cancelled the load of an addressed ticket: "wrote garbage". It came with 743e61e, and the short run found it within minutes. | |
+| 12 | **A live worker was expelled, with no fault,** when it cancelled the load of an addressed ticket: "wrote garbage". It came with 743e61e, and the short run found it within minutes. | Mended in 26341c1. |
 
 In no run did a fetch give wrong bytes, or a listing lack a value that was held. Apart from finding 1, no value was lost unless all its keepers had died or been damaged.
 

@@ -130,7 +130,7 @@ All 20 runs, on separate 8-core machines, three at a time. That overloaded them:
 | 7b14637 | all 20 | |
 | 854c63d, which lacks only [the fix of probes](bugs.md#two-from-the-audit-of-the-second-round) | 18 | "Repaired on time", in one listing each of `slow` and `detours`. |
 
-**Those two are open, and we did not run them again.** In `slow`, one listing, 28 s into a cap of 10 Mbit/s, showed the slow host's groups as short. It took 3.6 s, so that host's answer must have missed the 2 s in which it has to start or go on.
+In `slow`, one listing, 28 s into a cap of 10 Mbit/s, showed the slow host's groups as short. It took 3.6 s, so that host's answer must have missed the 2 s in which it had to start or go on. That is [mended](slow-hosts.md#late-is-not-silent), and `slow` has since held twice.
 In `detours`, the short groups were kept by a dead host and by one that this death had cut off from all the rest. Nobody could have repaired them, so that alarm was the judge's mistake: the page says that a repair's time starts again after "the other keepers out too".
 The judge now excuses a short value only if *every* keeper that the listing names is dead, frozen or cut off, or was too recently for a repair to be due. With one sound keeper it objects as before, and a doctored record shows that.
 Neither run lost a value or gave a wrong byte.

@@ -68,6 +68,22 @@ Ray reads a large value back sooner at the median. Moorings has the shorter tail
 **At the full 463 MB/s, neither kept up,** though both finished with every byte right. The disk was busy all the time, at about 1.4 GB/s. The median 1 MB exchange took 1.0 and 6.7 s in two runs of Moorings, and 22 s in one of Ray.
 `bytes` at its own sizes, up to 2 GB in stores of 5 GB, would need 200 GB of disk, and was not run. Two values of 2 GB went through stores of 2.5 GB by themselves: 2.3 s for a put, and 3.5 to 4.4 s for a fetch that first had to spill the other.
 
+## At real sizes
+
+`bytes` from 1 MB to 2 GB, on four 2-core virtual machines whose links carry about 150 MB/s. Each had a store of 2,200 MB, which barely holds the largest value, and a disk of which we allowed it 15 GB.
+That is too little for three times the memory with backups. So either the live data is three times the memory and has no backups, or it is three times with them. One run each, with a single timed exchange of 2 GB.
+
+| | stored / memory, GB | fullest disk, GB | 1 MB, p50 / p99 in s | 2 GB, s | errors |
+| --- | --- | --- | --- | --- | --- |
+| 130 MB/s, two copies | 22 to 26 / 8.6 | 8.3 | 0.07 / 3.8 | 16 | none |
+| 200 MB/s, one copy | 24 to 27 / 8.6 | 10.3 | 3.7 / 28 | 24 | **1 `Timeout`, 1 `StoreFull`** |
+| the same, beside the floor's usual 80 exchanges a second | 24 to 28 / 8.6 | 7.8 | 11 / 54 | 37 | **3 `Timeout`** |
+
+In all three, every byte that was fetched was right, no timed exchange failed, and the memory gate passed, with the disks empty. But 200 MB/s was more than these machines could keep up with, and in the last run the floor's own p99 was 63 s.
+**We did not find out which calls failed,** since the benchmark only counts errors. Our guess is values of 2 GB: a put needs 93% of its store, and at the end every worker fetches all that it keeps at once, with 40 s for each.
+
+Four other starts have no result. Two lost a machine. Two, with backups, were stopped for passing their 15 GB: a few values of 2 GB can give one host half as much again as the mean.
+
 ## When memory suffices
 
 No file is opened, which a test asserts. The only work is to keep the order of the copies. `bytes` at 463 MB/s, up to 128 MB, in stores of 2 GB, in turn:

@@ -108,6 +108,8 @@ compilers, MPI and a browser installed, so the trial does not show that the READ
 
 **So `make test` did not pass in one run.** To learn of failures sooner, the same user also ran the Python tests on the shared cores, three at a time as on two:
 1,058 passed, three failed and three need root.
+On the two cores, with the last two cures below and no case left out, the first 792 Python tests then passed in 26 minutes. The rest, and the heavy ones, were still to come
+when this was written, and the whole had not been repeated with all the cures.
 
 ### What failed, and why
 

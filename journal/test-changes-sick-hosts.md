@@ -67,3 +67,39 @@ fb19719, 340611f, f3e208b and e1edbb5 are at least as strict as before. 61dc9a1 
 
 `test_a_cancelled_recv_loses_no_message` failed once, with two handles left. It blocked its own loop while a callback of `wait_for` still had the last result. In 263 short copies, 52 ended that way,
 and one turn of the loop freed them all. The test now takes that turn, and another reader found it as strict.
+
+## Since 32df030
+
+A second reader, who wrote none of them, went through these changes by reading alone. Nothing was run.
+
+### Looser than before, or than the page
+
+| change | what is wrong | what restores it |
+| --- | --- | --- |
+| The check's runs are picked by their tests' parameters (7ec26ef) | `broadcasts` has a test with none, so it is skipped on every machine, and in CI. It is the only run with `lossy`. | That test takes its run's name as a parameter. |
+| A new test in `test_launcher.py` (64c2883) | It took the `both_registries` mark of the test below it, so a node's restart is not tried with etcd there. | The mark goes back. |
+| A long cut explains the expulsion of a worker that connects as it heals (1a1eb71) | Right for the node that was expelled. But for 5 s it also excuses a worker of the node that has joined again. | The worker's id must name the old node. |
+| `ValueLost` is not final for a value that was saved again (1b0b306) | An addressed ticket counts as saving it, which the page does not say. Otherwise it is stricter: it binds the whole node, and a handle that has raised it is never excused. | Addressed tickets don't count. |
+| The crowd's messages (450c081) | A gap is excused if its sender may be gone. For the recording clients, the sender's host must have been lost too. | The same demand. |
+
+### Corrections, and changes that are as strict
+
+| change | verdict |
+| --- | --- |
+| No repair is expected if all keepers are silent (c5e2089) | A correction: there is no source. Its time after a fault adds nothing to what was excused already, and one sound keeper ends it. |
+| A damaged copy may be short for 5 s (cecb36d) | A correction: damage is found when it is read. A value that is dropped in that time is excused too. |
+| `StoreFull` on a node that has long lacked the registry (cecb36d) | A correction: no room came free, and the outage is the cause. But "really full" is seven eighths here, warm pages included, and the error blames the disk. |
+| The audit's tickets (1ecee8d) | Stricter for a maker that is killed or expelled, and for retries. A node's death within 5 s of a `dumps` that raised now excuses its ticket, as the page does. |
+| The rest of the pass `full` | The light runs keep their limits and faults. For the crowd, any silent host extends every deadline, and a send is not timed. With groups of 1 GB no repair is due before the next fault, so **it shows next to nothing about late repairs or slow ticket calls.** |
+| The check's judge (e1533c5, 32b7a5d, d691cb3) | Stricter: small values stay lost, a plain pickle may not raise `ValueLost`, and `lossy` excuses nothing. The older runs keep their seeds and draws. |
+| The simulator's and the model's tickets (abb3f10, 1983616) | Stricter: fewer may linger, and none is needed less. The simulator's workload is as it was. |
+| The model's `Missing` (2805542) | The same question in a new type. The audit takes the nodes' word that a host is only late, and so that its copies count. |
+| `StaysLost`, and its flaw with `--relics` (7bc36d5) | New. The flaw's schedule was changed when chance no longer found it, and the oracle was not. |
+| `NoStorm` | New, so it loosens nothing. Each node may send one more message for every refusal anywhere, with no bound, so it can't see a storm of refusals. |
+| `both_ends_stay_in_step…` (28d5b26) | As strict. Offering again undoes the new budget, and the assertions are the same. |
+| The count of a node's sleeps (8df42de) | Stricter: it had counted a thread that does not run the loop. |
+| Small machines (7ec26ef, 2e31f15, 076fd3f) | But for `broadcasts`, nothing is left out from five cores up. All that is left out is named, and a failed stage still fails `make test`. |
+| A ticket in another worker's name (26341c1) | A correction: a load that is given up makes one. The node's own name is still refused. |
+| Enumerations (6d37910) | Not a fault test, and the same where members are pickled by value. Elsewhere a flag is not tried. |
+| The slow owner's benchmark (5b3502f) | Not a test. It times less than it did, and [both figures are given](slow-hosts.md#a-second-attempt). |
+| Moves and renames (123204a, 762374d, 0a8c598, 654bc31) | Pure. |

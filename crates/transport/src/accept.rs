@@ -107,8 +107,7 @@ async fn admit(
             });
         }
         Purpose::Question => {
-            let closed = membership.pool(greeting.from).closed.clone();
-            tokio::spawn(question::serve(shared, session.into_channel(), closed));
+            tokio::spawn(question::answer(shared, session.into_channel()));
         }
         Purpose::Probe => {}
         Purpose::Forward(to) => {

@@ -6,7 +6,7 @@
 //!
 //! - a **link** stays in TLS, and is handed to the node;
 //! - a **bulk** connection carries one pull at a time, and is pooled for a while between pulls;
-//! - a **question** connection carries one question at a time, and is kept for a while too.
+//! - a **question** connection carries one question and its answer.
 //!
 //! The last two go on as a [`channel`], under keys from that handshake. Any of them may take a detour
 //! through a third member, while the direct [`path`] is cut.

@@ -30,7 +30,6 @@ use crate::{
 const SHORT_PULL_BYTES: u64 = 4 << 20;
 const SHORT_PULLS_AT_ONCE: usize = 8;
 const LONG_STRIPES_AT_ONCE: usize = 16;
-const QUESTION_CONNECTIONS_KEPT: usize = 4;
 const LEAST_PATIENCE: Duration = Duration::from_millis(20);
 pub const MOST_PATIENCE: Duration = Duration::from_millis(250);
 /// How long a peer that let a pull down is tried last, unless it delivers meanwhile.
@@ -163,7 +162,6 @@ struct PoolState {
     /// For each lane, with when it was last used. The latest is last and is taken first: its window
     /// has grown.
     idle: [Vec<(Box<Channel>, Instant)>; 2],
-    idle_for_questions: Vec<(Box<Channel>, Instant)>,
     /// A moving average of the time from a request to its reply.
     reply_time: Duration,
     let_down_at: Option<Instant>,
@@ -201,18 +199,6 @@ impl Pool {
 
     pub fn close_idle(&self) {
         let _closed_once_unlocked = std::mem::take(&mut lock(&self.state).idle);
-        let _likewise = std::mem::take(&mut lock(&self.state).idle_for_questions);
-    }
-
-    pub fn take_for_question(&self) -> Option<Box<Channel>> {
-        lock(&self.state).idle_for_questions.pop().map(|(channel, _)| channel)
-    }
-
-    pub fn keep_for_questions(&self, channel: Box<Channel>, path: &Taken) {
-        let idle = &mut lock(&self.state).idle_for_questions;
-        if !path.is_left() && idle.len() < QUESTION_CONNECTIONS_KEPT {
-            idle.push((channel, Instant::now()));
-        }
     }
 
     pub async fn warm(&self, shared: &Shared, membership: &Membership, peer: &Peer) {
@@ -289,7 +275,6 @@ impl Pool {
     /// One short connection stays, since only a long pull can afford a handshake. But none stays
     /// with a value in it that came ahead, since that is memory too.
     fn close_surplus(&self) {
-        lock(&self.state).idle_for_questions.retain(|(_, used_at)| used_at.elapsed() < IDLE_LIMIT);
         for (lane, kept) in [(Lane::Short, 1), (Lane::Long, 0)] {
             let _closed_once_unlocked: Vec<_> = {
                 let idle = &mut lock(&self.state).idle[lane as usize];

@@ -1,19 +1,13 @@
-//! Questions and their answers, one at a time on a connection. For operators, so never in a hurry.
-//!
-//! A survey asks every member, and a page makes one every 2 s. A handshake costs far more than an
-//! answer, so the connection is kept for a while. It must echo before it is used again: some
-//! questions change things, and so none is ever put twice.
+//! One question and its answer, on a connection of their own. For operators, so never in a hurry.
 
 use std::{io, sync::Arc, time::Duration};
 
 use tokio::sync::oneshot;
-use tokio_util::sync::CancellationToken;
 
 use crate::{
     Event, Peer, Shared,
     channel::{Channel, Cover, MOST_PIECE_BYTES},
     handshake::{self, Purpose},
-    peers::Membership,
     socket::within,
     wire,
 };
@@ -41,61 +35,24 @@ pub async fn ask(
     limit: Duration,
 ) -> Option<Vec<u8>> {
     let membership = shared.membership()?;
-    let pool = membership.pool(peer.node);
-    let path = pool.path.take();
     let exchange = async {
-        let mut channel = connect(shared, &membership, peer).await?;
+        let session = handshake::dial(shared, &membership, peer, Purpose::Question).await?;
+        let mut channel = session.into_channel();
         send(&mut channel, question).await?;
-        let answer = receive(&mut channel).await?;
-        pool.keep_for_questions(channel, &path);
-        Ok(answer)
+        receive(&mut channel).await
     };
     within(limit, exchange).await.ok()
 }
 
-async fn connect(
-    shared: &Shared,
-    membership: &Membership,
-    peer: &Peer,
-) -> io::Result<Box<Channel>> {
-    let pool = membership.pool(peer.node);
-    if let Some(mut channel) = pool.take_for_question() {
-        let echo = async {
-            channel.send(&()).await?;
-            channel.receive().await
-        };
-        if let Some(Ok(())) = pool.path.take().guard(echo).await {
-            return Ok(channel);
-        }
-    }
-    let session = handshake::dial(shared, membership, peer, Purpose::Question).await?;
-    Ok(Box::new(session.into_channel()))
-}
-
-/// Takes no further question once `closed`, since the handshake no longer says who the two ends are.
-pub async fn serve(
-    shared: Arc<Shared>,
-    mut channel: Channel,
-    closed: CancellationToken,
-) -> io::Result<()> {
-    loop {
-        answer(&shared, &mut channel).await?;
-        match closed.run_until_cancelled(within(TRANSFER_LIMIT, channel.receive())).await {
-            Some(Ok(())) if !closed.is_cancelled() => channel.send(&()).await?,
-            _ => return Ok(()),
-        }
-    }
-}
-
-async fn answer(shared: &Shared, channel: &mut Channel) -> io::Result<()> {
-    let question = within(TRANSFER_LIMIT, receive(channel)).await?;
+pub async fn answer(shared: Arc<Shared>, mut channel: Channel) -> io::Result<()> {
+    let question = within(TRANSFER_LIMIT, receive(&mut channel)).await?;
     let (answerer, answer) = oneshot::channel();
     (shared.on_event)(Event::Question { question, answer: Answerer(answerer) });
     let answer = tokio::select! {
         answer = answer => answer.map_err(io::Error::other)?,
-        _hung_up = channel.receive::<()>() => return Err(io::ErrorKind::ConnectionAborted.into()),
+        _hung_up = channel.receive::<()>() => return Ok(()),
     };
-    within(TRANSFER_LIMIT, send(channel, &answer)).await
+    within(TRANSFER_LIMIT, send(&mut channel, &answer)).await
 }
 
 async fn send(channel: &mut Channel, message: &[u8]) -> io::Result<()> {

@@ -1,7 +1,7 @@
 use std::{
     io::{ErrorKind, Read, Write},
     net::{Shutdown, TcpListener, TcpStream},
-    sync::{atomic::Ordering::SeqCst, mpsc},
+    sync::mpsc,
     time::Duration,
 };
 
@@ -234,29 +234,4 @@ fn answers_come_back_in_order_with_a_gap_for_each_failure() {
     }
     drop(rude.event());
     assert!(answers.recv().unwrap() == [None, None, Some(long), None, None, None]);
-}
-
-#[test]
-fn questions_share_a_connection_while_it_is_sound_and_none_is_put_twice() {
-    let (asker, asked) = (Host::new(1), Host::new(2));
-    let proxy = Proxy::on_replies(asked.peer(), Lane::default());
-    let ask = |number: u8, is_answered: bool| {
-        let (sender, answers) = mpsc::channel();
-        let done = move |answers| sender.send(answers).unwrap();
-        asker.transport.ask(vec![proxy.peer.clone()], vec![number], Duration::from_secs(20), done);
-        let Event::Question { question, answer } = asked.event() else { panic!() };
-        assert_eq!(question, [number]);
-        Some(answer).filter(|_| is_answered).into_iter().for_each(|a| a.send(vec![number; 9]));
-        assert_eq!(answers.recv().unwrap(), [is_answered.then(|| vec![number; 9])]);
-        proxy.connections.load(SeqCst)
-    };
-    assert_eq!([ask(0, true), ask(1, true), ask(2, false), ask(3, true)], [1, 1, 1, 2]);
-    asked.transport.forget(asker.id);
-    assert_eq!([ask(4, true), ask(5, true)], [3, 3]);
-
-    asked.transport.set_identity(Some((CLUSTER, NodeId(3))));
-    let (sender, answers) = mpsc::channel();
-    let done = move |answers| sender.send(answers).unwrap();
-    asker.transport.ask(vec![proxy.peer.clone()], vec![6], Duration::from_secs(20), done);
-    assert!(answers.recv().unwrap() == [None] && asked.events.try_recv().is_err());
 }

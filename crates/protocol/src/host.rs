@@ -435,9 +435,9 @@ impl Host {
         if *self.reach.health() != old_health {
             self.membership.hurry();
         }
-        let doubts = self.reach.doubts();
-        for (peer, link) in self.links.iter_mut().filter(|(peer, _)| doubts.contains(peer)) {
-            link.allow_for_silence(doubts.len());
+        let unheard = &self.reach.health().unheard;
+        for (peer, link) in self.links.iter_mut().filter(|(peer, _)| unheard.contains(peer)) {
+            link.allow_for_silence(unheard.len());
             node.set_link_full(*peer, link.is_full());
         }
         if !self.reach.health().is_isolated {

@@ -17,7 +17,7 @@ use crate::{
 const BACKLOG_LIMIT: usize = 4 << 20;
 
 /// The links to peers that don't answer share this much more. It has to last until a dead one is expelled.
-const EXTRA_FOR_THE_DOUBTED: usize = 128 << 20;
+const EXTRA_FOR_THE_UNHEARD: usize = 128 << 20;
 
 /// After this many messages an acknowledgement goes without waiting for the window.
 const ACKNOWLEDGE_EVERY: u64 = 64;
@@ -54,7 +54,7 @@ pub(crate) struct Link {
     pub incoming: VecDeque<(u64, Message)>,
     /// The latest view that the peer has been asked for.
     pub view_asked_for: u64,
-    /// What is left of this link's share of [`EXTRA_FOR_THE_DOUBTED`].
+    /// What is left of this link's share of [`EXTRA_FOR_THE_UNHEARD`].
     extra_backlog: usize,
 }
 
@@ -133,9 +133,9 @@ impl Link {
         self.backlog() > BACKLOG_LIMIT + self.extra_backlog
     }
 
-    /// The peer is one of `doubted` that don't answer.
-    pub fn allow_for_silence(&mut self, doubted: usize) {
-        self.extra_backlog = EXTRA_FOR_THE_DOUBTED / doubted;
+    /// The peer is one of `unheard` that don't answer.
+    pub fn allow_for_silence(&mut self, unheard: usize) {
+        self.extra_backlog = EXTRA_FOR_THE_UNHEARD / unheard;
     }
 
     fn forget_acknowledged(&mut self) {

@@ -80,7 +80,7 @@ pub(super) struct Peer {
 }
 
 impl Cluster {
-    pub(super) fn is_cut(&self, from: usize, to: usize) -> bool {
+    pub(crate) fn is_cut(&self, from: usize, to: usize) -> bool {
         self.network.cut_until.get(&(from, to)).is_some_and(|until| *until > self.now)
     }
 

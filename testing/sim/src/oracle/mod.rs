@@ -117,6 +117,8 @@ pub struct Oracle {
     ended_tickets: FxHashSet<TicketId>,
     clean_up: reclaiming::CleanUp,
     took_stock_at: Time,
+    /// When each machine was last seen to be no member, and cut off from most of those that are.
+    kept_out_at: BTreeMap<usize, Time>,
 }
 
 impl Oracle {

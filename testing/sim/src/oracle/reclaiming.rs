@@ -41,7 +41,11 @@ impl Oracle {
         let may_be_held = self.trace(now, Certainty::May);
         let silent = self.silent_members(cluster);
         let all_may_wait = self.troubled_since(None, now);
-        let recent = |m: &usize| self.troubled_since(Some(*m), now.saturating_sub(RECLAIM_WITHIN));
+        self.note_who_is_kept_out(cluster);
+        let recent = |m: &usize| {
+            self.troubled_since(Some(*m), now.saturating_sub(RECLAIM_WITHIN))
+                || self.kept_out_at.get(m).is_some_and(|at| now <= *at + RECLAIM_WITHIN)
+        };
         let lately_silent: Machines =
             (0..cluster.machines.len()).filter(recent).fold(0, |set, m| set | 1 << m);
         if silent != 0 || all_may_wait {
@@ -72,6 +76,20 @@ impl Oracle {
             }
         }
         Ok(())
+    }
+
+    /// An expelled host stays away while it is cut off from most members. A partition is recorded as
+    /// the trouble of only one of its sides, and this host may be on the other.
+    fn note_who_is_kept_out(&mut self, cluster: &Cluster) {
+        let members = cluster.registry.view.members.keys();
+        let members: Vec<usize> = members.map(|node| cluster.registry.machine_of(*node)).collect();
+        for machine in (0..cluster.machines.len()).filter(|machine| !members.contains(machine)) {
+            let is_cut =
+                |peer: &&usize| cluster.is_cut(machine, **peer) || cluster.is_cut(**peer, machine);
+            if members.iter().filter(is_cut).count() * 2 > members.len() {
+                self.kept_out_at.insert(machine, cluster.now);
+            }
+        }
     }
 
     /// Takes stock of who holds what. If all has been well since the last time, the rest have let go.

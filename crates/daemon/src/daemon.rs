@@ -4,15 +4,13 @@ use std::{
     io,
     mem::ManuallyDrop,
     net::SocketAddr,
-    os::fd::AsFd,
     sync::{Arc, mpsc},
-    time::Duration,
 };
 
 use mio::{Events, Poll};
 use moorings_protocol::{ClusterId, Host, NodeId, Profile, Settings};
 use moorings_shm::{Doorbell, READ_AWAKE_TIME_EVERY, awake_time};
-use moorings_transport::{self as transport, InlinePulls, Transport};
+use moorings_transport::{self as transport, Transport};
 
 use crate::{
     Config,
@@ -44,7 +42,6 @@ pub struct Daemon {
     dispatcher: Dispatcher,
     transport: Arc<Transport>,
     poll: Poll,
-    pulls: InlinePulls,
     inbox: Inbox,
     inputs: mpsc::Receiver<Input>,
     doorbell: Doorbell,
@@ -71,7 +68,6 @@ impl Daemon {
             },
             move |event| for_transport.send(Input::Transport(event)),
         )?);
-        let pulls = transport.pull_inline(poll.registry().as_fd().try_clone_to_owned()?)?;
 
         let address = config.advertise.clone().unwrap_or_else(|| reachable(transport.local_addr()));
         let random = || getrandom::u64().map_err(|error| io::Error::other(error.to_string()));
@@ -96,7 +92,7 @@ impl Daemon {
             (names, publications),
             poller,
         )?;
-        Ok(Self { dispatcher, transport, poll, pulls, inbox, inputs, doorbell, listener })
+        Ok(Self { dispatcher, transport, poll, inbox, inputs, doorbell, listener })
     }
 
     pub fn listening_on(&self) -> SocketAddr {
@@ -132,17 +128,11 @@ impl Daemon {
     fn await_work(&mut self, events: &mut Events) -> io::Result<()> {
         let wake = self.dispatcher.wakes_for();
         self.doorbell.arm(wake);
-        let rest = match events.iter().count() {
-            // There may be more, and they would not end a sleep among pulls.
-            MOST_EVENTS => Duration::ZERO,
-            _ => self.dispatcher.next_turn(wake).saturating_sub(awake_time()),
-        };
+        let rest = self.dispatcher.next_turn(wake).saturating_sub(awake_time());
         if rest.is_zero() {
             self.doorbell.disarm();
         }
-        let outcome = self
-            .pulls
-            .sleep(rest.min(READ_AWAKE_TIME_EVERY), |rest| self.poll.poll(events, Some(rest)));
+        let outcome = self.poll.poll(events, Some(rest.min(READ_AWAKE_TIME_EVERY)));
         self.doorbell.disarm();
         // A process that has been stopped and continued finds its wait interrupted.
         outcome.or_else(|e| if e.kind() == io::ErrorKind::Interrupted { Ok(()) } else { Err(e) })

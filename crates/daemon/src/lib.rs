@@ -1,9 +1,8 @@
 //! The daemon on each host: sockets and memory around the protocol.
 //!
 //! One thread owns the protocol and never blocks. It reads workers' rings and peers' links, and acts
-//! on the protocol's events. In place of sleeping it moves a few short pulls along. All else has other
-//! threads, which reach it as an `Input`: other transfers, the disk, the registry, and each new
-//! connection to the Unix socket.
+//! on the protocol's events. All else has other threads, which reach it as an `Input`: every transfer
+//! of a value, the disk, the registry, and each new connection to the Unix socket.
 //!
 //! `daemon` sleeps and `dispatcher` takes a turn. Each other module has one type that owns its state,
 //! and knows nothing of those two.

@@ -90,7 +90,7 @@ async fn admit(
         Purpose::Bulk(lane) => {
             let pool = membership.pool(greeting.from);
             let runtime = match lane {
-                Lane::Short => shared.serving_runtime.clone(),
+                Lane::Short => shared.short_runtime.clone(),
                 Lane::Long => shared.long_runtime.clone(),
             };
             let Ok(channel) = ({

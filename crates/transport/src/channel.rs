@@ -12,12 +12,11 @@ use std::{
     io::{self, IoSlice, IoSliceMut},
 };
 
-use rustix::{io::Errno, net::RecvFlags};
+use rustix::net::RecvFlags;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, Interest},
     net::TcpStream,
-    runtime,
 };
 
 use crate::{
@@ -44,8 +43,6 @@ pub enum Cover {
 
 pub struct Channel {
     socket: TcpStream,
-    /// The runtime that watches the socket, once it has been moved.
-    home: Option<runtime::Id>,
     sending: Seals,
     receiving: Seals,
     /// Frames that go with the next write.
@@ -63,7 +60,6 @@ impl Channel {
     pub fn new(socket: TcpStream, sending: [u8; 32], receiving: [u8; 32]) -> Self {
         Self {
             socket,
-            home: None,
             sending: Seals::new(sending),
             receiving: Seals::new(receiving),
             queued: Vec::new(),
@@ -76,11 +72,7 @@ impl Channel {
 
     /// Makes the caller's runtime watch the socket, in place of the one that has so far.
     pub fn move_here(self) -> io::Result<Self> {
-        let home = Some(runtime::Handle::current().id());
-        if self.home == home {
-            return Ok(self);
-        }
-        Ok(Self { socket: TcpStream::from_std(self.socket.into_std()?)?, home, ..self })
+        Ok(Self { socket: TcpStream::from_std(self.socket.into_std()?)?, ..self })
     }
 
     /// Saves a frame a packet of its own. It goes with whatever is sent next.
@@ -175,8 +167,8 @@ impl Channel {
     /// For a channel on which nothing is expected. Returns whether it had to. Merely closing would
     /// leave the bytes for the core that sent them to free with its next packet.
     pub fn disconnect_unless_empty(&self) -> bool {
-        // Its runtime may not have looked at the socket for a long time.
-        let is_empty = rustix::io::read(&self.socket, &mut [0]) == Err(Errno::AGAIN);
+        let outcome = self.socket.try_read(&mut [0]);
+        let is_empty = outcome.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock);
         if !is_empty {
             _ = rustix::net::connect_unspec(&self.socket);
         }

@@ -16,7 +16,6 @@ mod ahead;
 mod channel;
 mod forward;
 mod handshake;
-mod inline;
 mod line;
 mod link;
 mod pace;
@@ -37,9 +36,8 @@ use std::{
     collections::HashMap,
     io,
     net::SocketAddr,
-    os::fd::OwnedFd,
     sync::{
-        Arc, Mutex, MutexGuard, OnceLock, PoisonError,
+        Arc, Mutex, MutexGuard, PoisonError,
         atomic::{AtomicU64, Ordering},
     },
     time::Duration,
@@ -55,7 +53,6 @@ use tokio::{
 
 pub use crate::{
     handshake::VERSION,
-    inline::InlinePulls,
     link::LinkStream,
     pace::{Stopwatch, paces::Pace},
     pull::{Pull, PullId},
@@ -128,8 +125,7 @@ pub enum Event {
 /// No method waits for the network. Dropping it closes everything but the links that it gave out.
 pub struct Transport {
     shared: Arc<Shared>,
-    _threads: [Threads; 3],
-    inline: OnceLock<Arc<inline::Offer>>,
+    _threads: [Threads; 2],
     next_pull: AtomicU64,
 }
 
@@ -138,10 +134,8 @@ struct Shared {
     local_addr: SocketAddr,
     endpoint: moorings_tls::Endpoint,
     encrypts_values: bool,
-    /// Runs the short pulls that are not [`inline`].
+    /// Runs short transfers. With two threads, a host can send one while it receives another.
     short_runtime: runtime::Handle,
-    /// Serves other hosts' short pulls.
-    serving_runtime: runtime::Handle,
     /// Runs all that could keep a short transfer waiting: long ones, new callers and questions.
     long_runtime: runtime::Handle,
     on_event: Box<dyn Fn(Event) + Send + Sync>,
@@ -200,10 +194,8 @@ impl Transport {
     ) -> io::Result<Self> {
         // Enough to send one value's stripes while another's arrive. Idle threads only sleep.
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let long = Threads::start("transport-long", cores.clamp(2, 8))?;
-        // A host can send one while it receives another. Threads that shared either would wake each other.
-        let (short, serving) =
-            (Threads::start("transport-in", 1)?, Threads::start("transport-out", 1)?);
+        let (short, long) =
+            (Threads::start("transport", 2)?, Threads::start("transport-long", cores.clamp(2, 8))?);
         let listener = {
             let _context = long.handle.enter();
             socket::listen(config.listen)?
@@ -213,7 +205,6 @@ impl Transport {
             endpoint: handshake::endpoint(&config.secret),
             encrypts_values: config.encrypts_values,
             short_runtime: short.handle.clone(),
-            serving_runtime: serving.handle.clone(),
             long_runtime: long.handle.clone(),
             on_event: Box::new(on_event),
             membership: Mutex::default(),
@@ -227,16 +218,7 @@ impl Transport {
         });
         long.handle.spawn(accept::run(shared.clone(), listener));
         long.handle.spawn(peers::sweep_pools(shared.clone()));
-        let (inline, next_pull) = Default::default();
-        Ok(Self { shared, _threads: [short, serving, long], inline, next_pull })
-    }
-
-    /// For the one thread that starts pulls, if it sleeps on `poller`, an epoll descriptor. From now on
-    /// it must sleep through what this returns, and `on_event` must wake `poller`.
-    pub fn pull_inline(&self, poller: OwnedFd) -> io::Result<InlinePulls> {
-        let (pulls, offer) = InlinePulls::new(poller)?;
-        assert!(self.inline.set(offer).is_ok(), "only one thread can run pulls inline");
-        Ok(pulls)
+        Ok(Self { shared, _threads: [short, long], next_pull: AtomicU64::default() })
     }
 
     pub fn local_addr(&self) -> SocketAddr {
@@ -350,8 +332,7 @@ impl Transport {
         let id = PullId(self.next_pull.fetch_add(1, Ordering::Relaxed));
         let lane = slab.as_ref().map_or(Lane::for_len(into.len()), slab::lane_for);
         let runtime = match lane {
-            Lane::Short => (self.inline.get().and_then(|offer| offer.runtime_for(into.len())))
-                .unwrap_or(&self.shared.short_runtime),
+            Lane::Short => &self.shared.short_runtime,
             Lane::Long => &self.shared.long_runtime,
         };
         let (shared, slab) = (self.shared.clone(), slab.as_ref().map(slab::encode));

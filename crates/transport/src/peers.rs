@@ -230,10 +230,7 @@ impl Pool {
             let pooled = lock(&self.state).idle[lane as usize].pop();
             let may_be_stale = pooled.is_some();
             let mut channel = match pooled {
-                Some((mut channel, _)) => {
-                    *channel = channel.move_here()?;
-                    channel
-                }
+                Some((channel, _)) => channel,
                 None => {
                     let session =
                         handshake::dial(shared, membership, peer, Purpose::Bulk(lane)).await?;

@@ -35,10 +35,6 @@ impl Incoming {
         Self { source, heard_at, connection, sums, stopwatch, has_begun, piece: None, arrived: 0 }
     }
 
-    pub fn is_between_pieces(&self) -> bool {
-        self.piece.is_none()
-    }
-
     /// Reads a little, and says whether the blob is now whole. Nothing is lost if this is cancelled.
     pub async fn read(&mut self, blob: &mut Filling) -> io::Result<bool> {
         let channel = &mut self.connection.channel;

@@ -480,9 +480,7 @@ impl Race {
             self.pass_on(checked);
             self.tried = vec![source];
             self.backoff = FIRST_BACKOFF;
-        }
-        if self.incoming.as_ref().is_some_and(Incoming::is_between_pieces) {
-            // Other pulls share this thread, and perhaps the node's own work.
+            // Other pulls share this thread.
             tokio::task::yield_now().await;
         }
         self.leave_if_slow();

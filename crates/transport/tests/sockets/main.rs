@@ -3,7 +3,6 @@
 mod ahead;
 mod connections;
 mod harness;
-mod inline;
 mod proxy;
 mod pulls;
 mod slabs;

@@ -233,10 +233,11 @@ def test_every_promise_holds(verdict_of, name):
         assert hit <= set(verdict["counts"])
 
 
-def test_every_promise_holds_in_broadcasts_with_a_lossy_a_slow_and_a_starved_host(verdict_of):
+@pytest.mark.parametrize("name", ["broadcasts"])
+def test_every_promise_holds_in_broadcasts_with_a_lossy_a_slow_and_a_starved_host(verdict_of, name):
     if not loss.is_allowed() and subprocess.run(["env", *loss.IN_OWN_NETWORK, "true"]).returncode:
         leave_out("needs user namespaces and ip")
-    verdict = verdict_of("broadcasts")
+    verdict = verdict_of(name)
     assert (broken(verdict), verdict["untested"]) == ({}, [])
     assert set(verdict["faults"]) == set(BROADCAST)
     assert verdict["counts"]["broadcasts"] > 20

@@ -42,13 +42,13 @@ def test_a_cluster_starts_acquainted_and_stops_without_a_trace(registry):
     assert all(is_gone(node.pid) for node in cluster.nodes) and not cluster.directory.exists()
 
 
-@pytest.mark.both_registries
 def test_a_start_does_not_wait_for_a_node_that_has_joined_and_ended(cluster):
     """Until the start is over, `moorings up` tells nobody of a death."""
     cluster.nodes[0].kill()
     await_acquainted(cluster.nodes, deadline=time.monotonic() + 5)
 
 
+@pytest.mark.both_registries
 def test_a_node_restarts_at_its_address_as_a_new_member(cluster, connect, b):
     node = cluster.nodes[0]
     address, pid, member = node.address, node.pid, node.id

@@ -81,10 +81,12 @@ impl Connection {
         let mut frame = Vec::new();
         while let Some(chunk) = incoming.data().await.transpose()? {
             incoming.flow_control().release_capacity(chunk.len())?;
-            if frame.len() + chunk.len() > MOST_ANSWER_BYTES {
+            frame.extend_from_slice(&chunk);
+            let header = frame.first_chunk::<FRAME_HEADER_BYTES>();
+            let announced = header.map_or(0, |&[_, length @ ..]| u32::from_be_bytes(length));
+            if frame.len().max(announced as usize) > MOST_ANSWER_BYTES {
                 return Err(TOO_MUCH.into());
             }
-            frame.extend_from_slice(&chunk);
         }
         // A refusal has its status among the headers, and no trailers.
         check_status(&incoming.trailers().await?.unwrap_or(head.headers))?;

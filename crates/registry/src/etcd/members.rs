@@ -1,7 +1,7 @@
 //! Finding a member of etcd that works. Reads are harmless to repeat, so they race across members.
 //! A swap reads first, and then goes once to the member that answered.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU64;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -27,6 +27,8 @@ pub(super) struct Members {
     tls: Option<Arc<ClientConfig>>,
     /// The member that last won a read, and the connection that it won on.
     preferred: Mutex<(usize, Option<Connection>)>,
+    /// The first key of each range that held too much when it was last read.
+    overfull: Mutex<BTreeSet<Vec<u8>>>,
 }
 
 pub(super) struct Answer {
@@ -37,7 +39,11 @@ pub(super) struct Answer {
 
 impl Members {
     pub fn new(location: Location, tls: Option<Arc<ClientConfig>>) -> Members {
-        Members { location, tls, preferred: Mutex::default() }
+        Members { location, tls, preferred: Mutex::default(), overfull: Mutex::default() }
+    }
+
+    fn overfull(&self) -> MutexGuard<'_, BTreeSet<Vec<u8>>> {
+        self.overfull.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn preferred(&self) -> MutexGuard<'_, (usize, Option<Connection>)> {
@@ -52,6 +58,9 @@ impl Members {
         let (first, mut kept) = self.preferred().clone();
         let mut attempts = JoinSet::new();
         let mut failures = BTreeMap::new();
+        // Then it is probably only slow, and each try makes it copy all of that again.
+        let was_overfull = self.overfull().contains(&range.key);
+        let patience = if was_overfull { CALL_TIMEOUT / 2 } else { PATIENCE };
         for turn in (0..).take_while(|_| Instant::now() < deadline) {
             let member = (first + turn) % members.len();
             failures.entry(member).or_insert_with(|| "no answer".into());
@@ -60,16 +69,18 @@ impl Members {
 
             // A member that is only busy gets no quicker for being asked again.
             let rounds = (turn / members.len()) as u32;
-            let next_turn = deadline.min(Instant::now() + PATIENCE * (rounds + 1));
+            let next_turn = deadline.min(Instant::now() + patience * (rounds + 1));
             loop {
                 match timeout_at(next_turn, attempts.join_next()).await {
                     Ok(Some(joined)) => match joined.expect("a read panicked") {
                         Ok(answer) => {
                             *self.preferred() = (answer.member, Some(answer.connection.clone()));
+                            self.overfull().remove(&range.key);
                             return Ok(answer);
                         }
-                        // Every member would say the same, and each try makes it copy all of that.
+                        // Every member would say the same.
                         Err((member, failure)) if failure.to_string() == TOO_MUCH => {
+                            self.overfull().insert(range.key);
                             return Err(Error::Unavailable(self.explain(member, &failure)));
                         }
                         Err((member, failure)) => drop(failures.insert(member, failure)),
@@ -81,8 +92,9 @@ impl Members {
                 }
             }
         }
-        let reasons: Vec<_> =
+        let mut reasons: Vec<_> =
             failures.iter().map(|(&member, why)| self.explain(member, why)).collect();
+        reasons.extend(was_overfull.then(|| format!("its last answer showed that {TOO_MUCH}")));
         Err(Error::Unavailable(reasons.join("; ")))
     }
 

@@ -74,6 +74,8 @@ A second reader, who wrote none of them, went through these changes by reading a
 
 ### Looser than before, or than the page
 
+All five have been restored as the last column says.
+
 | change | what is wrong | what restores it |
 | --- | --- | --- |
 | The check's runs are picked by their tests' parameters (7ec26ef) | `broadcasts` has a test with none, so it is skipped on every machine, and in CI. It is the only run with `lossy`. | That test takes its run's name as a parameter. |

@@ -17,7 +17,11 @@ def check_handoffs(judge):
     for slip in judge.of["out-of-turn"]:
         judge.demand("once and in order", slip.number > slip.due, slip)
         # A carried handle's message shares the fate of its sender's host.
-        judge.demand("messages arrive", history.may_be_gone(slip.sender, slip.end), slip)
+        host = history.host(slip.sender)
+        was_lost = any(host in f.hosts and f.start < slip.end for f in history.silences)
+        judge.demand(
+            "messages arrive", was_lost and history.may_be_gone(slip.sender, slip.end), slip
+        )
     parted = {each.worker: each for each in judge.of["parted"]}
     for worker, born in history.workers.items():
         if born.is_crowd and not history.may_be_gone(worker):

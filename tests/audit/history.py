@@ -84,14 +84,17 @@ class History:
     def fate(self, worker):
         """When the worker may first be gone, and when it must be. Either can be never."""
         born = self.workers[worker]
-        close = self.closes.get(worker)
+        close, node = self.closes.get(worker), worker.split(".")[0] + "."
         fates = [(close.start, close.end) if close else (inf, inf)]
         for fault in self.faults:
             is_hit = born.host in fault.hosts or born.slot in (fault.slots or ())
             # Whoever connects while a fault lasts has met the restarted node, or been let back in.
             is_later = born.end > fault.known if fault.known else born.start > fault.end
             # Unless it met the node in the moment before that learned of its own expulsion.
-            if fault.kind in ("frozen", "cut", "no-registry"):
+            is_away = is_hit and fault.kind in ("frozen", "cut", "no-registry")
+            if is_away and any(
+                id.startswith(node) and c.start <= fault.end for id, c in self.workers.items()
+            ):
                 is_later &= self.told.get(worker, inf) > fault.end + GRACE
             if not is_hit or is_later:
                 continue

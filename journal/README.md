@@ -44,7 +44,7 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [A value that everyone fetches](broadcast.md): passing it on from host to host, chunk by chunk.
 - [The 1 MB exchange](exchange-latency.md): where the wait at full load goes, and what shortened it.
 - [A node's loop](node-loop.md): what made four nodes fast, what did not help sixty, and where a handoff's microseconds go.
-- [Winning back the 1 MB exchange](small-transfers.md): it was wake-ups more than the seal, and handshakes that nobody had counted.
+- [Winning back the 1 MB exchange](small-transfers.md): it was wake-ups more than the seal, and what saved them did not pay at full load.
 - [Aimed puts](aimed-puts.md): one transfer that both saves and delivers, in place of two guesses.
 - [Fetching ahead](fetching-ahead.md): guessing from the line of code that made a put. Removed.
 - [Sending ahead](sending-ahead.md): answering a pull before it is made, and measuring a small gain in much noise.

@@ -643,5 +643,8 @@ We had met this corner once before, and had then only shortened the window. The 
 **An expulsion on old testimony.** All doubted a stranded node. Then the cluster split in halves, and the node's own half heard it again, but could not say so. The other half was idle, so it did not notice that its witnesses had gone, and expelled the node as if it were a majority.
 For the last 3 s before such an expulsion, a node now probes everyone whose word it counts on.
 
+**Too much in etcd looked like no etcd, on few cores.** With 128 MB of rubbish among the leases, each read made etcd copy all of it. The node read 16 MB before it refused that, and every 250 ms of waiting sent another read.
+So `moorings restore` said "no answer", and not what to delete. An answer is now refused by the length that it announces, a range that was too large is not raced, and a timeout after one says so.
+
 **A fix that expelled honest workers.** On two cores, the test that sends senseless requests made a ticket in a node's own name, which nobody could then cancel. The first fix refused any name but the caller's.
 But a load that is given up makes its ticket again, under the first maker's name, so every cancelled load had its worker expelled for garbage. The audit saw it within minutes. Only a node's name is refused now.

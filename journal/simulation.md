@@ -59,6 +59,25 @@ On the protocol and simulator of `51356e6`, with `cargo run --profile test -p mo
 
 The campaign before it ran seeds 100,000 to 119,999 in each of the first five mixes, on `2be976b`. **Seed 117108 failed**, with the last bug above.
 
+### The last campaign
+
+With [a bound on storms](bugs.md#two-from-the-audit-of-the-second-round), and with aimed puts, tight stores and damaged copies. The 99,000 seeds that finished on 22be111 [found two bugs](bugs.md#from-100000-more-seeds). These are fresh ones, on b2c8ffc, which has both fixes:
+
+| `--first`, 12,000 each | options | failed | faults | hosts expelled | groups lost to deaths |
+| --- | --- | --- | --- | --- | --- |
+| 2000000 | | 0 | 107,604 | 29,509 | 9,783 |
+| 2012000 | `--ambush --plots` | 0 | 161,887 | 65,260 | 29,174 |
+| 2024000 | `--losses --actions 1000` | 0 | 48,576 | 85,298 | 10,779 |
+| 2036000 | `--steady --actions 1000` | 0 | 119,450 | 34,068 | 9,737 |
+| 2048000 | `--ambush --plots --losses --steady` | 0 | 139,395 | 65,974 | 25,395 |
+| 2060000 | `--aimed --ambush --actions 1500` | 0 | 281,106 | 73,037 | 52,098 |
+| 2072000 | `--aimed --tight --actions 1500` | **1** | 193,848 | 60,535 | 26,498 |
+| 2084000 | `--damage --plots --losses --actions 1500` | 0 | 54,281 | 66,917 | 11,177 |
+| 2096000 | `--aimed --damage --actions 1500` | 0 | 193,804 | 60,876 | 25,139 |
+
+Seed 2076476 was the oracle's mistake. An expelled host kept its copies, as it must while it is away, and it was away because a partition had four of the six members on its other side.
+The oracle counted only that side as troubled. It now excuses a host that is no member and is cut off from most members, and nobody else.
+
 ### Six hundred hosts again
 
 The commands of [the first run](#ten-times-the-cluster), just after the port. The larger took 21 minutes of one core.

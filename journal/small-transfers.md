@@ -80,9 +80,23 @@ So we ran `counts` on both builds *at the same time*, on the same six overloaded
 | any handoff's p99 | 177, 177, 175, 182; 81, 141, 81 | 166, 164, 181, 163; 77, 126, 98 |
 | the longest exchange, s | 11.6, 10.7, 8.1, 7.5; 3.3, 7.6, 3.2 | 4.9, 8.2, 8.6, 10.7; 2.8, 7.1, 4.6 |
 
-There the new code's median was the lower in all seven. On 8 cores that lost half their time it was 594 against 570, and 314 against 593. So we kept it, **with no gain shown at full load on 60 nodes**, and four nodes not measured again.
+There the new code's median was the lower in all seven. On 8 cores that lost half their time it was 594 against 570, and 314 against 593. So we kept it at first, **with no gain shown at full load on 60 nodes**, and four nodes not measured again.
 On an overloaded machine a few exchanges take seconds in both builds, while no handoff takes half of one. `perf trace` found workers standing for up to 2.5 s in one `sched_yield` or `mprotect`.
 So we blamed the yields of a worker's spin, and were wrong: with fewer yields, with none, and with no spin, the longest exchange still took 7 to 13 s. It seems to be a worker's wait for a core, but we have not shown that.
+
+## Two of the three were taken out again
+
+That left the number that matters most in doubt, so we ran `counts` on 60 nodes again, with and without 8254b47, in turn, on a machine that was nearly quiet. Runs of 10 s, in ms:
+
+| | pulls on the loop | none |
+| --- | --- | --- |
+| the exchange's p50 | 17.6, 12.1, 14.6 | 12.2, 14.3, 11.6 |
+| p99 | 56, 37, 41 | 38, 49, 37 |
+| over the floor's p99 | 6.3, 5.9, 4.8 | 4.0, 4.7, 3.6 |
+| the nodes' cores | 12.7, 12.7, 12.7 | 12.7, 12.6, 12.9 |
+
+So the threefold loss above was the host's doing. But the ratio was now worse in six pairs of six, and a tenth of an idle exchange does not pay for that, or for a second runtime in the loop. **2f3ed73 removes it.**
+The kept connection (a207d5f) had gained nothing, and it hid the fault that a test of late hosts injects, so 84bed16 removes it too. Only the look at warm pages stays.
 
 ## Stripes from 16 MB
 

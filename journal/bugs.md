@@ -633,6 +633,9 @@ Each so freed a turn in the old list, which started the next value, which was th
 timed out after 10 s. Light loads never showed it, since their repairs were over before the view changed. Repairs now start only at the end of a turn, when all its events have been handled.
 With 8,000 values behind a link of 100 Mbit/s, fetches went from up to 10 s and `Timeout` to under 0.05 s. (`test_a_fetch_does_not_queue_behind_a_repair_whose_sources_have_changed`)
 
+**`workers()` left out live workers,** on machines so overloaded that a host acknowledged messages but did not answer a question in 6 s. `moorings workers` named that host, but a program got only the short list.
+It now asks again while any host is late, and raises `Timeout` if that lasts.
+
 ## From 100,000 more seeds
 
 With the bound on storms in place, 3 of 99,000 fresh seeds failed, for two reasons. A mended seed takes another course, so each also has a scripted test that fails without its fix.

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
+import moorings
 from network import PORT, Hosts, isolated, shell
 from support import MB, MOORINGS, eventually, noise
 
@@ -143,6 +144,8 @@ def test_a_host_whose_answer_does_not_come_is_late_while_it_lives_and_then_silen
     assert f"{others[0]} is alive, but did not answer in time" in asked.ask("status")
     with pytest.raises(subprocess.CalledProcessError):
         asked.ask("expel", others[0], "--dead")
+    with pytest.raises(moorings.Timeout):
+        asked.worker.workers(timeout=3)
 
     owner.node.kill()
     listed = json.loads(asked.ask("ls", "--json"))

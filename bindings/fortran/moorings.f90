@@ -110,7 +110,7 @@ contains
     call report(status, stat)
   end function
 
-  !> The live workers, this one included. A host that does not answer is left out.
+  !> The live workers, this one included. A silent host is left out.
   subroutine moorings_workers(worker, workers, timeout, stat)
     type(moorings_worker), intent(in) :: worker
     type(moorings_worker_info), allocatable, intent(out) :: workers(:)

@@ -153,7 +153,7 @@ class Worker(_native.Worker):
         return future
 
     def workers(self, *, timeout: float | None = None) -> list[WorkerInfo]:
-        """The live workers, this one included. A host that does not answer is left out."""
+        """The live workers, this one included. A silent host is left out."""
         return [WorkerInfo(*fields) for fields in self._workers(timeout)]
 
     def stats(self, *, timeout: float | None = None) -> dict[str, Any]:

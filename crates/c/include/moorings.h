@@ -359,7 +359,7 @@ moorings_status moorings_take_over(const char *address,
 // and one that nobody has counts as gone.
 moorings_status moorings_watch(moorings_worker worker, const char *other, double timeout);
 
-// The live workers, this one included. A host that does not answer is left out.
+// The live workers, this one included. A silent host is left out.
 moorings_status moorings_workers(moorings_worker worker,
                                  double timeout,
                                  moorings_worker_list *list);

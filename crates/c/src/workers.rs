@@ -96,7 +96,7 @@ pub unsafe extern "C" fn moorings_watch(
     })
 }
 
-/// The live workers, this one included. A host that does not answer is left out.
+/// The live workers, this one included. A silent host is left out.
 #[unsafe(no_mangle)]
 pub extern "C" fn moorings_workers(
     worker: moorings_worker,

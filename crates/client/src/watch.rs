@@ -1,12 +1,17 @@
 //! Who is there, and news of their going.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use moorings_ipc::{Address, Call, Operation, Outcome};
 use moorings_types::WorkerId;
 use serde::Deserialize;
 
-use crate::{ErrorKind, Result, To, Wait, Worker, connect, error::nonsense, session::Step};
+use crate::{Error, ErrorKind, Result, To, Wait, Worker, connect, error::nonsense, session::Step};
+
+const PATIENCE_FOR_LATE_HOSTS: Duration = Duration::from_secs(45);
 
 /// Shared, because a call that can't be made drops its completion, and that must still be told.
 type Done = Arc<Mutex<Option<Box<dyn FnOnce(Result<()>) + Send>>>>;
@@ -24,16 +29,27 @@ pub struct WorkerInfo {
 }
 
 impl Worker {
-    /// The workers on every host that answers.
+    /// The workers on every host that is not silent. It waits for one that is only slow.
     pub fn workers(&self, wait: Wait) -> Result<Vec<WorkerInfo>> {
         #[derive(Deserialize)]
         struct Roll {
             workers: Vec<WorkerInfo>,
+            late_hosts: Vec<String>,
         }
         self.check()?;
-        let roll = connect::operate(Some(self.address()), Operation::Workers, wait)?;
-        let roll = serde_json::from_str::<Roll>(&roll);
-        roll.map(|roll| roll.workers).map_err(|_| nonsense("the list of workers"))
+        let patience = Wait::at_most(PATIENCE_FOR_LATE_HOSTS);
+        loop {
+            let roll = connect::operate(Some(self.address()), Operation::Workers, wait)?;
+            let roll: Roll =
+                serde_json::from_str(&roll).map_err(|_| nonsense("the list of workers"))?;
+            let Some(host) = roll.late_hosts.first() else { return Ok(roll.workers) };
+            if wait.has_run_out() || patience.has_run_out() {
+                let message = format!(
+                    "{host} is too slow to list its workers; try again, and see `moorings status`"
+                );
+                return Err(Error::new(ErrorKind::Timeout, message));
+            }
+        }
     }
 
     /// Whom to watch: an id, alive or not, or whoever has a name. If nobody has, it waits for one as

@@ -5,7 +5,7 @@ Recovery had been rewritten, and much had been added since [the first audit](aud
 while things fail, and judges the record.
 
 ```sh
-make audit                         # the light passes, three runs side by side: half an hour on five cores
+make audit                         # the light passes, three runs side by side: half an hour on 12 cores
 make audit AUDIT="apart pairs"     # passes or runs by name; --help lists them
 make audit AUDIT=full              # under full load: 11 minutes on 32 cores
 ```
@@ -202,6 +202,13 @@ This was planned before it began. It is made once, on the frozen code, with the 
 | full load on several | the command above | eight machines of 8 cores |
 
 It is clean only if all 24 verdicts say `held`. A run that fails is not repeated until the system has been mended. A full run whose mean is under 180,000 handoffs a second counts as a run at that lesser load, and is reported so.
+
+**The first try was not clean.** On 2f3ed73 (1f2f5c9 on the one machine), all four full runs held, at means of 184,000 and 201,000 handoffs a second. But 11 of the 20 light runs failed.
+They had run in pairs on new machines of 4 cores, as the table allows, and that figure was wrong: the cores were full throughout, at load averages of up to 115.
+Ten failed only on time: calls that took over their 5 or 10 s with no fault to explain it, messages that took over 3 s round a cut, and one late repair. No byte was wrong, and nothing was lost, freed early or leaked.
+The eleventh, `storm-of-three`, also showed **a wrong answer** (finding 13), which we mended.
+
+So the whole pass is made again, after that fix. One thing in the plan changes, and it is not the runs or the judge: each light run has a machine of 8 cores to itself.
 
 ## Findings
 

@@ -226,6 +226,7 @@ So the whole pass is made again, after that fix. One thing in the plan changes, 
 | 10 | **A repair starved the fetches of the host that it was filling,** for up to 30 s, though a sound keeper had the value. A fetch waited until the repair came to its value. It takes thousands of values in a group, so only the full load showed it. | Mended: a new view had started all of a group's copies at once. |
 | 11 | The new wording of "`ValueLost` is final" was too wide. A carried handle that goes into an open ticket, a container or a name is saved again, and what comes out works, though it is not carried. | Stated. The handle that raised never works again. |
 | 12 | **A live worker was expelled, with no fault,** when it cancelled the load of an addressed ticket: "wrote garbage". It came with 743e61e, and the short run found it within minutes. | Mended in 26341c1. |
+| 13 | **`workers()` left out live workers,** whose host was too overloaded to answer in 6 s. | Mended: it waits for such a host. |
 
 In no run did a fetch give wrong bytes, or a listing lack a value that was held. Apart from finding 1, no value was lost unless all its keepers had died or been damaged.
 

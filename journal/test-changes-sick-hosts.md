@@ -74,7 +74,8 @@ A second reader, who wrote none of them, went through these changes by reading a
 
 ### Looser than before, or than the page
 
-All five have been restored as the last column says.
+All five have been restored as the last column says. A third reader found two of those mends still too wide, and they were narrowed again.
+That reader also agreed with [the change to the simulator's oracle](simulation.md#the-last-campaign) in 66d42eb.
 
 | change | what is wrong | what restores it |
 | --- | --- | --- |

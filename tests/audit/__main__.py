@@ -89,7 +89,7 @@ def main():
     add = parser.add_argument
     add("names", nargs="*", help=f"passes {[*passes]}, or runs {known}")
     add("--records", type=Path, help="where to keep the records and nodes' logs")
-    add("--at-once", type=int, default=3, help="runs side by side: 2 cores each")
+    add("--at-once", type=int, default=3, help="runs side by side: 4 cores each")
     add("--judge", action="store_true", help="only judge one run's --records")
     add("--inside", help=argparse.SUPPRESS)
     add = parser.add_argument_group("the pass `full`, which needs 32 cores in all").add_argument

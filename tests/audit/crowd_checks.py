@@ -18,7 +18,9 @@ def check_handoffs(judge):
         judge.demand("once and in order", slip.number > slip.due, slip)
         # A carried handle's message shares the fate of its sender's host.
         host = history.host(slip.sender)
-        was_lost = any(host in f.hosts and f.start < slip.end for f in history.silences)
+        was_lost = any(
+            host in f.hosts for f in history.near(slip.end - 60, slip.end, history.silences)
+        )
         judge.demand(
             "messages arrive", was_lost and history.may_be_gone(slip.sender, slip.end), slip
         )

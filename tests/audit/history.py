@@ -93,7 +93,8 @@ class History:
             # Unless it met the node in the moment before that learned of its own expulsion.
             is_away = is_hit and fault.kind in ("frozen", "cut", "no-registry")
             if is_away and any(
-                id.startswith(node) and c.start <= fault.end for id, c in self.workers.items()
+                id.startswith(node) and c.end < fault.start + LEASE
+                for id, c in self.workers.items()
             ):
                 is_later &= self.told.get(worker, inf) > fault.end + GRACE
             if not is_hit or is_later:

@@ -101,7 +101,8 @@ fn a_node_that_wakes_unheard_does_not_replace_its_groups_as_fast_as_they_are_tak
         let before = hosts.view().number;
         hosts.run(seconds(2));
         let views = hosts.view().number - before;
-        assert!(views < 25, "{views} views were written");
+        // One opens its groups, and any others take them.
+        assert!((2..25).contains(&views), "{views} views were written");
         hosts.stalled.clear();
         hosts.put(0);
     }

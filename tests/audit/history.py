@@ -90,6 +90,9 @@ class History:
             is_hit = born.host in fault.hosts or born.slot in (fault.slots or ())
             # Whoever connects while a fault lasts has met the restarted node, or been let back in.
             is_later = born.end > fault.known if fault.known else born.start > fault.end
+            if fault.kind == "killed-worker":
+                # Its slot's next worker starts at once, sooner than the clocks' error may be.
+                is_later = fault.end < born.end < inf
             # Unless it met the node in the moment before that learned of its own expulsion.
             is_away = is_hit and fault.kind in ("frozen", "cut", "no-registry")
             if is_away and any(
@@ -364,7 +367,10 @@ class History:
         end = min(ends, default=inf)
         # A load that was given up may have left the ticket with that worker alone.
         for call in loads:
-            if call.error in ("Timeout", "Unavailable", "Cancelled") or call.end == inf:
+            # So may one whose worker was paused in it, until that is expelled.
+            was_in_standing = call.start < min(min(ends, default=inf), self.fates[call.worker][0])
+            is_cut_short = call.end == inf or (call.error == "Expelled" and was_in_standing)
+            if call.error in ("Timeout", "Unavailable", "Cancelled") or is_cut_short:
                 retried = [c.end for c in loads if c.worker == call.worker and c.start > call.start]
                 end = max(end, min(max(retried, default=inf), gone(call.worker)))
         if not was_posted:

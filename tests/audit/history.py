@@ -366,7 +366,7 @@ class History:
             ends += [c.end for c in loads if c.ok or c.error in ("HandleExpired", "ValueLost")]
         end = min(ends, default=inf)
         # A load that was given up may have left the ticket with that worker alone.
-        for call in loads:
+        for call in (call for call in loads if not made.to or call.worker in made.to):
             # So may one whose worker was paused in it, until that is expelled.
             was_in_standing = call.start < min(min(ends, default=inf), self.fates[call.worker][0])
             is_cut_short = call.end == inf or (call.error == "Expelled" and was_in_standing)

@@ -210,6 +210,24 @@ The eleventh, `storm-of-three`, also showed **a wrong answer** (finding 13), whi
 
 So the whole pass is made again, after that fix. One thing in the plan changes, and it is not the runs or the judge: each light run has a machine of 8 cores to itself.
 
+**The second try,** on 726e867, which has the last change to the system. [The verdicts](../bench/results/machines/726e867-audit.txt) have every count.
+
+| part | handoffs a second under faults | result |
+| --- | --- | --- |
+| the 20 light runs | | all held |
+| `full-hosts` and `full-disks-registry` on one machine, on 30 of its cores | 184,000 and 200,000 | both held |
+| `full-disks-registry` on eight machines | 202,000 | held |
+| `full-hosts` on eight machines | 184,000 | **The judge objected, and was wrong twice.** With the corrected judge, the same record holds. |
+
+- (o) A killed worker's successor connected 16 ms after the kill, and each event is widened by the clocks' 12 ms. So the judge took six new processes for the dead ones, and objected that they worked. It now goes by when the connection was made, which is stricter.
+- (p) Two values were listed 9 s after their deadline. A worker had begun to load a ticket for them, and was then paused until its expulsion. It held them meanwhile, as promise 3 demands, and no listing that began after that expulsion has them.
+  The judge had counted such a load only if its worker was killed. That this worker was the holder is inferred from the times.
+
+A second reader checked both against the record, and narrowed (p) to a ticket's addressees. No run was repeated. The four full records were judged again after that. The light ones had been deleted by then: they had held without (p), and (o) needs separate clocks.
+The narrowing also took an older excuse from loads by strangers, so the light runs have not been judged that strictly.
+
+In the full runs about 200 million handoffs arrived once and in order, and about 1.6 million reads gave the right bytes. **Ticket calls on sound hosts took up to 25 s there,** which the pages allow while a group of 1 GB is copied or the registry is out.
+
 ## Findings
 
 | | what broke | what became of it |

@@ -92,5 +92,6 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [Measuring](measuring.md): making a load that does not flatter.
 - [A second full load](second-load.md): one written without sight of the first, and timing every kind of handoff.
 - [The first round's figures](first-round-figures.md): every series up to 84e6679.
+- [The second round's earlier figures](second-round-figures.md): the series before the release's own.
 - [The baseline](baseline.md): the figures of the first build that worked.
 - [Separate machines](separate-machines.md): the load and the faults across a real network.

@@ -3,6 +3,31 @@
 On one machine the nodes share a clock, a kernel and a loopback that never loses anything. These
 runs take that away. Every figure here is in [`bench/results/machines`](../bench/results/machines).
 
+## The release's hour
+
+2f3ed73, with etcd, on two clusters at once, since several machines had been taken away from us that afternoon. Only two fixes came later, to `workers()` and to reading an overfull etcd. Waits are p50 and p99, in ms.
+
+| `counts` | 60 machines of 2 cores | 8 of 8 cores | a rehearsal of 20 minutes on 60 others, at 04fc4dd |
+| --- | --- | --- | --- |
+| handoffs a second | **186,434** | **188,730** | 199,840 |
+| 1 MB exchange | 35, 159 | 42, 416 | 40, 177 |
+| the loaded floor | 29, 117 | 31, 11,128 | 30, 115 |
+| a put of the load, median by size | 6.4 to 11 | 11 to 17 | 6.1 to 11 |
+| how far the busiest owner fell behind | 393 s | 994 s | 4 s |
+| errors | none | none | none |
+| the nodes' private MB, by tenth of the run | 503, 508, 507, 500, 499, 498, 497, 497, 499, 501 | 213, 216, 217, 218, 209, 205, 203, 204, 201, 200 | 498 to 512 |
+| values left 15 s after the end | none | none | none |
+| followed values that counted as never freed | **237 of 14,216** | **414 of 14,391** | none of 4,830 |
+| the gate | **missed** | **missed** | passed |
+
+**Neither hour is a result.** The busiest owner has 13% of the puts, 60 a second, and waits for each and then sends 100 messages. That leaves it 16 ms for each, which these links did not always give.
+Once it is a value's whole life behind, its values are dropped as they arrive, and an eighth of the handles and their handoffs are missing. So the memory is flat, but under a load that fell, and says little about the 1% an hour.
+The first round's hour kept up, with puts of 5.0 to 7.6 ms, on other machines. We have not separated how much of the difference is ours. [A 1 MB exchange is slower than it was](small-transfers.md). A program that puts this often should use `put_async`, as the audit's crowd does.
+
+**The gate seems to be the benchmark's mistake, but we have not proved it.** It times a value from its *scheduled* last drop, so one that was put minutes late is overdue as soon as it exists.
+We made the busiest owner fall behind on purpose, on two clusters of 30, for 100 s. With the benchmark as it is, 13 of 408 values counted as never freed. Timed from the actual put, where that was later, 2 of 383 still did, and a few more took about 20 s.
+By reading, those are values that were put after the other workers had ended their loops, and had stopped dropping: the cluster had 4.5 million handles at that point of the hour. Neither fault is mended, and the hour has still to be made again.
+
 ## The second round
 
 9fdc5f9 and 84e6679, in turn, with etcd. Runs of 20 s at full load. The raw link is the floor: a round trip of 1.5 to 4.3 ms, and 14 to 20 ms for the same two transfers of 1 MB on an idle cluster.

@@ -144,3 +144,8 @@ The Python tests mostly wait: 5,480 s in all, or 30.5 minutes three at a time, h
 
 No case's seed, load or limits changed. With five cores or more, or with `CI=true`, all of them run. `make test` names each that it left out,
 with the larger model checks of 16 parts, which need 16 cores, and the three tests that need root.
+
+### The trial again, in one run
+
+With those mends, and [one more](bugs.md#from-100000-more-seeds) that the first trial's Python tests had shown, `make demo` took 5.5 minutes and `make test` then **passed in 72 minutes,** and named what it had left out.
+That was a clean clone, an ordinary user and two cores again. The clone was of 2f3ed73, and was brought up to 2c12934 while the demo was still building.

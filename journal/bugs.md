@@ -651,3 +651,12 @@ So `moorings restore` said "no answer", and not what to delete. An answer is now
 
 **A fix that expelled honest workers.** On two cores, the test that sends senseless requests made a ticket in a node's own name, which nobody could then cancel. The first fix refused any name but the caller's.
 But a load that is given up makes its ticket again, under the first maker's name, so every cancelled load had its worker expelled for garbage. The audit saw it within minutes. Only a node's name is refused now.
+
+**`ls` left out a group whose keepers were both hard to reach.** Two of the three runs with a delayed third, made to look for [the late message](#two-from-the-audit-of-the-second-round), showed this instead: 61 and 180 held values were missing from a listing.
+We took it that one keeper was cut off, and that the other's answer missed its 2 s through the slow third. Once a late host was no longer taken for silent (2805542), the same three seeds held.
+
+## Two failures that we could not repeat
+
+- `only_the_host_behind_a_broken_silent_or_lying_one_goes_back_to_the_source` saw the source send 1.00 copies, where it expects 1.5 to 2, in 2 of 14 runs on an overloaded machine. In 24 more it sent 1.78 for every fault.
+  Our guess is that the host behind found the broken one slow, and went to the host ahead of it. The test is unchanged.
+- After the fix for too much in etcd, that test failed once in three runs that shared one core beside a build, and we did not keep its output. Six more passed, three of them again on one core.

@@ -54,6 +54,7 @@ mod rejoin;
 mod reopening;
 mod settings;
 mod silence;
+mod succession;
 mod ticket_calls;
 mod view;
 pub mod wire;

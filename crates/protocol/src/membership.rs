@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Change, ClusterId, Flaw, NodeId, Profile, Settings, Silence, Time, View, rejoin::Rejoin,
+    succession::Succession,
 };
 
 /// A member's lease only ever grows, in this order.
@@ -59,6 +60,11 @@ pub enum Mismatch {
          give every node the same, or use an empty registry"
     )]
     Settings,
+    #[error(
+        "a newer node has joined with this one's address, and taken its place; to bring this host \
+         back, start its node with an address of its own"
+    )]
+    Replaced,
 }
 
 /// Why a node does not believe the registry, and waits as it would for one that is down.
@@ -110,6 +116,7 @@ pub(crate) struct Membership {
     me: Option<NodeId>,
     /// From an expulsion until the next membership.
     rejoin: Option<Rejoin>,
+    succession: Succession,
     /// From the last read that was believed, with this node's own renewal since.
     leases: BTreeMap<NodeId, Lease>,
     /// The last renewal known to have been written.
@@ -135,6 +142,7 @@ impl Membership {
             view: Arc::new(View::empty(cluster, settings)),
             me: None,
             rejoin: None,
+            succession: Succession::default(),
             leases: BTreeMap::new(),
             renewals: 0,
             attempted: 0,
@@ -322,8 +330,15 @@ impl Membership {
             .map(|(node, _)| *node);
         let lease = me.and_then(|me| self.leases.get(&me).copied());
         let Some(me) = me.filter(|_| lease != Some(Lease::Expelled)) else {
+            // A member's workers are first told of its expulsion.
+            let is_replaced = self.me.is_none()
+                && self.succession.is_replaced(&self.profile, &self.view, &self.leases);
+            if is_replaced && !self.settings.has(Flaw::StrikeSuccessor) {
+                return Err(Mismatch::Replaced);
+            }
             return Ok(self.join(now));
         };
+        self.succession = Succession::Joined;
 
         let renewals = if let Some(Lease::Renewed(count)) = lease { count } else { 0 };
         (self.me, self.rejoin) = (Some(me), None);

@@ -116,6 +116,8 @@ pub enum Flaw {
     DropEarly,
     /// A new process at a store's address takes that store's place.
     SameStoreAfterRestart,
+    /// A process that has been replaced joins again, and so has its successor taken for dead.
+    StrikeSuccessor,
     /// A store keeps the bytes of a group that no longer names it.
     KeepDisowned,
     /// A backup takes over from an owner that only it can't reach.

@@ -241,7 +241,9 @@ impl View {
             Change::Open(keepers) => self.open(keepers, None),
             Change::OpenAimed(keepers) => self.open(keepers.clone(), keepers.get(1).copied()),
             Change::Step { group, epoch, step } => {
-                if self.groups.get(&group).is_some_and(|group| group.epoch == epoch) {
+                // A request can come from a later view, whose epoch this one may be using too.
+                let is_known = epoch < self.number;
+                if is_known && self.groups.get(&group).is_some_and(|group| group.epoch == epoch) {
                     self.take_step(group, step);
                 }
             }

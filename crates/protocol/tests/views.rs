@@ -290,3 +290,14 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_step_from_a_later_view_is_void_although_its_epoch_matches() {
+    let view = cluster(4, 0);
+    let (&group, Group { keepers, .. }) = view.groups.iter().next_back().unwrap();
+    let death = Change::Dead(keepers[1]);
+    for step in [Step::Promote { replacing: None }, Step::Recruit(Some(keepers[0])), Step::Retire] {
+        let early = Change::Step { group, epoch: view.number + 1, step };
+        assert_eq!(view.after([death.clone(), early]), view.after([death.clone()]));
+    }
+}

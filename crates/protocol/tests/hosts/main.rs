@@ -5,6 +5,7 @@ mod early_repair;
 mod links;
 mod membership;
 mod newcomers;
+mod replacements;
 mod silent_backups;
 mod unreachable_owner;
 

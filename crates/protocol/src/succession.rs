@@ -1,0 +1,47 @@
+//! Which of two processes with one address has replaced the other.
+//!
+//! A join takes any other store at the joiner's address for dead. That is right only if the joiner is
+//! the newer of the two, and a process that was paused or cut off may wake to find that it is not.
+//!
+//! Invariant: a process that has been a member never joins over another store. One that has not yet
+//! joins over none that it knows to have run since it started.
+
+use std::collections::BTreeMap;
+
+use crate::{Lease, NodeId, Profile, View};
+
+#[derive(Clone, Copy, Debug, Default, Hash)]
+pub(crate) enum Succession {
+    /// The process has yet to read a view.
+    #[default]
+    Unknown,
+    /// It has never been a member. This store had its address in the first view that it read.
+    Follows(Option<u64>),
+    Joined,
+}
+
+impl Succession {
+    /// Takes each view that this process is about to join.
+    pub fn is_replaced(
+        &mut self,
+        own: &Profile,
+        view: &View,
+        leases: &BTreeMap<NodeId, Lease>,
+    ) -> bool {
+        let members = view.members.iter().map(|(node, member)| (node, &member.profile));
+        let rival = (members.chain(&view.absent))
+            .find(|(_, other)| other.address == own.address && other.store != own.store);
+        match *self {
+            Self::Unknown => {
+                *self = Self::Follows(rival.map(|(_, other)| other.store));
+                false
+            }
+            // A predecessor's last join can land after its death, but then it never gets a lease.
+            Self::Follows(predecessor) => rival.is_some_and(|(node, other)| {
+                let may_have_run = leases.contains_key(node) || view.has_expelled(*node);
+                may_have_run && Some(other.store) != predecessor
+            }),
+            Self::Joined => rival.is_some(),
+        }
+    }
+}

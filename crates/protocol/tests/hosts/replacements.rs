@@ -1,0 +1,75 @@
+//! Two processes with one address: the older never has the newer taken for dead.
+
+use super::*;
+
+/// Starts a process with the address of host `old`, and returns its index.
+fn start_at_address_of(hosts: &mut Hosts, old: usize) -> usize {
+    let new = Profile { address: profile(old + 1).address, ..profile(hosts.all.len() + 100) };
+    hosts.all.push(Station::with_profile(new, &Settings::default()));
+    hosts.all.len() - 1
+}
+
+/// Starts a host, which reads the view and is paused as it asks to join.
+fn start_and_pause(hosts: &mut Hosts) -> usize {
+    let index = hosts.all.len();
+    let mut station = Station::new(index + 1, &Settings::default());
+    station.tick(hosts.now);
+    station.reply(hosts.store.serve(station.request.as_ref().unwrap()));
+    hosts.all.push(station);
+    hosts.paused.insert(index);
+    index
+}
+
+fn assert_gives_way(hosts: &mut Hosts, old: usize) {
+    let new = start_at_address_of(hosts, old);
+    hosts.run(seconds(3));
+    let members = hosts.members();
+    hosts.paused.clear();
+    hosts.run(seconds(5));
+    assert_eq!((hosts.members(), hosts.all[new].expulsions), (members, 0));
+    assert_eq!((hosts.all[old].mismatch, hosts.all[old].id()), (Some(Mismatch::Replaced), None));
+}
+
+#[test]
+fn a_replaced_node_that_wakes_stops() {
+    let mut hosts = Hosts::new(3);
+    hosts.paused.insert(1);
+    assert_gives_way(&mut hosts, 1);
+}
+
+#[test]
+fn a_node_that_was_replaced_before_it_knew_itself_a_member_stops() {
+    for has_landed in [false, true] {
+        let mut hosts = Hosts::new(3);
+        let old = start_and_pause(&mut hosts);
+        if has_landed {
+            hosts.store.serve(hosts.all[old].request.as_ref().unwrap());
+        }
+        assert_gives_way(&mut hosts, old);
+    }
+}
+
+#[test]
+fn a_replaced_node_leaves_an_expelled_successor_its_place() {
+    let mut hosts = Hosts::new(2);
+    hosts.paused.insert(1);
+    let new = start_at_address_of(&mut hosts, 1);
+    hosts.run(seconds(3));
+    let (v, successor) = (hosts.put(0), hosts.all[new].id().unwrap());
+    hosts.pause_for([new], seconds(33));
+    hosts.pause_for([new], seconds(5));
+    assert_eq!(hosts.group(v).keepers, [node(0), successor]);
+}
+
+#[test]
+fn a_join_that_lands_after_its_process_has_died_does_not_stop_the_next() {
+    let mut hosts = Hosts::new(3);
+    let old = start_and_pause(&mut hosts);
+    let new = start_at_address_of(&mut hosts, old);
+    hosts.all[new].tick(hosts.now);
+    let first_view = hosts.store.serve(hosts.all[new].request.as_ref().unwrap());
+    hosts.all[new].reply(first_view);
+    hosts.store.serve(hosts.all[old].request.as_ref().unwrap());
+    hosts.run(seconds(1));
+    assert_eq!((hosts.members(), hosts.all[new].id()), (vec![1, 2, 3, 5], Some(NodeId(5))));
+}

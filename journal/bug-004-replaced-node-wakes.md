@@ -1,0 +1,16 @@
+# Bug 4: a replaced node that woke had its live successor declared dead
+
+**How it showed.** A host froze, and a new node was given its address. When the old process woke, each of the two expelled the
+other and wiped its store, over and over. Values raised `ValueLost` although none of their keepers had stopped.
+
+**Cause.** A join takes any other store at the joiner's address for dead, and an expelled process joins again.
+
+**Fix.** `succession.rs` says which of the two is the newer. A process that has been a member never joins over another store, be
+that a member or an absent keeper. One that has not yet been a member may join over the store that had its address in the first view
+it read, or over one that has never had a lease, which is how a dead predecessor's last join looks. In every other case it has been replaced, and exits with a message. Its own
+store was struck when its successor joined, so nothing is lost with it.
+
+**Cost.** A replaced process exits. So may a restarted one that loses the registry for over 30 s in the middle of its
+join, if its predecessor's last join lands just then. Starting it again mends that.
+
+**Test.** `crates/protocol/tests/hosts/replacements.rs`. Three of its cases fail without the fix, and the fourth guards against stopping the wrong process.

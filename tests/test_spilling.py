@@ -221,6 +221,65 @@ def test_a_full_or_hung_disk_gives_store_full_in_20_s_and_loses_nothing(
         value.check()
 
 
+def test_errors_from_every_disk_delay_a_fetch_and_lose_nothing(on_faulty_disks):
+    (a, _), (b, _) = on_faulty_disks
+    values = put_many(a, 4 * MB, each=MB)
+    push_to_disk(a, b)
+    failed = [[], []]
+    for (_, faulty), errors in zip(on_faulty_disks, failed, strict=True):
+        faulty.fails_reads, faulty.note = lambda: True, errors.append
+    fetches = [value.handle.fetch_async() for value in values]
+    # Each read is tried three times, so both hosts have by then failed with every value, and again.
+    eventually(lambda: min(map(len, failed)) >= 6 * len(values) or any(f.done() for f in fetches))
+    for _, faulty in on_faulty_disks:
+        faulty.fails_reads = lambda: False
+    assert all(map(Saved.matches, values, (fetch.result(20) for fetch in fetches)))
+
+
+@pytest.mark.parametrize("part", [np.s_[:], np.s_[:100]], ids=["whole", "part"])
+def test_a_copy_that_never_reads_again_is_mended_from_the_other(on_faulty_disks, part):
+    (a, faulty), (b, other) = on_faulty_disks
+    value = Saved.put(a, 2 * MB)
+    push_to_disk(a, b)
+    faulty.fails_reads = lambda: True
+    assert np.array_equal(value.handle[part], noise(2 * MB, value.seed)[part])
+    await_stats(a, damaged_copies=1)
+    other.fails_reads = lambda: True
+    value.check()
+
+
+def test_a_fetch_on_a_full_host_whose_disk_hangs_comes_from_the_other_keeper(on_faulty_disks):
+    (a, faulty), (b, _) = on_faulty_disks
+    value = Saved.put(a, 5 * MB)
+    push_to_disk(a, b)
+    _full = a.create(MEMORY - MB // 2, "u1")
+    faulty.delay_s = lambda: inf
+    fetches = [value.handle.fetch_async() for _ in range(3)]
+    assert all(map(value.matches, [fetch.result(20) for fetch in fetches]))
+
+
+def test_a_full_host_goes_back_to_its_disk_if_the_other_keeper_is_no_better(on_faulty_disks):
+    (a, faulty), (b, other) = on_faulty_disks
+    value, asked = Saved.put(a, 5 * MB), []
+    push_to_disk(a, b)
+    _full = a.create(MEMORY - MB // 2, "u1")
+    faulty.delay_s, other.delay_s, other.note = lambda: inf, lambda: inf, asked.append
+    fetch = value.handle.fetch_async()
+    eventually(lambda: asked)
+    faulty.delay_s = lambda: 0
+    assert value.matches(fetch.result(20))
+
+
+def test_a_column_arrives_from_a_disk_that_needs_long_to_read_it_all(on_faulty_disks):
+    (a, faulty), (b, other) = on_faulty_disks
+    field = noise(12 * MB).reshape(-1, 4096)
+    handle = a.put(field)
+    push_to_disk(a, b)
+    # Only the other host's disk answers, and takes longer for the whole than a silence may last.
+    faulty.delay_s, other.delay_s = lambda: inf, lambda: 0.5
+    assert np.array_equal(handle[:, 5], field[:, 5])
+
+
 def test_a_hung_disk_keeps_no_memory_from_coming_back(on_faulty_disks):
     (a, faulty), _ = on_faulty_disks
     hung = []

@@ -24,6 +24,8 @@ use tracing_subscriber::EnvFilter;
 
 use crate::{secret, watch::http};
 
+const NO_THREAD: &str = "can't start a thread; raise `ulimit -u`, or the job's limit on processes";
+
 #[derive(clap::Args)]
 pub struct Options {
     /// Where other nodes connect. Port 0 picks a port. Anywhere but loopback needs --secret-file.
@@ -163,13 +165,15 @@ fn abort_on_panic() {
 fn stop_when_asked(stopper: Stopper, exit_with_stdin: bool) -> Result<()> {
     if exit_with_stdin {
         let stopper = stopper.clone();
-        thread::spawn(move || {
+        let watch = move || {
             _ = io::copy(&mut io::stdin(), &mut io::sink());
             stopper.stop();
-        });
+        };
+        thread::Builder::new().spawn(watch).context(NO_THREAD)?;
     }
     let mut signals = Signals::new([SIGINT, SIGTERM])?;
-    thread::spawn(move || signals.forever().for_each(|_| stopper.stop()));
+    let watch = move || signals.forever().for_each(|_| stopper.stop());
+    thread::Builder::new().spawn(watch).context(NO_THREAD)?;
     Ok(())
 }
 

@@ -225,8 +225,11 @@ impl CallHandler<'_> {
     }
 
     pub fn on_part_pulled(&mut self, key: CallKey, blob: Blob) {
-        let whole = 0..blob.len();
-        self.lend(key, Arc::new(blob), whole);
+        let (whole, blob) = (0..blob.len(), Arc::new(blob));
+        if let Some(Waiting::Part { handle, .. }) = self.calls.waiting(key) {
+            self.copies.bring_back(handle.value, &blob);
+        }
+        self.lend(key, blob, whole);
     }
 
     /// No keeper has it to give. Only the protocol knows what that means, so the part is to be cut from
@@ -366,14 +369,23 @@ impl CallHandler<'_> {
             return self.lend(key, blob, part.span());
         }
         let hosts = self.host.node().map(|node| node.hosts_to_ask(value)).unwrap_or_default();
-        let Some(Waiting::Part { reading, lacking, .. }) = self.calls.waiting(key) else { return };
+        let Some(Waiting::Part { reading, lacking, pull, patience, .. }) = self.calls.waiting(key)
+        else {
+            return;
+        };
         if self.copies.is_only_on_disk(value) {
             if let Some(blob) = self.copies.read_back(value, &part, reading, self.now) {
                 return self.lend(key, blob, 0..part.packed_bytes());
             }
-            // Another keeper races a slow disk.
-            if hosts.is_empty() || !reading.as_ref().is_some_and(|r| r.is_late(self.now)) {
-                return;
+            // Another keeper races a slow disk. If there is room for only one, they take turns.
+            match (reading, pull) {
+                (None, Some((pull, _))) if pull.quiet_for() > *patience => {
+                    *patience *= 2;
+                    return self.calls.end_pull(key);
+                }
+                (_, Some(_)) => {}
+                (Some(reading), None) if reading.is_late(self.now) && !hosts.is_empty() => {}
+                _ => return,
             }
         } else if reading.is_some() || hosts.iter().all(|host| lacking.contains(host)) {
             return self.fetch_whole_for_part(key);
@@ -384,7 +396,16 @@ impl CallHandler<'_> {
                 *sources = hosts;
                 pull.set_sources(peers);
             }
-        } else if let Some(pull) = self.copies.pull_part(value, part, peers) {
+            return;
+        }
+        let mut pull = self.copies.pull_part(value, part.clone(), peers.clone());
+        if let (None, Some(Waiting::Part { reading, patience, .. })) =
+            (&pull, self.calls.waiting(key))
+            && reading.take_if(|reading| reading.quiet_for(self.now) > *patience).is_some()
+        {
+            pull = self.copies.pull_part(value, part, peers);
+        }
+        if let Some(pull) = pull {
             self.calls.set_pull(key, pull, hosts);
         }
     }

@@ -23,6 +23,9 @@ const BACKUP_WAIT: Duration = Duration::from_secs(2);
 /// A call is given time to move its bytes at this rate.
 const SLOWEST_BYTES_PER_S: u64 = 5 << 20;
 
+/// Of a disk or a keeper, when a fetch has room for the bytes of only one.
+const FIRST_TURN: Duration = Duration::from_secs(1);
+
 pub type CallKey = (WorkerId, CallId);
 
 pub enum Waiting {
@@ -66,6 +69,9 @@ pub enum Waiting {
         /// The sources that have said that they don't have the value.
         lacking: BTreeSet<NodeId>,
         reading: Option<Arc<Reading>>,
+        /// How long either may be quiet while it keeps the other from room. It doubles with each
+        /// round, so that a slow one gets to finish.
+        patience: Duration,
     },
     /// The protocol has it. A ticket's call is kept in case it must be made again in a later view.
     Peers(Option<Call>),
@@ -73,7 +79,8 @@ pub enum Waiting {
 
 impl Waiting {
     pub fn part(handle: Handle, part: Slab) -> Self {
-        Self::Part { handle, part, pull: None, lacking: BTreeSet::new(), reading: None }
+        let (pull, lacking, reading) = Default::default();
+        Self::Part { handle, part, pull, lacking, reading, patience: FIRST_TURN }
     }
 }
 
@@ -169,6 +176,14 @@ impl Calls {
         if let Some(Waiting::Part { pull, .. }) = self.waiting(key) {
             *pull = Some((started, sources));
             self.pulls.insert(id, key);
+        }
+    }
+
+    pub fn end_pull(&mut self, key: CallKey) {
+        if let Some(Waiting::Part { pull, .. }) = self.waiting(key)
+            && let Some((pull, _)) = pull.take()
+        {
+            self.pulls.remove(&pull.id());
         }
     }
 

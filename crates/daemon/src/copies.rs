@@ -17,6 +17,7 @@ use tokio::sync::watch;
 
 use crate::{
     allocator::Allocator,
+    mends::Mends,
     peers,
     reading::Reading,
     repairs::Repairs,
@@ -45,6 +46,7 @@ pub struct Copies {
     /// Being pulled for other hosts' puts, or lately so, each with when that began.
     backups: Vec<(ValueId, Instant)>,
     repairs: Repairs,
+    mends: Mends,
 }
 
 /// Of a value that was put on this host.
@@ -75,6 +77,7 @@ impl Copies {
             without_room: Vec::new(),
             backups: Vec::new(),
             repairs: Repairs::default(),
+            mends: Mends::default(),
         }
     }
 
@@ -356,16 +359,59 @@ impl Copies {
                     self.leave_memory(value);
                 }
             }
-            (DiskEvent::Damaged(value), Some(node)) => {
-                if spills.remove_if_damaged(value) {
-                    self.transport.set_spilled(value, None);
+            // The report may be of an earlier file.
+            (DiskEvent::Unread(value), Some(node)) => match spills.file(value) {
+                Some(file) if file.is_damaged() => {
+                    self.give_up_file(value);
                     if !self.blobs.contains_key(&value) {
                         node.unreadable(value);
                     }
                 }
-            }
-            (DiskEvent::Damaged(_) | DiskEvent::Read, _) => {}
+                Some(file) if file.has_failed() => self.mends.add(value),
+                _ => {}
+            },
+            (DiskEvent::ReadFailed(reading), _) => spills.read_again(reading),
+            (DiskEvent::Unread(_) | DiskEvent::Read, _) => {}
         }
+    }
+
+    /// Brings in a second copy of a file that the disk has failed to read, and only then gives that up.
+    pub fn mend_files(&mut self, host: &Host) {
+        while let Some(value) = self.mends.first_unless_quiet() {
+            let file = self.spills().and_then(|spills| spills.file(value));
+            let hosts = host.node().map(|node| node.hosts_to_ask(value)).unwrap_or_default();
+            match file.filter(|file| file.has_failed()).map(|file| file.size()) {
+                Some(_) if self.blobs.contains_key(&value) => self.give_up_file(value),
+                Some(size) if !hosts.is_empty() => {
+                    return self.mends.pull_first(|| {
+                        let room = self.allocator.allocate(size, Room::Fetched)?;
+                        Some(self.transport.pull(value, 0, room, peers::among(&hosts, host)))
+                    });
+                }
+                _ => {}
+            }
+            self.mends.end_first();
+        }
+    }
+
+    pub fn mended_by(&self, pull: PullId) -> Option<ValueId> {
+        self.mends.value_of(pull)
+    }
+
+    /// Takes a whole value from another keeper, if this host has it only on its disk.
+    pub fn bring_back(&mut self, value: ValueId, blob: &Arc<Blob>) {
+        let file = self.spills().and_then(|spills| spills.file(value));
+        let whole = file.filter(|file| file.size() == blob.len() && self.is_only_on_disk(value));
+        let Some(has_failed) = whole.map(|file| file.has_failed()) else { return };
+        self.publish(value, blob.clone(), Rank::Used);
+        if has_failed {
+            self.give_up_file(value);
+        }
+    }
+
+    fn give_up_file(&mut self, value: ValueId) {
+        self.spills.iter_mut().for_each(|spills| spills.give_up_file(value));
+        self.transport.set_spilled(value, None);
     }
 
     /// Takes a call's `reading` of a spilled copy as far as it can go. A part is the caller's alone,

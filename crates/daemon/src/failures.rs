@@ -86,7 +86,7 @@ pub fn explain(reason: Reason, waiting: &Waiting) -> Failure {
         (_, Waiting::Fetching { .. } | Waiting::Part { .. }) => (
             Kind::Unavailable,
             "the value did not arrive in time; try again, and look for silent or full hosts with \
-             `moorings status`",
+             `moorings status`, and for a failing disk in its keepers' logs",
         ),
         (Reason::Abandoned, Waiting::Peers(Some(Call::MakeTicket { .. }))) => (
             Kind::Timeout,

@@ -19,6 +19,7 @@ mod inbox;
 mod links;
 mod listener;
 pub mod memory;
+mod mends;
 mod names;
 mod operations;
 mod peers;

@@ -4,13 +4,13 @@
 //! [`Reading`] frees the room at once, even if the disk has hung.
 
 use std::{
-    sync::{Arc, Mutex, OnceLock, Weak},
+    sync::{Arc, Mutex, MutexGuard, OnceLock, Weak},
     time::Duration,
 };
 
 use moorings_protocol::{Slab, Time};
-use moorings_shm::{Blob, BlobMut};
-use moorings_spill::Spilled;
+use moorings_shm::{Blob, BlobMut, awake_time};
+use moorings_spill::{Chunks, ReadError, Spilled};
 
 /// A disk that takes longer than this, plus the time at this rate, is slow.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -20,34 +20,62 @@ pub struct Reading {
     spilled: Weak<Spilled>,
     part: Slab,
     due: Time,
-    /// Taken when it is full.
-    room: Mutex<Option<BlobMut>>,
+    progress: Mutex<Progress>,
     blob: OnceLock<Arc<Blob>>,
+}
+
+struct Progress {
+    /// Taken when it is full.
+    room: Option<BlobMut>,
+    filled: usize,
+    advanced_at: Time,
 }
 
 impl Reading {
     pub fn new(spilled: &Arc<Spilled>, part: Slab, room: BlobMut, now: Time) -> Arc<Self> {
         let due = now + PATIENCE + Duration::from_secs_f64(room.len() as f64 / SLOWEST_BYTES_PER_S);
-        let (spilled, room) = (Arc::downgrade(spilled), Mutex::new(Some(room)));
-        Arc::new(Self { spilled, part, due, room, blob: OnceLock::new() })
+        let progress = Mutex::new(Progress { room: Some(room), filled: 0, advanced_at: now });
+        let spilled = Arc::downgrade(spilled);
+        Arc::new(Self { spilled, part, due, progress, blob: OnceLock::new() })
     }
 
-    /// Blocks on the disk. Gives up if the copy is damaged, or if either it or the reading is dropped.
-    pub fn run(reading: &Weak<Self>) -> Option<()> {
-        let (spilled, part) = reading.upgrade().map(|r| (r.spilled.upgrade(), r.part.clone()))?;
-        let (spilled, len, mut filled) = (spilled?, part.packed_bytes(), 0);
-        for chunk in spilled.clone().read(part, 0..len) {
-            let (chunk, reading) = (chunk.ok()?, reading.upgrade()?);
-            let mut room = reading.room.lock().ok()?;
-            room.as_mut()?.as_mut_slice()[filled..][..chunk.len()].copy_from_slice(&chunk);
-            filled += chunk.len();
+    /// Blocks on the disk. Gives up if the copy or the reading is dropped. After
+    /// [`ReadError::Failed`] it may be run again, and carries on from there.
+    pub fn run(reading: &Weak<Self>) -> Result<(), ReadError> {
+        let Some(chunks) = reading.upgrade().and_then(|reading| reading.rest()) else {
+            return Ok(());
+        };
+        for chunk in chunks {
+            let (chunk, Some(reading)) = (chunk?, reading.upgrade()) else { return Ok(()) };
+            reading.append(&chunk);
         }
-        let reading = reading.upgrade()?;
-        let blob = reading.room.lock().ok()?.take()?.freeze();
-        if len == spilled.size() {
+        reading.upgrade().inspect(|reading| reading.finish());
+        Ok(())
+    }
+
+    fn rest(&self) -> Option<Chunks> {
+        let rest = self.progress().filled as u64..self.part.packed_bytes();
+        Some(self.spilled.upgrade()?.read(self.part.clone(), rest))
+    }
+
+    fn append(&self, chunk: &[u8]) {
+        let Progress { room, filled, advanced_at } = &mut *self.progress();
+        let room = room.as_mut().expect("it is not yet full");
+        room.as_mut_slice()[*filled..][..chunk.len()].copy_from_slice(chunk);
+        (*filled, *advanced_at) = (*filled + chunk.len(), awake_time());
+    }
+
+    fn finish(&self) {
+        let Some(spilled) = self.spilled.upgrade() else { return };
+        let blob = self.progress().room.take().expect("it finishes once").freeze();
+        if blob.len() == spilled.size() {
             spilled.restore_traits(&blob);
         }
-        reading.blob.set(Arc::new(blob)).ok()
+        _ = self.blob.set(Arc::new(blob));
+    }
+
+    fn progress(&self) -> MutexGuard<'_, Progress> {
+        self.progress.lock().expect("a panic aborts the node")
     }
 
     /// The packed bytes, once they are all there.
@@ -61,5 +89,10 @@ impl Reading {
 
     pub fn is_late(&self, now: Time) -> bool {
         self.due <= now
+    }
+
+    /// Since it began, or last got bytes.
+    pub fn quiet_for(&self, now: Time) -> Duration {
+        now.saturating_sub(self.progress().advanced_at)
     }
 }

@@ -17,7 +17,7 @@ use std::{
 
 use moorings_protocol::{Slab, Table, Time, ValueId};
 use moorings_shm::{Blob, BlobMut, Usage};
-use moorings_spill::{Disk, Spilled};
+use moorings_spill::{Disk, ReadError, Spilled};
 use rustc_hash::FxHashMap;
 use tracing::{info, warn};
 
@@ -48,7 +48,10 @@ pub enum DiskEvent {
     },
     /// Some [`Reading`] has ended.
     Read,
-    Damaged(ValueId),
+    /// The disk gave errors, so it should have another turn.
+    ReadFailed(Weak<Reading>),
+    /// Its file is damaged, or a read of it has failed.
+    Unread(ValueId),
 }
 
 pub struct Spills {
@@ -77,7 +80,7 @@ impl Spills {
     pub fn start(directory: &Path, carry_limit: u64, inbox: &Inbox) -> io::Result<Self> {
         let tell = |inbox: Inbox| move |event| inbox.send(Input::Disk(event));
         let [on_damage, on_written, on_read] = [(); 3].map(|()| tell(inbox.clone()));
-        let disk = Disk::open(directory, move |value| on_damage(DiskEvent::Damaged(value)));
+        let disk = Disk::open(directory, move |value| on_damage(DiskEvent::Unread(value)));
         let disk = Arc::new(disk.map_err(|error| {
             let directory = directory.display();
             io::Error::other(format!(
@@ -90,8 +93,10 @@ impl Spills {
             on_written(DiskEvent::Written { value, outcome: for_writers.write(value, &blob) });
         })?;
         let to_read = start_threads("spill-read", READERS, move |reading| {
-            Reading::run(&reading);
-            on_read(DiskEvent::Read);
+            on_read(match Reading::run(&reading) {
+                Err(ReadError::Failed) => DiskEvent::ReadFailed(reading),
+                Ok(()) | Err(ReadError::Damaged) => DiskEvent::Read,
+            });
         })?;
         Ok(Self {
             directory: directory.to_owned(),
@@ -234,15 +239,15 @@ impl Spills {
         Some(reading)
     }
 
-    /// Returns whether it was. The report may be of an earlier file.
-    pub fn remove_if_damaged(&mut self, value: ValueId) -> bool {
-        let is_damaged = self.file(value).is_some_and(|spilled| spilled.is_damaged());
-        if is_damaged {
-            self.damaged_copies += 1;
-            self.remove_file(value);
-            self.order.remove(value).inspect(|_| self.order.put_last(value, Rank::Used));
-        }
-        is_damaged
+    pub fn read_again(&self, reading: Weak<Reading>) {
+        _ = self.to_read.send(reading);
+    }
+
+    /// For a file that is damaged, or that has failed and whose bytes are in memory.
+    pub fn give_up_file(&mut self, value: ValueId) {
+        self.damaged_copies += 1;
+        self.remove_file(value);
+        self.order.remove(value).inspect(|_| self.order.put_last(value, Rank::Used));
     }
 
     pub fn is_making_room(&self, now: Time) -> bool {

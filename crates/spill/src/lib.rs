@@ -11,4 +11,4 @@ mod files;
 mod spilled;
 
 pub use disk::Disk;
-pub use spilled::{Chunks, Damaged, Spilled};
+pub use spilled::{Chunks, ReadError, Spilled};

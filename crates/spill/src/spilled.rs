@@ -1,7 +1,7 @@
 //! One copy on the disk, and reading it.
 //!
-//! Invariant: no byte is given out unless its whole chunk matched its checksum. Once one read has
-//! failed, every read does.
+//! Invariant: no byte is given out unless its whole chunk matched its checksum. A copy is damaged, for
+//! good, only if the disk keeps giving other bytes. An error says nothing about the bytes.
 
 use std::{
     io,
@@ -19,10 +19,11 @@ use moorings_shm::{
     sums::{self, CHUNK_BYTES},
 };
 use moorings_types::{Slab, ValueId};
+use tracing::warn;
 
 use crate::files::{Buffer, Stretch};
 
-/// This may be the value's last copy, so a passing error must not condemn it.
+/// This may be the value's last copy, so one bad read must not condemn it.
 const READ_AGAIN_AFTER: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(200)];
 
 pub(crate) type OnDamage = Arc<dyn Fn(ValueId) + Send + Sync>;
@@ -48,11 +49,17 @@ pub struct Spilled {
     stretch: Stretch,
     sums: Vec<u64>,
     is_damaged: AtomicBool,
+    has_failed: AtomicBool,
     on_damage: OnDamage,
 }
 
 #[derive(Debug, PartialEq, Eq)]
-pub struct Damaged;
+pub enum ReadError {
+    /// So will every later read be.
+    Damaged,
+    /// The disk gave errors. A later read may succeed.
+    Failed,
+}
 
 impl Spilled {
     pub(crate) fn new(
@@ -62,7 +69,8 @@ impl Spilled {
         sums: Vec<u64>,
         on_damage: OnDamage,
     ) -> Self {
-        Self { value, traits, stretch, sums, is_damaged: false.into(), on_damage }
+        let (is_damaged, has_failed) = Default::default();
+        Self { value, traits, stretch, sums, is_damaged, has_failed, on_damage }
     }
 
     pub fn size(&self) -> u64 {
@@ -77,10 +85,16 @@ impl Spilled {
         self.is_damaged.load(Relaxed)
     }
 
+    /// Whether any read has ended in [`ReadError::Failed`].
+    pub fn has_failed(&self) -> bool {
+        self.has_failed.load(Relaxed)
+    }
+
     /// Reads this `part` of the slab's packed bytes. The slab must lie within the value.
     pub fn read(self: Arc<Self>, slab: Slab, part: Range<u64>) -> Chunks {
         assert!(slab.span().end <= self.size() && part.end <= slab.packed_bytes());
-        Chunks { spilled: self, slab, rest: part, buffer: Buffer::default(), buffered: None }
+        let (start, buffer) = (part.start, Buffer::default());
+        Chunks { spilled: self, slab, start, rest: part, buffer, buffered: None }
     }
 
     /// Makes a blob that was read back whole like the one that was written.
@@ -93,34 +107,49 @@ impl Spilled {
         }
     }
 
-    fn load(&self, index: usize, buffer: &mut Buffer) -> Result<(), Damaged> {
+    fn load(&self, index: usize, buffer: &mut Buffer) -> Result<(), ReadError> {
         buffer.resize(CHUNK_BYTES.min(self.size() as usize - index * CHUNK_BYTES));
-        let mut pauses = READ_AGAIN_AFTER.into_iter();
+        let (mut pauses, mut disk_error) = (READ_AGAIN_AFTER.into_iter(), None);
         while !self.is_damaged() {
-            let Err(error) = self.read_and_check(index, buffer) else { return Ok(()) };
-            match pauses.next() {
-                Some(pause) => thread::sleep(pause),
-                None if self.is_damaged.swap(true, Relaxed) => {}
-                None => tracing::warn!("the spilled copy of {} is damaged: {error}", self.value),
+            match self.stretch.read(index, buffer) {
+                Ok(()) if sums::of_chunk(buffer.bytes()) == self.sums[index] => return Ok(()),
+                Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => {
+                    disk_error = Some(error);
+                }
+                _other_bytes_or_too_few => {}
             }
+            let Some(pause) = pauses.next() else {
+                self.note_failure(disk_error);
+                break;
+            };
+            thread::sleep(pause);
         }
         (self.on_damage)(self.value);
-        Err(Damaged)
+        Err(if self.is_damaged() { ReadError::Damaged } else { ReadError::Failed })
     }
 
-    fn read_and_check(&self, index: usize, buffer: &mut Buffer) -> io::Result<()> {
-        self.stretch.read(index, buffer)?;
-        match sums::of_chunk(buffer.bytes()) == self.sums[index] {
-            true => Ok(()),
-            false => Err(io::Error::other("it does not match its checksum")),
+    fn note_failure(&self, disk_error: Option<io::Error>) {
+        let value = self.value;
+        match disk_error {
+            Some(error) if !self.has_failed.swap(true, Relaxed) => {
+                warn!("the spilled copy of {value} can't be read just now, and is kept: {error}");
+            }
+            None if !self.is_damaged.swap(true, Relaxed) => {
+                warn!("the spilled copy of {value} is damaged: it does not match its checksum");
+            }
+            _ => {}
         }
     }
 }
 
-/// The bytes that were asked for, [`CHUNK_BYTES`] at a time. Only the chunks that they lie in are read.
+/// The bytes that were asked for. Only the chunks that they lie in are read.
+///
+/// Each item costs at most one read of the disk, however thin the slab is, so a slow disk is never taken
+/// for a silent one. None crosses a multiple of [`CHUNK_BYTES`], counted from the first byte.
 pub struct Chunks {
     spilled: Arc<Spilled>,
     slab: Slab,
+    start: u64,
     rest: Range<u64>,
     buffer: Buffer,
     /// Which of the value's chunks is in the buffer.
@@ -132,29 +161,34 @@ impl Chunks {
         self.rest.is_empty()
     }
 
-    fn gather(&mut self, len: usize) -> Result<Vec<u8>, Damaged> {
+    fn gather(&mut self, len: usize) -> Result<Vec<u8>, ReadError> {
         let mut bytes = Vec::with_capacity(len);
         while bytes.len() < len {
             let run = self.slab.rest_of_run(self.rest.start + bytes.len() as u64);
             let index = run.start as usize / CHUNK_BYTES;
-            if self.buffered.take() != Some(index) {
+            if self.buffered != Some(index) {
+                if !bytes.is_empty() {
+                    break;
+                }
+                self.buffered = None;
                 self.spilled.load(index, &mut self.buffer)?;
+                self.buffered = Some(index);
             }
-            self.buffered = Some(index);
             let from = &self.buffer.bytes()[run.start as usize % CHUNK_BYTES..];
             let count = from.len().min((run.end - run.start) as usize).min(len - bytes.len());
             bytes.extend_from_slice(&from[..count]);
         }
-        self.rest.start += len as u64;
+        self.rest.start += bytes.len() as u64;
         Ok(bytes)
     }
 }
 
 impl Iterator for Chunks {
-    type Item = Result<Vec<u8>, Damaged>;
+    type Item = Result<Vec<u8>, ReadError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let len = CHUNK_BYTES.min(self.rest.end.saturating_sub(self.rest.start) as usize);
+        let rest_of_chunk = CHUNK_BYTES - (self.rest.start - self.start) as usize % CHUNK_BYTES;
+        let len = rest_of_chunk.min(self.rest.end.saturating_sub(self.rest.start) as usize);
         (len > 0).then(|| self.gather(len))
     }
 }

@@ -10,7 +10,7 @@ use std::{
 };
 
 use moorings_shm::{Blob, Room, Store};
-use moorings_spill::{Damaged, Disk, Spilled};
+use moorings_spill::{Disk, ReadError, Spilled};
 use moorings_types::{Axis, GroupId, Slab, ValueId};
 
 const MIB: u64 = 1 << 20;
@@ -34,7 +34,7 @@ fn spill(disk: &Disk, blob: &Arc<Blob>) -> Arc<Spilled> {
     Arc::new(disk.write(value(), &Arc::downgrade(blob)).unwrap().unwrap())
 }
 
-fn read(spilled: &Arc<Spilled>, slab: &Slab, skipped: u64) -> Result<Vec<u8>, Damaged> {
+fn read(spilled: &Arc<Spilled>, slab: &Slab, skipped: u64) -> Result<Vec<u8>, ReadError> {
     let chunks = spilled.clone().read(slab.clone(), skipped..slab.packed_bytes());
     Ok(chunks.collect::<Result<Vec<_>, _>>()?.concat())
 }
@@ -71,6 +71,15 @@ fn any_slab_reads_back_as_it_was_written() {
 }
 
 #[test]
+fn a_thin_slab_is_given_out_after_each_read_of_the_disk() {
+    let directory = directory();
+    let disk = Disk::open(directory.path(), |_| panic!("nothing is damaged")).unwrap();
+    let column = Slab::new(0, 8, vec![Axis { count: 64, stride_bytes: MIB / 16 }]).unwrap();
+    let pieces = spill(&disk, &blob(4 * MIB)).read(column, 0..8 * 64);
+    assert_eq!(pieces.map(|piece| piece.unwrap().len()).collect::<Vec<_>>(), [8 * 16; 4]);
+}
+
+#[test]
 fn one_changed_bit_condemns_its_copy_and_no_other() {
     let (directory, (found, damage)) = (directory(), mpsc::channel());
     let disk = Disk::open(directory.path(), move |value| found.send(value).unwrap()).unwrap();
@@ -78,8 +87,8 @@ fn one_changed_bit_condemns_its_copy_and_no_other() {
     let [first, second] = [(); 2].map(|()| spill(&disk, &blob));
     let file = File::options().write(true).open(&open_files_in(directory.path())[0]).unwrap();
     file.write_all_at(&[blob.as_slice()[MIB as usize] ^ 1], MIB).unwrap();
-    assert_eq!(read(&first, &whole, 0), Err(Damaged));
-    assert_eq!(read(&first, &Slab::range(0..1), 0), Err(Damaged));
+    assert_eq!(read(&first, &whole, 0), Err(ReadError::Damaged));
+    assert_eq!(read(&first, &Slab::range(0..1), 0), Err(ReadError::Damaged));
     assert_eq!(damage.try_recv(), Ok(value()));
     assert!(read(&second, &whole, 0).unwrap() == blob.as_slice());
 }

@@ -37,7 +37,7 @@ pub async fn run(
 
 /// No end ever closes only its own direction, so the first to close ends both.
 async fn join(shared: &Shared, mut caller: TcpStream, address: &str) -> io::Result<u64> {
-    let mut callee = within(STALL_LIMIT, socket::connect(shared.local_addr, address)).await?;
+    let mut callee = within(STALL_LIMIT, socket::connect(shared, address)).await?;
     let ((asked, mut to_caller), (answered, mut to_callee)) = (caller.split(), callee.split());
     let [mut asked, mut answered] =
         [asked, answered].map(|half| BufReader::with_capacity(BUFFER_BYTES, half));

@@ -191,10 +191,10 @@ pub async fn dial_through(
     };
     let handshake = async {
         let socket = match through {
-            None => socket::connect(shared.local_addr, &peer.address).await?,
+            None => socket::connect(shared, &peer.address).await?,
             Some(third) => {
                 let third = membership.introduced(third).ok_or(Failure::WrongNode)?;
-                let socket = socket::connect(shared.local_addr, &third.address).await?;
+                let socket = socket::connect(shared, &third.address).await?;
                 let greeting = greeting(third.node, Purpose::Forward(peer.node), false);
                 greet(shared, socket, greeting).await?.into_socket()
             }

@@ -135,8 +135,10 @@ struct Shared {
     endpoint: moorings_tls::Endpoint,
     encrypts_values: bool,
     /// Runs short transfers. With two threads, a host can send one while it receives another.
+    /// Its blocking threads look up hosts' names.
     short_runtime: runtime::Handle,
     /// Runs all that could keep a short transfer waiting: long ones, new callers and questions.
+    /// Its blocking threads read the disk, so one that hangs holds up no dial.
     long_runtime: runtime::Handle,
     on_event: Box<dyn Fn(Event) + Send + Sync>,
     membership: Mutex<Option<Arc<Membership>>>,
@@ -419,7 +421,12 @@ impl Transport {
     }
 }
 
-/// Stops the runtime without waiting long for a name lookup, which nothing can interrupt.
+/// A runtime that outlasts a shortage of threads, which the node shares with its user's programs.
+///
+/// Tokio panics if it has no thread for blocking work and can start none. So one is made at the start
+/// and kept, and the work then queues for it.
+///
+/// Dropping this does not wait long for a name lookup, which nothing can interrupt.
 struct Threads {
     handle: runtime::Handle,
     runtime: Option<Runtime>,
@@ -427,8 +434,12 @@ struct Threads {
 
 impl Threads {
     fn start(name: &str, count: usize) -> io::Result<Self> {
+        const FOR_EVER: Duration = Duration::from_secs(1 << 32);
+        const MOST_BLOCKING: usize = 64;
         let mut builder = runtime::Builder::new_multi_thread();
+        builder.thread_keep_alive(FOR_EVER).max_blocking_threads(MOST_BLOCKING);
         let runtime = builder.worker_threads(count).thread_name(name).enable_all().build()?;
+        runtime.spawn_blocking(|| ());
         Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })
     }
 }

@@ -1,10 +1,21 @@
 //! Sockets, with the options that every connection needs.
 
-use std::{io, net::SocketAddr, os::fd::AsFd, pin::pin, time::Duration};
+use std::{
+    io,
+    net::{SocketAddr, ToSocketAddrs},
+    os::fd::AsFd,
+    pin::pin,
+    time::Duration,
+};
 
 use nix::sys::socket::{setsockopt, sockopt::IpBindAddressNoPort};
 use rustix::net::sockopt;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::{
+    net::{TcpListener, TcpSocket, TcpStream},
+    sync::oneshot,
+};
+
+use crate::Shared;
 
 /// A connection on which nothing moves for this long is given up, and with it any blob it holds.
 pub const STALL_LIMIT: Duration = Duration::from_secs(5);
@@ -37,10 +48,24 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     })
 }
 
-/// Connects to `host:port` from the IP address of `local`, if that is a specific one.
-pub async fn connect(local: SocketAddr, address: &str) -> io::Result<TcpStream> {
-    let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
-    for remote in tokio::net::lookup_host(address).await? {
+async fn look_up(shared: &Shared, address: &str) -> io::Result<Vec<SocketAddr>> {
+    if let Ok(numeric) = address.parse() {
+        return Ok(vec![numeric]);
+    }
+    let (address, (sender, found)) = (address.to_owned(), oneshot::channel());
+    shared.short_runtime.spawn_blocking(move || {
+        // The dial may have been given up while this waited for a thread.
+        if !sender.is_closed() {
+            _ = sender.send(address.to_socket_addrs());
+        }
+    });
+    Ok(found.await.map_err(io::Error::other)??.collect())
+}
+
+/// Connects to `host:port` from the IP address that this node listens on, if that is a specific one.
+pub async fn connect(shared: &Shared, address: &str) -> io::Result<TcpStream> {
+    let (local, mut outcome) = (shared.local_addr, Err(io::ErrorKind::AddrNotAvailable.into()));
+    for remote in look_up(shared, address).await? {
         let socket = open(remote)?;
         if !local.ip().is_unspecified() && local.is_ipv4() == remote.is_ipv4() {
             // Otherwise each connection takes a port that no other destination may share.

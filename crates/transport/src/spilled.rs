@@ -5,9 +5,9 @@
 
 use std::{io, ops::Range};
 
-use moorings_spill::{Chunks, Damaged};
+use moorings_spill::{Chunks, ReadError};
 use moorings_types::{Slab, ValueId};
-use tokio::sync::Semaphore;
+use tokio::{runtime, sync::Semaphore};
 
 use crate::{
     Shared,
@@ -17,12 +17,14 @@ use crate::{
     wire::{Next, Piece, Reply},
 };
 
-/// A disk that hangs must not take all the runtime's blocking threads, which also look up hosts' names.
+/// A disk that hangs must not gather reads, and their buffers, without end.
 static DISK_TURNS: Semaphore = Semaphore::const_new(16);
 
 pub struct Source {
     reader: Chunks,
     cover: Cover,
+    /// Its blocking threads do the reading.
+    runtime: runtime::Handle,
 }
 
 impl Source {
@@ -38,27 +40,36 @@ impl Source {
         let part = part.start as u64..part.end as u64;
         let is_clear = spilled.is_allowed_in_clear() && !shared.encrypts_values;
         let cover = if is_clear { Cover::Clear } else { Cover::Encrypted };
-        (slab.span().end <= spilled.size() && part.end <= slab.packed_bytes())
-            .then(|| Self { reader: spilled.read(slab, part), cover })
+        (slab.span().end <= spilled.size() && part.end <= slab.packed_bytes()).then(|| Self {
+            reader: spilled.read(slab, part),
+            cover,
+            runtime: shared.long_runtime.clone(),
+        })
     }
 
-    /// If the first chunk is damaged, the value is lacking in `view`. Damage further on ends the connection.
+    /// If the first chunk is damaged, the value is lacking in `view`. Damage further on ends the
+    /// connection, and so does an error of the disk's, after which the puller will ask again.
     pub async fn send(self, channel: &mut Channel, view: u64) -> io::Result<()> {
-        let (mut reader, first) = read_chunk(self.reader).await?;
-        let Ok(mut chunk) = first.unwrap_or(Ok(Vec::new())) else {
-            return channel.send(&Reply::Lacking { view }).await;
+        let (mut reader, first) = read_chunk(&self.runtime, self.reader).await?;
+        let mut chunk = match first.unwrap_or(Ok(Vec::new())) {
+            Ok(chunk) => chunk,
+            Err(ReadError::Damaged) => return channel.send(&Reply::Lacking { view }).await,
+            Err(ReadError::Failed) => return Err(io::ErrorKind::ConnectionAborted.into()),
         };
         channel.queue(&Reply::Sending);
         loop {
             let sending = send_chunk(channel, &chunk, self.cover);
-            let ((rest, next), ()) = tokio::try_join!(read_chunk(reader), sending)?;
+            let ((rest, next), ()) = tokio::try_join!(read_chunk(&self.runtime, reader), sending)?;
             let Some(next) = next else { return Ok(()) };
             (reader, chunk) = (rest, next.map_err(|_| io::ErrorKind::ConnectionAborted)?);
         }
     }
 }
 
-async fn read_chunk(mut reader: Chunks) -> io::Result<(Chunks, Option<Result<Vec<u8>, Damaged>>)> {
+async fn read_chunk(
+    runtime: &runtime::Handle,
+    mut reader: Chunks,
+) -> io::Result<(Chunks, Option<Result<Vec<u8>, ReadError>>)> {
     if reader.is_finished() {
         return Ok((reader, None));
     }
@@ -68,7 +79,7 @@ async fn read_chunk(mut reader: Chunks) -> io::Result<(Chunks, Option<Result<Vec
             let (_turn, chunk) = (turn, reader.next());
             (reader, chunk)
         };
-        Ok(tokio::task::spawn_blocking(read).await?)
+        Ok(runtime.spawn_blocking(read).await?)
     };
     within(STALL_LIMIT, reading).await
 }

@@ -79,6 +79,7 @@ class Disk:
         self.directory = directory.resolve()
         self.note: Callable[[str], object] = lambda _what: None
         self.is_full: Callable[[], bool] = lambda: False
+        self.fails_reads: Callable[[], bool] = lambda: False
         self.delay_s: Callable[[], float] = lambda: 0.0
         self._seccomp, *self._calls = _CALLS[platform.machine()]
         self._ours, self._theirs = socket.socketpair()
@@ -119,12 +120,15 @@ class Disk:
                 time.sleep(0.01)
             reply()
 
-        _, write, allocate = self._calls
+        read, write, allocate = self._calls
         if Path(os.path.realpath(f"/proc/{thread}/fd/{descriptor}")).parent != self.directory:
             reply()
         elif self.is_full() and (call == write or call == allocate and mode == 0):
             self.note("disk-refused")
             reply(errno.ENOSPC)
+        elif self.fails_reads() and call == read:
+            self.note("disk-failed")
+            reply(errno.EIO)
         elif self.delay_s():
             self.note("disk-delayed")
             threading.Thread(target=reply_late, args=(time.monotonic(),), daemon=True).start()

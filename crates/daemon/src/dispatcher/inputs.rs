@@ -85,6 +85,9 @@ impl Dispatcher {
                     self.copies.on_pulled(value, blob, &mut self.host);
                 } else if let Some(call) = self.calls.caller_of(pull) {
                     self.call_handler().on_part_pulled(call, blob);
+                } else if let Some(value) = self.copies.mended_by(pull) {
+                    self.copies.bring_back(value, &blob.into());
+                    self.next_chores = self.now;
                 }
             }
             // A keeper has every value that is held, unless it has left the group or can't read it.

@@ -75,6 +75,7 @@ impl Dispatcher {
             Step::ReviewPulls => {
                 self.copies.retry_repairs(now, host);
                 self.copies.report_backups(host);
+                self.copies.mend_files(host);
             }
             Step::StartRepairs => self.copies.start_repairs(host),
             Step::TendPublications => self.publish(|names, means| names.do_chores(means)),

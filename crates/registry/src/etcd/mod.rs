@@ -6,6 +6,7 @@ mod members;
 mod messages;
 
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use tokio::runtime::{self, Runtime};
 
@@ -13,6 +14,9 @@ pub(crate) use self::location::Location;
 use self::members::Members;
 use self::messages::{KeyValue, Range};
 use crate::{Backend, Error, Key, Tls};
+
+const FOR_EVER: Duration = Duration::from_secs(1 << 32);
+const MOST_LOOKUPS: usize = 32;
 
 #[derive(Debug)]
 pub(crate) struct Etcd {
@@ -27,9 +31,13 @@ impl Etcd {
         let runtime = runtime::Builder::new_multi_thread()
             .worker_threads(1)
             .thread_name("registry-etcd")
+            .thread_keep_alive(FOR_EVER)
+            .max_blocking_threads(MOST_LOOKUPS)
             .enable_all()
             .build()
             .map_err(|error| Error::Unavailable(format!("can't start a thread: {error}")))?;
+        // Tokio panics if it has no thread to look up a name on, and can start none.
+        runtime.spawn_blocking(|| ());
         let members = Arc::new(Members::new(location, tls));
         Ok(Etcd { members, runtime: Some(runtime) })
     }

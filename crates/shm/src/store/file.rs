@@ -122,8 +122,12 @@ impl MappedFile {
         };
         thread::scope(|scope| {
             let firsts = (0..len).step_by(HUGE_PAGE_BYTES).take(threads);
-            let all: Vec<_> = firsts.map(|first| scope.spawn(move || bring_in(first))).collect();
-            all.into_iter().try_for_each(|one| one.join().expect("this does not panic"))
+            let start = |first| thread::Builder::new().spawn_scoped(scope, move || bring_in(first));
+            let all: Vec<_> = firsts.map(|first| (first, start(first))).collect();
+            all.into_iter().try_for_each(|(first, thread)| match thread {
+                Ok(thread) => thread.join().expect("this does not panic"),
+                Err(_) => bring_in(first),
+            })
         })
         .map_err(|error| io::Error::other(format!("no memory for the reserve ({error}): lower it")))
     }

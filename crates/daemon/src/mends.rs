@@ -1,0 +1,52 @@
+//! The spilled copies that the disk has failed to read, and that are to be pulled from another keeper.
+//!
+//! Such a file may be sound, and may be the last copy, so the protocol is told nothing. But it may also
+//! lie on a bad block, and the value would then be short of a copy unnoticed.
+//!
+//! Invariant: only the first is pulled, so all of them together take the room of one.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use moorings_protocol::ValueId;
+use moorings_transport::{Pull, PullId};
+
+/// A pull that is quiet for this long gives its room back. The next read that fails asks again.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Mends {
+    first: Option<(ValueId, Option<Pull>)>,
+    others: BTreeSet<ValueId>,
+}
+
+impl Mends {
+    pub fn add(&mut self, value: ValueId) {
+        if self.first.as_ref().is_none_or(|(first, _)| *first != value) {
+            self.others.insert(value);
+        }
+    }
+
+    pub fn first_unless_quiet(&mut self) -> Option<ValueId> {
+        self.first.take_if(|(_, pull)| pull.as_ref().is_some_and(|p| p.quiet_for() > PATIENCE));
+        if self.first.is_none() {
+            self.first = Some((self.others.pop_first()?, None));
+        }
+        self.first.as_ref().map(|(value, _)| *value)
+    }
+
+    /// Unless it has its pull. `start` gives none if there is no room.
+    pub fn pull_first(&mut self, start: impl FnOnce() -> Option<Pull>) {
+        if let Some((_, pull @ None)) = &mut self.first {
+            *pull = start();
+        }
+    }
+
+    pub fn end_first(&mut self) {
+        self.first = None;
+    }
+
+    pub fn value_of(&self, id: PullId) -> Option<ValueId> {
+        let (value, pull) = self.first.as_ref()?;
+        (pull.as_ref()?.id() == id).then_some(*value)
+    }
+}

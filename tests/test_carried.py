@@ -1,14 +1,19 @@
 """A fetched value travels with its handle."""
 
 import json
+import os
 import pickle
+import signal
+import subprocess
 import time
 
 import numpy as np
 import pytest
 
+from faults import paused
 from support import (
     MB,
+    MOORINGS,
     SETTLE_SECONDS,
     WARM_POOL_BYTES,
     await_empty,
@@ -79,3 +84,49 @@ def test_a_carried_handle_goes_every_way_that_a_handle_can(start, connect, route
     assert np.array_equal(handle.fetch()["inner"].fetch(), array)
     handle.drop()
     await_empty(a)
+
+
+def acquainted(connect, nodes):
+    """A sender and a receiver, whose hosts have a connection already."""
+    sender, receiver = map(connect, nodes[:2])
+    sender.send(receiver, "hello")
+    receiver.recv(timeout=10)
+    return sender, receiver
+
+
+def test_a_carried_value_that_has_reached_a_host_outlives_its_senders(start, connect):
+    nodes = start(3, expel_after=10).nodes
+    sender, receiver = acquainted(connect, nodes)
+    array = noise(800)
+    handle = sender.put(array)
+    handle.fetch()
+    await_stats(sender, values=0)
+    with paused(nodes[1].pid):
+        sender.send(receiver, handle)
+        sender.send(receiver, "the next")
+        # A node writes to its links at the end of a turn, and these calls take a turn each.
+        for _ in range(3):
+            handle.fetch()
+        with paused(nodes[0].pid):
+            os.kill(nodes[1].pid, signal.SIGCONT)
+            assert np.array_equal(receiver.recv(timeout=30).body.fetch(), array)
+            assert receiver.recv(timeout=10).body == "the next"
+
+
+@pytest.mark.parametrize("nbytes", [1000, 100_000], ids=["carried", "long body"])
+def test_a_drain_waits_for_the_mail_that_its_host_has_yet_to_deliver(start, connect, nbytes):
+    nodes = start(4).nodes
+    sender, receiver = acquainted(connect, nodes)
+    handle = sender.put(b"x" * 1000)
+    handle.fetch()
+    command("drain", node=nodes[0])
+    with paused(nodes[1].pid):
+        sender.send(receiver, (handle, bytes(nbytes)))
+        sender.close()
+        drain = subprocess.Popen([MOORINGS, "drain", "--node", nodes[0].address])
+        with pytest.raises(subprocess.TimeoutExpired):
+            drain.wait(2)
+    assert drain.wait(60) == 0
+    nodes[0].kill()
+    handle, padding = receiver.recv(timeout=10).body
+    assert (bytes(handle.fetch()), padding) == (b"x" * 1000, bytes(nbytes))

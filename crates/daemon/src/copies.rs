@@ -9,7 +9,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use moorings_protocol::{Host, LONG_PUT_BYTES, Node, NodeId, Purpose, Slab, Table, Time, ValueId};
+use moorings_protocol::{
+    Body, Host, LONG_PUT_BYTES, Node, NodeId, Purpose, Slab, Table, Time, ValueId,
+};
 use moorings_shm::{Blob, Room, store::Prefix};
 use moorings_transport::{Peer, Pull, PullId, Transport};
 use rustc_hash::FxHashMap;
@@ -60,6 +62,8 @@ struct Wanted {
     sources: Vec<NodeId>,
     purpose: Purpose,
     pull: Option<Pull>,
+    /// The bytes themselves, if they came with a parcel. They then wait only for room.
+    enclosed: Option<Body>,
     lacks_room: bool,
 }
 
@@ -180,11 +184,18 @@ impl Copies {
     ) {
         let wanted = self.wanted.entry(value).or_insert_with(|| {
             self.wanted_bytes += size;
-            Wanted { size, sources: Vec::new(), purpose, pull: None, lacks_room: false }
+            Wanted {
+                size,
+                sources: Vec::new(),
+                purpose,
+                pull: None,
+                enclosed: None,
+                lacks_room: false,
+            }
         });
         let old_sources = replace(&mut wanted.sources, sources);
         let was_running = self.repairs.forget(value, size, &old_sources);
-        wanted.purpose = purpose;
+        (wanted.purpose, wanted.enclosed) = (purpose, None);
         match &wanted.pull {
             Some(pull) => {
                 pull.set_sources(peers::among(&wanted.sources, host));
@@ -194,6 +205,19 @@ impl Copies {
             }
             None => self.seek(value, 0, host),
         }
+    }
+
+    /// Takes bytes that have come with a parcel, in place of any pull.
+    pub fn unpack(&mut self, value: ValueId, bytes: Body, host: &mut Host) {
+        self.stop_wanting(value);
+        let (size, purpose) = (bytes.len() as u64, Purpose::Fetch);
+        let (sources, enclosed) = (Vec::new(), Some(bytes));
+        self.wanted_bytes += size;
+        self.wanted.insert(
+            value,
+            Wanted { size, sources, purpose, pull: None, enclosed, lacks_room: false },
+        );
+        self.seek(value, 0, host);
     }
 
     pub fn on_pulled(&mut self, value: ValueId, blob: Blob, host: &mut Host) {
@@ -288,7 +312,7 @@ impl Copies {
 
     fn start_pull(&mut self, value: ValueId, limit: Room, host: &mut Host) {
         let Some(wanted) = self.wanted.get_mut(&value).filter(|w| w.pull.is_none()) else { return };
-        let Some(room) = self.allocator.allocate(wanted.size, limit) else {
+        let Some(mut room) = self.allocator.allocate(wanted.size, limit) else {
             if wanted.purpose == Purpose::Repair {
                 return self.repairs.found_no_room(value, wanted.size);
             }
@@ -306,6 +330,10 @@ impl Copies {
         };
         if take(&mut wanted.lacks_room) && wanted.purpose == Purpose::Backup {
             host.node_mut().into_iter().for_each(|node| node.found_room(value));
+        }
+        if let Some(bytes) = wanted.enclosed.take() {
+            room.as_mut_slice().copy_from_slice(&bytes);
+            return self.on_pulled(value, room.freeze(), host);
         }
         let peers = peers::among(&wanted.sources, host);
         let pull = match wanted.purpose {

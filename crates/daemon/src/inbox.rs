@@ -8,7 +8,7 @@ use std::{
 
 use mio::{Poll, Waker};
 use moorings_ipc::{Failure, Outcome};
-use moorings_protocol::{Change, NodeId, RegistryReply, View, WorkerId};
+use moorings_protocol::{Change, NodeId, RegistryReply, SentMail, View, WorkerId};
 
 use crate::{
     poller::Source, publications::Finding, spills::DiskEvent, survey::Question, workers::Attached,
@@ -42,6 +42,8 @@ pub enum Input {
     },
     /// For each of these members, what `Host::sound_out` says.
     SoundOut(Vec<NodeId>, mpsc::Sender<Vec<Option<u64>>>),
+    SentMail(mpsc::Sender<SentMail>),
+    HasDelivered(SentMail, mpsc::Sender<bool>),
     Order(Change),
     /// Leave the cluster, and then stop.
     Stop,

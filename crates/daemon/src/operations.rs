@@ -359,7 +359,25 @@ impl<'a> Cluster<'a> {
                 return Err(refused(message));
             }
             Ok(view.groups.values().all(|group| !group.names(me)))
-        })
+        })?;
+        self.await_deliveries()
+    }
+
+    /// Waits for the mail that has been sent so far. This host may have the only bytes of it.
+    fn await_deliveries(&self) -> Result<()> {
+        let sent = self.inbox.ask(Input::SentMail).ok_or_else(not_a_member)?;
+        loop {
+            let has_delivered = self.inbox.ask(|reply| Input::HasDelivered(sent.clone(), reply));
+            // An expulsion also leaves nothing to deliver.
+            Self::reach(self.inbox)
+                .ok()
+                .filter(|now| now.me == self.me)
+                .ok_or_else(not_a_member)?;
+            if has_delivered == Some(true) {
+                return Ok(());
+            }
+            thread::sleep(POLL_INTERVAL);
+        }
     }
 
     fn expel(&self, host: &str, is_dead: bool) -> Result<Expulsion> {

@@ -41,7 +41,7 @@ pub(crate) enum Signal {
     StartOver(ValueId),
     /// The last holder on this node has let go of it.
     Unheld(ValueId),
-    CarriedBytesArrived,
+    CarriedBytesArrived(ValueId),
     /// A ticket call is about to fail because this value is lost.
     CallLost(ValueId),
     /// This node keeps the value, so it needs the bytes.

@@ -20,7 +20,7 @@ use std::{
 use smallvec::smallvec;
 
 use crate::{
-    Event, Flaw, Handle, Holder, LocalHold, Message, NodeId, Outcome, Purpose, Reason, Table,
+    Body, Event, Flaw, Handle, Holder, LocalHold, Message, NodeId, Outcome, Purpose, Reason, Table,
     ValueId,
     context::{CallKey, Context, Signal},
     holder::{Entries, Handoff, HoldKind},
@@ -44,9 +44,9 @@ struct LocalCopy {
     bytes: Bytes,
     keeping: Keeping,
     carriers: Entries,
-    fetches: Vec<CallKey>,
-    /// Handoffs of carried handles, which will be covered when the bytes are here.
-    arriving: Vec<Handoff>,
+    fetches: BTreeSet<CallKey>,
+    /// Handoffs of carried handles, by sender, which will be covered when the bytes are here.
+    arriving: BTreeMap<NodeId, Vec<u64>>,
     /// The member that aimed a put at this host. It says when it no longer has the value.
     expected_from: Option<NodeId>,
 }
@@ -57,6 +57,8 @@ enum Bytes {
     Wanted,
     /// What the driver was last asked to do.
     Pulling(Vec<NodeId>, Purpose),
+    /// They came with a parcel, and the driver has yet to store them.
+    Enclosed,
     Here,
 }
 
@@ -76,6 +78,12 @@ impl LocalCopy {
 
     fn is_awaited_by_a_worker(&self) -> bool {
         self.carriers.is_held() || !self.fetches.is_empty()
+    }
+
+    fn cover_arriving(&mut self, cx: &mut Context) {
+        for (sender, numbers) in take(&mut self.arriving) {
+            numbers.into_iter().for_each(|n| cx.signal(Signal::Cover((sender, n), self.size)));
+        }
     }
 }
 
@@ -118,7 +126,7 @@ impl Copies {
         if self.refuses(handle) {
             return self.end_fetch(cx, key, Err(Reason::ValueLost));
         }
-        self.copy_of(handle).fetches.push(key);
+        self.copy_of(handle).fetches.insert(key);
         cx.signal(Signal::Review(handle.value));
     }
 
@@ -151,10 +159,21 @@ impl Copies {
     }
 
     /// The sender of a carried handle may have the only bytes, so it holds on until they are here.
-    pub fn cover_once_here(&mut self, cx: &mut Context, handle: Handle, handoff: Handoff) {
+    pub fn on_handoff(
+        &mut self,
+        cx: &mut Context,
+        handle: Handle,
+        handoff @ (sender, number): Handoff,
+        enclosed: Option<Body>,
+    ) {
         let is_here = self.has(handle.value);
         if !is_here {
-            self.copy_of(handle).arriving.push(handoff);
+            let copy = self.copy_of(handle);
+            copy.arriving.entry(sender).or_default().push(number);
+            if let Some(bytes) = enclosed.filter(|_| copy.bytes != Bytes::Enclosed) {
+                copy.bytes = Bytes::Enclosed;
+                cx.emit(Event::Unpack { value: handle.value, bytes });
+            }
             cx.signal(Signal::Review(handle.value));
         }
         if is_here || cx.has(Flaw::CarriedWithoutBytes) {
@@ -182,6 +201,7 @@ impl Copies {
         let Some(copy) = self.copies.get(&value) else { return };
         match (copy.is_needed(), copy.bytes == Bytes::Here) {
             (true, true) => self.serve_waiting(cx, value),
+            (true, false) if copy.bytes == Bytes::Enclosed && copy.carriers.is_held() => {}
             (true, false) => self.seek(cx, value),
             (false, false) if copy.expected_from.is_some() => self.seek(cx, value),
             (false, true) if copy.expected_from.is_some() || is_held() => {}
@@ -279,10 +299,8 @@ impl Copies {
         }
         let copy = self.copies.get_mut(&value).expect("the caller has seen it");
         if !copy.arriving.is_empty() {
-            take(&mut copy.arriving)
-                .into_iter()
-                .for_each(|h| cx.signal(Signal::Cover(h, copy.size)));
-            cx.signal(Signal::CarriedBytesArrived);
+            copy.cover_arriving(cx);
+            cx.signal(Signal::CarriedBytesArrived(value));
         }
         for key in take(&mut copy.fetches) {
             self.end_fetch(cx, key, Ok(Outcome::Fetched(value)));
@@ -305,7 +323,7 @@ impl Copies {
             _ => keepers_to_ask(cx, value),
         };
         let mut sources = Vec::new();
-        for source in copy.arriving.iter().map(|(sender, _)| *sender).chain(keepers) {
+        for source in copy.arriving.keys().copied().chain(keepers) {
             sources.extend((cx.is_member(source) && !sources.contains(&source)).then_some(source));
         }
         if sources.is_empty() {
@@ -332,9 +350,7 @@ impl Copies {
 
     fn end_fetch(&mut self, cx: &mut Context, key: CallKey, result: Result<Outcome, Reason>) {
         let Some(handle) = self.fetches.remove(&key) else { return };
-        self.copies
-            .entry(handle.value)
-            .and_modify(|copy| copy.fetches.retain(|other| *other != key));
+        self.copies.entry(handle.value).and_modify(|copy| _ = copy.fetches.remove(&key));
         // In this order, so that the driver hears of the result before any discard.
         cx.finish(key, result);
         cx.signal(Signal::Release(smallvec![handle], Holder::Worker(key.0), HoldKind::Transit));
@@ -342,10 +358,10 @@ impl Copies {
     }
 
     fn discard(&mut self, cx: &mut Context, value: ValueId) {
-        let copy = self.copies.remove(&value).expect("the caller has seen it");
+        let mut copy = self.copies.remove(&value).expect("the caller has seen it");
         assert!(!copy.is_needed(), "{value} is still needed");
         cx.emit(Event::Discard(value));
-        copy.arriving.into_iter().for_each(|handoff| cx.signal(Signal::Cover(handoff, copy.size)));
+        copy.cover_arriving(cx);
     }
 }
 
@@ -353,6 +369,11 @@ impl Copies {
 impl Copies {
     pub fn has(&self, value: ValueId) -> bool {
         self.size_of(value).is_some()
+    }
+
+    /// Whether the bytes are here, or wait on this host for room.
+    pub fn is_at_hand(&self, value: ValueId) -> bool {
+        self.copies.get(&value).is_some_and(|c| matches!(c.bytes, Bytes::Here | Bytes::Enclosed))
     }
 
     /// Absent unless the bytes are here.

@@ -36,6 +36,18 @@ pub enum Event {
         sources: Vec<NodeId>,
         purpose: Purpose,
     },
+    /// Give this carried value's bytes to [`crate::Host::enclose`] before taking another event, so
+    /// that they go ahead of its parcel. If they don't, the receiver pulls them.
+    Enclose {
+        to: NodeId,
+        value: ValueId,
+    },
+    /// These came with a parcel, and replace any pull. Store them as soon as there is room, whatever
+    /// becomes of their sender, and call [`crate::Node::pulled`].
+    Unpack {
+        value: ValueId,
+        bytes: Body,
+    },
     /// Stop pulling and serving the value. Its memory is free once no worker has it pinned.
     Discard(ValueId),
 

@@ -14,7 +14,7 @@ use crate::{
     RegistryReply, RegistryRequest, Seen, Settings, Stall, Store, TicketId, Time, ValueId, View,
     change_requests::ChangeRequests,
     context::QUEUE_KEPT,
-    link::Link,
+    link::{Link, Place},
     membership::{Finding, Membership},
     reach::{LOOK_EVERY, Leases, Reach},
     reopening::Reopening,
@@ -48,6 +48,10 @@ pub struct Traffic {
     pub messages: u64,
     pub bytes: u64,
 }
+
+/// All the mail that a host had sent at some moment: for each peer, the last parcel and handoff.
+#[derive(Clone, Debug)]
+pub struct SentMail(Vec<(NodeId, Place, u64)>);
 
 #[derive(Clone, Debug, Hash)]
 pub struct Host {
@@ -265,7 +269,7 @@ impl Host {
             self.next_look = Some(self.now);
         }
         if link.owes_acknowledgement_now() {
-            self.transmit(from, 0, None);
+            self.acknowledge(from);
         }
         self.note_relief(from, was_full);
         self.handle_host_message(from);
@@ -280,6 +284,35 @@ impl Host {
             _ => None,
         });
         self.node.as_ref().inspect(|node| node.expect(handles.map(|handle| handle.value)));
+    }
+
+    /// The answer to an [`Event::Enclose`].
+    pub fn enclose(&mut self, to: NodeId, value: ValueId, bytes: &[u8]) {
+        let Some(view) = self.node.as_ref().map(|node| node.view().number) else { return };
+        if self.links.entry(to).or_default().can_enclose(bytes.len()) {
+            self.transmit(to, view, Some(Message::Enclosure { value, bytes: bytes.into() }));
+        }
+    }
+
+    pub fn sent_mail(&self) -> SentMail {
+        let handoffs = |peer| self.node.as_ref().map_or(0, |node| node.handoffs_to(peer));
+        SentMail(
+            self.links.iter().map(|(p, link)| (*p, link.last_parcel(), handoffs(*p))).collect(),
+        )
+    }
+
+    /// Whether this host could stop without any of that mail being lost. Ask until it could.
+    pub fn has_delivered(&mut self, SentMail(sent): &SentMail) -> bool {
+        let mut has_delivered = true;
+        for &(peer, parcel, handoffs) in sent {
+            if self.links.get(&peer).is_some_and(|link| !link.peer_has_handled(parcel)) {
+                // The acknowledgement will say which view it has.
+                self.probe(peer);
+                has_delivered = false;
+            }
+            has_delivered &= self.node.as_ref().is_some_and(|n| !n.owes_bytes(peer, handoffs));
+        }
+        has_delivered
     }
 
     /// The next peer that has new [`Self::unwritten`] bytes.
@@ -332,8 +365,12 @@ impl Host {
         }
     }
 
+    fn acknowledge(&mut self, peer: NodeId) {
+        self.transmit(peer, self.node.as_ref().map_or(0, |node| node.view().number), None);
+    }
+
     fn transmit(&mut self, to: NodeId, view: u64, message: Option<Message>) {
-        let is_parcel = matches!(message, Some(Message::Parcel(_)));
+        let is_parcel = matches!(message, Some(Message::Parcel(_) | Message::Enclosure { .. }));
         let link = self.links.entry(to).or_default();
         let length = link.push(view, message);
         if !is_parcel {
@@ -480,7 +517,7 @@ impl Host {
         self.collect_node_events();
         for peer in peers {
             if self.links.get(&peer).is_some_and(Link::owes_acknowledgement) {
-                self.transmit(peer, 0, None);
+                self.acknowledge(peer);
             }
         }
     }

@@ -63,7 +63,7 @@ mod withdrawals;
 pub use ahead::RUN;
 pub use event::{Event, Misuse, Outcome, Purpose, Reason};
 pub use holder::{Holder, LocalHold};
-pub use host::{Host, HostEvent, Traffic};
+pub use host::{Host, HostEvent, SentMail, Traffic};
 pub use keeper::Store;
 pub use link::LinkError;
 pub use membership::{Lease, Mismatch, RegistryReply, RegistryRequest, Seen, Stall};

@@ -19,6 +19,10 @@ const BACKLOG_LIMIT: usize = 4 << 20;
 /// The links to peers that don't answer share this much more. It has to last until a dead one is expelled.
 const EXTRA_FOR_THE_UNHEARD: usize = 128 << 20;
 
+/// Carried values go with their parcels unless the link would then keep more than this. Senders are
+/// throttled long before, but one message can carry gigabytes, and go to every host.
+const ENCLOSING_LIMIT: usize = 32 << 20;
+
 /// After this many messages an acknowledgement goes without waiting for the window.
 const ACKNOWLEDGE_EVERY: u64 = 64;
 
@@ -56,12 +60,21 @@ pub(crate) struct Link {
     pub view_asked_for: u64,
     /// What is left of this link's share of [`EXTRA_FOR_THE_UNHEARD`].
     extra_backlog: usize,
+    last_parcel: Place,
+    /// The latest view that the peer is known to have.
+    peers_view: u64,
 }
+
+/// A message's number on its link, and the view that the peer needs to handle it.
+pub(crate) type Place = (u64, u64);
 
 impl Link {
     /// Queues a message, or a bare acknowledgement. Returns the frame's length.
     pub fn push(&mut self, view: u64, message: Option<Message>) -> usize {
         self.sent += u64::from(message.is_some());
+        if let Some(Message::Parcel(_)) = message {
+            self.last_parcel = (self.sent, view);
+        }
         self.received_told = self.received;
         let start = self.outgoing.len();
         let frame = Frame { received: self.received, sent: self.sent, view, message };
@@ -77,6 +90,7 @@ impl Link {
             return Err(LinkError::Gap);
         }
         self.acknowledged = self.acknowledged.max(frame.received);
+        self.peers_view = self.peers_view.max(frame.view);
         self.forget_acknowledged();
         let Some(message) = frame.message else { return Ok(()) };
         if frame.sent <= self.received && !settings.has(Flaw::AcceptDuplicates) {
@@ -127,6 +141,19 @@ impl Link {
 
     pub fn backlog(&self) -> usize {
         self.outgoing.len() - self.forgotten
+    }
+
+    pub fn can_enclose(&self, length: usize) -> bool {
+        self.backlog() + length <= ENCLOSING_LIMIT
+    }
+
+    pub fn last_parcel(&self) -> Place {
+        self.last_parcel
+    }
+
+    /// A peer acknowledges even a message that must wait for a later view, and may yet throw it away.
+    pub fn peer_has_handled(&self, (number, view): Place) -> bool {
+        self.acknowledged >= number && self.peers_view >= view
     }
 
     pub fn is_full(&self) -> bool {

@@ -1,17 +1,19 @@
 //! This node's workers, and the parcels between workers.
 //!
 //! Invariants: the parcels from one worker to another are opened once and in order, and none before
-//! the bytes of what it carries are here. A sender that was throttled is resumed as soon as its
+//! the bytes of what it carries are here. A message that has reached this host with those bytes is
+//! opened whatever becomes of its sender. A sender that was throttled is resumed as soon as its
 //! receiver and the link have room, or the receiver is gone. A receiver that follows a sender is told
 //! that it is exhausted only after the last of its parcels, and as soon as that is so.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     mem::take,
+    ops::RangeBounds,
 };
 
 use crate::{
-    Content, Event, Flaw, Message, NodeId, Outcome, Parcel, Reason, ValueId, WorkerId,
+    Body, Content, Event, Flaw, Message, NodeId, Outcome, Parcel, Reason, ValueId, WorkerId,
     context::{CallKey, Context, Signal},
     holder::HoldKind,
     withdrawals::Share,
@@ -25,11 +27,31 @@ pub(crate) struct Mail {
     mailboxes: BTreeMap<u32, Mailbox>,
     /// One for every member, this node included.
     flows: BTreeMap<NodeId, Flow>,
-    /// Parcels, by receiver and sender, that wait for carried bytes or behind one that does.
-    held_back: BTreeMap<(u32, WorkerId), VecDeque<Parcel>>,
+    /// Parcels that wait for carried bytes, or behind one that does.
+    held_back: BTreeMap<Pair, HeldBack>,
+    /// Each of those pairs, under the one value that its first parcel waits for now.
+    awaited: BTreeSet<(ValueId, Pair)>,
     awaiting_receipts: BTreeMap<CallKey, Receipts>,
     /// By sender and receiver, whether that sender has gone.
     followed: BTreeMap<(WorkerId, u32), bool>,
+}
+
+/// A receiver here, and a sender anywhere.
+type Pair = (u32, WorkerId);
+
+const FIRST_PAIR: Pair = (0, WorkerId { node: NodeId(0), index: 0 });
+
+#[derive(Clone, Debug, Default, Hash)]
+struct HeldBack {
+    parcels: VecDeque<Parcel>,
+    /// Which of the first parcel's handles it waits for. Those before need no second look.
+    lacking: usize,
+}
+
+impl HeldBack {
+    fn awaited(&self) -> ValueId {
+        self.parcels[0].handles[self.lacking].value
+    }
 }
 
 /// The driver keeps the messages themselves.
@@ -47,7 +69,7 @@ impl Mailbox {
     }
 }
 
-/// Back-pressure from one peer.
+/// Back-pressure from one peer, and what has come from it for its next parcel.
 #[derive(Clone, Debug, Default, Hash)]
 struct Flow {
     is_link_full: bool,
@@ -55,6 +77,7 @@ struct Flow {
     /// Both have pairs of a sender here and a receiver there.
     deferred: BTreeSet<(u32, u32)>,
     throttled: BTreeSet<(u32, u32)>,
+    enclosed: BTreeMap<ValueId, Body>,
 }
 
 impl Flow {
@@ -88,8 +111,12 @@ impl Mail {
     }
 
     pub fn remove_worker(&mut self, cx: &mut Context, worker: u32) {
-        for (sender, parcel) in self.take_held_back(cx, |receiver, _| receiver == worker) {
-            return_parcel(cx, sender.node, &parcel);
+        let pairs = self.held_back.range((worker, FIRST_PAIR.1)..).map(|(pair, _)| *pair);
+        for pair in pairs.take_while(|pair| pair.0 == worker).collect::<Vec<_>>() {
+            for parcel in self.take_held_back(pair) {
+                self.discard(cx, &parcel);
+                return_parcel(cx, pair.1.node, &parcel);
+            }
         }
         self.mailboxes.remove(&worker);
         self.awaiting_receipts.retain(|key, _| key.0 != worker);
@@ -111,12 +138,21 @@ impl Mail {
         self.mailboxes.len()
     }
 
-    /// Ends the waits on the nodes that were expelled. What they sent that is held back never arrives.
-    pub fn install(&mut self, cx: &mut Context) {
+    /// Ends the waits on the nodes that were expelled. `is_at_hand` says whether a value's bytes have
+    /// reached this host, and `is_here` whether they are in its store too.
+    pub fn install(
+        &mut self,
+        cx: &mut Context,
+        is_here: impl Fn(ValueId) -> bool,
+        is_at_hand: impl Fn(ValueId) -> bool,
+    ) {
         for node in
             self.flows.keys().copied().filter(|node| !cx.is_member(*node)).collect::<Vec<_>>()
         {
-            self.take_held_back(cx, |_, sender| sender.node == node);
+            let pairs = self.held_back.keys().copied().filter(|(_, sender)| sender.node == node);
+            for pair in pairs.collect::<Vec<_>>() {
+                self.keep_only_whole_messages(cx, pair, &is_here, &is_at_hand);
+            }
             self.update_flow(cx, node, |flow| {
                 (flow.is_link_full, flow.congested, flow.deferred) = Default::default()
             });
@@ -137,14 +173,16 @@ impl Mail {
             });
         }
         cx.view().members.keys().for_each(|member| _ = self.flows.entry(*member).or_default());
-        self.tell_followers(cx);
+        self.tell_followers(cx, ..);
     }
 
     /// Entries in every table, but for the mailboxes.
     pub fn len(&self) -> usize {
-        let len = |flow: &Flow| flow.congested.len() + flow.deferred.len() + flow.throttled.len();
+        let len =
+            |f: &Flow| f.congested.len() + f.deferred.len() + f.throttled.len() + f.enclosed.len();
         let in_flows: usize = self.flows.values().map(len).sum();
-        in_flows + self.held_back.len() + self.awaiting_receipts.len() + self.followed.len()
+        let held_back = self.held_back.len() + self.awaited.len();
+        in_flows + held_back + self.awaiting_receipts.len() + self.followed.len()
     }
 }
 
@@ -244,10 +282,9 @@ impl Mail {
             flow.congested.remove(&worker.index);
             flow.deferred.retain(|(_, receiver)| *receiver != worker.index);
         });
-        let followers = self.followed.range_mut((worker, 0)..=(worker, u32::MAX));
-        if followers.map(|(_, is_gone)| *is_gone = true).count() > 0 {
-            self.tell_followers(cx);
-        }
+        let followers = (worker, 0)..=(worker, u32::MAX);
+        self.followed.range_mut(followers.clone()).for_each(|(_, is_gone)| *is_gone = true);
+        self.tell_followers(cx, followers);
     }
 
     pub fn set_link_full(&mut self, cx: &mut Context, peer: NodeId, is_full: bool) {
@@ -275,6 +312,15 @@ impl Mail {
 
 /// Receiving. `is_here` says whether this host has a value's bytes.
 impl Mail {
+    pub fn on_enclosure(&mut self, from: NodeId, value: ValueId, bytes: Body) {
+        self.flows.entry(from).and_modify(|flow| _ = flow.enclosed.insert(value, bytes));
+    }
+
+    /// The bytes that belong to the parcel which has just come from this node.
+    pub fn take_enclosed(&mut self, from: NodeId) -> BTreeMap<ValueId, Body> {
+        self.flows.get_mut(&from).map(|flow| take(&mut flow.enclosed)).unwrap_or_default()
+    }
+
     /// If the receiver is here, the caller has acquired the parcel's handles for it.
     pub fn on_parcel(
         &mut self,
@@ -290,32 +336,37 @@ impl Mail {
         if mailbox.is_congested() && mailbox.warned.insert(from) {
             cx.tell(from, Message::Congested { receiver, congested: true });
         }
-        if can_open(cx, &parcel, &is_here) && !self.held_back.contains_key(&(receiver, sender)) {
-            open(cx, sender, parcel);
+        let pair = (receiver, sender);
+        if let Some(queue) = self.held_back.get_mut(&pair) {
+            queue.parcels.push_back(parcel);
+        } else if let Some(lacking) = first_lacking(cx, &parcel, 0, is_here) {
+            self.hold_back(pair, HeldBack { parcels: [parcel].into(), lacking });
         } else {
-            mailbox.held_back += 1;
-            self.held_back.entry((receiver, sender)).or_default().push_back(parcel);
+            return open(cx, sender, parcel);
         }
+        self.update_mailbox(cx, receiver, |mailbox| mailbox.held_back += 1);
     }
 
-    /// Opens the parcels whose carried bytes have now all arrived.
-    pub fn open_held_back(&mut self, cx: &mut Context, is_here: impl Fn(ValueId) -> bool) {
-        for (pair @ (receiver, sender), mut queue) in take(&mut self.held_back) {
-            let ready = queue.iter().take_while(|parcel| can_open(cx, parcel, &is_here)).count();
-            queue.drain(..ready).for_each(|parcel| open(cx, sender, parcel));
-            self.update_mailbox(cx, receiver, |mailbox| mailbox.held_back -= ready);
-            if !queue.is_empty() {
-                self.held_back.insert(pair, queue);
-            }
+    /// Opens the parcels that lacked only this value's bytes.
+    pub fn on_arrived(
+        &mut self,
+        cx: &mut Context,
+        value: ValueId,
+        is_here: impl Fn(ValueId) -> bool,
+    ) {
+        let waiting = self.awaited.range((value, FIRST_PAIR)..).take_while(|key| key.0 == value);
+        for key @ (_, pair) in waiting.copied().collect::<Vec<_>>() {
+            self.awaited.remove(&key);
+            let queue = self.held_back.remove(&pair).expect("only a parcel awaits a value");
+            self.open_or_hold_back(cx, pair, queue, &is_here);
         }
-        self.tell_followers(cx);
     }
 
     /// `is_gone` if this node has been told so. Otherwise it asks, since it may have missed that.
     pub fn follow(&mut self, cx: &mut Context, receiver: u32, sender: WorkerId, is_gone: bool) {
         *self.followed.entry((sender, receiver)).or_default() |= is_gone;
         match is_gone || cx.view().has_expelled(sender.node) {
-            true => self.tell_followers(cx),
+            true => self.tell_followers(cx, (sender, receiver)..=(sender, receiver)),
             false => cx.tell(sender.node, Message::Inquire { worker: sender.index }),
         }
     }
@@ -326,41 +377,75 @@ impl Mail {
         }
     }
 
-    fn tell_followers(&mut self, cx: &mut Context) {
-        self.followed.retain(|&(sender, receiver), is_gone| {
-            let is_exhausted = (*is_gone || cx.view().has_expelled(sender.node))
-                && !self.held_back.contains_key(&(receiver, sender));
-            if is_exhausted {
-                cx.emit(Event::Exhausted { receiver: cx.worker(receiver), sender });
-            }
-            !is_exhausted
+    fn tell_followers(&mut self, cx: &mut Context, among: impl RangeBounds<(WorkerId, u32)>) {
+        let exhausted = self.followed.range(among).filter(|&(&(sender, receiver), is_gone)| {
+            (*is_gone || cx.view().has_expelled(sender.node))
+                && !self.held_back.contains_key(&(receiver, sender))
         });
+        for key @ (sender, receiver) in exhausted.map(|(key, _)| *key).collect::<Vec<_>>() {
+            self.followed.remove(&key);
+            cx.emit(Event::Exhausted { receiver: cx.worker(receiver), sender });
+        }
     }
 
     pub fn set_mailbox_full(&mut self, cx: &mut Context, worker: u32, is_full: bool) {
         self.update_mailbox(cx, worker, |mailbox| mailbox.is_full = is_full);
     }
 
-    /// Removes the parcels that are held back for some pairs of workers, and lets go of their handles.
-    fn take_held_back(
+    fn open_or_hold_back(
         &mut self,
         cx: &mut Context,
-        test: impl Fn(u32, WorkerId) -> bool,
-    ) -> Vec<(WorkerId, Parcel)> {
-        let pairs: Vec<_> = self.held_back.keys().copied().filter(|p| test(p.0, p.1)).collect();
-        let mut taken = Vec::new();
-        for pair @ (receiver, sender) in pairs {
-            for parcel in self.held_back.remove(&pair).unwrap_or_default() {
-                cx.signal(Signal::Release(
-                    parcel.handles.clone(),
-                    parcel.holder(),
-                    HoldKind::Handle,
-                ));
-                self.update_mailbox(cx, receiver, |mailbox| mailbox.held_back -= 1);
-                taken.push((sender, parcel));
+        pair @ (receiver, sender): Pair,
+        HeldBack { mut parcels, lacking: mut start }: HeldBack,
+        is_here: impl Fn(ValueId) -> bool,
+    ) {
+        while let Some(parcel) = parcels.pop_front() {
+            if let Some(lacking) = first_lacking(cx, &parcel, take(&mut start), &is_here) {
+                parcels.push_front(parcel);
+                return self.hold_back(pair, HeldBack { parcels, lacking });
+            }
+            open(cx, sender, parcel);
+            self.update_mailbox(cx, receiver, |mailbox| mailbox.held_back -= 1);
+        }
+        self.tell_followers(cx, (sender, receiver)..=(sender, receiver));
+    }
+
+    /// The sender has been expelled, so a message that was still to be pulled never arrives, nor any
+    /// after it. Its tickets were never confirmed, and must not overtake their withdrawals.
+    fn keep_only_whole_messages(
+        &mut self,
+        cx: &mut Context,
+        pair: Pair,
+        is_here: impl Fn(ValueId) -> bool,
+        is_at_hand: impl Fn(ValueId) -> bool,
+    ) {
+        let (mut whole, mut has_gap) = (HeldBack::default(), false);
+        for parcel in self.take_held_back(pair) {
+            let is_message = matches!(parcel.content, Content::Body(_));
+            has_gap |= is_message && first_lacking(cx, &parcel, 0, &is_at_hand).is_some();
+            match is_message && !has_gap {
+                true => whole.parcels.push_back(parcel),
+                false => self.discard(cx, &parcel),
             }
         }
-        taken
+        self.open_or_hold_back(cx, pair, whole, is_here);
+    }
+
+    fn hold_back(&mut self, pair: Pair, queue: HeldBack) {
+        self.awaited.insert((queue.awaited(), pair));
+        self.held_back.insert(pair, queue);
+    }
+
+    fn take_held_back(&mut self, pair: Pair) -> VecDeque<Parcel> {
+        let queue = self.held_back.remove(&pair).expect("the caller has seen it");
+        self.awaited.remove(&(queue.awaited(), pair));
+        queue.parcels
+    }
+
+    /// Lets go of a parcel that was held back.
+    fn discard(&mut self, cx: &mut Context, parcel: &Parcel) {
+        cx.signal(Signal::Release(parcel.handles.clone(), parcel.holder(), HoldKind::Handle));
+        self.update_mailbox(cx, parcel.receiver, |mailbox| mailbox.held_back -= 1);
     }
 
     fn update_mailbox(
@@ -380,9 +465,16 @@ impl Mail {
     }
 }
 
-fn can_open(cx: &Context, parcel: &Parcel, is_here: impl Fn(ValueId) -> bool) -> bool {
-    parcel.handles.iter().all(|handle| !handle.carried || is_here(handle.value))
-        || cx.has(Flaw::CarriedWithoutBytes)
+/// The first of the parcel's handles, from `start` on, that is carried and has no bytes.
+fn first_lacking(
+    cx: &Context,
+    parcel: &Parcel,
+    start: usize,
+    has_bytes: impl Fn(ValueId) -> bool,
+) -> Option<usize> {
+    let lacks =
+        |index: &usize| parcel.handles[*index].carried && !has_bytes(parcel.handles[*index].value);
+    (start..parcel.handles.len()).find(lacks).filter(|_| !cx.has(Flaw::CarriedWithoutBytes))
 }
 
 fn open(cx: &mut Context, sender: WorkerId, Parcel { receiver, handles, content, .. }: Parcel) {
@@ -427,27 +519,75 @@ fn return_parcel(cx: &mut Context, from: NodeId, parcel: &Parcel) {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
     use super::*;
     use crate::{Change, Handle, fixture::*};
 
     #[test]
     fn a_parcel_waits_for_its_carried_bytes_and_only_its_senders_later_ones_wait_with_it() {
         let (mut mail, mut cx) = (Mail::default(), context(A));
-        mail.install(&mut cx);
+        mail.install(&mut cx, |_| false, |_| false);
         mail.add_worker(7);
         for (byte, (sender, carried)) in (0..).zip([(1, true), (1, false), (2, false)]) {
             let (handles, body) = (vec![Handle { carried, ..handle(1) }].into(), vec![byte].into());
             let parcel = Parcel { sender, receiver: 7, handles, content: Content::Body(body) };
             mail.on_parcel(&mut cx, B, parcel, |_| false);
         }
-        mail.open_held_back(&mut cx, |_| true);
+        mail.on_arrived(&mut cx, handle(1).value, |_| true);
         let byte = |event| if let Event::Deliver { body, .. } = event { body[0] } else { 9 };
         assert_eq!((cx.events().into_iter().map(byte).collect(), mail.len()), (vec![2, 0, 1], 0));
     }
 
+    fn carrying(sender: u32, serials: impl Iterator<Item = u64>) -> Parcel {
+        let handles = serials.map(|serial| Handle { carried: true, ..handle(serial) }).collect();
+        Parcel { sender, receiver: 7, handles, content: Content::Body(vec![0].into()) }
+    }
+
+    /// Values 1 to `count` arrive in turn. Says how often the mail asked whether one was here.
+    fn looks_until_all_are_open(count: u64, parcels: Vec<Parcel>) -> u64 {
+        let ((mut mail, mut cx), looks, sent) = (mail_with_worker_7(), Cell::new(0), parcels.len());
+        parcels.into_iter().for_each(|parcel| mail.on_parcel(&mut cx, B, parcel, |_| false));
+        for serial in 1..=count {
+            mail.on_arrived(&mut cx, handle(serial).value, |value| {
+                looks.set(looks.get() + 1);
+                value <= handle(serial).value
+            });
+        }
+        let delivered = cx.events().into_iter().filter(|e| matches!(e, Event::Deliver { .. }));
+        assert_eq!((delivered.count(), mail.len()), (sent, 0));
+        looks.get()
+    }
+
+    #[test]
+    fn an_arrival_does_not_look_through_a_long_parcel_again() {
+        assert!(looks_until_all_are_open(1000, vec![carrying(1, 1..=1000)]) <= 2000);
+    }
+
+    #[test]
+    fn an_arrival_looks_only_at_the_parcels_that_await_it() {
+        let parcels = (1..=1000).map(|n| carrying(n as u32, n..=n)).collect();
+        assert!(looks_until_all_are_open(1000, parcels) <= 2000);
+    }
+
+    #[test]
+    fn an_expelled_senders_messages_are_opened_as_far_as_their_bytes_have_come() {
+        let ((mut mail, mut cx), sender) = (mail_with_worker_7(), WorkerId { node: B, index: 1 });
+        [1, 2, 1]
+            .into_iter()
+            .for_each(|n| mail.on_parcel(&mut cx, B, carrying(1, n..=n), |_| false));
+        mail.follow(&mut cx, 7, sender, true);
+        cx.change([Change::Expel(B)]);
+        mail.install(&mut cx, |_| false, |value| value == handle(1).value);
+        assert_eq!(cx.events(), []);
+        mail.on_arrived(&mut cx, handle(1).value, |_| true);
+        assert!(matches!(cx.events()[..], [Event::Deliver { .. }, Event::Exhausted { .. }]));
+        assert_eq!(mail.len(), 0);
+    }
+
     fn mail_with_worker_7() -> (Mail, Context) {
         let (mut mail, mut cx) = (Mail::default(), context(A));
-        mail.install(&mut cx);
+        mail.install(&mut cx, |_| false, |_| false);
         mail.add_worker(7);
         (mail, cx)
     }
@@ -462,7 +602,7 @@ mod tests {
         mail.on_parcel(&mut cx, B, Parcel { sender: 1, receiver: 7, handles, content }, |_| false);
         mail.on_gone(&mut cx, sender);
         assert_eq!(cx.events(), [Event::Gone(sender)]);
-        mail.open_held_back(&mut cx, |_| true);
+        mail.on_arrived(&mut cx, handle(1).value, |_| true);
         assert!(matches!(cx.events()[..], [Event::Deliver { .. }, Event::Exhausted { .. }]));
         assert_eq!(mail.len(), 0);
     }
@@ -473,7 +613,7 @@ mod tests {
         mail.follow(&mut cx, 7, sender, false);
         cx.events();
         cx.change([Change::Expel(B)]);
-        mail.install(&mut cx);
+        mail.install(&mut cx, |_| false, |_| false);
         assert_eq!(cx.events(), [Event::Exhausted { receiver: cx.worker(7), sender }]);
     }
 

@@ -16,6 +16,11 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Message {
     Parcel(Parcel),
+    /// The bytes of a value that the next parcel carries.
+    Enclosure {
+        value: ValueId,
+        bytes: Body,
+    },
     /// A parcel that asked for a receipt has arrived, with the bytes of what it carries.
     Receipt {
         sender: u32,

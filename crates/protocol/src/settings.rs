@@ -128,6 +128,8 @@ pub enum Flaw {
     ForgetUnreadable,
     /// A carried handle is delivered and covered before its bytes have arrived.
     CarriedWithoutBytes,
+    /// A carried value's bytes never go with its parcel.
+    NoEnclosure,
     /// A host that has called a value lost fetches it after all, if its bytes turn up.
     TakeBackLost,
     /// An owner frees a value without telling those that expect it.

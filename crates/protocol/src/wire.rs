@@ -19,7 +19,7 @@ pub struct Frame {
     pub received: u64,
     /// How many it has put on this link, this one included.
     pub sent: u64,
-    /// The sender's view when it made the message.
+    /// The sender's view when it made the message, or the bare acknowledgement.
     pub view: u64,
     /// Absent from a frame that only acknowledges.
     pub message: Option<Message>,

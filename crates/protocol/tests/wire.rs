@@ -77,6 +77,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         parcel(Content::Ticket { call, ticket, ttl }),
         parcel(Content::Cancel { call, ticket }),
         parcel(Content::Withdraw(ticket)),
+        Message::Enclosure { value: value(n), bytes: n.to_le_bytes()[..].into() },
         Message::Receipt { sender: small, call },
         Message::Withdrawn { receiver: small, ticket },
         Message::Bounced { sender: small, receiver: 1 },

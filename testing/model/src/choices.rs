@@ -66,7 +66,7 @@ pub struct Exploration {
 impl Budget {
     fn counter(&mut self, step: &Step) -> Option<&mut u8> {
         Some(match step {
-            Step::Work(_, Op::Send(..)) => &mut self.sends,
+            Step::Work(_, Op::Send(..) | Op::SendBare(..)) => &mut self.sends,
             Step::Work(_, Op::Fetch(_)) => &mut self.fetches,
             Step::Work(_, Op::Carry(_)) => &mut self.carries,
             Step::Work(_, Op::Put(_) | Op::Resave(_)) => &mut self.puts,
@@ -120,6 +120,8 @@ impl Exploration {
         ops.extend([Op::Drop(handle), Op::Fetch(handle)]);
         if self.left.sends > 0 {
             ops.extend(self.addressees(worker).map(|to| Op::Send(to, vec![handle])));
+            let far = self.addressees(worker).filter(|to| handle.carried && to.node != worker.node);
+            ops.extend(far.map(|to| Op::SendBare(to, vec![handle])));
         }
         if !handle.carried && self.cluster.node(worker.node).has_copy(handle.value) {
             ops.push(Op::Carry(handle));

@@ -356,7 +356,7 @@ impl Cluster {
     }
 
     fn pull_from(&mut self, node: NodeId, value: ValueId, source: NodeId) -> Result<(), Violation> {
-        if self.has_bytes(source, value) {
+        if source == node || self.has_bytes(source, value) {
             self.give(node, &Input::Pulled(value))?;
         }
         Ok(())
@@ -366,6 +366,7 @@ impl Cluster {
         let index = self.letters.partition_point(|(link, _)| *link < (from, to));
         let (link, letter) = self.letters.remove(index);
         assert_eq!(link, (from, to), "nothing is on its way");
+        self.note_arrival(from, to, &letter);
         if !self.give(to, &Input::Receive(from, &letter))? {
             self.letters.insert(index, (link, letter));
         }

@@ -34,6 +34,8 @@ pub enum Op {
     Resave(Handle),
     Wrap,
     Send(WorkerId, Vec<Handle>),
+    /// The same on a link so crowded that the bytes of carried values have to be pulled.
+    SendBare(WorkerId, Vec<Handle>),
     /// Waits until what was sent to this worker has reached its host.
     FlushMail(WorkerId),
     Drop(Handle),
@@ -76,7 +78,8 @@ pub(crate) enum Input<'a> {
 pub(crate) struct Machine {
     pub node: Node,
     pub bytes: BTreeSet<ValueId>,
-    /// The sources of each value that is being pulled, and why.
+    /// The sources of each value that is being pulled, and why. Bytes that came with a parcel, and
+    /// wait for room, have this node as their source.
     pub pulls: BTreeMap<ValueId, (Vec<NodeId>, Purpose)>,
     pub now: Time,
     /// How much of that time was spent in long waits.
@@ -170,6 +173,15 @@ impl Machine {
                 Event::Pull { value, sources, purpose, .. } => {
                     _ = self.pulls.insert(value, (sources, purpose))
                 }
+                Event::Enclose { .. }
+                    if matches!(input, Input::Work(_, _, Op::SendBare(..), _)) => {}
+                Event::Enclose { to, value } => {
+                    let message = Message::Enclosure { value, bytes: Vec::new().into() };
+                    letters.push((to, Shared::new((self.node.view().number, message))));
+                }
+                Event::Unpack { value, .. } => {
+                    _ = self.pulls.insert(value, (vec![self.node.id()], Purpose::Fetch))
+                }
                 Event::Discard(value) => {
                     self.bytes.remove(&value);
                     self.pulls.remove(&value);
@@ -234,7 +246,7 @@ fn work(
         Op::PutTo(consumers) => node.put_to(worker, call, SIZE, &consumers)?,
         Op::Resave(handle) => node.resave(worker, call, handle)?,
         Op::Wrap => node.wrap(worker, call, SIZE)?,
-        Op::Send(to, outer) => {
+        Op::Send(to, outer) | Op::SendBare(to, outer) => {
             node.send(worker, to, [&outer, nest].concat(), vec![outer.len() as u8])?;
         }
         Op::FlushMail(to) => node.flush_mail(worker, call, &[to])?,

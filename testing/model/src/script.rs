@@ -90,6 +90,12 @@ impl Cluster {
         self.drop(from, handle);
     }
 
+    /// The same with a carried handle whose bytes have to be pulled.
+    pub fn pass_bare(&mut self, from: WorkerId, to: WorkerId, handle: Handle) {
+        self.begin(from, Op::SendBare(to, vec![handle]));
+        self.drop(from, handle);
+    }
+
     /// A ticket with an id that no earlier ticket has.
     pub fn ticket(&self, maker: WorkerId, kind: TicketKind, handle: Handle) -> Ticket {
         let id = TicketId { maker, serial: self.oracle.tickets.len() as u64 };

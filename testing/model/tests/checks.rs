@@ -268,6 +268,7 @@ part!(carried_handles {
     small: [
         nodes!(AT_OWNER, carries: 1, sends: 1, fetches: 1, expulsions: 1) => {
             the_bytes_must_arrive_first: CarriedWithoutBytes;
+            the_bytes_go_with_the_parcel: NoEnclosure;
         },
         nodes!(Start::CarriedNest, sends: 1, puts: 1),
         nodes!(Start::CarriedNest, sends: 1, expulsions: 1),

@@ -56,6 +56,7 @@ caught! {
     lose_while_absent: LoseWhileAbsent breaks Cause with damage;
     forget_unreadable: ForgetUnreadable breaks NotFreedEarly with damage;
     carried_without_bytes: CarriedWithoutBytes breaks NotFreedEarly;
+    no_enclosure: NoEnclosure breaks OnceInOrder;
     take_back_lost: TakeBackLost breaks StaysLost with relics;
     no_unexpect: NoUnexpect breaks Reclaimed with aimed;
     expect_from_expelled: ExpectFromExpelled breaks Reclaimed with aimed;

@@ -62,6 +62,11 @@ impl Dispatcher {
             Input::SoundOut(nodes, reply) => {
                 _ = reply.send(nodes.into_iter().map(|node| self.host.sound_out(node)).collect());
             }
+            Input::SentMail(reply) => {
+                self.serve_workers();
+                _ = reply.send(self.host.sent_mail());
+            }
+            Input::HasDelivered(mail, reply) => _ = reply.send(self.host.has_delivered(&mail)),
             Input::Order(change) => self.host.order(change),
             Input::Stop => self.begin_to_stop(),
             Input::Fail(why) => self.fail(why),

@@ -430,6 +430,16 @@ impl Holdings {
         self.holds.get(&value).into_iter().flat_map(|hold| hold.entries.describe(false))
     }
 
+    pub fn handoffs_to(&self, peer: NodeId) -> u64 {
+        self.accounts.get(&peer).map_or(0, |account| account.uncovered.last_number())
+    }
+
+    /// The handles of those of the first `count` handoffs to a peer that it has yet to cover.
+    pub fn uncovered_among(&self, peer: NodeId, count: u64) -> impl Iterator<Item = Handle> {
+        let uncovered = self.accounts.get(&peer).into_iter().flat_map(|a| a.uncovered.iter());
+        uncovered.take_while(move |(number, _)| *number <= count).map(|(_, (handle, _))| *handle)
+    }
+
     pub fn handles_of_workers(&self) -> u64 {
         debug_assert_eq!(
             self.handles,

@@ -24,6 +24,10 @@ impl<V> Numbered<V> {
         self.in_queue + self.stragglers.len()
     }
 
+    pub fn last_number(&self) -> u64 {
+        self.last_number
+    }
+
     /// Gives the entry the next number.
     pub fn push(&mut self, entry: V) {
         if self.queue.len() == self.queue.capacity() {

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use super::Node;
 use crate::{
-    Body, CallId, Content, Flaw, Handle, Handles, Holder, Message, Misuse, NodeId, Outcome, Parcel,
-    Reason, WorkerId, context::CallKey, holder::HoldKind,
+    Body, CallId, Content, Event, Flaw, Handle, Handles, Holder, Message, Misuse, NodeId, Outcome,
+    Parcel, Reason, ValueId, WorkerId, context::CallKey, holder::HoldKind,
 };
 
 impl Node {
@@ -61,7 +61,7 @@ impl Node {
         }
     }
 
-    /// Asks for one [`Event::Exhausted`](crate::Event::Exhausted). `is_gone` if the driver has been
+    /// Asks for one [`Event::Exhausted`]. `is_gone` if the driver has been
     /// told so. If the sender's node is of a later view, only a going after that is heard of.
     pub fn follow(&mut self, receiver: WorkerId, sender: WorkerId, is_gone: bool) {
         if self.has_worker(receiver) {
@@ -70,7 +70,7 @@ impl Node {
         }
     }
 
-    /// Brings an [`Event::Gone`](crate::Event::Gone) if the worker went before now.
+    /// Brings an [`Event::Gone`] if the worker went before now.
     pub fn inquire(&mut self, worker: WorkerId) {
         self.cx.tell(worker.node, Message::Inquire { worker: worker.index });
         self.route_signals();
@@ -235,10 +235,22 @@ impl Node {
                 self.holdings.hand_off(to.node, handle, Holder::Worker(sender));
             }
         }
+        self.enclose_carried(to.node, &handles);
         self.cx.tell(
             to.node,
             Message::Parcel(Parcel { sender, receiver: to.index, handles, content }),
         );
+    }
+
+    /// A value that was carried from birth is a long body, which is always pulled.
+    fn enclose_carried(&mut self, to: NodeId, handles: &[Handle]) {
+        let is_body =
+            |value: &ValueId| value.group() == self.view().members[&self.id()].unlisted_group;
+        let carried = handles.iter().filter(|handle| handle.carried && to != self.id());
+        let values: BTreeSet<_> = carried.map(|h| h.value).filter(|v| !is_body(v)).collect();
+        if !self.cx.has(Flaw::NoEnclosure) {
+            values.into_iter().for_each(|value| self.cx.emit(Event::Enclose { to, value }));
+        }
     }
 
     pub(super) fn check_holds(

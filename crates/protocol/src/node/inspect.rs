@@ -145,6 +145,16 @@ impl Node {
         self.copies.carriers_of(value).next().is_some()
     }
 
+    /// How many handles this node has handed to a peer.
+    pub(crate) fn handoffs_to(&self, peer: NodeId) -> u64 {
+        self.holdings.handoffs_to(peer)
+    }
+
+    /// Whether a peer may still need this host's bytes for one of the first `count` of those.
+    pub(crate) fn owes_bytes(&self, peer: NodeId, count: u64) -> bool {
+        self.holdings.uncovered_among(peer, count).any(|handle| handle.carried)
+    }
+
     /// The nodes to ask for a listed value that is not on this host.
     pub fn hosts_to_ask(&self, value: ValueId) -> Vec<NodeId> {
         keepers_to_ask(&self.cx, value)

@@ -94,7 +94,11 @@ impl Node {
         let (old, cx) = (self.cx.replace_view(view), &mut self.cx);
         // First, so that the reports go ahead of all else that is said in this view.
         self.holdings.install(cx, &old);
-        self.mail.install(cx);
+        self.mail.install(
+            cx,
+            |value| self.copies.has(value),
+            |value| self.copies.is_at_hand(value),
+        );
         self.keeper.install(cx);
         self.puts.install(cx);
         self.ticket_calls.install(cx);
@@ -250,6 +254,7 @@ impl Node {
         let (cx, there) = (&mut self.cx, |index| WorkerId { node: from, index });
         match message {
             Message::Parcel(parcel) => self.route_parcel(from, parcel),
+            Message::Enclosure { value, bytes } => self.mail.on_enclosure(from, value, bytes),
             Message::Receipt { sender, call } => self.mail.on_receipt(cx, (sender, call), from),
             Message::Withdrawn { receiver, ticket } => {
                 self.withdrawals.on_withdrawn((there(receiver), ticket))
@@ -293,6 +298,7 @@ impl Node {
 
     fn route_parcel(&mut self, from: NodeId, parcel: Parcel) {
         let has_receiver = self.mail.has_worker(parcel.receiver);
+        let mut enclosed = self.mail.take_enclosed(from);
         for &handle in &parcel.handles {
             let handoff = self.holdings.receive_handoff(from);
             if !has_receiver {
@@ -301,7 +307,10 @@ impl Node {
             }
             self.acquire(handle, parcel.holder(), HoldKind::Handle);
             match handle.carried {
-                true => self.copies.cover_once_here(&mut self.cx, handle, handoff),
+                true => {
+                    let bytes = enclosed.remove(&handle.value);
+                    self.copies.on_handoff(&mut self.cx, handle, handoff, bytes)
+                }
                 false => self.holdings.cover_once_listed(&self.cx, handle, handoff),
             }
         }
@@ -345,8 +354,8 @@ impl Node {
             Signal::PullAgain(value) => self.copies.pull_again(cx, value),
             Signal::StartOver(value) => self.copies.start_over(cx, value),
             Signal::Unheld(value) => self.unexpect(value),
-            Signal::CarriedBytesArrived => {
-                self.mail.open_held_back(cx, |value| self.copies.has(value))
+            Signal::CarriedBytesArrived(value) => {
+                self.mail.on_arrived(cx, value, |value| self.copies.has(value))
             }
             Signal::CallLost(value) => self.copies.call_lost(cx, value),
             Signal::Keep(handle, purpose) => self.copies.keep(cx, handle, purpose),

@@ -40,7 +40,7 @@ fn a_fetch_does_not_wait_for_carried_bytes_whose_sender_was_expelled() {
         k.send(o, a, v);
         k.settle();
         let carried = k.carry(o, v);
-        k.pass(o, a, carried);
+        k.pass_bare(o, a, carried);
         k.deliver(o, a);
         k.begin(a, Op::Fetch(v));
         [o, b].into_iter().for_each(|keeper| k.step(lose(keeper.node)));
@@ -107,8 +107,21 @@ fn a_forgotten_holder_forwards_the_bytes_with_the_handle() {
     let carried = k.carry(a, v);
     k.settle();
     assert_eq!(k.copies(v), [a.node]);
-    k.pass(a, c, carried);
+    k.pass_bare(a, c, carried);
     k.settle_only(|step| !matches!(step, Step::Pull { .. }));
     assert_eq!((k.handles(c), k.copies(v)), (vec![], vec![a.node]));
+    k.assert_last_holder(c, carried);
+}
+
+#[test]
+fn a_carried_value_that_waits_for_room_outlives_the_host_that_sent_it() {
+    let (mut k, [o, _b, a, c]) = cluster();
+    let v = k.put_for(o, a);
+    k.fetch(a, v).unwrap();
+    let carried = k.carry(a, v);
+    k.pass(a, c, carried);
+    k.settle_only(|step| !matches!(step, Step::Pull { .. }));
+    k.step(Step::Restart(a.node));
+    k.install(c);
     k.assert_last_holder(c, carried);
 }

@@ -13,7 +13,8 @@ mod tickets;
 use std::collections::{BTreeMap, BTreeSet};
 
 use moorings_protocol::{
-    CallId, Event, Handle, NodeId, Outcome, Reason, Ticket, TicketId, ValueId, View, WorkerId,
+    CallId, Content, Event, Handle, Message, NodeId, Outcome, Parcel, Reason, Ticket, TicketId,
+    ValueId, View, WorkerId,
 };
 
 use self::tickets::TicketFacts;
@@ -32,6 +33,12 @@ pub(crate) struct Oracle {
     contents: BTreeMap<ValueId, Vec<Handle>>,
     /// The sender and the receiver of each undelivered message, sorted.
     mail: Vec<(WorkerId, WorkerId)>,
+    /// The same for those that have reached the receiver's node, and so outlive their sender's.
+    arrived: Vec<(WorkerId, WorkerId)>,
+    /// Pairs of which that does not hold, since they have sent bytes that have to be pulled.
+    pulling: BTreeSet<(WorkerId, WorkerId)>,
+    /// The values that were carried from birth.
+    bodies: BTreeSet<ValueId>,
     /// Some store has had no room.
     has_been_full: bool,
     /// How the last call of each worker ended. Only scripts keep these.
@@ -44,7 +51,14 @@ impl Oracle {
         let unused = (0..).map(CallId).find(|call| !self.calls.contains_key(&(worker, *call)));
         let call = unused.expect("there are ids enough");
         match op {
-            Op::Send(to, _) => insert_sorted(&mut self.mail, (worker, *to)),
+            Op::Send(to, handles) | Op::SendBare(to, handles) => {
+                insert_sorted(&mut self.mail, (worker, *to));
+                let has_long_body =
+                    handles.iter().any(|handle| self.bodies.contains(&handle.value));
+                if has_long_body || matches!(op, Op::SendBare(..)) {
+                    self.pulling.insert((worker, *to));
+                }
+            }
             Op::Drop(handle) => remove_one(&mut self.handles, &(worker, *handle)),
             Op::Carry(handle) => {
                 remove_one(&mut self.handles, &(worker, *handle));
@@ -64,6 +78,8 @@ impl Oracle {
         self.calls.retain(|(worker, _), _| !is_gone(*worker));
         self.abandoned.retain(|(worker, _)| !is_gone(*worker));
         self.mail.retain(|(_, receiver)| !is_gone(*receiver));
+        self.arrived.retain(|(_, receiver)| !is_gone(*receiver));
+        self.pulling.retain(|(_, receiver)| !is_gone(*receiver));
     }
 
     pub fn note_no_room(&mut self) {
@@ -101,7 +117,14 @@ impl Cluster {
                 let was_sent = self.oracle.mail.contains(&(sender, receiver));
                 ensure(was_sent, || format!("{receiver} gets a message twice"))?;
                 self.oracle.edit(|oracle| {
-                    remove_one(&mut oracle.mail, &(sender, receiver));
+                    let pair = (sender, receiver);
+                    remove_one(&mut oracle.mail, &pair);
+                    if oracle.arrived.contains(&pair) {
+                        remove_one(&mut oracle.arrived, &pair);
+                    }
+                    if !oracle.mail.contains(&pair) {
+                        oracle.pulling.remove(&pair);
+                    }
                     oracle.give(receiver, &handles[..body[0].into()]);
                 });
             }
@@ -125,6 +148,25 @@ impl Cluster {
             _ => {}
         }
         Ok(())
+    }
+
+    /// A node is about to be given this letter.
+    pub(crate) fn note_arrival(
+        &mut self,
+        from: NodeId,
+        to: NodeId,
+        (view, message): &(u64, Message),
+    ) {
+        let Message::Parcel(Parcel { sender, receiver, content: Content::Body(_), .. }) = *message
+        else {
+            return;
+        };
+        let (sender, receiver) =
+            (WorkerId { node: from, index: sender }, WorkerId { node: to, index: receiver });
+        let own = self.node(to).view();
+        if *view <= own.number && !own.has_expelled(from) && self.is_live(receiver) {
+            self.oracle.edit(|oracle| insert_sorted(&mut oracle.arrived, (sender, receiver)));
+        }
     }
 
     pub fn has_bytes(&self, node: NodeId, value: ValueId) -> bool {
@@ -182,6 +224,7 @@ impl Cluster {
         })?;
         self.oracle.edit(|oracle| {
             oracle.give(worker, &[handle]);
+            oracle.bodies.extend(handle.carried.then_some(value));
             ensure(oracle.contents.insert(value, inner).is_none(), || {
                 format!("{value} names two values")
             })

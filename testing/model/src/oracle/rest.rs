@@ -27,8 +27,10 @@ impl Cluster {
             return Err(format!("{group:?} is never repaired"));
         }
         let spending = self.check_calls()?;
-        for &(sender, receiver) in &self.oracle.mail {
-            ensure(!self.is_member(sender.node) || !self.is_live(receiver), || {
+        for pair @ &(sender, receiver) in &self.oracle.mail {
+            let is_whole =
+                self.oracle.arrived.contains(pair) && !self.oracle.pulling.contains(pair);
+            ensure(!(self.is_member(sender.node) || is_whole) || !self.is_live(receiver), || {
                 format!("a message from {sender} to {receiver} never arrives")
             })?;
         }

@@ -130,7 +130,7 @@ impl Start {
                 k.send(first, fourth, value);
                 k.settle();
                 let carried = k.carry(first, value);
-                k.pass(first, fourth, carried);
+                k.pass_bare(first, fourth, carried);
                 k.deliver(first, fourth);
                 return k;
             }

@@ -15,8 +15,8 @@ use std::{
 
 use fastrand::Rng;
 use moorings_protocol::{
-    CallId, Change, ClusterId, Event, Host, HostEvent, Mismatch, Node, NodeId, Outcome, Profile,
-    RegistryReply, Settings, Silence, Time, ValueId, View, WorkerId,
+    Body, CallId, Change, ClusterId, Event, Host, HostEvent, Mismatch, Node, NodeId, Outcome,
+    Profile, RegistryReply, Settings, Silence, Time, ValueId, View, WorkerId,
 };
 use rustc_hash::FxHashMap;
 
@@ -47,6 +47,10 @@ pub enum Notice {
         machine: usize,
         value: ValueId,
     },
+    /// A parcel has gone without this carried value's bytes, as from a crowded link.
+    NotEnclosed(ValueId),
+    /// A node has taken in the message with this body, which has carried handles.
+    Arrived(Body),
     /// A copy has gone bad, which its machine does not know.
     Damaged {
         machine: usize,
@@ -431,6 +435,8 @@ impl Cluster {
             Event::Pull { value, size, sources, purpose } => {
                 self.start_pull(machine, value, size, sources, purpose);
             }
+            Event::Enclose { to, value } => self.enclose(machine, to, value),
+            Event::Unpack { value, bytes } => self.unpack(machine, value, &bytes),
             Event::Discard(value) => self.discard(machine, value),
             Event::Done { worker, call, ref result } => {
                 let process = self.process(machine);

@@ -87,6 +87,10 @@ pub struct Oracle {
     /// Those whose node still takes them for its workers.
     pub workers: BTreeMap<WorkerId, Worker>,
     pub mail: Mail,
+    /// The numbers of the messages with carried handles that have reached their receivers' nodes.
+    arrived: FxHashSet<u64>,
+    /// The carried values whose bytes a driver has left out of some parcel.
+    not_enclosed: FxHashSet<ValueId>,
     pub tickets: Vec<TicketState>,
     pub troubles: Vec<Trouble>,
     /// The two machines of each cut, in either order, and when it was.
@@ -142,6 +146,8 @@ impl Oracle {
             Notice::Adopted { machine, worker, call, value } => {
                 self.on_adopted(cluster.now, machine, worker, call, value)?;
             }
+            Notice::NotEnclosed(value) => _ = self.not_enclosed.insert(value),
+            Notice::Arrived(body) => _ = self.arrived.insert(roots::number_of(&body)),
             Notice::Stored { machine, value } => self.add_copy(cluster.now, machine, value),
             Notice::Discarded { machine, value } => {
                 self.remove_copy(machine, value);
@@ -192,7 +198,9 @@ impl Oracle {
             ensure!(worker.calls.is_empty(), Progress, "{id} still waits for {:?}", worker.calls);
         }
         for ((sender, receiver), letters) in &self.mail {
-            let is_owed = !letters.is_empty() && self.is_owed(*sender, *receiver);
+            let is_owed = letters.front().is_some_and(|letter| {
+                self.is_owed(*sender, *receiver) || self.is_live(*receiver) && self.is_whole(letter)
+            });
             ensure!(!is_owed, OnceInOrder, "{sender} to {receiver}: {letters:?} never came");
         }
         self.check_all_is_kept(cluster)

@@ -130,6 +130,14 @@ impl Oracle {
         !self.is_lost(sender.node) && self.is_live(receiver)
     }
 
+    /// Whether a message has arrived with all that it carries, and so outlives its sender's host.
+    /// A value that was carried from birth is a long body, which is pulled.
+    pub(super) fn is_whole(&self, (number, bundle): &(u64, Bundle)) -> bool {
+        let is_pulled =
+            |id| self.values[&id].listed_size.is_none() || self.not_enclosed.contains(&id);
+        self.arrived.contains(number) && !bundle.all().any(|h| h.carried && is_pulled(h.value))
+    }
+
     pub(super) fn on_delivery(
         &mut self,
         cluster: &Cluster,
@@ -141,7 +149,7 @@ impl Oracle {
         if !self.workers.contains_key(&receiver) {
             return Ok(());
         }
-        let number = body.first_chunk().map_or(0, |id| u64::from_le_bytes(*id));
+        let number = number_of(body);
         let due = self.mail.get_mut(&(sender, receiver)).and_then(VecDeque::pop_front);
         let is_due = due.as_ref().is_some_and(|due| due.0 == number && due.1.all().eq(handles));
         ensure!(is_due, OnceInOrder, "{receiver} got {number}, {handles:?}, and not {due:?}");
@@ -191,4 +199,8 @@ impl Oracle {
         }
         reached
     }
+}
+
+pub(super) fn number_of(body: &[u8]) -> u64 {
+    body.first_chunk().map_or(0, |id| u64::from_le_bytes(*id))
 }

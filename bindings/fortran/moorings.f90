@@ -35,6 +35,13 @@ module moorings
     character(:), allocatable :: text
   end type
 
+  !> Where the elements of an argument lie. Strides are in bytes, and 0 along an extent of 1.
+  type :: elements_t
+    integer(c_intptr_t) :: start = 0, element_bytes = 0, strides(max_rank) = 0
+    integer :: rank = 0
+    integer(c_int64_t) :: extents(max_rank) = 1
+  end type
+
   !> The id of a worker, or of a handle's value.
   interface moorings_id
     module procedure worker_id, value_id
@@ -177,8 +184,8 @@ contains
     type(tag_t) :: c_tag
     integer(c_int) :: status
 
-    call pack_body(handles, text, parts, body)
-    call pack_tag(tag, parts%tag_text, c_tag, status)
+    call pack_body(handles, text, parts, body, status)
+    if (status == moorings_ok) call pack_tag(tag, parts%tag_text, c_tag, status)
     if (status == moorings_ok) &
       status = c_send(worker, trim(to) // c_null_char, c_tag, body, seconds(timeout))
     call report(status, stat)
@@ -231,8 +238,9 @@ contains
     type(body_t) :: body
     type(terms_t) :: terms
     type(ticket_t) :: lent
+    integer(c_int) :: status
 
-    call pack_body(handles, text, parts, body)
+    call pack_body(handles, text, parts, body, status)
     if (present(to)) then
       call all_to_c(to, names%text, name_starts)
       terms%to = c_loc(name_starts)
@@ -240,7 +248,9 @@ contains
     end if
     if (present(reusable)) terms%reusable = logical(reusable, c_bool)
     if (present(ttl)) terms%ttl = ttl
-    call report(c_dumps(worker, body, terms, seconds(timeout), lent), stat)
+    lent%nbytes = 0
+    if (status == moorings_ok) status = c_dumps(worker, body, terms, seconds(timeout), lent)
+    call report(status, stat)
     allocate(ticket(lent%nbytes))
     if (lent%nbytes == 0) return
     call c_f_pointer(lent%data, bytes, [lent%nbytes])
@@ -281,9 +291,12 @@ contains
     integer, intent(out), optional :: stat
     type(moorings_message), target :: parts
     type(body_t) :: body
+    integer(c_int) :: status
 
-    call pack_body(handles, text, parts, body)
-    call report(c_publish(worker, trim(name) // c_null_char, body, seconds(timeout)), stat)
+    call pack_body(handles, text, parts, body, status)
+    if (status == moorings_ok) &
+      status = c_publish(worker, trim(name) // c_null_char, body, seconds(timeout))
+    call report(status, stat)
   end subroutine
 
   !> What was last published under this name, with new handles. A name that is unknown fails as
@@ -370,11 +383,10 @@ contains
 
   include "moorings_kinds.inc"
 
-  subroutine put(worker, data, dtype, extents, handle, c_order, site, timeout, stat, to)
+  subroutine put(worker, elements, dtype, handle, c_order, site, timeout, stat, to)
     type(moorings_worker), intent(in) :: worker
-    type(c_ptr), intent(in) :: data
+    type(elements_t), intent(in) :: elements
     integer(c_int), intent(in) :: dtype
-    integer(c_int64_t), intent(in) :: extents(:)
     type(moorings_handle), intent(out) :: handle
     logical, intent(in), optional :: c_order
     character(*), intent(in), optional :: site, to(:)
@@ -384,14 +396,22 @@ contains
     type(moorings_message), target :: names
     type(c_ptr), allocatable :: name_starts(:)
     integer(c_size_t) :: count
-    type(c_ptr) :: site_start
+    integer(c_int8_t), allocatable, target :: packed(:)
+    type(c_ptr) :: data, site_start
     type(layout_t) :: layout
+    integer(c_int) :: status
 
-    layout = layout_t(dtype, order_fortran, size(extents), 0)
-    layout%shape(:layout%rank) = extents
+    status = check_size_is_known(elements%extents(:elements%rank))
+    if (status /= moorings_ok) then
+      call report(status, stat)
+      return
+    end if
+    call make_contiguous(elements, packed, data)
+    layout = layout_t(dtype, order_fortran, elements%rank, 0)
+    layout%shape(:layout%rank) = max(elements%extents(:layout%rank), 0_c_int64_t)
     if (present(c_order)) then
       if (c_order) layout%order = order_c
-      if (c_order) layout%shape(:layout%rank) = extents(size(extents):1:-1)
+      if (c_order) layout%shape(:layout%rank) = layout%shape(layout%rank:1:-1)
     end if
     call to_c(site, site_text, site_start)
     allocate(name_starts(1))
@@ -401,6 +421,55 @@ contains
     call report(c_put(worker, data, layout, name_starts, count, site_start, seconds(timeout), &
       handle), stat)
   end subroutine
+
+  !> `data` points at the elements themselves, or into `packed` if there are gaps between them.
+  subroutine make_contiguous(elements, packed, data)
+    type(elements_t), intent(in) :: elements
+    integer(c_int8_t), allocatable, intent(out), target :: packed(:)
+    type(c_ptr), intent(out) :: data
+    integer(c_int64_t) :: run_bytes, filled_bytes
+    integer :: first_gap
+
+    data = transfer(elements%start, data)
+    if (any(elements%extents <= 0)) return
+    run_bytes = elements%element_bytes
+    do first_gap = 1, elements%rank
+      if (elements%extents(first_gap) > 1 .and. elements%strides(first_gap) /= run_bytes) exit
+      run_bytes = run_bytes * elements%extents(first_gap)
+    end do
+    if (first_gap > elements%rank) return
+    allocate(packed(elements%element_bytes * product(elements%extents)))
+    filled_bytes = 0
+    call copy_runs(elements%rank, elements%start)
+    data = c_loc(packed)
+  contains
+    recursive subroutine copy_runs(axis, start)
+      integer, intent(in) :: axis
+      integer(c_intptr_t), intent(in) :: start
+      integer(c_int64_t) :: i
+
+      do i = 0, elements%extents(axis) - 1
+        if (axis > first_gap) then
+          call copy_runs(axis - 1, start + i * elements%strides(axis))
+        else
+          call c_memcpy(packed(filled_bytes + 1), start + i * elements%strides(axis), run_bytes)
+          filled_bytes = filled_bytes + run_bytes
+        end if
+      end do
+    end subroutine
+  end subroutine
+
+  !> The last extent of an assumed-size array is -1. gfortran gives an empty section such as a(3:1)
+  !> a negative extent too, so that one can't be told from it. Other negative extents mean 0.
+  integer(c_int) function check_size_is_known(extents) result(status)
+    integer(c_int64_t), intent(in) :: extents(:)
+
+    status = moorings_ok
+    if (size(extents) == 0) return
+    if (extents(size(extents)) /= -1) return
+    status = c_refuse("the array's size is unknown; pass a(:n) for an array declared a(*), " // &
+      "and a(i:max(j, i - 1)) for a section that may be empty" // c_null_char)
+  end function
 
   !> `data` is null if it fails.
   subroutine fetch(handle, dtype, rank, first, last, lower, upper, step, timeout, stat, data, &
@@ -432,6 +501,10 @@ contains
       stop = layout%shape(merge(1, max(rank, 1), layout%order == order_c))
       if (present(first)) start = int(first, c_int64_t) - 1
       if (present(last)) stop = last
+      if (stop <= start) then ! As in a(:, 3:1), which is empty wherever its bounds lie.
+        start = 0
+        stop = 0
+      end if
       status = c_fetch_slice(handle, start, stop, seconds(timeout), array)
     else if (status == moorings_ok) then
       status = c_fetch(handle, seconds(timeout), array)
@@ -465,7 +538,11 @@ contains
       return
     end if
     do i = 1, rank
-      if (from(i) >= 1 .and. to(i) >= from(i) - 1 .and. to(i) <= lengths(i) .and. by(i) >= 1) cycle
+      if (to(i) < from(i) .and. by(i) >= 1) then ! Empty, wherever its bounds lie.
+        from(i) = 1
+        to(i) = 0
+      end if
+      if (from(i) >= 1 .and. to(i) <= lengths(i) .and. by(i) >= 1) cycle
       write (message, "(i0, ':', i0, ':', i0, a, i0, a, i0)") from(i), to(i), by(i), &
         " must ascend, and index ", i, " is from 1 to ", lengths(i)
       status = c_refuse(trim(message) // c_null_char)
@@ -504,29 +581,35 @@ contains
   end function
 
   !> `body` points into `parts`.
-  subroutine pack_body(handles, text, parts, body)
-    type(moorings_handle), intent(in), optional :: handles(..)
+  subroutine pack_body(handles, text, parts, body, status)
+    type(moorings_handle), intent(in), optional, target :: handles(..)
     character(*), intent(in), optional :: text
     type(moorings_message), intent(out), target :: parts
     type(body_t), intent(out) :: body
+    integer(c_int), intent(out) :: status
+    type(moorings_handle), pointer :: handle
+    integer(c_ptrdiff_t) :: i
 
+    status = moorings_ok
     ! One character more, so that even empty text has an address.
     parts%text = " "
     if (present(text)) parts%text = text // " "
     body%data = c_loc(parts%text(1:1))
     body%nbytes = len(parts%text, c_size_t) - 1
     if (.not. present(handles)) return
-    select rank (handles)
-    rank (0)
-      parts%handles = [handles]
-      if (.not. present(text)) body%data = c_null_ptr
-    rank (1)
-      parts%handles = handles
-    rank default
-      error stop "moorings: pass one handle, or an array of them with one dimension"
-    end select
+    status = check_size_is_known(shape(handles, c_int64_t))
+    if (rank(handles) > 1) &
+      status = c_refuse("pass one handle, or an array of them with one dimension" // c_null_char)
+    if (status /= moorings_ok .or. any(shape(handles) <= 0)) return
+    if (rank(handles) == 0 .and. .not. present(text)) body%data = c_null_ptr
+    allocate(parts%handles(size(handles)))
+    do i = 1, size(handles)
+      ! By address, for the reason in moorings_put.inc.
+      call c_f_pointer(transfer(c_address(handles, [i - 1]), c_null_ptr), handle)
+      parts%handles(i) = handle
+    end do
     body%handle_count = size(parts%handles, kind=c_size_t)
-    if (body%handle_count > 0) body%handles = c_loc(parts%handles)
+    body%handles = c_loc(parts%handles)
   end subroutine
 
   !> `c_tag` points into `storage`.

@@ -112,6 +112,20 @@ interface
     type(c_ptr), value :: text
   end function
 
+  subroutine c_memcpy(to, from, nbytes) bind(c, name="memcpy")
+    import
+    integer(c_int8_t), intent(out) :: to(*)
+    integer(c_intptr_t), value :: from
+    integer(c_size_t), value :: nbytes
+  end subroutine
+
+  !> From the compiler's ISO_Fortran_binding.h. The subscripts count from 0.
+  integer(c_intptr_t) function c_address(array, subscripts) bind(c, name="CFI_address")
+    import
+    type(*), intent(in), target :: array(..)
+    integer(c_ptrdiff_t), intent(in) :: subscripts(*)
+  end function
+
   integer(c_int) function c_connect(address, name, timeout, worker) &
       bind(c, name="moorings_connect")
     import

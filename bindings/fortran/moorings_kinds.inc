@@ -1,7 +1,7 @@
 ! moorings_put and moorings_fetch, once for each kind.
 
   subroutine put_bool(worker, array, handle, c_order, site, timeout, stat, to)
-    logical(c_bool), intent(in), target, contiguous :: array(..)
+    logical(c_bool), intent(in), target :: array(..)
     integer(c_int), parameter :: dtype = dtype_bool
     include "moorings_put.inc"
   end subroutine
@@ -13,7 +13,7 @@
   end subroutine
 
   subroutine put_int8(worker, array, handle, c_order, site, timeout, stat, to)
-    integer(c_int8_t), intent(in), target, contiguous :: array(..)
+    integer(c_int8_t), intent(in), target :: array(..)
     integer(c_int), parameter :: dtype = dtype_int8
     include "moorings_put.inc"
   end subroutine
@@ -25,7 +25,7 @@
   end subroutine
 
   subroutine put_int16(worker, array, handle, c_order, site, timeout, stat, to)
-    integer(c_int16_t), intent(in), target, contiguous :: array(..)
+    integer(c_int16_t), intent(in), target :: array(..)
     integer(c_int), parameter :: dtype = dtype_int16
     include "moorings_put.inc"
   end subroutine
@@ -37,7 +37,7 @@
   end subroutine
 
   subroutine put_int32(worker, array, handle, c_order, site, timeout, stat, to)
-    integer(c_int32_t), intent(in), target, contiguous :: array(..)
+    integer(c_int32_t), intent(in), target :: array(..)
     integer(c_int), parameter :: dtype = dtype_int32
     include "moorings_put.inc"
   end subroutine
@@ -49,7 +49,7 @@
   end subroutine
 
   subroutine put_int64(worker, array, handle, c_order, site, timeout, stat, to)
-    integer(c_int64_t), intent(in), target, contiguous :: array(..)
+    integer(c_int64_t), intent(in), target :: array(..)
     integer(c_int), parameter :: dtype = dtype_int64
     include "moorings_put.inc"
   end subroutine
@@ -61,7 +61,7 @@
   end subroutine
 
   subroutine put_float32(worker, array, handle, c_order, site, timeout, stat, to)
-    real(c_float), intent(in), target, contiguous :: array(..)
+    real(c_float), intent(in), target :: array(..)
     integer(c_int), parameter :: dtype = dtype_float32
     include "moorings_put.inc"
   end subroutine
@@ -73,7 +73,7 @@
   end subroutine
 
   subroutine put_float64(worker, array, handle, c_order, site, timeout, stat, to)
-    real(c_double), intent(in), target, contiguous :: array(..)
+    real(c_double), intent(in), target :: array(..)
     integer(c_int), parameter :: dtype = dtype_float64
     include "moorings_put.inc"
   end subroutine
@@ -85,7 +85,7 @@
   end subroutine
 
   subroutine put_complex64(worker, array, handle, c_order, site, timeout, stat, to)
-    complex(c_float_complex), intent(in), target, contiguous :: array(..)
+    complex(c_float_complex), intent(in), target :: array(..)
     integer(c_int), parameter :: dtype = dtype_complex64
     include "moorings_put.inc"
   end subroutine
@@ -97,7 +97,7 @@
   end subroutine
 
   subroutine put_complex128(worker, array, handle, c_order, site, timeout, stat, to)
-    complex(c_double_complex), intent(in), target, contiguous :: array(..)
+    complex(c_double_complex), intent(in), target :: array(..)
     integer(c_int), parameter :: dtype = dtype_complex128
     include "moorings_put.inc"
   end subroutine

@@ -1,0 +1,24 @@
+# Bug 30: Fortran saved other elements than it was given
+
+**How it showed.** `moorings_put` of an `associate`d interior saved the halo, under the right shape and with
+no error. So did a `select rank` name and some transposes.
+
+**Cause.** The dummy was `contiguous`, and the module took the address of its first element on trust. gfortran
+12 does not pack those forms. No other dummy in the modules had that attribute.
+
+**Fix.** The module asks the compiler's `CFI_address` where the elements are, and gathers them itself if there
+are gaps. `is_contiguous` and `pack` were tried first. The table of forms showed that they misread a pointer
+to components, `p => cells%sst`, that has come from another procedure. An array of handles is read by address
+too.
+
+Empty sections were suspected, and rightly. gfortran gives `a(:, 3:0)` the extent -2, which now counts as 0,
+and a fetch takes any empty range. But `a(:, 3:1)` gets -1, and `shape`, `size` and the bounds are then the
+same as for an assumed-size array. To call that empty would silently save nothing of an `a(*)`, so it is
+refused, with a message that says what to write. `handles(3:1)`, and handles of rank 2, now set `stat` and no
+longer stop the program.
+
+**Cost.** A section whose first index has gaps is copied with one `memcpy` for each element. That was not
+timed. The module now needs `CFI_address`, which is part of Fortran 2018; Flang was not tried again.
+
+**Test.** `tests/test_fortran_forms.py` puts 28 forms directly, by an associate name, by a pointer and through
+three kinds of dummy, and compares each with NumPy.

@@ -144,6 +144,60 @@ def test_a_forked_worker_sees_the_class_that_it_inherited(cell, cluster):
     assert result == "True"
 
 
+def test_receiving_an_instance_leaves_an_imported_class_of_that_name_alone(cell, cluster, tmp_path):
+    (tmp_path / "ocean.py").write_text("class Grid:\n    RADIUS_KM = 6371\n")
+    cell(f"""
+        from ocean import Grid
+        worker = moorings.connect({cluster.nodes[0].address!r}, name="model")
+    """)
+    sender = """
+        import sys, moorings
+
+        class Grid:
+            RADIUS_KM = 1
+
+        with moorings.connect(sys.argv[1]) as worker:
+            worker.send("model", Grid())
+    """
+    with script(sender, cluster.nodes[1].address) as child:
+        assert child.wait(60) == 0
+    assert cell("type(worker.recv(timeout=60).body) is Grid") == "True"
+    assert cell("Grid.RADIUS_KM, Grid.__module__") == "(6371, 'ocean')"
+
+
+def test_a_class_is_not_rewound_when_its_instance_comes_home(a):
+    class Clock:
+        day = 1
+
+    handle = a.put(Clock())
+    Clock.day = 2
+    assert type(handle.fetch()) is Clock and Clock.day == 2
+
+
+@pytest.mark.parametrize("is_interactive", [False, True], ids=["script", "typed"])
+def test_an_instance_never_becomes_another_class_of_the_same_name(cluster, is_interactive):
+    program = f"""
+        import collections, sys, moorings
+
+        {"" if is_interactive else "__file__ = 'model.py'"}
+        worker = moorings.connect(sys.argv[1])
+        Row = collections.namedtuple("Row", "lon lat")
+        row = Row(lon=-30, lat=60)
+
+        def by_every_route():
+            worker.send(worker, row)
+            worker.publish("row", row)
+            yield from (worker.put(row).fetch(), worker.recv(timeout=60).body)
+            yield from (worker.loads(worker.dumps(row)), worker.lookup("row"))
+
+        for _ in "before", "after":
+            print(*(each.lat for each in by_every_route()))
+            Row = collections.namedtuple("Row", "lat lon")
+    """
+    with script(program, cluster.nodes[0].address) as child:
+        assert child.stdout.read().split() == ["60"] * 8
+
+
 def test_lambdas_and_local_classes_go_by_every_route_with_their_handles(a, b):
     Point = collections.namedtuple("Point", "x")
     handle = a.put(b"tide")

@@ -64,6 +64,32 @@ def test_saving_handles_inside_an_object_is_refused(cluster, a, tmp_path, save):
     assert tickets(cluster) == []
 
 
+class Coast(np.ma.MaskedArray):
+    pass
+
+
+MASKED = np.ma.masked_equal([10.0, 20.0, 1e20], 1e20)
+
+
+@pytest.mark.parametrize(
+    "array",
+    [MASKED, MASKED.view(Coast), MASKED.astype(object), MASKED.astype("f8,f8")],
+    ids=["plain", "subclass", "objects", "records"],
+)
+def test_numpy_never_computes_with_what_lies_under_a_mask(a, array):
+    handle = a.put(array)
+    for function in np.mean, np.sum, np.argmax, np.sqrt, np.asarray, np.ma.mean, np.ma.array:
+        for argument in handle, [handle, handle]:
+            with pytest.raises(moorings.Refused, match=r"masked.*fetch\(\)"):
+                function(argument)
+
+
+@pytest.mark.parametrize("mask", [np.ma.nomask, False], ids=["no mask", "all false"])
+def test_numpy_takes_a_masked_array_that_hides_nothing(a, mask):
+    handle = a.put(np.ma.array(GRID, mask=mask))
+    assert np.mean(handle) == np.ma.mean(handle) == GRID.mean()
+
+
 def test_a_dropped_handle_is_no_array(a):
     with a.put(GRID) as handle:
         pass

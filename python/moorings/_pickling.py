@@ -2,6 +2,7 @@
 
 import contextlib
 import io
+import itertools
 import pickle
 import sys
 from collections.abc import Iterable, Iterator
@@ -25,6 +26,38 @@ def array_type() -> Any:
     return getattr(sys.modules.get("numpy"), "ndarray", None)
 
 
+def in_fortran_order(array: Any) -> bool:
+    """Whether its first index varies fastest. Gaps and reversed axes make no difference."""
+    if array.ndim < 2 or array.size < 2:
+        return False
+    axes = [(abs(by), length) for by, length in zip(array.strides, array.shape, strict=True) if by]
+    long_axes = [(stride, length) for stride, length in axes if length > 1]
+    if len(long_axes) > 1:
+        return all(one < other for (one, _), (other, _) in itertools.pairwise(long_axes))
+    # One row or column lies the same in both orders, but Fortran reverses a shape in C order.
+    return _each_spans_the_last(axes) and not _each_spans_the_last(axes[::-1])
+
+
+def _each_spans_the_last(axes: list[tuple[int, int]]) -> bool:
+    pairs = itertools.pairwise(axes)
+    return all(
+        outer > inner * (length - 1) and outer >= inner for (inner, length), (outer, _) in pairs
+    )
+
+
+def packed_mask(array: Any) -> Any:
+    """The mask, if any, with one byte for each field and in their order.
+
+    That of a selection of fields, such as `table[["salt", "temp"]]`, is laid out as the table's.
+    """
+    import numpy
+
+    mask = numpy.ma.getmask(array)
+    if mask is numpy.ma.nomask:
+        return None
+    return numpy.asarray(mask).astype(numpy.ma.make_mask_descr(array.dtype), copy=False)
+
+
 def is_plainly_masked(value: Any) -> bool:
     """Whether `masked` can make it again from `masked_parts`."""
     if type(value) is not getattr(sys.modules.get("numpy.ma"), "MaskedArray", None):
@@ -33,34 +66,53 @@ def is_plainly_masked(value: Any) -> bool:
 
 
 def masked_parts(value: Any) -> tuple[Any, Any, Any, bool]:
-    import numpy
-
-    mask = numpy.ma.getmask(value)
-    mask = None if mask is numpy.ma.nomask else numpy.asarray(mask)
     # The property would invent a default, which need not fit the dtype.
-    return value.data, mask, value._fill_value, value.hardmask
+    return value.data, packed_mask(value), value._fill_value, value.hardmask
 
 
 def masked(data: Any, mask: Any, fill_value: Any, is_hard: bool) -> Any:
     import numpy
 
     mask = numpy.ma.nomask if mask is None else mask
-    # A masked array changes its fill value in place.
-    fill_value = None if fill_value is None else numpy.array(fill_value)
-    return numpy.ma.MaskedArray(
-        data, mask, fill_value=fill_value, hard_mask=is_hard, keep_mask=False
-    )
+    array: Any = numpy.ma.MaskedArray(data, mask, hard_mask=is_hard, keep_mask=False)
+    if fill_value is not None:
+        # NumPy invents defaults that it then refuses, such as "?" for times in steps of 6 hours.
+        with contextlib.suppress(TypeError), numpy.errstate(over="ignore"):
+            # A copy, as a masked array changes its fill value in place.
+            array.fill_value = numpy.array(fill_value)
+    return array
+
+
+def reduce_masked_table(value: Any) -> Any:
+    """NumPy pickles a mask's bytes as they lie, and unpickles them as if they were packed."""
+    masked_type = getattr(sys.modules.get("numpy.ma"), "MaskedArray", ())
+    if not issubclass(type(value), masked_type) or not value.dtype.names:
+        return NotImplemented
+    table = value.view()
+    if (mask := packed_mask(value)) is not None:
+        table._mask = mask
+    return table.__reduce_ex__(5)
 
 
 def reduce_array(value: Any) -> Any:
     """Keeps masked and strided arrays, and times, out of band. NumPy would copy them."""
     if type(value) is not array_type():
-        return (masked, masked_parts(value)) if is_plainly_masked(value) else NotImplemented
+        return (
+            (masked, masked_parts(value))
+            if is_plainly_masked(value)
+            else reduce_masked_table(value)
+        )
     if value.dtype.hasobject:
         return NotImplemented
     if value.dtype.kind in "mM":
         return type(value).view, (value.view("i8"), value.dtype)
-    return NotImplemented if value.flags.forc else value.copy().__reduce_ex__(5)
+    if value.flags.forc:
+        return NotImplemented
+    return value.copy("F" if in_fortran_order(value) else "C").__reduce_ex__(5)
+
+
+class BodyPickler(Pickler):
+    reducer_override = staticmethod(reduce_masked_table)
 
 
 class ValuePickler(Pickler):
@@ -76,7 +128,7 @@ def dump(
 ) -> tuple[bytes, list[Handle]]:
     """Given a list, it keeps arrays out of band and adds them to that."""
     file, collector = io.BytesIO(), Collector()
-    pickler = Pickler.__new__(Pickler if buffers is None else ValuePickler)
+    pickler = Pickler.__new__(BodyPickler if buffers is None else ValuePickler)
     pickler.persistent_id = collector.persistent_id  # type: ignore[method-assign]
     Pickler.__init__(pickler, file, 5, buffer_callback=None if buffers is None else buffers.append)
     try:

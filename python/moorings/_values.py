@@ -53,16 +53,6 @@ class Layout(NamedTuple):
     masking: Masking | None = None
 
 
-def in_fortran_order(array: NDArray[Any]) -> bool:
-    flags, shape = array.flags, array.shape
-    if not flags.f_contiguous or not flags.c_contiguous:
-        return flags.f_contiguous
-    # One row or column lies the same in both orders, but Fortran reverses a shape in C order.
-    if len(shape) < 2 or array.size < 2:
-        return False
-    return array.strides == tuple(array.itemsize * math.prod(shape[:i]) for i in range(len(shape)))
-
-
 def describe(shape: tuple[int, ...], dtype: Any, fortran: bool) -> bytes:
     meta = _native.describe_array(dtype.str, shape, fortran)
     if dtype.kind == "V" or dtype.metadata or dtype.isbuiltin == 2:
@@ -70,8 +60,17 @@ def describe(shape: tuple[int, ...], dtype: Any, fortran: bool) -> bytes:
     return meta
 
 
-@functools.lru_cache(1024)
 def layout(meta: bytes) -> Layout:
+    return _shared_layout(meta) or _read_layout(meta)
+
+
+@functools.lru_cache(1024)
+def _shared_layout(meta: bytes) -> Layout | None:
+    """None if it is pickled, as it may then be changed in place: fields can be renamed."""
+    return None if _native.read_description(meta)[1] else _read_layout(meta)
+
+
+def _read_layout(meta: bytes) -> Layout:
     array, rest = _native.read_description(meta)
     if not array:
         return Layout(*pickle.loads(rest)) if rest else Layout()
@@ -97,17 +96,17 @@ def pack(value: Any) -> tuple[list[Any], list[Handle], bytes]:
     if type(value) not in (numpy.ndarray, numpy.memmap) or value.dtype.hasobject:
         meta = _native.describe_pickle() + pickle.dumps((value.shape, value.dtype), 5)
         return *pack_pickle(value), meta
-    fortran = in_fortran_order(value)
+    fortran = _pickling.in_fortran_order(value)
     return bytes_of(value, "F" if fortran else "C"), [], describe(value.shape, value.dtype, fortran)
 
 
-def bytes_of(array: NDArray[Any], order: Literal["C", "F"]) -> list[Any]:
+def bytes_of(array: NDArray[Any], order: Literal["C", "F", "K"]) -> list[Any]:
     return [array.ravel(order).view("u1")] if array.nbytes else []
 
 
 def pack_masked(value: Any) -> tuple[list[Any], list[Handle], bytes]:
     data, mask, fill_value, is_hard = _pickling.masked_parts(value)
-    order: Literal["C", "F"] = "F" if in_fortran_order(data) else "C"
+    order: Literal["C", "F"] = "F" if _pickling.in_fortran_order(data) else "C"
     parts = bytes_of(data, order) + ([] if mask is None else bytes_of(mask, order))
     masking = Masking(order, None if mask is None else data.nbytes, fill_value, is_hard)
     return (
@@ -175,9 +174,25 @@ def as_array(handle: Handle, meta: bytes, dtype: Any, copy: bool | None) -> NDAr
             f"{handle.id} is not an array, so NumPy can't take its handle; use {way} for the "
             "value, or dtype=object for an array of handles"
         )
+    array = _unmasked(handle, handle.fetch())
     if copy is None:
-        return numpy.asanyarray(handle.fetch(), dtype)
-    return numpy.array(handle.fetch(), dtype, copy=copy, subok=True)
+        return numpy.asanyarray(array, dtype)
+    return numpy.array(array, dtype, copy=copy, subok=True)
+
+
+def _unmasked(handle: Handle, array: Any) -> Any:
+    """NumPy would look for a mask on the handle, and so compute with what lies under it."""
+    import numpy
+
+    if type(array) is numpy.ndarray or not numpy.ma.isMaskedArray(array):
+        return array
+    mask = _pickling.packed_mask(array)
+    if mask is not None and any(part.any() for part in bytes_of(mask, "K")):
+        raise Refused(
+            f"{handle.id} has masked elements, and NumPy can't see a mask through a handle; "
+            "give it handle.fetch(), or handle.fetch().filled()"
+        )
+    return array.data
 
 
 def summarize(meta: bytes, nbytes: int) -> str:

@@ -8,7 +8,7 @@ import sys
 import threading
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple, NoReturn, Self, TypeAlias
 
-from . import _native, _values
+from . import _native, _pickling, _values
 from ._native import Handle
 from .errors import Refused, Unavailable
 
@@ -204,7 +204,7 @@ class _Unsealed:
         self._memory = memory
         self._to = to
         self._array = array
-        self._meta = _values.describe(array.shape, array.dtype, _values.in_fortran_order(array))
+        self._meta = _values.describe(array.shape, array.dtype, _pickling.in_fortran_order(array))
 
     @property
     def array(self) -> NDArray[Any]:

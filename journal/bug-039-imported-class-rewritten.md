@@ -1,0 +1,16 @@
+# Bug 39: one `recv` rewrote an imported class
+
+**How it showed.** A worker had `from ocean import Grid`, and a notebook sent an instance of its own `Grid`.
+From then on `ocean.Grid` had the notebook's constants and methods.
+
+**Cause.** The class was found by the sender's name for it, but whether to fill it in was decided by its own
+name, `ocean.Grid`. Likewise a local class was filled in when its instance came home, which put its attributes
+back as they had been.
+
+**Fix.** A definition fills in only a class that this process made from such a definition, and never one that
+was found by name.
+
+**Cost.** None.
+
+**Test.** `test_receiving_an_instance_leaves_an_imported_class_of_that_name_alone` and
+`test_a_class_is_not_rewound_when_its_instance_comes_home`, in `tests/test_notebooks.py`.

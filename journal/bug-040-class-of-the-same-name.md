@@ -1,0 +1,16 @@
+# Bug 40: `Row(lon=-30, lat=60)` arrived with `lat=-30`
+
+**How it showed.** An instance of one named tuple came back as another of the same name, with its fields
+swapped. So did a notebook's old instances once their class had been defined again.
+
+**Cause.** Pickle refused the class, as its name meant another. The definition was sent in its place, and the
+receiver then threw that away for whatever had the name.
+
+**Fix.** The name goes with the definition only if it finds that very class in the sender, which is pickle's
+own rule.
+
+**Cost.** A process that lacks a class and passes an instance on can't vouch for the name. So a third process
+that has a class of that name gets a second one, unless the definition began there.
+
+**Test.** `test_an_instance_never_becomes_another_class_of_the_same_name` in `tests/test_notebooks.py`, by
+put, message, ticket and published name.

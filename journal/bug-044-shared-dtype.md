@@ -1,0 +1,12 @@
+# Bug 44: renaming the fields of a private copy renamed other values' fields
+
+**How it showed.** After `copy.dtype.names = ("v", "u")`, every fetch of that shape and dtype had the new
+names.
+
+**Cause.** Layouts were cached, so all those arrays shared one dtype, and NumPy renames fields in place.
+
+**Fix.** Only layouts that have no pickled part are cached. Nothing in those can be changed.
+
+**Cost.** Each fetch of a structured or masked array unpickles its layout.
+
+**Test.** `test_renaming_the_fields_of_one_array_renames_no_others` in `tests/test_random_arrays.py`.

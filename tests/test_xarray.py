@@ -6,6 +6,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 import xarray as xr
+from xarray.backends import BackendArray
+from xarray.core.indexing import LazilyIndexedArray
 
 import moorings
 from moorings.xarray import store
@@ -130,6 +132,47 @@ def test_a_data_array_and_a_tree_are_stored_too(a):
         xr.testing.assert_identical(lazy.compute(), value)
     with pytest.raises(moorings.Refused, match="use put"):
         store(a, dataset.thetao.values)
+
+
+class Restart(BackendArray):
+    """A scalar in a file that the model writes again."""
+
+    shape, dtype = (), np.dtype(int)
+
+    def __init__(self, path):
+        self.path = path
+
+    def __getitem__(self, _key):
+        return np.array(int(self.path.read_text()))
+
+
+def test_scalars_are_read_when_they_are_stored(a, b, tmp_path):
+    path = tmp_path / "day"
+    path.write_text("1")
+    day = xr.Variable((), LazilyIndexedArray(Restart(path)))
+    a.publish("checkpoint", store(a, xr.Dataset({"day": day}, {"saved": day})))
+    path.write_text("2")
+    found = b.lookup("checkpoint")
+    assert (int(found["day"]), int(found["saved"])) == (1, 1)
+
+
+@pytest.mark.parametrize(
+    "form",
+    [
+        lambda state: state,
+        lambda state: state.sst,
+        lambda state: xr.DataTree.from_dict({"m": state}),
+    ],
+    ids=["Dataset", "DataArray", "DataTree"],
+)
+def test_what_was_stored_does_not_change_with_the_original(a, form):
+    arrays = sst, day, hour, bounds = np.ones(3), np.array(1), np.array(6), np.array([0, 40])
+    state = xr.Dataset({"sst": ("x", sst, {"range": bounds}), "day": day}, {"hour": hour})
+    state.attrs["range"] = bounds
+    expected, stored = form(state.copy(deep=True)), store(a, form(state))
+    for array in arrays:
+        array += 1
+    xr.testing.assert_identical(stored.compute(), expected)
 
 
 @isolated

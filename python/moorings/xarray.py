@@ -35,12 +35,12 @@ def store(
     lazy = data.copy(deep=False)
     for variable in _unindexed_variables(lazy):
         # One at a time, so that a dataset on disk need not fit in this process.
-        array = variable.compute().data if variable.ndim else None
-        if type(array) is numpy.ndarray:
-            stored = StoredArray(worker.put(array, to=to, timeout=timeout))
+        if variable.load().ndim and type(variable.data) is numpy.ndarray:
+            stored = StoredArray(worker.put(variable.data, to=to, timeout=timeout))
             selectable: Any = indexing.LazilyIndexedArray(stored)
             variable.data = indexing.CopyOnWriteArray(selectable)
-    return lazy
+    # What travels with it must not change with the original. Stored arrays are not copied.
+    return lazy.copy(deep=True)
 
 
 def _unindexed_variables(data: Any) -> Iterator[xarray.Variable]:

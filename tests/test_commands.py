@@ -121,12 +121,18 @@ def test_a_node_among_the_dead_members_of_an_old_cluster_says_what_to_do(start, 
     assert "expel" not in command("status", node=newcomer).stdout.replace("expelled", "")
 
 
-def test_the_checker_is_found_in_the_checkout_that_pip_installed_from(tmp_path):
-    import_path = tmp_path / "lib" / "site-packages"
+@pytest.mark.parametrize("place", ["where pip installed from", "above the package"])
+def test_the_checker_is_not_taken_from_a_place_that_may_be_another_users(tmp_path, place):
+    import_path = tmp_path / "shared" / "packages"
     shutil.copytree(ROOT / "python" / "moorings", import_path / "moorings")
     (import_path / "numpy").symlink_to(numpy.__path__[0])
     (record := import_path / "moorings-0.dist-info").mkdir()
-    (record / "direct_url.json").write_text(json.dumps({"url": ROOT.as_uri(), "dir_info": {}}))
+    wheel = tmp_path / "moorings.whl"
+    (record / "direct_url.json").write_text(json.dumps({"url": wheel.as_uri()}))
+    root = import_path.parent if place == "above the package" else wheel
+    (planted := root / "testing" / "check" / "moorings_check").mkdir(parents=True)
+    (planted / "__main__.py").write_text("print('planted')")
     # With -S, nothing that `make build` has put on the path is seen.
-    words = [sys.executable, "-S", "-m", "moorings.check", "--help"]
-    assert subprocess.check_output(words, cwd=import_path).startswith(b"usage: moorings check")
+    words = [sys.executable, "-S", "-m", "moorings.check"]
+    done = subprocess.run(words, cwd=import_path, capture_output=True, text=True)
+    assert not done.stdout and "`pip install ./testing/check`" in done.stderr

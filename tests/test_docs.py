@@ -24,6 +24,7 @@ import sys
 import textwrap
 from typing import NamedTuple
 
+import numpy as np
 import pytest
 
 import moorings
@@ -162,3 +163,27 @@ def test_the_reference_has_every_public_name_and_no_other(cluster, a):
     documented = set(re.findall(r"`([^`\n]+)`", prose(ROOT / "docs" / "api.md")))
     assert not public - documented
     assert not {code for code in documented - public if code.partition(".")[0] in examples}
+
+
+def test_the_guides_save_that_was_overtaken_changes_nothing(a, tmp_path):
+    page = (ROOT / "docs" / "checkpoints.md").read_text(encoding="utf-8")
+    (code,) = (block["code"] for block in BLOCK.finditer(page) if "def save(" in block["code"])
+    guide, path = {"np": np}, tmp_path / "member-0.npz"
+    exec(code.partition("\nwith ")[0], guide)
+
+    def publish(day):
+        a.publish("checkpoint", {"day": day, "sst": a.put(np.full(1000, day))})
+
+    class HeldUpAfterItsLookup:
+        def lookup(self, name):
+            old = a.lookup(name)
+            publish(10)
+            guide["save"](a, name, path)
+            return old
+
+    publish(3)
+    with pytest.raises(FileNotFoundError):
+        guide["save"](HeldUpAfterItsLookup(), "checkpoint", path)
+    with np.load(path) as saved:
+        assert saved["day"] == 10 and set(saved["sst"]) == {10}
+    assert list(tmp_path.glob("member-0*")) == [path]

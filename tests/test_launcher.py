@@ -107,3 +107,17 @@ def test_a_killed_launcher_leaves_nothing_despite_its_forks_and_a_stopped_node()
 def test_by_default_the_hosts_share_what_one_would_have(start, connect):
     one, four = (connect(start(hosts).nodes[0]).stats()["memory_bytes"] for hosts in (1, 4))
     assert one - 4 * MB < four <= one <= psutil.virtual_memory().total / 2
+
+
+def test_a_node_that_is_run_by_hand_outlasts_a_batch_systems_warning(tmp_path):
+    words = [MOORINGS, "node", "--listen=127.0.0.1:0", "--no-backups", "--memory=64MiB"]
+    words += [f"--registry=file://{tmp_path}/registry", f"--socket={tmp_path}/socket"]
+    with subprocess.Popen(words, stdout=subprocess.PIPE) as node:
+        try:
+            node.stdout.readline()
+            node.send_signal(signal.SIGUSR1)
+            node.send_signal(signal.SIGUSR2)
+            with moorings.connect(tmp_path / "socket") as worker:
+                assert worker.put(b"still here").fetch() == b"still here"
+        finally:
+            node.kill()

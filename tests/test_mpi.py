@@ -21,7 +21,9 @@ def python_ranks(count, scene, cluster):
     return ["-n", count, sys.executable, "-m", "mpi4py", PROGRAMS / "ranks.py", scene, *nodes]
 
 
-@pytest.mark.parametrize("scene", ["point_to_point", "collectives", "failures", "sender_leaves"])
+@pytest.mark.parametrize(
+    "scene", ["point_to_point", "collectives", "failures", "one_bad_part", "sender_leaves"]
+)
 def test_python_ranks(tools, cluster, a, scene):
     output = tools.run("mpirun", *python_ranks(4, scene, cluster))
     assert sorted(output.splitlines()) == ALL_PASSED

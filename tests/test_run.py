@@ -3,17 +3,23 @@
 import contextlib
 import os
 import pty
+import resource
 import signal
 import subprocess
 import sys
 import textwrap
 import time
+from pathlib import Path
+from socket import create_connection
 
 import psutil
 import pytest
 
-from faults import paused
-from support import MOORINGS, eventually, is_gone, leave_out
+import moorings
+from faults import Saved, paused
+from moorings.run.supervisor import ANSWER_SECONDS, REFUSED_SECONDS
+from network import isolated, shell
+from support import MB, MOORINGS, eventually, is_gone, leave_out
 from toolchain import MPI_SETTINGS, need
 
 HOSTS = ["ahoy", "belay", "capstan"]
@@ -266,3 +272,104 @@ def test_a_launcher_that_fails_is_not_waited_for(monkeypatch):
     monkeypatch.setenv("SLURM_JOB_NUM_NODES", "2")
     code, _, errors = run("--launcher", "false", "--interface", "lo", "--", "true")
     assert code == 125 and "0 of 2 hosts" in errors
+
+
+def test_a_warning_to_every_process_of_a_job_leaves_its_values(where):
+    program = """
+        import signal, moorings
+        signal.signal(signal.SIGUSR1, signal.SIG_IGN)
+        signal.signal(signal.SIGUSR2, signal.SIG_IGN)
+        handle = moorings.connect().put(bytes(1 << 20))
+        print(flush=True)
+        input()
+        print(len(handle.fetch(timeout=10)))
+    """
+    on_a_host = ["mpirun", "-n", "1", "--host", HOSTS[0]] if "--host-list" in where else []
+    with launched(*where, "--", *on_a_host, *python(program)) as launcher:
+        launcher.stdout.readline()
+        for process in descendants(launcher):
+            if process.name().startswith(("moorings", "python")):
+                process.send_signal(signal.SIGUSR1)
+                process.send_signal(signal.SIGUSR2)
+        time.sleep(1)
+        output, errors = launcher.communicate("\n", timeout=60)
+    assert output == f"{1 << 20}\n", errors
+
+
+def test_a_job_ends_though_its_starter_ignores_the_ends_of_children():
+    def ignore():
+        signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+
+    with launched("--no-backups", "sh", "-c", "sleep 0.5; exit 7", preexec_fn=ignore) as launcher:
+        assert launcher.wait(30) == 7
+
+
+# In place of srun: three supervisors, each with a directory of its own.
+SRUN = """#!{python}
+import subprocess, sys
+*supervisor, host, port, directory, interface = sys.argv[sys.argv.index("--export=ALL") + 1 :]
+open("{base}/port", "w").write(port)
+hosts = [[*supervisor, host, port, f"{base}/{{n}}", interface] for n in range(3)]
+for process in [subprocess.Popen(words) for words in hosts]:
+    process.wait()
+"""
+
+
+@contextlib.contextmanager
+def job_in(base):
+    """Gives the launcher, its port and its nodes' sockets."""
+    (base / "srun").write_text(SRUN.format(python=sys.executable, base=base))
+    (base / "srun").chmod(0o755)
+    words = [f"--launcher={base}/srun", "--interface=lo", "--memory=64MiB", "sh", "-c", "echo; cat"]
+    with launched(*words, env=os.environ | {"SLURM_JOB_NUM_NODES": "3"}) as launcher:
+        assert launcher.stdout.readline(), launcher.stderr.read()
+        yield launcher, int((base / "port").read_text()), sorted(base.glob("?/node.sock"))
+
+
+def refuse_calls_to(port):
+    need("nft")
+    shell(f"""
+        nft add table inet cut
+        nft add chain inet cut in '{{ type filter hook input priority 0; }}'
+        nft add rule inet cut in tcp dport {port} reject
+    """)
+
+
+@pytest.mark.slow
+@isolated
+def test_nodes_keep_their_values_while_the_launchers_port_refuses_them(tmp_path):
+    with job_in(Path("/run")) as (launcher, port, nodes):
+        saved = Saved.put(moorings.connect(nodes[0]), MB)
+        refuse_calls_to(port)
+        time.sleep(ANSWER_SECONDS + REFUSED_SECONDS + 4)
+        shell("nft delete table inet cut")
+        assert all(node.exists() for node in nodes)
+        saved.check()
+        moorings.connect(nodes[1], name="claimed through the launcher")
+        launcher.communicate("", timeout=60)
+    assert launcher.returncode == 0 and not any(node.parent.exists() for node in nodes)
+
+
+@isolated
+def test_nodes_stop_when_all_that_started_them_is_killed(tmp_path):
+    with job_in(Path("/run")) as (launcher, _, nodes):
+        children = psutil.Process(launcher.pid).children()
+        with paused(launcher.pid, *(child.pid for child in children)):
+            for process in launcher, *children:
+                process.kill()
+        eventually(lambda: not any(node.parent.exists() for node in nodes), 30)
+
+
+@isolated
+def test_a_launcher_answers_again_after_a_moment_without_threads(tmp_path):
+    with job_in(Path("/run")) as (launcher, port, nodes):
+        # Too little for a thread's stack. Unlike a limit on processes, this binds root too.
+        usual = resource.prlimit(launcher.pid, resource.RLIMIT_AS)
+        tight = psutil.Process(launcher.pid).memory_info().vms + MB
+        resource.prlimit(launcher.pid, resource.RLIMIT_AS, (tight, usual[1]))
+        with create_connection(("127.0.0.1", port)):
+            time.sleep(1)
+        resource.prlimit(launcher.pid, resource.RLIMIT_AS, usual)
+        with paused(launcher.pid):  # So that every supervisor calls again.
+            time.sleep(ANSWER_SECONDS + 2)
+        moorings.connect(nodes[0], name="claimed through the launcher")

@@ -60,11 +60,17 @@ def announce_death(listen: str, through: str | Path) -> bool:
     return subprocess.run(words, stdin=subprocess.DEVNULL, capture_output=True).returncode == 0
 
 
-def in_background(work: Callable[..., object], *arguments: object) -> None:
+def in_background(work: Callable[..., object], *arguments: object) -> bool:
+    """Says whether there was a thread to be had."""
     # The new thread inherits the mask, so every signal is left for the main thread to wait for.
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
-    threading.Thread(target=work, args=arguments, daemon=True).start()
-    signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+    try:
+        threading.Thread(target=work, args=arguments, daemon=True).start()
+    except (RuntimeError, MemoryError):
+        return False
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+    return True
 
 
 def add_options(add: Callable[..., object]) -> None:

@@ -55,6 +55,9 @@ def stop(nodes: list[subprocess.Popen[bytes]], grace_seconds: float) -> None:
 
 def main(launcher: str, directory: str, grace_seconds: str) -> None:
     nodes: list[subprocess.Popen[bytes]] = []
+    # A batch system sends these to all of a job, to warn it. The nodes inherit this.
+    for warning in (signal.SIGUSR1, signal.SIGUSR2):
+        signal.signal(warning, signal.SIG_IGN)
     signal.signal(signal.SIGCHLD, lambda *_: [node.poll() for node in nodes])
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())
     try:

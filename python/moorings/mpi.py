@@ -177,7 +177,22 @@ class Team:
         finally:
             tickets = exchange(own)
             # Even after a failure, or these would keep their values until this worker leaves.
-            received = [self.worker.loads(ticket) for ticket in tickets if ticket]
+            received = self._load_all(tickets)
         if len(received) < len(tickets):
             raise Refused("another rank could not send its part; see its error")
+        return received
+
+    def _load_all(self, tickets: Sequence[bytes | bytearray]) -> list[Any]:
+        """Raises the first failure only after the last load, since nobody else has the tickets."""
+        received: list[Any] = []
+        failures: list[Exception] = []
+        for ticket in filter(None, tickets):
+            try:
+                received.append(self.worker.loads(ticket))
+            except Exception as error:
+                failures.append(error)
+        if failures:
+            # The traceback keeps this frame, and so whatever it still has.
+            del received[:], failures[1:]
+            raise failures.pop()
         return received

@@ -54,6 +54,8 @@ def main() -> None:
     as_json = settings.pop("json")
     for stop in (signal.SIGINT, signal.SIGTERM):
         signal.signal(stop, signal.default_int_handler)
+    for warning in (signal.SIGUSR1, signal.SIGUSR2):
+        signal.signal(warning, signal.SIG_IGN)
     try:
         with LocalCluster(**settings) as cluster, announcing_deaths(cluster, say):
             if settings["hosts"] == 1 and settings["copies"] != 1:

@@ -77,6 +77,17 @@ def failures(team):
     assert team.allgather(rank) == list(range(size))
 
 
+class Unloadable:
+    def __reduce__(self):
+        return int, ("not a number",)
+
+
+def one_bad_part(team):
+    """The parts after it must not stay held."""
+    with pytest.raises(moorings.BadMessage):
+        team.allgather(Unloadable() if rank == 1 else team.put(field(rank)))
+
+
 def sender_leaves(team):
     """Nobody loads until the sender's worker has gone, and the last rank never does."""
     if rank == 0:

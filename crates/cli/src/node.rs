@@ -17,7 +17,7 @@ use moorings_protocol::Settings;
 use moorings_registry::{Registry, Tls};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::{
-    consts::{SIGINT, SIGTERM},
+    consts::{SIGINT, SIGTERM, SIGUSR1, SIGUSR2},
     iterator::Signals,
 };
 use tracing_subscriber::EnvFilter;
@@ -171,8 +171,10 @@ fn stop_when_asked(stopper: Stopper, exit_with_stdin: bool) -> Result<()> {
         };
         thread::Builder::new().spawn(watch).context(NO_THREAD)?;
     }
-    let mut signals = Signals::new([SIGINT, SIGTERM])?;
-    let watch = move || signals.forever().for_each(|_| stopper.stop());
+    // A batch system sends the last two to all of a job, to warn it. They must end nothing.
+    let mut signals = Signals::new([SIGINT, SIGTERM, SIGUSR1, SIGUSR2])?;
+    let is_order = |signal: &i32| [SIGINT, SIGTERM].contains(signal);
+    let watch = move || signals.forever().filter(is_order).for_each(|_| stopper.stop());
     thread::Builder::new().spawn(watch).context(NO_THREAD)?;
     Ok(())
 }

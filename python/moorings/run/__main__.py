@@ -112,6 +112,8 @@ def give_up(number: int, _: object) -> NoReturn:
 
 def main() -> int:
     options = parse_arguments()
+    # While it is ignored, the kernel reaps every child and reports nothing.
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     for number in PASSED_ON:
         # What `nohup` has set aside stays so, for the command too.
         if signal.getsignal(number) != signal.SIG_IGN:

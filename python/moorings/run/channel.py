@@ -1,5 +1,6 @@
 """The connection between the launcher and a host's supervisor, and what else both use."""
 
+import contextlib
 import fcntl
 import json
 import socket
@@ -16,6 +17,8 @@ SIOCGIFADDR = 0x8915
 HANDSHAKE_SECONDS = 10
 # The launcher's last word. Unlike a connection's end, it can't be forged.
 STOP = {"stop": True}
+# How long the supervisors then have, before srun or mpirun gets a signal.
+STOP_SECONDS = 10
 
 
 class Channel:
@@ -68,7 +71,8 @@ class Channel:
 
 def say(text: str) -> None:
     # In one write, so that several hosts' lines don't mix.
-    sys.stderr.write(f"moorings run: {text}\n")
+    with contextlib.suppress(OSError):
+        sys.stderr.write(f"moorings run: {text}\n")
 
 
 def address_of(interface: str) -> str:

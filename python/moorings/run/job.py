@@ -2,7 +2,8 @@
 
 srun or mpirun starts a supervisor on each host, which calls back here and then starts its node.
 That connection also carries the node's calls to the registry, and the node stops when the launcher
-says so or is gone. So no shared filesystem is needed, and nothing outlives the launcher for long.
+says so, or the undertaker for it. So no shared filesystem is needed, and nothing outlives the
+launcher for long.
 """
 
 import contextlib
@@ -10,6 +11,7 @@ import ipaddress
 import os
 import queue
 import secrets
+import signal
 import socket
 import subprocess
 import sys
@@ -19,11 +21,10 @@ from typing import Any, Self
 
 from .._node_command import START_SECONDS, flags, in_background
 from ..errors import Refused, Unavailable
-from .channel import STOP, Channel, address_of, say
+from .channel import STOP, STOP_SECONDS, Channel, address_of, say
 from .launchers import SECRET_VARIABLE, Launcher
 from .registry import Registry
 
-STOP_SECONDS = 10
 # Callers that have yet to ask for the job by its name in TLS. Beyond this the oldest is cut off.
 MOST_STRANGERS = 128
 # Open MPI takes a variable to other hosts only if told to. Of the ways to tell it from outside,
@@ -46,6 +47,7 @@ class Job:
         self._channels: set[Channel] = set()
         self._news: queue.Queue[tuple[Channel, dict[str, Any]]] = queue.Queue()
         self._supervisors: subprocess.Popen[bytes] | None = None
+        self._undertaker: subprocess.Popen[bytes] | None = None
         # Where the nodes that have ended listened. Each answer from the registry carries them.
         self._dead: list[str] = []
 
@@ -68,6 +70,9 @@ class Job:
                     self._supervisors.wait(STOP_SECONDS)
                 except subprocess.TimeoutExpired:
                     harder()
+        if self._undertaker:
+            self._undertaker.kill()
+            self._undertaker.communicate()
         with self._listener, contextlib.suppress(OSError):
             self._listener.shutdown(socket.SHUT_RDWR)
 
@@ -87,8 +92,10 @@ class Job:
         here = address_of(self._interface) if self._interface else ""
         self._listener.bind((here, 0))
         self._listener.listen(4096)
-        in_background(self._accept)
+        if not in_background(self._accept):
+            raise Unavailable("could not start a thread; raise this user's limit on processes")
         self._start_supervisors(here or socket.gethostname(), self._listener.getsockname()[1])
+        self._start_undertaker()
         hellos = self._hear_from_all("called back", deadline)
         # A host's own name often means loopback to it, so it goes by where the others reached it.
         reached_at = [channel.stream.getsockname()[0] for channel in hellos]
@@ -120,6 +127,24 @@ class Job:
             start_new_session=True,
         )
 
+    def _start_undertaker(self) -> None:
+        assert self._supervisors
+        port = self._listener.fileno()
+        words = [sys.executable, "-P", "-m", "moorings.run.undertaker"]
+        # It inherits the mask, and so outlasts a signal to the whole job, even as it starts.
+        mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+        try:
+            self._undertaker = subprocess.Popen(
+                [*words, str(port), str(self._supervisors.pid)],
+                env=os.environ | {SECRET_VARIABLE: self._secret},
+                stdin=subprocess.PIPE,
+                stdout=subprocess.DEVNULL,
+                pass_fds=[port],
+                start_new_session=True,
+            )
+        finally:
+            signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+
     def _hear_from_all(self, what: str, deadline: float) -> dict[Channel, dict[str, Any]]:
         assert self._supervisors
         heard: dict[Channel, dict[str, Any]] = {}
@@ -145,7 +170,7 @@ class Job:
         while self._listener.fileno() >= 0:
             try:
                 channel = Channel(self._listener.accept()[0], self._secret, accepted=True)
-            except OSError:
+            except (OSError, MemoryError):
                 time.sleep(0.1)
                 continue
             strangers = [it for it in strangers if it.stream.fileno() >= 0 and not it.was_named]
@@ -153,7 +178,8 @@ class Job:
                 with contextlib.suppress(OSError):
                     strangers.pop(0).stream.shutdown(socket.SHUT_RDWR)
             strangers.append(channel)
-            in_background(self._serve, channel)
+            if not in_background(self._serve, channel):
+                channel.stream.close()  # A supervisor calls again.
 
     def _serve(self, channel: Channel) -> None:
         with channel.stream, contextlib.suppress(OSError):

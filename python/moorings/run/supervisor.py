@@ -1,4 +1,7 @@
-"""Runs one host's node until the launcher says stop, or is gone.
+"""Runs one host's node until the launcher says stop, or a signal does.
+
+The node's values end with it, so nothing that a network can do stops it. Silence from the launcher
+counts as its end only once the srun or mpirun that started this process has ended too.
 
 Started by srun or mpirun as `python -m moorings.run.supervisor HOST PORT DIRECTORY [INTERFACE]`.
 """
@@ -25,10 +28,11 @@ from .launchers import SECRET_VARIABLE
 CALL_SECONDS = 20
 # Well within the time for which the launcher, at the end, waits to tell each supervisor so.
 ANSWER_SECONDS = 3
-# How long the launcher's port must refuse, or its host be out of reach, for it to count as gone.
+# How long the launcher's port must refuse, or its host be out of reach, for an orphan to stop.
 REFUSED_SECONDS = 5
 UNREACHABLE_SECONDS = 900
 HOST = socket.gethostname()
+PARENT = os.getppid()
 
 
 class Stopped(Exception):
@@ -50,11 +54,14 @@ class Launcher:
     def call_again(self, why: OSError) -> None:
         """Whoever breaks the connection must not thereby stop the node, and lose its values."""
         self.channel.stream.close()
-        try:
-            self.channel = self._call(REFUSED_SECONDS, UNREACHABLE_SECONDS)
-        except OSError:
-            raise Stopped from None
-        say(f"{HOST} has reconnected to the launcher: {why}")
+        while True:
+            try:
+                self.channel = self._call(REFUSED_SECONDS, UNREACHABLE_SECONDS)
+                return say(f"{HOST} has reconnected to the launcher: {why}")
+            except OSError:
+                if os.getppid() != PARENT:
+                    raise Stopped from None
+                time.sleep(0.1)
 
     def _call(self, refused_seconds: float, unreachable_seconds: float) -> Channel:
         began = unrefused_at = time.monotonic()
@@ -114,9 +121,9 @@ def serve(launcher: Launcher, registry: socket.socket, output: IO[bytes], direct
             launcher.receive()
         if registry in ready:
             for dead in set(relay(registry.accept()[0], launcher)) - announced:
-                announced.add(dead)
                 # The node needs the registry, and so this loop, to act on it.
-                in_background(announce_death, dead, directory / "node.sock")
+                if in_background(announce_death, dead, directory / "node.sock"):
+                    announced.add(dead)
         return ready
 
     while output not in wait(output):
@@ -142,13 +149,20 @@ def serve(launcher: Launcher, registry: socket.socket, output: IO[bytes], direct
 def relay(caller: socket.socket, launcher: Launcher) -> list[str]:
     """Gives the addresses of the nodes that the launcher knows to have ended."""
     with caller, caller.makefile("rb") as lines:
-        if not (request := lines.readline()).endswith(b"\n"):
+        if not (request := lines.readline()).endswith(b"\n") or has_hung_up(caller):
             return []
         launcher.channel.send(json.loads(request))
         answer, dead = launcher.receive()
         with contextlib.suppress(OSError):  # The node may have stopped waiting.
             caller.sendall(json.dumps(answer).encode())
         return dead
+
+
+def has_hung_up(caller: socket.socket) -> bool:
+    """Calls pile up during a cut. A write that the node has given up must not be made after it."""
+    poller = select.poll()
+    poller.register(caller, select.POLLHUP)
+    return bool(poller.poll(0))
 
 
 def keep_node(launcher: Launcher, directory: Path, secret: str, interface: str | None) -> None:

@@ -370,3 +370,58 @@ def test_a_script_with_a_plain_client_and_functions_of_its_own(cluster, a, proce
         assert process.stdout.readline() == "[0, 4, 8, 12, 16]\n"
         await_empty(a)
         assert process.communicate("\n", SECONDS)[0] == "closed\n"
+
+
+def test_closing_a_worker_of_ones_own_takes_no_handle_from_dask(client, a):
+    def connect_for_a_while(connected, finish):
+        with moorings.connect():
+            connected.set()
+            finish.wait()
+
+    def check_later(handle, go):
+        go.wait()
+        return is_right(handle, 1)
+
+    connected, finish, go = Event(), Event(), Event()
+    busy = client.submit(connect_for_a_while, connected, finish, workers=["left"])
+    connected.wait(SECONDS)
+    with moorings.connect(a.address) as brief:
+        future = client.submit(check_later, brief.put(noise(SIZE, 1)), go, workers=["left"])
+        time.sleep(SETTLE_SECONDS)
+    finish.set()
+    busy.result(SECONDS)
+    time.sleep(SETTLE_SECONDS)
+    go.set()
+    assert future.result(SECONDS)
+
+
+def test_a_published_dataset_holds_its_handles_for_every_reader(client, a):
+    client.publish_dataset(sst=make(1), both={"u": [make(2)], "v": Opaque(pass_on(make(3)))})
+    for _ in range(2):
+        time.sleep(SETTLE_SECONDS)
+        assert is_right(client.get_dataset("sst"), 1)
+        both = client.get_dataset("both")
+        assert is_right(both["u"][0], 2) and is_right(both["v"].handle, 3)
+        del both
+    with pytest.raises(KeyError):
+        client.publish_dataset(sst=make(4))
+    client.publish_dataset(make(5), name="sst", override=True)
+    client.unpublish_dataset("sst")
+    client.unpublish_dataset("both")
+
+
+def test_in_threads_dropping_ones_own_handle_leaves_dasks(a):
+    def check_and_drop(handle):
+        with handle:
+            assert is_right(handle, 3)
+        raise OSError("try again")
+
+    with Client(processes=False, n_workers=1, dashboard_address=":0") as client:
+        moorings.dask.attach(client)
+        made = client.submit(make, 1)
+        made.result(SECONDS).drop()
+        with make(2) as handle:
+            (scattered,) = client.scatter([handle])
+        time.sleep(SETTLE_SECONDS)
+        assert all(client.gather(client.map(is_right, [made, scattered], [1, 2])))
+        assert type(client.submit(check_and_drop, make(3), retries=1).exception()) is OSError

@@ -236,3 +236,87 @@ def test_a_worker_on_a_host_that_is_not_yet_heard_of_is_not_taken_for_dead(clust
     assert death.result(10) == stranger
     with pytest.raises(moorings.PeerGone):
         a.recv(sender=stranger, timeout=10)
+
+
+def test_workers_waits_for_a_paused_host_and_leaves_nobody_out(cluster, a, b, c):
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        with paused(cluster.nodes[2].pid):
+            asking = pool.submit(a.workers)
+            with pytest.raises(moorings.Timeout):
+                a.workers(timeout=8)
+        assert {worker.name for worker in asking.result(30)} == {"a", "b", "c"}
+
+
+def test_a_connect_that_timed_out_takes_no_name_later(cluster, connect, a):
+    with paused(cluster.nodes[1].pid):
+        with pytest.raises(moorings.Timeout):
+            moorings.connect(cluster.nodes[1].address, name="member", replace=True, timeout=0.3)
+        holder = connect(cluster.nodes[2], "member")
+    connect(cluster.nodes[1], "behind it in the queue")
+    time.sleep(1)
+    holder.publish("checkpoint", 1, timeout=10)
+    assert holder.name == "member" and eventually(lambda: reaches(a, "member", holder))
+
+
+@isolated
+def test_senders_follow_a_name_to_a_host_that_they_cannot_hear(tmp_path):
+    hosts = Hosts(tmp_path, count=3)
+    sender, old = hosts.workers[0], moorings.connect(hosts.workers[1].address, name="member")
+    assert eventually(lambda: reaches(sender, "member", old))
+    with hosts.losing((2, 0), (2, 1), (0, 2), (1, 2)):
+        new = moorings.connect(hosts.workers[2].address, name="member", replace=True, timeout=20)
+        time.sleep(3)
+        sender.send("member", "for the new one", timeout=10)
+    assert new.recv(timeout=20).body == "for the new one"
+
+
+@pytest.mark.parametrize("successor_sends", [True, False])
+def test_a_late_message_gives_no_name_back_to_its_sender(cluster, connect, a, successor_sends):
+    old = connect(cluster.nodes[1], "member")
+    old.send(a, "started")
+    old.flush(timeout=10)
+    assert a.recv(sender=old, timeout=10).body == "started"
+    with paused(cluster.nodes[1].pid):
+        old.send(a, "late")
+        new = moorings.connect(cluster.nodes[2].address, name="member", replace=True)
+        death = a.watch("member")
+        if successor_sends:
+            new.send(a, "result", tag="result")
+        new.close()
+        assert death.result(10) == new.id
+    old.flush(timeout=10)
+    if successor_sends:
+        assert a.recv(sender="member", timeout=10).body == "result"
+    with pytest.raises(moorings.PeerGone):
+        a.recv(sender="member", timeout=10)
+    assert a.recv(sender=old, timeout=10).body == "late"
+
+
+def test_a_recv_that_waits_on_a_vacant_name_follows_its_next_holder(cluster, connect, a):
+    there = cluster.nodes[1].address
+    hung = connect(cluster.nodes[1], "member")
+    hung.send(a, "started")
+    a.recv(sender="member", timeout=10)
+    moorings.connect(there, name="member", replace=True).close()
+    time.sleep(1.5)
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        receiving = pool.submit(a.recv, sender="member", timeout=15)
+        time.sleep(1)
+        with moorings.connect(there, name="member", replace=True) as third:
+            third.send(a, "result")
+            assert receiving.result().body == "result"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 137")
+def test_a_sender_whose_node_is_paused_follows_a_take_over(cluster, a, b):
+    a.send("b", "first")
+    b.recv(timeout=10)
+    with paused(cluster.nodes[0].pid):
+        new = moorings.connect(cluster.nodes[2].address, name="b", replace=True)
+        time.sleep(1.5)
+        with contextlib.suppress(moorings.Timeout):
+            a.send("b", "second", timeout=1)
+    a.flush(timeout=10)
+    a.send(b, "last")
+    assert b.recv(timeout=10).body == "last"
+    new.close()

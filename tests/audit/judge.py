@@ -231,7 +231,8 @@ class Judge:
                 is_down = len(silent) >= history.run.copies
                 return history.lacks_registry(call) or is_down or waits_for_keeper
             case "workers":
-                return history.lacks_registry(call)
+                is_apart = any(history.is_apart(call, worker) for worker in history.workers)
+                return is_apart or history.lacks_registry(call)
         return False
 
     def expulsions(self):

@@ -74,9 +74,10 @@ def check_news(judge):
             is_told = heard and (heard.end < due or history.own_trouble(heard))
             judge.demand("news comes", is_told, watch, heard)
     for call in judge.of["workers"]:
-        if call.ok and not history.near(call.start, call.end):
+        if call.ok:
+            is_calm = not history.near(call.start, call.end)
             for worker, born in history.workers.items():
                 if born.end < call.start and not history.may_be_gone(worker, call.end):
                     judge.demand("workers are listed", worker in call.ids, worker, call.start)
-                elif history.gone(worker) < call.start - 1:
+                elif is_calm and history.gone(worker) < call.start - 1:
                     judge.demand("workers are listed", worker not in call.ids, worker, call.start)

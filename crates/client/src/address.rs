@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use moorings_ipc::{Address, Call, MAX_NAME_BYTES, Outcome};
+use moorings_ipc::{Address, Call, Holder, MAX_NAME_BYTES, Outcome};
 use moorings_types::{NodeId, WorkerId};
 
 use crate::{
@@ -44,9 +44,9 @@ impl<'a> From<&'a String> for To<'a> {
     }
 }
 
-pub(crate) fn worker_in(outcome: Outcome) -> Result<WorkerId> {
+pub(crate) fn holder_in(outcome: Outcome) -> Result<Holder> {
     match outcome {
-        Outcome::Worker(id) => Ok(id),
+        Outcome::Worker(holder) => Ok(holder),
         _ => Err(nonsense("the node's answer about a worker")),
     }
 }
@@ -108,11 +108,11 @@ impl Worker {
             peers.doubts()
         };
         let call = call(self.address_of(to)?);
-        let id = worker_in(session.call(call, "a worker to be found", wait)?)?;
+        let holder = holder_in(session.call(call, "a worker to be found", wait)?)?;
         if let To::Text(text) = to {
-            session.notices().peers.learn(text, id, doubts);
+            session.notices().peers.learn(text, holder, doubts);
         }
-        Ok(id)
+        Ok(holder.worker)
     }
 
     /// The hosts of those of these workers that can be found at once.

@@ -39,8 +39,9 @@ pub(crate) struct Envelope<'a, T> {
     pub is_wrapped: bool,
     pub has_nests: bool,
     pub tag: Option<T>,
-    /// The sender's, in its first message to each receiver. It may be gone when that is read.
-    pub name: Option<&'a str>,
+    /// The sender's, with its claim's number, in its first message to each receiver. It may be gone
+    /// when that is read.
+    pub name: Option<(&'a str, u64)>,
 }
 
 impl Envelope<'_, &Tag> {

@@ -10,7 +10,7 @@ use crate::{
     Buffer, ErrorKind, Handle, Result, Select, Tag, Wait, Worker,
     envelope::Envelope,
     error::nonsense,
-    session::{Content, Filter, Inbox, Letter, Place},
+    session::{Content, Filter, Inbox, Letter, Place, Rank},
 };
 
 #[derive(Debug)]
@@ -127,8 +127,8 @@ impl Worker {
                 session.drop_all(&handles);
                 return Err(nonsense("a message"));
             };
-            if let Some(name) = name {
-                session.notices().peers.note_holder(name, sender);
+            if let Some((name, claim)) = name {
+                session.notices().peers.note_holder(name, sender, Rank::Claimed(claim));
             }
             let is_match = wanted.is_some_and(|wanted| wanted.matches(sender, &tag));
             if is_match && !is_wrapped {

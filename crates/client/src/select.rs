@@ -8,9 +8,9 @@ use moorings_types::WorkerId;
 
 use crate::{
     Error, ErrorKind, Message, Result, Tag, To, Wait, Worker,
-    address::worker_in,
+    address::holder_in,
     recv::Look,
-    session::{Filter, Step},
+    session::{Filter, Pending, Rank, Step},
 };
 
 const WHAT: &str = "a message";
@@ -41,9 +41,18 @@ impl Worker {
         }
         loop {
             let doubts = select.sender.map(|_| self.session().notices().peers.doubts());
-            let sender = select.sender.map(|to| self.find_sender(to, wait)).transpose()?;
+            let (sender, successor) =
+                select.sender.map(|to| self.find_sender(to, wait)).transpose()?.unzip();
+            let is_in_doubt = || {
+                doubts.is_some_and(|n| n != self.session().notices().peers.doubts())
+                    || successor.iter().flatten().any(Pending::is_answered)
+            };
             sender.map(|sender| self.keep_track_of(sender, wait)).transpose()?;
-            match self.await_match(&Filter { sender, tag: select.tag.cloned() }, doubts, wait)? {
+            match self.await_match(
+                &Filter { sender, tag: select.tag.cloned() },
+                &is_in_doubt,
+                wait,
+            )? {
                 Waited::Found(message) => return Ok(message),
                 Waited::Exhausted(sender) => return Err(self.report_gone(sender, select)),
                 Waited::InDoubt => {}
@@ -68,9 +77,13 @@ impl Worker {
         }
     }
 
-    fn await_match(&self, filter: &Filter, doubts: Option<u64>, wait: Wait) -> Result<Waited> {
+    fn await_match(
+        &self,
+        filter: &Filter,
+        is_in_doubt: &impl Fn() -> bool,
+        wait: Wait,
+    ) -> Result<Waited> {
         let session = self.session();
-        let is_in_doubt = || doubts.is_some_and(|n| n != session.notices().peers.doubts());
         let is_due = || *filter == Filter::default() || is_in_doubt() || self.may_match(filter);
         self.wait_for_mail(wait, is_due, |is_imminent| {
             if is_in_doubt() {
@@ -137,15 +150,20 @@ impl Worker {
         }
         Ok(match self.address_of(to)? {
             Address::Id(id) => Some(id),
-            Address::Name(name) => peers.last_holder(&name).filter(|l| l.is_vacant).map(|l| l.id),
+            Address::Name(name) => {
+                let last = peers.last_holder(&name).filter(|l| l.is_vacant).map(|l| l.id);
+                // What a live one sends may be newer than a claim that nobody has told of.
+                last.filter(|id| !peers.live.contains(id))
+            }
         })
     }
 
-    fn find_sender(&self, to: To, wait: Wait) -> Result<WorkerId> {
+    /// With the last holder of a vacant name comes a call that is answered when somebody takes it.
+    fn find_sender(&self, to: To, wait: Wait) -> Result<(WorkerId, Option<Pending<'_>>)> {
         let session = self.session();
         let (name, vacancy) = match (self.present_holder(to, wait), self.address_of(to)?) {
             (Err(error), Address::Name(name)) if error.kind == ErrorKind::PeerGone => (name, error),
-            (result, _) => return result,
+            (result, _) => return Ok((result?, None)),
         };
         let last_holder = || session.notices().peers.last_holder(&name).map(|last| last.id);
         // A worker may take the name, send and go between two of the node's looks at the registry.
@@ -165,16 +183,23 @@ impl Worker {
             },
         );
         let heard = heard.map_err(|e| if e.kind == ErrorKind::Timeout { vacancy } else { e })?;
-        let Some(heard) = heard else { return worker_in(resolving.finish(WHAT, wait)?) };
+        let Some(heard) = heard else {
+            let holder = holder_in(resolving.finish(WHAT, wait)?)?;
+            let peers = &mut session.notices().peers;
+            peers.note_holder(&name, holder.worker, Rank::AsOf(holder.as_of));
+            return Ok((holder.worker, None));
+        };
         // It may have taken the name just now.
         match self.present_holder(to, wait) {
             Err(error) if error.kind == ErrorKind::PeerGone => {
-                if let Some(last) = session.notices().peers.last_holder(&name) {
-                    last.is_vacant = last.id == heard;
-                }
-                Ok(heard)
+                let peers = &mut session.notices().peers;
+                let last = peers.last_holder(&name).map(|last| {
+                    last.is_vacant = true;
+                    last.id
+                });
+                Ok((last.unwrap_or(heard), Some(resolving)))
             }
-            result => result,
+            result => Ok((result?, None)),
         }
     }
 

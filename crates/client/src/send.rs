@@ -136,7 +136,7 @@ impl Worker {
                 is_wrapped: wrapper.is_some(),
                 has_nests: !parcel.nests.held.is_empty(),
                 tag: parcel.tag,
-                name: self.name().filter(|_| {
+                name: self.name().zip(Some(self.session().welcome.claim)).filter(|_| {
                     !outbox.unflushed.contains_key(&to) && !self.session().is_replaced()
                 }),
             };

@@ -9,9 +9,12 @@ use moorings_ipc::{Address, Call, Operation, Outcome};
 use moorings_types::WorkerId;
 use serde::Deserialize;
 
-use crate::{Error, ErrorKind, Result, To, Wait, Worker, connect, error::nonsense, session::Step};
+use crate::{
+    Error, ErrorKind, Result, To, Wait, Worker, connect, error::nonsense, session::Step, task,
+};
 
 const PATIENCE_FOR_LATE_HOSTS: Duration = Duration::from_secs(45);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 /// Shared, because a call that can't be made drops its completion, and that must still be told.
 type Done = Arc<Mutex<Option<Box<dyn FnOnce(Result<()>) + Send>>>>;
@@ -29,11 +32,12 @@ pub struct WorkerInfo {
 }
 
 impl Worker {
-    /// The workers on every host that is not silent. It waits for one that is only slow.
+    /// Every live worker. It waits for a host that is slow or silent, until that answers or is expelled.
     pub fn workers(&self, wait: Wait) -> Result<Vec<WorkerInfo>> {
         #[derive(Deserialize)]
         struct Roll {
             workers: Vec<WorkerInfo>,
+            silent_hosts: Vec<String>,
             late_hosts: Vec<String>,
         }
         self.check()?;
@@ -42,13 +46,16 @@ impl Worker {
             let roll = connect::operate(Some(self.address()), Operation::Workers, wait)?;
             let roll: Roll =
                 serde_json::from_str(&roll).map_err(|_| nonsense("the list of workers"))?;
-            let Some(host) = roll.late_hosts.first() else { return Ok(roll.workers) };
+            let Some(host) = roll.late_hosts.first().or(roll.silent_hosts.first()) else {
+                return Ok(roll.workers);
+            };
             if wait.has_run_out() || patience.has_run_out() {
                 let message = format!(
-                    "{host} is too slow to list its workers; try again, and see `moorings status`"
+                    "{host} has not listed its workers, which may be alive; try again, and see `moorings status`"
                 );
                 return Err(Error::new(ErrorKind::Timeout, message));
             }
+            task::sleep(ASK_AGAIN_AFTER)?;
         }
     }
 

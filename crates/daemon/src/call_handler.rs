@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use moorings_ipc::{Address, Call, Failure, Notice, Outcome, Pin};
+use moorings_ipc::{Address, Call, Failure, Holder, Notice, Outcome, Pin};
 use moorings_protocol::{
     self as protocol, Handle, Host, Misuse, NodeId, Reason, Slab, Time, ValueId, View, WorkerId,
 };
@@ -191,7 +191,7 @@ impl CallHandler<'_> {
         if self.workers.end_membership(worker) {
             self.calls.close_all_of(worker);
             self.with_publications(|all, means| all.abandon_calls(|key| key.0 == worker, means));
-            self.names.release(worker, self.workers.name_of(worker));
+            self.names.release(worker, self.workers.claimed_name_of(worker));
             if let Some(node) = self.host.node_mut() {
                 node.remove_worker(worker);
             }
@@ -244,15 +244,15 @@ impl CallHandler<'_> {
         }
     }
 
-    pub fn on_name(&mut self, name: String, answer: Result<Option<WorkerId>, Error>) {
+    pub fn on_name(&mut self, name: String, answer: Result<Option<Holder>, Error>) {
         if self.names.asks_again(&name) {
             return;
         }
-        let answer = answer.map(|holder| holder.filter(|&holder| !self.is_gone(holder)));
+        let answer = answer.map(|holder| holder.filter(|holder| !self.is_gone(holder.worker)));
         let callers =
             self.calls.note_name(&name, matches!(answer, Ok(None) | Err(Error::Invalid(_))));
         match answer.unwrap_or(None) {
-            Some(holder) if !self.knows_node(holder.node) => {
+            Some(holder) if !self.knows_node(holder.worker.node) => {
                 self.host.catch_up();
                 self.names.not_found(&name, self.now);
             }
@@ -431,20 +431,20 @@ impl CallHandler<'_> {
         if self.is_gone(peer) {
             self.answer(key, Err(failures::peer_gone(peer)));
         } else if self.knows_node(peer.node) {
-            self.introduce(key, peer);
+            self.introduce(key, Holder { worker: peer, as_of: 0 });
         } else {
             self.wait_for_view(key, self.view_number(), call);
         }
     }
 
-    fn introduce(&mut self, key: CallKey, peer: WorkerId) {
+    fn introduce(&mut self, key: CallKey, holder @ Holder { worker: peer, .. }: Holder) {
         // It may have gone before this node joined, or so long ago that it has been forgotten.
         if self.names.watch(key.0, peer)
             && let Some(node) = self.host.node_mut()
         {
             node.inquire(peer);
         }
-        self.answer(key, Ok(Outcome::Worker(peer)));
+        self.answer(key, Ok(Outcome::Worker(holder)));
     }
 
     fn is_gone(&self, worker: WorkerId) -> bool {

@@ -18,7 +18,9 @@ pub enum Input {
     Transport(moorings_transport::Event),
     Registry(RegistryReply),
     /// What the registry says that a name means.
-    Name(String, Result<Option<WorkerId>, moorings_registry::Error>),
+    Name(String, Result<Option<moorings_ipc::Holder>, moorings_registry::Error>),
+    /// The registry no longer names the holder that was last reported.
+    NameChanged(Option<WorkerId>, String),
     /// What the registry has said to a job of `Publications`.
     Published(u64, Result<Finding, String>),
     /// Gets no reply while the node is not a member.

@@ -146,7 +146,7 @@ impl Porter {
                 operation,
             ))),
             Purpose::Work { name, replace } => match self.admit(&stream, name, replace) {
-                Ok((cluster, worker, session)) => self.welcome(&stream, cluster, worker, &session),
+                Ok((attached, claim)) => self.welcome(&stream, attached, claim),
                 Err(failure) => refuse(stream, failure),
             },
         }
@@ -157,7 +157,7 @@ impl Porter {
         stream: &UnixStream,
         name: Option<String>,
         replace: bool,
-    ) -> Result<(ClusterId, WorkerId, OwnedFd), Failure> {
+    ) -> Result<((ClusterId, WorkerId, OwnedFd), u64), Failure> {
         let no_resources = |error| {
             let message = format!("the node can't take another worker ({error}); raise its limits");
             Failure::new(FailureKind::Unavailable, message)
@@ -169,8 +169,8 @@ impl Porter {
                 self.inbox.ask(|reply| Input::Attach { socket, name: name.clone(), reply });
             match answer.ok_or_else(not_a_member)?.map_err(no_resources)? {
                 Some(attached) => {
-                    name.map(|name| self.claim(name, attached.1, replace)).transpose()?;
-                    return Ok(attached);
+                    let claim = name.map(|name| self.claim(stream, &name, attached.1, replace));
+                    return Ok((attached, claim.transpose()?.unwrap_or(0)));
                 }
                 None if awake_time() - began > ADMIT_WITHIN => return Err(not_a_member()),
                 None => thread::sleep(RETRY_INTERVAL),
@@ -178,47 +178,73 @@ impl Porter {
         }
     }
 
-    fn claim(&self, name: String, worker: WorkerId, replace: bool) -> Result<(), Failure> {
-        let (began, mut from) = (awake_time(), None);
-        // A swap that gets no answer may have been made, so this is noted before each.
-        let mut may_take_from = |holder: Option<WorkerId>| {
-            from = holder;
-            replace || holder.is_none_or(|holder| !operations::may_be_alive(&self.inbox, holder))
-        };
-        loop {
-            match names::claim(&self.records, &name, worker, &mut may_take_from) {
+    /// Gives the claim's number. A client that has hung up takes nothing, and keeps nothing.
+    fn claim(
+        &self,
+        client: &UnixStream,
+        name: &str,
+        worker: WorkerId,
+        replace: bool,
+    ) -> Result<u64, Failure> {
+        let (began, mut from, mut has_taken) = (awake_time(), None, false);
+        let failure = loop {
+            // This runs between the read and the swap, so the client was still waiting when that
+            // holder had the name. A swap that gets no answer may have been made, so it is noted.
+            let may_take_from = |holder: Option<WorkerId>| {
+                let may_take = (replace
+                    || holder.is_none_or(|holder| !operations::may_be_alive(&self.inbox, holder)))
+                    && !socket::has_hung_up(client);
+                from = if may_take { holder } else { from };
+                may_take
+            };
+            let numbered = match names::claim(&self.records, name, worker, may_take_from) {
                 Ok(None) => {
-                    self.inbox.send(Input::Claimed(name, worker, from));
-                    return Ok(());
+                    has_taken = true;
+                    names::number_claim(&self.records, name, worker).map(Ok)
                 }
-                Ok(Some(holder)) if awake_time() - began > NAME_FREED_WITHIN => {
-                    return Err(refused(format!(
+                Ok(Some(holder)) => Ok(Err(holder)),
+                Err(error) => Err(error),
+            };
+            match numbered {
+                Ok(_) if socket::has_hung_up(client) => break refused("the client has hung up"),
+                Ok(Ok(number)) => {
+                    self.inbox.send(Input::Claimed(name.into(), worker, from));
+                    return Ok(number);
+                }
+                Ok(Err(holder)) if awake_time() - began > NAME_FREED_WITHIN => {
+                    break refused(format!(
                         "the name {name:?} belongs to worker {holder}; choose another, or take it \
                          over by connecting with replace=True (moorings_take_over in C)"
-                    )));
+                    ));
                 }
                 Err(registry::Error::Invalid(why)) => return Err(refused(why)),
                 Err(error) if awake_time() - began > ADMIT_WITHIN => {
                     let message = format!("could not claim the name {name:?}: {error}; try again");
-                    return Err(Failure::new(FailureKind::Unavailable, message));
+                    break Failure::new(FailureKind::Unavailable, message);
                 }
                 _ => thread::sleep(RETRY_INTERVAL),
             }
+        };
+        // If that fails, whoever has lost the name must hear of it.
+        let is_given_back =
+            names::swap(&self.records, name, Some(worker), from.filter(|_| replace));
+        if has_taken && !is_given_back.is_ok_and(|is_done| is_done) {
+            self.inbox.send(Input::Claimed(name.into(), worker, from));
         }
+        Err(failure)
     }
 
     fn welcome(
         &self,
         stream: &UnixStream,
-        cluster: ClusterId,
-        worker: WorkerId,
-        session: &OwnedFd,
+        (cluster, worker, session): (ClusterId, WorkerId, OwnedFd),
+        claim: u64,
     ) -> io::Result<()> {
         let heartbeat = self.settings.beat() / 2;
         let Self { carry_limit, mailbox_bytes, .. } = *self;
-        let welcome = Welcome { cluster, worker, carry_limit, mailbox_bytes, heartbeat };
+        let welcome = Welcome { cluster, worker, claim, carry_limit, mailbox_bytes, heartbeat };
         let descriptors: Vec<_> =
-            [session].into_iter().chain(&self.descriptors).map(AsFd::as_fd).collect();
+            [&session].into_iter().chain(&self.descriptors).map(AsFd::as_fd).collect();
         socket::send(stream, &framed(&Ok::<_, Failure>(welcome)), &descriptors).map(drop)
     }
 }

@@ -2,9 +2,19 @@
 //!
 //! Invariant: what is remembered of a name was read after the last claim of it that this node has
 //! heard of, and its holder is not known to have gone. Every claim is announced to every node.
+//! Since a cut can hold that up, each also raises a number in the registry, which nodes keep an eye on.
 
-use std::{collections::VecDeque, io, mem::take, sync::mpsc, thread, time::Duration};
+use std::{
+    collections::VecDeque,
+    io,
+    mem::take,
+    str,
+    sync::mpsc::{self, RecvTimeoutError},
+    thread,
+    time::{Duration, Instant, UNIX_EPOCH},
+};
 
+use moorings_ipc::Holder;
 use moorings_protocol::{Node, NodeId, Time, WorkerId};
 use moorings_registry::Error;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -16,6 +26,12 @@ use crate::{
 };
 
 pub const FOLDER: &str = "names";
+
+/// The key of the latest claim's number.
+const LAST_CLAIM: &str = "claims";
+
+/// Senders must switch to a name's new holder within a second.
+const LOOK_FOR_CLAIMS_EVERY: Duration = Duration::from_millis(400);
 
 /// The registry may still name a worker that has gone, so this many are remembered. A message to
 /// one that has been forgotten bounces, and it is remembered again.
@@ -29,7 +45,8 @@ pub fn holder(records: &Records, name: &str) -> Result<Option<WorkerId>, Error> 
     Ok(records.of_this_cluster().get(&format!("{FOLDER}/{name}"))?.and_then(|bytes| parse(&bytes)))
 }
 
-/// Gives the worker that keeps the name, if it may not be taken from that one.
+/// Gives the worker that keeps the name, if it may not be taken from that one. If it may not be
+/// taken from nobody, that is `worker` itself.
 pub fn claim(
     records: &Records,
     name: &str,
@@ -42,7 +59,7 @@ pub fn claim(
             return Ok(None);
         }
         if !may_take_from(holder) {
-            return Ok(holder);
+            return Ok(holder.or(Some(worker)));
         }
         if swap(records, name, holder, Some(worker))? {
             return Ok(None);
@@ -50,7 +67,31 @@ pub fn claim(
     }
 }
 
-fn swap(
+/// Gives a claim that has been made a higher number than every earlier claim of that name. One that
+/// has been overtaken already gets 0.
+pub fn number_claim(records: &Records, name: &str, worker: WorkerId) -> Result<u64, Error> {
+    let last = last_claim(records)?;
+    // The clock keeps the numbers rising when the registry has been emptied or has gone back.
+    let now = UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64);
+    let next = now.max(last.unwrap_or(0) + 1);
+    let [from, to] = [last, Some(next)].map(|number| number.map(|n| n.to_string().into_bytes()));
+    let number = match records.of_this_cluster().swap(LAST_CLAIM, from.as_deref(), to.as_deref())? {
+        true => next,
+        // Another claim has raised it just now, which serves as well.
+        false => last_claim(records)?.unwrap_or(next),
+    };
+    Ok(if holder(records, name)? == Some(worker) { number } else { 0 })
+}
+
+/// A forged number is removed, since the next claim makes it good.
+fn last_claim(records: &Records) -> Result<Option<u64>, Error> {
+    match records.of_this_cluster().get(LAST_CLAIM) {
+        Err(Error::Forged(_)) => records.of_this_cluster().remove_forgery(LAST_CLAIM).map(|_| None),
+        record => Ok(record?.and_then(|bytes| parse(&bytes))),
+    }
+}
+
+pub fn swap(
     records: &Records,
     name: &str,
     from: Option<WorkerId>,
@@ -60,7 +101,7 @@ fn swap(
     records.of_this_cluster().swap(&format!("{FOLDER}/{name}"), from.as_deref(), to.as_deref())
 }
 
-fn parse(bytes: &[u8]) -> Option<WorkerId> {
+fn parse<T: str::FromStr>(bytes: &[u8]) -> Option<T> {
     str::from_utf8(bytes).ok()?.parse().ok()
 }
 
@@ -69,6 +110,83 @@ enum Job {
     LookUp(String),
     Release(String, WorkerId),
     ReleaseAllOn(NodeId),
+}
+
+/// The thread that goes to the registry for [`Names`].
+struct Reader {
+    records: Records,
+    inbox: Inbox,
+    /// The holders that the node has been told of.
+    told: FxHashMap<String, WorkerId>,
+    /// The number of the last claim that those have been checked against.
+    seen: u64,
+    last_forgery: Option<String>,
+}
+
+impl Reader {
+    fn run(mut self, jobs: &mpsc::Receiver<Job>) {
+        let mut next_look = Instant::now();
+        loop {
+            match jobs.recv_timeout(next_look.saturating_duration_since(Instant::now())) {
+                Ok(Job::LookUp(name)) => self.look_up(name),
+                Ok(Job::Release(name, worker)) => {
+                    _ = swap(&self.records, &name, Some(worker), None)
+                }
+                Ok(Job::ReleaseAllOn(node)) => self.release_all_on(node),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+            if next_look <= Instant::now() {
+                _ = self.look_for_claims();
+                next_look = Instant::now() + LOOK_FOR_CLAIMS_EVERY;
+            }
+        }
+    }
+
+    fn look_up(&mut self, name: String) {
+        let found = last_claim(&self.records).and_then(|number| {
+            let as_of = number.unwrap_or(0);
+            Ok(holder(&self.records, &name)?.map(|worker| Holder { worker, as_of }))
+        });
+        match &found {
+            Ok(Some(holder)) => _ = self.told.insert(name.clone(), holder.worker),
+            Err(error @ Error::Forged(_)) if self.last_forgery.as_ref() != Some(&name) => {
+                warn!("{error}");
+                self.last_forgery = Some(name.clone());
+            }
+            _ => {}
+        }
+        self.inbox.send(Input::Name(name, found));
+    }
+
+    /// A number that has fallen shows only that the registry is an old one.
+    fn look_for_claims(&mut self) -> Result<(), Error> {
+        if self.told.is_empty() {
+            return Ok(());
+        }
+        let Some(last) = last_claim(&self.records)?.filter(|last| *last > self.seen) else {
+            return Ok(());
+        };
+        let holders: FxHashMap<_, _> = match self.records.of_this_cluster().list(FOLDER) {
+            // Every name is then read again by itself.
+            Err(Error::Forged(_)) => FxHashMap::default(),
+            listed => listed?.into_iter().collect(),
+        };
+        let holder_of = |name: &String| holders.get(name).and_then(|bytes| parse(bytes));
+        for (name, _) in self.told.extract_if(|name, told| holder_of(name) != Some(*told)) {
+            self.inbox.send(Input::NameChanged(holder_of(&name), name));
+        }
+        self.seen = last;
+        Ok(())
+    }
+
+    fn release_all_on(&self, node: NodeId) {
+        for (name, bytes) in self.records.of_this_cluster().list(FOLDER).unwrap_or_default() {
+            if let worker @ Some(_) = parse(&bytes).filter(|w: &WorkerId| w.node == node) {
+                _ = swap(&self.records, &name, worker, None);
+            }
+        }
+    }
 }
 
 /// The search for one name.
@@ -82,7 +200,7 @@ struct Lookup {
 
 pub struct Names {
     jobs: mpsc::Sender<Job>,
-    known: FxHashMap<String, WorkerId>,
+    known: FxHashMap<String, Holder>,
     lookups: FxHashMap<String, Lookup>,
     /// The name that each worker here has claimed, and from whom, for nodes that have yet to join.
     claims: FxHashMap<WorkerId, (String, Option<WorkerId>)>,
@@ -96,27 +214,8 @@ pub struct Names {
 impl Names {
     pub fn start(records: Records, inbox: Inbox) -> io::Result<Self> {
         let (jobs, pending) = mpsc::channel();
-        let mut last_forgery = None;
-        let work = move |job| match job {
-            Job::LookUp(name) => {
-                let worker = holder(&records, &name);
-                if let Err(error @ Error::Forged(_)) = &worker
-                    && last_forgery.replace(name.clone()).as_ref() != Some(&name)
-                {
-                    warn!("{error}");
-                }
-                inbox.send(Input::Name(name, worker));
-            }
-            Job::Release(name, worker) => _ = swap(&records, &name, Some(worker), None),
-            Job::ReleaseAllOn(node) => {
-                for (name, bytes) in records.of_this_cluster().list(FOLDER).unwrap_or_default() {
-                    if let worker @ Some(_) = parse(&bytes).filter(|worker| worker.node == node) {
-                        _ = swap(&records, &name, worker, None);
-                    }
-                }
-            }
-        };
-        thread::Builder::new().name("names".into()).spawn(|| pending.into_iter().for_each(work))?;
+        let reader = Reader { records, inbox, told: <_>::default(), seen: 0, last_forgery: None };
+        thread::Builder::new().name("names".into()).spawn(move || reader.run(&pending))?;
         Ok(Self {
             jobs,
             known: FxHashMap::default(),
@@ -153,7 +252,7 @@ impl Names {
     }
 
     /// Who has the name, if that is known. If not, asks the registry when that is due.
-    pub fn look_up(&mut self, name: &str, now: Time) -> Option<WorkerId> {
+    pub fn look_up(&mut self, name: &str, now: Time) -> Option<Holder> {
         let known = self.known.get(name).copied();
         if known.is_none() {
             let first = Lookup { due: Some(now), pause: FIRST_RETRY, is_overtaken: false };
@@ -208,11 +307,12 @@ impl Names {
     pub fn on_claimed(
         &mut self,
         name: &str,
-        claimant: WorkerId,
+        claimant: Option<WorkerId>,
         now: Time,
     ) -> Vec<(WorkerId, WorkerId)> {
         self.look_afresh(name, now);
-        let Some(&other) = self.known.get(name).filter(|known| **known != claimant) else {
+        let known = self.known.get(name).map(|known| known.worker);
+        let Some(other) = known.filter(|_| known != claimant) else {
             return Vec::new();
         };
         self.known.remove(name);
@@ -220,7 +320,7 @@ impl Names {
         watchers.map(|(&watcher, _)| (watcher, other)).collect()
     }
 
-    pub fn found(&mut self, name: String, holder: WorkerId) {
+    pub fn found(&mut self, name: String, holder: Holder) {
         self.lookups.remove(&name);
         self.known.insert(name, holder);
     }
@@ -251,7 +351,7 @@ impl Names {
         {
             self.gone.remove(&oldest);
         }
-        self.known.retain(|_, holder| *holder != worker);
+        self.known.retain(|_, holder| holder.worker != worker);
         let stop_watching = |(watcher, peers): (&WorkerId, &mut Vec<WorkerId>)| {
             peers.remove(peers.binary_search(&worker).ok()?);
             Some(*watcher)
@@ -261,7 +361,7 @@ impl Names {
 
     /// Gives its workers that are being watched.
     pub fn on_node_gone(&mut self, node: NodeId, tidies_registry: bool) -> FxHashSet<WorkerId> {
-        self.known.retain(|_, holder| holder.node != node);
+        self.known.retain(|_, holder| holder.worker.node != node);
         if tidies_registry {
             _ = self.jobs.send(Job::ReleaseAllOn(node));
         }

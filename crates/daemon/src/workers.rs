@@ -113,6 +113,11 @@ impl Workers {
         self.sessions.get(&worker)?.name.clone()
     }
 
+    /// Not one that is still being claimed, which is the listener's to give back.
+    pub fn claimed_name_of(&self, worker: WorkerId) -> Option<String> {
+        self.sessions.get(&worker).filter(|session| !session.is_claiming)?.name.clone()
+    }
+
     pub fn names(&self) -> Vec<(String, WorkerId)> {
         let members = self.sessions.iter().filter(|(_, session)| session.is_member());
         members.filter_map(|(worker, session)| Some((session.name.clone()?, *worker))).collect()

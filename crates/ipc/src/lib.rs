@@ -82,6 +82,8 @@ pub enum Operation {
 pub struct Welcome {
     pub cluster: ClusterId,
     pub worker: WorkerId,
+    /// Of two workers that have had one name, the later has the higher number.
+    pub claim: u64,
     /// After a whole fetch of a value up to this size, the worker sends [`Request::Carry`].
     pub carry_limit: u64,
     /// How much of the store a worker's unread messages should take.
@@ -251,13 +253,22 @@ pub enum Notice {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Outcome {
     Nothing,
-    Worker(WorkerId),
+    /// For a call by id, [`Holder::as_of`] is 0.
+    Worker(Holder),
     Pinned(Pin),
     Handle(Handle),
     WasPublished(bool),
     /// A name's ticket and body, which the worker does not hold.
     Published(Option<(TicketId, Handle)>),
     Names(Vec<String>),
+}
+
+/// The worker that had a name when the registry was read.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Holder {
+    pub worker: WorkerId,
+    /// Any other worker whose [`Welcome::claim`] is at most this had lost the name by then.
+    pub as_of: u64,
 }
 
 /// Why a call failed. The message says what happened and what to do.

@@ -24,8 +24,8 @@ from tornado.ioloop import PeriodicCallback
 
 from .. import Error, Handle, Worker, current_worker
 from .._worker import _current_worker
-from . import _pickles
-from ._pickles import Anchor, LostHandle
+from . import _pickles, _threads
+from ._pickles import Anchor, LostHandle, own_worker
 
 __all__ = ["LostHandle", "attach"]
 
@@ -41,10 +41,15 @@ def attach(client: Client) -> None:
     Call it in each client process before submitting handles. The scheduler and every worker need a
     node on their hosts: `$MOORINGS_NODE`, the usual socket, or the same path as this process uses.
     """
-    _pickles.install()
     address = current_worker().address
+    install(address)
     client.register_plugin(OnScheduler(address))
     client.register_plugin(OnWorker(address, client.run_on_scheduler(mailbox_id)))
+
+
+def install(address: str) -> None:
+    _pickles.install(address)
+    _threads.install()
 
 
 def mailbox_id(dask_scheduler: Any) -> str:
@@ -72,8 +77,7 @@ class OnWorker(WorkerPlugin):
         self.idle_ticks = 0
 
     def setup(self, worker: Any) -> None:
-        _pickles.install()
-        _current_worker(self.address)
+        install(_current_worker(self.address).address)
         self.worker = worker
         worker._deque_handler.emit = lambda record: worker.logs.append(without_frames(record))
         self.ticker = PeriodicCallback(self.tick, TICK_MS)
@@ -107,7 +111,7 @@ class OnWorker(WorkerPlugin):
                 anchors.append(anchor)
         if anchors:
             self.results[key] = anchors
-            current_worker().send(self.scheduler, (key, [anchor.handle for anchor in anchors]))
+            own_worker().send(self.scheduler, (key, [anchor.handle for anchor in anchors]))
 
     def release(self, key: Any) -> None:
         for anchor in self.results.pop(key, ()):
@@ -125,13 +129,30 @@ class OnScheduler(SchedulerPlugin):
         self.results: dict[Any, list[Handle]] = {}
 
     async def start(self, scheduler: Any) -> None:
-        _pickles.install()
+        install(address := _current_worker(self.address).address)
         self.scheduler = scheduler
+        self.publish = scheduler.handlers["publish_put"]
+        scheduler.handlers["publish_put"] = self.hold_and_publish
         # `connect` would make it the newest worker of what is often the user's own process.
-        self.mailbox = Worker(_current_worker(self.address).address, None, None)
+        self.mailbox = Worker(address, None, None)
         threading.Thread(target=self.listen, name="moorings-dask", daemon=True).start()
         for worker in scheduler.workers:
             self.add_worker(scheduler, worker)
+
+    async def hold_and_publish(self, *, data: Any, **others: Any) -> Any:
+        """The scheduler keeps a dataset as a pickle, and its handles go when that does."""
+        for dataset in data:
+            tickets = _pickles.tickets_in(getattr(dataset, "header", {}))
+            dataset.moorings_handles = list(map(_pickles.load, tickets))
+        try:
+            return await self.publish(data=data, **others)
+        except Exception:
+            # The scheduler's log keeps the traceback, and with it the datasets that were refused.
+            kept = {id(it["data"]) for it in self.scheduler.extensions["publish"].datasets.values()}
+            for dataset in data:
+                if id(dataset) not in kept:
+                    dataset.moorings_handles.clear()
+            raise
 
     def add_worker(self, scheduler: Any, worker: str) -> None:
         # This debugging log would keep the arguments of the last thousand batches of tasks alive.
@@ -164,4 +185,5 @@ class OnScheduler(SchedulerPlugin):
         self.results.clear()
 
     async def close(self) -> None:
+        self.scheduler.handlers["publish_put"] = self.publish
         self.mailbox.close()

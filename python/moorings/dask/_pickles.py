@@ -11,6 +11,7 @@ import copyreg
 import operator
 import threading
 import weakref
+from collections.abc import Iterator
 from typing import Any, NoReturn
 
 import cloudpickle
@@ -20,14 +21,33 @@ from dask.tokenize import normalize_token
 from distributed.protocol import register_serialization_family
 from distributed.protocol.serialize import pickle_dumps, pickle_loads
 
-from .. import Error, Handle, current_worker
+from .. import Error, Handle, Worker, current_worker
 from .._pickling import pickling_module
 
 # `anchors`, by value id, while this thread serializes something that may need a real ticket.
 _sending = threading.local()
 
 
-def install() -> None:
+# The key, in the header of what `serialize` gives, of its open ticket.
+TICKET = "moorings-ticket"
+
+# Dask's own worker for each node that it has been given, the latest last.
+_own_workers: dict[str, Worker | None] = {}
+
+
+def own_worker() -> Worker:
+    """It holds all of Dask's handles in this process. The user has no way to close it."""
+    if not _own_workers:  # The plugin has yet to be set up.
+        install(current_worker().address)
+    address, worker = next(reversed(_own_workers.copy().items()))
+    if not worker or not worker.alive:
+        # `connect` would make it the newest worker of what is often the user's own process.
+        worker = _own_workers[address] = Worker(address, None, None)
+    return worker
+
+
+def install(address: str) -> None:
+    _own_workers[address] = _own_workers.pop(address, None)
     copyreg.pickle(Handle, reduce)
     normalize_token.register(Handle, token)
     register_serialization_family("pickle", serialize, pickle_loads)
@@ -39,7 +59,7 @@ class Anchor:
     latest: weakref.WeakValueDictionary[str, Anchor] = weakref.WeakValueDictionary()
 
     def __init__(self, handle: Handle) -> None:
-        worker = current_worker()
+        worker = own_worker()
         self.ticket = worker.dumps(handle, reusable=True)
         try:
             self.handle: Handle = worker.loads(self.ticket)
@@ -105,7 +125,7 @@ def reduce(handle: Handle) -> Any:
 
 def load(ticket: bytes) -> Any:
     try:
-        return current_worker().loads(ticket)
+        return own_worker().loads(ticket)
     except Error as error:
         return LostHandle(error)
 
@@ -127,11 +147,21 @@ def serialize(value: object, context: Any = None) -> Any:
         serialized = pickle_dumps(value, context)
         if unheld := [each.handle for each in anchors.values() if is_graph or not each.results]:
             # The ticket comes first, so it is spent even if the rest can't be unpickled.
-            pair = Call(load, current_worker().dumps(unheld)), value
-            serialized = pickle_dumps(Call(operator.getitem, pair, 1), context)
+            ticket = own_worker().dumps(unheld)
+            pair = Call(load, ticket), value
+            header, frames = pickle_dumps(Call(operator.getitem, pair, 1), context)
+            serialized = header | {TICKET: ticket}, frames
         return serialized
     finally:
         _sending.anchors = outer
+
+
+def tickets_in(header: dict[str, Any]) -> Iterator[bytes]:
+    """Dask serializes the items of a short collection one by one."""
+    if TICKET in header:
+        yield header[TICKET]
+    for inner in header.get("sub-headers", ()):
+        yield from tickets_in(inner)
 
 
 class Call:
@@ -147,14 +177,20 @@ class Call:
 class Search(cloudpickle.Pickler):
     """Visits what a pickle would, and writes nothing."""
 
-    def __init__(self, found: dict[str, Handle]) -> None:
+    def __init__(self, value: object) -> None:
         super().__init__(Nowhere(), 5, lambda _buffer: None)
-        self.found = found
+        self.handles: list[Handle] = []
+        self.arrays: list[numpy.ndarray[Any, Any]] = []
+        # What can't be pickled never leaves the process, where its handles hold themselves.
+        with contextlib.suppress(Exception):
+            self.dump(value)
 
     def reducer_override(self, value: Any) -> Any:
         if type(value) is Handle:
-            self.found[value.id] = value
-        elif type(value) is not numpy.ndarray or value.dtype.hasobject:
+            self.handles.append(value)
+        elif type(value) is numpy.ndarray and not value.dtype.hasobject:
+            self.arrays.append(value)
+        else:
             return super().reducer_override(value)
         return tuple, ()
 
@@ -165,8 +201,4 @@ class Nowhere:
 
 
 def handles_in(value: object) -> list[Handle]:
-    found: dict[str, Handle] = {}
-    # What can't be pickled never leaves the worker's memory, where its handles hold themselves.
-    with contextlib.suppress(Exception):
-        Search(found).dump(value)
-    return list(found.values())
+    return list({handle.id: handle for handle in Search(value).handles}.values())

@@ -41,6 +41,7 @@ pub(crate) use self::{
     notices::Completion,
     outbox::Outbox,
     peers::Peers,
+    peers::Rank,
 };
 use self::{notices::Notices, pins::Pins};
 use crate::{Error, ErrorKind, Result, Wait, task};

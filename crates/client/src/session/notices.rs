@@ -88,7 +88,7 @@ impl Notices {
         self.overdue.remove(&call);
         // Noted here rather than by the caller, so that it can't overtake the peer's going.
         if let Ok(Outcome::Worker(peer)) = answer {
-            self.peers.live.insert(peer);
+            self.peers.live.insert(peer.worker);
         }
         if let Some(completion) = self.in_background.remove(&call) {
             return self.completed.push_back((completion, answer));

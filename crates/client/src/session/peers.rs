@@ -4,6 +4,7 @@
 
 use std::time::Instant;
 
+use moorings_ipc::Holder;
 use moorings_types::WorkerId;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -34,6 +35,27 @@ pub(crate) struct LastHolder {
     pub id: WorkerId,
     /// The registry has since said that nobody has the name.
     pub is_vacant: bool,
+    rank: Rank,
+    /// A `recv` has been told that it is gone. It is kept so that no earlier holder takes its place.
+    is_finished: bool,
+}
+
+/// Where news of a holder stands among the claims of its name. It may come in any order.
+#[derive(Clone, Copy)]
+pub(crate) enum Rank {
+    /// Its own message gave its claim's number.
+    Claimed(u64),
+    /// The registry named it when this was the latest number.
+    AsOf(u64),
+}
+
+impl Rank {
+    fn order(self) -> (u64, bool) {
+        match self {
+            Self::Claimed(number) => (number, false),
+            Self::AsOf(number) => (number, true),
+        }
+    }
 }
 
 impl Peers {
@@ -50,19 +72,24 @@ impl Peers {
     }
 
     /// Notes the answer to a question that was asked when there had been so many doubts.
-    pub fn learn(&mut self, text: &str, id: WorkerId, doubts: u64) {
+    pub fn learn(&mut self, text: &str, Holder { worker: id, as_of }: Holder, doubts: u64) {
         if doubts == self.doubts && self.live.contains(&id) {
             self.by_text.insert(text.into(), id);
         }
         if parse_id(text).is_none() {
-            self.note_holder(text, id);
+            self.note_holder(text, id, Rank::AsOf(as_of));
         }
     }
 
-    pub fn note_holder(&mut self, name: &str, id: WorkerId) {
-        let holder = LastHolder { id, is_vacant: false };
+    pub fn note_holder(&mut self, name: &str, id: WorkerId, rank: Rank) {
+        let holder = LastHolder { id, is_vacant: false, rank, is_finished: false };
         if let Some(last) = self.last_holders.get_mut(name) {
-            return *last = holder;
+            if rank.order() >= last.rank.order() {
+                // A `recv` may be waiting for the last holder, for want of a present one.
+                self.doubts += u64::from(last.is_vacant && last.id != id);
+                *last = holder;
+            }
+            return;
         }
         if self.last_holders.len() >= LAST_HOLDERS_REMEMBERED {
             self.last_holders.extract_if(|_, _| true).next();
@@ -71,12 +98,12 @@ impl Peers {
     }
 
     pub fn last_holder(&mut self, name: &str) -> Option<&mut LastHolder> {
-        self.last_holders.get_mut(name)
+        self.last_holders.get_mut(name).filter(|last| !last.is_finished)
     }
 
     pub fn forget_holder(&mut self, name: &str, id: WorkerId) {
-        if self.last_holders.get(name).is_some_and(|last| last.id == id) {
-            self.last_holders.remove(name);
+        if let Some(last) = self.last_holder(name) {
+            last.is_finished = last.id == id;
         }
     }
 

@@ -85,10 +85,14 @@ impl Dispatcher {
             Event::Gone(worker) => self.on_gone(worker),
             Event::Claimed { name, worker, from } => {
                 from.inspect(|&from| self.workers.unname(from));
-                for (watcher, other) in self.names.on_claimed(&name, worker, self.now) {
-                    self.workers.notify(watcher, &Notice::NameInDoubt(other));
-                }
+                self.on_name_changed(&name, Some(worker));
             }
+        }
+    }
+
+    pub(super) fn on_name_changed(&mut self, name: &str, holder: Option<WorkerId>) {
+        for (watcher, other) in self.names.on_claimed(name, holder, self.now) {
+            self.workers.notify(watcher, &Notice::NameInDoubt(other));
         }
     }
 

@@ -34,6 +34,7 @@ impl Dispatcher {
             Input::Transport(event) => self.on_transport_event(event),
             Input::Registry(reply) => self.on_registry_reply(reply),
             Input::Name(name, holder) => self.call_handler().on_name(name, holder),
+            Input::NameChanged(holder, name) => self.on_name_changed(&name, holder),
             Input::Published(job, finding) => {
                 self.publish(|names, means| names.on_finding(job, finding, means));
             }

@@ -1,0 +1,11 @@
+# Bug 52: a waiting `recv(sender=name)` missed the name's next holder
+
+**How it showed.** A name was vacant, and its last known holder alive but hung. A third worker took the name and sent a message, and the `recv` waited for ever.
+
+**Cause.** The `recv` fell back on the last holder, and nothing told it of a new claim, since its node remembered no holder to doubt.
+
+**Fix.** While it waits for a last holder, it keeps a question about the name open, and starts again when that is answered or a message shows a newer holder.
+
+**Cost.** Such a `recv` has its node read the name four times a second, as one that waits for a first holder always did.
+
+**Test.** `test_a_recv_that_waits_on_a_vacant_name_follows_its_next_holder` in `tests/test_restarting.py`.

@@ -1,0 +1,11 @@
+# Bug 55: closing a worker freed a queued Dask task's argument
+
+**How it showed.** A task was submitted inside `with moorings.connect()`. When the block ended, the task's argument was freed.
+
+**Cause.** `moorings.dask` held its handles through `current_worker()`, which is whatever the user connected last.
+
+**Fix.** It has a worker of its own in each process, which is never the current one.
+
+**Cost.** One more worker in each process. A handle of another worker is handed over to that one by a ticket, so submitting or returning it takes two more ticket calls.
+
+**Test.** `test_closing_a_worker_of_ones_own_takes_no_handle_from_dask` in `tests/test_dask.py`.

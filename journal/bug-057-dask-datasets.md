@@ -1,0 +1,11 @@
+# Bug 57: a Dask dataset's second reader got `HandleExpired`
+
+**How it showed.** A handle in `publish_dataset` was freed after its first `get_dataset`.
+
+**Cause.** The scheduler keeps a dataset as a pickle. That had one open ticket, which the first reader spent.
+
+**Fix.** The scheduler loads that ticket, which it finds in the pickle's header, and keeps the handles for as long as the dataset.
+
+**Cost.** None.
+
+**Test.** `test_a_published_dataset_holds_its_handles_for_every_reader` in `tests/test_dask.py`.

@@ -1,0 +1,11 @@
+# Bug 100: one bad part of an MPI `gather` leaked the later parts
+
+**How it showed.** One rank's part could not be unpickled, and the later ranks' values stayed until the root's worker closed.
+
+**Cause.** The root stopped at the first load that raised, and threw the other tickets away.
+
+**Fix.** It loads them all, lets go of what it got, and then raises the first failure. `allgather` shares that code.
+
+**Cost.** None.
+
+**Test.** `test_python_ranks[one_bad_part]` in `tests/test_mpi.py`.

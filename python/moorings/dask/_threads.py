@@ -1,0 +1,58 @@
+"""Dask in threads pickles nothing, so both ends of a connection would have one `Handle` object.
+
+Here the receiver gets handles of its own, as it would from a pickle.
+"""
+
+from __future__ import annotations
+
+import copy
+from typing import Any
+
+from distributed.comm.inproc import InProc
+from distributed.protocol.serialize import Serialize, ToPickle
+
+from .. import Error, Handle
+from ._pickles import Anchor, LostHandle, Search, load
+
+_plain_write = InProc.write
+
+
+def install() -> None:
+    InProc.write = write  # type: ignore[method-assign]
+
+
+async def write(self: InProc, msg: Any, serializers: Any = None, on_error: Any = None) -> int:
+    return await _plain_write(self, with_own_handles(msg), serializers, on_error)
+
+
+def with_own_handles(part: Any) -> Any:
+    """A part of one of Dask's messages. The user's objects in it are wrapped."""
+    if type(part) is dict:
+        return {key: with_own_handles(item) for key, item in part.items()}
+    if type(part) is list:
+        return list(map(with_own_handles, part))
+    if type(part) not in (Serialize, ToPickle) or not (found := Search(part.data)).handles:
+        return part
+    stand_ins: dict[int, Any] = {id(array): array for array in found.arrays}
+    stand_ins |= {id(handle): another(handle) for handle in found.handles}
+    return type(part)(copied(part.data, stand_ins))
+
+
+def copied(value: Any, stand_ins: dict[int, Any]) -> Any:
+    """In threads, a handle may stand beside something that can't be copied, such as a lock."""
+    try:
+        return copy.deepcopy(value, dict(stand_ins))
+    except Exception:
+        if type(value) is dict:
+            return {key: copied(item, stand_ins) for key, item in value.items()}
+        if type(value) in (list, tuple):
+            return type(value)(copied(item, stand_ins) for item in value)
+        return value
+
+
+def another(handle: Handle) -> Any:
+    try:
+        anchor = Anchor.of(handle)
+    except Error as error:
+        return LostHandle(error)
+    return load(anchor.ticket)

@@ -150,7 +150,7 @@ impl CallHandler<'_> {
             Some(Waiting::Saving { room_by, .. }) if *room_by <= self.now => {
                 self.host.node_mut().into_iter().for_each(|n| n.abandon_if_refused(key.0, key.1));
             }
-            Some(Waiting::View { after, .. }) if *after < view => self.call_again(key),
+            Some(Waiting::View { after, .. } | Waiting::Backup { after, .. }) if *after < view => self.call_again(key),
             Some(Waiting::Name { name, .. }) => {
                 if let Some(peer) = self.names.look_up(name, self.now) {
                     self.introduce(key, peer);
@@ -277,13 +277,13 @@ impl CallHandler<'_> {
         self.calls.wait(key, waiting, self.now, self.copies.wanted_bytes());
     }
 
-    fn wait_for_view(&mut self, key: CallKey, after: u64, call: Call) {
-        self.wait(key, Waiting::View { after, call });
+    fn wait_for_view(&mut self, key: CallKey, waiting: Waiting) {
+        self.wait(key, waiting);
         self.host.catch_up();
     }
 
     fn call_again(&mut self, key: CallKey) {
-        if let Some(Waiting::View { call, .. }) = self.calls.close(key)
+        if let Some(Waiting::View { call, .. } | Waiting::Backup { call, .. }) = self.calls.close(key)
             && self.on_call(key, call).is_err()
         {
             self.answer(key, Err(failures::dropped_meanwhile()));
@@ -319,12 +319,19 @@ impl CallHandler<'_> {
         let view = self.view_number();
         let Some(waiting) = self.calls.waiting(key) else { return };
         let retry = match (reason, &mut *waiting) {
-            (Reason::Behind, Waiting::Peers(call)) => call.take().map(|call| (view, call)),
-            (Reason::NoBackup, Waiting::Saving { retry, .. }) => retry.take(),
+            (Reason::Behind, Waiting::Peers(call)) => {
+                call.take().map(|call| Waiting::View { after: view, call })
+            }
+            (Reason::NoBackup, Waiting::Peers(call)) => {
+                call.take().map(|call| Waiting::Backup { after: view, call })
+            }
+            (Reason::NoBackup, Waiting::Saving { retry, .. }) => {
+                retry.take().map(|(after, call)| Waiting::Backup { after, call })
+            }
             _ => None,
         };
-        if let Some((after, call)) = retry {
-            return self.wait_for_view(key, after, call);
+        if let Some(waiting) = retry {
+            return self.wait_for_view(key, waiting);
         }
         let failure = failures::explain(reason, waiting);
         self.answer(key, Err(failure));
@@ -433,7 +440,7 @@ impl CallHandler<'_> {
         } else if self.knows_node(peer.node) {
             self.introduce(key, Holder { worker: peer, as_of: 0 });
         } else {
-            self.wait_for_view(key, self.view_number(), call);
+            self.wait_for_view(key, Waiting::View { after: self.view_number(), call });
         }
     }
 

@@ -17,7 +17,7 @@ pub const TIME_TO_RECOVER: Duration = Duration::from_secs(15);
 /// room here and its wait for room on a backup together.
 pub const ROOM_WAIT: Duration = Duration::from_secs(20);
 
-/// How long a put that has no backup waits to see if one has joined without this node's knowing.
+/// How long a call that has no backup waits to see if one has joined without this node's knowing.
 const BACKUP_WAIT: Duration = Duration::from_secs(2);
 
 /// A call is given time to move its bytes at this rate.
@@ -38,6 +38,11 @@ pub enum Waiting {
     },
     /// A call that names a node or a group of a later view than this one.
     View {
+        after: u64,
+        call: Call,
+    },
+    /// A put or an open ticket, which this view has no second host for.
+    Backup {
         after: u64,
         call: Call,
     },
@@ -147,7 +152,7 @@ impl Calls {
             Waiting::Saving { blob, .. } => moving(blob.len() + unsaved_bytes(calls)),
             Waiting::Part { part, .. } => moving(part.packed_bytes()),
             Waiting::Fetching { size, .. } => moving(size + incoming_bytes),
-            Waiting::View { call: Call::Put { .. } | Call::Resave(_), .. } => BACKUP_WAIT,
+            Waiting::Backup { .. } => BACKUP_WAIT,
             Waiting::View { .. } | Waiting::Peers(_) => moving(0),
         };
         calls.insert(id, OpenCall { waiting, deadline: now + patience });

@@ -13,8 +13,7 @@ const NAMED: usize = 3;
 
 pub fn explain(reason: Reason, waiting: &Waiting) -> Failure {
     let (kind, message) = match (reason, waiting) {
-        (Reason::NoBackup, _)
-        | (_, Waiting::View { call: Call::Put { .. } | Call::Resave(_), .. }) => (
+        (Reason::NoBackup, _) | (_, Waiting::Backup { .. }) => (
             Kind::NotSaved,
             "there is no second host to keep a backup; start another node, or start the cluster \
              with --copies 1 if one copy will do",

@@ -8,7 +8,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use crate::{Change, NodeId, Step, Time, View};
+use crate::{Change, NodeId, Time, View};
 
 /// How long the member gathers requests before it proposes them.
 const GATHER_FOR: Duration = Duration::from_millis(50);
@@ -101,11 +101,9 @@ fn rest(view: &View) -> Duration {
     (REST_PER_MEMBER * view.members.len() as u32).min(LONGEST_REST)
 }
 
-/// A keeper is dropped only if the view has nobody to replace it, so that step is never left to wait.
 fn can_wait(view: &View, change: &Change) -> bool {
     match change {
         Change::OpenAimed(_) => true,
-        Change::Step { step: Step::Drop(_), .. } => false,
         Change::Step { group, .. } => view.groups.get(group).is_some_and(|g| g.aim.is_some()),
         _ => false,
     }
@@ -128,7 +126,7 @@ fn is_pending(view: &View, change: &Change) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fixture::*;
+    use crate::{Step, fixture::*};
 
     #[test]
     fn a_repair_waits_for_no_rest() {

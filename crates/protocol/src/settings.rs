@@ -114,6 +114,8 @@ pub enum Flaw {
     PromoteEarly,
     /// A keeper is dropped before its replacement has everything.
     DropEarly,
+    /// An expelled keeper is dropped when no member has room to replace it.
+    DropExpelled,
     /// A new process at a store's address takes that store's place.
     SameStoreAfterRestart,
     /// A process that has been replaced joins again, and so has its successor taken for dead.

@@ -122,7 +122,7 @@ pub enum Step {
     Recruit(Option<NodeId>),
     /// The newcomer has everything. It becomes a keeper, perhaps in place of another.
     Promote { replacing: Option<NodeId> },
-    /// A keeper goes with no replacement.
+    /// A keeper goes with no replacement. Only a build with a [`Flaw`](crate::Flaw) asks for this.
     Drop(NodeId),
     /// This keeper becomes the owner.
     TakeOver(NodeId),

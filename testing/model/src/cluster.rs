@@ -131,7 +131,6 @@ impl Cluster {
             }
             Step::Propose(node, ref health) => {
                 let changes = self.admissible(node, self.node(node).wanted_changes(health));
-                self.check_proposal(node, &changes)?;
                 self.registry.edit(|registry| registry.proposal = changes);
             }
             Step::Commit => self.commit(None)?,

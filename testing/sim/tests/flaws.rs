@@ -50,6 +50,7 @@ caught! {
     no_reconcile: NoReconcile breaks Reclaimed;
     promote_early: PromoteEarly breaks Saved;
     drop_early: DropEarly breaks Saved;
+    drop_expelled: DropExpelled breaks Saved;
     same_store_after_restart: SameStoreAfterRestart breaks NotFreedEarly;
     keep_disowned: KeepDisowned breaks Reclaimed;
     seize_alone: SeizeAlone breaks Cause with steady;

@@ -181,7 +181,6 @@ impl Keeper {
                 let situation = Situation {
                     is_empty: replica.values.is_empty(),
                     is_newcomer_ready: owner.is_newcomer_ready(),
-                    has_waiting_answers: owner.has_waiting_answers(),
                     has_unreadable_values: owner.inquiries.len() > 0,
                     full: full.map(|(node, until)| (*node, age(until))).collect(),
                 };

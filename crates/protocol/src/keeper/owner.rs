@@ -159,10 +159,6 @@ impl Owner {
         self.puts.get(&value).map_or(&[], Vec::as_slice)
     }
 
-    pub fn has_waiting_answers(&self) -> bool {
-        !self.answers.is_empty()
-    }
-
     /// Whether every follower has all that this node has mirrored. A newcomer must too, since it may
     /// be promoted on the strength of an inventory that came before.
     pub fn is_confirmed(&self) -> bool {

@@ -4,8 +4,8 @@
 //! inventory. A group that is short of fit keepers gets a newcomer, which replaces an unfit one once
 //! it has everything. So a false alarm costs only copying.
 //!
-//! Invariant: no step leaves a group with fewer keepers, except to drop one that has been expelled
-//! when a ticket call waits for it and no member has room to replace it.
+//! Invariant: no step leaves a group with fewer keepers. One that may be alive loses its place only to
+//! a replacement that has everything, however long ticket calls must wait for that.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -19,7 +19,6 @@ const TRY_FULL_EVERY: Duration = Duration::from_secs(10);
 pub(super) struct Situation {
     pub is_empty: bool,
     pub is_newcomer_ready: bool,
-    pub has_waiting_answers: bool,
     /// It can't read some value, so any other keeper may have the only good copy.
     pub has_unreadable_values: bool,
     /// The members that lately had no room for it, and the keepers that still have none, with the time
@@ -82,6 +81,11 @@ impl<'a> Repair<'a> {
         if let Some(candidate) = self.candidate(group, situation) {
             return Some(Step::Recruit(Some(candidate)));
         }
+        if self.cx.has(Flaw::DropExpelled)
+            && let Some(&absent) = group.keepers.iter().find(|keeper| view.has_expelled(**keeper))
+        {
+            return Some(Step::Drop(absent));
+        }
         // One that was full is better than none: it fills as soon as it has room.
         let longest_full = self.longest_full(group, situation);
         let next = longest_full.map(|(node, _)| node);
@@ -90,8 +94,7 @@ impl<'a> Repair<'a> {
             return Some(Step::Recruit(next));
         }
         let is_due = longest_full.is_some_and(|(_, age)| age >= TRY_FULL_EVERY);
-        let give_up = self.keeper_to_give_up(group, situation).map(Step::Drop);
-        give_up.or(is_due.then_some(Step::Recruit(next)))
+        is_due.then_some(Step::Recruit(next))
     }
 
     /// Of the full members that the group does not name, the one that was tried longest ago.
@@ -150,19 +153,6 @@ impl<'a> Repair<'a> {
         let (cx, unheard) = (self.cx, &self.health.unheard);
         self.placement
             .get_or_insert_with(|| Placement::new(cx.view(), unheard).with_slow(cx.slow()))
-    }
-
-    fn keeper_to_give_up(&self, group: &Group, situation: &Situation) -> Option<NodeId> {
-        let view = self.cx.view();
-        let may_have_room = |node: &NodeId| {
-            view.is_staying(*node)
-                && !group.keepers.contains(node)
-                && !situation.full.contains_key(node)
-        };
-        let is_stuck = situation.has_waiting_answers
-            && !situation.has_unreadable_values
-            && !view.members.keys().any(may_have_room);
-        group.keepers.iter().copied().find(|keeper| is_stuck && view.has_expelled(*keeper))
     }
 }
 
@@ -224,22 +214,15 @@ mod tests {
     }
 
     #[test]
-    fn a_keeper_is_given_up_only_if_it_is_expelled_and_awaited_and_nobody_has_room() {
+    fn an_expelled_keeper_keeps_its_place_though_nobody_has_room() {
         let mut cx = context(A);
-        let stuck = Situation {
-            has_waiting_answers: true,
-            full: just_full(&[C, D]),
-            ..Situation::default()
-        };
+        let stuck = Situation { full: just_full(&[C, D]), ..Situation::default() };
         assert_eq!(step(&cx, &[B, D], &stuck), Some(Step::Recruit(Some(C))));
         cx.step(Step::Recruit(Some(C)));
         assert_eq!(step(&cx, &[B], &stuck), None);
         cx.change([Change::Expel(B)]);
-        assert_eq!(
-            step(&cx, &[], &Situation { has_waiting_answers: false, ..stuck.clone() }),
-            None
-        );
-        assert_eq!(step(&cx, &[D], &Situation { full: just_full(&[C]), ..stuck.clone() }), None);
-        assert_eq!(step(&cx, &[], &stuck), Some(Step::Drop(B)));
+        assert_eq!(step(&cx, &[], &stuck), None);
+        cx.change([Change::Expel(C), Change::Expel(D)]);
+        assert_eq!(step(&cx, &[], &Situation::default()), None);
     }
 }

@@ -58,6 +58,9 @@ impl Node {
                 );
                 self.cx.finish(key, Ok(Outcome::Nothing));
             }
+            TicketKind::Open if self.lacks_a_backup_for(&ticket) => {
+                self.cx.finish(key, Err(Reason::NoBackup));
+            }
             TicketKind::Open => {
                 let required = self.needing_keepers(&ticket, required);
                 self.ticket_calls.begin(
@@ -136,6 +139,14 @@ impl Node {
     /// Whether all who could own this node's groups after it know of every ticket that has ended.
     pub fn has_confirmed_ends(&self) -> bool {
         self.keeper.is_confirmed()
+    }
+
+    /// Whether this host alone would keep the ticket. A value that is down or lost has its own error.
+    fn lacks_a_backup_for(&self, ticket: &Ticket) -> bool {
+        let view = self.view();
+        view.members.len() < view.copies_to_save()
+            && ticket.handles.iter().any(|handle| view.owner_of(handle.value).is_some())
+            && !ticket.handles.iter().any(|handle| view.is_down(handle.value.group()))
     }
 
     /// Of the ticket's first `count` values, those that this host can't fetch by itself. To call any

@@ -162,35 +162,47 @@ fn hosts_that_never_return_leave_only_their_own_groups_until_they_are_called_dea
 }
 
 #[test]
-fn a_ticket_that_ends_on_a_lone_host_stays_ended_when_that_host_is_lost() {
+fn a_ticket_ends_on_a_lone_host_only_once_its_backup_knows() {
     let (mut k, [o, b]) = cluster();
-    let (_, ticket) = only_in_ticket(&mut k, o);
+    let (v, ticket) = only_in_ticket(&mut k, o);
     k.expel(b);
     k.settle();
-    assert_eq!(call_and_rest(&mut k, o, Op::Cancel(ticket.clone())), Ok(Outcome::Nothing));
-    let back = come_back(&mut k, b);
+    k.begin(o, Op::Cancel(ticket.clone()));
+    k.come_to_rest();
+    assert_eq!((k.result(o), keepers(&k, v)), (None, vec![o, b]));
+    let back = bring_back(&mut k, b);
+    assert_eq!(k.result(o), Some(Ok(Outcome::Nothing)));
     k.expel(o);
     k.assert_all_freed();
-    assert_down(&mut k, back, Op::Load(ticket.clone()));
     bring_back(&mut k, o);
     assert_expired(&mut k, back, ticket);
 }
 
 #[test]
-fn a_lone_host_makes_an_open_ticket_only_once_its_old_backup_is_no_keeper() {
+fn a_load_on_a_lone_host_costs_the_absent_keeper_nothing() {
     let (mut k, [o, b]) = cluster();
-    let v = k.put(o, &[]);
+    let (v, ticket) = only_in_ticket(&mut k, o);
     k.expel(b);
-    k.come_to_rest();
-    let ticket = k.ticket(o, TicketKind::Open, v);
-    k.begin(o, Op::MakeTicket(ticket.clone(), None));
     k.settle();
-    assert_eq!((k.result(o), keepers(&k, v)), (None, vec![o, b]));
+    k.begin(o, Op::Load(ticket.clone()));
     k.come_to_rest();
-    assert_eq!((k.result(o), keepers(&k, v)), (Some(Ok(Outcome::Nothing)), vec![o]));
+    assert_eq!((k.result(o), keepers(&k, v)), (None, vec![o, b]));
+    k.step(Step::Dead(o.node));
     let back = bring_back(&mut k, b);
-    k.expel(o);
     assert_loads(&mut k, back, ticket, &[v]);
+}
+
+#[test]
+fn a_lone_host_makes_no_open_ticket() {
+    for go in [Step::Expel, Step::Dead] {
+        let (mut k, [o, b]) = cluster();
+        let v = k.put(o, &[]);
+        k.step(go(b.node));
+        k.come_to_rest();
+        let ticket = k.ticket(o, TicketKind::Open, v);
+        assert_eq!(k.call(o, Op::MakeTicket(ticket, None)), Err(Reason::NoBackup));
+        k.assert_last_holder(o, v);
+    }
 }
 
 #[test]

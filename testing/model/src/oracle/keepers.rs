@@ -2,10 +2,9 @@
 //!
 //! - Every keeper in the latest view, expelled or not, has every held value and every open ticket.
 //! - None has a ticket that was called ended, or all the values of one that was called expired.
-//! - A group is lost only with the death of its last keeper, and shrinks only by a keeper that has
-//!   died or been expelled.
+//! - A group is lost only with the death of its last keeper, and shrinks only by a keeper that has died.
 
-use moorings_protocol::{Change, Handle, Missing, Node, NodeId, Step, TicketId, ValueId};
+use moorings_protocol::{Handle, Missing, Node, NodeId, TicketId, ValueId};
 
 use super::{ensure, is_lost, tickets::TicketFacts};
 use crate::{Cluster, Violation};
@@ -46,29 +45,9 @@ impl Cluster {
                 None => ensure(!new.lost.contains(id) || living.next().is_none(), || {
                     format!("{id:?} is called lost, and one of its keepers lives")
                 })?,
-                Some(after) => {
-                    let was_dropped =
-                        |k: &NodeId| old.members.contains_key(k) && !after.keepers.contains(k);
-                    ensure(
-                        after.keepers.len() >= before.keepers.len() || !living.any(was_dropped),
-                        || format!("{id:?} drops a member that it has not replaced"),
-                    )?;
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Even an expelled keeper is dropped only if no member has room to replace it.
-    pub(crate) fn check_proposal(&self, node: NodeId, changes: &[Change]) -> Result<(), Violation> {
-        let view = self.node(node).view();
-        for change in changes.iter().filter(|_| !self.oracle.has_been_full) {
-            if let Change::Step { group, step: Step::Drop(keeper), .. } = change {
-                let mut others =
-                    view.members.keys().filter(|n| !view.groups[group].keepers.contains(n));
-                ensure(!others.any(|other| view.is_staying(*other)), || {
-                    format!("{node} would drop {keeper}, which it could replace")
-                })?;
+                Some(after) => ensure(after.keepers.len() >= living.count(), || {
+                    format!("{id:?} drops a living keeper that it has not replaced")
+                })?,
             }
         }
         Ok(())

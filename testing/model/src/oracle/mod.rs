@@ -258,6 +258,10 @@ impl Cluster {
             (_, Reason::Behind) => view.number < self.view().number,
             (_, Reason::NoBackup) if op.is_put() => staying() < view.copies.min(2),
             (_, Reason::Draining) if op.is_put() => view.members[&worker.node].draining,
+            (Op::MakeTicket(ticket, _), Reason::NoBackup) => {
+                ticket.kind == TicketKind::Open && view.members.len() < view.copies.min(2)
+            }
+            (_, Reason::BackupFull) if !self.oracle.has_been_full => false,
             (_, Reason::Abandoned | Reason::BackupFull) => {
                 self.oracle.abandoned.contains(&(worker, call))
             }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use moorings_protocol::{GroupId, Handle, TicketId, TicketKind, ValueId};
+use moorings_protocol::{GroupId, Handle, NodeId, Ticket, TicketId, TicketKind, ValueId};
 
 use super::{ensure, tickets::TicketFacts};
 use crate::{Cluster, Op, Step, Violation};
@@ -63,8 +63,8 @@ impl Cluster {
         unrepaired.map(|(id, _)| *id)
     }
 
-    /// Only a load that may have begun to spend can wait, and only for a group that is down.
-    /// Returns what such loads hold.
+    /// A ticket call can wait for an absent keeper that no member can replace. Only a load that may have
+    /// begun to spend can wait for a group that is down. Returns what such calls hold.
     fn check_calls(&self) -> Result<Vec<Handle>, Violation> {
         let mut held = Vec::new();
         for ((worker, _), op) in self.oracle.calls.iter().filter(|call| self.is_live(call.0.0)) {
@@ -75,10 +75,26 @@ impl Cluster {
                 {
                     held.extend(&ticket.handles);
                 }
+                Op::MakeTicket(ticket, _) | Op::Load(ticket) | Op::Cancel(ticket)
+                    if self.awaits_absent_keeper(ticket) =>
+                {
+                    held.extend(&ticket.handles);
+                }
                 _ => return Err(format!("{worker} waits for ever in {op:?}")),
             }
         }
         Ok(held)
+    }
+
+    fn awaits_absent_keeper(&self, ticket: &Ticket) -> bool {
+        let view = self.view();
+        let listed = ticket.handles.iter().filter(|handle| !handle.carried);
+        listed.filter_map(|handle| view.group_of(handle.value)).any(|group| {
+            let may_replace = |n: &NodeId| view.is_staying(*n) && !group.keepers.contains(n);
+            group.owner.is_some()
+                && group.keepers.iter().any(|keeper| view.has_expelled(*keeper))
+                && !view.members.keys().any(may_replace)
+        })
     }
 
     /// Every handoff is covered, even while its group is down, so its sender holds nothing for it.
@@ -109,9 +125,10 @@ impl Cluster {
         let promised = self.promised().into_iter().map(|(_, handle)| handle);
         let held = self.oracle.with_nest(may_be_held).into_iter().chain(promised);
         let held: BTreeSet<ValueId> = held.map(|handle| handle.value).collect();
-        // The end of a ticket is remembered until its groups are up again.
-        let mut tickets = self.oracle.tickets.values();
-        let may_owe_an_end = tickets.any(|facts| self.has_value_down(&facts.ticket, self.view()));
+        // The end of a ticket is remembered until its keepers can confirm it.
+        let may_owe_an_end = self.oracle.tickets.values().any(|TicketFacts { ticket, .. }| {
+            self.has_value_down(ticket, self.view()) || self.awaits_absent_keeper(ticket)
+        });
         for machine in self.members() {
             let id = machine.node.id();
             if let Some(value) = machine.bytes.difference(&held).next() {

@@ -184,6 +184,7 @@ impl Cluster {
             Answer::Bytes(_) if lacks_room => {
                 node.no_room(value);
                 self.refusals += 1;
+                self.refused.insert(value);
             }
             Answer::Bytes(bytes) => {
                 process.pulls.remove(&value);
@@ -214,8 +215,9 @@ impl Cluster {
             Purpose::Repair if fits(node, capacity) => true,
             Purpose::Repair => {
                 node.spares().into_iter().for_each(|value| node.evict(value));
-                *full_until = now;
-                false
+                let has_room = fits(node, capacity);
+                *full_until = if has_room { *full_until } else { now };
+                has_room
             }
         }
     }

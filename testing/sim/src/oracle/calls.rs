@@ -187,7 +187,7 @@ impl Oracle {
             }
             (&Goal::MakeTicket(index), _) => {
                 self.tickets[index].refused = true;
-                self.tickets[index].spent |= why == Reason::Behind;
+                self.tickets[index].spent |= matches!(why, Reason::Behind | Reason::NoBackup);
             }
             (&Goal::Load(index), _) if !self.is_open(index) => {}
             (&Goal::Load(index), Reason::Expired | Reason::ValueLost) => self.note_spent(index),
@@ -234,9 +234,12 @@ impl Oracle {
                 cluster.settings.copies > 1
                     && members.all(|member| *member == worker.node || self.drained.contains(member))
             }
+            (&Goal::MakeTicket(index), Reason::NoBackup) => {
+                self.is_open(index) && cluster.settings.copies > 1 && node.view().members.len() == 1
+            }
             (Goal::Put { .. }, Reason::Draining) => self.drained.contains(&worker.node),
             (Goal::Put { .. }, Reason::BackupFull) => {
-                call.abandoned && cluster.machines.iter().any(|m| !m.full_until.is_zero())
+                call.abandoned && call.attempts.iter().any(|value| cluster.refused.contains(value))
             }
             (_, Reason::Abandoned) => call.abandoned,
             (Goal::Flush(receivers, _), Reason::PeerGone) => {

@@ -3,7 +3,7 @@
 //! 1. Every keeper that is alive has the bytes of every saved value that is held, and every open
 //!    ticket that was made and not ended. It has no ticket that has ended.
 //! 2. A saved value is lost only if all its keepers died, and then for good.
-//! 3. Only a death or an expulsion leaves a group with fewer keepers.
+//! 3. Only a death leaves a group with fewer keepers.
 //!
 //! Only a damaged disk excuses missing bytes, as [`super::damage`] says.
 //!
@@ -139,25 +139,15 @@ impl Oracle {
         let Some(fewer @ 1..) = old.keepers.len().checked_sub(new.keepers.len()) else {
             return Ok(());
         };
-        let (registry, view) = (&cluster.registry, &cluster.registry.view);
+        let registry = &cluster.registry;
         let is_still_keeper = |node: NodeId| {
             new.keepers
                 .iter()
                 .any(|keeper| registry.process_of(*keeper) == registry.process_of(node))
         };
         let gone = old.keepers.iter().copied().filter(|keeper| !is_still_keeper(*keeper));
-        let dead = gone.clone().filter(|keeper| self.is_dead(cluster, *keeper)).count();
-        let explained = gone.filter(|k| self.is_dead(cluster, *k) || view.has_expelled(*k)).count();
-        ensure!(fewer <= explained, Saved, "{id:?} went from {old:?} to {new:?}");
-
-        // An expelled keeper that lives may return, so it is given up only if nobody can replace it.
-        let has_room = |node: &&NodeId| {
-            view.is_staying(**node)
-                && !new.keepers.contains(node)
-                && cluster.machines[registry.machine_of(**node)].full_until.is_zero()
-        };
-        let unasked = view.members.keys().find(has_room).filter(|_| fewer > dead);
-        ensure!(unasked.is_none(), Saved, "{id:?} gave up a keeper, and {unasked:?} has room");
+        let dead = gone.filter(|keeper| self.is_dead(cluster, *keeper)).count();
+        ensure!(fewer <= dead, Saved, "{id:?} went from {old:?} to {new:?}");
         Ok(())
     }
 

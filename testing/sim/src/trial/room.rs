@@ -24,12 +24,13 @@ impl Trial {
         self.oracle.check_groups_are_whole(&self.cluster, |id, group| self.fits_no_other(id, group))
     }
 
-    /// A keeper confirms only bytes that it has, and a member is dropped only for a replacement.
-    /// So with no room for either, a ticket call waits until its worker gives up.
+    /// A keeper confirms only bytes that it has, and is dropped only for a replacement. So if
+    /// one is absent or has no room, and no other member has, a ticket call waits until its worker gives up.
     pub(super) fn give_up_for_want_of_room(&mut self) -> Verdict {
         let is_stuck = |id: GroupId| {
             self.cluster.registry.view.groups.get(&id).is_some_and(|group| {
-                group.keepers.iter().any(|keeper| self.lacks_room(*keeper, id, group))
+                let is_absent = |keeper| self.cluster.registry.view.has_expelled(keeper);
+                group.keepers.iter().any(|k| is_absent(*k) || self.lacks_room(*k, id, group))
                     && self.fits_no_other(id, group)
             })
         };

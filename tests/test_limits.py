@@ -126,16 +126,17 @@ def test_a_put_never_quietly_keeps_one_copy(start, connect):
     assert alone.put(b"safe now", timeout=20).fetch() == b"safe now"
 
 
-def test_a_lone_hosts_open_ticket_is_copied_to_the_next_host_that_joins(start, connect):
+def test_a_lone_host_refuses_an_open_ticket_until_the_next_host_joins(start, connect):
     cluster = start(2)
     alone = connect(cluster.nodes[0])
     handle = alone.put(b"still here")
     cluster.nodes[1].kill()
     command("expel", cluster.nodes[1].id, node=cluster.nodes[0])
-    assert alone.loads(alone.dumps(handle)).fetch() == b"still here"
+    with pytest.raises(moorings.NotSaved, match="backup"):
+        alone.dumps(handle)
+    joiner = connect(cluster.add_node())
     with handle:
         ticket = alone.dumps(handle)
-    joiner = connect(cluster.add_node())
     await_stats(joiner, values=1, under_replicated=0)
     cluster.nodes[0].kill()
     command("expel", cluster.nodes[0].id, "--dead", node=cluster.nodes[2])

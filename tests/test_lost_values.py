@@ -41,7 +41,7 @@ class Doomed:
             eventually(lambda worker=worker: set(worker.stats()["hosts"]) == ids)
 
 
-@pytest.mark.parametrize("told_by", ["fetch", "fetch_rows", "dumps"])
+@pytest.mark.parametrize("told_by", ["fetch", "fetch_rows", "dumps", "publish"])
 def test_a_handle_stays_lost_when_a_carried_one_brings_the_bytes(start, connect, told_by):
     value = Doomed(start(4), connect, 8000)
     value.lose()
@@ -51,6 +51,7 @@ def test_a_handle_stays_lost_when_a_carried_one_brings_the_bytes(start, connect,
         "fetch_rows": lambda: handle.fetch_rows(0, 10),
         "fetch_async": lambda: handle.fetch_async().result(),
         "dumps": lambda: other.dumps(handle),
+        "publish": lambda: other.publish("state", handle),
     }
     with pytest.raises(moorings.ValueLost):
         calls[told_by]()
@@ -69,6 +70,17 @@ def test_a_host_that_has_fetched_a_value_is_not_told_that_it_is_lost(start, conn
     with pytest.raises(moorings.ValueLost):
         value.other.loads(ticket)
     Saved(value.reader.loads(ticket), value.read.seed).check()
+
+
+def test_publishing_a_lost_value_saves_the_copy_that_this_host_has(start, connect):
+    value = Doomed(start(4), connect, MB)
+    value.lose()
+    sound = Saved.put(value.other, MB).hand(value.other, value.reader)
+    value.reader.publish("state", [value.read.handle, sound.handle])
+    value.read.check()
+    for worker in (value.other, connect(value.keepers[0])):
+        for handle, saved in zip(worker.lookup("state"), (value.read, sound), strict=True):
+            Saved(handle, saved.seed).check()
 
 
 def test_a_second_load_says_lost_too_when_the_first_has_freed_the_rest(start, connect):

@@ -128,7 +128,7 @@ def test_contents_wait_for_no_host_that_is_done_with_their_container(start, conn
 
 
 def outlive_the_last_host(start, connect, survivor, ending, nested, is_in_time=False):
-    """Of two hosts one is expelled, the other ends a ticket and dies, and the first returns.
+    """Of two hosts one is expelled, the other tries to end a ticket and dies. The first returns.
 
     Gives the cluster, a reader, that ticket, and a function that reads the value of another.
     """
@@ -145,14 +145,17 @@ def outlive_the_last_host(start, connect, survivor, ending, nested, is_in_time=F
     time.sleep(SETTLE_SECONDS)
     with paused(away.pid):
         await_members(worker, 1)
-        if ending == "cancel":
-            worker.cancel(ended, timeout=10)
-        elif ending == "loads":
-            worker.loads(ended, timeout=10).drop()
+        if ending:
+            with pytest.raises(moorings.Timeout):
+                getattr(worker, ending)(ended, timeout=3)
         if not is_in_time:
             last.kill()
     if is_in_time:
         await_stats(worker, under_replicated=0)
+        if ending == "cancel":
+            worker.cancel(ended, timeout=10)
+        else:
+            worker.loads(ended, timeout=10).drop()
     last.restart()
     reader = connect(last)
     await_members(reader, 2)
@@ -168,14 +171,16 @@ def outlive_the_last_host(start, connect, survivor, ending, nested, is_in_time=F
 @pytest.mark.parametrize("nested", [False, True], ids=["plain", "nested"])
 @pytest.mark.parametrize("ending", ["cancel", "loads"])
 @pytest.mark.parametrize("survivor", [0, 1], ids=["backup away", "owner away"])
-def test_a_ticket_that_ended_on_the_last_host_stays_ended(start, connect, survivor, ending, nested):
-    """To end it, that host gave up the other as a keeper. So its death loses the whole group."""
-    cluster, reader, ended, check_the_other = outlive_the_last_host(
+def test_a_ticket_call_on_the_last_host_costs_the_expelled_one_nothing(
+    start, connect, survivor, ending, nested
+):
+    """The call can't be confirmed, so the ticket and every value are back with the other host."""
+    cluster, reader, kept, check_the_other = outlive_the_last_host(
         start, connect, survivor, ending, nested
     )
-    for load in (lambda: reader.loads(ended, timeout=10), check_the_other):
-        with takes(at_most=5), pytest.raises(moorings.ValueLost):
-            load()
+    with reader.loads(kept, timeout=10) as handle:
+        assert (handle.fetch(timeout=10)[0] if nested else handle).fetch().nbytes == 32 * MB
+    check_the_other()
     await_empty(reader)
     await_pools_only(*cluster.nodes)
 

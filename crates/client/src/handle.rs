@@ -298,12 +298,23 @@ impl Worker {
 
     /// Swaps each carried handle for one to the same bytes, saved on two hosts again.
     pub(crate) fn resave_carried(&self, handles: &mut [Handle], wait: Wait) -> Result<()> {
+        self.resave(handles.iter_mut().filter(|handle| handle.is_carried()), wait)
+    }
+
+    /// The same for each whose keepers have died. Says whether there was any.
+    pub(crate) fn resave_lost(&self, handles: &mut [Handle], wait: Wait) -> Result<bool> {
+        let before: Vec<_> = handles.iter().map(|handle| handle.value).collect();
+        self.resave(handles.iter_mut(), wait)?;
+        Ok(!handles.iter().map(|handle| handle.value).eq(before))
+    }
+
+    fn resave<'a>(&self, handles: impl Iterator<Item = &'a mut Handle>, wait: Wait) -> Result<()> {
         let mut resaving = Vec::new();
-        for handle in handles.iter_mut().filter(|handle| handle.is_carried()) {
+        for handle in handles {
             resaving.push((self.session().start(|| Ok(Call::Resave(handle.held()?)))?, handle));
         }
         for (call, handle) in resaving {
-            let outcome = call.finish("a carried value to be saved again", wait)?;
+            let outcome = call.finish("a value to be saved again", wait)?;
             let label = Label { first_saved_as: Some(handle.first_saved_as), ..handle.label() };
             let mut saved = Handle::from_outcome(self, outcome, &label)?;
             if handle.is_container {

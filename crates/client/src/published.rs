@@ -52,11 +52,29 @@ impl Worker {
         self.admit(handles, wait)?;
         let mut handles = private_copies(handles)?;
         self.resave_carried(&mut handles, wait)?;
-        let nests = pack_nests(&handles)?;
+        loop {
+            match self.publish_as_they_are(name, payload, &handles, wait) {
+                // This host may have the last bytes of such a value.
+                Err(error)
+                    if error.kind == ErrorKind::ValueLost
+                        && self.resave_lost(&mut handles, wait)? => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    fn publish_as_they_are(
+        &self,
+        name: &str,
+        payload: &[u8],
+        handles: &[Handle],
+        wait: Wait,
+    ) -> Result<()> {
+        let nests = pack_nests(handles)?;
         let held = handles.iter().map(Handle::held).chain(nests.held.into_iter().map(Ok));
         let contents = Contents { handles: held.collect::<Result<_>>()?, outer: handles.len() };
         let start = postcard::to_stdvec(&contents).expect("handles are plain data");
-        let parts = [&start, &nests.graph, &labels_of(&handles), payload];
+        let parts = [&start, &nests.graph, &labels_of(handles), payload];
         let site = &format!("the object published as {name}");
         let body = self.put(Value { site, ..Value::new(&parts) }, wait)?;
         let held = [&[body.held()?], &contents.handles[..]].concat();

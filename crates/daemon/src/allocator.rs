@@ -74,6 +74,11 @@ impl Allocator {
         blob
     }
 
+    /// The same for a caller who sees to the making of room.
+    pub fn allocate_if_free(&self, len: u64, room: Room) -> Option<BlobMut> {
+        self.store.allocate(len, room)
+    }
+
     /// Room for a put, unless it must wait. `is_open` says whether a call is still waiting.
     pub fn grant(
         &mut self,

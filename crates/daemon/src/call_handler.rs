@@ -83,7 +83,20 @@ impl CallHandler<'_> {
                 node.wrap(worker, id, blob.len())?;
                 Waiting::Saving { blob, site: "a long message".into(), room_by, retry: None }
             }
-            Call::Resave(handle) if self.copies.is_only_on_disk(handle.value) => {
+            Call::Resave(handle) if node.has_keepers(handle) => {
+                node.duplicate(worker, handle)?;
+                self.answer(key, Ok(Outcome::Handle(handle)));
+                return Ok(());
+            }
+            Call::Resave(handle) if !handle.carried && !node.is_at_hand(handle) => {
+                node.call_lost(worker, handle)?;
+                self.answer(key, Err(failures::explain(Reason::ValueLost, &Waiting::Peers(None))));
+                return Ok(());
+            }
+            Call::Resave(handle)
+                if self.copies.is_only_on_disk(handle.value)
+                    || (node.is_carried(handle.value) && !node.has_copy(handle.value)) =>
+            {
                 self.answer(key, Err(failures::carried_value_spilled()));
                 return Ok(());
             }
@@ -150,7 +163,9 @@ impl CallHandler<'_> {
             Some(Waiting::Saving { room_by, .. }) if *room_by <= self.now => {
                 self.host.node_mut().into_iter().for_each(|n| n.abandon_if_refused(key.0, key.1));
             }
-            Some(Waiting::View { after, .. } | Waiting::Backup { after, .. }) if *after < view => self.call_again(key),
+            Some(Waiting::View { after, .. } | Waiting::Backup { after, .. }) if *after < view => {
+                self.call_again(key)
+            }
             Some(Waiting::Name { name, .. }) => {
                 if let Some(peer) = self.names.look_up(name, self.now) {
                     self.introduce(key, peer);
@@ -283,7 +298,8 @@ impl CallHandler<'_> {
     }
 
     fn call_again(&mut self, key: CallKey) {
-        if let Some(Waiting::View { call, .. } | Waiting::Backup { call, .. }) = self.calls.close(key)
+        if let Some(Waiting::View { call, .. } | Waiting::Backup { call, .. }) =
+            self.calls.close(key)
             && self.on_call(key, call).is_err()
         {
             self.answer(key, Err(failures::dropped_meanwhile()));

@@ -22,7 +22,7 @@ use crate::{
     mends::Mends,
     peers,
     reading::Reading,
-    repairs::Repairs,
+    repairs::{Repairs, Start},
     spill_order::Rank,
     spills::{DiskEvent, Spills},
 };
@@ -124,6 +124,10 @@ impl Copies {
         !self.without_room.is_empty()
     }
 
+    pub fn has_repairs(&self) -> bool {
+        !self.repairs.is_empty()
+    }
+
     pub fn has_backups(&self) -> bool {
         !self.backups.is_empty()
     }
@@ -199,7 +203,7 @@ impl Copies {
         match &wanted.pull {
             Some(pull) => {
                 pull.set_sources(peers::among(&wanted.sources, host));
-                if was_running {
+                if was_running && purpose == Purpose::Repair {
                     self.repairs.started(value, wanted.size, &wanted.sources);
                 }
             }
@@ -243,40 +247,67 @@ impl Copies {
 
     /// Pulls a wanted value, now or when it is a repair's turn. Hosts that are full of unsaved puts
     /// would wait for each other, so a backup may go beyond the capacity by `unsaved_bytes`. With a
-    /// disk it may anyway, since a refusal would only have the put sent to another busy host.
+    /// disk it may anyway, since a refusal would only have the put sent to another busy host,
+    /// unless that would keep a repair waiting.
     pub fn seek(&mut self, value: ValueId, unsaved_bytes: u64, host: &mut Host) {
         let Some(wanted) = self.wanted.get(&value) else { return };
         match wanted.purpose {
             Purpose::Fetch | Purpose::Prefetch => self.start_pull(value, Room::Fetched, host),
             Purpose::Backup => {
                 let to_spill = |_| wanted.size.max(self.allocator.capacity() / 8);
-                let beyond = self.spills.as_ref().map_or(0, to_spill).max(unsaved_bytes);
+                let spills = self.spills.as_ref().filter(|_| !self.repairs.lack_room());
+                let beyond = spills.map_or(0, to_spill).max(unsaved_bytes);
                 self.start_pull(value, Room::Overdrawn(beyond), host);
             }
-            Purpose::Repair => self.repairs.enqueue(value, &wanted.sources),
+            Purpose::Repair => self.repairs.enqueue(value, wanted.size, &wanted.sources),
         }
     }
 
     /// Call it only when all the protocol's events have been handled. A view changes the sources of
     /// a group's values one event at a time, and each would otherwise pass its turn to the next.
-    pub fn start_repairs(&mut self, host: &mut Host) {
-        while let Some((value, sources)) = self.repairs.next_due() {
-            let is_due = |w: &Wanted| w.purpose == Purpose::Repair && w.sources == sources;
-            if self.wanted.get(&value).is_some_and(is_due) {
-                self.start_pull(value, Room::Saved, host);
-            }
-        }
+    pub fn start_repairs(&mut self, now: Time, host: &Host) {
+        let can_spill = self.spills().is_some_and(Spills::can_write);
+        self.repairs.start_due(now, |value, sources| {
+            let is_due = |wanted: &&mut Wanted| {
+                wanted.purpose == Purpose::Repair
+                    && wanted.sources == sources
+                    && wanted.pull.is_none()
+            };
+            let Some(wanted) = self.wanted.get_mut(&value).filter(is_due) else {
+                return Start::NotDue;
+            };
+            // The disk makes room a little at a time, and puts would take each bit of it.
+            let limit = if can_spill { Room::Overdrawn(wanted.size) } else { Room::Saved };
+            let Some(room) = self.allocator.allocate_if_free(wanted.size, limit) else {
+                return Start::NoRoom;
+            };
+            let pull = self.transport.pull(value, 0, room, peers::among(sources, host));
+            self.pulls.insert(pull.id(), value);
+            wanted.pull = Some(pull);
+            Start::Yes
+        });
     }
 
-    pub fn retry_repairs(&mut self, now: Time, host: &mut Host) {
-        let free_bytes = self.allocator.capacity().saturating_sub(self.allocator.usage().used);
-        if let Some((fitting, shortfall)) = self.repairs.take_fitting(free_bytes, now) {
-            self.allocator.note_shortfall(shortfall);
-            let is_making_room = self.spills().is_some_and(|spills| spills.is_making_room(now));
-            if let Some(node) = host.node_mut().filter(|_| !is_making_room) {
-                self.repairs.stuck().for_each(|value| node.no_room(value));
+    /// How many bytes should leave memory for the repairs that lack room, if it is time to say.
+    pub fn take_shortfall_of_repairs(&mut self, now: Time) -> Option<u64> {
+        let bytes = self.repairs.take_room_wanted(now)?;
+        let excess = (self.allocator.usage().used + bytes).checked_sub(self.allocator.capacity());
+        // Lengths are rounded up, so a refusal can come without an excess.
+        Some(excess.filter(|excess| *excess > 0).unwrap_or(bytes))
+    }
+
+    /// Stops the repairs that hold up others, and reports those for which no room can be made.
+    pub fn review_repairs(&mut self, now: Time, host: &mut Host) {
+        let pull_of = |value| self.wanted.get(&value).and_then(|wanted| wanted.pull.as_ref());
+        let quiet_for = |value| pull_of(value).map_or(Duration::ZERO, Pull::quiet_for);
+        for value in self.repairs.take_stalled(quiet_for) {
+            if let Some(pull) = self.wanted.get_mut(&value).and_then(|wanted| wanted.pull.take()) {
+                self.pulls.remove(&pull.id());
             }
-            fitting.into_iter().for_each(|value| self.seek(value, 0, host));
+        }
+        let is_making_room = self.spills().is_some_and(|spills| spills.is_making_room(now));
+        if let Some(node) = host.node_mut().filter(|_| !is_making_room) {
+            self.repairs.stuck(now).for_each(|value| node.no_room(value));
         }
     }
 
@@ -313,9 +344,6 @@ impl Copies {
     fn start_pull(&mut self, value: ValueId, limit: Room, host: &mut Host) {
         let Some(wanted) = self.wanted.get_mut(&value).filter(|w| w.pull.is_none()) else { return };
         let Some(mut room) = self.allocator.allocate(wanted.size, limit) else {
-            if wanted.purpose == Purpose::Repair {
-                return self.repairs.found_no_room(value, wanted.size);
-            }
             if wanted.purpose == Purpose::Prefetch {
                 return host.node_mut().into_iter().for_each(|node| node.evict(value));
             }
@@ -339,13 +367,11 @@ impl Copies {
         let pull = match wanted.purpose {
             Purpose::Fetch | Purpose::Prefetch => self.transport.pull_in_line(value, room, peers),
             Purpose::Backup => self.transport.pull_at_head(value, room, peers),
-            Purpose::Repair => self.transport.pull(value, 0, room, peers),
+            Purpose::Repair => unreachable!("a repair waits for its turn"),
         };
         self.pulls.insert(pull.id(), value);
         wanted.pull = Some(pull);
-        if wanted.purpose == Purpose::Repair {
-            self.repairs.started(value, wanted.size, &wanted.sources);
-        } else if wanted.purpose == Purpose::Backup && wanted.size >= LEAST_REPORTED_BYTES {
+        if wanted.purpose == Purpose::Backup && wanted.size >= LEAST_REPORTED_BYTES {
             self.backups.push((value, Instant::now()));
         }
     }

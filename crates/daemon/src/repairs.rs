@@ -1,14 +1,18 @@
 //! The order in which values that are short of a copy are pulled.
 //!
 //! Repairs go a few at a time, so that they leave the network to the real work. Those that have the
-//! same sources share a queue, so a silent host holds up only the repairs that need it.
+//! same sources share a queue, so a silent host holds up only the repairs that need it. In a queue
+//! they go group by group, since only a whole one is of use, and a group that stalls goes to the back.
+//!
+//! One that finds no room is tried again in every turn, so that it never has to be lucky.
 
 use std::{
     collections::{BTreeSet, VecDeque},
+    mem::take,
     time::Duration,
 };
 
-use moorings_protocol::{NodeId, Time, ValueId};
+use moorings_protocol::{GroupId, NodeId, Time, ValueId};
 use rustc_hash::FxHashMap;
 
 const RUNNING_PER_QUEUE: usize = 2;
@@ -18,89 +22,184 @@ const RUNNING_PER_QUEUE: usize = 2;
 const SMALL_RUNNING_PER_QUEUE: usize = 6;
 const FEW_BYTES: u64 = 4 << 20;
 
-/// A store can stay full for hours, and nobody is waiting.
-const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(500);
+/// A search for spares looks at every copy, and a store can stay full for hours.
+const MAKE_ROOM_EVERY: Duration = Duration::from_millis(500);
+
+/// How long a pull may be quiet while another group waits. It doubles each time that the group gives
+/// way, so that groups on a slow disk don't keep stopping each other.
+const FIRST_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Repairs {
     queues: FxHashMap<Vec<NodeId>, Queue>,
-    /// By size.
-    without_room: BTreeSet<(u64, ValueId)>,
     bytes_without_room: u64,
-    /// How many looks in a row have left some without room.
-    vain_looks: u32,
-    next_look: Time,
+    /// Since when some repair has found no room at every try.
+    refused_since: Option<Time>,
+    /// Whether one has started since room was last made, which shows that it is worth making more.
+    has_advanced: bool,
+    next_making_of_room: Time,
+}
+
+/// Whether a repair has started.
+pub enum Start {
+    Yes,
+    NoRoom,
+    /// It has ended or changed its sources since it was queued.
+    NotDue,
 }
 
 #[derive(Default)]
 struct Queue {
-    due: VecDeque<ValueId>,
+    backlogs: Vec<Backlog>,
     /// Each with its size.
-    running: Vec<(ValueId, u64)>,
+    running: Vec<(u64, ValueId)>,
+}
+
+/// Those of one group that wait, each with its size.
+struct Backlog {
+    group: GroupId,
+    due: VecDeque<(u64, ValueId)>,
+    without_room: BTreeSet<(u64, ValueId)>,
+    patience: Duration,
+}
+
+impl Backlog {
+    fn is_empty(&self) -> bool {
+        self.due.is_empty() && self.without_room.is_empty()
+    }
 }
 
 impl Queue {
-    fn has_a_turn(&self) -> bool {
-        let is_light = self.running.iter().map(|(_, size)| size).sum::<u64>() < FEW_BYTES;
-        self.running.len() < if is_light { SMALL_RUNNING_PER_QUEUE } else { RUNNING_PER_QUEUE }
+    fn backlog(&mut self, group: GroupId) -> &mut Backlog {
+        let index = self.backlogs.iter().position(|backlog| backlog.group == group);
+        let index = index.unwrap_or_else(|| {
+            let (due, without_room) = Default::default();
+            self.backlogs.push(Backlog { group, due, without_room, patience: FIRST_PATIENCE });
+            self.backlogs.len() - 1
+        });
+        &mut self.backlogs[index]
+    }
+
+    fn send_to_the_back(&mut self, group: GroupId, stopped: Vec<(u64, ValueId)>) {
+        let backlog = self.backlog(group);
+        backlog.due.extend(stopped);
+        backlog.patience *= 2;
+        self.backlogs.sort_by_key(|backlog| backlog.group == group);
+    }
+
+    /// Returns whether there is still anything in it.
+    fn tidy(&mut self) -> bool {
+        let is_running = |group| self.running.iter().any(|(_, value)| value.group() == group);
+        self.backlogs.retain(|backlog| !backlog.is_empty() || is_running(backlog.group));
+        !self.backlogs.is_empty()
     }
 }
 
+fn has_a_turn(running: &[(u64, ValueId)]) -> bool {
+    let is_light = running.iter().map(|(size, _)| size).sum::<u64>() < FEW_BYTES;
+    running.len() < if is_light { SMALL_RUNNING_PER_QUEUE } else { RUNNING_PER_QUEUE }
+}
+
 impl Repairs {
-    pub fn enqueue(&mut self, value: ValueId, sources: &[NodeId]) {
-        self.queues.entry(sources.to_vec()).or_default().due.push_back(value);
+    pub fn enqueue(&mut self, value: ValueId, size: u64, sources: &[NodeId]) {
+        let queue = self.queues.entry(sources.to_vec()).or_default();
+        queue.backlog(value.group()).due.push_back((size, value));
     }
 
-    /// The next one whose turn it is, with the sources that it was queued for. It may have ended or
-    /// changed its sources since.
-    pub fn next_due(&mut self) -> Option<(ValueId, &[NodeId])> {
-        self.queues.retain(|_, queue| !queue.due.is_empty() || !queue.running.is_empty());
-        let mut ready = self.queues.iter_mut().filter(|(_, queue)| queue.has_a_turn());
-        ready.find_map(|(sources, queue)| Some((queue.due.pop_front()?, &sources[..])))
-    }
-
+    /// For one that was running already when its sources changed.
     pub fn started(&mut self, value: ValueId, size: u64, sources: &[NodeId]) {
-        self.queues.entry(sources.to_vec()).or_default().running.push((value, size));
-    }
-
-    pub fn found_no_room(&mut self, value: ValueId, size: u64) {
-        if self.without_room.insert((size, value)) {
-            self.bytes_without_room += size;
-        }
+        let queue = self.queues.entry(sources.to_vec()).or_default();
+        queue.backlog(value.group());
+        queue.running.push((size, value));
     }
 
     /// Returns whether it was running.
     pub fn forget(&mut self, value: ValueId, size: u64, sources: &[NodeId]) -> bool {
-        if self.without_room.remove(&(size, value)) {
+        let Some(queue) = self.queues.get_mut(sources) else { return false };
+        let mut backlogs = queue.backlogs.iter_mut();
+        if backlogs.any(|backlog| backlog.without_room.remove(&(size, value))) {
             self.bytes_without_room -= size;
         }
-        let queue = self.queues.get_mut(sources);
-        queue.is_some_and(|queue| queue.running.extract_if(.., |(v, _)| *v == value).count() > 0)
+        queue.running.extract_if(.., |(_, running)| *running == value).count() > 0
     }
 
-    /// When it is time to look, gives the smallest that fit in `free_bytes`, and the size of the rest.
-    pub fn take_fitting(&mut self, mut free_bytes: u64, now: Time) -> Option<(Vec<ValueId>, u64)> {
-        if self.without_room.is_empty() {
-            self.vain_looks = 0;
+    /// Offers `start` each one whose turn it is, with the sources that it was queued for.
+    pub fn start_due(&mut self, now: Time, mut start: impl FnMut(ValueId, &[NodeId]) -> Start) {
+        self.queues.retain(|_, queue| queue.tidy());
+        let mut is_refused = false;
+        for (sources, Queue { backlogs, running }) in &mut self.queues {
+            for Backlog { due, without_room, .. } in backlogs {
+                // If the smallest does not fit, none does.
+                let mut may_fit = true;
+                while has_a_turn(running) {
+                    let again = if may_fit { without_room.pop_first() } else { None };
+                    self.bytes_without_room -= again.map_or(0, |(size, _)| size);
+                    let Some((size, value)) = again.or_else(|| due.pop_front()) else { break };
+                    match start(value, sources) {
+                        Start::Yes => {
+                            running.push((size, value));
+                            self.has_advanced = true;
+                        }
+                        Start::NoRoom => {
+                            (may_fit, is_refused) = (false, true);
+                            if without_room.insert((size, value)) {
+                                self.bytes_without_room += size;
+                            }
+                        }
+                        Start::NotDue => {}
+                    }
+                }
+            }
         }
-        if self.without_room.is_empty() || now < self.next_look {
-            return None;
+        if !is_refused {
+            self.refused_since = None;
+        } else if self.refused_since.is_none() {
+            (self.refused_since, self.has_advanced) = (Some(now), true);
         }
-        self.next_look = now + LOOK_FOR_ROOM_EVERY;
-        let mut fitting = Vec::new();
-        while let Some(&(size, value)) = self.without_room.first().filter(|r| r.0 <= free_bytes) {
-            self.without_room.pop_first();
-            free_bytes -= size;
-            self.bytes_without_room -= size;
-            fitting.push(value);
-        }
-        self.vain_looks += 1;
-        Some((fitting, self.bytes_without_room.saturating_sub(free_bytes)))
     }
 
-    /// Those that have no room although there has been time to evict spare copies for them.
-    pub fn stuck(&self) -> impl Iterator<Item = ValueId> {
-        let stuck = (self.vain_looks > 1).then_some(&self.without_room);
-        stuck.into_iter().flatten().map(|(_, value)| *value)
+    pub fn is_empty(&self) -> bool {
+        self.queues.is_empty()
+    }
+
+    pub fn lack_room(&self) -> bool {
+        self.refused_since.is_some()
+    }
+
+    /// The size of all that lack room, if it is time to make some.
+    pub fn take_room_wanted(&mut self, now: Time) -> Option<u64> {
+        let is_due =
+            self.lack_room() && (take(&mut self.has_advanced) || self.next_making_of_room <= now);
+        is_due.then(|| {
+            self.next_making_of_room = now + MAKE_ROOM_EVERY;
+            self.bytes_without_room
+        })
+    }
+
+    /// One of each group that has no room although there has been time to make it.
+    pub fn stuck(&self, now: Time) -> impl Iterator<Item = ValueId> {
+        let is_stuck = self.refused_since.is_some_and(|since| since + MAKE_ROOM_EVERY <= now);
+        let backlogs = self.queues.values().filter(move |_| is_stuck).flat_map(|q| &q.backlogs);
+        backlogs.filter_map(|backlog| backlog.without_room.last()).map(|(_, value)| *value)
+    }
+
+    /// Takes their turns from the pulls that keep another group waiting. The caller must stop them.
+    pub fn take_stalled(&mut self, quiet_for: impl Fn(ValueId) -> Duration) -> Vec<ValueId> {
+        let mut stalled = Vec::new();
+        for queue in self.queues.values_mut().filter(|queue| !has_a_turn(&queue.running)) {
+            let groups: Vec<_> = queue.backlogs.iter().map(|b| (b.group, b.patience)).collect();
+            for (group, patience) in groups {
+                let is_awaited = queue.backlogs.iter().any(|b| b.group != group && !b.is_empty());
+                let is_stalled = |(_, value): &mut (u64, ValueId)| {
+                    is_awaited && value.group() == group && quiet_for(*value) >= patience
+                };
+                let stopped: Vec<_> = queue.running.extract_if(.., is_stalled).collect();
+                if !stopped.is_empty() {
+                    stalled.extend(stopped.iter().map(|(_, value)| *value));
+                    queue.send_to_the_back(group, stopped);
+                }
+            }
+        }
+        stalled
     }
 }

@@ -250,6 +250,11 @@ impl Spills {
         self.order.remove(value).inspect(|_| self.order.put_last(value, Rank::Used));
     }
 
+    /// False from a write that failed until one succeeds.
+    pub fn can_write(&self) -> bool {
+        self.failure.is_none()
+    }
+
     pub fn is_making_room(&self, now: Time) -> bool {
         now < self.disk.wrote_at() + LATELY
     }

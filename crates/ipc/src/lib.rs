@@ -175,7 +175,8 @@ pub enum Call {
     AllocateAndPut { len: u64, put: CallId, site: String, to: Vec<NodeId> },
     /// Makes an allocation into a value that is carried from birth, with no backup. Gives `Handle`.
     Wrap { pin: u64 },
-    /// Saves a carried value on two hosts again. Gives a new listed `Handle`, under a new value id.
+    /// Saves a carried or lost value on two hosts again. Gives a new listed `Handle`, under a new value
+    /// id, or for any other value a duplicate.
     Resave(Handle),
     /// Gives `Pinned`: the whole value, or just a slab. That is packed if it had to travel, and is
     /// otherwise its span of this host's copy. The pin's length says which, where they differ.

@@ -7,8 +7,8 @@
 //! those reasons is a *spare*, which stays while anyone here holds the value or is expected to,
 //! unless it is evicted.
 //!
-//! A repair keeps a copy only within the host's capacity. The room beyond that is for fetches, and a
-//! kept copy would never leave it.
+//! A repair keeps a fetched copy only within the host's capacity. The room beyond that is for fetches,
+//! and a kept copy would never leave it. But one that a worker carries, or may be about to, can't go.
 //!
 //! Once this node has called a value lost, it fetches it for no listed handle, whatever bytes are here.
 
@@ -42,6 +42,8 @@ pub(crate) struct Copies {
 struct LocalCopy {
     size: u64,
     bytes: Bytes,
+    /// The driver gave it room as a repair, and so has found that it fits.
+    fits: bool,
     keeping: Keeping,
     carriers: Entries,
     fetches: BTreeSet<CallKey>,
@@ -291,7 +293,9 @@ impl Copies {
     fn serve_waiting(&mut self, cx: &mut Context, value: ValueId) {
         let copy = &self.copies[&value];
         let lacks_room = copy.keeping == Keeping::Awaited(Purpose::Repair)
+            && !copy.fits
             && !copy.carriers.is_held()
+            && copy.size > cx.settings().carry_limit
             && self.kept_bytes.saturating_add(copy.size) > cx.settings().capacity;
         if matches!(copy.keeping, Keeping::Awaited(_)) && !lacks_room {
             self.set_keeping(value, Keeping::Kept);
@@ -343,6 +347,8 @@ impl Copies {
         };
         let pulling = Bytes::Pulling(sources.clone(), purpose);
         if copy.bytes != pulling {
+            // A pull that changes its purpose may have its room already.
+            copy.fits = purpose == Purpose::Repair && (copy.fits || copy.bytes == Bytes::Wanted);
             copy.bytes = pulling;
             cx.emit(Event::Pull { value, size: copy.size, sources, purpose });
         }
@@ -488,6 +494,34 @@ mod tests {
         );
         copies.unkeep(&mut context(D), handle(1).value);
         assert_eq!(fetch_and_keep(&mut copies, handle(2)), (true, vec![]));
+    }
+
+    fn with_settings(settings: Settings) -> Context {
+        Context::new(D, context(D).view().clone(), settings)
+    }
+
+    #[test]
+    fn a_fetched_copy_that_may_be_carried_stays_though_its_repair_has_no_room() {
+        let settings = Settings { capacity: 0, carry_limit: 100, ..Settings::default() };
+        let (mut copies, mut cx) = (Copies::default(), with_settings(settings));
+        let value = handle(1).value;
+        copies.keep(&mut cx, handle(1), Purpose::Repair);
+        copies.fetch(&mut cx, CALL, handle(1));
+        copies.pulled(&mut cx, value);
+        copies.review(&mut cx, value, || true);
+        assert!(!cx.signals().contains(&Signal::PullAgain(value)));
+    }
+
+    #[test]
+    fn a_copy_that_the_driver_found_room_for_is_not_pulled_again() {
+        let settings = Settings { capacity: 0, ..Settings::default() };
+        let (mut copies, mut cx) = (Copies::default(), with_settings(settings));
+        let value = handle(1).value;
+        copies.keep(&mut cx, handle(1), Purpose::Repair);
+        copies.review(&mut cx, value, || false);
+        copies.pulled(&mut cx, value);
+        copies.review(&mut cx, value, || false);
+        assert!(cx.signals().contains(&Signal::Arrived(value)));
     }
 
     #[test]

@@ -274,7 +274,10 @@ impl TicketCalls {
         }
         let is_lost = |value: &ValueId| cx.view().lost.contains(&value.group());
         let lost = call.required.iter().copied().find(is_lost);
-        lost.into_iter().for_each(|value| cx.signal(Signal::CallLost(value)));
+        // No worker is told why the node's own call failed until it has tried to save the bytes again.
+        if let Some(value) = lost.filter(|_| key.0 != NODE_ITSELF) {
+            cx.signal(Signal::CallLost(value));
+        }
         let result = match call.goal {
             Goal::CancelOpen | Goal::Confirm(_) | Goal::EndPublished => Ok(Outcome::Nothing),
             // Ahead of `Expired`, since an earlier load that found it lost has let the others go.

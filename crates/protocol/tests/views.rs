@@ -29,7 +29,10 @@ fn repaired(mut view: View) -> View {
             let owned =
                 view.groups.iter().filter(|(_, g)| g.owner == Some(id) && g.newcomer.is_some());
             let promotions = owned.map(|(id, group)| {
-                let replacing = group.keepers.iter().copied().find(|k| !view.is_staying(*k));
+                let unfit = group.keepers.iter().copied().find(|k| !view.is_staying(*k));
+                let in_the_rack =
+                    group.followers().next().filter(|_| group.keepers.len() == view.copies);
+                let replacing = unfit.or(in_the_rack);
                 Change::Step { group: *id, epoch: group.epoch, step: Step::Promote { replacing } }
             });
             let mut changes = node(id, &view).wanted_changes(&Health::default());
@@ -92,6 +95,15 @@ fn it_still_can_when_any_node_leaves() {
             assert!(backups.iter().all(|backup| view.is_staying(*backup)));
         }
     }
+}
+
+#[test]
+fn backups_go_back_to_another_rack_once_it_has_returned() {
+    let away = [1, 3, 5, 7];
+    let view = repaired(cluster(8, 2).after(away.map(|node| Change::Dead(NodeId(node)))));
+    assert!(view.groups.values().all(|group| shares_a_rack(&view, group)));
+    let view = repaired(view.after(away.map(|node| join(node as usize, 2))));
+    assert!(!view.groups.values().any(|group| shares_a_rack(&view, group)));
 }
 
 #[test]

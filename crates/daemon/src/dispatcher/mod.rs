@@ -37,6 +37,9 @@ use crate::{
 /// How often anything that waits is looked at again.
 const CHORE_INTERVAL: Duration = Duration::from_millis(20);
 
+/// A repair can wait for hours, so it is looked at less often.
+const REPAIR_INTERVAL: Duration = Duration::from_millis(250);
+
 const TIDY_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A put that gets its room in the end raises nothing, so only the log says why its program stood still.
@@ -131,7 +134,8 @@ impl Dispatcher {
             || self.publications.is_waiting()
             || self.workers.have_a_full_mailbox();
         let chores = if is_waiting { self.next_chores } else { self.workers.next_look() };
-        [self.host.next_tick(), self.stop_at].into_iter().flatten().fold(chores, Time::min)
+        let repairs = self.copies.has_repairs().then(|| self.next_chores + REPAIR_INTERVAL);
+        [self.host.next_tick(), self.stop_at, repairs].into_iter().flatten().fold(chores, Time::min)
     }
 
     pub fn take_turn(&mut self, events: &Events, inputs: &mpsc::Receiver<Input>) {
@@ -164,7 +168,7 @@ impl Dispatcher {
         self.call_registry();
         self.write_to_workers();
         self.step(Step::WriteLinks);
-        self.step(Step::StartRepairs);
+        self.start_repairs();
     }
 
     /// After the last turn.
@@ -215,6 +219,8 @@ impl Dispatcher {
         for worker in self.workers.look(self.now) {
             self.expel(worker, "has been silent for too long");
         }
+        // Saved values come first, since one death would lose those that are being repaired.
+        self.start_repairs();
         // Backups come before new puts, which would only want backups of their own.
         let unsaved_bytes = if self.copies.is_waiting() { self.calls.unsaved_bytes() } else { 0 };
         for value in self.copies.take_without_room() {
@@ -251,7 +257,20 @@ impl Dispatcher {
     /// Makes the room that allocations have missed, from spares and then by spilling. It is apart from
     /// them because they happen in the middle of the protocol's events, when its state is ahead of ours.
     fn make_room(&mut self) {
-        let mut shortfall = self.copies.take_shortfall(self.now);
+        let shortfall = self.copies.take_shortfall(self.now);
+        self.free_memory(shortfall);
+    }
+
+    /// A repair takes the room that was made for it at once, or a fetch or a put would.
+    fn start_repairs(&mut self) {
+        self.step(Step::StartRepairs);
+        if let Some(shortfall) = self.copies.take_shortfall_of_repairs(self.now) {
+            self.free_memory(shortfall);
+            self.step(Step::StartRepairs);
+        }
+    }
+
+    fn free_memory(&mut self, mut shortfall: u64) {
         let Some(node) = self.host.node().filter(|_| shortfall > 0) else { return };
         for value in node.spares() {
             if shortfall > 0

@@ -73,11 +73,11 @@ impl Dispatcher {
             Step::Abandon(call) => self.call_handler().abandon(call),
             Step::SeekRoom { value, unsaved_bytes } => self.copies.seek(value, unsaved_bytes, host),
             Step::ReviewPulls => {
-                self.copies.retry_repairs(now, host);
+                self.copies.review_repairs(now, host);
                 self.copies.report_backups(host);
                 self.copies.mend_files(host);
             }
-            Step::StartRepairs => self.copies.start_repairs(host),
+            Step::StartRepairs => self.copies.start_repairs(now, host),
             Step::TendPublications => self.publish(|names, means| names.do_chores(means)),
             Step::Steer => self.steering.advise(host),
             Step::Evict(value) => host.node_mut().into_iter().for_each(|node| node.evict(value)),

@@ -2,7 +2,8 @@
 //!
 //! A keeper is *fit* if it is a member, is not being drained, is heard from, and has room for its
 //! inventory. A group that is short of fit keepers gets a newcomer, which replaces an unfit one once
-//! it has everything. So a false alarm costs only copying.
+//! it has everything. So a false alarm costs only copying. A backup is replaced in the same way if
+//! all the keepers are in one rack, and a member of another can take its place.
 //!
 //! Invariant: no step leaves a group with fewer keepers. One that may be alive loses its place only to
 //! a replacement that has everything, however long ticket calls must wait for that.
@@ -59,7 +60,7 @@ impl<'a> Repair<'a> {
             return Some(Step::Retire);
         }
         if self.fit_keepers(group, situation).len() >= view.copies {
-            return group.newcomer.map(|_| Step::Recruit(None));
+            return self.step_to_span_racks(group, situation);
         }
 
         let newcomer = group.newcomer.filter(|node| self.is_fit(*node));
@@ -97,6 +98,27 @@ impl<'a> Repair<'a> {
         is_due.then_some(Step::Recruit(next))
     }
 
+    /// For a group that has enough fit keepers. It has a newcomer only while that is of use.
+    fn step_to_span_racks(&mut self, group: &Group, situation: &Situation) -> Option<Step> {
+        let (view, me) = (self.cx.view(), self.cx.me());
+        let backup = group.keepers.iter().copied().rfind(|keeper| *keeper != me);
+        if backup.is_none() || view.spans_racks(&group.keepers) {
+            return group.newcomer.map(|_| Step::Recruit(None));
+        }
+        let is_elsewhere = |node: &NodeId| view.racks_differ(me, *node) && self.is_fit(*node);
+        let elsewhere = view.members.keys().copied().filter(is_elsewhere);
+        let useful: Vec<_> = elsewhere.filter(|node| !situation.full.contains_key(node)).collect();
+        if group.newcomer.is_some_and(|node| useful.contains(&node)) {
+            let is_safe = situation.is_newcomer_ready && !situation.has_unreadable_values;
+            return is_safe.then_some(Step::Promote { replacing: backup });
+        }
+        let next = match useful.is_empty() {
+            true => None,
+            false => self.candidate_where(group, situation, |node| useful.contains(&node)),
+        };
+        (next != group.newcomer).then_some(Step::Recruit(next))
+    }
+
     /// Of the full members that the group does not name, the one that was tried longest ago.
     fn longest_full(&self, group: &Group, situation: &Situation) -> Option<(NodeId, Duration)> {
         let may_join = |node| !self.health.is_isolated && self.is_fit(node) && !group.names(node);
@@ -123,17 +145,25 @@ impl<'a> Repair<'a> {
         })
     }
 
-    /// A node that hears few others is more likely at fault than they are, so it starts no repair.
     fn candidate(&mut self, group: &Group, situation: &Situation) -> Option<NodeId> {
+        self.candidate_where(group, situation, |node| !situation.full.contains_key(&node))
+    }
+
+    /// A node that hears few others is more likely at fault than they are, so it starts no repair.
+    fn candidate_where(
+        &mut self,
+        group: &Group,
+        situation: &Situation,
+        is_allowed: impl Fn(NodeId) -> bool,
+    ) -> Option<NodeId> {
         if self.health.is_isolated {
             return None;
         }
-        let (fit, full) = (self.fit_keepers(group, situation), &situation.full);
-        let (me, has_room) = (self.cx.me(), |node| !full.contains_key(&node));
+        let (me, fit) = (self.cx.me(), self.fit_keepers(group, situation));
         let placement = self.placement();
         match group.aim {
-            Some(consumer) => placement.aimed_newcomer((me, consumer), &fit, has_room),
-            None => placement.newcomer(me, &fit, has_room),
+            Some(consumer) => placement.aimed_newcomer((me, consumer), &fit, is_allowed),
+            None => placement.newcomer(me, &fit, is_allowed),
         }
     }
 

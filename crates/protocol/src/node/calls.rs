@@ -101,10 +101,18 @@ impl Node {
         Ok(())
     }
 
-    /// Saves a carried value again, under a new id. Ends with a new, listed handle.
+    /// Saves a carried or lost value again, under a new id. Ends with a new, listed handle.
     pub fn resave(&mut self, worker: WorkerId, call: CallId, handle: Handle) -> Result<(), Misuse> {
         self.check_holds(worker, &[handle])?;
         self.put(worker, call, self.copies.size_of(handle.value).ok_or(Misuse)?)
+    }
+
+    /// The driver is about to tell the worker that this value, which has no keepers, is lost.
+    pub fn call_lost(&mut self, worker: WorkerId, handle: Handle) -> Result<(), Misuse> {
+        self.check_holds(worker, &[handle])?;
+        self.copies.call_lost(&mut self.cx, handle.value);
+        self.route_signals();
+        Ok(())
     }
 
     /// Makes bytes that the driver has into a value that is carried from birth, and never listed.

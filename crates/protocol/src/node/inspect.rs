@@ -135,6 +135,16 @@ impl Node {
         self.copies.refuses(handle)
     }
 
+    /// Whether a fetch through this handle needs no other host.
+    pub fn is_at_hand(&self, handle: Handle) -> bool {
+        self.copies.has(handle.value) && !self.copies.refuses(handle)
+    }
+
+    /// False if the handle is carried, or its group is lost.
+    pub fn has_keepers(&self, handle: Handle) -> bool {
+        !handle.carried && !self.view().lost.contains(&handle.value.group())
+    }
+
     /// Copies that are here only to make the next fetch quick.
     pub fn spares(&self) -> Vec<ValueId> {
         self.copies.spares()

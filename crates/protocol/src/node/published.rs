@@ -42,6 +42,7 @@ impl Node {
         };
         if handles.iter().all(|handle| self.view().knows_group(handle.value.group())) {
             // Even one that this host can fetch, or it would take the place of an object that is whole.
+            // The worker then saves such bytes again.
             let required = handles.iter().take(required).map(|handle| handle.value).collect();
             let ticket = Ticket { id, kind: TicketKind::Open, handles };
             self.ticket_calls.begin(&mut self.cx, key, goal, ticket, required);

@@ -152,8 +152,8 @@ impl Node {
     /// Of the ticket's first `count` values, those that this host can't fetch by itself. To call any
     /// other lost would throw away what may be its last copy.
     fn needing_keepers(&self, ticket: &Ticket, count: usize) -> Vec<ValueId> {
-        let is_at_hand = |h: &&Handle| self.copies.has(h.value) && !self.copies.refuses(**h);
-        ticket.handles.iter().take(count).filter(|h| !is_at_hand(h)).map(|h| h.value).collect()
+        let first = ticket.handles.iter().take(count);
+        first.filter(|handle| !self.is_at_hand(**handle)).map(|handle| handle.value).collect()
     }
 
     /// Checks a call about a ticket, for which the worker must hold the handles `held`.

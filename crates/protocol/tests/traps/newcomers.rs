@@ -111,7 +111,7 @@ fn the_backup_before_it_is_still_a_keeper() {
 }
 
 #[test]
-fn the_expelled_backup_is_given_up_only_when_a_call_waits_and_no_newcomer_has_room() {
+fn a_call_waits_for_the_expelled_backup_until_a_newcomer_has_room() {
     let (mut k, [o, b, c, d]) = lean(&[[1, 2]]);
     let (v, ticket) = only_in_ticket(&mut k, o);
     k.expel(b);
@@ -124,11 +124,9 @@ fn the_expelled_backup_is_given_up_only_when_a_call_waits_and_no_newcomer_has_ro
     k.repair_only(all_but_pulls);
     assert_eq!(keepers(&k, v), [o, b]);
     k.begin(c, Op::Load(ticket));
-    k.repair_only(|step| {
-        all_but_pulls(step) || matches!(step, Step::Pull { node, .. } if *node == c.node)
-    });
-    assert_eq!((k.result(c), keepers(&k, v)), (Some(Ok(Outcome::Nothing)), vec![o]));
+    k.repair_only(all_but_pulls);
+    assert_eq!((k.result(c), keepers(&k, v)), (None, vec![o, b]));
     k.come_to_rest();
-    assert_eq!(keepers(&k, v).len(), 2);
+    assert_eq!((k.result(c), keepers(&k, v)), (Some(Ok(Outcome::Nothing)), vec![o, d]));
     k.assert_last_holder(c, v);
 }

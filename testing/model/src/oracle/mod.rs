@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use moorings_protocol::{
     CallId, Content, Event, Handle, Message, NodeId, Outcome, Parcel, Reason, Ticket, TicketId,
-    ValueId, View, WorkerId,
+    TicketKind, ValueId, View, WorkerId,
 };
 
 use self::tickets::TicketFacts;

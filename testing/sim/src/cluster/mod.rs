@@ -18,7 +18,7 @@ use moorings_protocol::{
     Body, CallId, Change, ClusterId, Event, Host, HostEvent, Mismatch, Node, NodeId, Outcome,
     Profile, RegistryReply, Settings, Silence, Time, ValueId, View, WorkerId,
 };
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::oracle::{Verdict, ensure};
 pub use bytes::Tag;
@@ -92,6 +92,8 @@ pub struct Cluster {
     pub has_disks: bool,
     /// How often a driver has said that it has no room. Unlike the daemon, it does at every try.
     pub refusals: u64,
+    /// The values that it has said so of.
+    pub refused: FxHashSet<ValueId>,
     /// Prints every frame.
     pub trace: bool,
     rng: Rng,
@@ -166,6 +168,7 @@ impl Cluster {
             notices: VecDeque::new(),
             has_disks: false,
             refusals: 0,
+            refused: FxHashSet::default(),
             trace: false,
             rng: Rng::with_seed(seed),
             agenda: agenda::Agenda::new(),

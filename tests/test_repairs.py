@@ -1,0 +1,168 @@
+"""A value that has lost a keeper gets another, whatever else the hosts are doing."""
+
+import collections
+import contextlib
+import json
+import math
+import random
+import subprocess
+import threading
+
+import moorings
+from faults import Saved, keepers, paused
+from moorings_check import disk
+from support import MB, MOORINGS, await_stats, command, eventually
+
+REPAIR_SECONDS = 40
+
+
+def await_repair(worker, short=0):
+    def is_repaired():
+        return worker.stats()["under_replicated"] <= short
+
+    eventually(is_repaired, REPAIR_SECONDS, lambda: worker.stats()["repairs"])
+
+
+def lose(node, witness):
+    node.kill()
+    command("expel", node.id, "--dead", node=witness)
+
+
+@contextlib.contextmanager
+def repeatedly(*actions):
+    def repeat(action):
+        while not stopping.wait(0.002):
+            action()
+
+    stopping = threading.Event()
+    threads = [threading.Thread(target=repeat, args=(action,)) for action in actions]
+    for thread in threads:
+        thread.start()
+    try:
+        yield
+    finally:
+        stopping.set()
+        for thread in threads:
+            thread.join()
+
+
+def test_a_repair_gets_the_room_of_spares_while_fetches_make_more(start, connect):
+    cluster = start(2, memory=256 * MB)
+    writer = connect(cluster.nodes[0])
+    large = Saved.put(writer, 16 * MB)
+    sources = [connect(cluster.add_node(memory=256 * MB)) for _ in range(2)]
+    reader = connect(cluster.add_node(memory=32 * MB))
+    small = []
+    while len(small) < 48:
+        saved = Saved.put(sources[0], MB, to=sources[1])
+        if keepers(saved.handle, cluster) == cluster.nodes[2:4]:
+            small.append(saved.hand(sources[0], reader))
+    for saved in small:
+        saved.check()
+    # Drafts fill the other two, so that only the reader's host has room.
+    drafts = [source.create(200 * MB, "u1") for source in sources]
+    with repeatedly(lambda: random.choice(small).handle.fetch(timeout=20)):
+        lose(cluster.nodes[1], cluster.nodes[0])
+        eventually(lambda: cluster.nodes[4] in keepers(large.handle, cluster), REPAIR_SECONDS)
+    del drafts
+
+
+def test_a_repair_gets_room_on_a_host_that_spills_while_puts_go_on(start, connect, tmp_path):
+    cluster = start(2, memory=64 * MB, spill_directory=tmp_path)
+    writer = connect(cluster.nodes[0])
+    large = Saved.put(writer, 24 * MB)
+    busy = [connect(cluster.add_node()) for _ in range(2)]
+    large = large.hand(writer, busy[0])
+    alive = collections.deque(maxlen=200)
+
+    def put():
+        for worker in busy:
+            alive.append(worker.put(bytes(MB), to=[other.id for other in busy], timeout=30))
+
+    for _ in range(50):
+        put()
+    with repeatedly(put):
+        lose(cluster.nodes[1], cluster.nodes[0])
+        eventually(lambda: len(keepers(large.handle, cluster)) == 2, REPAIR_SECONDS)
+    lose(cluster.nodes[0], cluster.nodes[2])
+    large.check(timeout=30)
+
+
+def test_a_worker_may_fetch_a_small_value_that_its_full_host_is_to_repair(start, connect):
+    cluster = start(2, memory=64 * MB)
+    writer = connect(cluster.nodes[0])
+    small = [Saved.put(writer, 16 << 10) for _ in range(4)]
+    reader = connect(cluster.add_node(memory=8 * MB))
+    small = [saved.hand(writer, reader) for saved in small]
+    own = [Saved.put(reader, MB, to=writer) for _ in range(8)]
+    lose(cluster.nodes[1], cluster.nodes[0])
+    eventually(lambda: writer.stats()["repairs"], REPAIR_SECONDS)
+    for saved in small + own:
+        saved.check()
+
+
+def test_a_repair_ends_on_a_host_whose_tickets_share_one_values_bytes(start, connect):
+    cluster = start(2, memory=64 * MB)
+    writer = connect(cluster.nodes[0])
+    saved = Saved.put(writer, MB)
+    worker = connect(cluster.add_node(memory=2 * MB))
+    small = Saved.put(worker, 16 << 10)
+    small.check()
+    for _ in range(128):
+        worker.dumps(small.handle, timeout=10)
+    lose(cluster.nodes[1], cluster.nodes[0])
+    eventually(lambda: len(keepers(saved.handle, cluster)) == 2, REPAIR_SECONDS)
+
+
+def test_both_copies_leave_one_rack_when_the_other_answers_again(start, connect):
+    cluster = start(2, memory=64 * MB, carry_limit=1, rack="east")
+    west = [cluster.add_node(rack="west")]
+    east = cluster.nodes[:2]
+    worker = connect(east[0])
+    eventually(lambda: len(worker.stats()["hosts"]) == 3)
+    saved = Saved.put(worker, MB, timeout=30)
+    eventually(lambda: keepers(saved.handle, cluster)[1:] == west, REPAIR_SECONDS)
+    with paused(west[0].pid):
+        eventually(lambda: keepers(saved.handle, cluster) == east, REPAIR_SECONDS)
+    eventually(lambda: keepers(saved.handle, cluster)[1:] == west, REPAIR_SECONDS)
+    assert keepers(Saved.put(worker, MB).handle, cluster)[1:] == west
+
+
+def test_values_on_a_hung_disk_do_not_hold_up_the_repair_of_another_group(tmp_path):
+    with contextlib.ExitStack() as stack:
+
+        def start(name, memory, *words, **options):
+            words = [
+                MOORINGS,
+                "node",
+                "--listen=127.0.0.1:0",
+                f"--socket={tmp_path}/{name}",
+                *words,
+            ]
+            words += [f"--registry=file://{tmp_path}/registry", f"--memory={memory}"]
+            node = stack.enter_context(subprocess.Popen(words, stdout=subprocess.PIPE, **options))
+            stack.callback(node.kill)
+            node.id, node.address = json.loads(node.stdout.readline())["node"], f"{tmp_path}/{name}"
+            return node, stack.enter_context(moorings.connect(node.address))
+
+        faulty = disk.Disk(tmp_path / "disk")
+        threading.Thread(target=faulty.serve, daemon=True).start()
+        sick, here = start(
+            "a", 16 * MB, f"--spill-directory={tmp_path}/disk", preexec_fn=faulty.enter
+        )
+        doomed, there = start("b", 64 * MB)
+        eventually(lambda: len(here.stats()["hosts"]) == 2)
+        # The first host's group is the older, and so is repaired first.
+        spilled = [Saved.put(here, 3 * MB) for _ in range(2)]
+        here.create(16 * MB - MB // 2, "u1")
+        sound = [Saved.put(there, MB).hand(there, here) for _ in range(5)]
+        assert here.stats()["spilled_bytes"] == 6 * MB
+        faulty.delay_s = lambda: math.inf
+        stack.callback(setattr, faulty, "delay_s", lambda: 0)
+        lose(doomed, sick)
+        await_stats(here, under_replicated=len(spilled + sound))
+
+        _, reader = start("c", 64 * MB)
+        await_repair(reader, short=len(spilled))
+        faulty.delay_s = lambda: 0
+        await_repair(reader)

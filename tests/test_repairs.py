@@ -49,7 +49,7 @@ def repeatedly(*actions):
 def test_a_repair_gets_the_room_of_spares_while_fetches_make_more(start, connect):
     cluster = start(2, memory=256 * MB)
     writer = connect(cluster.nodes[0])
-    large = Saved.put(writer, 16 * MB)
+    large = [Saved.put(writer, 8 * MB) for _ in range(3)]
     sources = [connect(cluster.add_node(memory=256 * MB)) for _ in range(2)]
     reader = connect(cluster.add_node(memory=32 * MB))
     small = []
@@ -63,7 +63,7 @@ def test_a_repair_gets_the_room_of_spares_while_fetches_make_more(start, connect
     drafts = [source.create(200 * MB, "u1") for source in sources]
     with repeatedly(lambda: random.choice(small).handle.fetch(timeout=20)):
         lose(cluster.nodes[1], cluster.nodes[0])
-        eventually(lambda: cluster.nodes[4] in keepers(large.handle, cluster), REPAIR_SECONDS)
+        eventually(lambda: cluster.nodes[4] in keepers(large[0].handle, cluster), REPAIR_SECONDS)
     del drafts
 
 
@@ -166,3 +166,46 @@ def test_values_on_a_hung_disk_do_not_hold_up_the_repair_of_another_group(tmp_pa
         await_repair(reader, short=len(spilled))
         faulty.delay_s = lambda: 0
         await_repair(reader)
+
+
+def fill_evenly(start, connect, hosts, kept, memory):
+    """Each host aims all its puts at the next, which makes the groups as large as they can be."""
+    cluster = start(hosts, memory=memory, carry_limit=1)
+    workers = [connect(node) for node in cluster.nodes]
+    held = []
+    for index, worker in enumerate(workers):
+        neighbour = (index + 1) % hosts
+        wanted = [cluster.nodes[index], cluster.nodes[neighbour]]
+
+        def has_a_group(worker=worker, to=workers[neighbour], wanted=wanted):
+            with Saved.put(worker, 8, to=to).handle as handle:
+                return keepers(handle, cluster) == wanted
+
+        eventually(has_a_group, REPAIR_SECONDS)
+        for _ in range(kept // 2 // MB):
+            while (
+                keepers((saved := Saved.put(worker, MB, to=workers[neighbour])).handle, cluster)
+                != wanted
+            ):
+                saved.handle.drop()
+            held.append(saved if index == 0 else saved.hand(worker, workers[0]))
+    await_stats(workers[0], stored_bytes=hosts * kept)
+    return cluster, workers[0], held
+
+
+def test_the_room_that_the_guide_asks_for_is_enough_for_a_repair(start, connect):
+    hosts, kept = 6, 8 * MB
+    memory = kept + kept // 2 + kept // (hosts - 2)
+    cluster, reader, held = fill_evenly(start, connect, hosts, kept, memory)
+    assert reader.stats()["irreplaceable"] == []
+    lose(cluster.nodes[2], cluster.nodes[0])
+    await_repair(reader)
+    lose(cluster.nodes[3], cluster.nodes[0])
+    for saved in held:
+        saved.check()
+
+
+def test_status_says_when_the_room_adds_up_but_no_host_has_enough_for_a_group(start, connect):
+    cluster, reader, _ = fill_evenly(start, connect, 6, kept=8 * MB, memory=11 * MB)
+    assert set(reader.stats()["irreplaceable"]) == {node.id for node in cluster.nodes}
+    assert "no room to repair the loss of" in command("status", node=cluster.nodes[0]).stdout

@@ -109,6 +109,14 @@ pub fn status(target: &Target) -> Result<()> {
         if !status.repairs.is_empty() {
             writeln!(out, "repairs under way: {}", repairs(&status).join(", "))?;
         }
+        if !status.irreplaceable.is_empty() {
+            writeln!(
+                out,
+                "no room to repair the loss of {}; keep less, add a host, or give the nodes more \
+                 --memory or a --spill-directory",
+                status.irreplaceable.join(" or ")
+            )?;
+        }
         for pair in &status.broken_pairs {
             writeln!(out, "broken pair: {}; check the network between them", broken_pair(pair))?;
         }

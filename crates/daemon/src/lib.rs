@@ -31,6 +31,7 @@ mod repairs;
 pub mod report;
 mod restore;
 mod session;
+mod spare_room;
 mod spill_order;
 mod spills;
 mod steering;

@@ -26,6 +26,7 @@ use crate::{
         Member, OutOfReach, Repair, Restored, Roll, Status, Ticket, Value, Why,
     },
     restore::Plan,
+    spare_room,
     survey::{Cancellation, Question, Share, Topic},
 };
 
@@ -176,6 +177,10 @@ impl<'a> Cluster<'a> {
     fn status(&mut self) -> Result<Status> {
         let mut surveyed = self.survey::<HostStatus>(Topic::Status, |_, _| true)?;
         let (view, mut counts) = (&self.view, Counts::default());
+        let answers = surveyed.findings.iter_mut();
+        let room =
+            answers.filter_map(|(node, host)| Some((*node, host.spare_room.take()?))).collect();
+        let irreplaceable = spare_room::irreplaceable(view, &room);
         let hosts = view.members.iter().map(|(node, member)| {
             let host = surveyed.findings.remove(node).unwrap_or_default();
             counts += &host.counts;
@@ -206,6 +211,7 @@ impl<'a> Cluster<'a> {
             lost: surveyed.lost.len() as u64,
             absent: absent.collect(),
             repairs: repairs.collect(),
+            irreplaceable: irreplaceable.iter().map(NodeId::to_string).collect(),
         };
         Ok(status.with_slow_hosts())
     }

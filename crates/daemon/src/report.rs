@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use moorings_protocol::{Holder, NodeId, WorkerId};
 use serde::{Deserialize, Serialize};
 
+use crate::spare_room::SpareRoom;
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Status {
     pub cluster: String,
@@ -21,6 +23,8 @@ pub struct Status {
     pub hosts: BTreeMap<String, HostStatus>,
     pub absent: BTreeMap<String, AbsentKeeper>,
     pub repairs: Vec<Repair>,
+    /// The hosts whose copies would not fit on the others.
+    pub irreplaceable: Vec<String>,
     pub broken_pairs: Vec<BrokenPair>,
 }
 
@@ -103,6 +107,9 @@ pub struct HostStatus {
     pub expelled_workers: Vec<String>,
     /// The members that it can't reach directly, each with the one that forwards for it, if any does.
     pub cut_from: BTreeMap<String, Option<String>>,
+    /// Only on its way from that host to the one that was asked.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) spare_room: Option<SpareRoom>,
 }
 
 impl HostStatus {

@@ -16,6 +16,7 @@ use crate::{
         holder_id,
     },
     restore::Recollection,
+    spare_room::SpareRoom,
     spills::Spills,
     workers::Workers,
 };
@@ -169,6 +170,10 @@ impl Survey<'_> {
             silent_workers: silent.collect(),
             expelled_workers: self.workers.tally.lately_expelled.iter().cloned().collect(),
             finds_slow: self.transport.slow_peers().iter().map(NodeId::to_string).collect(),
+            spare_room: Some(SpareRoom {
+                bytes: self.node.room_to_keep(),
+                groups: self.node.described_groups(self.missing).collect(),
+            }),
             ..HostStatus::default()
         }
     }

@@ -410,6 +410,10 @@ impl Copies {
         self.copies.keys_where(|_, _| true)
     }
 
+    pub fn kept_bytes(&self) -> u64 {
+        self.kept_bytes
+    }
+
     pub fn spares(&self) -> Vec<ValueId> {
         self.copies.keys_where(|_, copy| !copy.is_needed())
     }

@@ -68,7 +68,18 @@ impl Node {
         groups.flat_map(|id| self.keeper.values_in(*id))
     }
 
-    /// The largest of them, largest first.
+    /// The groups that they are in, each with its size.
+    pub fn described_groups(&self, missing: &[Missing]) -> impl Iterator<Item = (GroupId, u64)> {
+        let groups = self.view().groups.keys().filter(move |id| self.describes(**id, missing));
+        groups.map(|id| (*id, self.keeper.values_in(*id).map(|(_, size)| size).sum()))
+    }
+
+    /// How many more bytes this host could keep, once its spares had made way.
+    pub fn room_to_keep(&self) -> u64 {
+        self.cx.settings().capacity.saturating_sub(self.copies.kept_bytes())
+    }
+
+    /// The largest of those values, largest first.
     pub fn largest_values(&self, limit: usize, missing: &[Missing]) -> Vec<ValueId> {
         let mut sizes: Vec<_> =
             self.described_values(missing).map(|(value, size)| (Reverse(size), value)).collect();

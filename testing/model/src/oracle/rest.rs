@@ -88,7 +88,7 @@ impl Cluster {
 
     fn awaits_absent_keeper(&self, ticket: &Ticket) -> bool {
         let view = self.view();
-        let listed = ticket.handles.iter().filter(|handle| !handle.carried);
+        let listed = self.oracle.with_nest(&ticket.handles).into_iter().filter(|h| !h.carried);
         listed.filter_map(|handle| view.group_of(handle.value)).any(|group| {
             let may_replace = |n: &NodeId| view.is_staying(*n) && !group.keepers.contains(n);
             group.owner.is_some()

@@ -1,0 +1,13 @@
+# Bug 13: a short pause of one rack left both copies in the other for good
+
+**How it showed.** One of two racks was paused for 5 s. From then on even new puts had both copies in one rack, and losing that rack lost them.
+
+**Cause.** The silent keepers were rightly replaced from the owner's rack. Those groups then had enough fit keepers, so nothing moved them back, and they stayed open for puts.
+
+**Fix.** While a group's keepers are all in one rack and another has a fit member that is not full, the owner recruits it. It replaces a backup once it has everything.
+
+**Cost.** Groups are copied twice for a rack's pause, and once when a second rack first joins. A small rack fills with backups of a large one, and a member that had no room is tried again each minute.
+
+**Test.** `test_both_copies_leave_one_rack_when_the_other_answers_again` fails on the old code. `backups_go_back_to_another_rack_once_it_has_returned` has the views alone.
+
+**Checks replaced.** None. The stand-in for an owner in `tests/views.rs` has learned whom such a newcomer replaces.

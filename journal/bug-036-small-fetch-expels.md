@@ -1,0 +1,15 @@
+# Bug 36: fetching a small value on a full host expelled the worker
+
+**How it showed.** A full host had been named to repair a group. A worker there fetched one of its small values, was expelled for "garbage", and lost all that it held.
+
+**Cause.** A repair gives up a fetched copy that is beyond the capacity, and pulls it again. It did so between the fetch's answer and the worker's `Carry`, which then named bytes that the node lacked.
+
+**Fix.** A copy within the carry limit is treated as one that is carried already, and stays.
+
+The other ways to `Misuse` were read for an honest worker that could reach them. Saving a carried value again did, if its copy had been spilled and was then
+found damaged; that now raises `Unavailable`. Bugs 33 and 37 are two more. One is left, and was not reproduced: with different `--carry-limit`s on different hosts, a value that one host
+would carry can be spilled by its keepers. If every keeper's copy is then found damaged in the instant between a newcomer's fetch and its `Carry`, that copy is discarded too.
+
+**Cost.** Small values that are fetched during their repair are kept even beyond `--memory`, in the room for fetches, as carried ones were.
+
+**Test.** `test_a_worker_may_fetch_a_small_value_that_its_full_host_is_to_repair` fails on the old code. `a_fetched_copy_that_may_be_carried_stays…` has the rule alone.

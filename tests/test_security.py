@@ -198,3 +198,16 @@ def test_nodes_use_an_etcd_that_demands_client_certificates(strict_etcd, start, 
             node.kill()
         assert "the registry is unavailable" in complaint
     assert len(connect(cluster.nodes[0]).stats()["hosts"]) == 2
+
+
+@pytest.mark.parametrize("theirs", ["directory", "link"])
+def test_a_node_refuses_to_listen_in_another_users_directory(tmp_path, theirs):
+    if os.geteuid() != 0:
+        pytest.skip("needs root, to be two users")
+    folder = tmp_path / "sockets"
+    folder.mkdir() if theirs == "directory" else folder.symlink_to(tmp_path)
+    os.lchown(folder, NOBODY, NOBODY)
+    words = ["node", "--listen=127.0.0.1:0", "--memory=16MiB", f"--socket={folder}/node.sock"]
+    done = command(*words, f"--registry=file://{tmp_path}/registry", check=False)
+    assert done.returncode != 0 and f"belongs to user {NOBODY}" in done.stderr
+    assert not (folder / "node.sock").exists()

@@ -16,7 +16,7 @@ use std::{
     thread,
 };
 
-use moorings_shm::{WorkerSession, socket};
+use moorings_shm::{WorkerSession, clear_of_streams, socket};
 
 use crate::{Error, ErrorKind, Result, Worker};
 
@@ -36,7 +36,8 @@ impl Bell {
     }
 
     fn start(shared: Arc<WorkerSession>) -> io::Result<Self> {
-        let (heard, rung) = UnixStream::pair()?;
+        let pair = || UnixStream::pair().map(|(heard, rung)| [heard.into(), rung.into()]);
+        let [heard, rung] = clear_of_streams(pair)?.map(UnixStream::from);
         heard.set_nonblocking(true).and(rung.set_nonblocking(true))?;
         let bell = Self { heard, is_dropped: Arc::default(), shared: shared.clone() };
         let (is_dropped, mut count) = (bell.is_dropped.clone(), shared.news_signal().wake_count());

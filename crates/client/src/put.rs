@@ -231,8 +231,9 @@ fn copy_in_pieces(
     let copy = |between_pieces: &mut dyn FnMut() -> Result<()>| loop {
         let Some((index, (place, piece))) = next() else { return Ok(()) };
         // The pages of an expelled worker's put have gone back, and it must not bring them in again.
-        (session.check())
-            .and_then(|()| between_pieces())
+        // Nor may a child that was forked between pieces go on, since the room is not kept for it.
+        between_pieces()
+            .and_then(|()| session.check())
             .and_then(|()| place.write_uncached(piece).map_err(no_memory))
             .inspect_err(|_| while next().is_some() {})?;
         finish(index);
@@ -309,8 +310,8 @@ impl Draft {
         self.window.start()
     }
 
-    /// Saves the bytes without copying them. Later writes to the draft stay private to it.
-    /// There is only one try, whether or not it succeeds.
+    /// Saves the bytes, with no copy unless a device could still write to them. Later writes to the draft
+    /// stay private to it. There is only one try, whether or not it succeeds.
     pub fn seal(&self, meta: &[u8], site: &str, wait: Wait) -> Result<Handle> {
         self.seal_for(&[], meta, site, wait)
     }
@@ -322,7 +323,10 @@ impl Draft {
         if self.sealed.swap(true, Relaxed) {
             return Err(refused("this draft has been sealed already; create another"));
         }
-        self.window.detach().map_err(no_memory)?;
+        if let Some(bytes) = self.window.seal().map_err(no_memory)? {
+            let parts = [&bytes[..self.len]];
+            return self.worker.put(Value { meta, site, to, ..Value::new(&parts) }, wait);
+        }
         allow_in_clear_if_array(self.window.pin(), meta);
         let call = Call::Put {
             pin: self.window.pin().id(),

@@ -15,6 +15,7 @@ mod copies;
 mod daemon;
 mod dispatcher;
 mod failures;
+mod heirs;
 mod inbox;
 mod links;
 mod listener;

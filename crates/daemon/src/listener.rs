@@ -8,7 +8,7 @@ use std::{
     os::{
         fd::{AsFd, OwnedFd},
         unix::{
-            fs::{DirBuilderExt, FileTypeExt, PermissionsExt},
+            fs::{DirBuilderExt, FileTypeExt, MetadataExt},
             net::{UnixListener, UnixStream},
         },
     },
@@ -19,7 +19,7 @@ use std::{
 };
 
 use moorings_ipc::{Failure, FailureKind, Hello, Purpose, VERSION, Welcome, frame};
-use moorings_protocol::{ClusterId, Settings, WorkerId};
+use moorings_protocol::{Settings, WorkerId};
 use moorings_registry as registry;
 use moorings_shm::{Doorbell, Store, awake_time, socket};
 use serde::Serialize;
@@ -31,11 +31,14 @@ use crate::{
     inbox::{Inbox, Input},
     names, operations,
     registry::Records,
-    workers::mailbox_carried_bytes,
+    workers::{Newcomer, mailbox_carried_bytes},
 };
 
 const MAX_HELLO_BYTES: usize = 4096;
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
+
+/// At each heartbeat a worker also lets go of what late answers have brought it.
+const LONGEST_HEARTBEAT: Duration = Duration::from_millis(500);
 
 /// How long a worker waits for its node to join, or for the registry to answer.
 const ADMIT_WITHIN: Duration = Duration::from_secs(10);
@@ -53,7 +56,7 @@ struct Porter {
     settings: Settings,
     carry_limit: u64,
     mailbox_bytes: u64,
-    /// The arena and the doorbell, which every worker gets after its session.
+    /// The arena and the doorbell, which every worker gets after its own.
     descriptors: [OwnedFd; 3],
 }
 
@@ -106,6 +109,7 @@ impl Listener {
 fn listen(path: &Path) -> io::Result<UnixListener> {
     if let Some(folder) = path.parent() {
         fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        check_owner(folder)?;
     }
     if UnixStream::connect(path).is_ok() {
         return Err(io::Error::new(io::ErrorKind::AddrInUse, "another node is there"));
@@ -113,9 +117,21 @@ fn listen(path: &Path) -> io::Result<UnixListener> {
     if fs::symlink_metadata(path).is_ok_and(|found| found.file_type().is_socket()) {
         fs::remove_file(path)?;
     }
-    let listener = UnixListener::bind(path)?;
-    fs::set_permissions(path, fs::Permissions::from_mode(0o600))?;
-    Ok(listener)
+    socket::listen_privately(path)
+}
+
+/// Whoever owns the socket's directory, or a link to it, can swap it for another at any moment.
+fn check_owner(folder: &Path) -> io::Result<()> {
+    // With a slash at its end, a link would be followed.
+    let folder: PathBuf = Path::new(".").join(folder).components().collect();
+    let owners = [fs::symlink_metadata(&folder)?.uid(), fs::metadata(&folder)?.uid()];
+    match owners.into_iter().find(|owner| ![0, socket::own_uid()].contains(owner)) {
+        Some(owner) => {
+            let problem = format!("its directory belongs to user {owner}");
+            Err(io::Error::new(io::ErrorKind::PermissionDenied, problem))
+        }
+        None => Ok(()),
+    }
 }
 
 impl Porter {
@@ -157,7 +173,7 @@ impl Porter {
         stream: &UnixStream,
         name: Option<String>,
         replace: bool,
-    ) -> Result<((ClusterId, WorkerId, OwnedFd), u64), Failure> {
+    ) -> Result<(Newcomer, u64), Failure> {
         let no_resources = |error| {
             let message = format!("the node can't take another worker ({error}); raise its limits");
             Failure::new(FailureKind::Unavailable, message)
@@ -169,7 +185,8 @@ impl Porter {
                 self.inbox.ask(|reply| Input::Attach { socket, name: name.clone(), reply });
             match answer.ok_or_else(not_a_member)?.map_err(no_resources)? {
                 Some(attached) => {
-                    let claim = name.map(|name| self.claim(stream, &name, attached.1, replace));
+                    let claim =
+                        name.map(|name| self.claim(stream, &name, attached.worker, replace));
                     return Ok((attached, claim.transpose()?.unwrap_or(0)));
                 }
                 None if awake_time() - began > ADMIT_WITHIN => return Err(not_a_member()),
@@ -234,17 +251,14 @@ impl Porter {
         Err(failure)
     }
 
-    fn welcome(
-        &self,
-        stream: &UnixStream,
-        (cluster, worker, session): (ClusterId, WorkerId, OwnedFd),
-        claim: u64,
-    ) -> io::Result<()> {
-        let heartbeat = self.settings.beat() / 2;
+    fn welcome(&self, stream: &UnixStream, newcomer: Newcomer, claim: u64) -> io::Result<()> {
+        let Newcomer { cluster, worker, marks, descriptors } = newcomer;
+        let heartbeat = LONGEST_HEARTBEAT.min(self.settings.beat() / 2);
         let Self { carry_limit, mailbox_bytes, .. } = *self;
-        let welcome = Welcome { cluster, worker, claim, carry_limit, mailbox_bytes, heartbeat };
+        let welcome =
+            Welcome { cluster, worker, claim, carry_limit, mailbox_bytes, heartbeat, marks };
         let descriptors: Vec<_> =
-            [&session].into_iter().chain(&self.descriptors).map(AsFd::as_fd).collect();
+            descriptors.iter().chain(&self.descriptors).map(AsFd::as_fd).collect();
         socket::send(stream, &framed(&Ok::<_, Failure>(welcome)), &descriptors).map(drop)
     }
 }

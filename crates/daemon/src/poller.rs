@@ -34,7 +34,6 @@ pub enum Source {
     Bell,
     Worker(WorkerId),
     Link(u32),
-    Fork(u32),
 }
 
 impl From<Source> for Token {
@@ -43,7 +42,6 @@ impl From<Source> for Token {
             Source::Bell => (0, 0, 0),
             Source::Worker(WorkerId { node, index }) => (1, node.0, index),
             Source::Link(id) => (2, 0, id),
-            Source::Fork(id) => (3, 0, id),
         };
         Token(kind << 62 | (high as usize) << 32 | low as usize)
     }
@@ -55,8 +53,7 @@ impl From<Token> for Source {
         match token >> 62 {
             0 => Source::Bell,
             1 => Source::Worker(WorkerId { node: NodeId(high), index: low }),
-            2 => Source::Link(low),
-            _ => Source::Fork(low),
+            _ => Source::Link(low),
         }
     }
 }

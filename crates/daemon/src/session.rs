@@ -5,9 +5,10 @@
 
 use std::{
     collections::VecDeque,
-    io,
+    io::{self, Read},
     mem::take,
-    os::{fd::OwnedFd, unix::net::UnixStream},
+    ops::Range,
+    os::unix::net::UnixStream,
     sync::Arc,
     time::Duration,
 };
@@ -17,13 +18,10 @@ use moorings_shm::{Blob, Fence, NodeSession, PinIds, Wake, socket, store::Prefix
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 
-use crate::waker::Waker;
+use crate::{heirs::Lot, waker::Waker};
 
 /// Senders are throttled once this much waits for a worker, until half of it has gone.
 const MAILBOX_BYTES: u64 = 16 << 20;
-
-/// More pipes than this, sent ahead of their `Fork`s, are garbage.
-const MAX_UNCLAIMED_PIPES: usize = 1024;
 
 #[derive(Clone, Copy)]
 pub enum PinUse {
@@ -64,7 +62,8 @@ pub struct Session {
     is_member: bool,
     pin_ids: PinIds,
     socket: UnixStream,
-    pipes: Vec<OwnedFd>,
+    /// From the last that the worker has said it has. It may have got further.
+    marks: Range<u64>,
     notices: Backlog,
     deliveries: Backlog,
     /// For each unread delivery with carried values, where it ends in the stream, and their size.
@@ -98,7 +97,12 @@ impl Backlog {
 }
 
 impl Session {
-    pub fn new(name: Option<String>, socket: UnixStream, shared: NodeSession) -> io::Result<Self> {
+    pub fn new(
+        name: Option<String>,
+        socket: UnixStream,
+        shared: NodeSession,
+        marks: Range<u64>,
+    ) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
         Ok(Self {
             is_claiming: name.is_some(),
@@ -112,7 +116,7 @@ impl Session {
             is_member: true,
             pin_ids: PinIds::default(),
             socket,
-            pipes: Vec::new(),
+            marks,
             notices: Backlog::default(),
             deliveries: Backlog::default(),
             carried: VecDeque::new(),
@@ -152,10 +156,20 @@ impl Session {
         }
     }
 
-    /// The pipe that the worker sent ahead of a fork.
-    pub fn take_pipe(&mut self) -> Option<OwnedFd> {
-        self.read_socket();
-        (!self.pipes.is_empty()).then(|| self.pipes.remove(0))
+    pub fn lot_for_child(&self, pins: &[u64]) -> Lot {
+        let blobs = pins.iter().filter_map(|pin| self.pinned_blob(*pin)).cloned().collect();
+        Lot { marks: self.marks.start..self.marks.start + 1, blobs, fences: Vec::new() }
+    }
+
+    /// `None` if it has no more.
+    pub fn advance_mark(&mut self) -> Option<()> {
+        self.marks.clone().nth(1).map(|next| self.marks.start = next)
+    }
+
+    /// The worker may live on without its socket, or have children that it never got to report.
+    pub fn into_lot(self) -> Lot {
+        let blobs = self.pins.into_values().map(|(blob, _)| blob).collect();
+        Lot { marks: self.marks, blobs, fences: self.fences.into_values().collect() }
     }
 
     /// Lends the worker part of a blob.
@@ -242,12 +256,12 @@ impl Session {
         self.requests.is_some() && self.shared.has_work(wake)
     }
 
-    /// Takes the pipes that have been sent. Returns whether the socket is still open.
+    /// Returns whether the socket is still open.
     pub fn read_socket(&mut self) -> bool {
         loop {
-            match socket::receive(&self.socket, &mut [0; 256], &mut self.pipes) {
+            match self.socket.read(&mut [0; 256]) {
                 Ok(0) => return false,
-                Ok(_) => self.pipes.truncate(MAX_UNCLAIMED_PIPES),
+                Ok(_) => {}
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 Err(error) => return error.kind() == io::ErrorKind::WouldBlock,
             }

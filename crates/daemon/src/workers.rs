@@ -3,6 +3,7 @@
 use std::{
     collections::VecDeque,
     io,
+    ops::Range,
     os::{fd::OwnedFd, unix::net::UnixStream},
     sync::Arc,
     time::Duration,
@@ -16,6 +17,7 @@ use tokio::sync::watch;
 use tracing::warn;
 
 use crate::{
+    heirs::Heirs,
     poller::{Poller, Source},
     session::{PinUse, Session},
     waker::Waker,
@@ -33,8 +35,17 @@ pub fn mailbox_carried_bytes(memory_bytes: u64) -> u64 {
 
 const EXPELLED_REMEMBERED: usize = 16;
 
-/// The new worker and its session, or `None` while the node is not a member.
-pub type Attached = io::Result<Option<(ClusterId, WorkerId, OwnedFd)>>;
+/// `None` while the node is not a member.
+pub type Attached = io::Result<Option<Newcomer>>;
+
+/// What a worker is told of itself.
+pub struct Newcomer {
+    pub cluster: ClusterId,
+    pub worker: WorkerId,
+    pub marks: Range<u64>,
+    /// Its session, and the file of marks.
+    pub descriptors: [OwnedFd; 2],
+}
 
 pub struct Workers {
     pub tally: Tally,
@@ -48,9 +59,7 @@ pub struct Workers {
     lease: Time,
     /// Sessions that have something new to write.
     written_to: Vec<WorkerId>,
-    /// For each forked child, a pipe that closes when it ends, and what it inherited.
-    forks: FxHashMap<u32, (OwnedFd, Vec<Arc<Blob>>)>,
-    next_fork: u32,
+    heirs: Heirs,
 }
 
 /// For operators.
@@ -74,8 +83,7 @@ impl Workers {
             next_look: Time::ZERO,
             lease: Time::ZERO,
             written_to: Vec::new(),
-            forks: FxHashMap::default(),
-            next_fork: 0,
+            heirs: Heirs::new()?,
         })
     }
 
@@ -87,12 +95,14 @@ impl Workers {
     ) -> Attached {
         let (shared, file) = NodeSession::create()?;
         shared.set_lease(self.lease);
-        let session = Session::new(name, socket, shared)?;
+        let (marks_file, marks) = self.heirs.issue_marks()?;
+        let session = Session::new(name, socket, shared, marks.clone())?;
         let worker = node.add_worker();
         (self.poller.watch(session.socket(), Source::Worker(worker)))
             .inspect_err(|_| node.remove_worker(worker))?;
         self.sessions.insert(worker, session);
-        Ok(Some((node.view().cluster, worker, file)))
+        let (cluster, descriptors) = (node.view().cluster, [file, marks_file]);
+        Ok(Some(Newcomer { cluster, worker, marks, descriptors }))
     }
 
     /// Reads the worker's socket, and says whether it has closed.
@@ -100,9 +110,11 @@ impl Workers {
         self.sessions.get_mut(&worker).is_some_and(|session| !session.read_socket())
     }
 
-    /// Ends the session, and with it the pins.
+    /// Ends the session, and with it the pins, unless some process may still use them.
     pub fn detach(&mut self, worker: WorkerId) {
-        self.sessions.remove(&worker);
+        if let Some(session) = self.sessions.remove(&worker) {
+            self.heirs.keep(session.into_lot());
+        }
     }
 
     pub fn is_member(&self, worker: WorkerId) -> bool {
@@ -189,11 +201,12 @@ impl Workers {
     }
 
     pub fn next_look(&self) -> Time {
-        self.next_look
+        self.heirs.next_look().into_iter().fold(self.next_look, Time::min)
     }
 
     /// Gives the workers that have been silent for too long.
     pub fn look(&mut self, now: Time) -> Vec<WorkerId> {
+        self.heirs.look(now);
         let members = self.sessions.iter().filter(|(_, session)| session.is_member());
         // Nothing else says when a worker has read deliveries that all fitted in its ring.
         self.written_to.extend(members.clone().filter(|(_, s)| s.is_mailbox_full()).map(|s| *s.0));
@@ -314,21 +327,17 @@ impl Workers {
 
     /// Every blob that a worker or a forked child has pinned, with repeats.
     pub fn pinned(&self) -> impl Iterator<Item = &Arc<Blob>> {
-        let inherited = self.forks.values().flat_map(|(_, blobs)| blobs);
-        self.sessions.values().flat_map(Session::pinned).chain(inherited)
+        self.sessions.values().flat_map(Session::pinned).chain(self.heirs.blobs())
     }
 
-    pub fn pin_for_child(&mut self, worker: WorkerId) -> Result<(), Misuse> {
-        let session = self.sessions.get_mut(&worker).ok_or(Misuse)?;
-        let pipe = session.take_pipe().ok_or(Misuse)?;
-        self.next_fork = self.next_fork.wrapping_add(1);
-        self.poller.watch(&pipe, Source::Fork(self.next_fork)).map_err(|_| Misuse)?;
-        self.forks.insert(self.next_fork, (pipe, session.pinned().cloned().collect()));
-        Ok(())
+    pub fn keep_for_child(&mut self, worker: WorkerId, pins: &[u64]) {
+        if let Some(session) = self.sessions.get(&worker) {
+            self.heirs.keep(session.lot_for_child(pins));
+        }
     }
 
-    pub fn on_fork_ended(&mut self, id: u32) {
-        self.forks.remove(&id);
+    pub fn advance_mark(&mut self, worker: WorkerId) -> Result<(), Misuse> {
+        self.sessions.get_mut(&worker).and_then(Session::advance_mark).ok_or(Misuse)
     }
 
     fn member(&mut self, worker: WorkerId) -> Option<&mut Session> {

@@ -1,17 +1,17 @@
 //! What a worker and its node say to each other.
 //!
 //! A worker connects to the node's Unix socket, sends a [`Hello`] and gets a [`Welcome`], with
-//! four descriptors: its session, the node's arena, and the two of the node's doorbell. From then on
+//! five descriptors: its session, the file of marks, the node's arena, and the two of its doorbell. From then on
 //! both sides use the session's three rings: [`Request`]s one way, [`Delivery`]s and [`Notice`]s
 //! the other.
 //! Everything is postcard behind a little-endian `u32` length.
 //!
 //! The socket stays open for as long as the process may touch the arena. Its closing is how each
-//! side learns of the other's death, and it releases the worker's pins.
+//! side learns of the other's death, and it releases the worker's pins, once no process has its mark.
 
 pub mod frame;
 
-use std::{path::PathBuf, time::Duration};
+use std::{ops::Range, path::PathBuf, time::Duration};
 
 use moorings_types::{
     CallId, ClusterId, Handle, Handles, NodeId, Slab, Ticket, TicketId, WorkerId,
@@ -90,6 +90,8 @@ pub struct Welcome {
     pub mailbox_bytes: u64,
     /// How often the worker must show that it is alive.
     pub heartbeat: Duration,
+    /// The numbers of its marks. It takes the first before it takes any pin.
+    pub marks: Range<u64>,
 }
 
 /// A stretch of the arena that stays as it is until the worker unpins it or its process ends.
@@ -98,7 +100,7 @@ pub struct Welcome {
 /// a put is never taken. Writing to that stays harmless until it is unpinned, but it may read as zeros.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pin {
-    /// Each pin that the node hands out has a higher id than the last.
+    /// The node gives a worker no id twice.
     pub id: u64,
     pub offset: u64,
     pub len: u64,
@@ -129,10 +131,12 @@ pub enum Request<'a> {
     },
     /// This allocation is to hold an array's elements and nothing else, so it need not be encrypted.
     AllowInClear(u64),
-    /// Still honoured after the worker has left or been expelled, as is `Fork`.
+    /// Still honoured after the worker has left or been expelled, as are the next two.
     Unpin(u64),
-    /// Keeps all that is pinned now until the descriptor just sent on the socket reads as closed.
-    Fork,
+    /// Keeps these pins' bytes for as long as any process has the worker's present mark.
+    Fork(Vec<u64>),
+    /// The worker has taken its next mark, and has sent every `Fork` for the last.
+    NextMark,
     /// Whether this sender should be throttled, because the worker has set too much of its aside.
     Defer(WorkerId, bool),
     /// Asks for one [`Delivery::Exhausted`] about a sender that has been resolved, or has gone.

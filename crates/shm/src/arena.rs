@@ -56,16 +56,22 @@ use std::{
     ops::{Deref, Range},
     os::fd::{AsFd, OwnedFd},
     slice,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
     thread,
 };
 
 use rustix::mm::ProtFlags;
 
 use crate::{
+    Anchor,
     arena_lock::ArenaLock,
+    descriptors::Opened,
     fork,
     mapping::{Mapping, READ_WRITE},
+    registered::may_have_registered_pages,
     uncached,
 };
 
@@ -81,7 +87,7 @@ const LEAST_BYTES_TO_OPEN: usize = 64 << 10;
 /// The whole arena, mapped once and read-only, so that a stray write can't reach any value. Only the
 /// pages that are being copied into are writable, and only during the copy.
 pub struct Arena {
-    file: OwnedFd,
+    file: Opened,
     mapping: Mapping,
     /// Without one, `file` is the node's own opening, whose lock then outlives the node.
     lock: Option<Arc<ArenaLock>>,
@@ -100,7 +106,7 @@ impl Arena {
         let len = rustix::fs::fstat(&file)?.st_size as usize;
         let mapping = Mapping::shared(file.as_fd(), 0, len, ProtFlags::READ)?;
         mapping.leave_out_of_core_dumps();
-        Ok(Self { file, mapping, lock: None })
+        Ok(Self { file: Opened::new(file)?, mapping, lock: None })
     }
 
     /// If the node is dead, frees all that neither these stretches nor another process's cover.
@@ -112,9 +118,9 @@ impl Arena {
     }
 
     /// Just before a fork: keeps these stretches from [`Self::keep_only`], in any process, for as
-    /// long as the descriptor is open.
-    pub fn keep_for_child(&self, stretches: Vec<Range<u64>>) -> Option<OwnedFd> {
-        self.lock.as_ref()?.for_child(stretches)
+    /// long as some process has the anchor.
+    pub fn keep_for_child(&self, stretches: Vec<Range<u64>>) -> Option<Arc<Anchor>> {
+        Some(self.lock.as_ref()?.for_child(stretches))
     }
 
     /// `None` if the stretch is not inside the arena.
@@ -207,8 +213,8 @@ impl<P> Writable<P> {
     pub fn into_window(self, threads: usize) -> io::Result<Window<P>> {
         let Stretch { pin, arena, offset, len } = self.0;
         let pages = fork::watched(|| {
-            let mapping = Mapping::shared(arena.file.as_fd(), offset, len, READ_WRITE)?;
-            Ok(Pages { mapping, arena, offset })
+            let mapping = Mapping::shared(arena.file.fd()?, offset, len, READ_WRITE)?;
+            Ok(Pages { mapping, arena, offset, is_detached: AtomicBool::new(false) })
         })?;
         let mut window = Window { pages: pages.clone(), pin };
         if len <= BYTES_CLEARED_AT_ONCE {
@@ -310,7 +316,7 @@ impl<'a> Piece<'a> {
             return write_through(&arena.mapping, offset);
         }
         let own =
-            Mapping::shared(arena.file.as_fd(), (offset - lead) as u64, lead + len, READ_WRITE)?;
+            Mapping::shared(arena.file.fd()?, (offset - lead) as u64, lead + len, READ_WRITE)?;
         write_through(&own, lead)
     }
 }
@@ -326,6 +332,7 @@ struct Pages {
     mapping: Mapping,
     arena: Arc<Arena>,
     offset: u64,
+    is_detached: AtomicBool,
 }
 
 impl<P> Window<P> {
@@ -344,13 +351,28 @@ impl<P> Window<P> {
 
     /// The same addresses keep the same bytes, but from now on writes go to private copies.
     pub fn detach(&self) -> io::Result<()> {
+        let _no_fork = fork::postpone();
         self.pages.detach()
+    }
+
+    /// Detaches it, and gives its bytes if they must be copied to be safe from change. Pages that are
+    /// registered with io_uring or a network card are written whatever is mapped in their place.
+    pub fn seal(&self) -> io::Result<Option<&[u8]>> {
+        self.detach()?;
+        // SAFETY: the mapping is ours, and while this borrow lasts `bytes_mut` can't be called.
+        let bytes = || unsafe { slice::from_raw_parts(self.start(), self.pages.mapping.len()) };
+        Ok(may_have_registered_pages().then(bytes))
     }
 }
 
 impl Pages {
+    /// Only once, since a new mapping would lose the private copies.
     fn detach(&self) -> io::Result<()> {
-        self.mapping.make_private(self.arena.file.as_fd(), self.offset)
+        if !self.is_detached.load(SeqCst) {
+            self.mapping.make_private(self.arena.file.fd()?, self.offset)?;
+            self.is_detached.store(true, SeqCst);
+        }
+        Ok(())
     }
 }
 

@@ -4,13 +4,12 @@
 //! shared lock on the whole arena, which the kernel drops when it dies. A worker that outlives the
 //! node shrinks its lock to what it has pinned, and frees whatever nobody has locked. A forked child
 //! is given a lock of its own on what it inherits. No lock is ever taken on what is not locked
-//! already, so what is found unlocked stays so.
+//! already, so what is found unlocked stays so. Each is held by an [`Anchor`], and outlasts its descriptor.
 
 use std::{
-    fs::File,
     io,
     ops::Range,
-    os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
+    os::fd::{AsRawFd, BorrowedFd, OwnedFd},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::SeqCst},
@@ -19,7 +18,11 @@ use std::{
 
 use rustix::fs::{FallocateFlags, fallocate};
 
-use crate::{fork, page_bytes};
+use crate::{
+    Anchor,
+    descriptors::{Access, Opened},
+    fork, page_bytes,
+};
 
 /// To a lock, an empty range means all of the file.
 const ALL: Range<u64> = 0..0;
@@ -34,10 +37,11 @@ pub(crate) fn lock_all(file: BorrowedFd) -> io::Result<()> {
 
 /// One worker's lock. Dropping it frees all that nobody else has locked.
 pub(crate) struct ArenaLock {
-    /// An opening that is never mapped, since a child's mappings would keep its locks alive.
-    locked: OwnedFd,
+    /// An opening whose only mapping is `anchor`, since a child's mappings would keep its locks alive.
+    locked: Opened,
+    anchor: Arc<Anchor>,
     /// An opening with no locks, for mapping.
-    plain: OwnedFd,
+    plain: Opened,
     len: u64,
     /// A child relies on this very lock, or this is a child's copy. Either way it must not shrink.
     is_shared: AtomicBool,
@@ -47,14 +51,17 @@ impl ArenaLock {
     pub fn on_all_of(file: BorrowedFd) -> io::Result<Arc<Self>> {
         let len = rustix::fs::fstat(file)?.st_size as u64;
         fork::watched(|| {
-            let (locked, plain) = (reopen(file)?, reopen(file)?);
-            lock_all(locked.as_fd())?;
-            Ok(Self { locked, plain, len, is_shared: AtomicBool::new(false) })
+            let reopen = || Opened::anew(file, Access::ReadWrite);
+            let (locked, plain) = (reopen()?, reopen()?);
+            lock_all(locked.fd()?)?;
+            let anchor = Anchor::new(locked.fd()?)?;
+            Ok(Self { locked, anchor, plain, len, is_shared: AtomicBool::new(false) })
         })
     }
 
     pub fn file_to_map(&self) -> io::Result<OwnedFd> {
-        self.plain.try_clone()
+        let [copy] = crate::clear_of_streams(|| Ok([self.plain.fd()?.try_clone_to_owned()?]))?;
+        Ok(copy)
     }
 
     pub fn shrink_to(&self, mut stretches: Vec<Range<u64>>) -> io::Result<()> {
@@ -65,34 +72,43 @@ impl ArenaLock {
         let mut kept_until = 0;
         for pages in stretches.into_iter().map(pages_of).chain(std::iter::once(self.len..self.len))
         {
-            give_up(self.locked.as_fd(), kept_until..pages.start)?;
+            give_up(self.locked.fd()?, kept_until..pages.start)?;
             kept_until = kept_until.max(pages.end);
         }
         Ok(())
     }
 
-    /// A lock on these stretches that lasts as long as the descriptor. Failing that, the child
+    /// A lock on these stretches that lasts as long as the anchor. Failing that, the child
     /// shares this one.
-    pub fn for_child(&self, mut stretches: Vec<Range<u64>>) -> Option<OwnedFd> {
+    pub fn for_child(&self, mut stretches: Vec<Range<u64>>) -> Arc<Anchor> {
         stretches.retain(|stretch| !stretch.is_empty());
         stretches.sort_unstable_by_key(|stretch| stretch.start);
-        let own = reopen(self.plain.as_fd()).and_then(|own| {
-            for run in stretches.chunks(stretches.len() / MOST_LOCKS_FOR_A_CHILD + 1) {
-                let end = run.iter().map(|stretch| stretch.end).fold(0, u64::max);
-                lock(own.as_fd(), libc::F_OFD_SETLK, libc::F_RDLCK, &pages_of(run[0].start..end))?;
-            }
-            Ok(own)
-        });
+        let own =
+            self.plain.fd().and_then(|plain| Opened::anew(plain, Access::Read)).and_then(|own| {
+                for run in stretches.chunks(stretches.len() / MOST_LOCKS_FOR_A_CHILD + 1) {
+                    let end = run.iter().map(|stretch| stretch.end).fold(0, u64::max);
+                    lock(
+                        own.fd()?,
+                        libc::F_OFD_SETLK,
+                        libc::F_RDLCK,
+                        &pages_of(run[0].start..end),
+                    )?;
+                }
+                Anchor::new(own.fd()?)
+            });
         self.is_shared.fetch_or(own.is_err(), SeqCst);
-        own.ok()
+        let anchor = own.unwrap_or_else(|_| self.anchor.clone());
+        anchor.pass_on();
+        anchor
     }
 }
 
 impl fork::Watcher for ArenaLock {
     fn in_child(&self) {
-        if !self.is_shared.swap(true, SeqCst) {
+        self.is_shared.store(true, SeqCst);
+        if let (Ok(plain), Ok(locked)) = (self.plain.fd(), self.locked.fd()) {
             // SAFETY: both descriptors are ours, and the number stays taken by a copy of the other.
-            unsafe { libc::dup3(self.plain.as_raw_fd(), self.locked.as_raw_fd(), libc::O_CLOEXEC) };
+            unsafe { libc::dup3(plain.as_raw_fd(), locked.as_raw_fd(), libc::O_CLOEXEC) };
         }
     }
 }
@@ -101,11 +117,6 @@ impl Drop for ArenaLock {
     fn drop(&mut self) {
         let _ = self.shrink_to(Vec::new());
     }
-}
-
-fn reopen(file: BorrowedFd) -> io::Result<OwnedFd> {
-    let path = format!("/proc/self/fd/{}", file.as_raw_fd());
-    Ok(File::options().read(true).write(true).open(path)?.into())
 }
 
 fn pages_of(stretch: Range<u64>) -> Range<u64> {
@@ -134,7 +145,12 @@ fn give_up(file: BorrowedFd, pages: Range<u64>) -> io::Result<()> {
     Ok(())
 }
 
-fn lock(file: BorrowedFd, command: i32, kind: i32, bytes: &Range<u64>) -> io::Result<libc::flock> {
+pub(crate) fn lock(
+    file: BorrowedFd,
+    command: i32,
+    kind: i32,
+    bytes: &Range<u64>,
+) -> io::Result<libc::flock> {
     let mut lock = libc::flock {
         l_type: kind as _,
         l_whence: libc::SEEK_SET as _,

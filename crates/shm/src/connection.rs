@@ -5,26 +5,21 @@ use std::{
     io,
     os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
     path::Path,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::Arc,
     time::Duration,
 };
 
 use rustix::{
     event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll},
     net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType},
-    pipe::{PipeFlags, pipe_with},
 };
 
-use crate::{fork, socket};
+use crate::{clear_of_streams, fork};
 
 /// A non-blocking Unix socket, and a way to wake whoever waits on it.
 pub struct Connection {
     socket: OwnedFd,
     nudge: OwnedFd,
-    shared_with_children: AtomicBool,
 }
 
 impl Connection {
@@ -32,11 +27,12 @@ impl Connection {
     pub fn open(path: &Path) -> io::Result<Arc<Self>> {
         let connection = fork::watched(|| {
             let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
-            Ok(Self {
-                socket: net::socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?,
-                nudge: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
-                shared_with_children: AtomicBool::new(false),
-            })
+            let [socket, nudge] = clear_of_streams(|| {
+                let socket =
+                    net::socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?;
+                Ok([socket, eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?])
+            })?;
+            Ok(Self { socket, nudge })
         })?;
         net::connect(&connection.socket, &SocketAddrUnix::new(path)?)?;
         Ok(connection)
@@ -56,22 +52,6 @@ impl Connection {
         let _ = rustix::io::write(&self.nudge, &1u64.to_ne_bytes());
     }
 
-    /// Sends the reading end of a new pipe, and returns the other end.
-    pub fn send_pipe(&self) -> io::Result<OwnedFd> {
-        let (reader, writer) = pipe_with(PipeFlags::CLOEXEC)?;
-        socket::send(&self.socket, &[0], &[reader.as_fd()])?;
-        Ok(writer)
-    }
-
-    /// From now on, forked children do keep the socket open.
-    pub fn share_with_children(&self) {
-        self.shared_with_children.store(true, Relaxed);
-    }
-
-    pub fn is_shared_with_children(&self) -> bool {
-        self.shared_with_children.load(Relaxed)
-    }
-
     /// Closes the socket, although others may still refer to this object.
     pub fn close(&self) {
         // SAFETY: both descriptors are ours. The socket's number stays taken, by a harmless copy
@@ -88,8 +68,6 @@ impl AsFd for Connection {
 
 impl fork::Watcher for Connection {
     fn in_child(&self) {
-        if !self.is_shared_with_children() {
-            self.close();
-        }
+        self.close();
     }
 }

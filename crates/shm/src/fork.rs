@@ -3,13 +3,14 @@
 use std::{
     cell::RefCell,
     io, mem,
-    os::fd::OwnedFd,
     sync::{Arc, Mutex, MutexGuard, Once, PoisonError, Weak},
 };
 
+use crate::Anchor;
+
 pub trait Watcher: Send + Sync {
-    /// Runs in the parent. Only the child keeps the descriptors that this returns.
-    fn before_fork(&self) -> Vec<OwnedFd> {
+    /// Runs in the parent. These anchors last at least until the child has them.
+    fn before_fork(&self) -> Vec<Arc<Anchor>> {
         Vec::new()
     }
 
@@ -19,25 +20,35 @@ pub trait Watcher: Send + Sync {
 
 type Watchers = Vec<Weak<dyn Watcher>>;
 
+type Prepared = (Arc<dyn Watcher>, Vec<Arc<Anchor>>);
+
 static WATCHERS: Mutex<Watchers> = Mutex::new(Vec::new());
 
 struct Forking {
     registered: MutexGuard<'static, Watchers>,
-    watchers: Vec<(Arc<dyn Watcher>, Vec<OwnedFd>)>,
+    watchers: Vec<Prepared>,
 }
 
 thread_local! {
     static FORKING: RefCell<Option<Forking>> = const { RefCell::new(None) };
 }
 
-/// Makes an object and watches forks for it for as long as it lives. No fork can come in between.
-pub fn watched<T: Watcher + 'static>(make: impl FnOnce() -> io::Result<T>) -> io::Result<Arc<T>> {
+/// No thread forks while this lives, so whoever has it must not wait for anything.
+pub struct Postponement(MutexGuard<'static, Watchers>);
+
+/// It comes before any lock that a [`Watcher`] takes.
+pub fn postpone() -> Postponement {
     static INSTALL: Once = Once::new();
     INSTALL.call_once(|| {
         // SAFETY: the handlers are safe functions that live as long as this library does.
         unsafe { libc::pthread_atfork(Some(before), Some(in_parent), Some(in_child)) };
     });
-    let mut registered = WATCHERS.lock().unwrap_or_else(PoisonError::into_inner);
+    Postponement(WATCHERS.lock().unwrap_or_else(PoisonError::into_inner))
+}
+
+/// Makes an object and watches forks for it for as long as it lives. No fork can come in between.
+pub fn watched<T: Watcher + 'static>(make: impl FnOnce() -> io::Result<T>) -> io::Result<Arc<T>> {
+    let Postponement(mut registered) = postpone();
     let watcher = Arc::new(make()?);
     if registered.len() == registered.capacity() {
         registered.retain(|watcher| watcher.strong_count() > 0);

@@ -8,12 +8,15 @@ mod arena;
 mod arena_lock;
 mod awake;
 mod connection;
+mod descriptors;
 mod doorbell;
 pub mod fork;
 #[cfg(test)]
 mod interleavings;
 mod mapping;
+mod marks;
 mod pins;
+mod registered;
 mod ring;
 mod session;
 pub mod socket;
@@ -22,12 +25,15 @@ pub mod sums;
 mod sync;
 mod uncached;
 
-use std::time::Duration;
+use std::{fs, time::Duration};
 
 pub use arena::{Arena, Piece, Readable, Window, Writable, page_bytes};
 pub use awake::{READ_AWAKE_TIME_EVERY, awake_time};
 pub use connection::Connection;
+pub use descriptors::clear_of_streams;
 pub use doorbell::{Bellpull, Doorbell, Wake};
+pub use mapping::Anchor;
+pub use marks::{Mark, Marks};
 pub use pins::PinIds;
 pub use ring::{Corrupt, RING_BYTES, Signal};
 use rustix::time::{ClockId, clock_gettime};
@@ -55,8 +61,18 @@ pub fn ask_for_short_turns() {
 }
 
 /// Time since this host booted. Unlike `Instant`, it runs on while the host is suspended, and
-/// processes can compare readings.
+/// processes in one time namespace can compare readings.
 pub fn boottime() -> Duration {
     let now = clock_gettime(ClockId::Boottime);
     Duration::new(now.tv_sec as u64, now.tv_nsec as u32)
+}
+
+/// How far this process's time namespace puts [`boottime`] ahead of the host's own.
+fn boottime_offset_ns() -> i64 {
+    let offsets = fs::read_to_string("/proc/self/timens_offsets").unwrap_or_default();
+    let parse = |line: &str| {
+        let mut numbers = line.strip_prefix("boottime")?.split_whitespace().map(str::parse::<i64>);
+        Some(numbers.next()?.ok()? * 1_000_000_000 + numbers.next()?.ok()?)
+    };
+    offsets.lines().find_map(parse).unwrap_or(0)
 }

@@ -7,7 +7,10 @@ use std::{
     ops::{Deref, Range},
     os::fd::{AsFd, BorrowedFd, OwnedFd},
     ptr,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -189,6 +192,30 @@ impl Drop for Mapping {
     }
 }
 
+/// Keeps an opening of a file, and so its locks, for as long as this process keeps its memory. It is
+/// a mapping, which unlike a descriptor no program closes in passing.
+///
+/// A forked child has none until it is passed on, and must never drop its copy of this.
+pub struct Anchor(Mapping);
+
+impl Anchor {
+    pub(crate) fn new(file: BorrowedFd) -> io::Result<Arc<Self>> {
+        let (len, prot) = (rustix::param::page_size(), ProtFlags::READ);
+        // SAFETY: the kernel picks an unused address, so no existing memory is affected.
+        let start = unsafe { mm::mmap(ptr::null_mut(), len, prot, MapFlags::SHARED, file, 0) }?;
+        let mapping = Mapping { start, len };
+        // SAFETY: the range is ours, and this advice changes no contents.
+        unsafe { mm::madvise(start, len, Advice::LinuxDontFork) }?;
+        Ok(Arc::new(Self(mapping)))
+    }
+
+    /// From now on, forked children have it too, and so do theirs.
+    pub(crate) fn pass_on(&self) {
+        // SAFETY: as above. It can't fail, since it splits no mapping.
+        let _ = unsafe { mm::madvise(self.0.start, self.0.len, Advice::LinuxDoFork) };
+    }
+}
+
 pub(crate) struct Opening<'a> {
     start: *mut c_void,
     len: usize,
@@ -230,7 +257,9 @@ impl<T: Shareable> Shared<T> {
     }
 
     pub fn open(file: BorrowedFd, prot: ProtFlags) -> io::Result<Self> {
-        Ok(Self { mapping: Mapping::shared(file, 0, size_of::<T>(), prot)?, content: PhantomData })
+        let mapping = Mapping::shared(file, 0, size_of::<T>(), prot)?;
+        mapping.leave_out_of_core_dumps();
+        Ok(Self { mapping, content: PhantomData })
     }
 }
 

@@ -11,7 +11,7 @@ use std::{
 };
 
 use crate::{
-    Bellpull, Corrupt, RING_BYTES, Signal, Wake,
+    Bellpull, Corrupt, RING_BYTES, Signal, Wake, boottime_offset_ns,
     mapping::{READ_WRITE, Shareable, Shared},
     pins::PinsTaken,
     ring::Ring,
@@ -22,6 +22,7 @@ use crate::{
 #[cfg_attr(test, derive(Default))]
 #[repr(C, align(64))]
 struct Standing {
+    /// By the host's own clock, since each side may be in a time namespace.
     lease_boottime_ns: AtomicU64,
     heartbeat: AtomicU64,
     /// Zero, or one more than the bytes of requests that the node had read when it expelled.
@@ -64,6 +65,7 @@ pub struct NodeSession {
     written: [u64; 2],
     stalled: [bool; 2],
     corrupt: bool,
+    clock_offset_ns: i64,
 }
 
 /// A worker that sleeps although it has deliveries. Dropping this wakes it, which takes a system call.
@@ -80,7 +82,17 @@ impl NodeSession {
     pub fn create() -> io::Result<(Self, OwnedFd)> {
         let (shared, file) = Shared::create("moorings-session")?;
         let shared = Arc::new(shared);
-        Ok((Self { shared, read: 0, written: [0; 2], stalled: [false; 2], corrupt: false }, file))
+        Ok((
+            Self {
+                shared,
+                read: 0,
+                written: [0; 2],
+                stalled: [false; 2],
+                corrupt: false,
+                clock_offset_ns: boottime_offset_ns(),
+            },
+            file,
+        ))
     }
 
     /// Appends what the worker has written, which may end in the middle of a frame.
@@ -155,6 +167,7 @@ impl NodeSession {
     /// Lets the worker use its handles until [`boottime`](crate::boottime) reaches `deadline`.
     pub fn set_lease(&self, deadline: Duration) {
         let nanos = u64::try_from(deadline.as_nanos()).unwrap_or(u64::MAX);
+        let nanos = nanos.saturating_add_signed(-self.clock_offset_ns);
         self.shared.standing.lease_boottime_ns.store(nanos, Release);
     }
 
@@ -174,6 +187,7 @@ impl NodeSession {
 pub struct WorkerSession {
     shared: Shared<Layout>,
     bell: Bellpull,
+    clock_offset_ns: i64,
 }
 
 /// A worker's session, in parts that can be locked separately.
@@ -186,7 +200,11 @@ pub struct WorkerEnds {
 
 impl WorkerSession {
     pub fn open(file: BorrowedFd, bell: Bellpull) -> io::Result<WorkerEnds> {
-        let session = Arc::new(Self { shared: Shared::open(file, READ_WRITE)?, bell });
+        let session = Arc::new(Self {
+            shared: Shared::open(file, READ_WRITE)?,
+            bell,
+            clock_offset_ns: boottime_offset_ns(),
+        });
         let inlet = |which| Inlet { session: session.clone(), which, read: 0 };
         Ok(WorkerEnds {
             requests: Outlet { session: session.clone(), written: 0 },
@@ -212,7 +230,8 @@ impl WorkerSession {
     }
 
     pub fn lease(&self) -> Duration {
-        Duration::from_nanos(self.shared.standing.lease_boottime_ns.load(Acquire))
+        let nanos = self.shared.standing.lease_boottime_ns.load(Acquire);
+        Duration::from_nanos(nanos.saturating_add_signed(self.clock_offset_ns))
     }
 
     /// Notified when the node has read requests.

@@ -135,3 +135,12 @@ fn a_child_does_not_keep_its_parents_socket_open() {
         },
     );
 }
+
+#[test]
+fn a_socket_is_made_private() {
+    let path = std::env::temp_dir().join(format!("moorings-private-{}", std::process::id()));
+    let _listener = moorings_shm::socket::listen_privately(&path).unwrap();
+    let mode = rustix::fs::stat(&path).unwrap().st_mode;
+    std::fs::remove_file(path).unwrap();
+    assert_eq!(mode & 0o777, 0o600);
+}

@@ -115,7 +115,8 @@ fn nothing_that_a_worker_writes_harms_the_node() {
     for _ in 0..500 {
         let (_bell, mut node, _worker, file) = session();
         assert!(file.set_len(0).is_err());
-        let words = file.metadata().unwrap().len() / 8;
+        // The table of pins comes last. Its first 8,192 slots stand for the rest.
+        let words = file.metadata().unwrap().len() / 8 - ((1 << 24) - 8192);
         // Small numbers pass for positions, and large ones don't.
         let limit = 1 << (random() % 31);
         let garbage: Vec<u8> = (0..words).flat_map(|_| (random() % limit).to_le_bytes()).collect();
@@ -156,10 +157,9 @@ fn a_pin_that_the_node_finds_untaken_after_expelling_is_never_taken() {
     }
 }
 
-/// The first case is exact. In the second there are more pins than slots.
 #[test]
-fn the_node_knows_which_pins_are_taken_in_whatever_order_and_errs_only_towards_keeping() {
-    for (at_once, is_exact) in [(8000, true), (20_000, false)] {
+fn the_node_knows_which_pins_are_taken_in_whatever_order_and_however_many() {
+    for at_once in [8000, 20_000] {
         let (_bell, node, WorkerEnds { session, .. }, _file) = session();
         let (mut ids, mut random, mut pins) = (PinIds::default(), noise(3), Vec::new());
         for _ in 0..100_000 {
@@ -173,7 +173,7 @@ fn the_node_knows_which_pins_are_taken_in_whatever_order_and_errs_only_towards_k
         assert!(pins.iter().filter(|(_, is_taken)| !is_taken).count() > at_once / 4);
         for (pin, is_taken) in pins {
             let is_kept = pin <= node.last_taken_in_slot_of(pin);
-            assert!(is_kept == is_taken || (is_kept && !is_exact), "{pin:x} among {at_once}");
+            assert_eq!(is_kept, is_taken, "{pin:x} among {at_once}");
         }
     }
 }

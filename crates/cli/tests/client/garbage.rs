@@ -224,7 +224,8 @@ fn in_a_session() {
         let mut vandal = Vandal::attach(&target.cluster.address(random.usize(..HOSTS)));
         (0..random.u8(..20)).for_each(|_| vandal.make_a_request(random, &[]));
         if random.bool() {
-            let len = vandal.file.metadata().unwrap().len();
+            // The table of pins comes last. Its first 8,192 slots stand for the rest.
+            let len = vandal.file.metadata().unwrap().len() - 8 * ((1 << 24) - 8192);
             for _ in 0..random.u8(1..) {
                 // The positions, which matter most, come first.
                 let at = random.u64(..len) >> random.u8(..12);

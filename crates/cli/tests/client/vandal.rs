@@ -73,7 +73,7 @@ impl Vandal {
         let len = socket::receive(&stream, &mut answer, &mut descriptors).unwrap();
         let (welcome, _): (Result<Welcome, Failure>, _) =
             frame::decode(&answer[..len]).unwrap().expect("the node has died");
-        let [session, _arena, bell, sleep] = descriptors.try_into().unwrap();
+        let [session, _marks, _arena, bell, sleep] = descriptors.try_into().unwrap();
         let id = welcome.unwrap().worker;
         Self {
             id,
@@ -152,7 +152,10 @@ impl Vandal {
             }
             7 => Request::Unpin(self.pins.pop().unwrap_or_else(|| number(random))),
             8 | 9 => Request::Abandon(CallId(self.calls.saturating_sub(random.u64(..3)))),
-            10 if seldom(random) => Request::Fork,
+            10 if seldom(random) => {
+                Request::Fork(self.pins.iter().copied().chain([number(random)]).collect())
+            }
+            12 if seldom(random) => Request::NextMark,
             11 if seldom(random) => Request::Written {
                 pin: random.choice(&self.pins).copied().unwrap_or_default(),
                 len: number(random),

@@ -9,7 +9,7 @@ use std::{
 use moorings_ipc::{Call, Outcome};
 use moorings_types::WorkerId;
 
-use super::{Completion, Session, Step, lock};
+use super::{Completion, Session, Step, Undo, lock};
 use crate::{Error, ErrorKind, Result, Wait};
 
 /// Takes one token for each call, to a thread that starts with the first. Dropping it ends that.
@@ -81,6 +81,8 @@ impl Session {
         notices.completed.pop_front().or_else(|| {
             let error = self.check().err()?;
             let call = *notices.in_background.keys().next()?;
+            // Its answer may yet come, and bring a pin.
+            notices.give_up(call, Undo::Nothing, self);
             Some((notices.in_background.remove(&call)?, Err(error)))
         })
     }

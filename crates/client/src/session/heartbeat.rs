@@ -31,6 +31,7 @@ fn run(session: &Session) {
         // Late answers to abandoned calls may hold memory, and no other thread need ever look.
         if !session.is_disconnected() {
             drop(session.notices());
+            session.leave_mark_to_children();
         }
         let sleep = if drain(session) { session.welcome.heartbeat } else { Duration::ZERO };
         if session.is_disconnected() {
@@ -44,6 +45,7 @@ fn run(session: &Session) {
             session.disconnect();
         }
     }
+    session.pins().give_up_mark();
     session.connection.close();
     session.disconnect();
     // Letting go frees what nobody has locked, and a dying node's lock can outlast its socket.

@@ -2,7 +2,8 @@
 //!
 //! Nothing in here knows of a [`Handle`](crate::Handle), a buffer or a worker. They are built on it.
 //!
-//! Locks are taken in the order inbox, notices, outbox, pins. None is held while waiting.
+//! Locks are taken in the order inbox, notices, the postponement of forks, outbox, pins.
+//! None is held while waiting.
 
 mod aside;
 mod background;
@@ -29,7 +30,9 @@ use std::{
 };
 
 use moorings_ipc::{Call, Request, Welcome};
-use moorings_shm::{Arena, Bellpull, Connection, Signal, WorkerSession, boottime, fork};
+use moorings_shm::{
+    Anchor, Arena, Bellpull, Connection, Mark, Signal, WorkerSession, boottime, fork,
+};
 use moorings_types::{self as protocol, CallId};
 
 pub(crate) use self::pins::Loan;
@@ -92,11 +95,12 @@ impl Session {
     pub fn open(
         welcome: Welcome,
         connection: Arc<Connection>,
-        [session, arena, bell_event, bell_state]: [OwnedFd; 4],
+        [session, marks, arena, bell_event, bell_state]: [OwnedFd; 5],
     ) -> io::Result<Arc<Self>> {
         let ends = WorkerSession::open(session.as_fd(), Bellpull::open([bell_event, bell_state])?)?;
         let arena = Arena::open(arena)?;
         let session = fork::watched(|| {
+            let mark = Mark::first(marks, welcome.marks.clone())?;
             Ok(Self {
                 welcome,
                 shared: ends.session,
@@ -110,7 +114,7 @@ impl Session {
                 inbox: Mutex::new(Inbox::new(ends.deliveries)),
                 notices: Mutex::new(Notices::new(ends.notices)),
                 outbox: Mutex::new(Outbox::new(ends.requests)),
-                pins: Mutex::new(Pins::new(arena)),
+                pins: Mutex::new(Pins::new(arena, mark)),
             })
         })?;
         heartbeat::start(session.clone())?;
@@ -344,9 +348,8 @@ impl Session {
 }
 
 impl fork::Watcher for Session {
-    fn before_fork(&self) -> Vec<OwnedFd> {
-        let lock = self.pins().lock_for_child();
-        lock.into_iter().chain(self.pin_for_child()).collect()
+    fn before_fork(&self) -> Vec<Arc<Anchor>> {
+        self.keep_arrays_for_child()
     }
 
     fn in_child(&self) {

@@ -6,23 +6,21 @@
 
 use std::{
     ops::Range,
-    os::fd::OwnedFd,
     sync::{Arc, Weak},
-    time::Duration,
 };
 
 use moorings_ipc::{Pin, Request};
-use moorings_shm::{Arena, Readable, Writable};
-use rustc_hash::FxHashMap;
+use moorings_shm::{Anchor, Arena, Mark, Readable, Writable, fork};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Session;
-use crate::{Result, Wait, error::nonsense};
+use crate::{Result, error::nonsense};
 
 /// Letting go of this much memory is worth waking the node for.
 pub(super) const LARGE_BYTES: u64 = 64 << 20;
 
-/// How long a fork waits for a full ring to take its request.
-const FORK_PATIENCE: Duration = Duration::from_secs(1);
+/// So that no request is too long.
+const MOST_PINS_IN_A_REQUEST: usize = 1 << 20;
 
 pub(super) struct Pins {
     /// Given up when the worker has ended, so that stale handles keep no memory mapped.
@@ -30,13 +28,18 @@ pub(super) struct Pins {
     /// The same, for as long as a buffer has it.
     in_use: Weak<Arena>,
     live: FxHashMap<u64, Pin>,
+    /// Those of them that the program can see, and that a child therefore inherits.
+    arrays: FxHashSet<u64>,
+    /// Given up after the last pin.
+    mark: Option<Mark>,
 }
 
 impl Pins {
-    pub fn new(arena: Arena) -> Self {
+    pub fn new(arena: Arena, mark: Mark) -> Self {
         let arena = Arc::new(arena);
         let in_use = Arc::downgrade(&arena);
-        Self { arena: Some(arena), in_use, live: FxHashMap::default() }
+        let (live, arrays) = Default::default();
+        Self { arena: Some(arena), in_use, live, arrays, mark: Some(mark) }
     }
 
     /// Hands out no more buffers, and says whether the last has gone.
@@ -49,14 +52,18 @@ impl Pins {
         self.in_use.upgrade()
     }
 
-    /// Should the node die, no worker frees what is pinned now while the descriptor is open.
-    pub fn lock_for_child(&self) -> Option<OwnedFd> {
-        self.arena().filter(|_| !self.live.is_empty())?.keep_for_child(self.stretches())
+    pub fn give_up_mark(&mut self) {
+        self.mark = None;
     }
 
-    fn stretches(&self) -> Vec<Range<u64>> {
-        self.live.values().map(|pin| pin.offset..pin.offset + pin.len).collect()
+    /// Whether a mark that children have is now theirs alone.
+    fn advance_mark(&mut self) -> bool {
+        self.mark.as_mut().is_some_and(|mark| mark.is_passed_on() && mark.advance().is_ok())
     }
+}
+
+fn stretch_of(pin: &Pin) -> Range<u64> {
+    pin.offset..pin.offset + pin.len
 }
 
 /// Keeps a pin in force, through forks and the node's death, until it is dropped.
@@ -70,8 +77,10 @@ impl Loan {
         self.pin.id
     }
 
-    /// Tells the node to keep the stretch even if this worker is expelled.
+    /// Tells the node to keep the stretch even if this worker is expelled, and for its children.
     pub fn take(&self) -> Result<()> {
+        let _no_fork = fork::postpone();
+        self.session.pins().arrays.insert(self.pin.id);
         let too_late =
             || self.session.check().err().unwrap_or_else(|| nonsense("this worker's standing"));
         self.session.shared.take_pin(self.pin.id).then_some(()).ok_or_else(too_late)
@@ -120,6 +129,7 @@ impl Session {
         if self.is_inherited() {
             return;
         }
+        self.pins().arrays.remove(&pin.id);
         self.unpin(pin);
         self.pins().live.remove(&pin.id);
         if self.ended().is_some() {
@@ -128,7 +138,7 @@ impl Session {
     }
 
     pub(super) fn unpin(&self, pin: Pin) {
-        if !self.connection.is_shared_with_children() && !self.is_disconnected() {
+        if !self.is_disconnected() {
             let request = Request::Unpin(pin.id);
             let _ = self.with_outbox(|outbox| outbox.push(&request, pin.len >= LARGE_BYTES));
         }
@@ -139,26 +149,39 @@ impl Session {
         let mut pins = self.pins();
         pins.close();
         let Some(arena) = pins.arena() else { return };
-        let stretches = pins.stretches();
+        let stretches = pins.live.values().map(stretch_of).collect();
         drop(pins);
         // SAFETY: every stretch has a loan among these, and no more are made once the pins are closed.
         let _ = unsafe { arena.keep_only(stretches) };
     }
 
-    /// Tells the node to keep what is pinned now for as long as the returned descriptor is open.
-    pub(super) fn pin_for_child(&self) -> Option<OwnedFd> {
-        if self.pins().live.is_empty() || self.is_disconnected() {
-            return None;
-        }
-        let pipe = self.connection.send_pipe().ok().filter(|_| {
-            self.with_outbox(|outbox| outbox.push(&Request::Fork, true)).is_ok()
-                && self.await_empty_outbox(Wait::at_most(FORK_PATIENCE)).is_ok()
+    /// Just before a fork. It can't fail, and waits for nothing: the requests are queued ahead of any
+    /// `Unpin`, and if they never arrive the node keeps all of this worker's pins for the child.
+    pub(super) fn keep_arrays_for_child(&self) -> Vec<Arc<Anchor>> {
+        self.with_outbox(|outbox| {
+            let mut pins = self.pins();
+            let ids: Vec<_> = pins.arrays.iter().copied().collect();
+            let Some(arena) = pins.arena().filter(|_| !ids.is_empty()) else { return Vec::new() };
+            let lock =
+                arena.keep_for_child(ids.iter().map(|id| stretch_of(&pins.live[id])).collect());
+            let mark = pins.mark.as_mut().map(Mark::pass_on);
+            if !self.is_disconnected() {
+                let forks = ids.chunks(MOST_PINS_IN_A_REQUEST).map(|ids| Request::Fork(ids.into()));
+                for request in forks.chain(pins.advance_mark().then_some(Request::NextMark)) {
+                    outbox.push(&request, true).expect("it is short enough");
+                }
+            }
+            lock.into_iter().chain(mark).collect()
+        })
+    }
+
+    /// In case that could not be done at the fork, for want of a descriptor.
+    pub(super) fn leave_mark_to_children(&self) {
+        let _no_fork = fork::postpone();
+        self.with_outbox(|outbox| {
+            if self.pins().advance_mark() {
+                let _ = outbox.push(&Request::NextMark, false);
+            }
         });
-        if pipe.is_none() {
-            // The node could not be told. Never unpinning, and letting the child hold the socket
-            // open, wastes memory but keeps the child's arrays right.
-            self.connection.share_with_children();
-        }
-        pipe
     }
 }

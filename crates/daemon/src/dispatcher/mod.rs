@@ -146,7 +146,6 @@ impl Dispatcher {
                 Source::Bell => {}
                 Source::Worker(worker) => self.on_worker_socket(worker),
                 Source::Link(id) => self.on_link_ready(id, event),
-                Source::Fork(id) => self.workers.on_fork_ended(id),
             }
         }
         for input in inputs.try_iter() {

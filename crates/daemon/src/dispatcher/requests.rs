@@ -66,7 +66,8 @@ impl Dispatcher {
     pub(super) fn on_request(&mut self, worker: WorkerId, request: Request) -> Result<(), Misuse> {
         match (request, self.host.node_mut()) {
             (Request::Unpin(pin), _) => self.workers.unpin(worker, pin),
-            (Request::Fork, _) => self.workers.pin_for_child(worker)?,
+            (Request::Fork(pins), _) => self.workers.keep_for_child(worker, &pins),
+            (Request::NextMark, _) => self.workers.advance_mark(worker)?,
             (_, None) => {}
             _ if !self.workers.is_member(worker) => {}
             (Request::Send { to, handles, body }, Some(node)) => {

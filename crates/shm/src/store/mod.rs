@@ -6,7 +6,10 @@
 
 mod ages;
 mod blob;
+mod ceilings;
 mod file;
+#[cfg(test)]
+mod fragmentation;
 mod space_map;
 mod stretches;
 
@@ -19,6 +22,7 @@ use std::{
 };
 
 pub use blob::{Blob, BlobMut, Fence, Filling, Prefaulter, Prefix};
+use ceilings::Ceilings;
 use file::{Allowance, MappedFile};
 use space_map::SpaceMap;
 
@@ -32,9 +36,6 @@ const SWEEP_PERIOD: Duration = Duration::from_millis(500);
 /// How often a pool that is worth taking back is checked against the host's need for it.
 const LOOK_PERIOD: Duration = Duration::from_millis(100);
 const LEAST_BYTES_TO_LOOK: u64 = 8 << 20;
-/// Addresses cost nothing, so there are enough that fragmentation does not use them up.
-const SPAN_PER_CAPACITY: u64 = 16;
-const LEAST_SPAN_BYTES: u64 = 4 << 30;
 const GREATEST_CAPACITY: u64 = 2 << 40;
 const POISONED: &str = "the store's space map is broken";
 const PUNCHABLE: &str = "a memfd that is not write-sealed can be punched";
@@ -123,10 +124,10 @@ impl Store {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, problem));
         }
         let page_bytes = rustix::param::page_size() as u64;
-        let span =
-            (capacity * SPAN_PER_CAPACITY).max(LEAST_SPAN_BYTES).next_multiple_of(page_bytes);
+        let ceilings = Ceilings::new(capacity, page_bytes);
+        let span = ceilings.span_bytes();
         let sweeps = lasts.div_duration_f64(SWEEP_PERIOD) as usize;
-        let mut space_map = SpaceMap::new(capacity, span, page_bytes, sweeps);
+        let mut space_map = SpaceMap::new(capacity, ceilings, page_bytes, sweeps);
         let file = MappedFile::new(span)?;
         let reserve_bytes = reserve_bytes.next_multiple_of(page_bytes);
         file.reserve(reserve_bytes)?;

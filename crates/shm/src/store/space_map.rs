@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use super::{Room, Usage, ages::Ages, stretches::Stretches};
+use super::{Room, Usage, ages::Ages, ceilings::Ceilings, stretches::Stretches};
 
 /// Values of at most half a page share pages, cut into slots of 64, 128 ... 2048 bytes.
 const SLOT_SIZES: usize = 6;
@@ -21,6 +21,7 @@ pub(super) struct SpaceMap {
     capacity: u64,
     /// The system's page: the unit in which memory comes and goes.
     page_bytes: u64,
+    ceilings: Ceilings,
     used: u64,
     /// How far a backup has taken `used` beyond the overdraft limit, and it has not come back since.
     excused: u64,
@@ -44,12 +45,13 @@ pub(super) struct SpaceMap {
 
 impl SpaceMap {
     /// Warm pages are given back once `sweeps` calls of [`Self::sweep`] have found them unused.
-    pub fn new(capacity: u64, span_bytes: u64, page_bytes: u64, sweeps: usize) -> Self {
+    pub fn new(capacity: u64, ceilings: Ceilings, page_bytes: u64, sweeps: usize) -> Self {
         let mut free = Stretches::default();
-        free.insert(0..span_bytes);
+        free.insert(0..ceilings.span_bytes());
         Self {
             capacity,
             page_bytes,
+            ceilings,
             used: 0,
             excused: 0,
             free,
@@ -149,18 +151,21 @@ impl SpaceMap {
         Some(start)
     }
 
-    /// Prefers a place that is all warm, then one that is partly warm.
+    /// Below the ceiling for its size, prefers a place that is all warm, then one that is partly warm.
     fn place(&self, bytes: u64) -> Option<u64> {
+        let last_start = self.ceilings.of(bytes).checked_sub(bytes)?;
         let partly_warm = || {
             let warm = self.warm.longest()?;
             let around = self.free.last_starting_before(warm.end)?;
-            (around.end - around.start >= bytes).then(|| warm.start.min(around.end - bytes))
+            let start = warm.start.min(around.end.checked_sub(bytes)?);
+            (around.start..=last_start).contains(&start).then_some(start)
         };
-        let best_fit = |among: &Stretches| Some(among.shortest_of_at_least(bytes)?.start);
-        let start = best_fit(&self.warm).or_else(partly_warm).or_else(|| best_fit(&self.free))?;
+        let fit = |among: &Stretches| among.fit(bytes, last_start);
+        let start = fit(&self.warm).or_else(partly_warm).or_else(|| fit(&self.free))?;
         // A large value is brought in piece by piece, which makes huge pages only if it starts on one.
         let aligned = start.next_multiple_of(HUGE_PAGE_BYTES);
-        let fits = || self.free.overlap(&(aligned..aligned + bytes)) == bytes;
+        let fits =
+            || aligned <= last_start && self.free.overlap(&(aligned..aligned + bytes)) == bytes;
         Some(if bytes > 8 * HUGE_PAGE_BYTES && fits() { aligned } else { start })
     }
 

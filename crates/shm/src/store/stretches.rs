@@ -61,6 +61,17 @@ impl Stretches {
         self.by_len_and_start.range((len, 0)..).next().map(|&(len, start)| start..start + len)
     }
 
+    /// The start of a stretch of at least `len`, no later than `last_start`. It is the shortest such
+    /// stretch if that is low enough. The lowest are tried by turns, so that neither many that are too
+    /// high nor many that are too short make the search long.
+    pub fn fit(&self, len: u64, last_start: u64) -> Option<u64> {
+        let shortest = self.by_len_and_start.range((len, 0)..).copied();
+        let lowest =
+            self.end_by_start.range(..=last_start).map(|(&start, &end)| (end - start, start));
+        let mut by_turns = shortest.zip(lowest).flat_map(<[_; 2]>::from);
+        by_turns.find(|&(found, start)| found >= len && start <= last_start).map(|(_, start)| start)
+    }
+
     pub fn longest(&self) -> Option<Range<u64>> {
         self.by_len_and_start.last().map(|&(len, start)| start..start + len)
     }

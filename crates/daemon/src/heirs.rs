@@ -1,0 +1,60 @@
+//! Memory that is kept for processes which have arrays and no session: forked children, and workers
+//! whose sockets have closed. Each lot stays until no process has any of its marks.
+
+use std::{collections::VecDeque, io, ops::Range, os::fd::OwnedFd, sync::Arc, time::Duration};
+
+use moorings_protocol::Time;
+use moorings_shm::{Blob, Fence, Marks};
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The kernel goes through all the marks to find one, so a turn looks for only so many.
+const MOST_LOTS_IN_A_LOOK: usize = 256;
+
+pub struct Lot {
+    pub marks: Range<u64>,
+    pub blobs: Vec<Arc<Blob>>,
+    pub fences: Vec<Fence>,
+}
+
+pub struct Heirs {
+    marks: Marks,
+    /// In the order in which they will be looked at.
+    lots: VecDeque<Lot>,
+    next_look: Time,
+}
+
+impl Heirs {
+    pub fn new() -> io::Result<Self> {
+        Ok(Self { marks: Marks::new()?, lots: VecDeque::new(), next_look: Time::ZERO })
+    }
+
+    pub fn issue_marks(&mut self) -> io::Result<(OwnedFd, Range<u64>)> {
+        self.marks.issue()
+    }
+
+    pub fn keep(&mut self, lot: Lot) {
+        let is_empty = lot.blobs.is_empty() && lot.fences.is_empty();
+        if !is_empty && self.marks.is_any_held(&lot.marks) {
+            self.lots.push_back(lot);
+        }
+    }
+
+    pub fn next_look(&self) -> Option<Time> {
+        (!self.lots.is_empty()).then_some(self.next_look)
+    }
+
+    /// Lets go of the lots whose processes have all ended.
+    pub fn look(&mut self, now: Time) {
+        if self.next_look <= now {
+            self.next_look = now + LOOK_INTERVAL;
+            let count = self.lots.len().min(MOST_LOTS_IN_A_LOOK);
+            let due: Vec<_> = self.lots.drain(..count).collect();
+            due.into_iter().for_each(|lot| self.keep(lot));
+        }
+    }
+
+    pub fn blobs(&self) -> impl Iterator<Item = &Arc<Blob>> {
+        self.lots.iter().flat_map(|lot| &lot.blobs)
+    }
+}

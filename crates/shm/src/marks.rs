@@ -1,0 +1,98 @@
+//! How a node tells whether some process can still read a worker's arrays.
+//!
+//! A *mark* is a lock on one byte of a file that is kept for the purpose. Only an [`Anchor`] holds it,
+//! so it lasts exactly as long as the memory of the processes that have it, whatever they do with
+//! their descriptors. The node needs no descriptor for it either.
+//!
+//! A worker always has a mark. A fork passes that on to the child, and the worker then takes the next
+//! number, if it can. Invariant: a process that has a worker's array has the mark which that worker had
+//! when the process was forked, or is that worker.
+
+use std::{
+    io,
+    ops::Range,
+    os::fd::{AsFd, OwnedFd},
+    sync::Arc,
+};
+
+use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
+
+use crate::{
+    arena_lock::lock,
+    descriptors::{Access, Opened},
+    mapping::Anchor,
+};
+
+const MARKS_FOR_A_WORKER: u64 = 1 << 32;
+
+/// The node's side.
+pub struct Marks {
+    file: OwnedFd,
+    next: u64,
+}
+
+impl Marks {
+    pub fn new() -> io::Result<Self> {
+        let file = memfd_create("moorings-marks", MemfdFlags::CLOEXEC)?;
+        // What an anchor maps. Locks may lie beyond the end.
+        ftruncate(&file, crate::page_bytes() as u64)?;
+        Ok(Self { file, next: 0 })
+    }
+
+    /// What a new worker needs for its [`Mark`], and the numbers that are its alone.
+    pub fn issue(&mut self) -> io::Result<(OwnedFd, Range<u64>)> {
+        let opening = Opened::anew(self.file.as_fd(), Access::Read)?.into_fd();
+        self.next += MARKS_FOR_A_WORKER;
+        Ok((opening, self.next - MARKS_FOR_A_WORKER..self.next))
+    }
+
+    /// Says yes if it can't tell.
+    pub fn is_any_held(&self, numbers: &Range<u64>) -> bool {
+        let found = lock(self.file.as_fd(), libc::F_OFD_GETLK, libc::F_WRLCK, numbers);
+        !found.is_ok_and(|other| i32::from(other.l_type) == libc::F_UNLCK)
+    }
+}
+
+/// A worker's mark.
+pub struct Mark {
+    file: Opened,
+    /// The first is the one that it has now.
+    numbers: Range<u64>,
+    anchor: Arc<Anchor>,
+    is_passed_on: bool,
+}
+
+impl Mark {
+    /// Takes the first of the numbers that came with the file.
+    pub fn first(file: OwnedFd, numbers: Range<u64>) -> io::Result<Self> {
+        let file = Opened::new(file)?;
+        // Without `/proc` this opening is the only one, and the worker's children all share its mark.
+        let own = Opened::anew(file.fd()?, Access::Read).ok();
+        let anchor = take(own.as_ref().unwrap_or(&file), numbers.start)?;
+        Ok(Self { file, numbers, anchor, is_passed_on: false })
+    }
+
+    /// Every child that is forked while the anchor lives has this mark.
+    pub fn pass_on(&mut self) -> Arc<Anchor> {
+        self.is_passed_on = true;
+        self.anchor.pass_on();
+        self.anchor.clone()
+    }
+
+    pub fn is_passed_on(&self) -> bool {
+        self.is_passed_on
+    }
+
+    /// Leaves this mark to the children, and takes the next.
+    pub fn advance(&mut self) -> io::Result<()> {
+        let next = self.numbers.clone().nth(1).ok_or(io::ErrorKind::QuotaExceeded)?;
+        self.anchor = take(&Opened::anew(self.file.fd()?, Access::Read)?, next)?;
+        (self.numbers.start, self.is_passed_on) = (next, false);
+        Ok(())
+    }
+}
+
+fn take(opening: &Opened, number: u64) -> io::Result<Arc<Anchor>> {
+    lock(opening.fd()?, libc::F_OFD_SETLK, libc::F_RDLCK, &(number..number + 1))?;
+    Anchor::new(opening.fd()?)
+}

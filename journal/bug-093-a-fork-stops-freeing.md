@@ -1,0 +1,13 @@
+# Bug 93: after one fork, nothing that a worker put or fetched was freed
+
+**How it showed.** A worker forked while its node was paused and its ring full, or while it had no descriptor to spare. From then on every put kept its room, until the host raised `StoreFull`.
+
+**Cause.** If the node could not be told of a fork within 1 s, the worker stopped unpinning for good.
+
+**Fix.** Telling the node can no longer fail, and the fork waits for nothing. The child inherits a [mark](bug-032-closed-descriptors.md) that the worker has already, and the `Fork` is queued
+ahead of any `Unpin`. If the worker dies with it unsent, the node keeps all that worker's pins for the child. With no descriptor for its next mark, the worker shares the present one
+and tries again at each heartbeat. Until then only what was inherited is held back.
+
+**Cost.** None. One thing is as it was: after a fork with no descriptor to spare, the child shares its parent's lock on the whole store. Should the node then be killed, its memory stays until both have ended.
+
+**Test.** `test_a_fork_with_no_descriptor_to_spare_keeps_only_what_is_inherited` and `test_a_fork_that_a_paused_node_cannot_be_told_of` in `tests/test_inherited_arrays.py`.

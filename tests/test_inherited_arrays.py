@@ -1,0 +1,270 @@
+"""An array stays right in every process that has it, and its memory comes back with the last."""
+
+import contextlib
+import os
+import resource
+import signal
+import textwrap
+import time
+
+import numpy as np
+import pytest
+
+from faults import paused
+from support import MB, SETTLE_SECONDS, eventually, script
+
+PRELUDE = """
+    import contextlib, copy, os, resource, sys, time, numpy as np, moorings
+    sys.excepthook = lambda kind, error, trace: print(repr(error))
+    worker = moorings.connect(sys.argv[1])
+    with worker.put(np.full(1 << 20, 7)) as handle:
+        array = handle.fetch()
+
+    def show_when_asked():
+        input()
+        print(np.unique(array))
+        input()
+        os._exit(0)
+
+    @contextlib.contextmanager
+    def no_descriptors():
+        limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (3, limits[1]))
+        yield
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+"""
+
+
+@pytest.fixture
+def node(start):
+    return start(2, memory=64 * MB, carry_limit=1).nodes[0]
+
+
+@pytest.fixture
+def other(node, connect):
+    return connect(node)
+
+
+@contextlib.contextmanager
+def program(node, source):
+    """It has an array of 8 MiB. Its children end with it."""
+    source = textwrap.dedent(PRELUDE) + textwrap.dedent(source)
+    with script(source, node.address, start_new_session=True) as process:
+        try:
+            yield process
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+
+
+def ask(process):
+    print(file=process.stdin, flush=True)
+    return process.stdout.readline().strip()
+
+
+def await_used(worker, node, at_most):
+    eventually(lambda: worker.stats()["hosts"][node.id]["used_bytes"] <= at_most)
+
+
+def check_kept_until_the_end(process, other, node):
+    """Some process is in `show_when_asked`, and has all that is left of the array."""
+    time.sleep(SETTLE_SECONDS)
+    [other.put(np.full(1 << 20, 99)) for _ in range(4)]
+    assert ask(process) == "[7]"
+    print(file=process.stdin, flush=True)
+    await_used(other, node, MB)
+
+
+@pytest.mark.parametrize("when", ["before connecting", "before forking"])
+def test_what_is_printed_to_closed_streams_reaches_no_value(node, other, when):
+    source = """
+        import contextlib, os, sys, moorings
+        if sys.argv[2] == "before connecting":
+            os.closerange(0, 3)
+        array = moorings.connect(sys.argv[1]).put(bytes(100_000)).fetch()
+        if sys.argv[2] == "before forking":
+            os.closerange(0, 3)
+        child, printed = os.fork(), 0
+        for stream in range(3):
+            with contextlib.suppress(OSError):
+                printed += os.write(stream, b"step one")
+        os._exit(printed + (child and os.waitstatus_to_exitcode(os.wait()[1])))
+    """
+    handle = other.put(np.zeros(MB, "u1"))
+    with script(source, node.address, when) as process:
+        printed = process.wait(30)
+    assert not handle.fetch().any() and printed == 0
+
+
+CLOSERS = {
+    "child": """
+        if os.fork() == 0:
+            os.closerange(3, 1000)
+            print()
+            show_when_asked()
+        del array
+        os.wait()
+    """,
+    "grandchild": """
+        if os.fork() == 0:
+            os.closerange(3, 1000)
+            if os.fork() == 0:
+                print()
+                show_when_asked()
+        os._exit(0)
+    """,
+    "worker": """
+        os.closerange(3, 1000)
+        print()
+        show_when_asked()
+    """,
+}
+
+
+@pytest.mark.parametrize("who", CLOSERS)
+def test_an_array_outlasts_its_processs_descriptors(node, other, who):
+    with program(node, CLOSERS[who]) as process:
+        process.stdout.readline()
+        check_kept_until_the_end(process, other, node)
+
+
+@pytest.mark.parametrize("who", CLOSERS)
+def test_and_then_its_nodes_death(node, other, who):
+    with program(node, CLOSERS[who]) as process:
+        process.stdout.readline()
+        node.kill()
+        eventually(lambda: not other.alive)
+        time.sleep(2 * SETTLE_SECONDS)
+        assert ask(process) == "[7]"
+
+
+def test_a_fork_needs_no_descriptor_of_the_nodes(node, other):
+    source = """
+        parent = os.getpid()
+        print()
+        input()
+        if os.fork() == 0:
+            while os.getppid() == parent:
+                time.sleep(0.01)
+            show_when_asked()
+        time.sleep(0.5)
+        print(worker.alive)
+    """
+    with program(node, source) as process:
+        process.stdout.readline()
+        limits = resource.prlimit(node.pid, resource.RLIMIT_NOFILE)
+        resource.prlimit(node.pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+        is_alive = ask(process)
+        resource.prlimit(node.pid, resource.RLIMIT_NOFILE, limits)
+        process.wait(30)
+        check_kept_until_the_end(process, other, node)
+        assert is_alive == "True"
+
+
+def test_a_fork_with_no_descriptor_to_spare_keeps_only_what_is_inherited(node, other):
+    source = """
+        with no_descriptors():
+            child = os.fork()
+        if child == 0:
+            os.closerange(3, 1000)
+            show_when_asked()
+        del array
+        for _ in range(20):
+            worker.put(bytes(8 << 20), timeout=5).fetch()
+        print("freed")
+        time.sleep(100)
+    """
+    with program(node, source) as process:
+        assert process.stdout.readline() == "freed\n"
+        check_kept_until_the_end(process, other, node)
+
+
+@pytest.mark.parametrize("parent", ["goes on", "dies"])
+def test_a_fork_that_a_paused_node_cannot_be_told_of(node, other, parent):
+    source = f"""
+        handle = worker.put(b"tide")
+        copies = [copy.copy(handle) for _ in range(50_000)]
+        worker.put(b"all are known")
+        print()
+        input()
+        del copies, handle
+        if os.fork() == 0:
+            print()
+            show_when_asked()
+        if {parent == "dies"}:
+            os._exit(0)
+        del array
+        for _ in range(20):
+            worker.put(bytes(8 << 20), timeout=10).fetch()
+        print("freed")
+        time.sleep(100)
+    """
+    with program(node, source) as process:
+        process.stdout.readline()
+        with paused(node.pid):
+            ask(process)
+            if parent == "dies":
+                process.wait(30)
+        assert parent == "dies" or process.stdout.readline() == "freed\n"
+        check_kept_until_the_end(process, other, node)
+
+
+@pytest.mark.parametrize("call", ["worker.put_async(bytes(16 << 20))", "large.fetch_async()"])
+def test_a_child_keeps_nothing_of_a_call_that_was_under_way(start, connect, call):
+    cluster = start(2, memory=64 * MB)
+    node, backup = cluster.add_node(), cluster.nodes[:2]
+    source = f"""
+        large = worker.put(bytes(16 << 20))
+        print()
+        input()
+        future = {call}
+        if os.fork() == 0:
+            time.sleep(100)
+        print()
+        future.result()
+        del future, large
+        print("dropped")
+        time.sleep(100)
+    """
+    with program(node, source) as process:
+        process.stdout.readline()
+        with paused(*(each.pid for each in (backup if "put" in call else [node]))):
+            ask(process)
+        assert process.stdout.readline() == "dropped\n"
+        await_used(connect(node), node, 9 * MB)
+
+
+def test_a_closed_worker_keeps_nothing_of_its_unanswered_fetches(node, other):
+    source = """
+        large = worker.put(bytes(16 << 20))
+        print()
+        input()
+        future = large.fetch_async()
+        with contextlib.suppress(moorings.Error):
+            worker.close()
+        print(type(future.exception()).__name__)
+        time.sleep(100)
+    """
+    with program(node, source) as process:
+        process.stdout.readline()
+        with paused(node.pid):
+            assert ask(process) == "Refused"
+        eventually(lambda: other.stats()["values"] == 0)
+        await_used(other, node, 9 * MB)
+
+
+def test_a_child_sees_what_was_written_to_a_draft_after_its_seal(node):
+    source = """
+        draft = worker.create(100_000)
+        view = draft.array[:]
+        view[:] = 1
+        handle = draft.seal()
+        view += 1
+        if os.fork() == 0:
+            print(np.unique(view))
+            os._exit(0)
+        os.wait()
+        print(np.unique(handle.fetch()))
+    """
+    with program(node, source) as process:
+        assert process.communicate(timeout=30)[0] == "[2.]\n[1.]\n"

@@ -658,5 +658,6 @@ We took it that one keeper was cut off, and that the other's answer missed its 2
 ## Two failures that we could not repeat
 
 - `only_the_host_behind_a_broken_silent_or_lying_one_goes_back_to_the_source` saw the source send 1.00 copies, where it expects 1.5 to 2, in 2 of 14 runs on an overloaded machine. In 24 more it sent 1.78 for every fault.
-  Our guess is that the host behind found the broken one slow, and went to the host ahead of it. The test is unchanged.
+  Our guess is that the host behind found the broken one slow, and went to the host ahead of it. The cause was another: the proxy counted bytes over all
+  its connections, so its one fault could fall on the zeros of a trial, and the value went through unharmed. That test now counts by connection, and its assertions are the same.
 - After the fix for too much in etcd, that test failed once in three runs that shared one core beside a build, and we did not keep its output. Six more passed, three of them again on one core.

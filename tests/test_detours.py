@@ -4,6 +4,8 @@ import concurrent.futures
 import contextlib
 import itertools
 import json
+import os
+import resource
 import subprocess
 import threading
 import time
@@ -11,6 +13,7 @@ import time
 import numpy as np
 import pytest
 
+import moorings
 from faults import Saved, paused
 from network import Hosts, isolated, members, shell
 from support import MB, MOORINGS, await_empty, eventually, noise, takes
@@ -194,3 +197,65 @@ def test_a_host_that_comes_back_in_the_middle_of_a_search_gets_no_detour(tmp_pat
         assert b.recv(timeout=10).body == seconds
         time.sleep(0.7)
     assert "forwards all" not in hosts.logs()
+
+
+@isolated
+def test_messages_go_round_a_path_that_loses_only_large_packets(tmp_path):
+    hosts = Hosts(tmp_path)
+    a, b, c = hosts.workers
+    for host, peer in BOTH_WAYS:
+        shell(f"""
+            ip link add n{host} type veth peer name eth1 netns h{host}
+            ip link add narrow type bridge || true
+            ip link set narrow up
+            ip link set n{host} master narrow mtu 1000 up
+            ip -n h{host} link set eth1 gso_max_segs 1 up
+            ip -n h{host} route add {hosts.addresses[peer][0]} dev eth1 \\
+                src {hosts.addresses[host][0]}
+        """)
+    a.send(b.id, bytes(4000))
+    assert b.recv(timeout=20).body == bytes(4000)
+    assert third_for(a, b) == node_of(c)
+
+
+@isolated
+def test_a_message_that_needs_seconds_to_cross_is_not_started_again(tmp_path):
+    hosts = Hosts(tmp_path, count=2)
+    a, b = hosts.workers
+    handle, count = a.put(bytes(100_000)), 50_000
+    shell("tc -n h0 qdisc add dev eth0 root tbf rate 1mbit burst 16kb limit 32kb")
+    before = received_bytes(1)
+    a.send(b.id, [handle] * count)
+    eventually(lambda: received_bytes(1) > before + 30_000)
+    b.send(a.id, "the acknowledgement of this waits behind the other")
+    assert len(b.recv(timeout=40).body) == count
+
+
+@isolated
+def test_an_expelled_host_joins_again_through_a_third(tmp_path):
+    hosts = Hosts(tmp_path, count=4, flags=["--expel-after=4"])
+    with hosts.losing((0, 1), (1, 0), (0, 2), (2, 0)):
+        with paused(hosts.nodes[0].pid):
+            eventually(lambda: len(hosts.workers[3].stats()["hosts"]) == 3, 30)
+        eventually(lambda: not hosts.workers[0].alive)
+        with moorings.connect("/run/0.sock", timeout=20) as again:
+            Saved.put(again, MB, timeout=20).hand(again, hosts.workers[1]).check()
+
+
+@isolated
+def test_a_third_keeps_open_files_for_itself(tmp_path):
+    hosts, most_files = Hosts(tmp_path, count=7, flags=["--copies=1"]), 160
+    third, *others = hosts.workers
+    resource.prlimit(hosts.nodes[0].pid, resource.RLIMIT_NOFILE, (most_files, most_files))
+    pairs = list(itertools.product(range(1, 4), range(4, 7)))
+    pairs += [pair[::-1] for pair in pairs]
+    with hosts.losing(*pairs):
+        for source, to in pairs:
+            sender, receiver = hosts.workers[source], hosts.workers[to]
+            # Each leaves a link, and connections for short pulls and for long ones, in their pools.
+            sizes = [100_000] * 8 + [5 * MB] * 2
+            sender.send(receiver.id, [sender.put(bytes(nbytes)) for nbytes in sizes])
+            fetched = receiver.fetch_many(receiver.recv(timeout=20).body, timeout=20)
+            assert list(map(len, fetched)) == sizes
+            assert len(os.listdir(f"/proc/{hosts.nodes[0].pid}/fd")) < most_files * 7 // 8
+        Saved.put(third, MB).hand(third, others[0]).check()

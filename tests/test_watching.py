@@ -193,6 +193,29 @@ def test_the_metrics_the_page_and_top_tell_unavailable_values_from_lost_ones(
     eventually(lambda: counts() == [0, 0])
 
 
+def test_what_only_a_published_name_holds_is_counted_when_unavailable_or_lost(cluster, connect):
+    def seen():
+        status, listed = (
+            json.loads(command(verb, "--json", node=node).stdout) for verb in ("status", "ls")
+        )
+        return [(status[s] > 0, listed.get(f"{s}_names")) for s in ("unavailable", "lost")]
+
+    node, doomed = cluster.nodes[0], [cluster.add_node(), cluster.nodes[1]]
+    writer, publisher = connect(doomed[0]), connect(node)
+    tries = (Saved.put(writer, MB).hand(writer, publisher) for _ in range(20))
+    with next(saved for saved in tries if keepers(saved.handle, cluster) == doomed).handle as field:
+        publisher.publish("checkpoint", {"sst": field})
+    eventually(lambda: publisher.stats()["handles"] == 0)
+    for keeper in doomed:
+        keeper.kill()
+    assert seen() == [(True, ["checkpoint"]), (False, [])]
+    for keeper in doomed:
+        command("expel", keeper.id, "--dead", node=node)
+    assert seen() == [(False, []), (True, ["checkpoint"])]
+    command("unpublish", "checkpoint", node=node)
+    eventually(lambda: seen() == [(False, []), (False, [])])
+
+
 class TestABrokenPair:
     @pytest.fixture
     def network(self, start):

@@ -22,6 +22,8 @@ use crate::words::{
 };
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(15);
+const NAMES_UNREAD: &str =
+    "the registry did not answer, so published names may hold more that is unavailable or lost";
 const IS_LATE: &str = "is alive, but did not answer in time";
 
 #[derive(clap::Args)]
@@ -93,6 +95,16 @@ pub fn status(target: &Target) -> Result<()> {
             "{under_replicated} values short of a backup, {unavailable} unavailable, {lost} lost, \
              {expelled} workers expelled"
         )?;
+        if status.unavailable_names + status.lost_names > 0 {
+            writeln!(
+                out,
+                "{} published names hold unavailable values, and {} lost ones; `moorings ls` lists them",
+                status.unavailable_names, status.lost_names
+            )?;
+        }
+        if status.names_unread {
+            writeln!(out, "{NAMES_UNREAD}")?;
+        }
         for (id, _) in hosts.iter().filter(|(_, host)| host.late) {
             writeln!(out, "{id} {IS_LATE}, so its workers and its memory are left out")?;
         }
@@ -194,6 +206,16 @@ pub fn list(target: &Target, limit: usize) -> Result<()> {
             (inventory.lost, "lost"),
         ] {
             ids.iter().try_for_each(|id| writeln!(out, "{id}\t{state}\t\t\t\t\t"))?;
+        }
+        for (names, state) in
+            [(inventory.unavailable_names, "unavailable"), (inventory.lost_names, "lost")]
+        {
+            for name in names {
+                writeln!(out, "\nThe published name {name:?} holds a value that is {state}.")?;
+            }
+        }
+        if inventory.names_unread {
+            writeln!(out, "\n{NAMES_UNREAD}")?;
         }
         if inventory.values.iter().any(|value| !value.silent_keepers.is_empty()) {
             writeln!(out, "\nA host in brackets is silent or absent.")?;

@@ -2,6 +2,7 @@
 
 mod inspect;
 mod node;
+mod outlet;
 mod secret;
 mod watch;
 mod words;

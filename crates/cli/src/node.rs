@@ -1,12 +1,15 @@
 //! `moorings node`
 
 use std::{
-    io::{self, IsTerminal, Write},
+    backtrace::Backtrace,
+    io::{self, IsTerminal},
     net::{SocketAddr, ToSocketAddrs},
     num::NonZeroU64,
     panic,
     path::{Path, PathBuf},
-    process, thread,
+    process,
+    sync::Arc,
+    thread,
     time::Duration,
 };
 
@@ -22,7 +25,7 @@ use signal_hook::{
 };
 use tracing_subscriber::EnvFilter;
 
-use crate::{secret, watch::http};
+use crate::{outlet::Outlet, secret, watch::http};
 
 const NO_THREAD: &str = "can't start a thread; raise `ulimit -u`, or the job's limit on processes";
 
@@ -120,8 +123,16 @@ fn store_size(text: &str) -> Result<ByteSize> {
 }
 
 pub fn run(options: Options) -> Result<()> {
-    log_to_stderr();
-    abort_on_panic();
+    let log = Outlet::start("log", io::stderr()).context(NO_THREAD)?;
+    log_to(log.clone());
+    abort_on_panic(log.clone());
+    let outcome = serve(options);
+    log.drain();
+    outcome
+}
+
+fn serve(options: Options) -> Result<()> {
+    let stdout = Outlet::start("stdout", io::stdout()).context(NO_THREAD)?;
     let most_files = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: most_files, maximum: most_files })?;
 
@@ -138,26 +149,28 @@ pub fn run(options: Options) -> Result<()> {
             "node": node, "listen": listen, "socket": socket, "pid": process::id(), "page": page,
             "secret_file": secret_file.to_string_lossy(), "release": env!("CARGO_PKG_VERSION"),
         });
-        _ = writeln!(io::stdout(), "{ready}");
+        stdout.send(format!("{ready}\n").as_bytes());
     })?)
 }
 
-fn log_to_stderr() {
+fn log_to(log: Arc<Outlet>) {
     let filter = EnvFilter::try_from_env("MOORINGS_LOG").unwrap_or_else(|_| "info".into());
     tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_target(false)
-        .with_writer(io::stderr)
+        .with_writer(log)
         .with_ansi(io::stderr().is_terminal())
         .log_internal_errors(false)
         .init();
 }
 
 /// A node with a dead thread would be worse than a dead node, which the cluster can survive.
-fn abort_on_panic() {
-    let report = panic::take_hook();
+fn abort_on_panic(log: Arc<Outlet>) {
     panic::set_hook(Box::new(move |panic| {
-        report(panic);
+        let (thread, backtrace) = (thread::current(), Backtrace::capture());
+        let name = thread.name().unwrap_or("unnamed");
+        log.send(format!("thread '{name}' {panic}\n{backtrace}\n").as_bytes());
+        log.drain();
         process::abort();
     }));
 }

@@ -23,6 +23,7 @@ pub mod memory;
 mod mends;
 mod names;
 mod operations;
+mod out_of_reach;
 mod peers;
 mod poller;
 mod publications;

@@ -28,6 +28,9 @@ use crate::{
 /// With no acknowledgement for this long, a new connection is tried. After a partition, TCP would
 /// otherwise go on waiting for up to two minutes.
 const STALL_LIMIT: Duration = Duration::from_secs(2);
+/// If new connections come up and bring none either, the oldest frame may just need longer. Each would
+/// start it again, so that limit then doubles, up to this many times.
+const MOST_DOUBLINGS: u32 = 6;
 /// And after this long, another path is looked for. An acknowledgement may wait for the window, and a
 /// detour should be there before the protocol gives up on the peer and starts to copy its values.
 const DOUBT_AFTER: Duration = Duration::from_millis(750);
@@ -73,7 +76,15 @@ struct Route {
     acknowledged: u64,
     /// Since when an acknowledgement has been awaited without progress.
     quiet_since: Option<Time>,
+    /// How many connections have replaced a stalled one since the last acknowledgement.
+    vain_connections: u32,
     blocked: bool,
+}
+
+impl Route {
+    fn stall_limit(&self) -> Duration {
+        STALL_LIMIT * (1 << self.vain_connections.min(MOST_DOUBLINGS))
+    }
 }
 
 /// A connection that is out of the table while it is read, since handling a frame can lead anywhere.
@@ -82,6 +93,8 @@ pub struct Reading {
     connection: Connection,
     scratch: Vec<u8>,
     acknowledged: u64,
+    /// The latest bytes were the middle of a long frame.
+    is_amid_a_frame: bool,
 }
 
 impl Links {
@@ -147,6 +160,7 @@ impl Links {
         if !keeps_current {
             if route.quiet_since.is_some_and(|since| now > since + STALL_LIMIT) {
                 info!("the link with {peer} had stalled, and has reconnected");
+                route.vain_connections += 1;
             }
             (route.current, route.quiet_since, route.blocked) = (Some(id), None, false);
             host.reconnected(peer);
@@ -171,7 +185,7 @@ impl Links {
     pub fn begin_reading(&mut self, id: u32) -> Option<Reading> {
         let (connection, mut scratch) = (self.connections.remove(&id)?, take(&mut self.scratch));
         scratch.resize(READ_BYTES, 0);
-        Some(Reading { id, connection, scratch, acknowledged: 0 })
+        Some(Reading { id, connection, scratch, acknowledged: 0, is_amid_a_frame: false })
     }
 
     pub fn end_reading(
@@ -182,7 +196,7 @@ impl Links {
         host: &mut Host,
         now: Time,
     ) {
-        let Reading { id, connection, scratch, acknowledged } = reading;
+        let Reading { id, connection, scratch, acknowledged, is_amid_a_frame } = reading;
         let peer = connection.peer;
         self.scratch = scratch;
         self.connections.insert(id, connection);
@@ -190,6 +204,11 @@ impl Links {
         if let Some(route) = route.as_mut().filter(|route| acknowledged > route.acknowledged) {
             (route.acknowledged, route.quiet_since) = (acknowledged, None);
             (route.redial, route.dial_after) = (Duration::ZERO, Time::ZERO);
+            route.vain_connections = 0;
+        }
+        // The acknowledgement may be waiting behind that frame.
+        if let Some(route) = route.as_mut().filter(|_| is_amid_a_frame) {
+            route.quiet_since = None;
         }
         if let Err(error) = outcome {
             // A long put has nothing more to say to its backup, so no dial would fail.
@@ -243,7 +262,7 @@ impl Links {
             if quiet_for > DOUBT_AFTER {
                 self.transport.doubt_path(peer);
             }
-            if quiet_for > STALL_LIMIT || route.current.is_none() {
+            if quiet_for > route.stall_limit() || route.current.is_none() {
                 broken.push(peer);
             }
         }
@@ -315,6 +334,7 @@ impl Reading {
             connection: Connection { peer, stream, partial, .. },
             scratch,
             acknowledged,
+            is_amid_a_frame,
             ..
         } = self;
         // Returns how many bytes the whole frames took.
@@ -341,6 +361,7 @@ impl Reading {
             } else {
                 partial.extend_from_slice(bytes);
                 let used = take_frames(partial)?;
+                *is_amid_a_frame = used == 0;
                 if used > 0 {
                     *partial = partial[used..].to_vec();
                 }

@@ -20,6 +20,8 @@ use crate::{
     asking::{self, Answers},
     failures::{not_a_member, refused},
     inbox::{Inbox, Input},
+    out_of_reach::{Held, Reach},
+    publications,
     registry::Records,
     report::{
         AbsentKeeper, BrokenPair, Counts, Expulsion, HolderKind, Holding, HostStatus, Inventory,
@@ -46,9 +48,9 @@ pub fn perform(inbox: &Inbox, records: &Records, operation: Operation) -> Result
     }
     let mut cluster = Cluster::reach(inbox)?;
     match operation {
-        Operation::Status => cluster.status().map(text),
+        Operation::Status => cluster.status(records).map(text),
         Operation::Workers => Ok(text(cluster.roll())),
-        Operation::List { limit } => cluster.inventory(limit).map(text),
+        Operation::List { limit } => cluster.inventory(records, limit).map(text),
         Operation::Why { value } => cluster.why(cluster.parse(&value)?).map(text),
         Operation::Cancel { ticket } => cluster.cancel(cluster.parse(&ticket)?).map(text),
         Operation::Drain => {
@@ -74,10 +76,10 @@ struct Surveyed<T> {
     findings: BTreeMap<NodeId, T>,
     missing: Vec<Missing>,
     /// The values that somebody holds and nobody describes: with a keeper that is late, or else...
-    undescribed: BTreeSet<ValueId>,
+    undescribed: Held,
     /// ...with one that may return, or else with none.
-    unavailable: BTreeSet<ValueId>,
-    lost: BTreeSet<ValueId>,
+    unavailable: Held,
+    lost: Held,
     /// If not, a group that was changing hands may have been described twice, or not at all.
     is_of_one_view: bool,
 }
@@ -157,9 +159,9 @@ impl<'a> Cluster<'a> {
                     return Ok(Surveyed {
                         findings,
                         missing,
-                        undescribed,
-                        unavailable,
-                        lost,
+                        undescribed: Held::of(undescribed),
+                        unavailable: Held::of(unavailable),
+                        lost: Held::of(lost),
                         is_of_one_view,
                     });
                 }
@@ -174,8 +176,30 @@ impl<'a> Cluster<'a> {
         self.view.group_of(value).is_some_and(|g| g.keepers.iter().any(|k| is_late(missing, *k)))
     }
 
-    fn status(&mut self) -> Result<Status> {
+    /// Adds what published names hold. The registry is read only if some group is out of reach, and
+    /// this says whether that has failed.
+    fn add_names<T>(&self, records: &Records, surveyed: &mut Surveyed<T>) -> bool {
+        let reach = |group| Reach::of(group, &self.view, &surveyed.missing);
+        if self.view.lost.is_empty() && self.view.groups.keys().all(|id| reach(*id).is_none()) {
+            return false;
+        }
+        let Ok(editions) = publications::editions(records) else { return true };
+        for (name, edition) in &editions {
+            for &group in edition.ticket.groups.iter().chain([&edition.body.value.group()]) {
+                match reach(group) {
+                    Some(Reach::Undescribed) => surveyed.undescribed.add_name(name, edition, group),
+                    Some(Reach::Unavailable) => surveyed.unavailable.add_name(name, edition, group),
+                    Some(Reach::Lost) => surveyed.lost.add_name(name, edition, group),
+                    None => {}
+                }
+            }
+        }
+        false
+    }
+
+    fn status(&mut self, records: &Records) -> Result<Status> {
         let mut surveyed = self.survey::<HostStatus>(Topic::Status, |_, _| true)?;
+        let names_unread = self.add_names(records, &mut surveyed);
         let (view, mut counts) = (&self.view, Counts::default());
         let answers = surveyed.findings.iter_mut();
         let room =
@@ -206,9 +230,12 @@ impl<'a> Cluster<'a> {
             broken_pairs: BrokenPair::among(&hosts),
             hosts,
             counts,
-            undescribed: surveyed.undescribed.len() as u64,
-            unavailable: surveyed.unavailable.len() as u64,
-            lost: surveyed.lost.len() as u64,
+            undescribed: surveyed.undescribed.count(),
+            unavailable: surveyed.unavailable.count(),
+            lost: surveyed.lost.count(),
+            unavailable_names: surveyed.unavailable.names.len() as u64,
+            lost_names: surveyed.lost.names.len() as u64,
+            names_unread,
             absent: absent.collect(),
             repairs: repairs.collect(),
             irreplaceable: irreplaceable.iter().map(NodeId::to_string).collect(),
@@ -222,8 +249,11 @@ impl<'a> Cluster<'a> {
         Roll { workers, silent_hosts: names(&missing, true), late_hosts: names(&missing, false) }
     }
 
-    fn inventory(&mut self, limit: usize) -> Result<Inventory> {
-        let surveyed = self.survey::<Inventory>(Topic::Inventory { limit }, |_, _| true)?;
+    fn inventory(&mut self, records: &Records, limit: usize) -> Result<Inventory> {
+        let mut surveyed = self.survey::<Inventory>(Topic::Inventory { limit }, |_, _| true)?;
+        let names_unread = self.add_names(records, &mut surveyed);
+        let [unavailable_names, lost_names] = [&surveyed.unavailable, &surveyed.lost]
+            .map(|held| held.names.iter().take(limit).cloned().collect());
         let (mut values, mut tickets, mut published) = (Vec::new(), Vec::new(), Vec::new());
         for part in surveyed.findings.into_values() {
             values.extend(part.values);
@@ -233,11 +263,23 @@ impl<'a> Cluster<'a> {
         values.sort_by_key(|value| Reverse(value.nbytes));
         values.truncate(limit);
         let [undescribed, unavailable, lost] =
-            [surveyed.undescribed, surveyed.unavailable, surveyed.lost]
-                .map(|ids| ids.into_iter().take(limit).map(|id| self.whole_id(id)).collect());
+            [surveyed.undescribed, surveyed.unavailable, surveyed.lost].map(|held| {
+                held.values.into_iter().take(limit).map(|id| self.whole_id(id)).collect()
+            });
         let [tickets, published] = [tickets, published].map(|all| Ticket::oldest(all, limit));
         let late_hosts = names(&surveyed.missing, false);
-        Ok(Inventory { values, tickets, published, undescribed, unavailable, lost, late_hosts })
+        Ok(Inventory {
+            values,
+            tickets,
+            published,
+            undescribed,
+            unavailable,
+            lost,
+            unavailable_names,
+            lost_names,
+            names_unread,
+            late_hosts,
+        })
     }
 
     fn why(&mut self, id: ValueId) -> Result<Why> {

@@ -20,6 +20,11 @@ pub struct Status {
     pub unavailable: u64,
     /// Values that are held, and whose keepers have all died.
     pub lost: u64,
+    /// The published names that hold such values. Those counts are then only the least that there can be.
+    pub unavailable_names: u64,
+    pub lost_names: u64,
+    /// The registry did not answer, so what only names hold is missing from all these.
+    pub names_unread: bool,
     pub hosts: BTreeMap<String, HostStatus>,
     pub absent: BTreeMap<String, AbsentKeeper>,
     pub repairs: Vec<Repair>,
@@ -197,6 +202,10 @@ pub struct Inventory {
     pub undescribed: Vec<String>,
     pub unavailable: Vec<String>,
     pub lost: Vec<String>,
+    /// And some of the published names.
+    pub unavailable_names: Vec<String>,
+    pub lost_names: Vec<String>,
+    pub names_unread: bool,
     /// Other keepers describe their values, but nobody the tickets that wait there.
     pub late_hosts: Vec<String>,
 }

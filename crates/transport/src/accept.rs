@@ -18,6 +18,7 @@ use tokio::{
 use crate::{
     Event, Shared, forward,
     handshake::{self, Failure, Purpose},
+    path,
     peers::Lane,
     question, serve,
 };
@@ -110,13 +111,17 @@ async fn admit(
             tokio::spawn(question::answer(shared, session.into_channel()));
         }
         Purpose::Probe => {}
-        Purpose::Forward(to) => {
-            tokio::spawn(forward::run(
+        Purpose::ProbeOf(member) => {
+            tokio::spawn(path::probe_for_caller(
                 shared,
                 membership,
-                session.into_socket(),
-                (greeting.from, to),
+                session.into_channel(),
+                member,
             ));
+        }
+        Purpose::Forward { to, is_link } => {
+            let ends = (greeting.from, to);
+            tokio::spawn(forward::run(shared, membership, session.into_socket(), ends, is_link));
         }
     }
 }

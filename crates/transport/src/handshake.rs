@@ -36,6 +36,8 @@ const TIME_LIMIT: Duration = Duration::from_secs(3);
 const COMPLAINT_GAP: Duration = Duration::from_secs(10);
 /// Ours are a few hundred bytes at most, so a longer one is not worth waiting for.
 const LONGEST_RECORD_BYTES: usize = 2048;
+/// More than a jumbo frame, since a path may lose only the packets that are too large for it.
+const PADDING_BYTES: usize = 10_000;
 
 pub fn endpoint(secret: &[u8]) -> Endpoint {
     Endpoint::new(secret, "node", VERSION)
@@ -46,10 +48,15 @@ pub enum Purpose {
     Link,
     Bulk(Lane),
     Question,
-    /// Only to see whether the handshake succeeds.
+    /// Only to see whether the handshake succeeds, and full packets then pass both ways.
     Probe,
+    /// The acceptor probes that member, and says whether it answered.
+    ProbeOf(NodeId),
     /// All that follows the handshake is for that member.
-    Forward(NodeId),
+    Forward {
+        to: NodeId,
+        is_link: bool,
+    },
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -102,6 +109,11 @@ pub enum Failure {
     TimedOut,
     #[error("{0}: check that `ulimit -n` allows 30 open files for each host")]
     NotAccepted(io::Error),
+    #[error(
+        "this node forwards for hosts that can't reach each other, and is short of open files: \
+         mend the network, or raise `ulimit -n`"
+    )]
+    TooManyForwarded,
     #[error(transparent)]
     Network(io::Error),
 }
@@ -195,7 +207,9 @@ pub async fn dial_through(
             Some(third) => {
                 let third = membership.introduced(third).ok_or(Failure::WrongNode)?;
                 let socket = socket::connect(shared, &third.address).await?;
-                let greeting = greeting(third.node, Purpose::Forward(peer.node), false);
+                let is_link = matches!(purpose, Purpose::Link);
+                let greeting =
+                    greeting(third.node, Purpose::Forward { to: peer.node, is_link }, false);
                 greet(shared, socket, greeting).await?.into_socket()
             }
         };
@@ -211,7 +225,13 @@ async fn greet(shared: &Shared, socket: TcpStream, greeting: Greeting) -> Result
         session.read_record().await?;
     }
     session.send(&greeting).await?;
-    session.receive::<Verdict>().await?.into_result().map(|()| session)
+    session.receive::<Verdict>().await?.into_result()?;
+    if let Purpose::Probe = greeting.purpose {
+        let mut padding = vec![0; PADDING_BYTES];
+        session.socket.write_all(&padding).await?;
+        session.socket.read_exact(&mut padding).await?;
+    }
+    Ok(session)
 }
 
 /// Also returns who has dialed and why, and the membership under which they were let in. `on_named`
@@ -242,6 +262,11 @@ pub async fn accept(
         };
         session.send(&verdict).await?;
         verdict.into_result()?;
+        if let Purpose::Probe = greeting.purpose {
+            let mut padding = vec![0; PADDING_BYTES];
+            session.socket.read_exact(&mut padding).await?;
+            session.socket.write_all(&padding).await?;
+        }
         Ok((session, greeting, membership.ok_or(Failure::WrongNode)?))
     };
     unless_late(TIME_LIMIT, handshake).await.unwrap_or(Err(Failure::TimedOut))

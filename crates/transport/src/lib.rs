@@ -51,20 +51,21 @@ use tokio::{
     sync::watch,
 };
 
-pub use crate::{
-    handshake::VERSION,
-    link::LinkStream,
-    pace::{Stopwatch, paces::Pace},
-    pull::{Pull, PullId},
-    question::Answerer,
-};
 use crate::{
+    forward::Forwarded,
     handshake::{Complaints, Purpose},
     line::{LEAST_PASSED_ON_BYTES, Lines},
     pace::Role,
     path::Pathfinder,
     peers::{Lane, Membership},
     pull::Place,
+};
+pub use crate::{
+    handshake::VERSION,
+    link::LinkStream,
+    pace::{Stopwatch, paces::Pace},
+    pull::{Pull, PullId},
+    question::Answerer,
 };
 
 pub struct Config {
@@ -149,6 +150,7 @@ struct Shared {
     /// What has arrived of each stripe of the values that are being passed on.
     arriving: Mutex<HashMap<(ValueId, PullId), Stripes>>,
     lines: Lines,
+    forwarded: Forwarded,
     sent_bytes: AtomicU64,
     complaints: Complaints,
 }
@@ -215,6 +217,7 @@ impl Transport {
             spilled: Mutex::default(),
             arriving: Mutex::default(),
             lines: Lines::default(),
+            forwarded: Forwarded::default(),
             sent_bytes: AtomicU64::default(),
             complaints: Complaints::default(),
         });
@@ -363,11 +366,12 @@ impl Transport {
         self.shared.membership().inspect(|membership| membership.pool(peer).path.doubt());
     }
 
-    /// Tries a peer's direct path, which needs no identity. It may lead to [`Event::Reached`].
-    pub fn seek(&self, cluster: ClusterId, peer: Peer) {
+    /// Tries a peer's direct path, and those through some of `thirds`. That needs no identity, and may
+    /// lead to [`Event::Reached`].
+    pub fn seek(&self, cluster: ClusterId, peer: Peer, thirds: Vec<Peer>) {
         let (shared, nobody) = (self.shared.clone(), Membership::new(cluster, NodeId(0)));
         self.shared.long_runtime.spawn(async move {
-            if path::answers(None, &shared, &nobody, &peer).await {
+            if path::could_reach(&shared, &nobody, &peer, thirds).await {
                 (shared.on_event)(Event::Reached { peer: peer.node });
             }
         });

@@ -8,8 +8,9 @@
 //! path as soon as that does, and any other path only if it failed both before and after the new one.
 
 use std::{
-    future::pending,
+    future::{pending, ready},
     hash::{BuildHasher, RandomState},
+    io,
     pin::pin,
     sync::Arc,
     time::Duration,
@@ -24,8 +25,10 @@ use tokio::{
 
 use crate::{
     Event, Peer, Shared,
+    channel::Channel,
     handshake::{self, Failure, Purpose},
     peers::Membership,
+    socket::{STALL_LIMIT, within},
 };
 
 /// How long a handshake, a request or a reply may stand still before its path is doubted.
@@ -37,6 +40,8 @@ const BETWEEN_SEARCHES: Duration = Duration::from_millis(500);
 const THIRDS_IN_A_SEARCH: usize = 24;
 /// Just after one that found nothing. Each probe waits in a paused peer's queue of connections.
 const THIRDS_IN_A_FURTHER_SEARCH: usize = 2;
+/// A seek is repeated, with others, for as long as it fails.
+const THIRDS_IN_A_SEEK: usize = 3;
 /// A member that has just joined may be the only third, and the peer may not know of it yet.
 const FULL_SEARCHES_AFTER_A_JOIN: u32 = 2;
 const BETWEEN_TRIES_OF_DIRECT: Duration = Duration::from_secs(1);
@@ -118,6 +123,44 @@ pub async fn answers(
         Err(Failure::WrongNode) => through.is_none(),
         outcome => outcome.is_ok(),
     }
+}
+
+/// For a node that is no member, so that nobody forwards for it. Says whether it could reach `peer`
+/// if it were one: directly, or through one of the `thirds` that it reaches.
+pub async fn could_reach(
+    shared: &Shared,
+    nobody: &Membership,
+    peer: &Peer,
+    mut thirds: Vec<Peer>,
+) -> bool {
+    let order = RandomState::new();
+    thirds.sort_by_cached_key(|third| order.hash_one(third.node));
+    let ways = [None].into_iter().chain(thirds.iter().take(THIRDS_IN_A_SEEK).map(Some));
+    let tries = ways.map(|third| async move {
+        let Some(third) = third else { return answers(None, shared, nobody, peer).await };
+        sleep(HEAD_START).await;
+        let asking = async {
+            let purpose = Purpose::ProbeOf(peer.node);
+            let session = handshake::dial_through(None, shared, nobody, third, purpose).await;
+            session.map_err(io::Error::other)?.into_channel().receive().await
+        };
+        within(STALL_LIMIT, asking).await.unwrap_or(false)
+    });
+    FuturesUnordered::from_iter(tries).any(ready).await
+}
+
+/// The third's side of [`could_reach`].
+pub async fn probe_for_caller(
+    shared: Arc<Shared>,
+    membership: Arc<Membership>,
+    mut caller: Channel,
+    member: NodeId,
+) {
+    let has_answered = match membership.introduced(member) {
+        Some(peer) => answers(None, &shared, &membership, &peer).await,
+        None => false,
+    };
+    _ = caller.send(&has_answered).await;
 }
 
 /// Chooses the path to one member, for as long as it is one.

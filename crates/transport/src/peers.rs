@@ -30,6 +30,8 @@ use crate::{
 const SHORT_PULL_BYTES: u64 = 4 << 20;
 const SHORT_PULLS_AT_ONCE: usize = 8;
 const LONG_STRIPES_AT_ONCE: usize = 16;
+/// What one pull counts for there, since each connection takes two of the third's open files.
+const TURNS_ON_A_DETOUR: u32 = 4;
 const LEAST_PATIENCE: Duration = Duration::from_millis(20);
 pub const MOST_PATIENCE: Duration = Duration::from_millis(250);
 /// How long a peer that let a pull down is tried last, unless it delivers meanwhile.
@@ -225,7 +227,8 @@ impl Pool {
         lane: Lane,
     ) -> io::Result<(Connection, Reply)> {
         let turns = &self.turns[lane as usize];
-        let turn = turns.clone().acquire_owned().await.map_err(io::Error::other)?;
+        let count = if self.path.through().is_some() { TURNS_ON_A_DETOUR } else { 1 };
+        let turn = turns.clone().acquire_many_owned(count).await.map_err(io::Error::other)?;
         loop {
             let pooled = lock(&self.state).idle[lane as usize].pop();
             let may_be_stale = pooled.is_some();

@@ -151,6 +151,7 @@ fn only_the_host_behind_a_broken_silent_or_lying_one_goes_back_to_the_source() {
         || Lane { flip_at: Some(9 * MIB), ..Lane::default() },
     ];
     for fault in faults {
+        let fault = || Lane { counts_by_connection: true, ..fault() };
         let (crowd, pulls) =
             Crowd::chain(6, |host| if host == 2 { fault() } else { Lane::default() });
         crowd.release();

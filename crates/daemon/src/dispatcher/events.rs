@@ -27,9 +27,15 @@ impl Dispatcher {
                 self.end_membership();
             }
             HostEvent::Seek(view, members) => {
-                for node in members {
-                    let address = view.members[&node].profile.address.clone();
-                    self.transport.seek(view.cluster, Peer { node, address });
+                let peer = |&node: &NodeId| Peer {
+                    node,
+                    address: view.members[&node].profile.address.clone(),
+                };
+                // The rest have answered, or are not renewing their leases.
+                let rest = view.members.keys().filter(|node| !members.contains(node));
+                let thirds: Vec<_> = rest.map(peer).collect();
+                for node in &members {
+                    self.transport.seek(view.cluster, peer(node), thirds.clone());
                 }
             }
             HostEvent::Mismatch(mismatch) => self.fail(mismatch),

@@ -19,7 +19,7 @@ use moorings_protocol::{
     published::{Action, Proposal, Reply, Transaction},
 };
 
-pub use self::stored::{Finding, restore};
+pub use self::stored::{Finding, editions, restore};
 use self::{
     lingering::Lingering,
     stored::{Question, Readers},

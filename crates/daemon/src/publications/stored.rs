@@ -16,7 +16,7 @@ use std::{
 use moorings_ipc::Outcome;
 use moorings_protocol::{
     Host, Lease, NodeId, TicketId, ValueId, View, WorkerId,
-    published::{Label, Record, Reply},
+    published::{Edition, Label, Record, Reply},
 };
 
 use crate::{
@@ -188,6 +188,12 @@ pub fn restore(
         written += usize::from(restored != found && swap(records, &name, &found, &restored)?);
     }
     Ok((written, removed))
+}
+
+/// What each name means now, for operators.
+pub fn editions(records: &Records) -> Result<Vec<(String, Edition)>> {
+    let all = list(records)?.into_iter();
+    Ok(all.filter_map(|(name, record)| Some((name, record.current()?.clone()))).collect())
 }
 
 fn get(records: &Records, name: &str) -> Result<Record> {

@@ -5,7 +5,7 @@ use std::{
     net::{Shutdown, TcpListener, TcpStream},
     sync::{
         Arc, Mutex,
-        atomic::{AtomicUsize, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
     },
     thread,
     time::Duration,
@@ -26,6 +26,10 @@ const ADDRESS: &str = "127.255.0.1";
 #[derive(Default)]
 pub struct Lane {
     pub bytes: AtomicUsize,
+    /// Places count each connection's own bytes instead, and the first to get there is struck. So a
+    /// fault that is meant for a value can't fall on the zeros of a trial. A hold then stops them all.
+    pub counts_by_connection: bool,
+    pub has_struck: AtomicBool,
     /// How many connections have ended.
     pub ended: AtomicUsize,
     /// All that has passed, if there is somewhere to keep it.
@@ -107,11 +111,16 @@ impl Lane {
 
     fn forward(&self, mut from: &TcpStream, mut to: &TcpStream) -> io::Result<()> {
         to.set_nodelay(true)?;
-        let mut buffer = vec![0; 64 << 10];
+        let (mut buffer, mut own_bytes) = (vec![0; 64 << 10], 0);
         loop {
             let count = from.read(&mut buffer)?;
-            let start = self.bytes.fetch_add(count, SeqCst);
-            let here = |place: &usize| (start..start + count).contains(place);
+            let all_bytes = self.bytes.fetch_add(count, SeqCst);
+            let start = if self.counts_by_connection { own_bytes } else { all_bytes };
+            own_bytes += count;
+            let here = |place: &usize| {
+                (start..start + count).contains(place)
+                    && !(self.counts_by_connection && self.has_struck.swap(true, SeqCst))
+            };
             if count == 0 || self.cut_at.is_some_and(|place| here(&place)) {
                 return Ok(());
             }
@@ -119,6 +128,9 @@ impl Lane {
                 buffer[place - start] ^= 0x10;
             }
             while (1..start + count).contains(&self.hold_at.load(SeqCst)) {
+                if self.counts_by_connection {
+                    _ = self.hold_at.fetch_min(1, SeqCst);
+                }
                 thread::sleep(Duration::from_millis(5));
             }
             self.recording.iter().for_each(|kept| kept.lock().unwrap().extend(&buffer[..count]));

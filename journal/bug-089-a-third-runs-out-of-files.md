@@ -1,0 +1,11 @@
+# Bug 89: a host that forwarded for others ran out of open files
+
+**How it showed.** The one host between two racks of seven used all its 512 files. Calls timed out, and it lost its registry.
+
+**Cause.** It took two files for every connection between any two others, most of them idle in a pool, with no bound.
+
+**Fix.** Once three quarters of its files are in use, each new connection closes the two that have been quiet for longest, links last. If none is quiet it is refused, and the log names `ulimit -n`. The ends dial again in either case. They also run a quarter as many pulls at once on a detour.
+
+**Cost.** Two short pulls and four stripes at once between a pair on a detour, where there were eight and sixteen. A third that is short of files costs handshakes. The greeting has a new field.
+
+**Test.** `test_a_third_keeps_open_files_for_itself`.

@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 from moorings_bench import ensemble, handoffs, payload, plan, timing
-from support import free_port
+from support import free_port, script
 
 pytestmark = pytest.mark.slow
 
@@ -175,3 +175,26 @@ def test_a_timed_handoff_that_never_arrives_counts_as_infinite_unless_its_host_w
     drifts = [{"shift": shift, "slope": 0} for shift in (0, -0.25, 0)]
     assert handoffs.waits(players, drifts, victim=None) == [0.25, float("inf")]
     assert handoffs.waits(players, drifts, victim=2) == [0.25]
+
+
+def test_the_gate_times_a_value_from_its_real_last_drop_when_a_worker_is_late():
+    program = f"""
+        import sys, time
+        from moorings_bench import __main__ as bench, counts, figures
+
+        def let_go_late(self, let_go=counts.CountsPlayer.let_go):
+            time.sleep(figures.RECLAIM_LIMIT_S + 2 if self.index == 0 else 0)
+            let_go(self)
+
+        def work_but_for_one(self, now_s, work=counts.CountsPlayer.work):
+            if self.index or now_s < 0:
+                work(self, now_s)
+
+        counts.CountsPlayer.let_go, counts.CountsPlayer.work = let_go_late, work_but_for_one
+        sys.argv = "bench {SHORT} {COUNTS} --nodes 4 --watch-rate 40".split()
+        bench.main()
+    """
+    with script(program) as process:
+        result = json.loads(process.stdout.read())
+    assert result["gate"]["passed"]
+    assert sum(row["count"] for row in result["drop_to_free_ms"].values()) >= 10

@@ -23,6 +23,7 @@ pub struct Tag {
     offset: u64,
     size: u64,
     owner: usize,
+    watched: bool,
 }
 
 pub struct Counts<'a> {
@@ -74,12 +75,18 @@ impl<'a> Counts<'a> {
             part.findings.puts.push((size, part.now_s() - start));
         }
         let (last_slot, owner) = (slot_of(ends_s), script.index);
-        let note = Note::Load(Tag { stride, last_slot, fetches_per_handoff, offset, size, owner });
+        let watched = watched && timed.contains(&ends_s);
+        let note = Note::Load(Tag {
+            stride,
+            last_slot,
+            fetches_per_handoff,
+            offset,
+            size,
+            owner,
+            watched,
+        });
         for holder in 0..holders {
             part.send(self.walk(stride, 1 + holder * script.workers / holders), &note, &handle);
-        }
-        if watched && timed.contains(&ends_s) {
-            part.watch(&handle, size, last_slot as f64 * SLOT_S);
         }
         Ok(())
     }
@@ -106,6 +113,8 @@ impl<'a> Counts<'a> {
             for (handle, tag) in self.due.remove(&self.slot).unwrap_or_default() {
                 if self.slot < tag.last_slot {
                     part.send(self.walk(tag.stride, 1), &Note::Load(tag), &handle);
+                } else if tag.watched {
+                    part.watch(&handle, tag.size, part.now_s());
                 }
             }
             self.slot += 1;
@@ -116,7 +125,10 @@ impl<'a> Counts<'a> {
         self.due.values().map(Vec::len).sum()
     }
 
-    pub fn let_go(&mut self) {
+    pub fn let_go(&mut self, part: &mut Part) {
+        for (handle, tag) in self.due.values().flatten().filter(|(_, tag)| tag.watched) {
+            part.watch(handle, tag.size, part.now_s());
+        }
         self.due.clear();
     }
 }

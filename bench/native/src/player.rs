@@ -68,7 +68,7 @@ impl<'a> Player<'a> {
         self.flush();
         self.meet(parent, ())?;
         while self.receive(0.0)? {}
-        self.counts.iter_mut().for_each(Counts::let_go);
+        self.counts.iter_mut().for_each(|counts| counts.let_go(&mut self.part));
         let findings = std::mem::take(&mut self.part.findings);
         self.meet(parent, findings)
     }

@@ -96,7 +96,7 @@ def _endless(kind: str, numbers: np.ndarray):
 
 
 class CountsPlayer(Player):
-    """A message is (handle, stride, last slot, fetches a handoff, offset, size, owner).
+    """A message is (handle, stride, last slot, fetches a handoff, offset, size, owner, watched).
 
     A value's handles start evenly spaced along its own walk through all the workers, and each
     handoff takes one step of that walk. So a handle almost never meets another of the same value.
@@ -151,11 +151,10 @@ class CountsPlayer(Player):
             if 0 <= start < script.duration_s:
                 self.put_waits.append((size, monotonic() - self.origin - start))
             last = self.slot_of(ends_s)
-            body = (handle, stride, last, fetches, offset, size, self.index)
+            watched = watched and 0 <= ends_s < script.duration_s
+            body = (handle, stride, last, fetches, offset, size, self.index, watched)
             for holder in range(holders):
                 self.send(self.walk(stride, 1 + holder * script.workers // holders), body)
-            if watched and 0 <= ends_s < script.duration_s:
-                script.frees.watch(handle.id, size, last * SLOT_S)
 
     def stamped(self, to: int, body):
         stamp = self.timed.stamp(to, monotonic() - self.origin)
@@ -184,7 +183,7 @@ class CountsPlayer(Player):
                 self.fetch(body, int(fetches))
 
     def fetch(self, body: tuple, times: int) -> None:
-        handle, _, _, _, offset, size, owner = body
+        handle, _, _, _, offset, size, owner, _ = body
         began = monotonic()
         try:
             for _ in range(times):
@@ -210,14 +209,21 @@ class CountsPlayer(Player):
                         send(ids[to], self.stamped(to, body) if random() < timed_share else body)
                     except moorings.Error as error:
                         self.note_error(error)
-                body[0].drop()
+                    body[0].drop()
+                else:
+                    self.drop_for_good(body)
+
+    def drop_for_good(self, body: tuple) -> None:
+        body[0].drop()
+        if body[7]:
+            self.script.frees.watch(body[0].id, body[5], monotonic() - self.origin)
 
     def held(self) -> int:
         return sum(map(len, self.due.values()))
 
     def let_go(self) -> None:
         for body in itertools.chain.from_iterable(self.due.values()):
-            body[0].drop()
+            self.drop_for_good(body)
 
     def findings(self) -> dict:
         found = {"lateness_s": self.lateness_s, "puts": self.put_waits, "fetches": self.fetches}

@@ -5,6 +5,7 @@ from argparse import Namespace
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 
+from .frees import from_last_drops
 from .options import FULL_LOADS
 from .payload import KB, MB, size_name
 from .plan import Wait
@@ -153,7 +154,7 @@ def _resources(machines: list[dict]) -> dict:
 
 
 def _memory_back(options: Namespace, machines: list[dict]) -> dict:
-    frees = sorted(tuple(free) for machine in machines for free in machine["frees"])
+    frees = from_last_drops(free for machine in machines for free in machine["frees"])
     # A silent host may delay the values that it could hold, so only the end counts after a fault.
     on_time = bool(options.fault) or all(seconds <= RECLAIM_LIMIT_S for _, seconds in frees)
     gate = merge_gates([machine["gate"] for machine in machines])

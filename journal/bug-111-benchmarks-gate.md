@@ -1,0 +1,13 @@
+# Bug 111: the benchmark's memory gate blamed the store for a late worker
+
+**How it showed.** The hour at full load missed its gate. In a small copy of that run, a worker still held each of the 20 values that were blamed.
+
+**Cause.** `counts` timed a value from its *planned* last drop, and workers that fall behind drop later.
+
+**Fix.** Each holder of a followed value reports when it really lets go, and the value is timed from the last of those, on whichever machine. The native workers do the same.
+
+**Cost.** One more byte in each of the load's messages, and more calls of `moorings why` where a value's holders drop at different times.
+
+**Test.** `test_the_gate_times_a_value_from_its_real_last_drop_when_a_worker_is_late` in `tests/test_bench.py`.
+
+**Checks replaced.** The limit is still 15 s, and a value that can't be followed still fails the gate.

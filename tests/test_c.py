@@ -125,6 +125,20 @@ def test_misuse_gives_codes_and_messages(tools, peer, cluster, a):
     await_empty(a)
 
 
+def test_an_argument_may_lie_in_the_result(tools, peer, cluster):
+    tools.run(peer, "again", node=cluster.nodes[2])
+
+
+def test_a_deadline_that_has_passed_is_no_wait_for_ever(tools, peer, cluster):
+    tools.run(peer, "late", node=cluster.nodes[2])
+
+
+def test_a_program_can_be_checked_with_valgrind(tools, peer, cluster, a):
+    need("valgrind")
+    tools.run("valgrind", "--quiet", "--tool=none", peer, "types", node=cluster.nodes[2])
+    assert a.recv(timeout=60).body.shape == (2, 3)
+
+
 def test_a_fetched_array_is_not_a_copy_and_outlives_the_node(tools, peer, cluster, a):
     with tools.start(peer, "orphan", node=cluster.nodes[2]) as process:
         a.send("peer", a.put(np.arange(100_000.0)))

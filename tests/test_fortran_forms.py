@@ -271,3 +271,22 @@ def test_a_fetch_takes_an_empty_section_and_a_pointer_with_any_bounds(run):
             fetch("lower=[9, 2], upper=[0, 5], step=[2, 2]", [0, 2]),
         ]
     )
+
+
+def test_a_message_can_be_replaced_by_the_one_that_it_names(run):
+    run(
+        [
+            """block
+              type(moorings_message) :: message
+              call moorings_send(worker, moorings_id(worker), text="first", tag=7)
+              call moorings_send(worker, moorings_id(worker), text="other", tag=8)
+              call moorings_send(worker, moorings_id(worker), text="name", tag=7)
+              call moorings_publish(worker, "name", text="published")
+              call moorings_recv(worker, message, 60d0)
+              call moorings_recv(worker, message, 60d0, sender=message%sender, tag=message%tag)
+              if (message%text /= "name") error stop "it took another message"
+              call moorings_lookup(worker, message%text, message)
+              if (message%text /= "published") error stop "it found another name"
+            end block"""
+        ]
+    )

@@ -195,7 +195,7 @@ contains
   !> a `sender`, it fails as moorings_peer_gone once that worker is gone and nothing of its matches.
   subroutine moorings_recv(worker, message, timeout, stat, sender, tag)
     type(moorings_worker), intent(in) :: worker
-    type(moorings_message), intent(out) :: message
+    type(moorings_message), intent(inout) :: message !< Replaced last: `sender` and `tag` may be its.
     real(c_double), intent(in), optional :: timeout
     integer, intent(out), optional :: stat
     character(*), intent(in), optional :: sender
@@ -304,7 +304,7 @@ contains
   subroutine moorings_lookup(worker, name, message, timeout, stat)
     type(moorings_worker), intent(in) :: worker
     character(*), intent(in) :: name
-    type(moorings_message), intent(out) :: message
+    type(moorings_message), intent(inout) :: message !< Replaced last: `name` may be its text.
     real(c_double), intent(in), optional :: timeout
     integer, intent(out), optional :: stat
     type(message_t) :: lent

@@ -1,11 +1,13 @@
 // A worker called "peer" that plays one scene of tests/test_c.py with the Python worker "a".
 
 #include <complex.h>
+#include <math.h>
 #include <moorings.h>
 #include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <unistd.h>
 
 #define PATIENCE 60.0
 #define CHECK(condition) \
@@ -250,6 +252,35 @@ static void choices(void) {
     CHECK(!message.tag.is_number && !message.tag.text);
 }
 
+// Arguments that lie in the result.
+static void again(void) {
+    int64_t numbers[] = {7, 8, 7};
+    for (int i = 0; i < 3; i++) {
+        moorings_tag tag = {.is_number = true, .number = numbers[i]};
+        OK(moorings_send_tagged(worker, "peer", &tag, &(moorings_body){0}, PATIENCE));
+    }
+    moorings_message message;
+    OK(moorings_recv(worker, PATIENCE, &message));
+    OK(moorings_recv_from(worker, message.sender.text, &message.tag, PATIENCE, &message));
+    CHECK(message.tag.number == 7);
+
+    moorings_handle handle = put_text("tide");
+    moorings_array array;
+    OK(moorings_fetch(handle, PATIENCE, &array));
+    OK(moorings_fetch_slab(handle, 1, (uint64_t[]){1}, array.layout.shape, NULL, PATIENCE, &array));
+    CHECK(array.nbytes == 3 && !memcmp(array.data, "ide", 3));
+}
+
+// Nothing is sent, so a call that waits for ever is ended by the alarm.
+static void late(void) {
+    double timeouts[] = {-1e-9, -0.5, -2, -INFINITY, NAN};
+    moorings_message message;
+    alarm(PATIENCE);
+    for (int i = 0; i < 5; i++) {
+        FAILS(moorings_recv(worker, timeouts[i], &message), MOORINGS_TIMEOUT, "a message");
+    }
+}
+
 int main(int count, char **words) {
     CHECK(count == 2);
     OK(moorings_connect(NULL, "peer", PATIENCE, &worker));
@@ -262,5 +293,7 @@ int main(int count, char **words) {
     SCENE(orphan);
     SCENE(threads);
     SCENE(choices);
+    SCENE(again);
+    SCENE(late);
     return 1;
 }

@@ -1,10 +1,12 @@
 // Moorings: share large values between processes by handle. See docs/c-and-fortran.md.
 //
 // Every function is thread-safe. One that can fail returns a moorings_status; it then zeroes its
-// result, and moorings_last_error() says what happened and what to do.
+// result, and moorings_last_error() says what happened and what to do. The result is written last,
+// so an argument may point into it.
 //
 // Workers, handles and pins are numbers that are never reused, so using one that has ended is an
-// error and not a crash. Zero is never one of them. Each `timeout` is in seconds.
+// error and not a crash. Zero is never one of them. Each `timeout` is in seconds. A negative
+// one has run out, unless it is exactly MOORINGS_FOREVER.
 
 #ifndef MOORINGS_H
 #define MOORINGS_H

@@ -2,7 +2,6 @@
 
 use std::{
     ffi::{c_char, c_void},
-    mem::MaybeUninit,
     ops::Deref,
     sync::Arc,
     time::Duration,
@@ -13,7 +12,7 @@ use moorings_client::{Handle, Select, Tag, Terms, To};
 use crate::{
     arguments::{items, lendable, required, text, wait, workers},
     body,
-    status::{Error, Result, answer, guard, moorings_status, refused},
+    status::{Error, Out, Result, answer, guard, moorings_status, refused},
     tables::{moorings_handle, moorings_id, moorings_pin, moorings_worker},
 };
 
@@ -105,13 +104,13 @@ pub unsafe extern "C" fn moorings_send_tagged(
 
 /// The next message. A `timeout` of 0 polls.
 #[unsafe(no_mangle)]
-pub extern "C" fn moorings_recv(
+pub unsafe extern "C" fn moorings_recv(
     worker: moorings_worker,
     timeout: f64,
-    message: Option<&mut MaybeUninit<moorings_message>>,
+    message: *mut moorings_message,
 ) -> moorings_status {
-    // SAFETY: there is no pointer to follow.
-    unsafe { moorings_recv_from(worker, std::ptr::null(), None, timeout, message) }
+    // SAFETY: the caller's promise.
+    unsafe { moorings_recv_from(worker, std::ptr::null(), std::ptr::null(), timeout, message) }
 }
 
 /// The oldest message from the worker with this name or id, and with this tag. Either may be null,
@@ -121,13 +120,16 @@ pub extern "C" fn moorings_recv(
 pub unsafe extern "C" fn moorings_recv_from(
     worker: moorings_worker,
     sender: *const c_char,
-    tag: Option<&moorings_tag>,
+    tag: *const moorings_tag,
     timeout: f64,
-    message: Option<&mut MaybeUninit<moorings_message>>,
+    message: *mut moorings_message,
 ) -> moorings_status {
+    // SAFETY: the caller's promise.
+    let message = unsafe { Out::new(message) };
     answer(message, || {
         // SAFETY: the caller's promise.
-        let (sender, tag) = unsafe { (text(sender, "sender")?.map(To::Text), read_tag(tag)?) };
+        let (sender, tag) =
+            unsafe { (text(sender, "sender")?.map(To::Text), read_tag(tag.as_ref())?) };
         let worker = worker.get()?;
         let message = worker.recv_selected(Select { sender, tag: tag.as_ref() }, wait(timeout))?;
         unpack_tagged(message.body, message.handles, &worker.id_of(message.sender), message.tag)
@@ -148,8 +150,10 @@ pub unsafe extern "C" fn moorings_dumps(
     body: Option<&moorings_body>,
     terms: Option<&moorings_terms>,
     timeout: f64,
-    ticket: Option<&mut MaybeUninit<moorings_ticket>>,
+    ticket: *mut moorings_ticket,
 ) -> moorings_status {
+    // SAFETY: the caller's promise.
+    let ticket = unsafe { Out::new(ticket) };
     answer(ticket, || {
         let open = moorings_terms::default();
         let terms = terms.unwrap_or(&open);
@@ -173,8 +177,10 @@ pub unsafe extern "C" fn moorings_loads(
     data: *const c_void,
     nbytes: usize,
     timeout: f64,
-    message: Option<&mut MaybeUninit<moorings_message>>,
+    message: *mut moorings_message,
 ) -> moorings_status {
+    // SAFETY: the caller's promise.
+    let message = unsafe { Out::new(message) };
     answer(message, || {
         // SAFETY: the caller's promise.
         let data = unsafe { items(data.cast::<u8>(), nbytes, "data")? };

@@ -1,14 +1,11 @@
 //! Published names.
 
-use std::{
-    ffi::{CString, c_char},
-    mem::MaybeUninit,
-};
+use std::ffi::{CString, c_char};
 
 use crate::{
     arguments::{required, text, wait},
     messages::{borrow, moorings_body, moorings_message, pack, unpack},
-    status::{answer, guard, moorings_status},
+    status::{Out, answer, guard, moorings_status},
     tables::{moorings_pin, moorings_worker},
 };
 
@@ -45,8 +42,10 @@ pub unsafe extern "C" fn moorings_lookup(
     worker: moorings_worker,
     name: *const c_char,
     timeout: f64,
-    message: Option<&mut MaybeUninit<moorings_message>>,
+    message: *mut moorings_message,
 ) -> moorings_status {
+    // SAFETY: the caller's promise.
+    let message = unsafe { Out::new(message) };
     answer(message, || {
         // SAFETY: the caller's promise.
         let name = required(unsafe { text(name, "name")? }, "name")?;
@@ -75,8 +74,10 @@ pub unsafe extern "C" fn moorings_published(
     worker: moorings_worker,
     prefix: *const c_char,
     timeout: f64,
-    names: Option<&mut MaybeUninit<moorings_names>>,
+    names: *mut moorings_names,
 ) -> moorings_status {
+    // SAFETY: the caller's promise.
+    let names = unsafe { Out::new(names) };
     answer(names, || {
         // SAFETY: the caller's promise.
         let prefix = unsafe { text(prefix, "prefix")? }.unwrap_or_default();

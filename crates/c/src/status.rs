@@ -3,8 +3,8 @@
 use std::{
     cell::RefCell,
     ffi::{CString, c_char},
-    mem::MaybeUninit,
     panic::{AssertUnwindSafe, catch_unwind},
+    ptr::NonNull,
 };
 
 use moorings_client::{self as client, ErrorKind};
@@ -114,17 +114,30 @@ pub fn guard(call: impl FnOnce() -> Result<()>) -> moorings_status {
     error.status
 }
 
-/// Runs the body of an exported function that has a result.
-pub fn answer<T: Default>(
-    result: Option<&mut MaybeUninit<T>>,
-    call: impl FnOnce() -> Result<T>,
-) -> moorings_status {
-    guard(|| {
-        let result = result.ok_or_else(|| refused("the pointer for the result is null"))?;
-        let result = result.write(T::default());
-        *result = call()?;
+/// Where a result goes. It is no `&mut`, because the call's arguments may lie there too.
+pub struct Out<T>(Option<NonNull<T>>);
+
+impl<T> Out<T> {
+    /// # Safety
+    /// `result` must be null, or valid for writing until the end of the call.
+    pub unsafe fn new(result: *mut T) -> Self {
+        Self(NonNull::new(result))
+    }
+}
+
+/// Runs the body of an exported function that has a result, and only then writes that, or zeros.
+pub fn answer<T: Default>(result: Out<T>, call: impl FnOnce() -> Result<T>) -> moorings_status {
+    let Some(result) = result.0 else {
+        return guard(|| Err(refused("the pointer for the result is null")));
+    };
+    let mut value = T::default();
+    let status = guard(|| {
+        value = call()?;
         Ok(())
-    })
+    });
+    // SAFETY: the promise to `Out::new`.
+    unsafe { result.write(value) };
+    status
 }
 
 #[cfg(test)]
@@ -133,10 +146,11 @@ mod tests {
 
     #[test]
     fn a_panic_becomes_a_code_and_a_message() {
-        let mut result = MaybeUninit::new(7u64);
-        assert_eq!(answer(Some(&mut result), || panic!("on purpose")), MOORINGS_INTERNAL);
-        // SAFETY: it was made with a value.
-        assert_eq!(unsafe { result.assume_init() }, 0);
+        let mut result = 7u64;
+        // SAFETY: it outlives the call.
+        let out = unsafe { Out::new(&mut result) };
+        assert_eq!(answer(out, || panic!("on purpose")), MOORINGS_INTERNAL);
+        assert_eq!(result, 0);
         assert!(LAST_ERROR.take().to_str().unwrap().contains("bug"));
     }
 }

@@ -1,16 +1,13 @@
 //! Putting, fetching and letting go.
 
-use std::{
-    ffi::{CStr, c_char, c_void},
-    mem::MaybeUninit,
-};
+use std::ffi::{CStr, c_char, c_void};
 
 use moorings_client::{Buffer, Slab, Value};
 
 use crate::{
     arguments::{c_string, items, required, wait, workers},
     layout::{MOORINGS_MAX_RANK, moorings_layout},
-    status::{answer, guard, moorings_status, refused},
+    status::{Out, answer, guard, moorings_status, refused},
     tables::{moorings_handle, moorings_id, moorings_pin, moorings_worker},
 };
 
@@ -51,7 +48,7 @@ pub unsafe extern "C" fn moorings_put(
     layout: Option<&moorings_layout>,
     site: *const c_char,
     timeout: f64,
-    handle: Option<&mut MaybeUninit<moorings_handle>>,
+    handle: *mut moorings_handle,
 ) -> moorings_status {
     // SAFETY: the caller's promise.
     unsafe { moorings_put_to(worker, data, layout, std::ptr::null(), 0, site, timeout, handle) }
@@ -68,8 +65,10 @@ pub unsafe extern "C" fn moorings_put_to(
     to_count: usize,
     site: *const c_char,
     timeout: f64,
-    handle: Option<&mut MaybeUninit<moorings_handle>>,
+    handle: *mut moorings_handle,
 ) -> moorings_status {
+    // SAFETY: the caller's promise.
+    let handle = unsafe { Out::new(handle) };
     answer(handle, || {
         // SAFETY: the caller's promise.
         let to = unsafe { workers(to, to_count)? };
@@ -85,29 +84,35 @@ pub unsafe extern "C" fn moorings_put_to(
 
 /// The value's type and shape, without a fetch. MOORINGS_REFUSED if only Python can read it.
 #[unsafe(no_mangle)]
-pub extern "C" fn moorings_describe(
+pub unsafe extern "C" fn moorings_describe(
     handle: moorings_handle,
-    layout: Option<&mut MaybeUninit<moorings_layout>>,
+    layout: *mut moorings_layout,
 ) -> moorings_status {
+    // SAFETY: the caller's promise.
+    let layout = unsafe { Out::new(layout) };
     answer(layout, || moorings_layout::of(&*handle.get()?))
 }
 
 /// The value's id, as `moorings why` takes it.
 #[unsafe(no_mangle)]
-pub extern "C" fn moorings_value_id(
+pub unsafe extern "C" fn moorings_value_id(
     handle: moorings_handle,
-    id: Option<&mut MaybeUninit<moorings_id>>,
+    id: *mut moorings_id,
 ) -> moorings_status {
+    // SAFETY: the caller's promise.
+    let id = unsafe { Out::new(id) };
     answer(id, || Ok(moorings_id::new(&handle.get()?.id())))
 }
 
 /// The whole value, with no copy once it is on this host. Unpin it after its last use.
 #[unsafe(no_mangle)]
-pub extern "C" fn moorings_fetch(
+pub unsafe extern "C" fn moorings_fetch(
     handle: moorings_handle,
     timeout: f64,
-    array: Option<&mut MaybeUninit<moorings_array>>,
+    array: *mut moorings_array,
 ) -> moorings_status {
+    // SAFETY: the caller's promise.
+    let array = unsafe { Out::new(array) };
     answer(array, || {
         let handle = handle.get()?;
         let layout = moorings_layout::of(&handle)?;
@@ -118,13 +123,15 @@ pub extern "C" fn moorings_fetch(
 /// Moves only the part from `start` up to, but not including, `stop`, along the axis that varies
 /// slowest: the first in C order, and the last in Fortran order. Unpin it after its last use.
 #[unsafe(no_mangle)]
-pub extern "C" fn moorings_fetch_slice(
+pub unsafe extern "C" fn moorings_fetch_slice(
     handle: moorings_handle,
     start: u64,
     stop: u64,
     timeout: f64,
-    array: Option<&mut MaybeUninit<moorings_array>>,
+    array: *mut moorings_array,
 ) -> moorings_status {
+    // SAFETY: the caller's promise.
+    let array = unsafe { Out::new(array) };
     answer(array, || {
         let handle = handle.get()?;
         let whole = moorings_layout::of(&handle)?;
@@ -149,8 +156,10 @@ pub unsafe extern "C" fn moorings_fetch_slab(
     stop: *const u64,
     step: *const u64,
     timeout: f64,
-    array: Option<&mut MaybeUninit<moorings_array>>,
+    array: *mut moorings_array,
 ) -> moorings_status {
+    // SAFETY: the caller's promise.
+    let array = unsafe { Out::new(array) };
     answer(array, || {
         let handle = handle.get()?;
         let whole = moorings_layout::of(&handle)?;

@@ -2,7 +2,6 @@
 
 use std::{
     ffi::{CString, OsStr, c_char},
-    mem::MaybeUninit,
     os::unix::ffi::OsStrExt,
     path::Path,
     ptr,
@@ -12,7 +11,7 @@ use moorings_client::{ErrorKind, To, Wait, Worker};
 
 use crate::{
     arguments::{c_string, lendable, required, text, wait},
-    status::{answer, guard, moorings_status},
+    status::{Out, answer, guard, moorings_status},
     tables::{moorings_id, moorings_pin, moorings_worker},
 };
 
@@ -45,8 +44,10 @@ pub unsafe extern "C" fn moorings_connect(
     address: *const c_char,
     name: *const c_char,
     timeout: f64,
-    worker: Option<&mut MaybeUninit<moorings_worker>>,
+    worker: *mut moorings_worker,
 ) -> moorings_status {
+    // SAFETY: the caller's promise.
+    let worker = unsafe { Out::new(worker) };
     answer(worker, || {
         // SAFETY: the caller's promise.
         let (address, name) = unsafe { (path(address), text(name, "name")?) };
@@ -61,8 +62,10 @@ pub unsafe extern "C" fn moorings_take_over(
     address: *const c_char,
     name: *const c_char,
     timeout: f64,
-    worker: Option<&mut MaybeUninit<moorings_worker>>,
+    worker: *mut moorings_worker,
 ) -> moorings_status {
+    // SAFETY: the caller's promise.
+    let worker = unsafe { Out::new(worker) };
     answer(worker, || {
         // SAFETY: the caller's promise.
         let (address, name) = unsafe { (path(address), text(name, "name")?) };
@@ -98,16 +101,18 @@ pub unsafe extern "C" fn moorings_watch(
 
 /// The live workers, this one included. A silent host is left out.
 #[unsafe(no_mangle)]
-pub extern "C" fn moorings_workers(
+pub unsafe extern "C" fn moorings_workers(
     worker: moorings_worker,
     timeout: f64,
-    list: Option<&mut MaybeUninit<moorings_worker_list>>,
+    list: *mut moorings_worker_list,
 ) -> moorings_status {
     /// The list, and the strings that it points to.
     struct Lender(Vec<moorings_worker_info>, Vec<CString>);
     // SAFETY: it owns all that it points to, and is only ever dropped.
     unsafe impl Send for Lender {}
 
+    // SAFETY: the caller's promise.
+    let list = unsafe { Out::new(list) };
     answer(list, || {
         let mut lender = Lender(Vec::new(), Vec::new());
         for info in worker.get()?.workers(wait(timeout))? {
@@ -126,10 +131,12 @@ pub extern "C" fn moorings_workers(
 
 /// The id by which others can address this worker.
 #[unsafe(no_mangle)]
-pub extern "C" fn moorings_worker_id(
+pub unsafe extern "C" fn moorings_worker_id(
     worker: moorings_worker,
-    id: Option<&mut MaybeUninit<moorings_id>>,
+    id: *mut moorings_id,
 ) -> moorings_status {
+    // SAFETY: the caller's promise.
+    let id = unsafe { Out::new(id) };
     answer(id, || Ok(moorings_id::new(worker.get()?.id())))
 }
 

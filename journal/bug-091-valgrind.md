@@ -1,0 +1,12 @@
+# Bug 91: `moorings_connect` crashed under valgrind
+
+**How it showed.** A program that only connected died of SIGSEGV.
+
+**Cause.** rustix asked the kernel where the vDSO is, and valgrind had unmapped it.
+
+**Fix.** rustix's `use-libc-auxv` feature asks the C library, which valgrind has told.
+
+**Cost.** The tests need valgrind.
+
+**Test.** `test_a_program_can_be_checked_with_valgrind` in `tests/test_c.py`. The bug needs Linux 6.4 or later
+to show.

@@ -269,3 +269,50 @@ def test_a_value_two_containers_deep_outlives_all_their_keepers(start, connect, 
         Saved(unwrapped(outer, 2), saved.seed).check()
     outer.drop()
     await_empty(holder)
+
+
+class Compressed:
+    """Pickles its own state."""
+
+    def __init__(self, sst):
+        self.sst = sst
+
+    def __getstate__(self):
+        return zlib.compress(pickle.dumps(self.sst))
+
+    def __setstate__(self, state):
+        self.sst = pickle.loads(zlib.decompress(state))
+
+
+class Lazy(Compressed):
+    def __setstate__(self, state):
+        self.load = lambda: pickle.loads(zlib.decompress(state))
+
+
+@pytest.mark.parametrize("extra", [None, lambda: 1], ids=["by name", "with definitions"])
+@pytest.mark.parametrize("is_carried", [False, True], ids=["listed", "carried"])
+def test_a_handle_in_an_inner_pickle_is_held_for_every_load(start, connect, extra, is_carried):
+    a, b = (connect(node) for node in start(2).nodes)
+    with a.put(b"tide") as handle:
+        if is_carried:
+            handle.fetch()
+        state = Compressed(Compressed(handle)), extra
+        container, ticket = a.put(state), a.dumps(state, reusable=True)
+        a.publish("state", state)
+    for load in container.fetch, lambda: b.loads(ticket), lambda: b.lookup("state"):
+        for _ in range(2):
+            with load()[0].sst.sst as loaded:
+                assert loaded.fetch() == b"tide"
+    container.drop()
+    a.cancel(ticket)
+    a.unpublish("state")
+    await_empty(a)
+
+
+def test_an_inner_pickle_that_is_loaded_late_works_in_a_message_and_otherwise_says_why(a, b):
+    with a.put(b"tide") as handle:
+        a.send("b", Lazy(handle))
+        container = a.put(Lazy(handle))
+    assert b.recv(timeout=10).body.load().fetch() == b"tide"
+    with pytest.raises(moorings.BadHandle, match="__setstate__"):
+        container.fetch().load()

@@ -1,16 +1,25 @@
 """Pickles whose handles travel beside them, and so need no ticket."""
 
 import contextlib
+import copy
 import io
 import itertools
 import pickle
 import sys
 from collections.abc import Iterable, Iterator
+from contextvars import ContextVar, copy_context
 from typing import Any
 
 from . import _notebook
 from ._native import Collector, Handle
-from .errors import Refused
+from .errors import BadHandle, Refused
+
+# An object may pickle its own state, in `__getstate__`. The handles in such an inner pickle go
+# beside the outer one too, as a ticket would be spent by the first load. These are the lists of
+# handles for the outer pickle that is being written, and for the one that is being read. They
+# are set in a copy of the context, so that not even Ctrl-C can leave them set.
+_writing: ContextVar[list[Handle] | None] = ContextVar("writing", default=None)
+_reading: ContextVar[list[Handle] | None] = ContextVar("reading", default=None)
 
 
 # Not every Python lets these hooks be set on the base classes.
@@ -127,6 +136,20 @@ def dump(
     value: object, buffers: list[pickle.PickleBuffer] | None = None
 ) -> tuple[bytes, list[Handle]]:
     """Given a list, it keeps arrays out of band and adds them to that."""
+    inner: list[Handle] = []
+    data, handles = copy_context().run(_dump, value, buffers, inner)
+    return data, handles + inner[::-1]
+
+
+def dump_message(body: object) -> tuple[bytes, list[Handle]]:
+    """A message is loaded once, so inner pickles keep their tickets, and can be loaded later."""
+    return copy_context().run(_dump, body, None, None)
+
+
+def _dump(
+    value: object, buffers: list[pickle.PickleBuffer] | None, inner: list[Handle] | None
+) -> tuple[bytes, list[Handle]]:
+    _writing.set(inner)
     file, collector = io.BytesIO(), Collector()
     pickler = Pickler.__new__(BodyPickler if buffers is None else ValuePickler)
     pickler.persistent_id = collector.persistent_id  # type: ignore[method-assign]
@@ -166,14 +189,30 @@ def pickling_module() -> str:
 
 
 def instead_of_ticket(handle: Handle) -> Any:
-    """How to reduce a handle for a library that would never load its ticket. Otherwise None."""
+    """How to reduce a handle whose ticket would never be loaded, or many times. Otherwise None."""
     module = pickling_module()
     if module in ("numpy.lib.format", "numpy.lib._format_impl"):
         raise Refused(
             f"NumPy would save a ticket for {handle.id} and none of its data, as its handle is "
             "inside an object; use numpy.savez(path, **handles), or save what fetch() returns"
         )
-    return (tuple, (("moorings.Handle", handle.id),)) if module == "dask.tokenize" else None
+    if module == "dask.tokenize":
+        return tuple, (("moorings.Handle", handle.id),)
+    if (inner := _writing.get()) is None:
+        return None
+    inner.append(copy.copy(handle))
+    return load_inner_handle, (handle.id, len(inner) - 1)
+
+
+def load_inner_handle(value_id: str, index: int) -> Handle:
+    """What a handle in an inner pickle calls. These handles come last, and in reverse."""
+    for handles, at in (_reading.get(), -1 - index), (_writing.get(), index):
+        if handles and index < len(handles) and handles[at].id == value_id:
+            return copy.copy(handles[at])
+    raise BadHandle(
+        f"the handle to {value_id} was pickled as part of an object that Moorings stored, and can "
+        "be loaded only while that is; unpickle it in `__setstate__`, or use worker.dumps for it"
+    )
 
 
 def strings_in(data: bytes) -> Iterator[bytes]:
@@ -194,8 +233,10 @@ def load(data: bytes | memoryview, handles: list[Handle], buffers: Iterable[Any]
     unpickler = Unpickler.__new__(Unpickler)
     unpickler.persistent_load = handles.__getitem__  # type: ignore[method-assign, assignment]
     Unpickler.__init__(unpickler, io.BytesIO(data), buffers=buffers)
+    context = copy_context()
+    context.run(_reading.set, handles)
     try:
-        return unpickler.load()
+        return context.run(unpickler.load)
     except BaseException:
         # Or they would last as long as the traceback.
         for handle in handles:

@@ -75,7 +75,7 @@ impl AsyncWorker {
         timeout: Option<f64>,
     ) -> PyResult<Option<Call>> {
         let (py, worker, tag) = (body.py(), self.worker(), tag.map(message::tag).transpose()?);
-        let (addressee, (bytes, handles)) = (addressee(to)?, body::encode(body)?);
+        let (addressee, (bytes, handles)) = (addressee(to)?, body::encode_message(body)?);
         let try_send = |handles: &[&client::Handle]| {
             worker.try_send(addressee, tag.as_ref(), &bytes, handles).map_err(raise)
         };

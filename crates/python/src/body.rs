@@ -14,14 +14,25 @@ const PICKLE: u8 = PLAIN + 1;
 /// Room for a typical body, so that it takes one allocation.
 const USUAL_BYTES: usize = 512;
 
-pub fn encode<'py>(body: &Bound<'py, PyAny>) -> PyResult<(Vec<u8>, Vec<Bound<'py, Handle>>)> {
-    static DUMP: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+type Encoded<'py> = (Vec<u8>, Vec<Bound<'py, Handle>>);
+
+/// For a ticket or a published name, which may be loaded many times.
+pub fn encode<'py>(body: &Bound<'py, PyAny>) -> PyResult<Encoded<'py>> {
+    encode_with(body, "dump")
+}
+
+pub fn encode_message<'py>(body: &Bound<'py, PyAny>) -> PyResult<Encoded<'py>> {
+    encode_with(body, "dump_message")
+}
+
+/// `dump` names the function of `moorings._pickling` for what is not plain.
+fn encode_with<'py>(body: &Bound<'py, PyAny>, dump: &str) -> PyResult<Encoded<'py>> {
     let mut bytes = Vec::with_capacity(USUAL_BYTES);
     bytes.push(PLAIN);
     if let Some(handles) = plain::encode(body, &mut bytes)? {
         return Ok((bytes, handles));
     }
-    let dump = DUMP.import(body.py(), "moorings._pickling", "dump")?;
+    let dump = body.py().import("moorings._pickling")?.getattr(dump)?;
     let (pickle, handles): (Bound<PyAny>, _) = dump.call1((body,))?.extract()?;
     Ok(([&[PICKLE], Borrowed::new(&pickle)?.bytes()].concat(), handles))
 }

@@ -91,7 +91,7 @@ impl Worker {
     ) -> PyResult<()> {
         let (py, to, tag) = (body.py(), addressee(to)?, tag.map(message::tag).transpose()?);
         let tag = tag.as_ref();
-        let (bytes, handles) = body::encode(body)?;
+        let (bytes, handles) = body::encode_message(body)?;
         with_own(py, &self.worker, &handles, timeout, |handles| {
             if self.worker.try_send(to, tag, &bytes, handles).map_err(raise)? {
                 return Ok(());

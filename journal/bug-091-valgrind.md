@@ -6,7 +6,8 @@
 
 **Fix.** rustix's `use-libc-auxv` feature asks the C library, which valgrind has told.
 
-**Cost.** The tests need valgrind.
+**Cost.** The tests need valgrind. It refuses very large mappings, so with a store of about 20 GB
+`moorings_connect` gives an error there: check a program against a small node.
 
 **Test.** `test_a_program_can_be_checked_with_valgrind` in `tests/test_c.py`. The bug needs Linux 6.4 or later
 to show.

@@ -133,9 +133,11 @@ def test_a_deadline_that_has_passed_is_no_wait_for_ever(tools, peer, cluster):
     tools.run(peer, "late", node=cluster.nodes[2])
 
 
-def test_a_program_can_be_checked_with_valgrind(tools, peer, cluster, a):
+def test_a_program_can_be_checked_with_valgrind(tools, peer, start, connect):
     need("valgrind")
-    tools.run("valgrind", "--quiet", "--tool=none", peer, "types", node=cluster.nodes[2])
+    cluster = start(2, memory="64MiB")  # valgrind has few addresses to give.
+    a = connect(cluster.nodes[0], "a")
+    tools.run("valgrind", "--quiet", "--tool=none", peer, "types", node=cluster.nodes[1])
     assert a.recv(timeout=60).body.shape == (2, 3)
 
 

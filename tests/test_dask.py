@@ -403,8 +403,8 @@ def test_a_published_dataset_holds_its_handles_for_every_reader(client, a):
         both = client.get_dataset("both")
         assert is_right(both["u"][0], 2) and is_right(both["v"].handle, 3)
         del both
-    with pytest.raises(KeyError):
-        client.publish_dataset(sst=make(4))
+    with make(4) as refused, pytest.raises(KeyError):
+        client.publish_dataset(sst=refused)
     client.publish_dataset(make(5), name="sst", override=True)
     client.unpublish_dataset("sst")
     client.unpublish_dataset("both")

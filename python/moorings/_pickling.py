@@ -6,12 +6,14 @@ import io
 import itertools
 import pickle
 import sys
+import threading
 from collections.abc import Iterable, Iterator
 from contextvars import ContextVar, copy_context
+from types import FrameType, TracebackType
 from typing import Any
 
 from . import _notebook
-from ._native import Collector, Handle
+from ._native import Collector, Handle, Unpickling
 from .errors import BadHandle, Refused
 
 # An object may pickle its own state, in `__getstate__`. The handles in such an inner pickle go
@@ -20,6 +22,8 @@ from .errors import BadHandle, Refused
 # are set in a copy of the context, so that not even Ctrl-C can leave them set.
 _writing: ContextVar[list[Handle] | None] = ContextVar("writing", default=None)
 _reading: ContextVar[list[Handle] | None] = ContextVar("reading", default=None)
+
+LOAD_HANDLE = Unpickling()
 
 
 # Not every Python lets these hooks be set on the base classes.
@@ -213,6 +217,36 @@ def load_inner_handle(value_id: str, index: int) -> Handle:
         f"the handle to {value_id} was pickled as part of an object that Moorings stored, and can "
         "be loaded only while that is; unpickle it in `__setstate__`, or use worker.dumps for it"
     )
+
+
+def calling_line() -> tuple[int, int, int]:
+    """The thread, the code and the instruction that have called the unpickler which is at work."""
+    frame = sys._getframe().f_back
+    while frame and frame.f_globals.get("__name__") == "pickle":
+        frame = frame.f_back
+    return threading.get_ident(), *((id(frame.f_code), frame.f_lasti) if frame else (0, 0))
+
+
+def is_running(line: tuple[int, int, int]) -> bool:
+    thread, code, instruction = line
+    is_own = thread == threading.get_ident()
+    frame: FrameType | None = sys._getframe(0).f_back if is_own else sys._current_frames().get(thread)
+    while frame and (id(frame.f_code), frame.f_lasti) != (code, instruction):
+        frame = frame.f_back
+    return frame is not None
+
+
+def passes_through_handler(traceback: TracebackType | None) -> bool:
+    """A signal's handler is told apart by its argument: the frame that it has interrupted."""
+    while traceback:
+        frame, traceback = traceback.tb_frame, traceback.tb_next
+        code = frame.f_code
+        for name in code.co_varnames[: code.co_argcount + code.co_kwonlyargcount + 1]:
+            value = frame.f_locals.get(name)
+            arguments = value if type(value) is tuple else (value,)
+            if frame.f_back and any(argument is frame.f_back for argument in arguments):
+                return True
+    return False
 
 
 def strings_in(data: bytes) -> Iterator[bytes]:

@@ -243,10 +243,16 @@ def connect(
     reach the worker by its `name`, which belongs to one live worker at a time. With `replace`, it
     is taken at once from whoever has it. That worker stays in the cluster, without a name.
     """
+    worker = None
     try:
-        return _remember(Worker(address, name, timeout, replace))
+        worker = Worker(address, name, timeout, replace)
+        return _remember(worker)
     except Unavailable:
         _mention_local_cluster(address)
+        raise
+    except BaseException:
+        if worker:
+            worker.close()
         raise
 
 
@@ -286,30 +292,3 @@ def _current_worker(last_resort: str | None) -> Worker:
             except Unavailable:
                 continue
         return connect(last)
-
-
-class _EarlierLoads:
-    """Unpickled as a new list. Pickle makes each object once, so one pickle's handles share it."""
-
-    def __reduce__(self) -> tuple[type, tuple[()]]:
-        return list, ()
-
-
-EARLIER_LOADS = _EarlierLoads()
-
-
-def load_handle(
-    ticket: bytes, makers_address: str, earlier: list[tuple[Worker, bytes, Handle]]
-) -> Handle:
-    """What a pickled handle calls. A spawned child knows of no node but its parent's."""
-    worker = _current_worker(makers_address)
-    try:
-        handle: Handle = worker._load_pickled(ticket)
-    except (Unavailable, KeyboardInterrupt):
-        # The pickle's earlier handles are about to be dropped, and a retry needs their values.
-        for loader, spent, loaded in earlier:
-            if not loaded.dropped:
-                loader._unload(spent)
-        raise
-    earlier.append((worker, ticket, handle))
-    return handle

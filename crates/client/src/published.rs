@@ -196,7 +196,7 @@ impl Worker {
             return Ok(());
         }
         let ticket = Ticket { id: edition.0, kind: TicketKind::Reusable, handles: handles.into() };
-        let load = self.session().start(|| Ok(Call::Load { ticket, required: 0 }))?;
+        let load = self.session().start(|| Ok(Call::Load { ticket, required: 0, ttl: None }))?;
         let mut load = load.or_undo(Undo::Drop(handles.into()));
         while !load.is_answered_within(LOOK_AGAIN_AFTER, WHAT, wait)? {
             match self.current_edition(name, Duration::ZERO, wait.for_at_most(LOOK_AGAIN_AFTER)) {

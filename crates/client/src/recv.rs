@@ -1,15 +1,16 @@
 //! Receiving messages: taking the oldest that matches, and setting the others aside.
 
-use std::{mem::take, ops::Deref};
+use std::{iter::from_fn, mem::take, ops::Deref};
 
-use moorings_ipc::{Call, Delivery, Outcome};
-use moorings_types::{self as protocol, WorkerId};
+use moorings_ipc::{Call, Delivery, Outcome, Request};
+use moorings_types::{self as protocol, Handles, WorkerId};
 use smallvec::SmallVec;
 
 use crate::{
     Buffer, ErrorKind, Handle, Result, Select, Tag, Wait, Worker,
     envelope::Envelope,
     error::nonsense,
+    handle::{labels_of, pack_nests},
     session::{Content, Filter, Inbox, Letter, Place, Rank},
 };
 
@@ -20,6 +21,7 @@ pub struct Message {
     pub tag: Option<Tag>,
     pub body: Body,
     pub handles: Vec<Handle>,
+    place: Place,
 }
 
 /// A message's bytes. Long ones stay in shared memory.
@@ -70,17 +72,41 @@ impl Worker {
     pub fn recv_many(&self, max: usize, wait: Wait) -> Result<Vec<Message>> {
         let mut messages = vec![self.recv(wait)?];
         let mut inbox = self.session().inbox();
-        while messages.len() < max {
-            match self.look(&mut inbox, Some(&Filter::default())) {
-                Ok(Look::Found(message)) => messages.push(message),
-                Ok(_) => break,
-                Err(error) => {
-                    inbox.failure = Some(error);
-                    break;
-                }
-            }
-        }
+        let more = from_fn(|| self.look_further(&mut inbox, &Filter::default()));
+        messages.extend(more.take(max.saturating_sub(1)));
         Ok(messages)
+    }
+
+    /// For a caller who has messages to return, and so can't report a failure. It stops short of a
+    /// long message, whose loss is for the next call that wants it to hear of.
+    pub(crate) fn look_further(&self, inbox: &mut Inbox, wanted: &Filter) -> Option<Message> {
+        if inbox.aside.oldest(wanted).is_some_and(|place| inbox.aside.is_wrapped(place)) {
+            return None;
+        }
+        match self.look(inbox, Some(wanted)) {
+            Ok(Look::Found(message)) => return Some(message),
+            Ok(_) => {}
+            Err(error) => inbox.failure = Some(error),
+        }
+        None
+    }
+
+    /// Makes a message that could not be given to the program the next to be received, as it was.
+    pub fn put_back(&self, message: Message) -> Result<()> {
+        let Message { sender, tag, body, handles: outer, place } = message;
+        let (session, nests) = (self.session(), pack_nests(&outer)?);
+        let mut handles = Handles::new();
+        session.request(|outbox| {
+            for handle in outer.iter().map(Handle::held).chain(nests.held.iter().copied().map(Ok)) {
+                handles.push(handle?);
+            }
+            handles.iter().try_for_each(|&held| outbox.push(&Request::Duplicate(held), false))
+        })?;
+        let content = Content::Inline([&nests.graph, &labels_of(&outer), &*body].concat());
+        let letter = Letter { sender, tag, handles, has_nests: !nests.held.is_empty(), content };
+        session.inbox().aside.put_back(place, letter);
+        session.shared.wake_all();
+        Ok(())
     }
 
     /// Reads the ring once at most, so that a flood can't keep it from returning. With nothing
@@ -134,7 +160,8 @@ impl Worker {
             if is_match && !is_wrapped {
                 let (handles, body) = self.adopt(&handles, bytes, has_nests)?;
                 let body = Body(Bytes::Copied(SmallVec::from_slice(body)));
-                return Ok(Look::Found(Message { sender, tag, body, handles }));
+                let place = inbox.aside.next_place();
+                return Ok(Look::Found(Message { sender, tag, body, handles, place }));
             }
             let content = match is_wrapped.then(|| handles.pop()).flatten() {
                 Some(wrapper) => Content::Wrapped { wrapper, fetch: None },
@@ -186,7 +213,7 @@ impl Worker {
             Bytes::Copied(bytes) => Bytes::Copied(SmallVec::from_slice(&bytes[start..])),
             Bytes::Pinned { buffer, .. } => Bytes::Pinned { buffer, start },
         });
-        Ok(Look::Found(Message { sender, tag, body, handles }))
+        Ok(Look::Found(Message { sender, tag, body, handles, place }))
     }
 
     /// Takes the letter's content, if that is at hand. If not, asks the node for it.

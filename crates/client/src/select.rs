@@ -64,17 +64,28 @@ impl Worker {
     /// that, use [`Self::recv_selected`] with no time to wait.
     #[inline]
     pub fn try_recv(&self, select: Select) -> Result<Option<Message>> {
+        let Some(filter) = self.filter_at_hand(select)? else { return Ok(None) };
+        match self.look(&mut self.session().inbox(), Some(&filter))? {
+            Look::Found(message) => Ok(Some(message)),
+            _ => Ok(None),
+        }
+    }
+
+    /// The same for a caller who has messages to return. Any failure is left for a later call.
+    pub fn try_recv_more(&self, select: Select) -> Option<Message> {
+        let filter = self.filter_at_hand(select).ok()??;
+        self.look_further(&mut self.session().inbox(), &filter)
+    }
+
+    #[inline]
+    fn filter_at_hand(&self, select: Select) -> Result<Option<Filter>> {
         let session = self.session();
         session.check()?;
         let sender = select.sender.map(|to| self.known_sender(to)).transpose()?;
         if !session.has_lease() || sender == Some(None) {
             return Ok(None);
         }
-        let filter = Filter { sender: sender.flatten(), tag: select.tag.cloned() };
-        match self.look(&mut session.inbox(), Some(&filter))? {
-            Look::Found(message) => Ok(Some(message)),
-            _ => Ok(None),
-        }
+        Ok(Some(Filter { sender: sender.flatten(), tag: select.tag.cloned() }))
     }
 
     fn await_match(

@@ -14,7 +14,7 @@ use crate::{
     envelope::Envelope,
     handle::{labels_of, pack_nests},
     nest::Packed,
-    session::{Outbox, Step},
+    session::{Outbox, Position, Step},
 };
 
 /// This many handles and the longest inline body are sure to fit in the ring together.
@@ -32,8 +32,11 @@ struct Parcel<'a> {
 /// What became of a message that was offered to the ring.
 enum Offer {
     Sent,
-    /// It will be sent, but is too long to be in the ring all at once.
-    Started,
+    /// It is too long to be in the ring all at once.
+    Started {
+        end: Position,
+        last_unflushed: Option<u64>,
+    },
     NoRoom,
     MustWrap,
 }
@@ -41,6 +44,7 @@ enum Offer {
 impl Worker {
     /// Hands `body` and `handles` to another worker. The sender keeps its own handles, and may drop
     /// them or exit at once. Waits only for a name that is not yet known, or for a slow receiver.
+    /// If it fails, nothing has been sent.
     pub fn send<'a>(
         &self,
         to: impl Into<To<'a>>,
@@ -84,6 +88,7 @@ impl Worker {
                 if is_throttled {
                     return Ok(Step::Await(session.shared.notice_signal()));
                 }
+                wait.check_interrupted("the receiver to catch up")?;
                 match self.offer(to, parcel, wrapper.as_ref())? {
                     Offer::NoRoom => return Ok(Step::Await(session.shared.room_signal())),
                     Offer::MustWrap => wrapper = Some(self.wrap_body(parcel, wait)?),
@@ -92,13 +97,44 @@ impl Worker {
             }
         })?;
         match offer {
-            // Running out of time now is no failure, because the message will still be sent.
-            Offer::Started => match session.await_empty_outbox(wait) {
-                Err(error) if error.kind != ErrorKind::Timeout => Err(error),
-                _ => Ok(()),
-            },
+            Offer::Started { end, last_unflushed } => {
+                self.finish_sending(to, end, last_unflushed, wait)
+            }
             _ => Ok(()),
         }
+    }
+
+    /// Writes the rest of a long message into the ring, where it outlives this process, or else
+    /// withdraws it.
+    fn finish_sending(
+        &self,
+        to: WorkerId,
+        end: Position,
+        last_unflushed: Option<u64>,
+        wait: Wait,
+    ) -> Result<()> {
+        const WHAT: &str = "the node to take a message";
+        let session = self.session();
+        let written = session.wait_for(WHAT, wait.with_grace(), || {
+            wait.check_interrupted(WHAT)?;
+            session.request(|outbox| {
+                outbox.drain();
+                Ok(match outbox.has_written(end) {
+                    true => Step::Ready(()),
+                    false => Step::Await(session.shared.room_signal()),
+                })
+            })
+        });
+        session.with_outbox(|outbox| {
+            if !outbox.withdraw_long_message(end) {
+                return if outbox.was_cut_off() { session.check() } else { Ok(()) };
+            }
+            // The next message must say the sender's name, if this one was to.
+            if last_unflushed.is_none() {
+                outbox.unflushed.remove(&to);
+            }
+            written
+        })
     }
 
     /// Sends if that needs no waiting, and there are no nests to pack. `false` means that nothing
@@ -220,10 +256,13 @@ fn offer_encoded(
     if let Some(wrapper) = wrapper {
         held.push(wrapper.held()?);
     }
-    if !outbox.offer(&Request::Send { to, handles: held, body })? {
+    if !outbox.offer(&Request::Send { to, handles: held, body, is_withdrawn: false })? {
         return Ok(Offer::NoRoom);
     }
     outbox.messages += 1;
-    outbox.unflushed.insert(to, outbox.messages);
-    Ok(if outbox.is_empty() { Offer::Sent } else { Offer::Started })
+    let last_unflushed = outbox.unflushed.insert(to, outbox.messages);
+    Ok(match outbox.is_empty() {
+        true => Offer::Sent,
+        false => Offer::Started { end: outbox.begin_long_message(), last_unflushed },
+    })
 }

@@ -4,8 +4,8 @@
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
-use moorings_ipc::Call;
-use moorings_types::{ClusterId, Ticket, TicketId, TicketKind, WorkerId};
+use moorings_ipc::{Call, Request};
+use moorings_types::{CallId, ClusterId, Ticket, TicketId, TicketKind, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -26,6 +26,42 @@ pub struct Terms<'a> {
     /// The ticket lasts through any number of loads, until it is cancelled or its maker is gone.
     pub reusable: bool,
     pub ttl: Option<Duration>,
+}
+
+/// What [`Worker::begin_load`] gives.
+pub struct Loaded<'a> {
+    pub payload: &'a [u8],
+    pub handles: Vec<Handle>,
+    pub receipt: Receipt,
+}
+
+/// A load that is not yet final. If this is dropped, or its worker ends, the ticket is as it was.
+pub struct Receipt(Option<(Worker, CallId)>);
+
+impl Receipt {
+    /// Makes the load final, unless the worker has ended.
+    pub fn keep(mut self) -> Result<()> {
+        self.settle(true)
+    }
+
+    /// Fails if the worker has ended, which took the load back.
+    pub fn check(&self) -> Result<()> {
+        self.0.as_ref().map_or(Ok(()), |(worker, _)| worker.check())
+    }
+
+    fn settle(&mut self, is_kept: bool) -> Result<()> {
+        let Some((worker, load)) = self.0.take() else { return Ok(()) };
+        worker.session().request(|outbox| {
+            outbox.push(&Request::Settle { load, is_kept }, true)?;
+            if outbox.was_cut_off() { worker.check() } else { Ok(()) }
+        })
+    }
+}
+
+impl Drop for Receipt {
+    fn drop(&mut self) {
+        let _ = self.settle(false);
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -125,60 +161,51 @@ impl Worker {
         Ok(Envelope { cluster, ticket, outer, reusable_by, ttl, labels, payload }.seal())
     }
 
-    /// The payload, and a new handle for each that the ticket was made with.
+    /// The payload, and a new handle for each that the ticket was made with. A load that fails, but
+    /// for a value that is gone, leaves the ticket as it was.
     pub fn loads<'a>(&self, data: &'a [u8], wait: Wait) -> Result<(&'a [u8], Vec<Handle>)> {
-        self.load(data, true, wait)
+        let Loaded { payload, handles, receipt } = self.begin_load(data, true, wait)?;
+        receipt.keep().map(|()| (payload, handles))
     }
 
-    /// The same for a caller with more tickets to load. A lost value fails only its own fetch, so
-    /// that those are not left unspent.
-    pub fn loads_among_others<'a>(
-        &self,
-        data: &'a [u8],
-        wait: Wait,
-    ) -> Result<(&'a [u8], Vec<Handle>)> {
-        self.load(data, false, wait)
-    }
-
-    fn load<'a>(
+    /// The same for a caller who may still fail before its program has the handles.
+    ///
+    /// Without `fails_if_lost`, a lost value fails only its own fetch. That suits a caller with more
+    /// tickets to load, which would be left unspent.
+    pub fn begin_load<'a>(
         &self,
         data: &'a [u8],
         fails_if_lost: bool,
         wait: Wait,
-    ) -> Result<(&'a [u8], Vec<Handle>)> {
+    ) -> Result<Loaded<'a>> {
         self.admit(&[], wait)?;
         let envelope = self.open_ticket(data)?;
         if !envelope.admits(self.worker_id()) {
             let (ticket, worker) = (envelope.id(), self.id());
             return Err(bad(format!("ticket {ticket} is not for {worker}; name it in dumps")));
         }
-        let held = envelope.ticket.handles.clone();
+        let (held, mut receipt) = (envelope.ticket.handles.clone(), Receipt(None));
         if !held.is_empty() {
-            let (session, id) = (self.session(), envelope.ticket.id);
-            let undo = match envelope.ticket.kind {
-                TicketKind::Reusable => Undo::Drop(held.clone()),
-                TicketKind::Addressed(_) | TicketKind::Open => {
-                    Undo::Keep { id, handles: held.clone(), ttl: envelope.ttl }
-                }
-            };
+            let Envelope { ticket, ttl, .. } = envelope;
             let required = if fails_if_lost { envelope.outer } else { 0 };
-            let load = session.start(|| Ok(Call::Load { ticket: envelope.ticket, required }))?;
-            load.or_undo(undo).finish("a ticket to be loaded", wait)?;
-            session.notices().forget_loads(id, session);
+            let load = self.session().start(|| Ok(Call::Load { ticket, required, ttl }))?;
+            receipt.0 = Some((self.clone(), load.id()));
+            load.or_undo(Undo::Drop(held.clone())).finish("a ticket to be loaded", wait)?;
         }
         let (handles, _) = match envelope.outer < held.len() {
             true => Handle::adopt_with_nests(self, &held, envelope.labels)?,
             false => Handle::adopt_all(self, &held, envelope.labels)?,
         };
-        Ok((envelope.payload, handles))
+        Ok(Loaded { payload: envelope.payload, handles, receipt })
     }
 
-    /// Takes back a load whose handles are still held, so that it can be made again after they are
-    /// dropped. It is for a caller who needed several tickets, and could not load them all.
-    pub fn unload(&self, data: &[u8]) -> Result<()> {
-        let (session, Envelope { ticket, ttl, .. }) = (self.session(), self.open_ticket(data)?);
-        session.notices().keep_for_retry(ticket.id, ticket.handles, ttl, Undo::Nothing, session);
-        Ok(())
+    /// Cancels, without waiting, a ticket that could not be given to the program after all.
+    pub fn withdraw(&self, data: &[u8]) {
+        if let Ok(Envelope { ticket, .. }) = self.open_ticket(data)
+            && !ticket.handles.is_empty()
+        {
+            self.session().withdraw(ticket);
+        }
     }
 
     /// Makes a ticket let go of its handles.
@@ -186,9 +213,7 @@ impl Worker {
         self.admit(&[], wait)?;
         let ticket = self.open_ticket(data)?.ticket;
         if !ticket.handles.is_empty() {
-            let session = self.session();
-            session.notices().forget_loads(ticket.id, session);
-            session.call(Call::Cancel(ticket), "a ticket to be cancelled", wait)?;
+            self.session().call(Call::Cancel(ticket), "a ticket to be cancelled", wait)?;
         }
         Ok(())
     }

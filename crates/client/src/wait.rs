@@ -36,6 +36,19 @@ impl<'a> Wait<'a> {
         Self { interrupted: Some(interrupted), ..self }
     }
 
+    /// Asks now, before a step that can't be taken back.
+    pub(crate) fn check_interrupted(&self, what: &str) -> Result<()> {
+        if self.interrupted.is_some_and(|interrupted| interrupted()) {
+            let message = format!("interrupted while waiting for {what}");
+            return Err(Error::new(ErrorKind::Interrupted, message));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn without_interruptions(self) -> Self {
+        Self { interrupted: None, ..self }
+    }
+
     pub fn has_run_out(&self) -> bool {
         self.deadline.is_some_and(|deadline| awake_time() >= deadline)
     }
@@ -69,13 +82,10 @@ impl Timer<'_> {
     pub fn next_sleep(&mut self, what: &str) -> Result<Duration> {
         let now = awake_time();
         let mut sleep = Duration::from_secs(3600);
-        if let Some(interrupted) = self.wait.interrupted {
+        if self.wait.interrupted.is_some() {
             let next_check = self.next_check.get_or_insert(now + INTERRUPT_CHECK_INTERVAL);
             if now >= *next_check {
-                if interrupted() {
-                    let message = format!("interrupted while waiting for {what}");
-                    return Err(Error::new(ErrorKind::Interrupted, message));
-                }
+                self.wait.check_interrupted(what)?;
                 *next_check = now + INTERRUPT_CHECK_INTERVAL;
             }
             sleep = *next_check - now;

@@ -130,8 +130,9 @@ impl CallHandler<'_> {
                 self.workers.tally.handoffs += ticket.handles.len() as u64;
                 Waiting::Peers(Some(call))
             }
-            Call::Load { ref ticket, required } => {
+            Call::Load { ref ticket, required, ttl } => {
                 node.load(worker, id, ticket.clone(), required)?;
+                self.calls.loads.begin(key, ticket, ttl);
                 Waiting::Peers(Some(call))
             }
             Call::Cancel(ref ticket) => {
@@ -208,6 +209,7 @@ impl CallHandler<'_> {
             self.with_publications(|all, means| all.abandon_calls(|key| key.0 == worker, means));
             self.names.release(worker, self.workers.claimed_name_of(worker));
             if let Some(node) = self.host.node_mut() {
+                self.calls.loads.take_back_all_of(worker, node);
                 node.remove_worker(worker);
             }
         }
@@ -307,6 +309,9 @@ impl CallHandler<'_> {
     }
 
     fn answer(&mut self, key @ (worker, id): CallKey, answer: Result<Outcome, Failure>) {
+        if let Some(node) = self.host.node_mut() {
+            self.calls.loads.on_answer(key, answer.is_ok(), node);
+        }
         match (self.calls.close(key), self.host.node_mut(), &answer) {
             // The call made this handle for itself, so the worker holds it.
             (Some(Waiting::Part { handle, .. }), Some(node), _) => {

@@ -19,6 +19,7 @@ mod heirs;
 mod inbox;
 mod links;
 mod listener;
+mod loads;
 pub mod memory;
 mod mends;
 mod names;

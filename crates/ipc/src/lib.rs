@@ -115,6 +115,8 @@ pub enum Request<'a> {
         handles: Handles,
         #[serde(with = "serde_bytes")]
         body: &'a [u8],
+        /// The last byte of its frame, so that a message which is written in pieces can be called off.
+        is_withdrawn: bool,
     },
     Drop(Handle),
     /// Makes one more handle like this one.
@@ -146,6 +148,12 @@ pub enum Request<'a> {
     /// The caller has stopped waiting. A call that can be stopped fails with the reason why it was
     /// waiting; any other ends in its own time, and the worker lets go of what it brings.
     Abandon(CallId),
+    /// Whether the program has been given what a [`Call::Load`] brought. If not, or if the worker goes
+    /// without saying, the load is taken back. The worker drops the handles that it got by itself.
+    Settle {
+        load: CallId,
+        is_kept: bool,
+    },
 }
 
 impl Request<'_> {
@@ -193,7 +201,8 @@ pub enum Call {
     MakeTicket { ticket: Ticket, required: usize, ttl: Option<Duration> },
     /// Gives `Nothing` once the worker holds one of each of the ticket's handles. The first `required`
     /// are those that the program named. The rest are in their nests, and may have been lost.
-    Load { ticket: Ticket, required: usize },
+    /// Unless the ticket is reusable, [`Request::Settle`] must follow. `ttl` is what it was made with.
+    Load { ticket: Ticket, required: usize, ttl: Option<Duration> },
     /// Gives `Nothing` once the ticket holds nothing.
     Cancel(Ticket),
     /// Drops every handle and frees the worker's name. Gives `Nothing`.

@@ -170,7 +170,12 @@ pub enum Term {
     Open(Option<Duration>),
     /// Until its name means something else.
     Published(Arc<Label>),
+    /// It holds nothing, but is open again if each of these loads is taken back.
+    Spent(Option<Duration>, Vec<Load>),
 }
+
+/// One load of an open ticket: a worker's call.
+pub type Load = (WorkerId, CallId);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Parcel {
@@ -277,7 +282,7 @@ impl ListUpdate {
 pub enum TicketOp {
     /// Makes an open or a published ticket.
     Save(TicketId, Term),
-    /// Ends one, whether it was loaded, cancelled or has expired.
+    /// Ends one for good, whether it was loaded, cancelled or has expired.
     End(TicketId),
     /// Only asks whether the values are still there.
     Check,
@@ -287,4 +292,8 @@ pub enum TicketOp {
     EndInGroup(TicketId),
     /// Notes that a published ticket has become current, unless it has ended.
     Confirm(Arc<Edition>),
+    /// Makes an open ticket hold nothing, unless this load is taken back.
+    Spend(TicketId, Load),
+    /// Takes that back. A ticket that has ended, or that another load has spent, stays so.
+    Reopen(TicketId, Load),
 }

@@ -5,7 +5,8 @@
 //! on the same link, whether the values are still there. If they are, the add was in time.
 //!
 //! An open ticket is spent only in a second round, when every owner has answered the first. So a
-//! load that meets a silent host has spent nothing, and can be tried again.
+//! load that meets a silent host has spent nothing, and can be tried again. If its worker gives up or
+//! goes later than that, a third round opens the ticket again.
 //!
 //! Invariants: a question stays until it is answered in the epoch in which it was put, and is put
 //! again in each new one. Every [`TicketOp`] can be repeated without harm. A call's `unanswered` is
@@ -18,6 +19,7 @@ use crate::{
     TicketId, TicketOp, ValueId,
     context::{CallKey, Context, Signal},
     holder::HoldKind,
+    message::Load,
     published::Edition,
 };
 
@@ -41,8 +43,11 @@ pub(crate) enum Goal {
     Check,
     /// The first round of loading an open ticket, which changes nothing.
     Prepare,
-    /// The second round. The first has decided the result, and there is no going back.
+    /// The second round. The first has decided the result.
     Spend,
+    /// To take back a spending that no program has had the good of. It holds the values meanwhile,
+    /// even if the worker goes.
+    Reopen,
     CancelOpen,
     Confirm(Arc<Edition>),
     /// Nobody could try again, so this waits for a group that is down, and meanwhile asks the others.
@@ -88,13 +93,20 @@ impl Call {
         if holds { self.handles.as_slice().into() } else { Handles::new() }
     }
 
-    fn op(&self) -> TicketOp {
+    /// Whether it is a load that has been let through, and may have spent part of its ticket.
+    fn is_spending(&self) -> bool {
+        self.goal == Goal::Spend && self.are_all_there
+    }
+
+    fn op(&self, load: Load) -> TicketOp {
         match &self.goal {
             Goal::Make(term) => TicketOp::Save(self.ticket, term.clone()),
             Goal::Confirm(edition) => TicketOp::Confirm(edition.clone()),
             Goal::EndPublished => TicketOp::EndInGroup(self.ticket),
             Goal::Check => TicketOp::Check,
             Goal::Prepare => TicketOp::Prepare,
+            Goal::Spend if self.is_spending() => TicketOp::Spend(self.ticket, load),
+            Goal::Reopen => TicketOp::Reopen(self.ticket, load),
             Goal::Spend | Goal::CancelOpen => TicketOp::End(self.ticket),
         }
     }
@@ -125,7 +137,7 @@ impl TicketCalls {
     ) {
         let Ticket { id, handles, .. } = ticket;
         let is_down = |handle: &Handle| !handle.carried && cx.view().is_down(handle.value.group());
-        if goal != Goal::EndPublished && handles.iter().any(is_down) {
+        if !matches!(goal, Goal::EndPublished | Goal::Reopen) && handles.iter().any(is_down) {
             cx.want_view();
             return cx.finish(key, Err(Reason::Down));
         }
@@ -152,23 +164,41 @@ impl TicketCalls {
         self.go_on_if_answered(cx, key);
     }
 
-    /// The worker has given up on the call. One that has begun to end a ticket runs on.
+    /// The worker has given up on the call. One that has begun to end or reopen a ticket runs on.
     pub fn abandon(&mut self, cx: &mut Context, key: CallKey) {
         let can_stop =
             |call: &Call| matches!(call.goal, Goal::Make(_) | Goal::Check | Goal::Prepare);
         if self.calls.get(&key).is_some_and(can_stop) {
             self.end(cx, key, Err(Reason::Abandoned));
+        } else if self.calls.get(&key).is_some_and(Call::is_spending) {
+            self.reopen(cx, key);
         }
     }
 
+    /// The load that spent this ticket will not be taken back, so its keepers may forget it.
+    pub fn end_spent(&mut self, cx: &mut Context, ticket: &Ticket) {
+        self.ask_owners(cx, None, TicketOp::End(ticket.id), &ticket.handles, false);
+    }
+
+    fn reopen(&mut self, cx: &mut Context, key: CallKey) {
+        let call = self.calls.remove(&key).expect("the caller has just found it");
+        self.questions.retain(|_, question| question.call != Some(key));
+        self.begin_round(cx, key, Call { goal: Goal::Reopen, ..call });
+    }
+
     /// What the worker's calls held is released now, since an answer may be long in coming. A ticket
-    /// that it was making is withdrawn, and one that it was loading is still spent.
+    /// that it was making is withdrawn, and one that it was loading stays open.
     pub fn remove_worker(&mut self, cx: &mut Context, worker: u32) {
         for key in self.calls.keys().copied().filter(|key| key.0 == worker).collect::<Vec<_>>() {
-            let call = self.calls.get_mut(&key).expect("it was there a moment ago");
+            if self.calls[&key].is_spending() {
+                self.reopen(cx, key);
+            }
+            let Some(call) = self.calls.get_mut(&key).filter(|c| c.goal != Goal::Reopen) else {
+                continue;
+            };
             cx.signal(Signal::Release(call.held(), Holder::Worker(worker), HoldKind::Transit));
             call.has_worker = false;
-            if matches!(call.goal, Goal::Make(_) | Goal::Check) {
+            if matches!(call.goal, Goal::Make(_) | Goal::Check | Goal::Prepare) {
                 self.end(cx, key, Err(Reason::Abandoned));
             }
         }
@@ -186,7 +216,8 @@ impl TicketCalls {
             self.questions.values().filter(is_stranded).filter_map(|question| question.call);
         for key in stranded.collect::<Vec<_>>() {
             // Part of the ticket may be spent already, so that load can't be tried again, and waits.
-            let waits = |call: &Call| matches!(call.goal, Goal::Spend | Goal::EndPublished);
+            let waits =
+                |call: &Call| matches!(call.goal, Goal::Spend | Goal::Reopen | Goal::EndPublished);
             if self.calls.get(&key).is_some_and(|call| !waits(call)) {
                 self.end(cx, key, Err(Reason::Down));
             }
@@ -211,7 +242,8 @@ impl TicketCalls {
 
     fn begin_round(&mut self, cx: &mut Context, key: CallKey, mut call: Call) {
         let withdraws = call.goal == Goal::CancelOpen;
-        call.unanswered = self.ask_owners(cx, Some(key), call.op(), &call.handles, withdraws);
+        let op = call.op((cx.worker(key.0), key.1));
+        call.unanswered = self.ask_owners(cx, Some(key), op, &call.handles, withdraws);
         self.calls.insert(key, call);
         self.go_on_if_answered(cx, key);
     }
@@ -280,6 +312,7 @@ impl TicketCalls {
         }
         let result = match call.goal {
             Goal::CancelOpen | Goal::Confirm(_) | Goal::EndPublished => Ok(Outcome::Nothing),
+            Goal::Reopen => Err(Reason::Abandoned),
             // Ahead of `Expired`, since an earlier load that found it lost has let the others go.
             _ if lost.is_some() => Err(Reason::ValueLost),
             Goal::Make(_) if !call.are_all_there => Err(Reason::ValueLost),
@@ -343,7 +376,8 @@ mod tests {
         calls.on_answer(&mut cx, 1, true);
         assert_eq!(questions(&mut cx), [(A, 1, TicketOp::Prepare), (B, 2, TicketOp::Prepare)]);
         calls.on_answer(&mut cx, 2, true);
-        assert_eq!(questions(&mut cx), [(B, 3, TicketOp::End(TICKET))]);
+        let load = (cx.worker(CALL.0), CALL.1);
+        assert_eq!(questions(&mut cx), [(B, 3, TicketOp::Spend(TICKET, load))]);
     }
 
     #[test]

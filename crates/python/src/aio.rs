@@ -5,7 +5,7 @@ use std::{
     path::PathBuf,
 };
 
-use moorings_client::{self as client, Select, Tag, Terms, To, Value, Wait};
+use moorings_client::{self as client, Loaded, Select, Tag, Terms, To, Value, Wait};
 use pyo3::prelude::*;
 
 use crate::{
@@ -90,7 +90,7 @@ impl AsyncWorker {
         call.map(Some)
     }
 
-    /// A message that needs no waiting. With `keep_failure`, an error is left for the next call.
+    /// A message that needs no waiting. With `keep_failure`, a bad one is left for a later call.
     fn _message_at_hand(
         &self,
         py: Python,
@@ -100,14 +100,12 @@ impl AsyncWorker {
     ) -> PyResult<Option<Message>> {
         let (sender, tag) =
             (sender.map(addressee).transpose()?, tag.map(message::tag).transpose()?);
-        let worker = self.0.get();
-        match worker.message_at_hand(py, Select { sender, tag: tag.as_ref() }).transpose() {
-            Err(error) if keep_failure => {
-                worker.keep_failure(error);
-                Ok(None)
-            }
-            message => message,
+        let (worker, select) = (self.worker(), Select { sender, tag: tag.as_ref() });
+        if keep_failure {
+            return Message::open_another(py, worker, select);
         }
+        let message = worker.try_recv(select).map_err(raise)?;
+        message.map(|message| Message::open(py, worker, message)).transpose()
     }
 
     fn _recv(
@@ -205,8 +203,13 @@ impl AsyncWorker {
 
     fn _loads(&self, data: &Bound<PyAny>, timeout: Option<f64>) -> PyResult<Call> {
         let data = Borrowed::new(data)?.bytes().to_vec();
-        self.giving_body(timeout, move |worker, wait| {
-            worker.loads(&data, wait).map(|(bytes, handles)| (bytes.to_vec(), handles))
+        let run = move |worker: &client::Worker, wait: Wait| {
+            let Loaded { payload, handles, receipt } = worker.begin_load(&data, true, wait)?;
+            Ok((payload.to_vec(), handles, receipt))
+        };
+        let worker = self.worker();
+        Call::new(Some(worker), timeout, worker.clone(), run, |py, _, (bytes, handles, receipt)| {
+            body::open_ticket(py, &bytes, handles, receipt).map(Bound::unbind)
         })
     }
 
@@ -230,7 +233,11 @@ impl AsyncWorker {
     }
 
     fn _lookup(&self, name: String, timeout: Option<f64>) -> PyResult<Call> {
-        self.giving_body(timeout, move |worker, wait| worker.lookup(&name, wait))
+        let run = move |worker: &client::Worker, wait: Wait| worker.lookup(&name, wait);
+        let worker = self.worker();
+        Call::new(Some(worker), timeout, worker.clone(), run, |py, _, (bytes, handles)| {
+            body::decode(py, &bytes, &body::into_python(py, handles)?).map(Bound::unbind)
+        })
     }
 
     fn _unpublish(&self, name: String, timeout: Option<f64>) -> PyResult<Call> {
@@ -288,17 +295,6 @@ impl AsyncWorker {
             with_own_in_task(&worker, handles, wait, |handles| run(&worker, handles, wait))
         };
         Call::new(Some(self.worker()), timeout, unbind(handles), run, |_, _, value| Ok(value))
-    }
-
-    fn giving_body<B: std::ops::Deref<Target = [u8]> + 'static>(
-        &self,
-        timeout: Option<f64>,
-        run: impl FnOnce(&client::Worker, Wait) -> client::Result<(B, Vec<client::Handle>)> + 'static,
-    ) -> PyResult<Call> {
-        let worker = self.worker();
-        Call::new(Some(worker), timeout, worker.clone(), run, |py, _, (bytes, handles)| {
-            body::decode(py, &bytes, handles).map(Bound::unbind)
-        })
     }
 }
 

@@ -6,8 +6,14 @@ use std::sync::Mutex;
 
 use moorings_client::{self as client, plain::MARK as PLAIN};
 use pyo3::{exceptions::PyException, prelude::*, sync::PyOnceLock, types::PyBytes};
+use smallvec::SmallVec;
 
-use crate::{buffers::Borrowed, errors::BadMessage, handle::Handle, plain};
+use crate::{
+    buffers::Borrowed,
+    errors::{BadMessage, is_from_signal, raise},
+    handle::Handle,
+    plain,
+};
 
 const PICKLE: u8 = PLAIN + 1;
 
@@ -37,32 +43,63 @@ fn encode_with<'py>(body: &Bound<'py, PyAny>, dump: &str) -> PyResult<Encoded<'p
     Ok(([&[PICKLE], Borrowed::new(&pickle)?.bytes()].concat(), handles))
 }
 
-/// If this fails, the handles are dropped.
+pub type Handles<'py> = SmallVec<[Bound<'py, Handle>; 4]>;
+
+pub fn into_python(
+    py: Python<'_>,
+    handles: impl IntoIterator<Item = client::Handle>,
+) -> PyResult<Handles<'_>> {
+    handles.into_iter().map(|handle| Bound::new(py, Handle(handle))).collect()
+}
+
+/// Whether decoding it may run code that can be interrupted, or can drop its handles.
+pub fn runs_python(bytes: &[u8]) -> bool {
+    !matches!(bytes, [PLAIN, rest @ ..] if !plain::has_classes(rest))
+}
+
+/// If this fails, the handles are dropped. It raises `BadMessage` unless it was interrupted.
 pub fn decode<'py>(
     py: Python<'py>,
     bytes: &[u8],
-    handles: Vec<client::Handle>,
+    handles: &[Bound<'py, Handle>],
 ) -> PyResult<Bound<'py, PyAny>> {
     static LOAD: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-    let handles = handles.into_iter().map(Handle);
-    match bytes {
-        [PLAIN, rest @ ..] => {
-            plain::decode(py, rest, handles).map_err(|cause| unpickling_failed(py, cause))
-        }
+    let body = match bytes {
+        [PLAIN, rest @ ..] => plain::decode(py, rest, handles),
         [PICKLE, rest @ ..] => LOAD
-            .import(py, "moorings._pickling", "load")?
-            .call1((PyBytes::new(py, rest), handles.collect::<Vec<_>>()))
-            .map_err(|cause| unpickling_failed(py, cause)),
+            .import(py, "moorings._pickling", "load")
+            .and_then(|load| load.call1((PyBytes::new(py, rest), handles))),
         _ => Err(plain::malformed()),
-    }
+    };
+    body.map_err(|cause| {
+        // They would otherwise last as long as the traceback of a class's own code.
+        handles.iter().for_each(|handle| handle.get().0.release());
+        unpickling_failed(py, cause)
+    })
+}
+
+/// The object in a ticket. If that can't be given to the program, the load is taken back.
+pub fn open_ticket<'py>(
+    py: Python<'py>,
+    payload: &[u8],
+    handles: Vec<client::Handle>,
+    receipt: client::Receipt,
+) -> PyResult<Bound<'py, PyAny>> {
+    let object = decode(py, payload, &into_python(py, handles)?)?;
+    py.check_signals()?;
+    receipt.keep().map_err(raise)?;
+    Ok(object)
 }
 
 fn unpickling_failed(py: Python, cause: PyErr) -> PyErr {
-    if !cause.is_instance_of::<PyException>(py) || cause.is_instance_of::<BadMessage>(py) {
+    if !cause.is_instance_of::<PyException>(py)
+        || cause.is_instance_of::<BadMessage>(py)
+        || is_from_signal(py, &cause)
+    {
         return cause;
     }
     let error = BadMessage::new_err(format!(
-        "a body could not be unpickled, and was discarded ({cause}); \
+        "a body could not be unpickled ({cause}); \
         check that this process can import every class that its senders use"
     ));
     error.set_cause(py, Some(cause));

@@ -4,6 +4,9 @@ use std::{cell::Cell, time::Duration};
 
 use moorings_client::{Error, ErrorKind, Result, Wait};
 use pyo3::{exceptions::PyKeyboardInterrupt, import_exception, prelude::*};
+use rustix::{process::getpid, thread::gettid};
+
+use crate::unpickling;
 
 import_exception!(moorings.errors, BadHandle);
 import_exception!(moorings.errors, BadMessage);
@@ -46,19 +49,25 @@ pub fn duration(seconds: Option<f64>) -> PyResult<Option<Duration>> {
 }
 
 /// Runs `call` without the GIL. Signal handlers run while it waits, and one that raises stops it.
+///
+/// A signal may still be pending when it returns. A caller whose result must not be thrown away
+/// looks for one last of all, and undoes the call if it raises.
 pub fn blocking<T: Send>(
     py: Python,
     timeout_seconds: Option<f64>,
     call: impl FnOnce(Wait) -> Result<T> + Send,
 ) -> PyResult<T> {
     let timeout = duration(timeout_seconds)?;
+    unpickling::keep_finished(py)?;
     let (result, has_run_out, interruption) = py.detach(|| {
         let interruption = Cell::new(None);
         let interrupted = || {
             let raised = Python::try_attach(|py| py.check_signals().err()).flatten();
             raised.map(|error| interruption.set(Some(error))).is_some()
         };
-        let wait = Wait::new(timeout).unless(&interrupted);
+        // No other thread runs handlers, so the others never wait for the GIL in the middle of a call.
+        let wait = Wait::new(timeout);
+        let wait = if gettid() == getpid() { wait.unless(&interrupted) } else { wait };
         let result = call(wait);
         let has_run_out = result.is_err() && wait.has_run_out();
         (result, has_run_out, interruption.take())
@@ -67,6 +76,15 @@ pub fn blocking<T: Send>(
         (Some(interruption), _) => Err(interruption),
         (None, result) => result.map_err(|error| raise_after(py, error, has_run_out)),
     }
+}
+
+/// Whether a signal's handler raised this, and not the code that was running then.
+pub fn is_from_signal(py: Python, error: &PyErr) -> bool {
+    let ask = || {
+        let pickling = py.import("moorings._pickling")?;
+        pickling.call_method1("passes_through_handler", (error.traceback(py),))?.is_truthy()
+    };
+    error.is_instance_of::<PyKeyboardInterrupt>(py) || ask().unwrap_or(true)
 }
 
 /// `Unavailable` is a `Timeout` too, if the caller's time has run out.

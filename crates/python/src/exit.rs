@@ -4,7 +4,7 @@ use std::sync::Mutex;
 
 use moorings_client::{Wait, Worker};
 
-use crate::lock;
+use crate::{lock, unpickling};
 
 static OPEN_WORKERS: Mutex<Vec<Worker>> = Mutex::new(Vec::new());
 
@@ -28,6 +28,7 @@ pub fn close_workers_after_the_interpreter() {
 }
 
 extern "C" fn close_all() {
+    unpickling::keep_all();
     let wait = Wait::at_most(Worker::CLOSE_PATIENCE);
     for worker in lock(&OPEN_WORKERS).iter() {
         let _ = worker.close(wait);

@@ -57,5 +57,6 @@ fn hand_over(
     to.check()?;
     let terms = Terms { to: Some(&[to.worker_id().into()]), ..Terms::default() };
     let ticket = holder.dumps(&[], &[handle], terms, wait)?;
-    Ok(to.loads(&ticket, wait)?.1.remove(0))
+    // Nobody else has the ticket, so nobody could try again.
+    Ok(to.loads(&ticket, wait).inspect_err(|_| to.withdraw(&ticket))?.1.remove(0))
 }

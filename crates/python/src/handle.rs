@@ -13,6 +13,7 @@ use rustc_hash::FxBuildHasher;
 use crate::{
     buffers::Buffer,
     errors::{HandleDropped, Refused, blocking, raise},
+    unpickling,
 };
 
 /// Keeps one value alive until it is dropped.
@@ -170,17 +171,18 @@ impl Handle {
 
     /// Lets go of the value. Doing so again does nothing.
     #[pyo3(name = "drop")]
-    fn release(&self) {
+    fn release(&self, py: Python) -> PyResult<()> {
         self.0.release();
+        unpickling::keep_finished(py)
     }
 
     fn __enter__(this: Bound<Self>) -> Bound<Self> {
         this
     }
 
-    #[pyo3(signature = (*_exception))]
-    fn __exit__(&self, _exception: &Bound<PyTuple>) {
-        self.0.release();
+    #[pyo3(signature = (*exception))]
+    fn __exit__(&self, exception: &Bound<PyTuple>) -> PyResult<()> {
+        self.release(exception.py())
     }
 
     fn __copy__(&self) -> PyResult<Self> {
@@ -204,10 +206,9 @@ impl Handle {
         if let Some(reduced) = pickling.call_method1("instead_of_ticket", (this,))?.extract()? {
             return Ok(reduced);
         }
+        let load = pickling.getattr("LOAD_HANDLE")?;
         let ticket = crate::worker::dumps(worker, this, client::Terms::default(), None)?;
-        let module = py.import("moorings._worker")?;
-        let arguments = (ticket, worker.address().as_os_str(), module.getattr("EARLIER_LOADS")?);
-        (module.getattr("load_handle")?, arguments).into_pyobject(py)
+        (load, (ticket, worker.address().as_os_str())).into_pyobject(py)
     }
 
     fn __eq__(&self, other: &Self) -> bool {

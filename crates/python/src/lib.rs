@@ -8,6 +8,7 @@
 //! | `worker`, `handle`, `message`, `buffers` | the classes that a program uses, and fetched bytes |
 //! | `aio`, `call` | the same calls for asyncio, and the `Bell` that wakes its event loop |
 //! | `body`, `plain`, `classes` | a message's body as bytes: common types directly, and the rest by pickle |
+//! | `unpickling` | loading the handles in a plain pickle |
 //! | `hand_over` | using the handle of another worker in this process |
 //! | `errors`, `exit` | waiting without the GIL, exceptions, and closing workers at exit |
 //! | `tls` | the encrypted connections of `moorings run` |
@@ -24,6 +25,7 @@ mod handle;
 mod message;
 mod plain;
 mod tls;
+mod unpickling;
 mod worker;
 
 use std::{
@@ -52,6 +54,7 @@ mod _native {
         message::Message,
         read_description, status,
         tls::Tls,
+        unpickling::Unpickling,
         worker::Worker,
     };
 

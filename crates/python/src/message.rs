@@ -1,6 +1,8 @@
 //! `moorings.Message`.
 
-use moorings_client::{self as client, Tag, WorkerId};
+use std::mem::take;
+
+use moorings_client::{self as client, Select, Tag, WorkerId};
 use pyo3::{
     IntoPyObjectExt, PyTraverseError, PyVisit,
     exceptions::{PyOverflowError, PyTypeError},
@@ -10,7 +12,7 @@ use pyo3::{
 
 use crate::{
     body,
-    errors::{Refused, raise},
+    errors::{BadMessage, Refused, raise},
 };
 
 /// What one `send` sent.
@@ -25,10 +27,126 @@ pub struct Message {
 }
 
 impl Message {
+    /// Unless it raises `BadMessage`, a failure leaves the message to be received again.
     pub fn open(py: Python, receiver: &client::Worker, message: client::Message) -> PyResult<Self> {
-        let body = body::decode(py, &message.body, message.handles)?.unbind();
-        Ok(Self { receiver: receiver.clone(), sender: message.sender, tag: message.tag, body })
+        let (opening, body) = Opening::begin(py, receiver, message)?;
+        match py.check_signals() {
+            Ok(()) => Ok(opening.finish(body)),
+            Err(interruption) => Err(opening.put_back_after(interruption)),
+        }
     }
+
+    /// The same for `first` and the matching messages that are at hand, up to `max` in all. It stops
+    /// short of a later one that is bad, which is for the next call that wants it to report.
+    pub fn open_many(
+        py: Python,
+        receiver: &client::Worker,
+        first: client::Message,
+        select: Select,
+        max: usize,
+    ) -> PyResult<Vec<Self>> {
+        let mut opened = vec![Opening::begin(py, receiver, first)?];
+        let mut open_the_rest = || {
+            while opened.len() < max
+                && let Some(next) = Opening::begin_another(py, receiver, select)?
+            {
+                opened.push(next);
+            }
+            py.check_signals()
+        };
+        match open_the_rest() {
+            Ok(()) => Ok(opened.into_iter().map(|(opening, body)| opening.finish(body)).collect()),
+            Err(error) => Err(opened.into_iter().fold(error, |e, (it, _)| it.put_back_after(e))),
+        }
+    }
+
+    /// One more for a caller who has messages to return.
+    pub fn open_another(
+        py: Python,
+        receiver: &client::Worker,
+        select: Select,
+    ) -> PyResult<Option<Self>> {
+        Ok(Opening::begin_another(py, receiver, select)?
+            .map(|(opening, body)| opening.finish(body)))
+    }
+}
+
+/// A message that has been taken, and can still be put back.
+struct Opening<'a, 'py> {
+    receiver: &'a client::Worker,
+    /// It keeps its handles if decoding runs the program's own code, which is given copies.
+    message: client::Message,
+    given: body::Handles<'py>,
+}
+
+/// With its body.
+type Opened<'a, 'py> = (Opening<'a, 'py>, Bound<'py, PyAny>);
+
+impl<'a, 'py> Opening<'a, 'py> {
+    fn new(
+        py: Python<'py>,
+        receiver: &'a client::Worker,
+        mut message: client::Message,
+    ) -> PyResult<Self> {
+        let given = match !message.handles.is_empty() && body::runs_python(&message.body) {
+            true => duplicates(&message.handles).map_err(raise)?,
+            false => take(&mut message.handles),
+        };
+        Ok(Self { receiver, message, given: body::into_python(py, given)? })
+    }
+
+    fn begin(
+        py: Python<'py>,
+        receiver: &'a client::Worker,
+        message: client::Message,
+    ) -> PyResult<Opened<'a, 'py>> {
+        let opening = Self::new(py, receiver, message)?;
+        match body::decode(py, &opening.message.body, &opening.given) {
+            Ok(body) => Ok((opening, body)),
+            Err(error) if error.is_instance_of::<BadMessage>(py) => Err(error),
+            Err(interruption) => Err(opening.put_back_after(interruption)),
+        }
+    }
+
+    /// Fails only if it is interrupted.
+    fn begin_another(
+        py: Python<'py>,
+        receiver: &'a client::Worker,
+        select: Select,
+    ) -> PyResult<Option<Opened<'a, 'py>>> {
+        let Some(message) = receiver.try_recv_more(select) else { return Ok(None) };
+        // Only the worker's end makes this fail, and the next call says so.
+        let Ok(opening) = Self::new(py, receiver, message) else { return Ok(None) };
+        match body::decode(py, &opening.message.body, &opening.given) {
+            Ok(body) => Ok(Some((opening, body))),
+            Err(error) => match opening.put_back_after(error) {
+                error if error.is_instance_of::<BadMessage>(py) => Ok(None),
+                interruption => Err(interruption),
+            },
+        }
+    }
+
+    fn finish(self, body: Bound<PyAny>) -> Message {
+        let client::Message { sender, tag, .. } = self.message;
+        Message { receiver: self.receiver.clone(), sender, tag, body: body.unbind() }
+    }
+
+    /// Gives `error` back. The message of a worker that has ended is gone in any case.
+    fn put_back_after(mut self, error: PyErr) -> PyErr {
+        if self.message.handles.is_empty() {
+            let given = self.given.iter().map(|handle| &handle.get().0);
+            // Only a body that makes no sense has dropped them, and it will make none the next time.
+            self.message.handles = duplicates(given).unwrap_or_default();
+        }
+        let _ = self.receiver.put_back(self.message);
+        error
+    }
+}
+
+fn duplicates<'a>(
+    handles: impl IntoIterator<Item = &'a client::Handle>,
+) -> client::Result<Vec<client::Handle>> {
+    handles.into_iter().map(client::Handle::duplicate).collect()
 }
 
 #[pymethods]

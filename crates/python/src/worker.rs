@@ -3,10 +3,9 @@
 use std::{
     ffi::OsStr,
     path::{Path, PathBuf},
-    sync::Mutex,
 };
 
-use moorings_client::{self as client, Select, Terms, To, Value};
+use moorings_client::{self as client, Loaded, Select, Terms, To, Value};
 use pyo3::{
     exceptions::PyTypeError,
     prelude::*,
@@ -21,15 +20,12 @@ use crate::{
     exit,
     hand_over::with_own,
     handle::Handle,
-    lock,
     message::{self, Message},
 };
 
 #[pyclass(frozen, subclass, module = "moorings._native")]
 pub struct Worker {
     pub worker: client::Worker,
-    /// Met by `recv_many` after it had messages to return, and left for the next call to raise.
-    failures: Mutex<Vec<PyErr>>,
 }
 
 #[pymethods]
@@ -48,8 +44,13 @@ impl Worker {
             Some(Joined(worker)) => worker.clone(),
             None => blocking(py, timeout, |wait| join(address.as_deref(), name, replace, wait))?,
         };
+        if let Err(interruption) = py.check_signals() {
+            // So that a retry finds the name free.
+            Self { worker }.close(py)?;
+            return Err(interruption);
+        }
         exit::remember(&worker);
-        Ok(Self { worker, failures: Mutex::default() })
+        Ok(Self { worker })
     }
 
     /// Names this worker, and never any other.
@@ -93,6 +94,7 @@ impl Worker {
         let tag = tag.as_ref();
         let (bytes, handles) = body::encode_message(body)?;
         with_own(py, &self.worker, &handles, timeout, |handles| {
+            py.check_signals()?;
             if self.worker.try_send(to, tag, &bytes, handles).map_err(raise)? {
                 return Ok(());
             }
@@ -114,7 +116,8 @@ impl Worker {
     ) -> PyResult<Message> {
         let (sender, tag) =
             (sender.map(addressee).transpose()?, tag.map(message::tag).transpose()?);
-        self.next_message(py, Select { sender, tag: tag.as_ref() }, timeout)
+        let message = self.next_message(py, Select { sender, tag: tag.as_ref() }, timeout)?;
+        Message::open(py, &self.worker, message)
     }
 
     /// Waits for one message, and returns it with any that are already here, up to `max`.
@@ -133,18 +136,8 @@ impl Worker {
         let (sender, tag) =
             (sender.map(addressee).transpose()?, tag.map(message::tag).transpose()?);
         let select = Select { sender, tag: tag.as_ref() };
-        let mut messages = vec![self.next_message(py, select, timeout)?];
-        while messages.len() < max as usize {
-            match self.message_at_hand(py, select) {
-                Some(Ok(message)) => messages.push(message),
-                Some(Err(error)) => {
-                    self.keep_failure(error);
-                    break;
-                }
-                None => break,
-            }
-        }
-        Ok(messages)
+        let first = self.next_message(py, select, timeout)?;
+        Message::open_many(py, &self.worker, first, select, max as usize)
     }
 
     /// Returns once everything sent so far has reached its receiver's host, or raises `PeerGone`.
@@ -242,18 +235,9 @@ impl Worker {
         timeout: Option<f64>,
     ) -> PyResult<Bound<'py, PyAny>> {
         let (py, data) = (data.py(), Borrowed::new(data)?);
-        let (bytes, handles) = blocking(py, timeout, |wait| self.worker.loads(data.bytes(), wait))?;
-        body::decode(py, bytes, handles)
-    }
-
-    fn _load_pickled<'py>(&self, py: Python<'py>, data: &[u8]) -> PyResult<Bound<'py, PyAny>> {
-        let (bytes, handles) =
-            blocking(py, None, |wait| self.worker.loads_among_others(data, wait))?;
-        body::decode(py, bytes, handles)
-    }
-
-    fn _unload(&self, py: Python, data: &[u8]) -> PyResult<()> {
-        blocking(py, None, |_| self.worker.unload(data))
+        let Loaded { payload, handles, receipt } =
+            blocking(py, timeout, |wait| self.worker.begin_load(data.bytes(), true, wait))?;
+        body::open_ticket(py, payload, handles, receipt)
     }
 
     /// Withdraws a ticket that `dumps` made, so that it keeps nothing alive.
@@ -293,7 +277,7 @@ impl Worker {
         timeout: Option<f64>,
     ) -> PyResult<Bound<'py, PyAny>> {
         let (bytes, handles) = blocking(py, timeout, |wait| self.worker.lookup(name, wait))?;
-        body::decode(py, &bytes, handles)
+        body::decode(py, &bytes, &body::into_python(py, handles)?)
     }
 
     /// Removes a name, so that it keeps nothing alive. Returns whether it was published.
@@ -321,25 +305,18 @@ impl Worker {
 }
 
 impl Worker {
-    pub fn keep_failure(&self, error: PyErr) {
-        lock(&self.failures).push(error);
-    }
-
     #[inline]
-    fn next_message(&self, py: Python, select: Select, timeout: Option<f64>) -> PyResult<Message> {
-        self.message_at_hand(py, select).unwrap_or_else(|| {
-            let message = blocking(py, timeout, |wait| self.worker.recv_selected(select, wait))?;
-            Message::open(py, &self.worker, message)
-        })
-    }
-
-    /// The next message, if it needs no waiting. That is quicker than letting go of the GIL.
-    pub fn message_at_hand(&self, py: Python, select: Select) -> Option<PyResult<Message>> {
-        if let Some(failure) = lock(&self.failures).pop() {
-            return Some(Err(failure));
+    fn next_message(
+        &self,
+        py: Python,
+        select: Select,
+        timeout: Option<f64>,
+    ) -> PyResult<client::Message> {
+        // That is quicker than letting go of the GIL.
+        match self.worker.try_recv(select).map_err(raise)? {
+            Some(message) => Ok(message),
+            None => blocking(py, timeout, |wait| self.worker.recv_selected(select, wait)),
         }
-        let message = self.worker.try_recv(select).map_err(raise).transpose()?;
-        Some(message.and_then(|message| Message::open(py, &self.worker, message)))
     }
 }
 
@@ -414,7 +391,9 @@ pub fn dumps<'py>(
     let ticket = with_own(py, worker, &handles, timeout, |handles| {
         blocking(py, timeout, |wait| worker.dumps(&bytes, handles, terms, wait))
     })?;
-    Ok(PyBytes::new(py, &ticket))
+    let bytes = PyBytes::new(py, &ticket);
+    py.check_signals().inspect_err(|_| worker.withdraw(&ticket))?;
+    Ok(bytes)
 }
 
 pub fn addressees<'a>(to: &'a [Bound<PyAny>]) -> PyResult<Vec<To<'a>>> {

@@ -135,6 +135,7 @@ impl Vandal {
         let request = match random.u8(..24) {
             _ if self.handles.is_empty() && !seldom(random) => self.call(random, others),
             0..4 => Request::Send {
+                is_withdrawn: false,
                 to: self.worker(random),
                 handles: self.some_handles(random, others).into(),
                 body: &body[..random.usize(..40)],
@@ -197,6 +198,7 @@ impl Vandal {
             (11 | 12, _) => Call::Load {
                 ticket: self.forged_ticket(random, others),
                 required: number(random) as usize,
+                ttl: None,
             },
             (13, _) => Call::Cancel(self.forged_ticket(random, others)),
             (14, _) if seldom(random) => Call::Leave,

@@ -91,6 +91,10 @@ impl Aside {
         }
     }
 
+    pub fn is_wrapped(&self, place: Place) -> bool {
+        matches!(self.letters[&place].content, Content::Wrapped { .. })
+    }
+
     /// The bytes that one sender's letters take, here and in the store.
     pub fn weight_of(&self, sender: WorkerId) -> u64 {
         self.weights.get(&sender).copied().unwrap_or(0)
@@ -101,10 +105,16 @@ impl Aside {
         self.stored_bytes
     }
 
-    pub fn push(&mut self, letter: Letter) -> Place {
+    /// For the message that has just left the ring.
+    pub fn next_place(&mut self) -> Place {
         self.arrivals += 1;
-        self.put_back(self.arrivals, letter);
         self.arrivals
+    }
+
+    pub fn push(&mut self, letter: Letter) -> Place {
+        let place = self.next_place();
+        self.put_back(place, letter);
+        place
     }
 
     pub fn put_back(&mut self, place: Place, letter: Letter) {

@@ -3,7 +3,7 @@
 use std::{mem, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use moorings_ipc::{Call, Outcome, Request};
-use moorings_types::{self as protocol, CallId, Ticket, TicketId};
+use moorings_types::{self as protocol, CallId, Ticket};
 
 use super::{Session, Step, spin::spin_until};
 use crate::{Error, ErrorKind, Result, Wait, wait::GRACE};
@@ -14,12 +14,6 @@ pub(crate) enum Undo {
     #[default]
     Nothing,
     Drop(Vec<protocol::Handle>),
-    /// A load has spent its ticket, so it is made again for when the caller tries again.
-    Keep {
-        id: TicketId,
-        handles: Vec<protocol::Handle>,
-        ttl: Option<Duration>,
-    },
     Cancel(Ticket),
 }
 
@@ -68,6 +62,13 @@ impl Session {
         self.start(|| Ok(call))?.finish(what, wait)
     }
 
+    /// Cancels a ticket that no program was given, without waiting.
+    pub fn withdraw(&self, ticket: Ticket) {
+        if !self.is_inherited() {
+            self.notices().undo(Undo::Cancel(ticket), self);
+        }
+    }
+
     /// Lets go of all that an unwanted answer brought.
     pub(super) fn discard(&self, outcome: Outcome) {
         match outcome {
@@ -80,6 +81,10 @@ impl Session {
 }
 
 impl Pending<'_> {
+    pub fn id(&self) -> CallId {
+        self.id
+    }
+
     pub fn or_undo(mut self, undo: Undo) -> Self {
         self.undo = undo;
         self

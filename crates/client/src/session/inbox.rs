@@ -26,7 +26,7 @@ pub(crate) struct Inbox {
     pub aside: Aside,
     /// Long bodies to be copied out of the store, where they would take the room of the next.
     pub to_copy_out: VecDeque<Place>,
-    /// Met by `recv_many` after it had messages to return.
+    /// Nonsense that was met by a call which could not report it.
     pub failure: Option<Error>,
     deferred: FxHashSet<WorkerId>,
     followed: FxHashSet<WorkerId>,

@@ -42,7 +42,7 @@ pub(crate) use self::{
     call::{Pending, Undo},
     inbox::Inbox,
     notices::Completion,
-    outbox::Outbox,
+    outbox::{Outbox, Position},
     peers::Peers,
     peers::Rank,
 };
@@ -139,9 +139,9 @@ impl Session {
     /// Whatever `write` leaves waiting for room is the heartbeat thread's to finish.
     pub fn with_outbox<T>(&self, write: impl FnOnce(&mut Outbox) -> T) -> T {
         let mut outbox = lock(&self.outbox);
-        let was_empty = outbox.is_empty();
+        let was_drained = !outbox.needs_draining();
         let result = write(&mut outbox);
-        if was_empty && !outbox.is_empty() {
+        if was_drained && outbox.needs_draining() {
             self.connection.nudge();
         }
         result

@@ -1,10 +1,10 @@
 //! What the node has said: answers to calls, and news of other workers.
 
-use std::{collections::VecDeque, mem::take, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{collections::VecDeque, sync::atomic::Ordering::Relaxed};
 
 use moorings_ipc::{Call, Notice, Outcome, Request, frame};
 use moorings_shm::Inlet;
-use moorings_types::{CallId, Handle, Ticket, TicketId, TicketKind, WorkerId};
+use moorings_types::{CallId, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Peers, Session, Undo};
@@ -20,8 +20,6 @@ pub(crate) struct Notices {
     /// Unanswered calls that their callers should give up on.
     pub overdue: FxHashSet<CallId>,
     abandoned: FxHashMap<CallId, Undo>,
-    /// Tickets that were loaded after their callers had given up, and made again for this worker.
-    unclaimed: FxHashSet<TicketId>,
     /// Calls that nobody waits for, before and after their answers.
     pub in_background: FxHashMap<CallId, Completion>,
     pub completed: VecDeque<(Completion, Result<Outcome>)>,
@@ -38,7 +36,6 @@ impl Notices {
             answers: FxHashMap::default(),
             overdue: FxHashSet::default(),
             abandoned: FxHashMap::default(),
-            unclaimed: FxHashSet::default(),
             in_background: FxHashMap::default(),
             completed: VecDeque::new(),
             watches: FxHashMap::default(),
@@ -116,54 +113,15 @@ impl Notices {
         }
     }
 
-    fn undo(&mut self, undo: Undo, session: &Session) {
+    pub(super) fn undo(&mut self, undo: Undo, session: &Session) {
         match undo {
             Undo::Nothing => {}
             Undo::Drop(handles) => session.drop_all(&handles),
-            Undo::Cancel(ticket) => self.follow_up(Call::Cancel(ticket), Undo::Nothing, session),
-            Undo::Keep { id, handles, ttl } => {
-                self.keep_for_retry(id, handles.clone(), ttl, Undo::Drop(handles), session);
+            Undo::Cancel(ticket) => {
+                let id = session.new_call_id();
+                session.tell(&Request::Call(id, Call::Cancel(ticket)), true);
+                self.abandoned.insert(id, Undo::Nothing);
             }
         }
     }
-
-    /// Makes a spent ticket again, for this worker alone. Unlike bare handles, a ticket can be seen,
-    /// cancelled from outside, and run out.
-    pub fn keep_for_retry(
-        &mut self,
-        id: TicketId,
-        handles: Vec<Handle>,
-        ttl: Option<Duration>,
-        once_done: Undo,
-        session: &Session,
-    ) {
-        let ticket = own_ticket(id, handles, session);
-        self.follow_up(Call::MakeTicket { ticket, required: 0, ttl }, once_done, session);
-        self.unclaimed.insert(id);
-    }
-
-    /// Makes a call that nobody waits for.
-    fn follow_up(&mut self, call: Call, once_done: Undo, session: &Session) {
-        let id = session.new_call_id();
-        session.tell(&Request::Call(id, call), true);
-        self.abandoned.insert(id, once_done);
-    }
-
-    /// The caller has loaded or cancelled the ticket, so earlier loads need keep nothing for it.
-    pub fn forget_loads(&mut self, ticket: TicketId, session: &Session) {
-        if self.unclaimed.remove(&ticket) {
-            self.undo(Undo::Cancel(own_ticket(ticket, Vec::new(), session)), session);
-        }
-        for undo in self.abandoned.values_mut() {
-            if let Undo::Keep { id, handles, .. } = undo
-                && *id == ticket
-            {
-                *undo = Undo::Drop(take(handles));
-            }
-        }
-    }
-}
-
-fn own_ticket(id: TicketId, handles: Vec<Handle>, session: &Session) -> Ticket {
-    Ticket { id, kind: TicketKind::Addressed(vec![session.welcome.worker]), handles }
 }

@@ -70,7 +70,8 @@ impl Dispatcher {
             (Request::NextMark, _) => self.workers.advance_mark(worker)?,
             (_, None) => {}
             _ if !self.workers.is_member(worker) => {}
-            (Request::Send { to, handles, body }, Some(node)) => {
+            (Request::Send { is_withdrawn: true, .. }, _) => {}
+            (Request::Send { to, handles, body, .. }, Some(node)) => {
                 self.workers.tally.handoffs += handles.len() as u64;
                 node.send(worker, to, handles, Body::from(body))?;
             }
@@ -88,6 +89,9 @@ impl Dispatcher {
                 node.follow(worker, sender, self.names.is_gone(sender, node))
             }
             (Request::Call(id, call), _) => self.call_handler().on_call((worker, id), call)?,
+            (Request::Settle { load, is_kept }, Some(node)) => {
+                self.calls.loads.settle((worker, load), is_kept, node)
+            }
             (Request::Abandon(id), _) => self.call_handler().abandon((worker, id)),
         }
         Ok(())

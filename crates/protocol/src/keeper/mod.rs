@@ -276,8 +276,7 @@ impl Keeper {
     /// Ends a ticket for an operator, in the groups that this node owns. Returns whether this node
     /// had it in any group.
     pub fn cancel(&mut self, cx: &mut Context, ticket: TicketId) -> bool {
-        let entries = self.tickets.iter(cx.now()).filter(|entry| entry.1 == ticket);
-        let values: Vec<ValueId> = entries.map(|entry| entry.0).collect();
+        let values: Vec<ValueId> = self.tickets.all_values_of(ticket).collect();
         for values in values.chunk_by(|one, other| one.group() == other.group()) {
             if let Some(owner) = self.owner(values[0].group()) {
                 owner.mirror(cx, TicketOp::End(ticket), values.to_vec());
@@ -323,7 +322,10 @@ impl Keeper {
         let named = || handles.iter().map(|handle| handle.value).collect();
         let (op, values) = match op {
             TicketOp::Save(..) if are_there => (op, named()),
-            TicketOp::End(_) | TicketOp::Confirm(_) => (op, named()),
+            TicketOp::End(_)
+            | TicketOp::Confirm(_)
+            | TicketOp::Spend(..)
+            | TicketOp::Reopen(..) => (op, named()),
             TicketOp::EndInGroup(id) => (TicketOp::End(id), self.tickets.values_of(id, group)),
             _ => (TicketOp::Prepare, Vec::new()),
         };
@@ -555,6 +557,11 @@ impl Keeper {
                     self.tickets.end(value, *id);
                     self.free_if_unheld(cx, value);
                 }
+                TicketOp::Spend(id, load) => {
+                    self.tickets.spend(value, *id, *load);
+                    self.free_if_unheld(cx, value);
+                }
+                TicketOp::Reopen(id, load) => self.tickets.reopen(value, *id, *load),
                 TicketOp::Check | TicketOp::Prepare => {}
             }
         }

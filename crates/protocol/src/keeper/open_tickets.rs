@@ -4,6 +4,9 @@
 //! has an entry for it instead, and a value with an entry is not freed. A published ticket is kept in
 //! the same way, with a label.
 //!
+//! A load may never return to its program, so it does not remove an entry, but marks it as spent. A
+//! spent entry holds nothing. It goes when the loader's node ends it, or with its value.
+//!
 //! Invariant: `expiries` has exactly the entries that have a time limit.
 
 use std::{
@@ -15,6 +18,7 @@ use std::{
 use crate::{
     GroupId, NodeId, Term, TicketEntry, TicketId, Time, ValueId, WorkerId,
     deadline::Deadline,
+    message::Load,
     published::{Edition, Label},
 };
 
@@ -32,6 +36,7 @@ struct Entry {
     since: Time,
     deadline: Deadline,
     label: Option<Arc<Label>>,
+    spent_by: BTreeSet<Load>,
 }
 
 impl OpenTickets {
@@ -39,12 +44,13 @@ impl OpenTickets {
     pub fn save(&mut self, (value, id, term): TicketEntry, now: Time) {
         let since = self.entries.get(&(value, id)).map_or(now, |entry| entry.since);
         self.end(value, id);
-        let (ttl, label) = match term {
-            Term::Open(ttl) => (ttl, None),
-            Term::Published(label) => (None, Some(label)),
+        let (ttl, label, spent_by) = match term {
+            Term::Open(ttl) => (ttl, None, BTreeSet::new()),
+            Term::Published(label) => (None, Some(label), BTreeSet::new()),
+            Term::Spent(ttl, loads) => (ttl, None, loads.into_iter().collect()),
         };
         let deadline = Deadline::after(ttl, now);
-        self.entries.insert((value, id), Entry { since, deadline, label });
+        self.entries.insert((value, id), Entry { since, deadline, label, spent_by });
         self.expiries.extend(deadline.time().map(|at| (at, value, id)));
     }
 
@@ -55,6 +61,14 @@ impl OpenTickets {
         }
     }
 
+    pub fn spend(&mut self, value: ValueId, id: TicketId, load: Load) {
+        self.entries.entry((value, id)).and_modify(|entry| _ = entry.spent_by.insert(load));
+    }
+
+    pub fn reopen(&mut self, value: ValueId, id: TicketId, load: Load) {
+        self.entries.entry((value, id)).and_modify(|entry| _ = entry.spent_by.remove(&load));
+    }
+
     pub fn end(&mut self, value: ValueId, id: TicketId) {
         if let Some(at) = self.entries.remove(&(value, id)).and_then(|entry| entry.deadline.time())
         {
@@ -63,7 +77,7 @@ impl OpenTickets {
     }
 
     pub fn end_all_of(&mut self, value: ValueId) {
-        for id in self.of(value).map(|(id, _)| id).collect::<Vec<_>>() {
+        for id in self.entries_of(value).map(|(key, _)| key.1).collect::<Vec<_>>() {
             self.end(value, id);
         }
     }
@@ -83,15 +97,17 @@ impl OpenTickets {
         self.of(value).next().is_some()
     }
 
-    /// Each of the value's tickets, and when this node first had it.
+    /// Each of the value's unspent tickets, and when this node first had it.
     pub fn of(&self, value: ValueId) -> impl Iterator<Item = (TicketId, Time)> {
-        let entries = self.entries.range((value, FIRST_TICKET)..);
-        entries.take_while(move |(key, _)| key.0 == value).map(|(key, entry)| (key.1, entry.since))
+        let unspent = self.entries_of(value).filter(|(_, entry)| entry.spent_by.is_empty());
+        unspent.map(|(key, entry)| (key.1, entry.since))
     }
 
     pub fn of_group(&self, group: GroupId, now: Time) -> Vec<TicketEntry> {
-        let term = |entry: &Entry| {
-            entry.label.clone().map_or(Term::Open(entry.deadline.ttl(now)), Term::Published)
+        let term = |entry: &Entry| match &entry.label {
+            Some(label) => Term::Published(label.clone()),
+            None if entry.spent_by.is_empty() => Term::Open(entry.deadline.ttl(now)),
+            None => Term::Spent(entry.deadline.ttl(now), entry.spent_by.iter().copied().collect()),
         };
         self.in_group(group).map(|(&(value, id), entry)| (value, id, term(entry))).collect()
     }
@@ -101,14 +117,20 @@ impl OpenTickets {
         self.in_group(group).filter(|(key, _)| key.1 == id).map(|(key, _)| key.0).collect()
     }
 
+    /// The values that have an entry for this ticket, spent or not, in order.
+    pub fn all_values_of(&self, id: TicketId) -> impl Iterator<Item = ValueId> {
+        self.entries.keys().filter(move |key| key.1 == id).map(|key| key.0)
+    }
+
     /// Absent unless the ticket is a published one.
     pub fn label(&self, value: ValueId, id: TicketId) -> Option<&Label> {
         self.entries.get(&(value, id))?.label.as_deref()
     }
 
-    /// Every entry with its age, in the order of their values.
+    /// Every unspent entry with its age, in the order of their values.
     pub fn iter(&self, now: Time) -> impl Iterator<Item = (ValueId, TicketId, Duration)> {
-        self.entries.iter().map(move |(key, entry)| (key.0, key.1, now.saturating_sub(entry.since)))
+        let unspent = self.entries.iter().filter(|(_, entry)| entry.spent_by.is_empty());
+        unspent.map(move |(key, entry)| (key.0, key.1, now.saturating_sub(entry.since)))
     }
 
     pub fn next_expiry(&self) -> Option<(Time, ValueId, TicketId)> {
@@ -117,6 +139,10 @@ impl OpenTickets {
 
     pub fn len(&self) -> usize {
         self.entries.len()
+    }
+
+    fn entries_of(&self, value: ValueId) -> impl Iterator<Item = (&(ValueId, TicketId), &Entry)> {
+        self.entries.range((value, FIRST_TICKET)..).take_while(move |(key, _)| key.0 == value)
     }
 
     fn in_group(&self, group: GroupId) -> impl Iterator<Item = (&(ValueId, TicketId), &Entry)> {

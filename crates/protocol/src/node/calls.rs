@@ -194,8 +194,8 @@ impl Node {
         Ok(())
     }
 
-    /// Ends a put, a fetch, a flush or the making of an open ticket now, and a load that has spent
-    /// nothing. Others run to their end.
+    /// Ends a put, a fetch, a flush or the making of an open ticket now, and a load once its ticket is
+    /// as it was. Others run to their end.
     pub fn abandon(&mut self, worker: WorkerId, call: CallId) {
         if self.has_worker(worker) {
             let (key, cx) = ((worker.index, call), &mut self.cx);

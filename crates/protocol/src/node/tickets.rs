@@ -30,8 +30,7 @@ impl Node {
         required: usize,
         ttl: Option<Duration>,
     ) -> Result<(), Misuse> {
-        // One in a node's own name would pass for a published name's, which nobody may cancel. Another
-        // worker's name is allowed, since a load that is given up makes its ticket again.
+        // One in a node's own name would pass for a published name's, which nobody may cancel.
         if ticket.id.maker.index == NODE_ITSELF {
             return Err(Misuse);
         }
@@ -44,18 +43,7 @@ impl Node {
                 self.post_for_receipts(key, to, &ticket.handles, content);
             }
             TicketKind::Reusable => {
-                let holder = Holder::Ticket(worker.index);
-                ticket
-                    .handles
-                    .iter()
-                    .for_each(|handle| self.acquire(*handle, holder, HoldKind::Handle));
-                self.held_tickets.hold(
-                    &mut self.cx,
-                    worker.index,
-                    ticket.id,
-                    ticket.handles.into(),
-                    ttl,
-                );
+                self.hold_ticket(worker, ticket, ttl);
                 self.cx.finish(key, Ok(Outcome::Nothing));
             }
             TicketKind::Open if self.lacks_a_backup_for(&ticket) => {
@@ -110,6 +98,37 @@ impl Node {
         Ok(())
     }
 
+    /// Takes back a load that has ended well, but that no program has had the good of. The worker
+    /// must still hold the ticket's handles. An addressed ticket's `ttl` starts afresh, and the load of
+    /// an open one ends again, as abandoned.
+    pub fn unload(
+        &mut self,
+        worker: WorkerId,
+        call: CallId,
+        ticket: Ticket,
+        ttl: Option<Duration>,
+    ) -> Result<(), Misuse> {
+        let key = self.check_call(worker, call, &ticket.handles)?;
+        match ticket.kind {
+            TicketKind::Addressed(_) => self.hold_ticket(worker, ticket, ttl),
+            TicketKind::Reusable => {}
+            TicketKind::Open => {
+                self.ticket_calls.begin(&mut self.cx, key, Goal::Reopen, ticket, Vec::new())
+            }
+        }
+        self.route_signals();
+        Ok(())
+    }
+
+    /// A load that has ended well will not be taken back. Without this, an open ticket's keepers would
+    /// remember it for as long as its values live.
+    pub fn confirm_load(&mut self, ticket: &Ticket) {
+        if ticket.kind == TicketKind::Open {
+            self.ticket_calls.end_spent(&mut self.cx, ticket);
+            self.route_signals();
+        }
+    }
+
     /// Ends once the ticket holds nothing.
     pub fn cancel(&mut self, worker: WorkerId, call: CallId, ticket: Ticket) -> Result<(), Misuse> {
         let Some(key) = self.check_ticket_call(worker, call, &ticket, &[])? else { return Ok(()) };
@@ -147,6 +166,12 @@ impl Node {
         view.members.len() < view.copies_to_save()
             && ticket.handles.iter().any(|handle| view.owner_of(handle.value).is_some())
             && !ticket.handles.iter().any(|handle| view.is_down(handle.value.group()))
+    }
+
+    fn hold_ticket(&mut self, worker: WorkerId, ticket: Ticket, ttl: Option<Duration>) {
+        let holder = Holder::Ticket(worker.index);
+        ticket.handles.iter().for_each(|handle| self.acquire(*handle, holder, HoldKind::Handle));
+        self.held_tickets.hold(&mut self.cx, worker.index, ticket.id, ticket.handles.into(), ttl);
     }
 
     /// Of the ticket's first `count` values, those that this host can't fetch by itself. To call any

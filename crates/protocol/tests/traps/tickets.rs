@@ -146,3 +146,22 @@ fn an_addressed_ticket_that_its_maker_got_outlasts_that_hosts_return() {
     bring_back(&mut k, a);
     assert_loads(&mut k, c, ticket, &[v]);
 }
+
+/// A load that is given up, or whose worker goes, after each number of the steps that it takes.
+#[test]
+fn a_load_that_does_not_return_leaves_an_open_ticket_open() {
+    for (steps, exits) in (0..8).flat_map(|steps| [(steps, false), (steps, true)]) {
+        let (mut k, [o, b, a]) = cluster();
+        let (v, ticket) = only_in_ticket(&mut k, o);
+        k.begin(a, Op::Load(ticket.clone()));
+        for (from, to) in [(a, o), (o, b), (b, o), (o, a)].into_iter().cycle().take(steps) {
+            k.deliver(from, to);
+        }
+        match exits {
+            true => k.begin(a, Op::Exit),
+            false => assert_eq!(k.call(a, Op::Abandon(CallId(0))), Err(Reason::Abandoned)),
+        }
+        k.come_to_rest();
+        assert_loads(&mut k, b, ticket, &[v]);
+    }
+}

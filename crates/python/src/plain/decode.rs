@@ -1,6 +1,9 @@
 //! Reading a body. An instance is made by the same steps as pickle's `NEWOBJ` and `BUILD`.
 
-use std::iter::once;
+use std::{
+    iter::{from_fn, once},
+    slice,
+};
 
 use moorings_client::plain::Token;
 use pyo3::{
@@ -10,30 +13,31 @@ use pyo3::{
     sync::PyOnceLock,
     types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple},
 };
-use smallvec::SmallVec;
 
 use super::{Items, MAX_DEPTH, malformed};
 use crate::{classes, handle::Handle};
 
-/// If this fails, the handles are dropped.
 pub fn decode<'py>(
     py: Python<'py>,
     bytes: &[u8],
-    handles: impl Iterator<Item = Handle>,
+    handles: &[Bound<'py, Handle>],
 ) -> PyResult<Bound<'py, PyAny>> {
-    let mut decoder = Decoder { py, bytes, handles, placed: SmallVec::new() };
-    // They would otherwise last as long as the traceback of a class's own code.
-    decoder.object(0).inspect_err(|_| decoder.placed.iter().for_each(|it| it.get().0.release()))
+    Decoder { py, bytes, handles: handles.iter() }.object(0)
 }
 
-struct Decoder<'a, 'py, Handles> {
+/// Whether decoding it may call code that is written in Python.
+pub fn has_classes(mut bytes: &[u8]) -> bool {
+    from_fn(|| Token::read(&mut bytes))
+        .any(|token| matches!(token, Token::Scalar(_) | Token::Instance(..) | Token::Call(..)))
+}
+
+struct Decoder<'a, 'py> {
     py: Python<'py>,
     bytes: &'a [u8],
-    handles: Handles,
-    placed: SmallVec<[Bound<'py, Handle>; 4]>,
+    handles: slice::Iter<'a, Bound<'py, Handle>>,
 }
 
-impl<'py, Handles: Iterator<Item = Handle>> Decoder<'_, 'py, Handles> {
+impl<'py> Decoder<'_, 'py> {
     fn object(&mut self, depth: usize) -> PyResult<Bound<'py, PyAny>> {
         let py = self.py;
         Ok(match Token::read(&mut self.bytes).ok_or_else(malformed)? {
@@ -54,11 +58,7 @@ impl<'py, Handles: Iterator<Item = Handle>> Decoder<'_, 'py, Handles> {
                 }
                 dict.into_any()
             }
-            Token::Handle => {
-                let handle = Bound::new(py, self.handles.next().ok_or_else(malformed)?)?;
-                self.placed.push(handle.clone());
-                handle.into_any()
-            }
+            Token::Handle => self.handles.next().ok_or_else(malformed)?.clone().into_any(),
             Token::Scalar(dtype) => match Token::read(&mut self.bytes) {
                 Some(Token::Bytes(bytes)) => classes::scalar(py, dtype, bytes)?,
                 _ => return Err(malformed()),

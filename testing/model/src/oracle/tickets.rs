@@ -117,6 +117,7 @@ impl Cluster {
             let mut calls = self.oracle.calls.iter().filter(|(key, _)| key.0 == worker);
             self.is_live(worker) && calls.any(|(_, op)| matches!(op, Op::Load(t) if t.id == *id))
         };
+        let has_exited = |worker: &WorkerId| self.is_member(worker.node) && !self.is_live(*worker);
         match (kind, facts.loaders.as_slice()) {
             (TicketKind::Addressed(to), loaders) => (to.iter())
                 .filter(|&&worker| match loaders.iter().filter(|l| **l == worker).count() {
@@ -128,6 +129,10 @@ impl Cluster {
             (TicketKind::Reusable, _) if self.is_live(id.maker) => vec![id.maker.node],
             (TicketKind::Open, []) => vec![id.maker.node],
             (TicketKind::Open, [only]) if is_loading(*only) => vec![only.node],
+            // A load whose worker has gone is taken back, if its host is there to do that.
+            (TicketKind::Open, loaders) if !facts.has_ended && loaders.iter().all(has_exited) => {
+                vec![loaders[0].node]
+            }
             _ => Vec::new(),
         }
     }
@@ -149,7 +154,7 @@ impl Cluster {
                     to.iter().any(|worker| self.is_live(*worker) && !facts.loaders.contains(worker))
                 }
                 TicketKind::Reusable => self.is_live(id.maker),
-                TicketKind::Open => !facts.loaders.iter().any(gets_through),
+                TicketKind::Open => !facts.loaders.iter().any(|worker| self.is_live(*worker)),
             }
     }
 }

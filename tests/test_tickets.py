@@ -1,6 +1,7 @@
 """Handles that travel on the user's own channel, and copies of handles."""
 
 import copy
+import os
 import pickle
 import time
 
@@ -8,7 +9,7 @@ import numpy as np
 import pytest
 
 import moorings
-from support import MB, SETTLE_SECONDS, await_empty, await_stats, noise
+from support import MB, SETTLE_SECONDS, await_empty, await_stats, noise, script
 
 pytestmark = pytest.mark.both_registries
 
@@ -108,3 +109,16 @@ def test_a_worker_can_use_a_handle_of_another_worker_in_its_process(a, b, c):
     assert direct.holder == c.id and direct.fetch() == container.fetch()[0].fetch() == b"lent"
     del direct, container
     await_empty(a)
+
+
+def test_a_pickle_is_loaded_in_its_own_cluster_whatever_the_environment_names(a, start):
+    program = """
+        import pickle, sys, moorings
+        own = moorings.connect() if sys.argv[2] == "connected" else None
+        print(bytes(pickle.loads(bytes.fromhex(sys.argv[1])).fetch()))
+        assert own in (None, moorings.current_worker())
+    """
+    environment = os.environ | {"MOORINGS_NODE": start(2).nodes[0].address}
+    for state in ("new", "connected"):
+        with script(program, pickle.dumps(a.put(b"value")).hex(), state, env=environment) as child:
+            assert (child.stdout.read(), child.wait()) == ("b'value'\n", 0)

@@ -292,3 +292,31 @@ def _current_worker(last_resort: str | None) -> Worker:
             except Unavailable:
                 continue
         return connect(last)
+
+
+def _worker_in(cluster: str, makers_address: str) -> Worker:
+    """The one that loads a pickled handle: `current_worker()`, unless that is in another cluster."""
+
+    def is_member(worker: Worker) -> bool:
+        return worker.alive and worker.id.startswith(f"{cluster}-")
+
+    with _lock:
+        if worker := next(filter(is_member, reversed(_workers)), None):
+            return worker
+        told = os.environ.get("MOORINGS_NODE")
+        guesses = told, _latest_address, _native.default_address(), makers_address
+        for address in filter(None, guesses):
+            try:
+                worker = Worker(address, None, None)
+            except Unavailable:
+                continue
+            if not is_member(worker):
+                worker.close()
+            elif any(other.alive for other in _workers):
+                # The program's own stays the current one.
+                _workers.insert(0, worker)
+                return worker
+            else:
+                return _remember(worker)
+        # Connecting or loading then says what is wrong.
+        return _current_worker(makers_address)

@@ -57,7 +57,7 @@ pub use put::{Draft, Value};
 pub use recv::{Body, Message};
 pub use select::Select;
 pub use task::{Progress, Task};
-pub use ticket::{Loaded, Receipt, Terms, ticket_id};
+pub use ticket::{Loaded, Receipt, Terms, ticket_cluster, ticket_id};
 pub use wait::Wait;
 pub use watch::WorkerInfo;
 pub use worker::Worker;

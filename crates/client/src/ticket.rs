@@ -118,6 +118,11 @@ pub fn ticket_id(data: &[u8]) -> Result<String> {
     Ok(Envelope::open(data)?.id())
 }
 
+/// The only cluster in which a ticket can be loaded.
+pub fn ticket_cluster(data: &[u8]) -> Result<ClusterId> {
+    Ok(Envelope::open(data)?.cluster)
+}
+
 impl Worker {
     /// Packs `payload` and `handles` as bytes that keep the handles alive, even if this worker dies.
     pub fn dumps(

@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use crate::{
     buffers::Borrowed,
     errors::{BadMessage, is_from_signal, raise},
+    exit,
     handle::Handle,
     plain,
 };
@@ -33,6 +34,7 @@ pub fn encode_message<'py>(body: &Bound<'py, PyAny>) -> PyResult<Encoded<'py>> {
 
 /// `dump` names the function of `moorings._pickling` for what is not plain.
 fn encode_with<'py>(body: &Bound<'py, PyAny>, dump: &str) -> PyResult<Encoded<'py>> {
+    exit::guard_this_thread();
     let mut bytes = Vec::with_capacity(USUAL_BYTES);
     bytes.push(PLAIN);
     if let Some(handles) = plain::encode(body, &mut bytes)? {
@@ -64,6 +66,7 @@ pub fn decode<'py>(
     handles: &[Bound<'py, Handle>],
 ) -> PyResult<Bound<'py, PyAny>> {
     static LOAD: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    exit::guard_this_thread();
     let body = match bytes {
         [PLAIN, rest @ ..] => plain::decode(py, rest, handles),
         [PICKLE, rest @ ..] => LOAD

@@ -6,7 +6,7 @@ use moorings_client::{Error, ErrorKind, Result, Wait};
 use pyo3::{exceptions::PyKeyboardInterrupt, import_exception, prelude::*};
 use rustix::{process::getpid, thread::gettid};
 
-use crate::unpickling;
+use crate::{exit, unpickling};
 
 import_exception!(moorings.errors, BadHandle);
 import_exception!(moorings.errors, BadMessage);
@@ -58,6 +58,7 @@ pub fn blocking<T: Send>(
     call: impl FnOnce(Wait) -> Result<T> + Send,
 ) -> PyResult<T> {
     let timeout = duration(timeout_seconds)?;
+    exit::guard_this_thread();
     unpickling::keep_finished(py)?;
     let (result, has_run_out, interruption) = py.detach(|| {
         let interruption = Cell::new(None);

@@ -1,8 +1,14 @@
-//! Closing the workers that are still open when the process exits normally.
+//! A normal exit: closing the workers that are still open, and surviving the threads that are still at work.
 
-use std::sync::Mutex;
+use std::{
+    ffi::{c_int, c_void},
+    ptr,
+    sync::Mutex,
+    thread,
+};
 
 use moorings_client::{Wait, Worker};
+use pyo3::Python;
 
 use crate::{lock, unpickling};
 
@@ -32,5 +38,61 @@ extern "C" fn close_all() {
     let wait = Wait::at_most(Worker::CLOSE_PATIENCE);
     for worker in lock(&OPEN_WORKERS).iter() {
         let _ = worker.close(wait);
+    }
+}
+
+/// Runs `then` on one of the client's own threads, unless the interpreter has ended.
+pub fn attach(then: impl FnOnce(Python)) {
+    guard_this_thread();
+    Python::try_attach(then);
+}
+
+/// Call it before running Python code.
+///
+/// Up to 3.13, an interpreter that is ending stops any other thread that wants the GIL with
+/// `pthread_exit`, and unwinding through this crate's frames aborts the process. A guarded thread
+/// sleeps until the process has gone instead, as all do from 3.14.
+pub fn guard_this_thread() {
+    thread_local!(static GUARD: Guard = Guard::new());
+    let _ = GUARD.try_with(|_| ());
+}
+
+/// The C library's record of a cleanup handler. One that is not on the thread's stack counts as
+/// belonging to a frame that has been left, so it is run before any frame is unwound.
+struct Guard(*mut Record);
+
+type Record = [usize; 4];
+
+#[allow(unsafe_code)]
+unsafe extern "C" {
+    fn _pthread_cleanup_push(at: *mut Record, run: extern "C" fn(*mut c_void), with: *mut c_void);
+    fn _pthread_cleanup_pop(at: *mut Record, should_run: c_int);
+}
+
+#[allow(unsafe_code)]
+impl Guard {
+    fn new() -> Self {
+        let record = Box::into_raw(Box::default());
+        // SAFETY: the record is as large as the C library's, and stays until it has been popped.
+        unsafe { _pthread_cleanup_push(record, Self::sleep_if_ending, ptr::null_mut()) };
+        Self(record)
+    }
+
+    extern "C" fn sleep_if_ending(_: *mut c_void) {
+        // SAFETY: it may be called at any time, with or without the GIL.
+        while unsafe { pyo3::ffi::Py_IsInitialized() } == 0 {
+            thread::park();
+        }
+    }
+}
+
+#[allow(unsafe_code)]
+impl Drop for Guard {
+    fn drop(&mut self) {
+        // SAFETY: this thread pushed it, and is ending, so no later one is still in use.
+        unsafe {
+            _pthread_cleanup_pop(self.0, 0);
+            drop(Box::from_raw(self.0));
+        }
     }
 }

@@ -13,7 +13,7 @@ use rustc_hash::FxBuildHasher;
 use crate::{
     buffers::Buffer,
     errors::{HandleDropped, Refused, blocking, raise},
-    unpickling,
+    exit, unpickling,
 };
 
 /// Keeps one value alive until it is dropped.
@@ -85,7 +85,7 @@ impl Handle {
         future.call_method0("set_running_or_notify_cancel")?;
         let (handle, to_settle) = (this.clone().unbind(), future.clone().unbind());
         let done = move |fetched: client::Result<client::Fetched>| {
-            Python::try_attach(|py| {
+            exit::attach(|py| {
                 let handle = handle.into_bound(py);
                 let value =
                     fetched.map_err(crate::errors::raise).and_then(|f| handle.get().unpack(py, f));
@@ -202,6 +202,7 @@ impl Handle {
             )));
         }
         let (py, worker) = (this.py(), this.get().0.worker());
+        exit::guard_this_thread();
         let pickling = py.import("moorings._pickling")?;
         if let Some(reduced) = pickling.call_method1("instead_of_ticket", (this,))?.extract()? {
             return Ok(reduced);
@@ -241,5 +242,6 @@ pub fn slab(start: u64, run_bytes: u64, axes: Vec<(u64, u64)>) -> PyResult<Slab>
 
 fn values(py: Python<'_>) -> PyResult<&Bound<'_, PyModule>> {
     static VALUES: PyOnceLock<Py<PyModule>> = PyOnceLock::new();
+    exit::guard_this_thread();
     Ok(VALUES.get_or_try_init(py, || py.import("moorings._values").map(Bound::unbind))?.bind(py))
 }

@@ -10,7 +10,7 @@ use std::sync::{
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-use moorings_client::{Loaded, Receipt};
+use moorings_client::{Loaded, Receipt, ticket_cluster};
 use pyo3::{
     prelude::*,
     types::{PyBytes, PyTuple, PyType},
@@ -19,7 +19,7 @@ use pyo3::{
 use crate::{
     body,
     errors::{HandleExpired, blocking, is_from_signal, raise},
-    lock,
+    exit, lock,
     worker::Worker,
 };
 
@@ -75,8 +75,9 @@ impl Unpickling {
         keep_finished(py)?;
         self.check_earlier_loads()?;
         let line = py.import("moorings._pickling")?.call_method0("calling_line")?.extract()?;
+        let cluster = ticket_cluster(data).map_err(raise)?.to_string();
         let workers = py.import("moorings._worker")?;
-        let worker = workers.call_method1("_current_worker", (makers_address,))?;
+        let worker = workers.call_method1("_worker_in", (cluster, makers_address))?;
         let worker = &worker.cast::<Worker>()?.get().worker;
         let Loaded { payload, handles, receipt } =
             blocking(py, None, |wait| worker.begin_load(data, false, wait))?;
@@ -113,6 +114,7 @@ impl Drop for Unpickling {
 
 /// Makes final the loads of every pickle that is no longer being read.
 pub fn keep_finished(py: Python) -> PyResult<()> {
+    exit::guard_this_thread();
     let all: Vec<_> = lock(&UNSETTLED).iter().map(|loads| (loads.unpickling, loads.line)).collect();
     for (unpickling, line) in all {
         if !py.import("moorings._pickling")?.call_method1("is_running", (line,))?.is_truthy()? {

@@ -157,9 +157,7 @@ impl Worker {
         };
         let id = self.worker.id_of(peer);
         let done = move |gone: client::Result<()>| {
-            Python::try_attach(|py| {
-                settle(future.into_bound(py), gone.map(|()| id).map_err(raise))
-            });
+            exit::attach(|py| settle(future.into_bound(py), gone.map(|()| id).map_err(raise)));
         };
         self.worker.watch(peer, done).map_err(raise)
     }
@@ -198,9 +196,7 @@ impl Worker {
         future: Py<PyAny>,
     ) -> PyResult<()> {
         let done = move |saved: client::Result<client::Handle>| {
-            Python::try_attach(|py| {
-                settle(future.into_bound(py), saved.map(Handle).map_err(raise))
-            });
+            exit::attach(|py| settle(future.into_bound(py), saved.map(Handle).map_err(raise)));
         };
         packed.lend(py, &self.worker, timeout, |value| {
             blocking(py, timeout, |wait| self.worker.put_async(value, wait, done))

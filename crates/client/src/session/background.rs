@@ -1,9 +1,10 @@
-//! Calls that nobody waits for, and the thread that tells their makers how they ended.
+//! Calls that nobody waits for, and the threads that tell their makers how they ended.
 
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},
     sync::{Arc, Mutex, mpsc},
     thread,
+    time::Duration,
 };
 
 use moorings_ipc::{Call, Outcome};
@@ -11,6 +12,9 @@ use moorings_types::WorkerId;
 
 use super::{Completion, Session, Step, Undo, lock};
 use crate::{Error, ErrorKind, Result, Wait};
+
+/// How long one completion may hold up the next. It may be waiting for that very one.
+const PATIENCE: Duration = Duration::from_millis(100);
 
 /// Takes one token for each call, to a thread that starts with the first. Dropping it ends that.
 #[derive(Default)]
@@ -53,30 +57,63 @@ impl Completer {
             return Ok(tokens.clone());
         }
         let (tokens, queue) = mpsc::channel();
-        let session = session.clone();
-        thread::Builder::new()
-            .name("moorings-done".into())
-            .spawn(move || queue.iter().for_each(|()| session.complete_one()))
-            .map_err(|error| {
-                Error::new(ErrorKind::Unavailable, format!("could not start a thread: {error}"))
-            })?;
+        let (session, mut runner) = (session.clone(), Runner::start()?);
+        let hand_out = move || queue.iter().for_each(|()| runner.run(session.await_completed()));
+        spawn("moorings-await", hand_out)?;
         Ok(started.insert(tokens).clone())
     }
 }
 
+type Completed = (Completion, Result<Outcome>);
+
+/// A thread that runs completions, one at a time. It ends when this is dropped and it is idle.
+struct Runner {
+    work: mpsc::Sender<Completed>,
+    idle: mpsc::Receiver<()>,
+}
+
+impl Runner {
+    fn start() -> Result<Self> {
+        let ((work, queue), (is_idle, idle)) = (mpsc::channel::<Completed>(), mpsc::channel());
+        spawn("moorings-done", move || {
+            let _ = is_idle.send(());
+            for (completion, answer) in queue {
+                // The panic has been reported, and other calls still need this thread.
+                let _ = catch_unwind(AssertUnwindSafe(|| completion(answer)));
+                let _ = is_idle.send(());
+            }
+        })?;
+        Ok(Self { work, idle })
+    }
+
+    /// A thread that is slow to finish the last is left to it, and replaced.
+    fn run(&mut self, completed: Completed) {
+        while self.idle.recv_timeout(PATIENCE).is_err() {
+            if let Ok(fresh) = Self::start() {
+                *self = fresh;
+            }
+        }
+        self.work.send(completed).expect("the thread outlives its sender");
+    }
+}
+
+fn spawn(name: &str, run: impl FnOnce() + Send + 'static) -> Result<()> {
+    thread::Builder::new().name(name.into()).spawn(run).map(drop).map_err(|error| {
+        Error::new(ErrorKind::Unavailable, format!("could not start a thread: {error}"))
+    })
+}
+
 impl Session {
-    /// Waits for any one call in the background to end, and tells whoever made it.
-    fn complete_one(&self) {
+    /// Waits for any one call in the background to end.
+    fn await_completed(&self) -> Completed {
         let next = self.wait_for("a call in the background", Wait::FOREVER, || {
             let next = self.next_completed();
             Ok(next.map_or(Step::Await(self.shared.notice_signal()), Step::Ready))
         });
-        let (completion, answer) = next.expect("there is no deadline");
-        // The panic has been reported, and other calls still need this thread.
-        let _ = catch_unwind(AssertUnwindSafe(|| completion(answer)));
+        next.expect("there is no deadline")
     }
 
-    fn next_completed(&self) -> Option<(Completion, Result<Outcome>)> {
+    fn next_completed(&self) -> Option<Completed> {
         let mut notices = self.notices();
         notices.completed.pop_front().or_else(|| {
             let error = self.check().err()?;

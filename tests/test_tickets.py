@@ -118,7 +118,7 @@ def test_a_pickle_is_loaded_in_its_own_cluster_whatever_the_environment_names(a,
         print(bytes(pickle.loads(bytes.fromhex(sys.argv[1])).fetch()))
         assert own in (None, moorings.current_worker())
     """
-    environment = os.environ | {"MOORINGS_NODE": start(2).nodes[0].address}
+    environment = os.environ | {"MOORINGS_NODE": start(2, registry=None).nodes[0].address}
     for state in ("new", "connected"):
         with script(program, pickle.dumps(a.put(b"value")).hex(), state, env=environment) as child:
             assert (child.stdout.read(), child.wait()) == ("b'value'\n", 0)

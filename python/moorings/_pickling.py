@@ -230,7 +230,9 @@ def calling_line() -> tuple[int, int, int]:
 def is_running(line: tuple[int, int, int]) -> bool:
     thread, code, instruction = line
     is_own = thread == threading.get_ident()
-    frame: FrameType | None = sys._getframe(0).f_back if is_own else sys._current_frames().get(thread)
+    frame: FrameType | None = (
+        sys._getframe(0).f_back if is_own else sys._current_frames().get(thread)
+    )
     while frame and (id(frame.f_code), frame.f_lasti) != (code, instruction):
         frame = frame.f_back
     return frame is not None

@@ -123,6 +123,11 @@ class History:
     def may_be_gone(self, worker, by=inf):
         return self.fates[worker][0] < by
 
+    def may_have_lost_host(self, call, by):
+        """Its node may have died or been expelled, from when the call began until then."""
+        host, faults = self.host(call.worker), self.near(call.start, by, self.silences)
+        return self.may_be_gone(call.worker, by) and any(host in fault.hosts for fault in faults)
+
     def own_trouble(self, call):
         born = self.workers[call.worker]
         for fault in self.near(call.start, call.end):
@@ -350,8 +355,8 @@ class History:
             return withdrawn
         ends = [call.end for call in self.cancels[made.ticket] if call.ok]
         if made.ttl:
-            # A load that was given up starts it afresh, and a node counts no time while stopped.
-            due = max(c.end for c in [made, *loads] if c is made or not c.ok) + made.ttl
+            # An addressee that gives a load up starts it afresh. A stopped node counts no time.
+            due = max([made.end, *(c.end for c in loads if made.to and not c.ok)]) + made.ttl
             for stop in (fault for fault in self.faults if fault.kind in ("frozen", "suspended")):
                 due += (stop.end - stop.start) * stop.overlaps(made.start, due)
             ends.append(due)
@@ -365,12 +370,15 @@ class History:
         else:
             ends += [c.end for c in loads if c.ok or c.error in ("HandleExpired", "ValueLost")]
         end = min(ends, default=inf)
-        # A load that was given up may have left the ticket with that worker alone.
+        # An addressee that gave a load up may have its share again. No other such load holds on.
         for call in (call for call in loads if not made.to or call.worker in made.to):
-            # So may one whose worker was paused in it, until that is expelled.
+            # But one whose worker was paused in it may, until that is expelled.
             was_in_standing = call.start < min(min(ends, default=inf), self.fates[call.worker][0])
             is_cut_short = call.end == inf or (call.error == "Expelled" and was_in_standing)
-            if call.error in ("Timeout", "Unavailable", "Cancelled") or is_cut_short:
+            is_given_up = call.error in ("Timeout", "Unavailable", "Cancelled")
+            if is_given_up and not made.to:
+                end = max(end, call.end)
+            elif is_given_up or is_cut_short:
                 retried = [c.end for c in loads if c.worker == call.worker and c.start > call.start]
                 end = max(end, min(max(retried, default=inf), gone(call.worker)))
         if not was_posted:

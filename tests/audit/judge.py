@@ -190,9 +190,14 @@ class Judge:
         uses = [each for each in history.loads[made.ticket] if each is not load]
         if made.to or made.kind == "reusable":
             uses = [each for each in uses if each.worker == load.worker and made.to]
-        # A worker's own load that failed has lost nothing.
-        given_up = (*WAITS, "Cancelled")
-        uses = [use for use in uses if use.worker != load.worker or use.error not in given_up]
+        # A load that failed has spent nothing, unless its host was lost before it could take that back.
+        given_up = (*WAITS, "Cancelled", "Expelled")
+        uses = [
+            use
+            for use in uses
+            if use.error not in given_up
+            or (use.worker != load.worker and history.may_have_lost_host(use, load.end))
+        ]
         return (
             any(use.start < load.end for use in uses + history.cancels[made.ticket])
             or (made.ttl and made.start + made.ttl < load.end)

@@ -28,6 +28,8 @@ pub(crate) struct Oracle {
     pub handles: Vec<(WorkerId, Handle)>,
     pub calls: BTreeMap<(WorkerId, CallId), Op>,
     abandoned: BTreeSet<(WorkerId, CallId)>,
+    /// Keepers know a ticket's spending by its call, so that id is not used again. A real worker's never are.
+    spendings: BTreeSet<(WorkerId, CallId)>,
     pub tickets: BTreeMap<TicketId, TicketFacts>,
     /// What each saved value was put with.
     contents: BTreeMap<ValueId, Vec<Handle>>,
@@ -48,7 +50,8 @@ pub(crate) struct Oracle {
 impl Oracle {
     /// Notes what a worker is about to do, and gives it an id for the call.
     pub fn begin(&mut self, worker: WorkerId, op: &Op) -> CallId {
-        let unused = (0..).map(CallId).find(|call| !self.calls.contains_key(&(worker, *call)));
+        let is_used = |key| self.calls.contains_key(&key) || self.spendings.contains(&key);
+        let unused = (0..).map(CallId).find(|call| !is_used((worker, *call)));
         let call = unused.expect("there are ids enough");
         match op {
             Op::Send(to, handles) | Op::SendBare(to, handles) => {
@@ -77,6 +80,7 @@ impl Oracle {
         self.handles.retain(|(worker, _)| !is_gone(*worker));
         self.calls.retain(|(worker, _), _| !is_gone(*worker));
         self.abandoned.retain(|(worker, _)| !is_gone(*worker));
+        self.spendings.retain(|(worker, _)| !is_gone(*worker));
         self.mail.retain(|(_, receiver)| !is_gone(*receiver));
         self.arrived.retain(|(_, receiver)| !is_gone(*receiver));
         self.pulling.retain(|(_, receiver)| !is_gone(*receiver));
@@ -141,6 +145,11 @@ impl Cluster {
                 self.oracle.edit(|oracle| {
                     oracle.calls.remove(&(worker, call));
                     oracle.abandoned.remove(&(worker, call));
+                    if matches!(&op, Op::Load(ticket) if ticket.kind == TicketKind::Open)
+                        && matches!(result, Ok(_) | Err(Reason::ValueLost))
+                    {
+                        oracle.spendings.insert((worker, call));
+                    }
                     oracle.results.as_mut().map(|results| results.insert(worker, result.clone()));
                 });
                 self.end_ticket_call(worker, &op, result.as_ref().err().copied());

@@ -1,0 +1,20 @@
+# Bug 35: an open ticket is spent by a load that never returned
+
+**How it showed.** A loader was killed while it waited, or failed and then exited. Its successor's load raised `HandleExpired`.
+
+**Cause.** The node went on to the second round for a worker that had gone. And a load that went through too late was made into a ticket for that worker alone, which ended with it.
+
+**Fix.** A load is not final until its worker says that the program has the handles. The second round marks the keepers' entries as spent by that load, and no longer removes them. If the worker gives up, is interrupted, leaves, is expelled or is killed first, its
+node holds the values and strikes the mark out. Because the mark names the load, that never opens a ticket which another load has spent, or which was cancelled or has run out. All the handles of a plain pickle become final together.
+The client's own making of tickets again has gone.
+
+**Cost.** Each load of an open ticket sends one more question to each owner, which nobody waits for. Each load that is not reusable sends its node one more request. A `loads` that raises `BadMessage` now leaves its ticket in force.
+What nodes say has changed (`TicketOp::Spend`, `TicketOp::Reopen`, `Term::Spent`), and so has what a worker says (`Request::Settle`, the `ttl` of `Call::Load`).
+
+**Test.** `test_an_open_ticket_outlasts_a_loader_that_is_killed` and `test_a_load_that_is_taken_back_does_not_open_what_another_has_spent` in `tests/test_interruptions.py`; `a_load_that_does_not_return_leaves_an_open_ticket_open` in the protocol's traps; a model check with two loads, an abandonment and an exit.
+
+**Checks replaced.** The audit's `has_ended` let any other worker's failed load explain `HandleExpired`. Now one does only if that worker's host may have been lost. A load with no recorded end still does, as it may have returned just before the kill.
+Its `ticket_end` let an open ticket hold for as long as a worker lived that had given up a load, and start its `ttl` again. Now it allows neither. The model's `may_linger` demanded that a dead worker's load spend the ticket. Now `relying_on` demands that it does not.
+The unit test of `ticket_calls.rs` expects `Spend` in the second round, in place of `End`.
+
+**What remains.** If the loader's own node dies or is expelled after `Spend` and before the load is settled or taken back, the ticket stays spent. No other host can tell that from a load that returned, whose values must be freed.

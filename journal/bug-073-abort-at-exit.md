@@ -1,0 +1,11 @@
+# Bug 73: a program that ends normally dies of SIGABRT
+
+**How it showed.** A future, a callback or a daemon thread's `fetch` was running Python when the program ended. Its status was 134.
+
+**Cause.** Up to Python 3.13, an interpreter that is ending stops other threads with `pthread_exit`, which can't unwind through the extension's frames.
+
+**Fix.** Each thread that runs Python from the extension has a cleanup handler, which the C library runs before it unwinds anything. If the interpreter is ending, the thread sleeps there until the process has gone, as every thread does from Python 3.14.
+
+**Cost.** It uses `_pthread_cleanup_push`, which glibc exports but does not document.
+
+**Test.** `test_a_program_ends_well_while_a_call_runs_python_on_another_thread` in `tests/test_futures.py`.

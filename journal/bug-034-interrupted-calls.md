@@ -12,4 +12,4 @@ A handler's exception is known by a frame in its traceback that was given the fr
 
 **Test.** `tests/test_interruptions.py`: the tests of `recv`, `recv_many`, loads, `dumps` and `connect`.
 
-**What remains.** A signal after the last look is raised in the caller's code, as with any function. For `pickle.loads` that look is at the last handle, unless later objects run Python. A handler that is written in C and raises an ordinary `Exception` in the middle of unpickling still counts as `BadMessage`.
+**What remains.** A signal after the last look is raised in the caller's code, as with any function. For `pickle.loads` that look is at the last handle, unless later objects run Python. A handler that is written in C and raises an ordinary `Exception` in the middle of unpickling still counts as `BadMessage`. What a body's own code has done by then, such as loading a ticket of its own, is not undone.

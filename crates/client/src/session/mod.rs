@@ -337,14 +337,6 @@ impl Session {
             }
         }
     }
-
-    /// Waits until all requests are in the ring, where they outlive this process.
-    pub fn await_empty_outbox(&self, wait: Wait) -> Result<()> {
-        self.wait_for("the node to take a request", wait, || {
-            let done = self.is_disconnected() || self.with_outbox(Outbox::drain);
-            Ok(if done { Step::Ready(()) } else { Step::Await(self.shared.room_signal()) })
-        })
-    }
 }
 
 impl fork::Watcher for Session {

@@ -295,7 +295,7 @@ def _current_worker(last_resort: str | None) -> Worker:
 
 
 def _worker_in(cluster: str, makers_address: str) -> Worker:
-    """The one that loads a pickled handle: `current_worker()`, unless that is in another cluster."""
+    """Who loads a pickled handle: `current_worker()`, unless that is in another cluster."""
 
     def is_member(worker: Worker) -> bool:
         return worker.alive and worker.id.startswith(f"{cluster}-")
@@ -304,7 +304,7 @@ def _worker_in(cluster: str, makers_address: str) -> Worker:
         if worker := next(filter(is_member, reversed(_workers)), None):
             return worker
         told = os.environ.get("MOORINGS_NODE")
-        guesses = told, _latest_address, _native.default_address(), makers_address
+        guesses = told, _latest_address, str(_native.default_address()), makers_address
         for address in filter(None, guesses):
             try:
                 worker = Worker(address, None, None)

@@ -190,7 +190,7 @@ class Judge:
         uses = [each for each in history.loads[made.ticket] if each is not load]
         if made.to or made.kind == "reusable":
             uses = [each for each in uses if each.worker == load.worker and made.to]
-        # A load that failed has spent nothing, unless its host was lost before it could take that back.
+        # A load that failed has spent nothing, unless its host was lost before taking it back.
         given_up = (*WAITS, "Cancelled", "Expelled")
         uses = [
             use

@@ -14,3 +14,4 @@ store was struck when its successor joined, so nothing is lost with it.
 join, if its predecessor's last join lands just then. Starting it again mends that.
 
 **Test.** `crates/protocol/tests/hosts/replacements.rs`. Three of its cases fail without the fix, and the fourth guards against stopping the wrong process.
+The simulator's `--laggards` wakes replaced processes, and catches the flaw `StrikeSuccessor`.

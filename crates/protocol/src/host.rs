@@ -16,6 +16,7 @@ use crate::{
     context::QUEUE_KEPT,
     link::{Link, Place},
     membership::{Finding, Membership},
+    probes::Probes,
     reach::{LOOK_EVERY, Leases, Reach},
     reopening::Reopening,
     wire::Frame,
@@ -65,6 +66,7 @@ pub struct Host {
     /// What the last membership kept, until the next begins.
     store: Store,
     reach: Reach,
+    probes: Probes,
     reopening: Reopening,
     /// When to look at who answers. Absent while nothing waits.
     next_look: Option<Time>,
@@ -75,7 +77,7 @@ pub struct Host {
     bookkeeping: Traffic,
     turn: u32,
     next_turn: Time,
-    /// Counts down from the last activity, so that an idle host sets no timer.
+    /// Counts down from the last activity, so that an idle host takes no turns.
     turns_left: u32,
     /// When the budget of early flushes will be whole again.
     budget_whole_at: Time,
@@ -96,6 +98,7 @@ impl Host {
             node: None,
             store: Store::default(),
             reach: Reach::default(),
+            probes: Probes::default(),
             reopening: Reopening::default(),
             next_look: None,
             links: BTreeMap::new(),
@@ -189,6 +192,10 @@ impl Host {
         if self.next_look.is_some_and(|at| at <= now) {
             self.look_at_peers();
         }
+        if self.node.is_some() {
+            let due = self.probes.take_due(now, &self.settings, self.reach.doubts());
+            due.into_iter().for_each(|peer| self.probe(peer));
+        }
         let Some(node) = &mut self.node else { return };
         if node.advance(now) {
             self.turns_left = TURNS;
@@ -219,7 +226,9 @@ impl Host {
     pub fn next_tick(&self) -> Option<Time> {
         let turn = self.is_busy().then_some(self.next_turn);
         let timer = self.node.as_ref().and_then(Node::next_timer);
-        [turn, timer, self.next_look, self.membership.next_request_at()].into_iter().flatten().min()
+        let probes = self.node.as_ref().and(self.probes.next_at());
+        let request = self.membership.next_request_at();
+        [turn, timer, probes, self.next_look, request].into_iter().flatten().min()
     }
 
     /// Whether the next tick is within the window anyway.
@@ -263,7 +272,8 @@ impl Host {
         self.turns_left = TURNS;
         let link = self.links.entry(from).or_default();
         let (was_full, awaited) = (link.is_full(), link.awaited_after());
-        link.receive(frame, &self.settings)?;
+        // A frame that is refused may still have acknowledged something.
+        let outcome = link.receive(frame, &self.settings);
         if self.reach.doubts().contains(&from) && link.awaited_after() != awaited {
             // It is back. Until the next look, this node would take over each group that it opens.
             self.next_look = Some(self.now);
@@ -272,6 +282,7 @@ impl Host {
             self.acknowledge(from);
         }
         self.note_relief(from, was_full);
+        outcome?;
         self.handle_host_message(from);
         self.handle_incoming(from);
         Ok(())
@@ -405,10 +416,10 @@ impl Host {
     /// Otherwise a view written just before the registry failed would divide those that had read it
     /// from those that had not, for as long as the failure lasted.
     fn ask_a_peer_for_its_view(&mut self) {
-        let ahead = self.links.iter_mut().find_map(|(peer, link)| {
-            let view = link.incoming.front()?.0;
-            (std::mem::replace(&mut link.view_asked_for, view) < view).then_some(*peer)
-        });
+        let ahead = self
+            .links
+            .iter_mut()
+            .find_map(|(peer, link)| link.begin_to_ask_for_view().then_some(*peer));
         if let Some(peer) = ahead {
             self.transmit(peer, 0, Some(Message::AskView));
         }
@@ -529,6 +540,9 @@ impl Host {
         self.collect_node_events();
         self.events.push_back(HostEvent::View(view.clone()));
         self.share_doubts_with_joiners(view);
+        if !self.settings.has(Flaw::NoProbes) {
+            self.probes.install(self.now, &self.settings, me, view);
+        }
         if !self.settings.has(Flaw::NoCutOff) {
             self.links.retain(|peer, _| !view.has_expelled(*peer));
             self.written_to.retain(|peer| !view.has_expelled(*peer));

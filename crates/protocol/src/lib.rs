@@ -47,6 +47,7 @@ mod membership;
 mod message;
 mod node;
 mod placement;
+mod probes;
 pub mod published;
 mod puts;
 mod reach;

@@ -26,7 +26,8 @@ const ENCLOSING_LIMIT: usize = 32 << 20;
 /// After this many messages an acknowledgement goes without waiting for the window.
 const ACKNOWLEDGE_EVERY: u64 = 64;
 
-/// How many messages may wait for this node to catch up with their view.
+/// How many messages may wait for this node to catch up with their view. More may once the peer has been
+/// asked for that, since its answer comes behind its backlog, which is bounded too.
 const EARLY_LIMIT: usize = 4096;
 
 /// The connection must be closed. A new one resumes the link.
@@ -58,6 +59,8 @@ pub(crate) struct Link {
     pub incoming: VecDeque<(u64, Message)>,
     /// The latest view that the peer has been asked for.
     pub view_asked_for: u64,
+    /// It has yet to answer.
+    is_view_awaited: bool,
     /// What is left of this link's share of [`EXTRA_FOR_THE_UNHEARD`].
     extra_backlog: usize,
     last_parcel: Place,
@@ -98,12 +101,21 @@ impl Link {
             self.received_told = self.received_told.min(self.received.saturating_sub(1));
             return Ok(());
         }
-        if self.incoming.len() >= EARLY_LIMIT {
+        if self.incoming.len() >= EARLY_LIMIT && !self.is_view_awaited {
             return Err(LinkError::TooFarAhead);
         }
+        self.is_view_awaited &= !matches!(message, Message::View(_));
         self.received = self.received.max(frame.sent);
         self.incoming.push_back((frame.view, message));
         Ok(())
+    }
+
+    /// True if a message waits for a view that the peer has not been asked for. The caller then asks.
+    pub fn begin_to_ask_for_view(&mut self) -> bool {
+        let wanted = self.incoming.front().map(|(view, _)| *view);
+        let Some(view) = wanted.filter(|view| *view > self.view_asked_for) else { return false };
+        (self.view_asked_for, self.is_view_awaited) = (view, true);
+        true
     }
 
     pub fn unwritten(&self) -> &[u8] {

@@ -145,7 +145,7 @@ impl Reach {
 }
 
 /// How long a peer has before it is doubted. An acknowledgement may wait for the window.
-fn patience(settings: &Settings) -> Duration {
+pub(crate) fn patience(settings: &Settings) -> Duration {
     (settings.repair_after / 2).max(settings.window * 2)
 }
 

@@ -161,6 +161,8 @@ pub enum Flaw {
     ExpelInMinority,
     /// A member that reaches only the registry is never expelled.
     KeepStranded,
+    /// A node finds out whether a peer answers only when it has something to say.
+    NoProbes,
     /// A node probes whoever a peer doubts each time that it hears so, and not only the first.
     ProbeOldDoubts,
     /// An expelled host joins again although it reaches nobody.

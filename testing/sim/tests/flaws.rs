@@ -52,6 +52,7 @@ caught! {
     drop_early: DropEarly breaks Saved;
     drop_expelled: DropExpelled breaks Saved;
     same_store_after_restart: SameStoreAfterRestart breaks NotFreedEarly;
+    strike_successor: StrikeSuccessor breaks Cause with laggards;
     keep_disowned: KeepDisowned breaks Reclaimed;
     seize_alone: SeizeAlone breaks Cause with steady;
     lose_while_absent: LoseWhileAbsent breaks Cause with damage;
@@ -68,6 +69,7 @@ caught! {
     accept_duplicates: AcceptDuplicates breaks OnceInOrder;
     count_own_pause: CountOwnPause breaks Cause;
     keep_stranded: KeepStranded breaks SilentExpelled with steady;
+    no_probes: NoProbes breaks Progress with steady;
     rejoin_stranded: RejoinStranded breaks SilentExpelled with steady;
     probe_old_doubts: ProbeOldDoubts breaks NoStorm with aimed;
     expel_in_minority: ExpelInMinority breaks Cause;

@@ -62,6 +62,15 @@ fn aimed_puts_keep_every_promise_while_their_consumers_fail() {
 }
 
 #[test]
+fn hosts_that_hear_the_registry_late_or_wake_replaced_harm_nobody() {
+    let seeds = 200.max(40 * rayon::current_num_threads() as u64);
+    let laggards = Options { actions: 1_500, laggards: true, ..Options::default() };
+    let options = |seed: u64| Options { aimed: seed % 4 < 3, ambush: seed % 2 == 1, ..laggards };
+    let total = all_pass((0..seeds).map(|seed| (seed, options(seed))).collect());
+    assert!(total.nodes_expelled > seeds, "{total:?}");
+}
+
+#[test]
 fn a_damaged_copy_is_mended_and_only_a_value_with_no_good_copy_is_lost() {
     let seeds = 200.max(40 * rayon::current_num_threads() as u64);
     let damage = Options { actions: 1_500, damage: true, ..Options::default() };
@@ -85,7 +94,8 @@ fn every_seed_that_ever_failed_passes() {
         let (aimed, tight) = (how.contains("aimed"), how.contains("tight"));
         let options =
             Options { actions, ambush, plots, losses, steady, aimed, tight, ..Options::default() };
-        let options = Options { damage: how.contains("damage"), ..options };
+        let (damage, laggards) = (how.contains("damage"), how.contains("laggards"));
+        let options = Options { damage, laggards, ..options };
         seeds.split_whitespace().map(move |seed| (seed.parse().unwrap(), options))
     });
     // The older seeds failed with the plain ending, and the newer ones with the other.

@@ -154,3 +154,16 @@ fn two_deaths_ten_seconds_apart_lose_nothing() {
         assert_eq!(hosts.members().len(), 5);
     }
 }
+
+#[test]
+fn an_idle_cluster_replaces_a_silent_keeper_in_seconds_however_late_it_would_expel() {
+    for silent in 0..2 {
+        let mut hosts =
+            Hosts::with(4, &Settings { expel_after: seconds(600), ..Settings::default() });
+        let v = hosts.put(0);
+        hosts.run(seconds(3));
+        let keeper = hosts.group(v).keepers[silent];
+        hosts.pause_for([index(keeper)], seconds(5));
+        assert!(!hosts.group(v).names(keeper) && hosts.group(v).keepers.len() == 2);
+    }
+}

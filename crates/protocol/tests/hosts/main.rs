@@ -16,9 +16,9 @@ use std::{
 
 use moorings_model::{Station, Store, profile};
 use moorings_protocol::{
-    CallId, Change, Event, Group, Handle, LinkError, Mismatch, NodeId, Outcome, Profile, Reason,
-    RegistryReply, Settings, Silence, Stall, Ticket, TicketId, TicketKind, Time, ValueId, View,
-    WorkerId, wire,
+    CallId, Change, Event, Group, Handle, LinkError, Message, Mismatch, NodeId, Outcome, Profile,
+    Reason, RegistryReply, Settings, Silence, Stall, Ticket, TicketId, TicketKind, Time, ValueId,
+    View, WorkerId, wire,
 };
 
 const STEP: Duration = Duration::from_millis(25);

@@ -50,6 +50,21 @@ fn a_member_that_reaches_only_the_registry_is_expelled_and_stays_out_until_that_
 }
 
 #[test]
+fn a_stranded_member_is_expelled_although_nobody_has_anything_to_tell_it() {
+    for (count, copies) in [(3, 2), (6, 2), (6, 1)] {
+        for offset in (0..8).map(|steps| STEP * 5 * steps) {
+            let mut hosts = Hosts::with(count, &Settings { copies, ..Settings::default() });
+            hosts.run(offset);
+            (0..count).for_each(|peer| hosts.cut(1, peer));
+            hosts.run(seconds(29));
+            assert!(hosts.members().contains(&2) && hosts.has_lease(1));
+            hosts.run(seconds(4));
+            assert!(!hosts.members().contains(&2) && !hosts.has_lease(1), "{count}, {offset:?}");
+        }
+    }
+}
+
+#[test]
 fn a_host_that_joins_meanwhile_does_not_save_a_stranded_member() {
     let mut hosts = strand(4);
     hosts.run(seconds(10));

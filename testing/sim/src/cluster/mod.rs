@@ -108,6 +108,8 @@ pub struct Machine {
     pub paused_until: Time,
     pub cut_from_registry_until: Time,
     pub full_until: Time,
+    /// Until that time, the registry's answers take this much longer to reach it.
+    pub slow_registry: (Time, Duration),
     /// Counts boots and crashes, so that nothing meant for one process reaches the next.
     life: u32,
 }
@@ -217,6 +219,14 @@ impl Cluster {
         self.notices.push_back(Notice::Crashed { machine, node });
     }
 
+    /// Takes the machine's process away without ending it, as when a frozen host loses its address.
+    pub fn freeze(&mut self, machine: usize) -> Option<Process> {
+        let process = self.machines[machine].process.take()?;
+        self.machines[machine].life += 1;
+        self.notices.push_back(Notice::Crashed { machine, node: process.node });
+        Some(process)
+    }
+
     pub fn host(&self, machine: usize) -> Option<&Host> {
         Some(&self.machines[machine].process.as_ref()?.host)
     }
@@ -248,7 +258,7 @@ impl Cluster {
     }
 
     /// Checks that no machine has anything left: no bytes, no pull, no table entry and no frame.
-    pub fn check_empty(&self) -> Verdict {
+    pub fn check_empty(&mut self) -> Verdict {
         for process in self.machines.iter().filter_map(|machine| machine.process.as_ref()) {
             let Process { host, store, pulls, .. } = process;
             let Some(node) = host.node() else { continue };
@@ -257,11 +267,22 @@ impl Cluster {
             let listed = node.described_values(&[]).find_map(|(value, _)| node.listing(value, &[]));
             ensure!(listed.is_none(), Reclaimed, "{id} still has {listed:?}");
             ensure!(census.entries == 0, Reclaimed, "{id} still has {census:?}");
-            for peer in node.view().members.keys() {
-                ensure!(host.backlog(*peer) == 0, Reclaimed, "{id} still has frames for {peer}");
+        }
+        self.check_links_drain()
+    }
+
+    /// Some probe is always under way, so each link has until its next to be empty.
+    fn check_links_drain(&mut self) -> Verdict {
+        let (view, until) = (self.registry.view.clone(), self.now + self.settings.repair_after / 2);
+        let to_all = |machine| view.members.keys().map(move |peer| (machine, *peer));
+        let mut links: Vec<_> = (0..self.machines.len()).flat_map(to_all).collect();
+        loop {
+            links.retain(|(machine, to)| self.host(*machine).is_some_and(|h| h.backlog(*to) > 0));
+            if links.is_empty() || !self.step(until) {
+                ensure!(links.is_empty(), Reclaimed, "these links still have frames: {links:?}");
+                return Ok(());
             }
         }
-        Ok(())
     }
 
     /// Makes a worker's call on a machine that is serving.

@@ -272,13 +272,17 @@ mod tests {
             way_back.as_ref().unwrap().borrow_mut().unread = unread;
 
             cluster.call(sender, |node| node.send(from, to, Vec::new(), Vec::new())).unwrap();
-            let mut is_waiting_after = |time: Duration| {
+            let mut waits_throughout = |time: Duration| {
                 let until = cluster.now + time;
-                while cluster.step(until) {}
-                cluster.process(sender).host.awaits_acknowledgement(to.node)
+                while cluster.host(sender).unwrap().awaits_acknowledgement(to.node) {
+                    if !cluster.step(until) {
+                        return true;
+                    }
+                }
+                false
             };
-            assert!(is_waiting_after(QUIET_LIMIT / 2));
-            assert!(!is_waiting_after(QUIET_LIMIT * 2));
+            assert!(waits_throughout(QUIET_LIMIT / 2));
+            assert!(!waits_throughout(QUIET_LIMIT * 2));
         }
     }
 }

@@ -3,12 +3,15 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use moorings_protocol::{
-    ClusterId, Lease, NodeId, RegistryReply, RegistryRequest, Settings, Time, View,
+    ClusterId, HostEvent, Lease, NodeId, RegistryReply, RegistryRequest, Settings, Time, View,
 };
 use rustc_hash::FxHashMap;
 
-use super::{Cluster, Happening, Input, Notice, REJOIN_BITS};
+use super::{Cluster, Happening, Input, Notice, Process, REJOIN_BITS};
 use crate::seconds_between;
+
+/// Enough for a host to learn that it was expelled, and to join again.
+const REQUESTS_TO_JOIN: usize = 5;
 
 pub struct Registry {
     /// Number 0 stands for none.
@@ -100,8 +103,38 @@ impl Cluster {
             }
         };
         if let Some((machine, life)) = visit.caller {
-            let (at, input) = (self.now + self.latency(), Input::Registry(reply));
+            let (slow_until, delay) = self.machines[machine].slow_registry;
+            let delay = if self.now < slow_until { delay } else { Duration::ZERO };
+            let (at, input) = (self.now + self.latency() + delay, Input::Registry(reply));
             self.agenda.plan(at, Happening::Input { machine, life, input });
+        }
+    }
+
+    /// A process that was frozen runs again, and reaches everyone at once.
+    pub fn wake(&mut self, Process { mut host, clock_ahead, .. }: Process) {
+        let mut reply = RegistryReply::Failed;
+        for _ in 0..REQUESTS_TO_JOIN {
+            host.handle_registry(reply);
+            host.tick(self.now + clock_ahead);
+            while let Some(event) = host.poll_event() {
+                if let HostEvent::Seek(_, members) = event {
+                    members.into_iter().for_each(|member| host.on_reached(member));
+                }
+            }
+            host.catch_up();
+            let Some(request) = host.poll_registry() else { return };
+            reply = match request {
+                RegistryRequest::Read => RegistryReply::Read {
+                    view: Some(self.registry.view.clone()),
+                    leases: self.registry.leases.clone(),
+                },
+                RegistryRequest::SwapLease { node, from, to } => {
+                    RegistryReply::Swapped(self.swap_lease(node, from, to))
+                }
+                RegistryRequest::SwapView { from, to } => {
+                    RegistryReply::Swapped(self.swap_view(from, to))
+                }
+            };
         }
     }
 

@@ -37,6 +37,12 @@ pub enum Fault {
     Drain,
     WorkerCrash,
     WorkerPause,
+    /// The registry's answers reach a machine late, so it acts on views that are over.
+    SlowRegistry,
+    /// A process freezes and another gets its address. It wakes once that one serves.
+    Replace,
+    /// The first member hears the registry late, and is told of a crash during the repairs.
+    CrashAndTellLate,
 }
 
 impl Fault {
@@ -59,6 +65,9 @@ impl Fault {
         (Self::WorkerCrash, 3.0),
         (Self::WorkerPause, 1.5),
     ];
+
+    pub const OF_LAGGARDS: [(Self, f64); 3] =
+        [(Self::SlowRegistry, 4.0), (Self::Replace, 3.0), (Self::CrashAndTellLate, 8.0)];
 }
 
 impl Trial {
@@ -128,6 +137,18 @@ impl Trial {
             }
             (Fault::Pause, _) => self.pause(machine, until),
             (Fault::Crash, _) if self.cluster.host(machine).is_some() => self.crash(machine, until),
+            (Fault::SlowRegistry, _) => self.slow_the_registry(machine, until),
+            (Fault::CrashAndTellLate, Some(node)) => {
+                let until = until + Duration::from_secs(5);
+                self.crash(machine, until);
+                self.slow_the_registry(self.first_members_machine(), until);
+                let at = self.cluster.now + seconds_between(&mut self.rng, 1.5, 4.0);
+                self.untold_deaths.push((at, node));
+            }
+            (Fault::Replace, Some(_)) => {
+                self.frozen.extend(self.cluster.freeze(machine).map(|process| (machine, process)));
+                self.boot_at(machine, until);
+            }
             (Fault::Full, _) => self.fill(machine, until),
             (Fault::Leave, Some(node)) => self.expel(machine, node),
             (Fault::Expel, Some(_)) => {
@@ -154,6 +175,40 @@ impl Trial {
             }
             _ => self.report.faults -= 1,
         }
+    }
+
+    /// Wakes the processes that this machine's has replaced. They must stop, and harm nobody.
+    pub(super) fn wake_the_replaced(&mut self, machine: usize, successor: NodeId) -> Verdict {
+        if !self.cluster.registry.view.members.contains_key(&successor) {
+            return Ok(());
+        }
+        let woken: Vec<_> = self.frozen.extract_if(.., |(at, _)| *at == machine).collect();
+        for (_, process) in woken {
+            self.log(format_args!("a process that {successor} has replaced wakes"));
+            self.cluster.wake(process);
+            self.judge()?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn tell_of_deaths(&mut self, machine: usize) {
+        let (now, is_first) = (self.cluster.now, machine == self.first_members_machine());
+        let due: Vec<_> =
+            self.untold_deaths.extract_if(.., |(at, _)| is_first && *at <= now).collect();
+        due.into_iter().for_each(|(_, node)| self.call_dead(machine, node));
+    }
+
+    /// It writes the others' changes for them.
+    fn first_members_machine(&self) -> usize {
+        let registry = &self.cluster.registry;
+        let first = registry.view.members.keys().find(|node| self.cluster.is_alive(**node));
+        first.map_or(0, |first| registry.machine_of(*first))
+    }
+
+    fn slow_the_registry(&mut self, machine: usize, until: Time) {
+        let delay = seconds_between(&mut self.rng, 0.05, 0.4);
+        self.cluster.machines[machine].slow_registry = (until, delay);
+        self.note_trouble(Some(machine), until + delay, false);
     }
 
     pub(super) fn isolate(&mut self, side: &[usize], until: Time) {

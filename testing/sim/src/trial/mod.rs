@@ -20,7 +20,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     Promise, Violation,
-    cluster::{Cluster, Notice},
+    cluster::{Cluster, Notice, Process},
     oracle::{Oracle, RECLAIM_WITHIN, Storms, Verdict, Worker, ensure},
 };
 use actions::Actor;
@@ -65,6 +65,9 @@ pub struct Options {
     /// At the end, bring the bytes of lost values to the hosts that have been told so.
     #[arg(long)]
     pub relics: bool,
+    /// Add hosts that hear the registry late, and processes that wake after they were replaced.
+    #[arg(long)]
+    pub laggards: bool,
     /// End without loading open tickets first, as trials did when the older failed seeds were found.
     #[arg(long)]
     pub plain_ending: bool,
@@ -90,6 +93,7 @@ impl Default for Options {
             tight: false,
             damage: false,
             relics: false,
+            laggards: false,
             plain_ending: false,
             flaw: None,
             client_flaw: None,
@@ -169,6 +173,10 @@ struct Trial {
     strike: Option<aims::Strike>,
     no_strike_until: Time,
     steady: Option<steady::Steady>,
+    /// Processes that have yet to wake, each with the machine whose address it had.
+    frozen: Vec<(usize, Process)>,
+    /// Nodes that have crashed, each with when an operator will say so.
+    untold_deaths: Vec<(Time, NodeId)>,
     /// When each member last had no room for each group that was short.
     lacked_room_at: FxHashMap<(NodeId, GroupId), Time>,
 }
@@ -188,6 +196,9 @@ impl Trial {
         }
         if options.damage {
             shape.suit_to_damage(&mut rng);
+        }
+        if options.laggards {
+            shape.faults.extend(faults::Fault::OF_LAGGARDS);
         }
         let mut cluster = Cluster::new(rng.u64(..), shape.machines, shape.settings.clone());
         cluster.has_disks = options.damage;
@@ -209,6 +220,8 @@ impl Trial {
             ever_started: Vec::new(),
             serial: 0,
             steady: None,
+            frozen: Vec::new(),
+            untold_deaths: Vec::new(),
             lacked_room_at: FxHashMap::default(),
             calm_at: Time::ZERO,
             next_audit: Time::ZERO,
@@ -448,6 +461,8 @@ impl Trial {
         let Some((node, view)) = serving.map(|node| (node.id(), node.view().clone())) else {
             return self.judge();
         };
+        self.wake_the_replaced(machine, node)?;
+        self.tell_of_deaths(machine);
         let keeps_nothing = view.groups.values().all(|group| !group.names(node));
         if view.members[&node].draining && keeps_nothing && self.cluster.now < self.shape.length {
             self.expel(machine, node);

@@ -1,4 +1,4 @@
-//! One lasting fault in a cluster that is otherwise healthy, while the load goes on.
+//! One lasting fault in a cluster that is otherwise healthy, while the load goes on or rests.
 //!
 //! Safety does not depend on who is thought to be silent, so random faults can't show that those
 //! verdicts are good. Here it is plain who is at fault, and so what must happen and what must not.
@@ -79,8 +79,10 @@ impl Trial {
         // There are a fifth as many actions as there were among the random faults.
         let stretch = 5.0 * length.div_duration_f64(self.shape.length);
         self.shape.action_gap = self.shape.action_gap.mul_f64(stretch);
+        // Or none at all, so that nobody has anything to tell the victim.
+        let go_on_until = if self.rng.u8(..3) == 0 { Self::run_until } else { Self::work_until };
         while self.cluster.now + LOOK_EVERY + self.shape.action_gap * 4 < began + length {
-            self.work_until(self.cluster.now + LOOK_EVERY)?;
+            go_on_until(self, self.cluster.now + LOOK_EVERY)?;
             self.check_others_go_on(steady)?;
         }
         self.steady = None;
@@ -149,16 +151,7 @@ impl Trial {
                 }
             }
         }
-        self.judge()?;
-        // Only a lease shows silence by itself. A cut is found by those who have something to say.
-        if !kind.stops_renewals() {
-            let workers = self.oracle.workers.iter().map(|(id, worker)| (*id, worker.machine));
-            let workers: Vec<_> = workers.collect();
-            for (from, to) in workers.iter().flat_map(|a| workers.iter().map(move |b| (*a, *b))) {
-                self.send_to(from, to, Vec::new())?;
-            }
-        }
-        Ok(())
+        self.judge()
     }
 
     fn any_ways(&mut self) -> (bool, bool) {

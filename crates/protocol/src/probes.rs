@@ -1,0 +1,52 @@
+//! Whom a node tries although it has nothing to say, so that an idle cluster notices silence too.
+//!
+//! Invariant: a group's owner and followers try each other, and each member is tried by the nearest one
+//! before it that runs. A single doubt then has everyone try.
+
+use std::collections::BTreeSet;
+
+use crate::{NodeId, Settings, Time, View, reach::patience};
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(crate) struct Probes {
+    fellow_keepers: BTreeSet<NodeId>,
+    /// The other members, from the next id onwards.
+    ring: Vec<NodeId>,
+    /// Absent while there is no other member.
+    next_at: Option<Time>,
+}
+
+impl Probes {
+    pub fn install(&mut self, now: Time, settings: &Settings, me: NodeId, view: &View) {
+        self.fellow_keepers.clear();
+        for group in view.groups.values().filter(|group| group.names(me)) {
+            match group.owner {
+                Some(owner) if owner == me => self.fellow_keepers.extend(group.followers()),
+                owner => self.fellow_keepers.extend(owner),
+            }
+        }
+        let members = view.members.range(me..).chain(view.members.range(..me));
+        self.ring = members.map(|(node, _)| *node).filter(|node| *node != me).collect();
+        let next_at = self.next_at.unwrap_or(now + patience(settings));
+        self.next_at = (!self.ring.is_empty()).then_some(next_at);
+    }
+
+    pub fn next_at(&self) -> Option<Time> {
+        self.next_at
+    }
+
+    /// The peers to try now. A neighbour that is doubted may not be trying the next, so this node does.
+    pub fn take_due(
+        &mut self,
+        now: Time,
+        settings: &Settings,
+        doubts: &BTreeSet<NodeId>,
+    ) -> Vec<NodeId> {
+        let Some(next_at) = self.next_at.as_mut().filter(|at| **at <= now) else {
+            return Vec::new();
+        };
+        *next_at = now + patience(settings);
+        let neighbour = self.ring.iter().find(|node| !doubts.contains(node));
+        self.fellow_keepers.iter().chain(neighbour).copied().collect()
+    }
+}

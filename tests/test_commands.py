@@ -105,16 +105,19 @@ def test_a_reader_that_has_gone_is_no_error(cluster):
         subprocess.run(words, stdout=output, check=True, timeout=60)
 
 
-def test_a_node_among_the_dead_members_of_an_old_cluster_says_what_to_do(start, connect, tmp_path):
+def test_a_node_among_the_dead_members_of_an_old_cluster_expels_them(start, connect, tmp_path):
     cluster = start(3, log_directory=tmp_path / "old", expel_after=6)
     dead = list(cluster.nodes)
     for node in dead:
         node.kill()
     newcomer = cluster.add_node()
-    advice = "; ".join(f"moorings expel {id} --dead" for id in sorted(node.id for node in dead))
+    advice = "3 of 4 hosts are silent"
     eventually(lambda: any(advice in log.read_text() for log in tmp_path.glob("old/*.log")))
-    assert advice in command("status", node=newcomer).stdout
+    onlooker = connect(newcomer)
+    eventually(lambda: list(onlooker.stats()["hosts"]) == [newcomer.id], 30)
+    status = command("status", node=newcomer).stdout
     for node in dead:
+        assert f"moorings expel {node.id} --dead" in status
         command("expel", node.id, "--dead", node=newcomer)
     cluster.add_node()
     assert connect(newcomer).put(b"saved").fetch() == b"saved"

@@ -87,7 +87,7 @@ def test_nests_are_back_with_either_founder_that_was_lost_in_a_drain(
         time.sleep(0.5)
         stack.enter_context(paused(founders[1].pid))
         time.sleep(EXPEL_AFTER_SECONDS + 3)
-        for node in founders:  # a minority expels nobody, and a majority has done so already
+        for node in founders:  # unless the others have done so already
             command("expel", node.id, node=joiner, check=False)
         await_members(joiner, joiners)
         time.sleep(2 * SETTLE_SECONDS)
@@ -194,3 +194,15 @@ def test_a_cancelled_ticket_has_expired_although_no_member_was_to_stay(start, co
     unpack(reader, nests)
     with pytest.raises(moorings.HandleExpired):
         reader.loads(cancelled, timeout=10)
+
+
+def test_a_host_whose_drain_is_refused_halfway_takes_puts_again(start, connect):
+    drained, other, last = start(3).nodes
+    worker = connect(drained)
+    held = [Saved.put(worker, MB) for _ in range(4)]
+    with paused(last.pid), draining(drained) as drain:
+        eventually(lambda: worker.stats()["hosts"][drained.id]["draining"])
+        command("expel", last.id, node=other)
+        assert drain.wait(30) != 0
+        for saved in [*held, Saved.put(worker, MB)]:
+            saved.check()

@@ -4,9 +4,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import recovery
 
 import moorings
-from faults import Saved, keepers, paused
+from faults import Saved, keepers
 from support import MB, await_empty
 
 pytestmark = pytest.mark.slow
@@ -22,12 +23,18 @@ def seconds_until_it_gives_up(call):
     return time.monotonic() - began
 
 
-def test_every_call_about_a_ticket_gives_up_and_leaves_nothing(start, connect):
-    cluster = start(3, expel_after=EXPEL_AFTER_SECONDS)
+@pytest.fixture
+def network(start):
+    with recovery.Network(start, 4, expel_after=EXPEL_AFTER_SECONDS) as network:
+        yield network
+
+
+def test_every_call_about_a_ticket_gives_up_and_leaves_nothing(network, connect):
+    cluster = network.cluster
     owner = connect(cluster.nodes[0])
     saved = Saved.put(owner, MB)
     hosts = keepers(saved.handle, cluster)
-    (third,) = set(cluster.nodes) - set(hosts)
+    third, _ = set(cluster.nodes) - set(hosts)
     worker = connect(third)
     saved = saved.hand(owner, worker)
     to_load, to_cancel = worker.dumps(saved.handle), worker.dumps(saved.handle)
@@ -38,8 +45,8 @@ def test_every_call_about_a_ticket_gives_up_and_leaves_nothing(start, connect):
         lambda: worker.dumps(saved.handle),
         lambda: worker.dumps(saved.handle, to=owner.id),
     ]
-    # One host of three expels nobody.
-    with ThreadPoolExecutor(len(calls)) as pool, paused(*(host.pid for host in hosts)):
+    # Neither half of a cluster expels the other, while both have the registry.
+    with ThreadPoolExecutor(len(calls)) as pool, network.cut_off(*hosts):
         waits = list(pool.map(seconds_until_it_gives_up, calls, timeout=GIVE_UP_SECONDS + 10))
     assert min(waits) > GIVE_UP_SECONDS - 1
     saved.handle.drop()

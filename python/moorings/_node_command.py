@@ -55,9 +55,13 @@ def announce_death(listen: str, through: str | Path) -> bool:
     """Tells the node at the socket `through` that the one which listened at `listen` has ended.
 
     It goes by the address, because a node that was expelled and came back has had several ids.
+    The node drops the matter while it lacks the registry, so this asks until it has that again.
     """
     words = [executable(), "expel", "--dead", listen, f"--node={through}"]
-    return subprocess.run(words, stdin=subprocess.DEVNULL, capture_output=True).returncode == 0
+    while True:
+        done = subprocess.run(words, stdin=subprocess.DEVNULL, capture_output=True, text=True)
+        if "the registry has not answered" not in done.stderr:
+            return done.returncode == 0
 
 
 def in_background(work: Callable[..., object], *arguments: object) -> bool:

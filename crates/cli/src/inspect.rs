@@ -132,7 +132,11 @@ pub fn status(target: &Target) -> Result<()> {
         for pair in &status.broken_pairs {
             writeln!(out, "broken pair: {}; check the network between them", broken_pair(pair))?;
         }
-        for (id, keeper) in status.absent.iter().filter(|(_, keeper)| keeper.down_groups > 0) {
+        let silent = hosts.iter().filter(|(_, host)| !host.reachable).count();
+        let advice = report::advice_when_outnumbered(silent, hosts.len());
+        // A host that may be cut off can't tell who is gone.
+        let absent = status.absent.iter().filter(|_| advice.is_none());
+        for (id, keeper) in absent.filter(|(_, keeper)| keeper.down_groups > 0) {
             writeln!(
                 out,
                 "{id} keeps {} groups that are down; if it is gone for good, restart its node or \
@@ -143,9 +147,7 @@ pub fn status(target: &Target) -> Result<()> {
         for worker in hosts.iter().flat_map(|(_, host)| &host.silent_workers) {
             writeln!(out, "{} has been silent for {}", name_or_id(worker), age(worker.silent_s))?;
         }
-        let silent: Vec<_> =
-            hosts.iter().filter(|(_, host)| !host.reachable).map(|(id, _)| id).collect();
-        if let Some(advice) = report::advice_when_outnumbered(&silent, hosts.len()) {
+        if let Some(advice) = advice {
             writeln!(out, "{advice}")?;
         }
         Ok(())

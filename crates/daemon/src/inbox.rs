@@ -8,7 +8,7 @@ use std::{
 
 use mio::{Poll, Waker};
 use moorings_ipc::{Failure, Outcome};
-use moorings_protocol::{Change, NodeId, RegistryReply, SentMail, View, WorkerId};
+use moorings_protocol::{Change, NodeId, Objection, RegistryReply, SentMail, View, WorkerId};
 
 use crate::{
     poller::Source, publications::Finding, spills::DiskEvent, survey::Question, workers::Attached,
@@ -47,6 +47,12 @@ pub enum Input {
     SentMail(mpsc::Sender<SentMail>),
     HasDelivered(SentMail, mpsc::Sender<bool>),
     Order(Change),
+    /// An operator says that this node is dead.
+    ReportDeath(NodeId),
+    /// Why that has not been acted on.
+    ObjectionToDeath(NodeId, mpsc::Sender<Option<Objection>>),
+    /// The command that gave this order, or reported this death, has ended.
+    Withdraw(Change),
     /// Leave the cluster, and then stop.
     Stop,
     /// Stop at once, for this reason.

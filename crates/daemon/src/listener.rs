@@ -22,6 +22,7 @@ use moorings_ipc::{Failure, FailureKind, Hello, Purpose, VERSION, Welcome, frame
 use moorings_protocol::{Settings, WorkerId};
 use moorings_registry as registry;
 use moorings_shm::{Doorbell, Store, awake_time, socket};
+use rustix::net::RecvFlags;
 use serde::Serialize;
 use tracing::warn;
 
@@ -156,11 +157,11 @@ impl Porter {
             return refuse(stream, refused(message));
         }
         match postcard::from_bytes::<Hello>(&body).map_err(io::Error::other)?.purpose {
-            Purpose::Operate(operation) => stream.write_all(&framed(&operations::perform(
-                &self.inbox,
-                &self.records,
-                operation,
-            ))),
+            Purpose::Operate(operation) => {
+                let is_awaited = || !has_hung_up(&stream);
+                let answer = operations::perform(&self.inbox, &self.records, operation, is_awaited);
+                stream.write_all(&framed(&answer))
+            }
             Purpose::Work { name, replace } => match self.admit(&stream, name, replace) {
                 Ok((attached, claim)) => self.welcome(&stream, attached, claim),
                 Err(failure) => refuse(stream, failure),
@@ -261,6 +262,11 @@ impl Porter {
             descriptors.iter().chain(&self.descriptors).map(AsFd::as_fd).collect();
         socket::send(stream, &framed(&Ok::<_, Failure>(welcome)), &descriptors).map(drop)
     }
+}
+
+fn has_hung_up(stream: &UnixStream) -> bool {
+    let peeked = rustix::net::recv(stream, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT);
+    matches!(peeked, Ok((0, _)))
 }
 
 /// The shutdown tells the loop too, if it has made a session for this socket.

@@ -11,8 +11,10 @@ use std::{
 
 use moorings_ipc::{Failure, FailureKind, Operation, Outcome, check_published_name};
 use moorings_protocol::{
-    Change, Group, Missing, NODE_ITSELF, NodeId, ParseIdError, TicketId, ValueId, View, WorkerId,
+    Change, Group, Missing, NODE_ITSELF, NodeId, Objection, ParseIdError, TicketId, ValueId, View,
+    WorkerId,
 };
+use moorings_shm::awake_time;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::json;
 
@@ -39,10 +41,20 @@ const CANCEL_POLLS: u32 = 100;
 const AGREE_WITHIN: Duration = Duration::from_millis(500);
 const AGREE_INTERVAL: Duration = Duration::from_millis(20);
 
+/// How long a host that is said to be dead has to stop showing signs of life, and how long the registry
+/// then has. The command waits 15 s.
+const FALL_SILENT_WITHIN: Duration = Duration::from_secs(6);
+const EXPEL_WITHIN: Duration = Duration::from_secs(10);
+
 type Result<T> = std::result::Result<T, Failure>;
 
-/// Gives the answer as JSON.
-pub fn perform(inbox: &Inbox, records: &Records, operation: Operation) -> Result<String> {
+/// Gives the answer as JSON. `is_awaited` says whether whoever asked is still there.
+pub fn perform(
+    inbox: &Inbox,
+    records: &Records,
+    operation: Operation,
+    is_awaited: impl Fn() -> bool,
+) -> Result<String> {
     fn text(answer: impl Serialize) -> String {
         serde_json::to_string(&answer).expect("reports are plain data")
     }
@@ -56,7 +68,7 @@ pub fn perform(inbox: &Inbox, records: &Records, operation: Operation) -> Result
         Operation::Drain => {
             cluster.drain().map(|()| text(json!({ "drained": cluster.me.to_string() })))
         }
-        Operation::Expel { node, is_dead } => cluster.expel(&node, is_dead).map(text),
+        Operation::Expel { node, is_dead } => cluster.expel(&node, is_dead, is_awaited).map(text),
         Operation::Restore { without } => cluster.restore(records, &without).map(text),
         Operation::Unpublish { name } => cluster.unpublish(name).map(text),
     }
@@ -94,6 +106,29 @@ fn is_late(missing: &[Missing], node: NodeId) -> bool {
 
 fn names(missing: &[Missing], is_silent: bool) -> Vec<String> {
     missing.iter().filter(|m| m.is_silent == is_silent).map(|m| m.node.to_string()).collect()
+}
+
+fn not_dead(node: NodeId, objection: Objection) -> Failure {
+    refused(match objection {
+        Objection::Answers => format!(
+            "{node} answers, so it is not dead; run `moorings drain` there, and stop its node"
+        ),
+        Objection::RenewsLease => format!(
+            "{node} still renews its lease, so it is not dead; check the network between it and \
+             this host"
+        ),
+        Objection::CutOff => format!(
+            "this host is cut off from others that live, so it can't tell whether {node} is dead; \
+             try again on one of them"
+        ),
+        Objection::NoRegistry => return unconfirmed(),
+    })
+}
+
+fn unconfirmed() -> Failure {
+    let message = "the registry has not answered, so the order is withdrawn; when it is back, look \
+                   at `moorings status` and try again";
+    Failure::new(FailureKind::Unavailable, message)
 }
 
 struct Cluster<'a> {
@@ -399,15 +434,23 @@ impl<'a> Cluster<'a> {
 
     fn drain(&self) -> Result<()> {
         let (me, needed) = (self.me, self.view.copies);
-        self.order_and_wait(Change::Drain(me), |view| {
+        let is_drained = |view: &View| view.groups.values().all(|group| !group.names(me));
+        let outcome = self.order_and_wait(Change::Drain(me), |view| {
             if view.members.iter().filter(|(node, m)| **node != me && !m.draining).count() < needed
             {
                 let message =
                     format!("draining needs {needed} other hosts to take the copies; add one");
                 return Err(refused(message));
             }
-            Ok(view.groups.values().all(|group| !group.names(me)))
-        })?;
+            Ok(is_drained(view))
+        });
+        if outcome.is_err() {
+            // Otherwise the host would take no more puts. That holds even if the drain has yet to land.
+            self.inbox.send(Input::Withdraw(Change::Drain(me)));
+            self.inbox.send(Input::Order(Change::Undrain(me)));
+            self.wait_until(|view| Ok(view.is_staying(me) || is_drained(view)))?;
+        }
+        outcome?;
         self.await_deliveries()
     }
 
@@ -428,7 +471,7 @@ impl<'a> Cluster<'a> {
         }
     }
 
-    fn expel(&self, host: &str, is_dead: bool) -> Result<Expulsion> {
+    fn expel(&self, host: &str, is_dead: bool, is_awaited: impl Fn() -> bool) -> Result<Expulsion> {
         let members = self.view.members.iter().map(|(node, member)| (node, &member.profile));
         let mut known = members.chain(&self.view.absent);
         let id = self.parse::<NodeId>(host).ok();
@@ -439,21 +482,27 @@ impl<'a> Cluster<'a> {
             ))
         })?;
         if !is_dead {
-            self.order_and_wait(Change::Expel(node), |view| Ok(view.has_expelled(node)))?;
+            self.inbox.send(Input::Order(Change::Expel(node)));
+            self.await_or_withdraw(Change::Expel(node), is_awaited, |view, _| {
+                Ok(view.has_expelled(node))
+            })?;
             return Ok(Expulsion { expelled: node.to_string(), lost_groups: 0 });
         }
         let question = Question::IsAlive(WorkerId { node, index: 0 });
-        if asking::ask::<bool>(self.inbox, vec![node], question)
-            .missing
-            .iter()
-            .all(|m| !m.is_silent)
-        {
-            return Err(refused(format!(
-                "{node} answers, so it is not dead; run `moorings drain` there, and stop its node"
-            )));
+        let missing = asking::ask::<bool>(self.inbox, vec![node], question).missing;
+        if missing.iter().all(|member| !member.is_silent) {
+            return Err(not_dead(node, Objection::Answers));
         }
-        self.order_and_wait(Change::Dead(node), |view| {
-            Ok(view.has_expelled(node) && !view.absent.contains_key(&node))
+        self.inbox.send(Input::ReportDeath(node));
+        self.await_or_withdraw(Change::Dead(node), is_awaited, |view, waited| {
+            let store = self.view.profile_of(node).map(|profile| profile.store);
+            if view.members.iter().any(|(id, m)| *id != node && Some(m.profile.store) == store) {
+                return Err(not_dead(node, Objection::Answers));
+            }
+            let is_struck = view.profile_of(node).is_none();
+            let ask = || self.inbox.ask(|reply| Input::ObjectionToDeath(node, reply)).flatten();
+            let objection = (!is_struck && waited >= FALL_SILENT_WITHIN).then(ask).flatten();
+            objection.map_or(Ok(is_struck), |objection| Err(not_dead(node, objection)))
         })?;
         let lost = &Self::reach(self.inbox)?.view.lost;
         let kept = self.view.groups.iter().filter(|(_, group)| group.names(node));
@@ -480,6 +529,29 @@ impl<'a> Cluster<'a> {
     ) -> Result<()> {
         is_done(&self.view)?;
         self.inbox.send(Input::Order(change));
+        self.wait_until(is_done)
+    }
+
+    /// However this ends, the order ends with it. `is_done` is also told how long it has waited.
+    fn await_or_withdraw(
+        &self,
+        order: Change,
+        is_awaited: impl Fn() -> bool,
+        is_done: impl Fn(&View, Duration) -> Result<bool>,
+    ) -> Result<()> {
+        let began = awake_time();
+        let outcome = self.wait_until(|view| {
+            let waited = awake_time() - began;
+            match is_done(view, waited)? {
+                false if waited >= EXPEL_WITHIN || !is_awaited() => Err(unconfirmed()),
+                is_done => Ok(is_done),
+            }
+        });
+        self.inbox.send(Input::Withdraw(order));
+        outcome
+    }
+
+    fn wait_until(&self, is_done: impl Fn(&View) -> Result<bool>) -> Result<()> {
         loop {
             let now = Cluster::reach(self.inbox).ok().filter(|now| now.me == self.me);
             if is_done(&now.ok_or_else(not_a_member)?.view)? {

@@ -321,16 +321,12 @@ pub(crate) fn holder_id(node: NodeId, holder: Holder) -> String {
     }
 }
 
-/// What to tell an operator if most members are silent, since the rest then expel nobody.
-pub fn advice_when_outnumbered(silent: &[impl AsRef<str>], members: usize) -> Option<String> {
-    let commands = silent.iter().map(|node| format!("moorings expel {} --dead", node.as_ref()));
-    (silent.len() * 2 > members).then(|| {
+/// What to tell an operator if most members are silent. From here, that looks the same as a cut.
+pub fn advice_when_outnumbered(silent: usize, members: usize) -> Option<String> {
+    (silent * 2 > members).then(|| {
         format!(
-            "{} of {members} hosts are silent, and a minority expels nobody by itself. If they are \
-             gone for good, as when an earlier cluster used this registry, start again on an empty \
-             registry, or run: {}",
-            silent.len(),
-            commands.collect::<Vec<_>>().join("; ")
+            "{silent} of {members} hosts are silent, unless it is this one that is cut off; run \
+             `moorings status` on another host. Those that are gone will be expelled"
         )
     })
 }

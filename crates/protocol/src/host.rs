@@ -14,6 +14,7 @@ use crate::{
     RegistryReply, RegistryRequest, Seen, Settings, Stall, Store, TicketId, Time, ValueId, View,
     change_requests::ChangeRequests,
     context::QUEUE_KEPT,
+    deaths::{Deaths, Evidence, Objection},
     link::{Link, Place},
     membership::{Finding, Membership},
     probes::Probes,
@@ -36,8 +37,8 @@ pub enum HostEvent {
     /// Every worker, call, link and pull of this membership has ended. The host joins again, unless
     /// it was leaving. Of its copies, only those for which no `Discard` came before are still wanted.
     Expelled,
-    /// It joins again only when enough of these members of that view answer. The driver tries each once,
-    /// and tells [`Host::on_reached`] of those that do.
+    /// The driver tries the address of each of these nodes of that view once, and tells
+    /// [`Host::on_reached`] of those that answer. An expelled host joins again only when enough do.
     Seek(Arc<View>, Vec<NodeId>),
     /// The host has stopped for good, with the same effect.
     Mismatch(Mismatch),
@@ -59,8 +60,9 @@ pub struct Host {
     settings: Settings,
     now: Time,
     membership: Membership,
-    /// What the operator has asked for, until a view shows it.
+    /// What operators have asked for, until a view shows it or they withdraw it.
     orders: Vec<Change>,
+    deaths: Deaths,
     change_requests: ChangeRequests,
     node: Option<Node>,
     /// What the last membership kept, until the next begins.
@@ -94,6 +96,7 @@ impl Host {
             settings,
             now: Time::ZERO,
             orders: Vec::new(),
+            deaths: Deaths::default(),
             change_requests: ChangeRequests::default(),
             node: None,
             store: Store::default(),
@@ -171,14 +174,45 @@ impl Host {
 
     pub fn on_reached(&mut self, member: NodeId) {
         self.membership.on_reached(member);
+        self.deaths.on_reached(self.now, member);
     }
 
-    /// Asks for a drain, an expulsion or a death. A host that orders its own does not come back.
+    /// Asks for a drain, an expulsion or a death, with no evidence. A host that orders its own does not
+    /// come back.
     pub fn order(&mut self, change: Change) {
-        if !self.orders.contains(&change) {
-            self.orders.push(change);
+        if let Change::Drain(node) = change {
+            self.orders.retain(|order| *order != Change::Undrain(node));
         }
+        self.orders.push(change);
         self.catch_up();
+    }
+
+    /// Asks for another node's death, as soon as there is no [`Self::objection_to_death`].
+    pub fn report_death(&mut self, node: NodeId) {
+        self.deaths.report(self.now, node);
+        self.catch_up();
+    }
+
+    /// Takes back one order, or one report of a death. What is on its way to the registry may still land.
+    pub fn withdraw(&mut self, change: &Change) {
+        if let Some(index) = self.orders.iter().position(|order| order == change) {
+            self.orders.remove(index);
+        } else if let Change::Dead(node) = change {
+            self.deaths.withdraw(*node);
+        }
+    }
+
+    pub fn objection_to_death(&self, node: NodeId) -> Option<Objection> {
+        let Some(own) = &self.node else { return Some(Objection::CutOff) };
+        let evidence = Evidence {
+            now: self.now,
+            me: own.id(),
+            view: own.view(),
+            health: self.reach.health(),
+            doubts: self.reach.doubts(),
+            still: self.membership.still(),
+        };
+        self.deaths.objection(node, &self.settings, &evidence)
     }
 
     /// Reads the view without waiting for the next beat.
@@ -578,8 +612,13 @@ impl Host {
         self.install(me, &view);
         self.orders.retain(|order| match order {
             Change::Expel(node) => view.members.contains_key(node),
-            Change::Dead(node) => view.members.contains_key(node) || view.absent.contains_key(node),
+            Change::Dead(node) => view.profile_of(*node).is_some(),
             Change::Drain(node) => view.members.get(node).is_some_and(|member| !member.draining),
+            // A drain that is finished stays so, since somebody may have been told.
+            Change::Undrain(node) => {
+                view.members.get(node).is_some_and(|member| member.draining)
+                    && view.groups.values().any(|group| group.names(*node))
+            }
             _ => false,
         });
         for peer in self.membership.silence.lapsed().collect::<Vec<_>>() {
@@ -589,6 +628,7 @@ impl Host {
             // An expulsion must follow from this very view.
             self.look_at_peers();
         }
+        self.membership.judge_others(me, self.reach.health());
         let Some(node) = &self.node else { return };
         let mut changes = node.wanted_changes(self.reach.health());
         if let Some(end) = self.reopening.rests_until(self.now) {
@@ -597,9 +637,25 @@ impl Host {
         }
         self.pool_changes(me, &view, &mut changes);
         changes.extend(self.orders.iter().cloned());
-        let stranded = self.reach.health().stranded.iter();
-        changes.extend(stranded.map(|n| Change::Expel(*n)));
+        changes.extend(self.look_into_deaths(&view).into_iter().map(Change::Dead));
+        if self.settings.has(Flaw::ExpelUnderLease) {
+            changes.extend(self.reach.health().stranded.iter().map(|n| Change::Expel(*n)));
+        }
         self.membership.propose(changes);
+    }
+
+    /// Tries each node that is said to be dead, and returns those that show no sign of life.
+    fn look_into_deaths(&mut self, view: &Arc<View>) -> Vec<NodeId> {
+        let mut reported = self.deaths.pending(view);
+        for &node in &reported {
+            match view.has_expelled(node) {
+                true => self.events.push_back(HostEvent::Seek(view.clone(), vec![node])),
+                false => self.probe(node),
+            }
+            self.membership.hurry_by(self.now + LOOK_EVERY);
+        }
+        reported.retain(|node| self.objection_to_death(*node).is_none());
+        reported
     }
 
     /// Change requests go to the first member that answers.
@@ -644,6 +700,7 @@ impl Host {
         }
         self.reach = Reach::default();
         self.orders.clear();
+        self.deaths = Deaths::default();
         self.change_requests = ChangeRequests::default();
         self.events.push_back(why);
     }

@@ -33,6 +33,7 @@ mod change_requests;
 mod context;
 mod copies;
 mod deadline;
+mod deaths;
 mod dense;
 mod event;
 #[cfg(test)]
@@ -62,6 +63,7 @@ pub mod wire;
 mod withdrawals;
 
 pub use ahead::RUN;
+pub use deaths::Objection;
 pub use event::{Event, Misuse, Outcome, Purpose, Reason};
 pub use holder::{Holder, LocalHold};
 pub use host::{Host, HostEvent, SentMail, Traffic};

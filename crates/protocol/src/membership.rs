@@ -7,23 +7,37 @@
 //! the node writes nothing, keeps all that it has, and goes on when the registry has caught up.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Change, ClusterId, Flaw, NodeId, Profile, Settings, Silence, Time, View, rejoin::Rejoin,
-    succession::Succession,
+    Change, ClusterId, Flaw, Health, NodeId, Profile, Settings, Silence, Time, View,
+    rejoin::Rejoin, succession::Succession,
 };
 
 /// A member's lease only ever grows, in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lease {
     Renewed(u64),
+    /// Written over a stranded node's count. The node can never renew again, but may still be answering
+    /// its workers. It is expelled when it has stopped and says so, or when the lease has run out.
+    Revoked(u64),
     /// Written over a lease that had stood still. Its node can never renew again.
     Expelled,
+}
+
+impl Lease {
+    /// How often a node with this lease, or with none, has renewed.
+    fn count(lease: Option<&Self>) -> u64 {
+        if let Some(Self::Renewed(count) | Self::Revoked(count)) = lease { *count } else { 0 }
+    }
+
+    pub fn can_be_renewed(self) -> bool {
+        matches!(self, Self::Renewed(_))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -117,6 +131,8 @@ pub(crate) struct Membership {
     /// From an expulsion until the next membership.
     rejoin: Option<Rejoin>,
     succession: Succession,
+    /// As of the last view that had this host as a member. An expulsion does not end a drain.
+    is_draining: bool,
     /// From the last read that was believed, with this node's own renewal since.
     leases: BTreeMap<NodeId, Lease>,
     /// The last renewal known to have been written.
@@ -128,6 +144,8 @@ pub(crate) struct Membership {
     stall: Option<Stall>,
     stopped: bool,
     pub silence: Silence<NodeId>,
+    /// The same of absent keepers too, since the registry last failed. Absent until it answers.
+    stillness: Option<Silence<NodeId>>,
     round_began: Time,
     next_round: Time,
     planned: VecDeque<RegistryRequest>,
@@ -143,6 +161,7 @@ impl Membership {
             me: None,
             rejoin: None,
             succession: Succession::default(),
+            is_draining: false,
             leases: BTreeMap::new(),
             renewals: 0,
             attempted: 0,
@@ -150,6 +169,7 @@ impl Membership {
             stall: None,
             stopped: false,
             silence: Silence::new(settings),
+            stillness: None,
             round_began: Time::ZERO,
             next_round: Time::ZERO,
             planned: VecDeque::new(),
@@ -180,6 +200,11 @@ impl Membership {
         Seen { view: self.view.clone(), leases, is_disputed: self.is_disputed() }
     }
 
+    /// The members and absent keepers that have lately renewed no lease, if the registry answers.
+    pub fn still(&self) -> Option<BTreeSet<NodeId>> {
+        self.stillness.as_ref().map(|stillness| stillness.overdue().collect())
+    }
+
     /// The members that this host should try to reach, while it waits to join again.
     pub fn sought(&self) -> Option<(Arc<View>, Vec<NodeId>)> {
         let sought = self.rejoin.as_ref().filter(|_| !self.stopped)?.sought();
@@ -196,6 +221,7 @@ impl Membership {
 
     /// A view that came from a peer has been seen too.
     pub fn note(&mut self, view: &Arc<View>) {
+        self.note_drain(view);
         if view.number > self.view.number && !self.is_disputed() {
             self.view = view.clone();
         }
@@ -210,13 +236,13 @@ impl Membership {
         self.next_request_at().filter(|at| *at <= now)?;
         self.in_flight = self.planned.pop_front().or_else(|| {
             self.round_began = now;
-            self.next_round = now + self.settings.beat();
+            self.next_round = now + self.settings.renew_every();
             Some(RegistryRequest::Read)
         });
         self.in_flight.clone()
     }
 
-    /// After a [`Finding::View`], the caller goes on with [`Self::propose`].
+    /// After a [`Finding::View`], the caller goes on with [`Self::judge_others`] and [`Self::propose`].
     pub fn handle_reply(&mut self, now: Time, reply: RegistryReply) -> Option<Finding> {
         match (self.in_flight.take()?, reply) {
             (RegistryRequest::Read, RegistryReply::Read { view, leases }) => {
@@ -267,7 +293,8 @@ impl Membership {
 
     fn back_off(&mut self, now: Time) {
         self.planned.clear();
-        self.next_round = now + self.settings.beat() / 4;
+        self.next_round = now + self.settings.renew_every() / 4;
+        self.stillness = None;
         if !self.settings.has(Flaw::CountOwnPause) {
             self.silence.excuse();
         }
@@ -329,7 +356,7 @@ impl Membership {
             .find(|(_, member)| member.profile.token == self.profile.token)
             .map(|(node, _)| *node);
         let lease = me.and_then(|me| self.leases.get(&me).copied());
-        let Some(me) = me.filter(|_| lease != Some(Lease::Expelled)) else {
+        let Some(me) = me.filter(|_| lease.is_none_or(Lease::can_be_renewed)) else {
             // A member's workers are first told of its expulsion.
             let is_replaced = self.me.is_none()
                 && self.succession.is_replaced(&self.profile, &self.view, &self.leases);
@@ -340,12 +367,13 @@ impl Membership {
         };
         self.succession = Succession::Joined;
 
-        let renewals = if let Some(Lease::Renewed(count)) = lease { count } else { 0 };
+        let renewals = Lease::count(lease.as_ref());
         (self.me, self.rejoin) = (Some(me), None);
         self.attempted = self.attempted.max(renewals) + 1;
         let to = Some(Lease::Renewed(self.attempted));
         self.planned.push_back(RegistryRequest::SwapLease { node: me, from: lease, to });
-        self.judge_others(now, me);
+        self.note_drain(&self.view.clone());
+        self.watch_leases(now, me);
         Ok(Some(Finding::View { me, view: self.view.clone() }))
     }
 
@@ -374,23 +402,45 @@ impl Membership {
             return Some(Finding::Expelled);
         }
         if self.sought().is_some() {
+            // Its workers have been stopped, so nobody need wait for a revoked lease to run out.
+            let own = self.view.members.iter().find(|(_, m)| m.profile.store == self.profile.store);
+            own.map(|(node, _)| Change::Expel(*node))
+                .into_iter()
+                .for_each(|c| self.propose(vec![c]));
             return Some(Finding::Stranded);
         }
-        self.propose(vec![Change::Join(self.profile.clone())]);
+        let drain = self.is_draining.then(|| Change::Drain(self.view.next_joiner()));
+        self.propose([Change::Join(self.profile.clone())].into_iter().chain(drain).collect());
         None
     }
 
-    fn judge_others(&mut self, now: Time, me: NodeId) {
-        let counters = self.view.members.keys().filter(|node| **node != me).map(|node| {
-            (
-                *node,
-                if let Some(Lease::Renewed(count)) = self.leases.get(node) { *count } else { 0 },
-            )
-        });
-        self.silence.observe(now, counters);
+    fn note_drain(&mut self, view: &View) {
+        let member = self.me.and_then(|me| view.members.get(&me));
+        self.is_draining = member.map_or(self.is_draining, |member| member.draining);
+    }
+
+    fn watch_leases(&mut self, now: Time, me: NodeId) {
+        let counter = |node: &NodeId| (*node, Lease::count(self.leases.get(node)));
+        let peers = self.view.members.keys().filter(|node| **node != me).map(counter);
+        self.silence.observe(now, peers.clone());
+        let stillness = self.stillness.get_or_insert_with(|| Silence::brief(&self.settings));
+        stillness.observe(now, peers.chain(self.view.absent.keys().map(counter)));
+    }
+
+    /// Plans to mark the leases of those that are overdue, and to revoke those of the stranded.
+    pub fn judge_others(&mut self, me: NodeId, health: &Health) {
         let outnumbered = self.silence.silent().count() * 2 > self.view.members.len();
         if outnumbered && !self.settings.has(Flaw::ExpelInMinority) {
-            self.silence.excuse();
+            // If they answer, the fault is the registry's.
+            self.silence.excuse_those(|node| !health.unheard.contains(node));
+        }
+        for &node in &health.stranded {
+            let from = self.leases.get(&node).copied();
+            if from.is_none_or(Lease::can_be_renewed) {
+                // It goes first, to get there before the next renewal.
+                let to = Some(Lease::Revoked(Lease::count(from.as_ref())));
+                self.planned.push_front(RegistryRequest::SwapLease { node, from, to });
+            }
         }
 
         let overdue = self.silence.overdue().map(|node| (node, Some(Lease::Expelled)));

@@ -3,9 +3,9 @@
 //! A node *doubts* a peer that has left a message unacknowledged for half of `repair_after`, and tells
 //! everyone. They then send that peer something too, so each soon has an opinion of its own.
 //!
-//! These verdicts only start or stop copying, so a wrong one costs time and never an answer. The one
-//! exception is a member that renews its lease and that nobody here has heard for `expel_after`. It is
-//! *stranded*, and is expelled as any silent one is.
+//! By themselves these verdicts only start or stop copying, so a wrong one costs time and never an answer.
+//! The one exception is a member that renews its lease and that nobody here has heard for `expel_after`.
+//! It is *stranded*, and its lease is revoked.
 //!
 //! Invariant: two nodes that can't reach each other don't both call the other silent, since that takes
 //! the agreement of the registry or of most members.
@@ -132,7 +132,10 @@ impl Reach {
         self.stranded_for.retain(|node, _| self.doubts.contains(node));
         stranded.retain(|node| {
             let time = self.stranded_for.entry(*node).and_modify(|time| *time += step).or_default();
-            patience + *time >= settings.expel_after && !settings.has(Flaw::KeepStranded)
+            // The others began to try it only when one already doubted it.
+            patience * 2 + *time >= settings.expel_after
+                && self.waits[node].1 >= settings.expel_after
+                && !settings.has(Flaw::KeepStranded)
         });
         self.health = Health { unheard, silent, stranded, is_isolated };
     }

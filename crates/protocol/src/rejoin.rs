@@ -23,7 +23,7 @@ impl Rejoin {
 
     pub fn observe(&mut self, now: Time, view: &View, leases: &BTreeMap<NodeId, Lease>) {
         let counter = |node: &NodeId| match leases.get(node) {
-            Some(Lease::Expelled) => None,
+            Some(Lease::Revoked(_) | Lease::Expelled) => None,
             Some(Lease::Renewed(count)) => Some((*node, *count)),
             None => Some((*node, 0)),
         };

@@ -54,9 +54,15 @@ impl Default for Settings {
 }
 
 impl Settings {
-    /// How often a node renews its lease, and looks at its peers' leases and its workers' hearts.
+    /// The unit in which silence is judged, and how often a node looks at its workers' hearts.
     pub fn beat(&self) -> Duration {
         self.expel_after / 30
+    }
+
+    /// How often a node renews its lease and reads its peers'. However late they would expel it, the
+    /// lease is how they tell that it is not dead.
+    pub(crate) fn renew_every(&self) -> Duration {
+        self.beat().min(Duration::from_secs(1))
     }
 
     #[cfg(debug_assertions)]
@@ -157,10 +163,12 @@ pub enum Flaw {
     AcceptDuplicates,
     /// An observer's own pause, or the registry's outage, counts as the others' silence.
     CountOwnPause,
-    /// A minority may expel the rest.
+    /// A minority may expel the rest, although they answer it.
     ExpelInMinority,
     /// A member that reaches only the registry is never expelled.
     KeepStranded,
+    /// A stranded member is expelled at once, although its lease has yet to run out.
+    ExpelUnderLease,
     /// A node finds out whether a peer answers only when it has something to say.
     NoProbes,
     /// A node probes whoever a peer doubts each time that it hears so, and not only the first.

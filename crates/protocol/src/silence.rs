@@ -29,6 +29,12 @@ impl<K: Copy + Ord> Silence<K> {
         }
     }
 
+    /// For leases that are overdue after only `repair_after`, and so must be watched without a break.
+    pub(crate) fn brief(settings: &Settings) -> Self {
+        let longest_step = settings.renew_every() * 5 / 4;
+        Self { limit: settings.repair_after, longest_step, ..Self::new(settings) }
+    }
+
     /// Takes a look at every counter, and forgets those that are not given.
     pub fn observe(&mut self, now: Time, counters: impl IntoIterator<Item = (K, u64)>) {
         let step = now.saturating_sub(self.looked_at).min(self.longest_step);
@@ -64,7 +70,12 @@ impl<K: Copy + Ord> Silence<K> {
 
     /// The silence may not be their fault, so leaves everyone time to show that they are alive.
     pub(crate) fn excuse(&mut self) {
+        self.excuse_those(|_| true);
+    }
+
+    pub(crate) fn excuse_those(&mut self, is_excused: impl Fn(&K) -> bool) {
         let most = self.limit - self.beat * 10;
-        self.watched.values_mut().for_each(|seen| seen.1 = seen.1.min(most));
+        let excused = self.watched.iter_mut().filter(|(key, _)| is_excused(key));
+        excused.for_each(|(_, seen)| seen.1 = seen.1.min(most));
     }
 }

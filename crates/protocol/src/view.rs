@@ -103,6 +103,8 @@ pub enum Change {
     Dead(NodeId),
     /// Start to move this node's copies elsewhere.
     Drain(NodeId),
+    /// The drain has been refused, so the node takes puts and copies again.
+    Undrain(NodeId),
     /// A new, empty group with these keepers, of which the first owns it.
     Open(Vec<NodeId>),
     /// The same, for the puts that are aimed at the second.
@@ -165,6 +167,16 @@ impl View {
     /// False for a node that joins in a later view.
     pub fn knows_node(&self, node: NodeId) -> bool {
         node.0 < self.next_node
+    }
+
+    /// The id of the next node to join.
+    pub(crate) fn next_joiner(&self) -> NodeId {
+        NodeId(self.next_node)
+    }
+
+    /// Of a member, or an absent keeper.
+    pub fn profile_of(&self, node: NodeId) -> Option<&Profile> {
+        self.members.get(&node).map(|member| &member.profile).or(self.absent.get(&node))
     }
 
     /// False for a group that is made in a later view.
@@ -235,8 +247,9 @@ impl View {
             Change::Join(profile) => self.join(profile),
             Change::Expel(node) => self.expel(node),
             Change::Dead(node) => self.strike(node),
-            Change::Drain(node) => {
-                self.members.entry(node).and_modify(|member| member.draining = true);
+            Change::Drain(node) | Change::Undrain(node) => {
+                let draining = change == Change::Drain(node);
+                self.members.entry(node).and_modify(|member| member.draining = draining);
             }
             Change::Open(keepers) => self.open(keepers, None),
             Change::OpenAimed(keepers) => self.open(keepers.clone(), keepers.get(1).copied()),
@@ -251,7 +264,7 @@ impl View {
     }
 
     fn join(&mut self, profile: Profile) {
-        let joiner = NodeId(self.next_node);
+        let joiner = self.next_joiner();
         let known = self.members.iter().map(|(node, member)| (node, &member.profile));
         let predecessors: Vec<(NodeId, bool)> = (known.chain(&self.absent))
             .filter(|(_, old)| old.store == profile.store || old.address == profile.address)

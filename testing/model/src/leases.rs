@@ -18,9 +18,6 @@ const TICKS_TO_DESERVE_EXPULSION: u8 = 10;
 /// By then a silent host has been expelled, if nothing else was wrong.
 const TICKS_TO_BE_EXPELLED: u8 = 13;
 
-/// A host that has not renewed for this long is plainly not renewing.
-const TICKS_TO_LOOK_SILENT: u8 = 4;
-
 /// The bounds of a search.
 #[derive(Clone, Copy, Debug, Default, Hash)]
 pub struct LeaseFaults {
@@ -58,12 +55,11 @@ struct Client {
     unheard: Option<RegistryReply>,
     /// Ticks since its last renewal, in which the registry worked.
     silent_ticks: u8,
-    /// The latest of those in a row in which nothing else was wrong.
+    /// The latest of those in a row in which a healthy host was watching.
     plainly_silent_ticks: u8,
-    /// Fewer than half the members were renewing when it last read the leases.
-    read_in_minority: bool,
     /// It has been paused or has had no answer, in this tick.
     troubled: bool,
+    was_ever_troubled: bool,
     /// The last lease that it has heard that it wrote.
     confirmed: u64,
 }
@@ -105,8 +101,8 @@ impl Leases {
             unheard: None,
             silent_ticks: 0,
             plainly_silent_ticks: 0,
-            read_in_minority: false,
             troubled: false,
+            was_ever_troubled: false,
             confirmed: 0,
         });
         Self {
@@ -131,14 +127,10 @@ impl Leases {
         (0..self.clients.len()).find(|n| crate::profile(n + 1).address == member.profile.address)
     }
 
-    fn is_minority_renewing(&self) -> bool {
-        let members = self.store.members();
-        let clients = members.iter().filter_map(|node| self.client_of(*node));
-        clients.filter(|n| self.clients[*n].silent_ticks < TICKS_TO_LOOK_SILENT).count() * 2
-            < members.len()
-    }
-
     fn advance(&mut self) -> Result<(), Violation> {
+        // However many are paused, one that has never been troubled must expel them.
+        self.clients.iter_mut().for_each(|client| client.was_ever_troubled |= client.troubled);
+        let has_steady_witness = self.clients.iter().any(|client| !client.was_ever_troubled);
         let troubled = self.clients.iter().filter(|client| client.troubled).count();
         for node in self.store.members().into_iter().filter(|_| !self.restored) {
             let client = self.client_of(node).map(|index| &self.clients[index]);
@@ -150,9 +142,9 @@ impl Leases {
         let (now, has_witness) = (self.now(), self.clients.len() > 1);
         for client in &mut self.clients {
             client.silent_ticks += u8::from(!self.is_down);
-            let is_alone_at_fault = client.paused && troubled == 1 && has_witness;
+            let is_watched = troubled == 1 && has_witness || has_steady_witness;
             client.plainly_silent_ticks =
-                if is_alone_at_fault { client.plainly_silent_ticks + 1 } else { 0 };
+                if client.paused && is_watched { client.plainly_silent_ticks + 1 } else { 0 };
             client.troubled = client.paused;
             if !client.paused {
                 client.station.edit(|station| station.tick(now));
@@ -163,7 +155,7 @@ impl Leases {
 
     /// Gives no reply after the first half of a read.
     fn serve(&mut self, index: usize) -> Result<Option<RegistryReply>, Violation> {
-        let (in_minority, client) = (self.is_minority_renewing(), &mut self.clients[index]);
+        let client = &mut self.clients[index];
         let request = client.station.request.clone().expect("only a request is served");
         let view_read = client.view_read.take();
         Ok(match (request, view_read) {
@@ -173,22 +165,14 @@ impl Leases {
                 None
             }
             (RegistryRequest::Read, Some(view)) => {
-                client.read_in_minority = in_minority;
                 let (view, leases) = (view.as_deref().cloned(), self.store.leases.clone());
                 Some(RegistryReply::Read { view, leases })
             }
-            (swap, _) => {
-                let in_minority = client.read_in_minority;
-                Some(self.swap(&swap, in_minority)?)
-            }
+            (swap, _) => Some(self.swap(&swap)?),
         })
     }
 
-    fn swap(
-        &mut self,
-        swap: &RegistryRequest,
-        in_minority: bool,
-    ) -> Result<RegistryReply, Violation> {
+    fn swap(&mut self, swap: &RegistryRequest) -> Result<RegistryReply, Violation> {
         let before = self.store.clone();
         let reply = self.store.edit(|store| store.serve(swap));
         let (RegistryRequest::SwapLease { node, to: Some(to), .. }, RegistryReply::Swapped(true)) =
@@ -200,8 +184,8 @@ impl Leases {
         let Some(client) = index.map(|index| &mut self.clients[index]) else { return Ok(reply) };
         match to {
             Lease::Renewed(_) => (client.silent_ticks, client.plainly_silent_ticks) = (0, 0),
+            Lease::Revoked(_) => return Err(format!("{node} is taken for stranded by one host")),
             Lease::Expelled if self.restored => {}
-            Lease::Expelled if in_minority => return Err(format!("a minority expels {node}")),
             Lease::Expelled if client.silent_ticks < TICKS_TO_DESERVE_EXPULSION => {
                 let silent = TICK * client.silent_ticks.into();
                 return Err(format!("{node} is expelled after {silent:?} of a working registry"));
@@ -305,7 +289,7 @@ impl Model for Leases {
                 self.answer(index, RegistryReply::Failed)?;
             }
             LeaseStep::ApplyDelayed => {
-                _ = self.late.take().map(|swap| self.swap(&swap, false)).transpose()?
+                _ = self.late.take().map(|swap| self.swap(&swap)).transpose()?
             }
             LeaseStep::CopyRegistry => {
                 (self.saved_store, self.left.rollback) = (Some(self.store.clone()), false)

@@ -461,9 +461,7 @@ part!(membership_and_silence {
         leases!(joined(2), ticks: 14, outages: 1) => {
             an_outage_must_not_count: CountOwnPause;
         },
-        leases!(joined(3), ticks: 14, pauses: 2, pauses_before: 2, in_turn: true) => {
-            a_minority_must_not_expel: ExpelInMinority;
-        },
+        leases!(joined(3), ticks: 14, pauses: 2, pauses_before: 2, in_turn: true),
         leases!(joined(2), ticks: 3, rollback: true),
         leases!(founding(2), ticks: 1, late_swaps: 1),
     ],

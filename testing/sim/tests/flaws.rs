@@ -69,6 +69,7 @@ caught! {
     accept_duplicates: AcceptDuplicates breaks OnceInOrder;
     count_own_pause: CountOwnPause breaks Cause;
     keep_stranded: KeepStranded breaks SilentExpelled with steady;
+    expel_under_lease: ExpelUnderLease breaks Cause with steady;
     no_probes: NoProbes breaks Progress with steady;
     rejoin_stranded: RejoinStranded breaks SilentExpelled with steady;
     probe_old_doubts: ProbeOldDoubts breaks NoStorm with aimed;

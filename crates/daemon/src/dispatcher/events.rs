@@ -27,9 +27,10 @@ impl Dispatcher {
                 self.end_membership();
             }
             HostEvent::Seek(view, members) => {
-                let peer = |&node: &NodeId| Peer {
-                    node,
-                    address: view.members[&node].profile.address.clone(),
+                let peer = |&node: &NodeId| {
+                    let profile =
+                        view.profile_of(node).expect("the view names all that are sought");
+                    Peer { node, address: profile.address.clone() }
                 };
                 // The rest have answered, or are not renewing their leases.
                 let rest = view.members.keys().filter(|node| !members.contains(node));

@@ -69,6 +69,11 @@ impl Dispatcher {
             }
             Input::HasDelivered(mail, reply) => _ = reply.send(self.host.has_delivered(&mail)),
             Input::Order(change) => self.host.order(change),
+            Input::ReportDeath(node) => self.host.report_death(node),
+            Input::ObjectionToDeath(node, reply) => {
+                _ = reply.send(self.host.objection_to_death(node))
+            }
+            Input::Withdraw(change) => self.host.withdraw(&change),
             Input::Stop => self.begin_to_stop(),
             Input::Fail(why) => self.fail(why),
         }
@@ -120,8 +125,7 @@ impl Dispatcher {
         registry::log_stall(stalled, self.host.stall());
         let silent: Vec<NodeId> = self.host.silent_peers().map(|(node, _)| node).collect();
         let Some(node) = self.host.node_mut() else { return };
-        let names: Vec<String> = silent.iter().map(NodeId::to_string).collect();
-        let advice = report::advice_when_outnumbered(&names, node.view().members.len());
+        let advice = report::advice_when_outnumbered(silent.len(), node.view().members.len());
         if advice.is_none() {
             // A long put would otherwise allow its backup all the time that a slow link needs.
             silent.into_iter().for_each(|peer| node.suspect(peer));

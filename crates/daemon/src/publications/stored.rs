@@ -137,7 +137,7 @@ impl Reader<'_> {
     fn check_lease(&self) -> Result<()> {
         let found = registry::get(self.records.of_this_cluster(), &registry::lease_key(self.me))?;
         match found {
-            Some(Lease::Expelled) => Err("this host is being expelled".into()),
+            Some(Lease::Revoked(_) | Lease::Expelled) => Err("this host is being expelled".into()),
             _ if found < self.lease => Err(BEHIND.into()),
             _ => Ok(()),
         }

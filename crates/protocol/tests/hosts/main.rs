@@ -1,6 +1,7 @@
 //! Whatever needs a clock or a link, through the real [`Host`](moorings_protocol::Host). This file has
 //! the small cluster that the tests drive.
 
+mod deaths;
 mod early_repair;
 mod links;
 mod membership;
@@ -16,9 +17,9 @@ use std::{
 
 use moorings_model::{Station, Store, profile};
 use moorings_protocol::{
-    CallId, Change, Event, Group, Handle, LinkError, Message, Mismatch, NodeId, Outcome, Profile,
-    Reason, RegistryReply, Settings, Silence, Stall, Ticket, TicketId, TicketKind, Time, ValueId,
-    View, WorkerId, wire,
+    CallId, Change, Event, Group, Handle, LinkError, Message, Mismatch, NodeId, Objection, Outcome,
+    Profile, Reason, RegistryReply, Settings, Silence, Stall, Ticket, TicketId, TicketKind, Time,
+    ValueId, View, WorkerId, wire,
 };
 
 const STEP: Duration = Duration::from_millis(25);
@@ -36,6 +37,7 @@ struct Hosts {
     /// Writers and readers between which no bytes move.
     stalled: BTreeSet<(usize, usize)>,
     registry_is_down: bool,
+    cut_from_registry: BTreeSet<usize>,
     /// The sources of each pull of each host.
     pulls: BTreeMap<(usize, ValueId), Vec<NodeId>>,
     are_pulls_held: bool,
@@ -50,8 +52,17 @@ impl Hosts {
         let (mut all, store) = Station::joined(count, settings);
         all.iter_mut().for_each(|station| _ = station.node_mut().add_worker());
         let (now, paused, stalled, registry_is_down, pulls, are_pulls_held) = Default::default();
-        let mut hosts =
-            Self { all, store, now, paused, stalled, registry_is_down, pulls, are_pulls_held };
+        let mut hosts = Self {
+            all,
+            store,
+            now,
+            paused,
+            stalled,
+            registry_is_down,
+            cut_from_registry: BTreeSet::new(),
+            pulls,
+            are_pulls_held,
+        };
         hosts.run(seconds(1));
         hosts
     }
@@ -88,7 +99,8 @@ impl Hosts {
         let station = &mut self.all[index];
         station.is_stranded = is_stranded;
         station.tick(self.now);
-        while self.registry_is_down && station.request.is_some() {
+        let lacks_registry = self.registry_is_down || self.cut_from_registry.contains(&index);
+        while lacks_registry && station.request.is_some() {
             station.reply(RegistryReply::Failed);
         }
         station.use_registry(&mut self.store);

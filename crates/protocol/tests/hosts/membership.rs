@@ -180,14 +180,48 @@ fn an_outage_ends_every_lease_and_expels_nobody() {
 }
 
 #[test]
-fn a_minority_expels_nobody_unless_an_operator_says_so() {
-    let mut hosts = Hosts::new(3);
-    hosts.paused.extend([1, 2]);
+fn a_minority_expels_the_rest_when_they_have_been_silent_for_as_long_as_any_host() {
+    let mut hosts = Hosts::new(5);
+    hosts.paused.extend([1, 2, 3]);
+    hosts.run(seconds(29));
+    assert_eq!(hosts.members(), [1, 2, 3, 4, 5]);
+    hosts.run(seconds(4));
+    assert_eq!(hosts.members(), [1, 5]);
+}
+
+fn cut_most_from_the_registry(settings: &Settings) {
+    let mut hosts = Hosts::with(3, settings);
+    hosts.cut_from_registry.extend([1, 2]);
     hosts.run(seconds(100));
-    assert_eq!(hosts.members(), [1, 2, 3]);
+    assert_eq!(hosts.members(), [1, 2, 3], "hosts that answer are expelled");
     hosts.all[0].host.order(Change::Expel(node(1)));
     hosts.run(seconds(1));
     assert_eq!(hosts.members(), [1, 3]);
+}
+
+#[test]
+fn a_minority_expels_nobody_that_answers_unless_an_operator_says_so() {
+    cut_most_from_the_registry(&Settings::default());
+}
+
+#[test]
+#[cfg(debug_assertions)]
+#[should_panic(expected = "hosts that answer are expelled")]
+fn most_hosts_losing_the_registry_must_count_as_its_outage() {
+    cut_most_from_the_registry(&flawed(moorings_protocol::Flaw::ExpelInMinority));
+}
+
+#[test]
+fn a_stranded_member_is_expelled_only_when_it_has_stopped_answering_its_workers() {
+    for loses_registry_after in (0..24).map(|steps| seconds(28) + STEP * 8 * steps) {
+        let mut hosts = strand(3);
+        let at = hosts.now + loses_registry_after;
+        hosts.run_watching(seconds(66), |hosts| {
+            hosts.cut_from_registry.extend((hosts.now >= at).then_some(1));
+            assert!(hosts.members().contains(&2) || !hosts.has_lease(1));
+        });
+        assert_eq!(hosts.members(), [1, 3]);
+    }
 }
 
 #[test]
@@ -325,6 +359,18 @@ fn a_drain_moves_every_copy_and_then_lets_the_host_go() {
     assert_eq!(copies.skip(1).collect::<Vec<_>>(), [true, true]);
     let view = hosts.store.view.as_ref().unwrap();
     assert!(view.groups.values().all(|group| !group.keepers.contains(&node(0))));
+}
+
+#[test]
+fn a_drained_host_is_still_drained_when_it_returns_from_an_expulsion() {
+    let mut hosts = Hosts::new(3);
+    hosts.all[0].host.order(Change::Drain(node(0)));
+    hosts.run(seconds(5));
+    hosts.pause_for([0], seconds(33));
+    hosts.run(seconds(5));
+    let returned = hosts.all[0].id().unwrap();
+    assert!(returned != node(0) && hosts.view().members[&returned].draining);
+    assert!(hosts.view().groups.values().all(|group| !group.names(returned)));
 }
 
 #[test]

@@ -77,6 +77,8 @@ pub enum Notice {
     },
     /// A node has marked this one's lease in the registry, because it was silent.
     Condemned(NodeId),
+    /// Or because it was stranded.
+    Revoked(NodeId),
     /// The registry has a new view, which follows this one.
     ViewAfter(Arc<View>),
 }

@@ -148,6 +148,7 @@ impl Cluster {
         };
         self.notices.extend(to.map(|lease| match lease {
             Lease::Renewed(_) => Notice::Renewed(node),
+            Lease::Revoked(_) => Notice::Revoked(node),
             Lease::Expelled => Notice::Condemned(node),
         }));
         true

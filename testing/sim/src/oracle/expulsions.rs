@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, ops::Range, time::Duration};
 
-use moorings_protocol::{NodeId, Time, View, WorkerId};
+use moorings_protocol::{Node, NodeId, Time, View, WorkerId};
 
 use super::{Machines, Oracle, Verdict, ensure};
 use crate::cluster::Cluster;
@@ -63,7 +63,11 @@ impl Oracle {
         let renewing = renewing
             .fold(0, |set: Machines, (node, _)| set | 1 << cluster.registry.machine_of(*node));
         let renewing = renewing.count_ones() as usize;
-        ensure!(renewing * 2 >= view.members.len(), Cause, "a minority expelled {node}");
+        ensure!(
+            renewing * 2 >= view.members.len() || self.may_be_unheard(cluster, node),
+            Cause,
+            "a minority expelled {node}, which answers"
+        );
 
         let since = |machine| {
             (self.troubles.iter().filter(move |t| t.machine == machine && t.stops_renewals))
@@ -87,6 +91,31 @@ impl Oracle {
         Ok(())
     }
 
+    /// It has ended or been paused, or some of its messages may have been lost, since it last renewed.
+    fn may_be_unheard(&self, cluster: &Cluster, node: NodeId) -> bool {
+        let (machine, renewed) = (cluster.registry.machine_of(node), self.renewed_at[&node]);
+        self.is_lost(node)
+            || cluster.machines[machine].paused_until > renewed
+            || cluster.network.mishaps_until > renewed
+            || self
+                .cuts
+                .iter()
+                .any(|(pair, during)| pair.contains(&machine) && during.end > renewed)
+    }
+
+    pub(super) fn on_revoked(&mut self, cluster: &Cluster, node: NodeId) -> Verdict {
+        let view = &cluster.registry.view;
+        let caused = self.is_lost(node) || self.was_stranded(cluster, view, node);
+        ensure!(caused, Cause, "the lease of {node} was revoked");
+        self.revoked.insert(node);
+        Ok(())
+    }
+
+    pub(super) fn note_revoked_that_have_ended(&mut self, cluster: &Cluster) {
+        let running = |node| cluster.node(cluster.registry.machine_of(node)).map(Node::id);
+        self.lost.extend(self.revoked.iter().filter(|node| running(**node) != Some(**node)));
+    }
+
     pub(super) fn check_members(&mut self, cluster: &Cluster, before: &View) -> Verdict {
         let view = &cluster.registry.view;
         for node in view.members.keys().filter(|node| !before.members.contains_key(node)) {
@@ -100,12 +129,8 @@ impl Oracle {
             let machine = cluster.registry.machine_of(node);
             let never_ran = cluster.node(machine).is_none_or(|running| running.id() != node);
             let caused = self.is_lost(node) || self.dismissed.contains(&node) || never_ran;
-            ensure!(
-                caused || self.was_stranded(cluster, before, node),
-                Cause,
-                "{node} was expelled"
-            );
-            // Neither an operator nor the peers of a stranded node wait for its lease to run out.
+            ensure!(caused, Cause, "{node} was expelled while it may answer its workers");
+            // An operator does not wait for its lease to run out.
             self.must_stop_at.entry(node).or_insert(cluster.now + cluster.settings.expel_after);
             self.lost.insert(node);
             self.last_expulsion = cluster.now;
@@ -117,6 +142,9 @@ impl Oracle {
         let registry = &cluster.registry;
         let is_same = |old: &&NodeId| registry.process_of(**old) == registry.process_of(node);
         self.returned_as.extend(self.joined_at.keys().filter(is_same).map(|old| (*old, node)));
+        if self.drained.iter().any(|old| is_same(&old)) {
+            self.drained.insert(node);
+        }
     }
 
     /// Most members are cut off from it, and one has not been able to hear it for long enough.

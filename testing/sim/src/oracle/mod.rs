@@ -102,7 +102,9 @@ pub struct Oracle {
     pub last_expulsion: Time,
     /// Nodes that have crashed or been expelled, whether they know it or not.
     lost: BTreeSet<NodeId>,
-    /// For each of those whose process has joined again, its latest id.
+    /// Nodes that were stranded, and will be lost as soon as they know or their leases run out.
+    revoked: BTreeSet<NodeId>,
+    /// For each lost node whose process has joined again, its latest id.
     returned_as: BTreeMap<NodeId, NodeId>,
     /// When each expelled node must stop answering its workers.
     must_stop_at: BTreeMap<NodeId, Time>,
@@ -127,6 +129,7 @@ pub struct Oracle {
 
 impl Oracle {
     pub fn observe(&mut self, cluster: &Cluster, notice: Notice) -> Verdict {
+        self.note_revoked_that_have_ended(cluster);
         match notice {
             Notice::ForWorker(Event::Deliver { receiver, sender, handles, body }, _) => {
                 self.on_delivery(cluster, sender, receiver, &handles, &body)?;
@@ -162,6 +165,7 @@ impl Oracle {
                 ensure!(until <= limit, SilentExpelled, "{node} is expelled, and has a new lease");
             }
             Notice::Condemned(node) => self.on_condemned(cluster, node)?,
+            Notice::Revoked(node) => self.on_revoked(cluster, node)?,
             Notice::ViewAfter(before) => {
                 self.check_members(cluster, &before)?;
                 self.check_keepers(cluster, &before)?;

@@ -1,0 +1,11 @@
+# Bug 107: a refused `drain` left its host unable to put
+
+**How it showed.** One of three hosts had just died. A drain of another began, and was refused once the dead one was expelled. That host's puts raised `NotSaved` until it was restarted.
+
+**Cause.** Nothing took back the mark that the drain had made in the view.
+
+**Fix.** A drain that is refused takes it back, and returns when the view shows that. A host whose drain has finished stays drained.
+
+**Cost.** None.
+
+**Test.** `test_a_host_whose_drain_is_refused_halfway_takes_puts_again` fails without the fix.

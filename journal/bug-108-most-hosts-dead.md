@@ -1,0 +1,21 @@
+# Bug 108: when most hosts died, nobody was expelled and nothing was freed
+
+**How it showed.** Three hosts of five were killed. The network and the registry were well, but their workers were never expelled, `watch` reported nothing, and what they had held stayed for good.
+
+**Cause.** A node that saw most leases stand still took it for a fault of the registry, and excused them all.
+
+**Fix.** It excuses only those that still answer on their links, which is what a fault of the registry looks like. A host that neither renews nor answers is silent, however many others are.
+A node whose own requests fail still expels nobody, and nor does a job that is suspended whole.
+
+**Cost.** In a partition that leaves the registry with the smaller side, the larger side's workers are now expelled after 30 s, where they used to wait for it to heal. So are those of most hosts,
+if these are stopped while one runs on. No saved value is lost by that. The documents used to say that a minority expels nobody, which can't hold together with expelling every worker that is silent for 30 s.
+
+**Test.** `a_minority_expels_the_rest_when_they_have_been_silent_for_as_long_as_any_host`, in `crates/protocol/tests/hosts/membership.rs`, fails without the fix.
+
+**Checks replaced.** Five demanded the bug.
+
+- `a_minority_expels_nobody_unless_an_operator_says_so` paused the majority. Its successor cuts the majority from the registry, demands the same, and catches the flaw `ExpelInMinority`.
+- The simulator's "a minority expelled" now applies to a node that nothing has kept from answering. It still catches that flaw.
+- The model of leases has no links, so its paused hosts never answer. It forbade a minority to expel them, and now demands that a host which was never troubled does. It still forbids any expulsion before 30 s.
+- `test_a_node_among_the_dead_members_of_an_old_cluster…` demanded the advice to expel them by hand. It now demands that they are expelled unasked, and that `status` then offers `--dead` for each.
+- `test_every_call_about_a_ticket_gives_up_and_leaves_nothing` paused two hosts of three to keep them from being expelled. It now cuts two of four off, and asserts the same.

@@ -1,0 +1,65 @@
+"""An operator's `expel` harms no host that lives, and does nothing once it has failed."""
+
+import subprocess
+import time
+
+import pytest
+
+from faults import Etcd, Saved, paused
+from network import Hosts, isolated, members
+from support import MB, MOORINGS, command, eventually
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.mark.parametrize("flags", [[], ["--dead"]], ids=["expel", "dead"])
+def test_an_expel_that_was_interrupted_is_not_carried_out_later(start, connect, tmp_path, flags):
+    with Etcd(tmp_path / "etcd", 1) as etcd:
+        cluster = start(2, registry=etcd.url, expel_after=120)
+        here, other = cluster.nodes
+        worker, survivor = connect(here), connect(other)
+        with paused(other.pid):
+            with paused(etcd.processes[0].pid):
+                words = [MOORINGS, "expel", other.id, *flags, "--node", here.address]
+                with pytest.raises(subprocess.TimeoutExpired):
+                    subprocess.run(words, timeout=6)
+                # The node looks ten times a second at whether the command has gone.
+                time.sleep(3)
+            # A name shows that the registry answers again. The node then has time to act.
+            connect(here, name="later")
+            time.sleep(5)
+        eventually(lambda: members(worker) == {here.id, other.id})
+        Saved.put(survivor, MB).check()
+
+
+def test_an_absent_host_that_answers_cannot_be_called_dead(start, connect, tmp_path):
+    cluster = start(1, registry=(tmp_path / "registry").as_uri())
+    (here,) = cluster.nodes
+    # It reaches the registry by a way of its own, which it loses.
+    (way := tmp_path / "way").symlink_to(tmp_path)
+    cluster.registry = (way / "registry").as_uri()
+    other = cluster.add_node()
+    worker = connect(here)
+    saved = Saved.put(worker, MB)
+    way.unlink()
+    way.touch()
+    command("expel", other.id, node=here)
+    refusal = command("expel", other.id, "--dead", node=here, check=False)
+    assert refusal.returncode != 0 and "answers, so it is not dead" in refusal.stderr
+    assert list(worker.stats()["absent"]) == [other.id]
+    other.kill()
+    command("expel", other.id, "--dead", node=here)
+    saved.check()
+
+
+@isolated
+def test_a_host_that_is_cut_off_neither_offers_nor_agrees_to_call_the_others_dead(tmp_path):
+    hosts = Hosts(tmp_path, flags=["--expel-after=120"])
+    everyone = members(hosts.workers[0])
+    with hosts.losing((0, 1), (0, 2), (1, 0), (2, 0)):
+        eventually(lambda: len(members(hosts.workers[0])) == 1, 30)
+        status = command("status", "--node=/run/0.sock").stdout
+        refusal = command("expel", max(everyone), "--dead", "--node=/run/0.sock", check=False)
+    assert refusal.returncode != 0 and "still renews its lease" in refusal.stderr
+    assert "--dead" not in status and "this one that is cut off" in status
+    eventually(lambda: members(hosts.workers[0]) == everyone, 30)

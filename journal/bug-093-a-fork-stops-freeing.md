@@ -8,6 +8,6 @@
 ahead of any `Unpin`. If the worker dies with it unsent, the node keeps all that worker's pins for the child. With no descriptor for its next mark, the worker shares the present one
 and tries again at each heartbeat. Until then only what was inherited is held back.
 
-**Cost.** None. One thing is as it was: after a fork with no descriptor to spare, the child shares its parent's lock on the whole store. Should the node then be killed, its memory stays until both have ended.
+**Cost.** None. As before, a child that is forked with no descriptor to spare shares its parent's lock on the whole store, so only [the janitor](bug-094-a-killed-nodes-memory.md) can free a dead node's memory beside it.
 
 **Test.** `test_a_fork_with_no_descriptor_to_spare_keeps_only_what_is_inherited` and `test_a_fork_that_a_paused_node_cannot_be_told_of` in `tests/test_inherited_arrays.py`.

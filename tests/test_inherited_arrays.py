@@ -6,12 +6,14 @@ import resource
 import signal
 import textwrap
 import time
+from pathlib import Path
 
 import numpy as np
+import psutil
 import pytest
 
 from faults import paused
-from support import MB, SETTLE_SECONDS, eventually, script
+from support import MB, SETTLE_SECONDS, eventually, is_gone, script
 
 PRELUDE = """
     import contextlib, copy, os, resource, sys, time, numpy as np, moorings
@@ -136,6 +138,39 @@ def test_and_then_its_nodes_death(node, other, who):
         eventually(lambda: not other.alive)
         time.sleep(2 * SETTLE_SECONDS)
         assert ask(process) == "[7]"
+
+
+@pytest.mark.parametrize("who", ["paused worker", "orphan"])
+def test_a_killed_nodes_memory_comes_back_with_no_worker_running(node, who):
+    source = f"""
+        handles = [worker.put(np.full(size, 7)) for size in (10, 1 << 20, 1000) * 5]
+        array = [array, handles[0].fetch(), handles[1].fetch_rows(999, 9999), handles[5].fetch()]
+        if {who == "orphan"} and os.fork():
+            os._exit(0)
+        print()
+        input()
+        array = np.concatenate(array)
+        show_when_asked()
+    """
+    files = Path(f"/proc/{node.pid}/fd").iterdir()
+    arena = next(path for path in files if "moorings-arena" in os.readlink(path))
+    with open(arena, "rb") as pages, program(node, source) as process:
+        process.stdout.readline()
+        janitors = psutil.Process(node.pid).children()
+
+        def await_resident(at_most):
+            eventually(lambda: os.fstat(pages.fileno()).st_blocks * 512 <= at_most)
+
+        with paused(*[process.pid] * (who != "orphan")):
+            node.kill()
+            # Two whole values, and the huge pages that they may share with others.
+            await_resident(26 * MB)
+            time.sleep(SETTLE_SECONDS)
+        print(file=process.stdin, flush=True)
+        assert ask(process) == "[7]"
+        print(file=process.stdin, flush=True)
+        await_resident(0)
+        eventually(lambda: all(is_gone(janitor.pid) for janitor in janitors))
 
 
 def test_a_fork_needs_no_descriptor_of_the_nodes(node, other):

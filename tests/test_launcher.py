@@ -97,7 +97,7 @@ def test_a_killed_launcher_leaves_nothing_despite_its_forks_and_a_stopped_node()
         processes = set(descendants(launcher.pid)) - {int(lingering)}
         try:
             launcher.kill()
-            assert len(processes) == 4
+            assert len(processes) == 7, "the supervisor, and three nodes with their janitors"
             await_nothing_left(processes, directory)
         finally:
             with contextlib.suppress(ProcessLookupError):

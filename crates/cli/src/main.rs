@@ -26,6 +26,9 @@ enum Command {
     Up(InPython),
     /// Run this host's node.
     Node(Box<node::Options>),
+    /// Free a node's memory after its end. Each node starts its own.
+    #[command(hide = true)]
+    Janitor,
     /// Run a command with a cluster around it, on this machine or across a job's hosts.
     Run(InPython),
     /// Run a small ocean model on a local cluster, and check it against the same model run serially.
@@ -104,6 +107,7 @@ struct InPython {
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Node(options) => node::run(*options),
+        Command::Janitor => node::run_janitor(),
         Command::Status(target) => inspect::status(&target),
         Command::Workers(target) => inspect::workers(&target),
         Command::Top(node) => watch::top::run(node.socket()),

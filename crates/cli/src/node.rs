@@ -5,6 +5,7 @@ use std::{
     io::{self, IsTerminal},
     net::{SocketAddr, ToSocketAddrs},
     num::NonZeroU64,
+    os::fd::AsFd,
     panic,
     path::{Path, PathBuf},
     process,
@@ -20,7 +21,7 @@ use moorings_protocol::Settings;
 use moorings_registry::{Registry, Tls};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::{
-    consts::{SIGINT, SIGTERM, SIGUSR1, SIGUSR2},
+    consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2},
     iterator::Signals,
 };
 use tracing_subscriber::EnvFilter;
@@ -140,7 +141,8 @@ fn serve(options: Options) -> Result<()> {
     let (http, secret_file) = (options.http.clone(), options.secret_file()?);
     let config = options.into_config(&secret_file)?;
     let page = http.map(|at| http::serve(&at, socket.clone(), &config.secret)).transpose()?;
-    let daemon = Daemon::start(config)?;
+    let mut daemon = Daemon::start(config)?;
+    daemon.start_janitor(&["janitor"]);
     stop_when_asked(daemon.stopper(), exit_with_stdin)?;
     let listen = daemon.listening_on();
     Ok(daemon.run(move |node| {
@@ -151,6 +153,12 @@ fn serve(options: Options) -> Result<()> {
         });
         stdout.send(format!("{ready}\n").as_bytes());
     })?)
+}
+
+/// The signals that warn a job or stop its node leave this process to end by itself.
+pub fn run_janitor() -> Result<()> {
+    let _unheeded = Signals::new([SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2])?;
+    Ok(moorings_daemon::run_janitor(io::stdin().as_fd().try_clone_to_owned()?.into())?)
 }
 
 fn log_to(log: Arc<Outlet>) {

@@ -1,16 +1,22 @@
 //! Starting the node's threads, and the loop that sleeps between turns.
 
 use std::{
-    io,
+    env, io,
     mem::ManuallyDrop,
     net::SocketAddr,
+    os::{
+        fd::OwnedFd,
+        unix::{net::UnixStream, process::CommandExt},
+    },
+    process::{Command, Stdio},
     sync::{Arc, mpsc},
 };
 
 use mio::{Events, Poll};
 use moorings_protocol::{ClusterId, Host, NodeId, Profile, Settings};
-use moorings_shm::{Doorbell, READ_AWAKE_TIME_EVERY, awake_time};
+use moorings_shm::{Doorbell, READ_AWAKE_TIME_EVERY, Store, awake_time};
 use moorings_transport::{self as transport, Transport};
+use tracing::warn;
 
 use crate::{
     Config,
@@ -46,6 +52,7 @@ pub struct Daemon {
     inputs: mpsc::Receiver<Input>,
     doorbell: Doorbell,
     listener: Listener,
+    store: Store,
 }
 
 impl Daemon {
@@ -87,13 +94,34 @@ impl Daemon {
         let dispatcher = Dispatcher::new(
             &config,
             host,
-            Copies::new(Allocator::new(store), spills, transport.clone()),
+            Copies::new(Allocator::new(store.clone()), spills, transport.clone()),
             transport.clone(),
             registry,
             (names, publications),
             poller,
         )?;
-        Ok(Self { dispatcher, transport, poll, inbox, inputs, doorbell, listener })
+        Ok(Self { dispatcher, transport, poll, inbox, inputs, doorbell, listener, store })
+    }
+
+    /// Starts the process that frees this node's memory after its end. Given these arguments, this
+    /// program must pass its standard input to [`crate::run_janitor`].
+    pub fn start_janitor(&mut self, arguments: &[&str]) {
+        if let Err(error) = self.spawn_janitor(arguments) {
+            warn!(
+                "no janitor ({error}): if this node is killed, a paused worker keeps all its memory"
+            );
+        }
+    }
+
+    fn spawn_janitor(&mut self, arguments: &[&str]) -> io::Result<()> {
+        let mut command = Command::new(env::current_exe()?);
+        command.args(arguments).current_dir("/");
+        let (ours, theirs) = UnixStream::pair()?;
+        // It must last until this process has gone.
+        _ = ManuallyDrop::new(self.dispatcher.heirs().brief_janitor(ours, &self.store)?);
+        command.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).stderr(Stdio::null());
+        // A group of its own, so that it is not killed with the node's.
+        command.process_group(0).spawn().map(drop)
     }
 
     pub fn listening_on(&self) -> SocketAddr {

@@ -1,24 +1,47 @@
 //! Memory that is kept for processes which have arrays and no session: forked children, and workers
 //! whose sockets have closed. Each lot stays until no process has any of its marks.
 
-use std::{collections::VecDeque, io, ops::Range, os::fd::OwnedFd, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    io,
+    ops::Range,
+    os::{fd::OwnedFd, unix::net::UnixStream},
+    sync::Arc,
+    time::Duration,
+};
 
 use moorings_protocol::Time;
-use moorings_shm::{Blob, Fence, Marks};
+use moorings_shm::{
+    Blob, Fence, Marks, PinTable, Row, Store,
+    janitor::{self, Lifeline},
+};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The kernel goes through all the marks to find one, so a turn looks for only so many.
 const MOST_LOTS_IN_A_LOOK: usize = 256;
 
+/// A blob that some process may be using, and that the janitor therefore knows of.
+pub struct Pinned {
+    pub blob: Arc<Blob>,
+    _row: Row,
+}
+
+impl Pinned {
+    pub fn new(blob: Arc<Blob>, marks: &Range<u64>, table: &PinTable) -> Self {
+        Self { _row: table.record(marks, blob.offset()..blob.offset() + blob.len()), blob }
+    }
+}
+
 pub struct Lot {
     pub marks: Range<u64>,
-    pub blobs: Vec<Arc<Blob>>,
+    pub blobs: Vec<Pinned>,
     pub fences: Vec<Fence>,
 }
 
 pub struct Heirs {
     marks: Marks,
+    pins: PinTable,
     /// In the order in which they will be looked at.
     lots: VecDeque<Lot>,
     next_look: Time,
@@ -26,11 +49,24 @@ pub struct Heirs {
 
 impl Heirs {
     pub fn new() -> io::Result<Self> {
-        Ok(Self { marks: Marks::new()?, lots: VecDeque::new(), next_look: Time::ZERO })
+        Ok(Self {
+            marks: Marks::new()?,
+            pins: PinTable::new()?,
+            lots: VecDeque::new(),
+            next_look: Time::ZERO,
+        })
     }
 
     pub fn issue_marks(&mut self) -> io::Result<(OwnedFd, Range<u64>)> {
         self.marks.issue()
+    }
+
+    pub fn pin_table(&self) -> PinTable {
+        self.pins.clone()
+    }
+
+    pub fn brief_janitor(&mut self, socket: UnixStream, store: &Store) -> io::Result<Lifeline> {
+        janitor::brief(socket, store, &mut self.marks, &self.pins)
     }
 
     pub fn keep(&mut self, lot: Lot) {
@@ -55,6 +91,6 @@ impl Heirs {
     }
 
     pub fn blobs(&self) -> impl Iterator<Item = &Arc<Blob>> {
-        self.lots.iter().flat_map(|lot| &lot.blobs)
+        self.lots.iter().flat_map(|lot| &lot.blobs).map(|pinned| &pinned.blob)
     }
 }

@@ -47,6 +47,7 @@ use std::{net::SocketAddr, path::PathBuf};
 pub use daemon::{Daemon, Stopper};
 use moorings_protocol::Settings;
 use moorings_registry::Registry;
+pub use moorings_shm::janitor::run as run_janitor;
 
 pub struct Config {
     pub listen: SocketAddr,

@@ -14,11 +14,14 @@ use std::{
 };
 
 use moorings_ipc::{Delivery, Notice, Pin, frame};
-use moorings_shm::{Blob, Fence, NodeSession, PinIds, Wake, socket, store::Prefix};
+use moorings_shm::{Blob, Fence, NodeSession, PinIds, PinTable, Wake, socket, store::Prefix};
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 
-use crate::{heirs::Lot, waker::Waker};
+use crate::{
+    heirs::{Lot, Pinned},
+    waker::Waker,
+};
 
 /// Senders are throttled once this much waits for a worker, until half of it has gone.
 const MAILBOX_BYTES: u64 = 16 << 20;
@@ -52,7 +55,8 @@ pub struct Session {
     pub is_claiming: bool,
     pub pid: u32,
     pub shared: NodeSession,
-    pins: FxHashMap<u64, (Arc<Blob>, PinUse)>,
+    pins: FxHashMap<u64, (Pinned, PinUse)>,
+    pin_table: PinTable,
     /// In place of the pins of the puts that it was making when it was expelled.
     fences: FxHashMap<u64, Fence>,
     /// How far the worker has got with the allocations that it is still writing.
@@ -102,6 +106,7 @@ impl Session {
         socket: UnixStream,
         shared: NodeSession,
         marks: Range<u64>,
+        pin_table: PinTable,
     ) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
         Ok(Self {
@@ -110,6 +115,7 @@ impl Session {
             pid: socket::peer(&socket)?.pid,
             shared,
             pins: FxHashMap::default(),
+            pin_table,
             fences: FxHashMap::default(),
             writing: FxHashMap::default(),
             requests: Some(frame::Reader::default()),
@@ -157,8 +163,10 @@ impl Session {
     }
 
     pub fn lot_for_child(&self, pins: &[u64]) -> Lot {
-        let blobs = pins.iter().filter_map(|pin| self.pinned_blob(*pin)).cloned().collect();
-        Lot { marks: self.marks.start..self.marks.start + 1, blobs, fences: Vec::new() }
+        let marks = self.marks.start..self.marks.start + 1;
+        let blobs = pins.iter().filter_map(|pin| self.pinned_blob(*pin));
+        let blobs = blobs.map(|blob| Pinned::new(blob.clone(), &marks, &self.pin_table)).collect();
+        Lot { marks, blobs, fences: Vec::new() }
     }
 
     /// `None` if it has no more.
@@ -168,20 +176,20 @@ impl Session {
 
     /// The worker may live on without its socket, or have children that it never got to report.
     pub fn into_lot(self) -> Lot {
-        let blobs = self.pins.into_values().map(|(blob, _)| blob).collect();
+        let blobs = self.pins.into_values().map(|(pinned, _)| pinned).collect();
         Lot { marks: self.marks, blobs, fences: self.fences.into_values().collect() }
     }
 
     /// Lends the worker part of a blob.
     pub fn pin(&mut self, blob: Arc<Blob>, start: u64, len: u64, purpose: PinUse) -> Pin {
         let pin = Pin { id: self.pin_ids.begin(), offset: blob.offset() + start, len };
-        self.pins.insert(pin.id, (blob, purpose));
+        self.pins.insert(pin.id, (Pinned::new(blob, &self.marks, &self.pin_table), purpose));
         pin
     }
 
     pub fn unpin(&mut self, pin: u64) {
         match self.pins.remove(&pin) {
-            Some((blob, _)) => {
+            Some((Pinned { blob, .. }, _)) => {
                 self.writing.remove(&place_of(&blob));
                 self.pin_ids.end(pin);
             }
@@ -190,7 +198,7 @@ impl Session {
     }
 
     pub fn pinned_blob(&self, pin: u64) -> Option<&Arc<Blob>> {
-        self.pins.get(&pin).map(|(blob, _)| blob)
+        self.pins.get(&pin).map(|(pinned, _)| &pinned.blob)
     }
 
     /// A worker that saves its room has finished with it, unless it is reporting how far it has got.
@@ -210,7 +218,7 @@ impl Session {
     }
 
     pub fn pinned(&self) -> impl Iterator<Item = &Arc<Blob>> {
-        self.pins.values().map(|(blob, _)| blob)
+        self.pins.values().map(|(pinned, _)| &pinned.blob)
     }
 
     /// Takes back all but its arrays from a worker that has been told that it is expelled, since it
@@ -220,7 +228,7 @@ impl Session {
             return;
         }
         self.writing.clear();
-        self.pins.retain(|&pin, (blob, purpose)| match purpose {
+        self.pins.retain(|&pin, (Pinned { blob, .. }, purpose)| match purpose {
             PinUse::Array => pin <= self.shared.last_taken_in_slot_of(pin),
             PinUse::Put { .. } => {
                 blob.fence().map(|fence| self.fences.insert(pin, fence)).is_none()
@@ -229,7 +237,7 @@ impl Session {
     }
 
     pub fn note_written(&mut self, pin: u64, len: u64, sums: Vec<u64>) -> Option<()> {
-        let (blob, _) = self.pins.get(&pin)?;
+        let (Pinned { blob, .. }, _) = self.pins.get(&pin)?;
         // What anyone else has may be a value already, which this worker must not spoil.
         let is_private = Arc::strong_count(blob) == 1 && !blob.is_shared() && !blob.is_empty();
         if !is_private && !self.writing.contains_key(&place_of(blob)) {

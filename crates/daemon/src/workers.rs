@@ -49,6 +49,7 @@ pub struct Newcomer {
 
 pub struct Workers {
     pub tally: Tally,
+    pub heirs: Heirs,
     settings: Settings,
     poller: Poller,
     waker: Waker,
@@ -59,7 +60,6 @@ pub struct Workers {
     lease: Time,
     /// Sessions that have something new to write.
     written_to: Vec<WorkerId>,
-    heirs: Heirs,
 }
 
 /// For operators.
@@ -96,7 +96,7 @@ impl Workers {
         let (shared, file) = NodeSession::create()?;
         shared.set_lease(self.lease);
         let (marks_file, marks) = self.heirs.issue_marks()?;
-        let session = Session::new(name, socket, shared, marks.clone())?;
+        let session = Session::new(name, socket, shared, marks.clone(), self.heirs.pin_table())?;
         let worker = node.add_worker();
         (self.poller.watch(session.socket(), Source::Worker(worker)))
             .inspect_err(|_| node.remove_worker(worker))?;

@@ -119,7 +119,7 @@ impl Drop for ArenaLock {
     }
 }
 
-fn pages_of(stretch: Range<u64>) -> Range<u64> {
+pub(crate) fn pages_of(stretch: Range<u64>) -> Range<u64> {
     let page = page_bytes() as u64;
     stretch.start / page * page..stretch.end.next_multiple_of(page)
 }

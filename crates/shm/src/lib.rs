@@ -13,8 +13,10 @@ mod doorbell;
 pub mod fork;
 #[cfg(test)]
 mod interleavings;
+pub mod janitor;
 mod mapping;
 mod marks;
+mod pin_table;
 mod pins;
 mod registered;
 mod ring;
@@ -34,6 +36,7 @@ pub use descriptors::clear_of_streams;
 pub use doorbell::{Bellpull, Doorbell, Wake};
 pub use mapping::Anchor;
 pub use marks::{Mark, Marks};
+pub use pin_table::{PinTable, Row};
 pub use pins::PinIds;
 pub use ring::{Corrupt, RING_BYTES, Signal};
 use rustix::time::{ClockId, clock_gettime};

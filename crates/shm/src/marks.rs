@@ -11,7 +11,7 @@
 use std::{
     io,
     ops::Range,
-    os::fd::{AsFd, OwnedFd},
+    os::fd::{AsFd, BorrowedFd, OwnedFd},
     sync::Arc,
 };
 
@@ -46,11 +46,21 @@ impl Marks {
         Ok((opening, self.next - MARKS_FOR_A_WORKER..self.next))
     }
 
-    /// Says yes if it can't tell.
     pub fn is_any_held(&self, numbers: &Range<u64>) -> bool {
-        let found = lock(self.file.as_fd(), libc::F_OFD_GETLK, libc::F_WRLCK, numbers);
-        !found.is_ok_and(|other| i32::from(other.l_type) == libc::F_UNLCK)
+        is_any_held(self.as_fd(), numbers)
     }
+}
+
+impl AsFd for Marks {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.file.as_fd()
+    }
+}
+
+/// Says yes if it can't tell.
+pub(crate) fn is_any_held(file: BorrowedFd, numbers: &Range<u64>) -> bool {
+    let found = lock(file, libc::F_OFD_GETLK, libc::F_WRLCK, numbers);
+    !found.is_ok_and(|other| i32::from(other.l_type) == libc::F_UNLCK)
 }
 
 /// A worker's mark.

@@ -25,6 +25,7 @@ use crate::{
     calls::Calls,
     copies::Copies,
     failures,
+    heirs::Heirs,
     inbox::Input,
     links::Links,
     names::Names,
@@ -111,6 +112,10 @@ impl Dispatcher {
     /// This node's id, once it can answer workers.
     pub fn joined_as(&self) -> Option<NodeId> {
         self.host.node().filter(|_| self.workers.has_lease()).map(|node| node.id())
+    }
+
+    pub fn heirs(&mut self) -> &mut Heirs {
+        &mut self.workers.heirs
     }
 
     pub fn is_running(&self) -> bool {

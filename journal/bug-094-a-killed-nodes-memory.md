@@ -1,0 +1,20 @@
+# Bug 94: a killed node's whole store stayed beside a paused worker or a forked child
+
+**How it showed.** A node with 200 MB of values was killed. A worker on its host was paused, or only a forked child was left. Neither had an array, and all 200 MB stayed.
+
+**Cause.** Only the node knew what was pinned. Its workers free its memory between them, but each must first say what it has, and one of them must be running.
+
+**Fix.** The node writes each pin into a table in shared memory before any worker hears of it, with the [marks](bug-032-closed-descriptors.md) of the processes that may use it
+(`shm/pin_table.rs`). It starts a janitor (`shm/janitor.rs`), which waits for two proofs of its end: their socket has closed, and the node's own mark has gone with its memory.
+The janitor then frees every page that no row covers whose marks are still held, and again as marks go, and ends with the last. If the table ever overflowed, it frees nothing.
+
+**Cost.** One more process for each node, `moorings janitor`, which outlives it for as long as any process has its arrays. It ignores the signals that stop a node. Each pin takes
+a row of 32 bytes, in a sparse file of 1 GiB.
+
+**Test.** `test_a_killed_nodes_memory_comes_back_with_no_worker_running` in `tests/test_inherited_arrays.py`, for a paused worker and for an orphaned child. It looks during the pause,
+and checks their arrays afterwards. `test_freeing_a_dead_nodes_memory_spares_everyones_arrays` now meets the janitor too.
+
+**What remains.** The table stands still at the node's death. So while one worker is paused, what another had pinned then stays until it has let go of all of it, and so do
+the paused one's unfinished calls. If the janitor is killed with its node, as when a whole control group is, things are as they were.
+
+**Checks replaced.** `test_a_killed_launcher_leaves_nothing_despite_its_forks_and_a_stopped_node` counted four processes. It now counts the three janitors too, and demands that they also go.

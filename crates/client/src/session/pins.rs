@@ -179,7 +179,8 @@ impl Session {
     pub(super) fn leave_mark_to_children(&self) {
         let _no_fork = fork::postpone();
         self.with_outbox(|outbox| {
-            if self.pins().advance_mark() {
+            // Once it is disconnected, its forks are not reported.
+            if !self.is_disconnected() && self.pins().advance_mark() {
                 let _ = outbox.push(&Request::NextMark, false);
             }
         });

@@ -8,7 +8,7 @@
 (`shm/pin_table.rs`). It starts a janitor (`shm/janitor.rs`), which waits for two proofs of its end: their socket has closed, and the node's own mark has gone with its memory.
 The janitor then frees every page that no row covers whose marks are still held, and again as marks go, and ends with the last. If the table ever overflowed, it frees nothing.
 
-**Cost.** One more process for each node, `moorings janitor`, which outlives it for as long as any process has its arrays. It ignores the signals that stop a node. Each pin takes
+**Cost.** One more process for each node, called `janitor`, which outlives it for as long as any process has its arrays. It ignores the signals that stop a node. Each pin takes
 a row of 32 bytes, in a sparse file of 1 GiB.
 
 **Test.** `test_a_killed_nodes_memory_comes_back_with_no_worker_running` in `tests/test_inherited_arrays.py`, for a paused worker and for an orphaned child. It looks during the pause,

@@ -54,6 +54,8 @@ pub fn brief(
 
 /// Returns when the node has ended, and no process has any of its memory.
 pub fn run(mut socket: UnixStream) -> io::Result<()> {
+    // So that whoever kills nodes by name spares it.
+    rustix::thread::set_name(c"janitor")?;
     let (mut number, mut files) = ([0; 8], Vec::new());
     socket::receive(&socket, &mut number, &mut files)?;
     let [arena, marks, pins]: [OwnedFd; 3] =

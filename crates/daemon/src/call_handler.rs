@@ -21,6 +21,9 @@ use crate::{
     workers::Workers,
 };
 
+/// A new call for room first has the older ones tried, until this many have been refused.
+const MOST_REFUSALS: usize = 32;
+
 /// All that a call can need, borrowed for one step. The lender then acts on the protocol's events.
 pub struct CallHandler<'a> {
     pub host: &'a mut Host,
@@ -39,7 +42,7 @@ impl CallHandler<'_> {
         {
             // Room may have come free this very moment, and those that wait have first choice.
             // That can begin a put, so only afterwards is it known whether this call's id is free.
-            self.calls.line_for_room().into_iter().for_each(|older| self.advance(older));
+            self.serve_line_for_room();
         }
         let node = self.host.node_mut().filter(|_| !self.calls.is_open(key)).ok_or(Misuse)?;
         let view = node.view().number;
@@ -210,7 +213,7 @@ impl CallHandler<'_> {
             self.names.release(worker, self.workers.claimed_name_of(worker));
             if let Some(node) = self.host.node_mut() {
                 self.calls.loads.take_back_all_of(worker, node);
-                node.remove_worker(worker);
+                node.dismiss_worker(worker);
             }
         }
     }
@@ -356,6 +359,17 @@ impl CallHandler<'_> {
         }
         let failure = failures::explain(reason, waiting);
         self.answer(key, Err(failure));
+    }
+
+    /// The chores try the rest of a long line. Doing so for each new call would take its square.
+    fn serve_line_for_room(&mut self) {
+        let (mut place, mut refusals) = (None, 0);
+        while refusals < MOST_REFUSALS
+            && let Some(next @ (_, key)) = self.calls.next_in_line(place)
+        {
+            self.advance(key);
+            (place, refusals) = (Some(next), refusals + usize::from(self.calls.is_open(key)));
+        }
     }
 
     fn find_room(&mut self, request: RoomRequest, mut purpose: PinUse) {

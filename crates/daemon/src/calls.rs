@@ -1,6 +1,6 @@
 //! The calls that workers have open: what each waits for, and until when.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, ops::Bound, sync::Arc, time::Duration};
 
 use moorings_ipc::Call;
 use moorings_protocol::{CallId, Handle, NodeId, Slab, Time, WorkerId};
@@ -83,6 +83,10 @@ pub enum Waiting {
 }
 
 impl Waiting {
+    fn unsaved_bytes(&self) -> u64 {
+        if let Self::Saving { blob, .. } = self { blob.len() } else { 0 }
+    }
+
     pub fn part(handle: Handle, part: Slab) -> Self {
         let (pull, lacking, reading) = Default::default();
         Self::Part { handle, part, pull, lacking, reading, patience: FIRST_TURN }
@@ -101,11 +105,19 @@ struct OpenCall {
     deadline: Time,
 }
 
+/// One worker's.
+#[derive(Default)]
+struct OpenCalls {
+    by_id: FxHashMap<CallId, OpenCall>,
+    /// The bytes of those that are [`Waiting::Saving`].
+    unsaved_bytes: u64,
+}
+
 pub struct Calls {
     /// These outlast their calls.
     pub loads: Loads,
     expel_after: Duration,
-    by_worker: FxHashMap<WorkerId, FxHashMap<CallId, OpenCall>>,
+    by_worker: FxHashMap<WorkerId, OpenCalls>,
     count: usize,
     pulls: FxHashMap<PullId, CallKey>,
     /// The calls that wait for room, by when they began.
@@ -123,11 +135,11 @@ impl Calls {
     }
 
     pub fn is_open(&self, (worker, id): CallKey) -> bool {
-        self.by_worker.get(&worker).is_some_and(|calls| calls.contains_key(&id))
+        self.by_worker.get(&worker).is_some_and(|calls| calls.by_id.contains_key(&id))
     }
 
     pub fn waiting(&mut self, (worker, id): CallKey) -> Option<&mut Waiting> {
-        Some(&mut self.by_worker.get_mut(&worker)?.get_mut(&id)?.waiting)
+        Some(&mut self.by_worker.get_mut(&worker)?.by_id.get_mut(&id)?.waiting)
     }
 
     /// Opens a call, or gives it something else to wait for and a new deadline. A fetch may be
@@ -144,6 +156,7 @@ impl Calls {
             self.for_room.insert((since, key));
         }
         let calls = self.by_worker.entry(worker).or_default();
+        calls.unsaved_bytes += waiting.unsaved_bytes();
         let moving = |bytes| {
             self.expel_after + TIME_TO_RECOVER + Duration::from_secs(bytes / SLOWEST_BYTES_PER_S)
         };
@@ -151,24 +164,26 @@ impl Calls {
             Waiting::Name { .. } => self.expel_after,
             Waiting::Room { .. } => ROOM_WAIT,
             // A put queues behind those that its worker has not waited for.
-            Waiting::Saving { blob, .. } => moving(blob.len() + unsaved_bytes(calls)),
+            Waiting::Saving { .. } => moving(calls.unsaved_bytes),
             Waiting::Part { part, .. } => moving(part.packed_bytes()),
             Waiting::Fetching { size, .. } => moving(size + incoming_bytes),
             Waiting::Backup { .. } => BACKUP_WAIT,
             Waiting::View { .. } | Waiting::Peers(_) => moving(0),
         };
-        calls.insert(id, OpenCall { waiting, deadline: now + patience });
+        calls.by_id.insert(id, OpenCall { waiting, deadline: now + patience });
         self.count += 1;
     }
 
     pub fn close(&mut self, key @ (worker, id): CallKey) -> Option<Waiting> {
-        let call = self.by_worker.get_mut(&worker)?.remove(&id)?;
+        let calls = self.by_worker.get_mut(&worker)?;
+        let call = calls.by_id.remove(&id)?;
+        calls.unsaved_bytes -= call.waiting.unsaved_bytes();
         self.forget(key, &call);
         Some(call.waiting)
     }
 
     pub fn close_all_of(&mut self, worker: WorkerId) {
-        for (id, call) in self.by_worker.remove(&worker).unwrap_or_default() {
+        for (id, call) in self.by_worker.remove(&worker).unwrap_or_default().by_id {
             self.forget((worker, id), &call);
         }
     }
@@ -207,28 +222,31 @@ impl Calls {
 
     /// The bytes of the puts that wait for their backups.
     pub fn unsaved_bytes(&self) -> u64 {
-        self.by_worker.values().map(unsaved_bytes).sum()
+        self.by_worker.values().map(|calls| calls.unsaved_bytes).sum()
     }
 
     /// Every call, the soonest due first, so that those that have waited longest get room first.
     pub fn deadlines(&self) -> Vec<(Time, CallKey)> {
         let mut deadlines = Vec::with_capacity(self.count);
         for (&worker, calls) in &self.by_worker {
-            deadlines.extend(calls.iter().map(|(&id, call)| (call.deadline, (worker, id))));
+            deadlines.extend(calls.by_id.iter().map(|(&id, call)| (call.deadline, (worker, id))));
         }
         deadlines.sort_unstable();
         deadlines
     }
 
-    /// The calls that wait for room, the oldest first.
-    pub fn line_for_room(&self) -> Vec<CallKey> {
-        self.for_room.iter().map(|&(_, key)| key).collect()
+    /// The call that is behind this place in the line for room, or else the first, with its own place.
+    pub fn next_in_line(&self, after: Option<(Time, CallKey)>) -> Option<(Time, CallKey)> {
+        self.for_room
+            .range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded))
+            .next()
+            .copied()
     }
 
     /// When the first in that line began to wait, and for how many bytes.
     pub fn first_in_line(&self) -> Option<(Time, u64)> {
         let (since, (worker, id)) = self.for_room.first()?;
-        match self.by_worker[worker][id].waiting {
+        match self.by_worker[worker].by_id[id].waiting {
             Waiting::Room { len, .. } => Some((*since, len)),
             _ => unreachable!("only a call that waits for room is in line"),
         }
@@ -238,7 +256,7 @@ impl Calls {
     pub fn note_name(&mut self, name: &str, is_now_unused: bool) -> Vec<CallKey> {
         let mut callers = Vec::new();
         for (&worker, calls) in &mut self.by_worker {
-            for (&id, call) in calls {
+            for (&id, call) in &mut calls.by_id {
                 if let Waiting::Name { name: wanted, is_unused, .. } = &mut call.waiting
                     && wanted == name
                 {
@@ -258,12 +276,4 @@ impl Calls {
             _ => {}
         }
     }
-}
-
-fn unsaved_bytes(calls: &FxHashMap<CallId, OpenCall>) -> u64 {
-    let len = |call: &OpenCall| match &call.waiting {
-        Waiting::Saving { blob, .. } => blob.len(),
-        _ => 0,
-    };
-    calls.values().map(len).sum()
 }

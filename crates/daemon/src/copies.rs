@@ -3,6 +3,7 @@
 //! Invariant: a copy that the protocol counts as here is in memory, on the disk, or both.
 
 use std::{
+    cell::OnceCell,
     cmp::Reverse,
     mem::{replace, take},
     sync::Arc,
@@ -33,6 +34,9 @@ const SHORT_PULL: Duration = Duration::from_millis(50);
 /// A shorter one arrives all at once.
 const LEAST_REPORTED_BYTES: u64 = 64 << 10;
 
+/// How many of the largest copies are remembered.
+const LARGEST: usize = 3;
+
 pub struct Copies {
     pub allocator: Allocator,
     transport: Arc<Transport>,
@@ -48,6 +52,8 @@ pub struct Copies {
     /// Being pulled for other hosts' puts, or lately so, each with when that began.
     backups: Vec<(ValueId, Instant)>,
     repairs: Repairs,
+    /// The largest in memory, as of the first time in this turn that anyone asked.
+    largest: OnceCell<Vec<(ValueId, u64)>>,
     mends: Mends,
 }
 
@@ -81,6 +87,7 @@ impl Copies {
             without_room: Vec::new(),
             backups: Vec::new(),
             repairs: Repairs::default(),
+            largest: OnceCell::new(),
             mends: Mends::default(),
         }
     }
@@ -108,12 +115,22 @@ impl Copies {
         self.origins.get(&value)
     }
 
-    pub fn largest(&self, count: usize) -> Vec<(ValueId, u64)> {
-        let mut sizes: Vec<_> =
-            self.blobs.iter().map(|(value, blob)| (*value, blob.len())).collect();
-        sizes.sort_unstable_by_key(|&(value, size)| (Reverse(size), value));
-        sizes.truncate(count);
-        sizes
+    /// The few largest, with their sizes. Thousands of puts can fail in one turn, and each names them.
+    pub fn largest(&self) -> &[(ValueId, u64)] {
+        self.largest.get_or_init(|| {
+            let rank = |&(value, size): &(ValueId, u64)| (Reverse(size), value);
+            let mut largest = Vec::new();
+            for copy in self.blobs.iter().map(|(value, blob)| (*value, blob.len())) {
+                largest.insert(largest.partition_point(|other| rank(other) < rank(&copy)), copy);
+                largest.truncate(LARGEST);
+            }
+            largest
+        })
+    }
+
+    /// At the end of each turn.
+    pub fn forget_largest(&mut self) {
+        self.largest.take();
     }
 
     pub fn wanted_bytes(&self) -> u64 {

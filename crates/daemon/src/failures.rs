@@ -8,7 +8,7 @@ use moorings_protocol::{Host, Reason, TicketKind, WorkerId, published};
 
 use crate::{calls::Waiting, copies::Copies, report::holder_id, workers::Workers};
 
-/// How many values, and holders of each, a `StoreFull` names.
+/// How many holders of each value a `StoreFull` names.
 const NAMED: usize = 3;
 
 pub fn explain(reason: Reason, waiting: &Waiting) -> Failure {
@@ -184,7 +184,7 @@ pub fn store_full(len: u64, host: &Host, copies: &Copies, workers: &Workers) -> 
             unheard.join(" or ")
         );
     }
-    for (rank, (value, size)) in copies.largest(NAMED).into_iter().enumerate() {
+    for (rank, &(value, size)) in copies.largest().iter().enumerate() {
         let lead = if rank == 0 { ". The largest values here:" } else { ";" };
         _ = write!(message, "{lead} {value} ({})", ByteSize(size));
         if let Some(site) = copies.origin(value).map(|o| &o.site).filter(|site| !site.is_empty()) {

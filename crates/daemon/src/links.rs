@@ -4,7 +4,7 @@
 //! connection that it has and writes on the newest. The link itself sorts out the repeats.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     io::{self, Write},
     mem::take,
     sync::Arc,
@@ -21,6 +21,7 @@ use smallvec::SmallVec;
 use tracing::{debug, info, warn};
 
 use crate::{
+    pacing::Share,
     peers,
     poller::{Poller, Source},
 };
@@ -51,6 +52,8 @@ pub struct Links {
     /// Links with bytes from this turn, and with bytes from earlier turns.
     fresh: Vec<NodeId>,
     backlog: VecDeque<NodeId>,
+    /// Connections that had more to read than a turn has time for, and whether each has closed.
+    unread: BTreeMap<u32, bool>,
     next_id: u32,
     scratch: Vec<u8>,
     /// Some link has unacknowledged messages.
@@ -95,6 +98,8 @@ pub struct Reading {
     acknowledged: u64,
     /// The latest bytes were the middle of a long frame.
     is_amid_a_frame: bool,
+    /// If its share of the turn ran out, whether it was to be read to the end.
+    unfinished: Option<bool>,
 }
 
 impl Links {
@@ -106,6 +111,7 @@ impl Links {
             routes: FxHashMap::default(),
             fresh: Vec::new(),
             backlog: VecDeque::new(),
+            unread: BTreeMap::new(),
             next_id: 0,
             scratch: Vec::new(),
             waiting: false,
@@ -117,7 +123,12 @@ impl Links {
     }
 
     pub fn has_backlog(&self) -> bool {
-        !self.backlog.is_empty() || !self.fresh.is_empty()
+        !self.backlog.is_empty() || !self.fresh.is_empty() || !self.unread.is_empty()
+    }
+
+    /// Each must be read again, since nothing more may arrive to say so.
+    pub fn take_unread(&mut self) -> BTreeMap<u32, bool> {
+        take(&mut self.unread)
     }
 
     pub fn forget(&mut self, peer: NodeId) {
@@ -185,7 +196,7 @@ impl Links {
     pub fn begin_reading(&mut self, id: u32) -> Option<Reading> {
         let (connection, mut scratch) = (self.connections.remove(&id)?, take(&mut self.scratch));
         scratch.resize(READ_BYTES, 0);
-        Some(Reading { id, connection, scratch, acknowledged: 0, is_amid_a_frame: false })
+        Some(Reading { id, connection, scratch, acknowledged: 0, is_amid_a_frame: false, unfinished: None })
     }
 
     pub fn end_reading(
@@ -196,7 +207,8 @@ impl Links {
         host: &mut Host,
         now: Time,
     ) {
-        let Reading { id, connection, scratch, acknowledged, is_amid_a_frame } = reading;
+        let Reading { id, connection, scratch, acknowledged, is_amid_a_frame, unfinished } = reading;
+        self.unread.extend(unfinished.map(|is_closed| (id, is_closed)));
         let peer = connection.peer;
         self.scratch = scratch;
         self.connections.insert(id, connection);
@@ -335,6 +347,7 @@ impl Reading {
             scratch,
             acknowledged,
             is_amid_a_frame,
+            unfinished,
             ..
         } = self;
         // Returns how many bytes the whole frames took.
@@ -368,7 +381,8 @@ impl Reading {
             }
             Ok(())
         };
-        loop {
+        let share = Share::begin();
+        while !share.is_spent() {
             let len = match stream.read(scratch, &mut take_bytes) {
                 Ok(len) => len,
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
@@ -380,5 +394,7 @@ impl Reading {
                 return Ok(());
             }
         }
+        *unfinished = Some(to_the_end);
+        Ok(())
     }
 }

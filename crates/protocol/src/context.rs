@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeSet, VecDeque},
+    ops::RangeInclusive,
     sync::Arc,
     time::Duration,
 };
@@ -17,6 +18,11 @@ pub(crate) const QUEUE_KEPT: usize = 64;
 
 /// A worker's index on this node, and its call.
 pub(crate) type CallKey = (u32, CallId);
+
+/// Every key that a worker's calls can have.
+pub(crate) fn calls_of(worker: u32) -> RangeInclusive<CallKey> {
+    (worker, CallId(0))..=(worker, CallId(u64::MAX))
+}
 
 /// What one part has for another. The node routes them in order, before its input's call returns.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

@@ -22,7 +22,7 @@ use smallvec::smallvec;
 use crate::{
     Body, Event, Flaw, Handle, Holder, LocalHold, Message, NodeId, Outcome, Purpose, Reason, Table,
     ValueId,
-    context::{CallKey, Context, Signal},
+    context::{CallKey, Context, Signal, calls_of},
     holder::{Entries, Handoff, HoldKind},
 };
 
@@ -137,7 +137,7 @@ impl Copies {
     }
 
     pub fn abandon_all_of(&mut self, cx: &mut Context, worker: u32) {
-        for key in self.fetches.keys().copied().filter(|key| key.0 == worker).collect::<Vec<_>>() {
+        for key in self.fetches.range(calls_of(worker)).map(|(key, _)| *key).collect::<Vec<_>>() {
             self.abandon(cx, key);
         }
     }
@@ -153,9 +153,14 @@ impl Copies {
         }
     }
 
-    pub fn release_handles_of(&mut self, cx: &mut Context, holder: Holder) {
-        for value in self.copies.keys_where(|_, copy| copy.carriers.has_handle(holder)) {
-            self.copies.entry(value).and_modify(|copy| _ = copy.carriers.remove_handles(holder));
+    pub fn release_handles_of(&mut self, cx: &mut Context, workers: &BTreeSet<u32>) {
+        for value in
+            self.copies.keys_where(|_, c| c.carriers.holders_among(workers).next().is_some())
+        {
+            let carriers = &mut self.copies.get_mut(&value).expect("it was just seen").carriers;
+            for holder in carriers.holders_among(workers).collect::<Vec<_>>() {
+                carriers.remove_handles(holder);
+            }
             cx.signal(Signal::Review(value));
         }
     }

@@ -15,6 +15,7 @@ use crate::{
     context::{Context, Signal},
     deadline::Deadline,
     holder::HoldKind,
+    keeper::FIRST_TICKET,
 };
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -63,6 +64,14 @@ impl HeldTickets {
             self.tickets.keys().copied().filter(|&(worker, id)| test(worker, id)).collect();
         keys.iter().for_each(|&(worker, id)| self.end(cx, worker, id));
         !keys.is_empty()
+    }
+
+    pub fn end_all_of(&mut self, cx: &mut Context, worker: u32) {
+        while let Some((&(holder, id), _)) = self.tickets.range((worker, FIRST_TICKET)..).next()
+            && holder == worker
+        {
+            self.end(cx, worker, id);
+        }
     }
 
     pub fn advance(&mut self, cx: &mut Context) {

@@ -14,7 +14,7 @@ use std::{
 
 use crate::{
     Body, Content, Event, Flaw, Message, NodeId, Outcome, Parcel, Reason, ValueId, WorkerId,
-    context::{CallKey, Context, Signal},
+    context::{CallKey, Context, Signal, calls_of},
     holder::HoldKind,
     withdrawals::Share,
 };
@@ -119,7 +119,7 @@ impl Mail {
             }
         }
         self.mailboxes.remove(&worker);
-        self.awaiting_receipts.retain(|key, _| key.0 != worker);
+        self.awaiting_receipts.extract_if(calls_of(worker), |_, _| true).for_each(drop);
         self.followed.retain(|(_, receiver), _| *receiver != worker);
         for node in self.flows.keys().copied().collect::<Vec<_>>() {
             self.update_flow(cx, node, |flow| {
@@ -234,10 +234,14 @@ impl Mail {
         }
     }
 
-    /// The tickets that calls are still making or cancelling, each with the caller's index.
-    pub fn unfinished_shares(&self) -> impl Iterator<Item = (u32, Share)> {
-        let calls = self.awaiting_receipts.iter();
-        calls.flat_map(|(key, receipts)| receipts.shares.iter().map(|share| (key.0, *share)))
+    /// The tickets that calls are still making or cancelling.
+    pub fn unfinished_shares(&self) -> impl Iterator<Item = Share> {
+        self.awaiting_receipts.values().flat_map(|receipts| receipts.shares.iter().copied())
+    }
+
+    /// The same for one worker.
+    pub fn unfinished_shares_of(&self, worker: u32) -> impl Iterator<Item = Share> {
+        self.awaiting_receipts.range(calls_of(worker)).flat_map(|(_, r)| r.shares.iter().copied())
     }
 
     pub fn is_open(&self, key: CallKey) -> bool {

@@ -12,12 +12,15 @@
 //! again in each new one. Every [`TicketOp`] can be repeated without harm. A call's `unanswered` is
 //! the number of its questions.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use crate::{
     Flaw, GroupId, Handle, Handles, Holder, Message, NODE_ITSELF, Outcome, Reason, Term, Ticket,
     TicketId, TicketOp, ValueId,
-    context::{CallKey, Context, Signal},
+    context::{CallKey, Context, Signal, calls_of},
     holder::HoldKind,
     message::Load,
     published::Edition,
@@ -27,6 +30,8 @@ use crate::{
 pub(crate) struct TicketCalls {
     calls: BTreeMap<CallKey, Call>,
     questions: BTreeMap<u64, Question>,
+    /// The token of each question that a call waits for, under that call.
+    awaited: BTreeSet<(CallKey, u64)>,
     last_token: u64,
     /// From this host's last membership, until the first view of this one.
     inherited: Vec<Withdrawal>,
@@ -155,7 +160,7 @@ impl TicketCalls {
     }
 
     pub fn on_answer(&mut self, cx: &mut Context, token: u64, are_there: bool) {
-        let Some(key) = self.questions.remove(&token).and_then(|question| question.call) else {
+        let Some(key) = self.take_question(token).and_then(|question| question.call) else {
             return;
         };
         let call = self.calls.get_mut(&key).expect("a question outlives no call that it names");
@@ -182,14 +187,14 @@ impl TicketCalls {
 
     fn reopen(&mut self, cx: &mut Context, key: CallKey) {
         let call = self.calls.remove(&key).expect("the caller has just found it");
-        self.questions.retain(|_, question| question.call != Some(key));
+        while self.take_question_of(key).is_some() {}
         self.begin_round(cx, key, Call { goal: Goal::Reopen, ..call });
     }
 
     /// What the worker's calls held is released now, since an answer may be long in coming. A ticket
     /// that it was making is withdrawn, and one that it was loading stays open.
     pub fn remove_worker(&mut self, cx: &mut Context, worker: u32) {
-        for key in self.calls.keys().copied().filter(|key| key.0 == worker).collect::<Vec<_>>() {
+        for key in self.calls.range(calls_of(worker)).map(|(key, _)| *key).collect::<Vec<_>>() {
             if self.calls[&key].is_spending() {
                 self.reopen(cx, key);
             }
@@ -227,7 +232,7 @@ impl TicketCalls {
             |q: &Question| q.epoch != view.groups.get(&q.group()).map(|group| group.epoch);
         let stale = self.questions.iter().filter(|(_, question)| is_stale(question));
         for token in stale.map(|(token, _)| *token).collect::<Vec<_>>() {
-            self.questions.remove(&token).into_iter().for_each(|question| self.ask(cx, question));
+            self.take_question(token).into_iter().for_each(|question| self.ask(cx, question));
         }
     }
 
@@ -237,7 +242,7 @@ impl TicketCalls {
 
     /// Entries in every table.
     pub fn len(&self) -> usize {
-        self.calls.len() + self.questions.len()
+        self.calls.len() + self.questions.len() + self.awaited.len()
     }
 
     fn begin_round(&mut self, cx: &mut Context, key: CallKey, mut call: Call) {
@@ -291,7 +296,20 @@ impl TicketCalls {
                 }
             }
         }
+        self.awaited.extend(question.call.map(|key| (key, token)));
         self.questions.insert(token, Question { epoch: group.map(|(_, epoch)| epoch), ..question });
+    }
+
+    /// Any that the call waits for, with its token.
+    fn take_question_of(&mut self, key: CallKey) -> Option<(u64, Question)> {
+        let &(_, token) = self.awaited.range((key, 0)..=(key, u64::MAX)).next()?;
+        Some((token, self.take_question(token).expect("only an open question is awaited")))
+    }
+
+    fn take_question(&mut self, token: u64) -> Option<Question> {
+        let question = self.questions.remove(&token)?;
+        question.call.inspect(|key| _ = self.awaited.remove(&(*key, token)));
+        Some(question)
     }
 
     fn go_on_if_answered(&mut self, cx: &mut Context, key: CallKey) {
@@ -324,12 +342,11 @@ impl TicketCalls {
 
     fn end(&mut self, cx: &mut Context, key: CallKey, result: Result<Outcome, Reason>) {
         let call = self.calls.remove(&key).expect("a call ends only once");
-        if call.unanswered > 0 {
+        while let Some((token, question)) = self.take_question_of(key) {
             // An end that has begun must reach every keeper, whether or not anybody waits.
-            self.questions.retain(|_, question| {
-                let was_awaited = question.call.take_if(|call| *call == key).is_some();
-                !was_awaited || matches!(question.op, TicketOp::End(_))
-            });
+            if matches!(question.op, TicketOp::End(_)) {
+                self.questions.insert(token, Question { call: None, ..question });
+            }
         }
         let holder = Holder::Worker(key.0);
         match (&call.goal, &result) {

@@ -10,6 +10,7 @@ use super::{Dispatcher, steps::Step};
 use crate::{
     asking::ANSWER_WITHIN,
     inbox::{Answer, Input},
+    pacing::Share,
     peers, registry, report,
     survey::{self, Question},
 };
@@ -18,15 +19,15 @@ use crate::{
 const LEAVE_WITHIN: Duration = Duration::from_secs(1);
 
 impl Dispatcher {
-    pub(super) fn on_link_ready(&mut self, id: u32, event: &mio::event::Event) {
+    pub(super) fn read_link(&mut self, id: u32, is_closed: bool, is_writable: bool) {
         let Some(mut reading) = self.links.begin_reading(id) else { return };
-        let outcome = reading.read_frames(event.is_read_closed(), |peer, run| {
+        let outcome = reading.read_frames(is_closed, |peer, run| {
             self.host.expect(run);
             run.drain(..)
                 .try_for_each(|frame| self.try_step(Step::Frame(peer, frame)))
                 .map_err(io::Error::other)
         });
-        self.step(Step::EndReading { reading, outcome, is_writable: event.is_writable() });
+        self.step(Step::EndReading { reading, outcome, is_writable });
     }
 
     pub(super) fn on_input(&mut self, input: Input) {
@@ -113,8 +114,8 @@ impl Dispatcher {
             }
             transport::Event::Question { question, answer } => {
                 // An empty answer reads as none.
-                let question = serde_json::from_slice(&question).ok();
-                answer.send(question.and_then(|q| self.answer(&q)).unwrap_or_default());
+                self.questions
+                    .push(question, Box::new(|text| answer.send(text.unwrap_or_default())));
             }
         }
     }
@@ -139,10 +140,12 @@ impl Dispatcher {
         let me = self.host.node().map(Node::id);
         let text = serde_json::to_vec(question).expect("questions are plain data");
         for &node in nodes {
+            let reply = reply.clone();
             if Some(node) == me {
-                _ = reply.send((node, self.answer(question)));
+                self.questions
+                    .push(text.clone(), Box::new(move |text| _ = reply.send((node, text))));
             } else {
-                let (peers, reply) = (peers::among(&[node], &self.host), reply.clone());
+                let peers = peers::among(&[node], &self.host);
                 self.transport.ask(peers, text.clone(), ANSWER_WITHIN, move |mut answers| {
                     _ = reply.send((node, answers.pop().flatten()));
                 });
@@ -150,12 +153,28 @@ impl Dispatcher {
         }
     }
 
+    pub(super) fn answer_questions(&mut self) {
+        if !self.questions.is_empty() {
+            // An answer should reflect whatever the asker did before it asked.
+            self.serve_workers();
+            self.step(Step::ReleaseDeparted);
+            Share::spend(|| {
+                self.step(Step::AnswerQuestion);
+                !self.questions.is_empty()
+            });
+        }
+    }
+
+    pub(super) fn answer_oldest_question(&mut self) {
+        let Some((text, askers)) = self.questions.pop() else { return };
+        let answer = serde_json::from_slice(&text).ok().and_then(|question| self.answer(&question));
+        askers.into_iter().for_each(|asker| asker(answer.clone()));
+    }
+
     fn answer(&mut self, question: &Question) -> Option<Vec<u8>> {
         if let Question::Linger(name, time) = question {
             self.publications.linger(name, *time, self.now);
         }
-        // The answer should reflect whatever the asker did before it asked.
-        self.serve_workers();
         let Self { host, workers, copies, transport, now, .. } = self;
         survey::answer(question, host, workers, copies, transport, *now)
     }

@@ -1,5 +1,7 @@
 //! Gives each input to the protocol or the part that it concerns, and the protocol's events to the
 //! parts. No part calls back into this, and only [`steps`] takes events from the protocol.
+//!
+//! A turn ends however much is waiting: see [`crate::pacing`].
 
 mod events;
 mod inputs;
@@ -7,6 +9,7 @@ mod requests;
 mod steps;
 
 use std::{
+    collections::VecDeque,
     io,
     sync::{Arc, mpsc},
     time::Duration,
@@ -29,8 +32,10 @@ use crate::{
     inbox::Input,
     links::Links,
     names::Names,
+    pacing::{Rest, Share},
     poller::{Poller, Source},
     publications::{Means, Publications},
+    questions::Questions,
     steering::Steering,
     workers::Workers,
 };
@@ -57,6 +62,7 @@ pub struct Dispatcher {
     copies: Copies,
     names: Names,
     publications: Publications,
+    questions: Questions,
     steering: Steering,
     /// The view that everything outside the protocol has been brought up to.
     view: Option<Arc<View>>,
@@ -68,8 +74,12 @@ pub struct Dispatcher {
     next_chores: Time,
     next_tidying: Time,
     next_warning_of_no_room: Time,
-    /// The workers with work, kept only for its allocation.
-    ready: Vec<WorkerId>,
+    after_chores: Rest,
+    after_release: Rest,
+    /// The last turn did not empty the inbox.
+    has_inputs_left: bool,
+    /// The workers with work that have yet to be served in this round.
+    ready: VecDeque<WorkerId>,
     is_outnumbered: bool,
     stop_at: Option<Time>,
     failure: Option<io::Error>,
@@ -96,7 +106,11 @@ impl Dispatcher {
             next_chores: Time::ZERO,
             next_tidying: Time::ZERO,
             next_warning_of_no_room: Time::ZERO,
-            ready: Vec::new(),
+            after_chores: Rest::default(),
+            after_release: Rest::default(),
+            has_inputs_left: false,
+            ready: VecDeque::new(),
+            questions: Questions::default(),
             is_outnumbered: false,
             stop_at: None,
             failure: None,
@@ -129,7 +143,9 @@ impl Dispatcher {
 
     /// When the next turn is due, unless something comes in first.
     pub fn next_turn(&self, wake: Wake) -> Time {
-        if self.links.has_backlog() || self.workers.have_work(wake) {
+        let has_work_left =
+            self.has_inputs_left || !self.ready.is_empty() || !self.questions.is_empty();
+        if has_work_left || self.links.has_backlog() || self.workers.have_work(wake) {
             return Time::ZERO;
         }
         let is_waiting = self.links.is_waiting()
@@ -140,34 +156,38 @@ impl Dispatcher {
             || self.workers.have_a_full_mailbox();
         let chores = if is_waiting { self.next_chores } else { self.workers.next_look() };
         let repairs = self.copies.has_repairs().then(|| self.next_chores + REPAIR_INTERVAL);
-        [self.host.next_tick(), self.stop_at, repairs].into_iter().flatten().fold(chores, Time::min)
+        let chores = repairs.map_or(chores, |at| at.min(chores)).max(self.after_chores.until);
+        let timers = [self.host.next_tick(), self.stop_at, self.next_release()];
+        timers.into_iter().flatten().fold(chores, Time::min)
     }
 
     pub fn take_turn(&mut self, events: &Events, inputs: &mpsc::Receiver<Input>) {
         self.tick();
         self.step(Step::Steer);
+        for (id, is_closed) in self.links.take_unread() {
+            self.read_link(id, is_closed, false);
+        }
         for event in events {
             match event.token().into() {
                 Source::Bell => {}
                 Source::Worker(worker) => self.on_worker_socket(worker),
-                Source::Link(id) => self.on_link_ready(id, event),
+                Source::Link(id) => self.read_link(id, event.is_read_closed(), event.is_writable()),
             }
         }
-        for input in inputs.try_iter() {
-            if matches!(input, Input::Registry(_)) {
-                // It may expel this node. Each ticket must by then be with its maker, or withdrawn.
-                self.serve_workers();
-                self.write_to_workers();
-            }
-            self.step(Step::Input(input));
-        }
+        self.has_inputs_left =
+            Share::spend(|| inputs.try_recv().map(|i| self.take_input(i)).is_ok());
         // Whoever waits for what has just come need not wait for the rest of the turn.
         self.write_to_workers();
-        self.serve_workers();
-        self.make_room();
-        if self.next_chores.min(self.workers.next_look()) <= self.now {
-            self.do_chores();
+        self.serve_some_workers();
+        if self.next_release().is_some_and(|at| at <= self.now) {
+            self.after_release = Rest::after(|| self.step(Step::ReleaseDeparted));
         }
+        self.answer_questions();
+        self.make_room();
+        if self.next_chores.min(self.workers.next_look()).max(self.after_chores.until) <= self.now {
+            self.after_chores = Rest::after(|| self.do_chores());
+        }
+        self.copies.forget_largest();
         self.tick();
         self.call_registry();
         self.write_to_workers();
@@ -180,6 +200,20 @@ impl Dispatcher {
         self.end_membership();
         self.copies.give_memory_back();
         self.failure.take().map_or(Ok(()), Err)
+    }
+
+    fn take_input(&mut self, input: Input) {
+        if matches!(input, Input::Registry(_)) {
+            // It may expel this node. Each ticket must by then be with its maker, or withdrawn.
+            self.serve_workers();
+            self.write_to_workers();
+        }
+        self.step(Step::Input(input));
+    }
+
+    /// When to let go of the handles of the workers that have gone, if any have.
+    fn next_release(&self) -> Option<Time> {
+        self.host.node().filter(|node| node.has_departed()).map(|_| self.after_release.until)
     }
 
     fn call_handler(&mut self) -> CallHandler<'_> {

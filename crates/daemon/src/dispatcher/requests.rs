@@ -1,12 +1,11 @@
 //! What workers ask for, and their going.
 
-use std::mem::take;
-
 use moorings_ipc::{Request, frame};
 use moorings_protocol::{Body, Misuse, RUN, WorkerId};
 use smallvec::SmallVec;
 
 use super::{Dispatcher, steps::Step};
+use crate::pacing::Share;
 
 impl Dispatcher {
     pub(super) fn on_worker_socket(&mut self, worker: WorkerId) {
@@ -32,11 +31,23 @@ impl Dispatcher {
         self.step(Step::RemoveWorker(worker));
     }
 
+    /// Takes all that they have asked so far.
     pub(super) fn serve_workers(&mut self) {
-        let mut ready = take(&mut self.ready);
-        ready.extend(self.workers.with_work());
-        ready.drain(..).for_each(|worker| self.serve(worker));
-        self.ready = ready;
+        self.ready.clear();
+        self.ready.extend(self.workers.with_work());
+        while self.serve_next() {}
+    }
+
+    /// Those that this turn has no time for come first in the next.
+    pub(super) fn serve_some_workers(&mut self) {
+        if self.ready.is_empty() {
+            self.ready.extend(self.workers.with_work());
+        }
+        Share::spend(|| self.serve_next());
+    }
+
+    fn serve_next(&mut self) -> bool {
+        self.ready.pop_front().map(|worker| self.serve(worker)).is_some()
     }
 
     fn serve(&mut self, worker: WorkerId) {

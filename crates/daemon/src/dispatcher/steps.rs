@@ -5,7 +5,7 @@
 use std::io;
 
 use moorings_ipc::Request;
-use moorings_protocol::{LinkError, Misuse, NodeId, ValueId, WorkerId, wire::Frame};
+use moorings_protocol::{LinkError, Misuse, Node, NodeId, ValueId, WorkerId, wire::Frame};
 
 use super::Dispatcher;
 use crate::{calls::CallKey, inbox::Input, links::Reading};
@@ -20,6 +20,8 @@ pub(super) enum Step<'a> {
     Request { worker: WorkerId, request: Request<'a> },
     MailboxFull(WorkerId, bool),
     RemoveWorker(WorkerId),
+    ReleaseDeparted,
+    AnswerQuestion,
     Advance(CallKey),
     Abandon(CallKey),
     SeekRoom { value: ValueId, unsaved_bytes: u64 },
@@ -69,6 +71,8 @@ impl Dispatcher {
                 host.node_mut().into_iter().for_each(|node| node.set_mailbox_full(worker, is_full));
             }
             Step::RemoveWorker(worker) => self.call_handler().remove_worker(worker),
+            Step::ReleaseDeparted => host.node_mut().into_iter().for_each(Node::release_departed),
+            Step::AnswerQuestion => self.answer_oldest_question(),
             Step::Advance(call) => self.call_handler().advance(call),
             Step::Abandon(call) => self.call_handler().abandon(call),
             Step::SeekRoom { value, unsaved_bytes } => self.copies.seek(value, unsaved_bytes, host),

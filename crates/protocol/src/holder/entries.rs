@@ -1,6 +1,6 @@
 //! Who on this node holds one value, and how that differs from what its owner has been told.
 
-use std::num::NonZeroU32;
+use std::{collections::BTreeSet, num::NonZeroU32};
 
 use serde::{Deserialize, Serialize};
 use tinyvec::TinyVec;
@@ -158,6 +158,12 @@ impl Entries {
 
     pub fn has_handle(&self, holder: Holder) -> bool {
         self.handles_of(holder) > 0
+    }
+
+    /// Those of these workers that have a handle.
+    pub fn holders_among(&self, workers: &BTreeSet<u32>) -> impl Iterator<Item = Holder> {
+        let holders = self.0.iter().filter(|entry| entry.handles > 0).map(Entry::holder);
+        holders.filter(|holder| matches!(holder, Holder::Worker(index) if workers.contains(index)))
     }
 
     pub fn handles_of(&self, holder: Holder) -> u32 {

@@ -96,10 +96,13 @@ impl Holdings {
         self.reduce(cx, handle.value, holder, |entries| entries.remove(holder, kind));
     }
 
-    /// What the holder had sent stays held until it is covered.
-    pub fn release_handles_of(&mut self, cx: &mut Context, holder: Holder) {
-        for value in self.holds.keys_where(|_, hold| hold.entries.has_handle(holder)) {
-            self.reduce(cx, value, holder, |entries| entries.remove_handles(holder));
+    /// What the workers had sent stays held until it is covered.
+    pub fn release_handles_of(&mut self, cx: &mut Context, workers: &BTreeSet<u32>) {
+        for value in self.holds.keys_where(|_, h| h.entries.holders_among(workers).next().is_some())
+        {
+            for holder in self.holds[&value].entries.holders_among(workers).collect::<Vec<_>>() {
+                self.reduce(cx, value, holder, |entries| entries.remove_handles(holder));
+            }
         }
     }
 

@@ -29,6 +29,7 @@ use std::{
     time::Duration,
 };
 
+pub(crate) use self::open_tickets::FIRST_TICKET;
 use self::{
     follower::Follower,
     lists::Lists,

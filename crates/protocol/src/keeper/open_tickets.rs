@@ -22,7 +22,7 @@ use crate::{
     published::{Edition, Label},
 };
 
-const FIRST_TICKET: TicketId =
+pub(crate) const FIRST_TICKET: TicketId =
     TicketId { maker: WorkerId { node: NodeId(0), index: 0 }, serial: 0 };
 
 #[derive(Clone, Debug, Default, Hash)]

@@ -4,7 +4,7 @@
 //! confirmed it. That includes an absent keeper, which confirms nothing. So whichever keeper owns
 //! the group next, however late, agrees with all that was said.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::inquiries::Inquiries;
 use crate::{
@@ -20,7 +20,10 @@ pub(super) struct Owner {
     /// The puts that are not yet saved, and who has yet to confirm each.
     puts: BTreeMap<ValueId, Vec<NodeId>>,
     mirrors_sent: u64,
-    answers: Vec<Answer>,
+    /// By how many mirrors the followers must first confirm.
+    answers: BTreeMap<u64, Vec<Answer>>,
+    /// Those of them that call a value lost.
+    losses_to_tell: BTreeSet<(NodeId, ValueId)>,
 }
 
 #[derive(Clone, Copy, Debug, Hash)]
@@ -36,7 +39,6 @@ struct Follower {
 struct Answer {
     asker: NodeId,
     message: Message,
-    mirrors_needed: u64,
 }
 
 impl Owner {
@@ -61,7 +63,8 @@ impl Owner {
             followers: followers.collect(),
             puts: BTreeMap::new(),
             mirrors_sent: 0,
-            answers: Vec::new(),
+            answers: BTreeMap::new(),
+            losses_to_tell: BTreeSet::new(),
         };
         owner.tell_followers(
             cx,
@@ -95,9 +98,8 @@ impl Owner {
 
     /// A fetch asks again and again, and is answered once.
     pub fn answer_lost(&mut self, cx: &mut Context, asker: NodeId, value: ValueId) {
-        let message = Message::Lost(value);
-        if !self.answers.iter().any(|answer| answer.asker == asker && answer.message == message) {
-            self.answer(cx, asker, message);
+        if self.losses_to_tell.insert((asker, value)) {
+            self.answer(cx, asker, Message::Lost(value));
         }
     }
 
@@ -110,14 +112,14 @@ impl Owner {
     /// Sends an answer once the followers have confirmed all that was mirrored so far.
     pub fn answer(&mut self, cx: &mut Context, asker: NodeId, message: Message) {
         let mirrors_needed = if cx.has(Flaw::TicketWithoutBackup) { 0 } else { self.mirrors_sent };
-        self.answers.push(Answer { asker, message, mirrors_needed });
+        self.answers.entry(mirrors_needed).or_default().push(Answer { asker, message });
         self.release_answers(cx);
     }
 
     /// Says that some values are here. That changes nothing, so it waits only for the inventory: a
     /// keeper that has not had it may have obeyed an earlier owner's `Free`.
     pub fn answer_yes(&mut self, cx: &mut Context, asker: NodeId, message: Message) {
-        self.answers.push(Answer { asker, message, mirrors_needed: 0 });
+        self.answers.entry(0).or_default().push(Answer { asker, message });
         self.release_answers(cx);
     }
 
@@ -167,7 +169,7 @@ impl Owner {
     }
 
     pub fn len(&self) -> usize {
-        self.puts.len() + self.answers.len() + self.inquiries.len()
+        self.puts.len() + self.answers.values().map(Vec::len).sum::<usize>() + self.inquiries.len()
     }
 
     fn await_put(&mut self, cx: &mut Context, value: ValueId) {
@@ -196,8 +198,12 @@ impl Owner {
         let confirmed =
             awaited.map(|follower| follower.mirrors_confirmed).min().unwrap_or(u64::MAX);
         if self.is_informed() || cx.has(Flaw::AnswerBeforeInventory) {
-            for answer in self.answers.extract_if(.., |answer| answer.mirrors_needed <= confirmed) {
-                cx.tell(answer.asker, answer.message);
+            let due = self.answers.extract_if(..=confirmed, |_, _| true);
+            for Answer { asker, message } in due.flat_map(|(_, answers)| answers) {
+                if let Message::Lost(value) = message {
+                    self.losses_to_tell.remove(&(asker, value));
+                }
+                cx.tell(asker, message);
             }
         }
     }

@@ -21,26 +21,42 @@ impl Node {
 
     /// The worker has left, died or been expelled. What it had sent stays held until it is covered.
     pub fn remove_worker(&mut self, worker: WorkerId) {
+        self.dismiss_worker(worker);
+        self.release_departed();
+    }
+
+    /// The same, but its handles stay until [`Self::release_departed`].
+    pub fn dismiss_worker(&mut self, worker: WorkerId) {
         if !self.has_worker(worker) {
             return;
         }
         let (index, cx) = (worker.index, &mut self.cx);
-        let unfinished = self.mail.unfinished_shares().filter(|_| !cx.has(Flaw::NoWithdrawal));
-        for (_, share) in unfinished.filter(|(caller, _)| *caller == index).collect::<Vec<_>>() {
+        let unfinished: Vec<_> = self.mail.unfinished_shares_of(index).collect();
+        for share in if cx.has(Flaw::NoWithdrawal) { Vec::new() } else { unfinished } {
             self.withdrawals.withdraw(cx, index, share);
         }
         self.mail.remove_worker(cx, index);
         self.puts.abandon_all_of(cx, index);
         self.copies.abandon_all_of(cx, index);
         self.ticket_calls.remove_worker(cx, index);
-        self.held_tickets.end_where(cx, |holder, _| holder == index);
+        self.held_tickets.end_all_of(cx, index);
+        self.departed.insert(index);
         // The parts release what they held for it one by one, so they go before the rest is swept.
         self.route_signals();
-        if !self.cx.has(Flaw::DeadWorkerHolds) {
-            self.holdings.release_handles_of(&mut self.cx, Holder::Worker(index));
-            self.copies.release_handles_of(&mut self.cx, Holder::Worker(index));
+    }
+
+    pub fn has_departed(&self) -> bool {
+        !self.departed.is_empty()
+    }
+
+    /// Takes one pass over all that is held here, however many workers have been dismissed.
+    pub fn release_departed(&mut self) {
+        let departed = std::mem::take(&mut self.departed);
+        if !departed.is_empty() && !self.cx.has(Flaw::DeadWorkerHolds) {
+            self.holdings.release_handles_of(&mut self.cx, &departed);
+            self.copies.release_handles_of(&mut self.cx, &departed);
+            self.route_signals();
         }
-        self.route_signals();
     }
 
     /// The driver says whether a worker has more messages waiting than it should.

@@ -39,6 +39,8 @@ pub struct Node {
     ticket_calls: TicketCalls,
     withdrawals: Withdrawals,
     last_worker: u32,
+    /// Workers that have gone, and whose handles have yet to be released.
+    departed: BTreeSet<u32>,
 }
 
 impl Node {
@@ -59,6 +61,7 @@ impl Node {
             withdrawals: Withdrawals::new(std::mem::take(&mut store.shares)),
             keeper: Keeper::from_store(store),
             held_tickets: HeldTickets::default(),
+            departed: BTreeSet::new(),
             last_worker: (random >> 44) as u32,
         }
     }
@@ -68,7 +71,7 @@ impl Node {
         let is_wiped = self.cx.has(Flaw::WipeWhenExpelled);
         let mut store = if is_wiped { Store::default() } else { self.keeper.into_store() };
         if !self.cx.has(Flaw::NoWithdrawalOnReturn) {
-            let unfinished = self.mail.unfinished_shares().map(|(_, share)| share);
+            let unfinished = self.mail.unfinished_shares();
             store.shares = self.withdrawals.into_shares().chain(unfinished).collect();
             store.withdrawals = self.ticket_calls.into_withdrawals();
         }

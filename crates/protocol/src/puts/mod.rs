@@ -24,7 +24,7 @@ use self::{
 };
 use crate::{
     Change, Event, Group, GroupId, Handle, Health, Holder, NodeId, Outcome, Reason, Time, ValueId,
-    context::{CallKey, Context, Signal},
+    context::{CallKey, Context, Signal, calls_of},
     holder::HoldKind,
     placement::{GROUPS_PER_NODE, MOST_GROUPS_PER_NODE, Placement},
 };
@@ -147,7 +147,9 @@ impl Puts {
     }
 
     pub fn abandon_all_of(&mut self, cx: &mut Context, worker: u32) {
-        self.keys_where(|key, _| key.0 == worker).into_iter().for_each(|key| self.abandon(cx, key));
+        for key in self.puts.range(calls_of(worker)).map(|(key, _)| *key).collect::<Vec<_>>() {
+            self.abandon(cx, key);
+        }
     }
 
     pub fn on_kept(&mut self, cx: &Context, backup: NodeId) {

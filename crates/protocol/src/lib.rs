@@ -70,7 +70,9 @@ pub use host::{Host, HostEvent, SentMail, Traffic};
 pub use keeper::Store;
 pub use link::LinkError;
 pub use membership::{Lease, Mismatch, RegistryReply, RegistryRequest, Seen, Stall};
-pub use message::{Content, ListUpdate, Message, Parcel, Term, TicketEntry, TicketOp};
+pub use message::{
+    Content, EntryKey, ListUpdate, Message, Parcel, Term, TicketEntry, TicketOp, TicketPage,
+};
 pub use moorings_types::*;
 pub use node::{Census, Listing, Missing, NODE_ITSELF, Node};
 pub use puts::LONG_PUT_BYTES;

@@ -64,14 +64,21 @@ pub enum Message {
     ListUpdate(ListUpdate),
 
     /// Owner to follower, first in each epoch: keep exactly this. Answered by `Synced` once the
-    /// `values` are there. Each of the `puts` is answered as a `Keep` is.
+    /// `values` and the last page of tickets are there. Each of the `puts` is answered as a `Keep` is.
     Inventory {
         group: GroupId,
         values: Vec<Handle>,
         puts: Vec<Handle>,
         /// No keeper can read these. They are kept without bytes, for their holders and tickets.
         lost: Vec<Handle>,
-        tickets: Vec<TicketEntry>,
+        tickets: TicketPage,
+    },
+    /// Follower to owner: send the page of tickets that begins after this entry.
+    NextTickets(EntryKey),
+    /// The answer. It shows them as they are now, so it agrees with the `Mirror`s on either side of it.
+    Tickets {
+        after: EntryKey,
+        page: TicketPage,
     },
     Synced(GroupId),
     NoRoomForInventory(GroupId),
@@ -149,6 +156,8 @@ impl Message {
             | Self::Mirrored(group) => Some(*group),
             Self::Keep(Handle { value, .. })
             | Self::Kept(value)
+            | Self::NextTickets((value, _))
+            | Self::Tickets { after: (value, _), .. }
             | Self::Free(value)
             | Self::Missing { value, .. }
             | Self::MissingToo { value, .. }
@@ -162,6 +171,48 @@ impl Message {
 
 /// One value in one ticket that its keepers hold.
 pub type TicketEntry = (ValueId, TicketId, Term);
+
+pub type EntryKey = (ValueId, TicketId);
+
+/// All of a group's entries from some point on, in order, as far as a limit allows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TicketPage {
+    #[serde(with = "shared_terms")]
+    pub entries: Vec<TicketEntry>,
+    pub has_more: bool,
+}
+
+impl TicketPage {
+    /// What the next page begins after, if there is one.
+    pub(crate) fn end(&self) -> Option<EntryKey> {
+        self.entries.last().filter(|_| self.has_more).map(|&(value, id, _)| (value, id))
+    }
+}
+
+/// A name can be far longer than an entry, and have millions of them. Each term is sent once a page.
+mod shared_terms {
+    use std::collections::HashMap;
+
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+
+    use super::{EntryKey, Term, TicketEntry};
+
+    pub fn serialize<S: Serializer>(entries: &[TicketEntry], out: S) -> Result<S::Ok, S::Error> {
+        let (mut terms, mut indices, mut keys) = (Vec::new(), HashMap::new(), Vec::new());
+        for (value, id, term) in entries {
+            let index = *indices.entry(term).or_insert(terms.len());
+            terms.extend((index == terms.len()).then_some(term));
+            keys.push(((value, id), index));
+        }
+        (terms, keys).serialize(out)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Vec<TicketEntry>, D::Error> {
+        let (terms, keys) = <(Vec<Term>, Vec<(EntryKey, usize)>)>::deserialize(from)?;
+        let entry = |((value, id), index): (_, usize)| Some((value, id, terms.get(index)?.clone()));
+        keys.into_iter().map(entry).collect::<Option<_>>().ok_or(Error::custom("no such term"))
+    }
+}
 
 /// How long keepers hold a ticket.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -26,6 +26,8 @@ pub struct Settings {
     /// Nor does bookkeeping for a peer once it concerns this many values, or handoffs. A node does
     /// nothing else while it makes or applies a batch, which takes about 1 µs for each.
     pub batch_limit: usize,
+    /// The most entries of tickets in one message of an inventory.
+    pub page_limit: usize,
     /// How long a put waits on a backup that makes no progress before it tries another too.
     pub hedge_after: Duration,
     /// Does not exist in a release build.
@@ -46,6 +48,7 @@ impl Default for Settings {
             large_size: 16 << 20,
             early_flushes_per_s: 40,
             batch_limit: 128,
+            page_limit: 16_384,
             hedge_after: Duration::from_millis(100),
             #[cfg(debug_assertions)]
             flaw: None,

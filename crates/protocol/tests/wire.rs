@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use moorings_protocol::{
     CallId, Change, Content, GroupId, Handle, Holder, ListUpdate, Message, NodeId, Parcel, Step,
-    Term, TicketId, TicketOp, ValueId, WorkerId,
+    Term, TicketId, TicketOp, TicketPage, ValueId, WorkerId,
     published::Label,
     wire::{self, Frame, MAX_BODY_LEN, Malformed},
 };
@@ -70,7 +70,8 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
     };
     let published = Term::Published(Label { name: n.to_string(), confirmed: None }.into());
     let term = |n: u64| if n.is_multiple_of(2) { Term::Open(ttl) } else { published.clone() };
-    let tickets = list.iter().map(|n| (value(*n), ticket, term(*n))).collect();
+    let entries = list.iter().map(|n| (value(*n), ticket, term(*n))).collect();
+    let tickets = TicketPage { entries, has_more: n & 1 > 0 };
     let messages = [
         parcel(Content::Body(list.iter().map(|n| *n as u8).collect::<Vec<_>>().into())),
         parcel(Content::Probe(call)),
@@ -87,6 +88,8 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::Inquire { worker: small },
         Message::Claimed { name: n.to_string().into(), worker: small, from: Some(ticket.maker) },
         Message::ListUpdate(update),
+        Message::NextTickets((value(n), ticket)),
+        Message::Tickets { after: (value(n), ticket), page: tickets.clone() },
         Message::Inventory {
             group,
             values: handles.clone(),

@@ -4,13 +4,15 @@
 
 use std::collections::BTreeSet;
 
-use crate::{Flaw, GroupId, Message, NodeId, ValueId, context::Context};
+use crate::{EntryKey, Flaw, GroupId, Message, NodeId, ValueId, context::Context};
 
 #[derive(Clone, Debug, Hash)]
 pub(super) struct Follower {
     group: GroupId,
     owner: NodeId,
     progress: Progress,
+    /// It has asked for another page of the inventory's tickets.
+    awaits_tickets: bool,
     /// The values of puts whose bytes are on their way.
     puts: BTreeSet<ValueId>,
 }
@@ -18,7 +20,7 @@ pub(super) struct Follower {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Progress {
     AwaitingInventory,
-    /// These of the inventory's values are not here yet. Never empty.
+    /// These of the inventory's values are not here yet. Empty only while tickets are awaited.
     Filling {
         missing: BTreeSet<ValueId>,
         has_said_no_room: bool,
@@ -28,7 +30,13 @@ enum Progress {
 
 impl Follower {
     pub fn new(group: GroupId, owner: NodeId) -> Self {
-        Self { group, owner, progress: Progress::AwaitingInventory, puts: BTreeSet::new() }
+        Self {
+            group,
+            owner,
+            progress: Progress::AwaitingInventory,
+            awaits_tickets: false,
+            puts: BTreeSet::new(),
+        }
     }
 
     /// The inventory has come, and these of its saved values are not here.
@@ -38,6 +46,15 @@ impl Follower {
         }
         self.progress = Progress::Filling { missing, has_said_no_room: false };
         self.confirm_if_filled(cx);
+    }
+
+    /// A page of its tickets has come, and this is where the next begins, if there is one.
+    pub fn on_tickets(&mut self, cx: &mut Context, end: Option<EntryKey>) {
+        self.awaits_tickets = end.is_some();
+        match end {
+            Some(end) => cx.tell(self.owner, Message::NextTickets(end)),
+            None => self.confirm_if_filled(cx),
+        }
     }
 
     pub fn on_put(&mut self, cx: &mut Context, value: ValueId, is_here: bool) {
@@ -81,7 +98,9 @@ impl Follower {
     }
 
     fn confirm_if_filled(&mut self, cx: &mut Context) {
-        if matches!(&self.progress, Progress::Filling { missing, .. } if missing.is_empty()) {
+        if matches!(&self.progress, Progress::Filling { missing, .. } if missing.is_empty())
+            && !self.awaits_tickets
+        {
             self.progress = Progress::Synced;
             cx.tell(self.owner, Message::Synced(self.group));
         }

@@ -38,8 +38,8 @@ use self::{
     repair::{Repair, Situation},
 };
 use crate::{
-    Change, Flaw, Group, GroupId, Handle, Health, Holder, ListUpdate, Message, NodeId, Purpose,
-    Table, TicketEntry, TicketId, TicketOp, Time, ValueId,
+    Change, EntryKey, Flaw, Group, GroupId, Handle, Health, Holder, ListUpdate, Message, NodeId,
+    Purpose, Table, TicketId, TicketOp, TicketPage, Time, ValueId,
     context::{Context, Signal},
     published::Label,
     ticket_calls::Withdrawal,
@@ -207,7 +207,7 @@ impl Keeper {
             let values = replica.handles(|v, stored| !is_put(v) && stored.bytes != Bytes::Lost);
             let (puts, lost) =
                 (replica.handles(|v, _| is_put(v)), replica.handles_that_are(Bytes::Lost));
-            let tickets = self.tickets.of_group(id, cx.now());
+            let tickets = self.tickets.page(cx, id, None);
             Role::Owner(Owner::begin(cx, id, group, [values, puts, lost], tickets))
         } else {
             Role::Follower(Follower::new(id, owner))
@@ -390,21 +390,36 @@ impl Keeper {
         cx: &mut Context,
         group: GroupId,
         [values, puts, lost]: [&[Handle]; 3],
-        tickets: Vec<TicketEntry>,
+        tickets: TicketPage,
     ) {
         let named: BTreeSet<ValueId> =
             values.iter().chain(puts).chain(lost).map(|handle| handle.value).collect();
-        if cx.has(Flaw::NoReconcile) {
-            tickets.into_iter().for_each(|entry| self.tickets.save(entry, cx.now()));
-        } else {
+        if !cx.has(Flaw::NoReconcile) {
             self.forget_where(cx, group, |value, _| !named.contains(&value));
-            self.tickets.replace_group(group, tickets, cx.now());
         }
+        self.on_tickets(cx, group, None, tickets);
         lost.iter().for_each(|handle| self.lose(cx, *handle));
         let missing = values.iter().filter(|handle| !self.keep(cx, **handle, Purpose::Repair));
         let missing = missing.map(|handle| handle.value).collect();
         self.follower(group).expect("only a follower gets an inventory").on_inventory(cx, missing);
         puts.iter().for_each(|handle| self.on_keep(cx, *handle));
+    }
+
+    /// Between two pages, each entry is either as it was or as the owner has it. So this node still has
+    /// every ticket that was confirmed, and none whose end was.
+    fn on_tickets(
+        &mut self,
+        cx: &mut Context,
+        group: GroupId,
+        after: Option<EntryKey>,
+        page: TicketPage,
+    ) {
+        if !cx.has(Flaw::NoReconcile) {
+            self.tickets.end_unnamed(group, after, &page);
+        }
+        let end = page.end();
+        page.entries.into_iter().for_each(|entry| self.tickets.save(entry, cx.now()));
+        self.follower(group).expect("only a follower gets an inventory").on_tickets(cx, end);
     }
 
     fn on_keep(&mut self, cx: &mut Context, handle: Handle) {
@@ -509,6 +524,10 @@ impl Keeper {
                 replica.full_until.remove(&from);
                 owner.on_synced(cx, from);
             }
+            (Role::Owner(_), Message::NextTickets(after)) => {
+                let page = self.tickets.page(cx, group, Some(after));
+                cx.tell(from, Message::Tickets { after, page });
+            }
             (Role::Owner(owner), Message::Mirrored(_)) => owner.on_mirrored(cx, from),
             (Role::Owner(_), Message::NoRoomForInventory(_)) => {
                 replica.full_until.insert(from, cx.now() + FULL_FOR);
@@ -530,6 +549,9 @@ impl Keeper {
             }
             (Role::Follower(_), Message::Inventory { values, puts, lost, tickets, .. }) => {
                 self.on_inventory(cx, group, [&values, &puts, &lost], tickets);
+            }
+            (Role::Follower(_), Message::Tickets { after, page }) => {
+                self.on_tickets(cx, group, Some(after), page);
             }
             (Role::Follower(_), Message::Missing { value, round }) => {
                 self.on_missing(cx, from, value, round);

@@ -11,12 +11,14 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Bound,
     sync::Arc,
     time::Duration,
 };
 
 use crate::{
-    GroupId, NodeId, Term, TicketEntry, TicketId, Time, ValueId, WorkerId,
+    EntryKey, GroupId, NodeId, Term, TicketEntry, TicketId, TicketPage, Time, ValueId, WorkerId,
+    context::Context,
     deadline::Deadline,
     message::Load,
     published::{Edition, Label},
@@ -27,7 +29,7 @@ pub(crate) const FIRST_TICKET: TicketId =
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct OpenTickets {
-    entries: BTreeMap<(ValueId, TicketId), Entry>,
+    entries: BTreeMap<EntryKey, Entry>,
     expiries: BTreeSet<(Time, ValueId, TicketId)>,
 }
 
@@ -82,15 +84,15 @@ impl OpenTickets {
         }
     }
 
-    /// Makes these the only entries of the group.
-    pub fn replace_group(&mut self, group: GroupId, entries: Vec<TicketEntry>, now: Time) {
-        let named: BTreeSet<_> = entries.iter().map(|&(value, id, _)| (value, id)).collect();
-        for (value, id, _) in self.of_group(group, now) {
-            if !named.contains(&(value, id)) {
-                self.end(value, id);
-            }
+    /// Ends those of the group's entries that the page would have named if its sender had them.
+    pub fn end_unnamed(&mut self, group: GroupId, after: Option<EntryKey>, page: &TicketPage) {
+        let spanned = self.in_group(group, after).map(|(key, _)| *key);
+        let spanned = spanned.take_while(|key| page.end().is_none_or(|end| *key <= end));
+        let is_unnamed =
+            |key: &EntryKey| page.entries.binary_search_by_key(key, |e| (e.0, e.1)).is_err();
+        for (value, id) in spanned.filter(is_unnamed).collect::<Vec<_>>() {
+            self.end(value, id);
         }
-        entries.into_iter().for_each(|entry| self.save(entry, now));
     }
 
     pub fn holds(&self, value: ValueId) -> bool {
@@ -103,18 +105,21 @@ impl OpenTickets {
         unspent.map(|(key, entry)| (key.1, entry.since))
     }
 
-    pub fn of_group(&self, group: GroupId, now: Time) -> Vec<TicketEntry> {
+    pub fn page(&self, cx: &Context, group: GroupId, after: Option<EntryKey>) -> TicketPage {
+        let now = cx.now();
         let term = |entry: &Entry| match &entry.label {
             Some(label) => Term::Published(label.clone()),
             None if entry.spent_by.is_empty() => Term::Open(entry.deadline.ttl(now)),
             None => Term::Spent(entry.deadline.ttl(now), entry.spent_by.iter().copied().collect()),
         };
-        self.in_group(group).map(|(&(value, id), entry)| (value, id, term(entry))).collect()
+        let mut rest = self.in_group(group, after).map(|(&(value, id), e)| (value, id, term(e)));
+        let entries = rest.by_ref().take(cx.settings().page_limit).collect();
+        TicketPage { entries, has_more: rest.next().is_some() }
     }
 
     /// The values that this ticket holds in the group.
     pub fn values_of(&self, id: TicketId, group: GroupId) -> Vec<ValueId> {
-        self.in_group(group).filter(|(key, _)| key.1 == id).map(|(key, _)| key.0).collect()
+        self.in_group(group, None).filter(|(key, _)| key.1 == id).map(|(key, _)| key.0).collect()
     }
 
     /// The values that have an entry for this ticket, spent or not, in order.
@@ -145,8 +150,13 @@ impl OpenTickets {
         self.entries.range((value, FIRST_TICKET)..).take_while(move |(key, _)| key.0 == value)
     }
 
-    fn in_group(&self, group: GroupId) -> impl Iterator<Item = (&(ValueId, TicketId), &Entry)> {
-        let entries = self.entries.range((ValueId::new(group, 0), FIRST_TICKET)..);
+    fn in_group(
+        &self,
+        group: GroupId,
+        after: Option<EntryKey>,
+    ) -> impl Iterator<Item = (&EntryKey, &Entry)> {
+        let start = Bound::Included((ValueId::new(group, 0), FIRST_TICKET));
+        let entries = self.entries.range((after.map_or(start, Bound::Excluded), Bound::Unbounded));
         entries.take_while(move |(key, _)| key.0.group() == group)
     }
 }
@@ -161,7 +171,10 @@ mod tests {
         let (mut tickets, ttl) = (OpenTickets::default(), Some(Duration::from_secs(5)));
         let values = [handle(1).value, handle(2).value, ValueId::new(GroupId(6), 0)];
         values.iter().for_each(|value| tickets.save((*value, TICKET, Term::Open(ttl)), Time::ZERO));
-        tickets.replace_group(GROUP, vec![(values[1], TICKET, Term::Open(None))], Time::ZERO);
+        let page =
+            TicketPage { entries: vec![(values[1], TICKET, Term::Open(None))], has_more: false };
+        tickets.end_unnamed(GROUP, None, &page);
+        tickets.save(page.entries[0].clone(), Time::ZERO);
         assert_eq!(values.map(|value| tickets.holds(value)), [false, true, true]);
         assert_eq!(tickets.next_expiry(), Some((Duration::from_secs(5), values[2], TICKET)));
     }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::inquiries::Inquiries;
 use crate::{
-    Flaw, Group, GroupId, Handle, Message, NodeId, TicketEntry, TicketOp, ValueId,
+    Flaw, Group, GroupId, Handle, Message, NodeId, TicketOp, TicketPage, ValueId,
     context::{Context, Signal},
 };
 
@@ -48,7 +48,7 @@ impl Owner {
         id: GroupId,
         group: &Group,
         [values, puts, lost]: [Vec<Handle>; 3],
-        tickets: Vec<TicketEntry>,
+        tickets: TicketPage,
     ) -> Self {
         let is_awaited = |node: &NodeId| cx.is_member(*node) || !cx.has(Flaw::IgnoreAbsent);
         let followers = group.followers().filter(is_awaited).map(|node| Follower {
@@ -222,7 +222,7 @@ mod tests {
 
     fn owner(cx: &mut Context) -> Owner {
         let group = cx.group();
-        Owner::begin(cx, GROUP, &group, Default::default(), Vec::new())
+        Owner::begin(cx, GROUP, &group, Default::default(), TicketPage::default())
     }
 
     #[test]

@@ -3,6 +3,7 @@
 
 mod deaths;
 mod early_repair;
+mod inventories;
 mod links;
 mod membership;
 mod newcomers;

@@ -43,6 +43,10 @@ impl Shape {
             Settings { copies: pick(rng, &[(1, 1.0), (2, 8.0), (3, 3.0)]), ..Settings::default() };
         let windows_ms = [0, 25, 100, 250, 250, 250, 500];
         settings.window = Duration::from_millis(windows_ms[rng.usize(..windows_ms.len())]);
+        if settings.window != Settings::default().window {
+            // So that an inventory of a few tickets has several pages.
+            settings.page_limit = 2;
+        }
         let length = seconds_between(rng, 15.0, 150.0);
         Self {
             settings,

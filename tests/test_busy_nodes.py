@@ -1,13 +1,12 @@
 """A burst costs a node work in proportion to its size, so that it goes on renewing its lease.
 
 Each test takes the node's processor time, which others' load hardly changes, and compares it with the
-time for an equal burst that finds nothing to look through.
+time for one look through its tables, or for the puts that filled them.
 """
 
 import asyncio
 import contextlib
-import os
-import signal
+import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -16,7 +15,7 @@ import pytest
 import moorings
 import moorings.aio
 from faults import paused
-from support import await_stats, eventually
+from support import await_stats, command
 
 
 def loop_seconds(node):
@@ -35,20 +34,6 @@ def many_values(worker, count):
     """A ticket saves each carried handle again, which is the quickest way to many values."""
     worker.fetch_many(read := [worker.put(bytes(8)) for _ in range(1000)])
     return [handle for _ in range(count // 1000) for handle in worker.loads(worker.dumps(read))]
-
-
-def gather(node, count, call, meanwhile=contextlib.nullcontext):
-    """Has one worker make all these calls at once, within `meanwhile`, and gives their outcomes."""
-
-    async def main():
-        async with await moorings.aio.connect(node.address) as worker:
-            with meanwhile():
-                calls = [asyncio.ensure_future(call(worker)) for _ in range(count)]
-                await asyncio.sleep(0)
-                await asyncio.sleep(0.5)
-            return await asyncio.gather(*calls, return_exceptions=True)
-
-    return asyncio.run(main())
 
 
 def test_those_who_ask_for_stats_together_share_one_look(start, connect):
@@ -84,3 +69,61 @@ def test_workers_that_leave_together_share_one_pass_over_the_holds(start, connec
         await_stats(keeper, workers=1, handles=len(held))
 
     assert cost(node, leave_together) < 10 * one_pass
+
+
+def test_puts_that_wait_on_a_full_host_cost_no_more_than_others(start, connect):
+    (node,) = start(1, copies=1, memory=20_000 * 4096).nodes
+    filler, held = connect(node), []
+
+    def fill():
+        for _ in range(39):
+            held.extend(put.result() for put in [filler.put_async(bytes(4096)) for _ in range(500)])
+        with contextlib.suppress(moorings.StoreFull):
+            while True:
+                held.append(filler.put(bytes(4096), timeout=0.5))
+
+    async def put_more():
+        async with await moorings.aio.connect(node.address) as worker:
+            puts = (worker.put(bytes(4096), timeout=1) for _ in range(5000))
+            assert all(
+                isinstance(outcome, moorings.Error)
+                for outcome in await asyncio.gather(*puts, return_exceptions=True)
+            )
+
+    filling = cost(node, fill)
+    assert cost(node, lambda: asyncio.run(put_more())) < 10 * filling
+
+
+def test_a_long_list_comes_in_pages_and_misses_nothing(start, connect):
+    nodes = start(2, carry_limit=0).nodes
+    workers = list(map(connect, nodes))
+    puts = [workers[n % 2].put_async(bytes(1 + n % 3)) for n in range(5000)]
+    held = [put.result() for put in puts]
+    for n, handle in enumerate(held[:4500]):
+        workers[n % 2].dumps(handle, reusable=True)
+
+    def listed(limit):
+        return json.loads(command("ls", "--json", f"--limit={limit}", node=nodes[0]).stdout)
+
+    whole, most = listed(10**6), listed(4100)
+    assert sorted(value["id"] for value in whole["values"]) == sorted(h.id for h in held)
+    sizes = [value["nbytes"] for value in whole["values"]]
+    assert sizes == sorted(sizes, reverse=True)
+    assert [value["id"] for value in most["values"]] == [v["id"] for v in whole["values"][:4100]]
+    assert len({ticket["id"] for ticket in whole["tickets"]}) == len(whole["tickets"]) == 4500
+    assert len(most["tickets"]) == 4100
+
+
+@pytest.mark.slow
+def test_a_list_can_be_longer_than_a_frame(start, connect):
+    (node,) = start(1, copies=1, carry_limit=0).nodes
+    maker, *holders = (connect(node) for _ in range(5))
+    held = []
+    for _ in range(50):
+        held.append(some := [put.result() for put in [maker.put_async(b"x") for _ in range(2000)]])
+        for holder in holders:
+            maker.send(holder, some)
+            held.append(holder.recv(timeout=20).body)
+    text = command("ls", "--json", "--limit=100000", node=node).stdout
+    assert len(text) > 64 << 20
+    assert text.count('"under_replicated"') == 100_000

@@ -1,6 +1,7 @@
 //! The commands that ask a running cluster something, and print the answer.
 
 use std::{
+    collections::BTreeSet,
     io::{self, Write},
     path::PathBuf,
     time::Duration,
@@ -10,8 +11,8 @@ use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use moorings_client::{Operation, Wait, operate};
 use moorings_daemon::report::{
-    self, Counts, Expulsion, Holding, HostStatus, Inventory, Member, OutOfReach, Restored, Roll,
-    Status, Why,
+    self, Counts, Expulsion, Holding, HostStatus, Inventory, Member, OutOfReach, PAGE, Restored,
+    Roll, Status, Ticket, Why,
 };
 use serde::de::DeserializeOwned;
 use tabwriter::TabWriter;
@@ -55,13 +56,24 @@ impl Target {
         operation: Operation,
         show: impl FnOnce(&mut dyn Write, T) -> Result<()>,
     ) -> Result<()> {
+        self.show(&self.ask(operation)?, show)
+    }
+
+    fn ask(&self, operation: Operation) -> Result<String> {
         let may_be_long = matches!(operation, Operation::Drain | Operation::Restore { .. });
         let timeout = (!may_be_long).then_some(ANSWER_WITHIN);
-        let answer = operate(Some(&self.node.socket()), operation, Wait::new(timeout))?;
+        Ok(operate(Some(&self.node.socket()), operation, Wait::new(timeout))?)
+    }
+
+    fn show<T: DeserializeOwned>(
+        &self,
+        answer: &str,
+        show: impl FnOnce(&mut dyn Write, T) -> Result<()>,
+    ) -> Result<()> {
         let mut out = TabWriter::new(Vec::new());
         match self.json {
             true => writeln!(out, "{answer}")?,
-            false => show(&mut out, serde_json::from_str(&answer)?)?,
+            false => show(&mut out, serde_json::from_str(answer)?)?,
         }
         match io::stdout().write_all(&out.into_inner()?) {
             // A reader such as `head` has seen enough.
@@ -192,8 +204,40 @@ pub fn workers(target: &Target) -> Result<()> {
     })
 }
 
+/// A node gives a page at a time, so that a long list neither fills it nor holds it up.
+fn inventory(target: &Target, limit: usize) -> Result<Inventory> {
+    let mut late_hosts = BTreeSet::new();
+    let mut ask = |operation| -> Result<Inventory> {
+        let mut page: Inventory = serde_json::from_str(&target.ask(operation)?)?;
+        late_hosts.extend(page.late_hosts.drain(..));
+        Ok(page)
+    };
+    let mut whole = ask(Operation::List { limit })?;
+    let mut has_more = whole.values.len() == PAGE;
+    while let Some(last) = whole.values.last().filter(|_| has_more && whole.values.len() < limit) {
+        let page = ask(Operation::ValuesAfter { nbytes: last.nbytes, value: last.id.clone() })?;
+        has_more = page.values.len() == PAGE;
+        whole.values.extend(page.values);
+    }
+    whole.values.truncate(limit);
+    if limit > PAGE && whole.tickets.len().max(whole.published.len()) == PAGE {
+        // Ages move on between pages, so these come by id, and all must be seen to find the oldest.
+        let mut parts: Vec<Ticket> = Vec::new();
+        while let page =
+            ask(Operation::TicketsAfter { ticket: parts.last().map(|t| t.id.clone()) })?
+            && !page.tickets.is_empty()
+        {
+            parts.extend(page.tickets);
+        }
+        let (published, tickets) = parts.into_iter().partition(|ticket| ticket.name.is_some());
+        [whole.tickets, whole.published] =
+            [tickets, published].map(|all| Ticket::oldest(all, limit));
+    }
+    Ok(Inventory { late_hosts: late_hosts.into_iter().collect(), ..whole })
+}
+
 pub fn list(target: &Target, limit: usize) -> Result<()> {
-    target.print(Operation::List { limit }, |out, inventory: Inventory| {
+    target.show(&serde_json::to_string(&inventory(target, limit)?)?, |out, inventory: Inventory| {
         writeln!(out, "VALUE\tSIZE\tOWNER\tBACKUP\tHOLDERS\tAGE\tPUT AT")?;
         for value in &inventory.values {
             let (id, owner) = (&value.id, keeper(value, &value.owner));

@@ -277,3 +277,26 @@ impl Calls {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Adding up the worker's other puts for each new one would take minutes.
+    #[test]
+    fn it_keeps_up_with_one_workers_many_puts() {
+        const COUNT: u64 = 500_000;
+        let store = moorings_shm::Store::new(1 << 20).unwrap();
+        let blob = Arc::new(store.allocate(8, moorings_shm::Room::Saved).unwrap().freeze());
+        let (mut calls, began) = (Calls::new(Duration::ZERO), std::time::Instant::now());
+        let key = |n| (WorkerId { node: NodeId(1), index: 1 }, CallId(n));
+        for n in 0..COUNT {
+            let (blob, site) = (blob.clone(), "".into());
+            let saving = Waiting::Saving { blob, site, room_by: Time::ZERO, retry: None };
+            calls.wait(key(n), saving, Time::ZERO, 0);
+            assert!(began.elapsed().as_secs() < 20, "the node would have lost its lease");
+        }
+        calls.close(key(0));
+        assert_eq!(calls.unsaved_bytes(), 8 * (COUNT - 1));
+    }
+}

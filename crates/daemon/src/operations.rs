@@ -27,7 +27,7 @@ use crate::{
     registry::Records,
     report::{
         AbsentKeeper, BrokenPair, Counts, Expulsion, HolderKind, Holding, HostStatus, Inventory,
-        Member, OutOfReach, Repair, Restored, Roll, Status, Ticket, Value, Why,
+        Member, OutOfReach, PAGE, Repair, Restored, Roll, Status, Ticket, Value, Why,
     },
     restore::Plan,
     spare_room,
@@ -63,6 +63,12 @@ pub fn perform(
         Operation::Status => cluster.status(records).map(text),
         Operation::Workers => Ok(text(cluster.roll())),
         Operation::List { limit } => cluster.inventory(records, limit).map(text),
+        Operation::ValuesAfter { nbytes, value } => {
+            cluster.values_after(nbytes, cluster.parse(&value)?).map(text)
+        }
+        Operation::TicketsAfter { ticket } => {
+            cluster.tickets_after(ticket.map(|id| cluster.parse(&id)).transpose()?).map(text)
+        }
         Operation::Why { value } => cluster.why(cluster.parse(&value)?).map(text),
         Operation::Cancel { ticket } => cluster.cancel(cluster.parse(&ticket)?).map(text),
         Operation::Drain => {
@@ -285,7 +291,8 @@ impl<'a> Cluster<'a> {
     }
 
     fn inventory(&mut self, records: &Records, limit: usize) -> Result<Inventory> {
-        let mut surveyed = self.survey::<Inventory>(Topic::Inventory { limit }, |_, _| true)?;
+        let page = limit.min(PAGE);
+        let mut surveyed = self.survey::<Inventory>(Topic::Inventory { limit: page }, |_, _| true)?;
         let names_unread = self.add_names(records, &mut surveyed);
         let [unavailable_names, lost_names] = [&surveyed.unavailable, &surveyed.lost]
             .map(|held| held.names.iter().take(limit).cloned().collect());
@@ -295,13 +302,12 @@ impl<'a> Cluster<'a> {
             tickets.extend(part.tickets);
             published.extend(part.published);
         }
-        values.sort_by_key(|value| Reverse(value.nbytes));
-        values.truncate(limit);
+        let values = self.largest(values, page);
         let [undescribed, unavailable, lost] =
             [surveyed.undescribed, surveyed.unavailable, surveyed.lost].map(|held| {
                 held.values.into_iter().take(limit).map(|id| self.whole_id(id)).collect()
             });
-        let [tickets, published] = [tickets, published].map(|all| Ticket::oldest(all, limit));
+        let [tickets, published] = [tickets, published].map(|all| Ticket::oldest(all, page));
         let late_hosts = names(&surveyed.missing, false);
         Ok(Inventory {
             values,
@@ -315,6 +321,35 @@ impl<'a> Cluster<'a> {
             names_unread,
             late_hosts,
         })
+    }
+
+    fn values_after(&mut self, nbytes: u64, value: ValueId) -> Result<Inventory> {
+        let surveyed = self.survey::<Inventory>(Topic::ValuesAfter(nbytes, value), |_, _| true)?;
+        let values = surveyed.findings.into_values().flat_map(|part| part.values).collect();
+        let (values, late_hosts) = (self.largest(values, PAGE), names(&surveyed.missing, false));
+        Ok(Inventory { values, late_hosts, ..Inventory::default() })
+    }
+
+    /// Gives every part of each ticket, with the published ones among the rest.
+    fn tickets_after(&mut self, after: Option<TicketId>) -> Result<Inventory> {
+        let surveyed = self.survey::<Inventory>(Topic::TicketsAfter(after), |_, _| true)?;
+        let mut by_id: BTreeMap<TicketId, Vec<Ticket>> = BTreeMap::new();
+        for part in surveyed.findings.into_values().flat_map(|part| part.tickets) {
+            by_id.entry(self.parse(&part.id)?).or_default().push(part);
+        }
+        let tickets = by_id.into_values().take(PAGE).flatten().collect();
+        Ok(Inventory {
+            tickets,
+            late_hosts: names(&surveyed.missing, false),
+            ..Inventory::default()
+        })
+    }
+
+    /// In the order in which each node gives its own, so that a page can begin where the last ended.
+    fn largest(&self, mut values: Vec<Value>, count: usize) -> Vec<Value> {
+        values.sort_by_cached_key(|v| (Reverse(v.nbytes), self.parse::<ValueId>(&v.id).ok()));
+        values.truncate(count);
+        values
     }
 
     fn why(&mut self, id: ValueId) -> Result<Why> {

@@ -192,6 +192,9 @@ pub struct Member {
     pub silent_s: Option<f64>,
 }
 
+/// The most values, tickets or published names in one [`Inventory`]. Whoever wants more asks again.
+pub const PAGE: usize = 2000;
+
 /// The largest values, and the oldest tickets and published names.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Inventory {
@@ -268,7 +271,7 @@ pub struct Ticket {
 
 impl Ticket {
     /// An open ticket is stored in parts, one with each of its values. This joins them.
-    pub(crate) fn oldest(mut parts: Vec<Self>, limit: usize) -> Vec<Self> {
+    pub fn oldest(mut parts: Vec<Self>, limit: usize) -> Vec<Self> {
         parts.sort_by(|a, b| (&a.id, &a.worker).cmp(&(&b.id, &b.worker)));
         parts.dedup_by(|part, whole| {
             let is_same = (&part.id, &part.worker) == (&whole.id, &whole.worker);

@@ -1,6 +1,6 @@
 //! What one node can say of itself when an operator's question is put to the cluster.
 
-use std::{sync::Arc, time::Duration};
+use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use moorings_protocol::{
     Health, Holder, Host, Missing, Node, NodeId, TicketId, Time, Traffic, ValueId, WorkerId,
@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     copies::Copies,
     report::{
-        Counts, HolderKind, Holding, HostStatus, Inventory, Member, SilentWorker, Ticket, Value,
-        holder_id,
+        Counts, HolderKind, Holding, HostStatus, Inventory, Member, PAGE, SilentWorker, Ticket,
+        Value, holder_id,
     },
     restore::Recollection,
     spare_room::SpareRoom,
@@ -52,6 +52,10 @@ pub enum Topic {
     Status,
     /// `Inventory`
     Inventory { limit: usize },
+    /// `Inventory`, with only a page of values: those behind the one of this size and id.
+    ValuesAfter(u64, ValueId),
+    /// `Inventory`, with only the page of tickets that have the next ids.
+    TicketsAfter(Option<TicketId>),
     /// `Option<Value>`
     Listing(ValueId),
 }
@@ -61,7 +65,8 @@ pub enum Topic {
 pub struct Share<T> {
     pub view: u64,
     pub findings: T,
-    /// The values that are held on this node, and that nobody describes. Not for a listing.
+    /// The values that are held on this node, and that nobody describes. Only for a status and an
+    /// inventory's first page.
     pub out_of_reach: Vec<ValueId>,
 }
 
@@ -109,6 +114,27 @@ pub fn answer(
     .ok()
 }
 
+/// This node's part of one ticket. There can be millions, so only those that are shown become text.
+struct Tally<'a> {
+    id: TicketId,
+    worker: Option<WorkerId>,
+    name: Option<&'a str>,
+    nbytes: u64,
+    age: Duration,
+}
+
+impl Tally<'_> {
+    fn report(&self) -> Ticket {
+        Ticket {
+            id: self.id.to_string(),
+            worker: self.worker.map(|worker| worker.to_string()),
+            name: self.name.map(String::from),
+            nbytes: self.nbytes,
+            age_s: self.age.as_secs_f64(),
+        }
+    }
+}
+
 struct Survey<'a> {
     node: &'a Node,
     health: &'a Health,
@@ -123,12 +149,17 @@ impl Survey<'_> {
     fn share(&self, topic: Topic, traffic: Traffic) -> serde_json::Result<Vec<u8>> {
         let (node, view) = (self.node, self.node.view().number);
         let out_of_reach = match topic {
-            Topic::Listing(_) => Vec::new(),
-            _ => node.held_out_of_reach(self.missing),
+            Topic::Status | Topic::Inventory { .. } => node.held_out_of_reach(self.missing),
+            _ => Vec::new(),
         };
         let findings = match topic {
             Topic::Status => serde_json::to_value(self.status(traffic)),
             Topic::Inventory { limit } => serde_json::to_value(self.inventory(limit)),
+            Topic::ValuesAfter(size, value) => {
+                let values = self.largest_values(PAGE, Some((size, value)));
+                serde_json::to_value(Inventory { values, ..Inventory::default() })
+            }
+            Topic::TicketsAfter(after) => serde_json::to_value(self.tickets_after(after)),
             Topic::Listing(value) => serde_json::to_value(self.describe(value, usize::MAX)),
         };
         serde_json::to_vec(&Share { view, findings: findings?, out_of_reach })
@@ -195,26 +226,48 @@ impl Survey<'_> {
     }
 
     fn inventory(&self, limit: usize) -> Inventory {
-        let node = self.node;
-        let held = node.held_tickets().map(|(id, index, handles, age)| Ticket {
-            id: id.to_string(),
-            worker: Some(WorkerId { node: node.id(), index }.to_string()),
-            name: None,
-            nbytes: handles.iter().map(|handle| handle.size).sum(),
-            age_s: age.as_secs_f64(),
+        let mut all = self.tickets();
+        all.sort_unstable_by_key(|ticket| (Reverse(ticket.age), ticket.id));
+        let oldest = |is_published| {
+            let chosen = all.iter().filter(|ticket| ticket.name.is_some() == is_published);
+            chosen.take(limit).map(Tally::report).collect()
+        };
+        let values = self.largest_values(limit, None);
+        Inventory {
+            values,
+            tickets: oldest(false),
+            published: oldest(true),
+            ..Inventory::default()
+        }
+    }
+
+    fn largest_values(&self, limit: usize, after: Option<(u64, ValueId)>) -> Vec<Value> {
+        let largest = self.node.largest_values(limit, after, self.missing).into_iter();
+        largest.filter_map(|value| self.describe(value, HOLDERS_SHOWN)).collect()
+    }
+
+    fn tickets_after(&self, after: Option<TicketId>) -> Inventory {
+        let mut later = self.tickets();
+        later.retain(|ticket| Some(ticket.id) > after);
+        later.sort_unstable_by_key(|ticket| ticket.id);
+        let page = later.chunk_by(|one, other| one.id == other.id).take(PAGE).flatten();
+        Inventory { tickets: page.map(Tally::report).collect(), ..Inventory::default() }
+    }
+
+    fn tickets(&self) -> Vec<Tally<'_>> {
+        let (node, mut open) = (self.node, FxHashMap::default());
+        for (value, id, age) in node.open_tickets(self.missing) {
+            let new =
+                || Tally { id, worker: None, name: node.published_name(value, id), nbytes: 0, age };
+            let tally = open.entry(id).or_insert_with(new);
+            tally.nbytes += node.size_of(value).unwrap_or(0);
+            tally.age = tally.age.max(age);
+        }
+        let held = node.held_tickets().map(|(id, index, handles, age)| {
+            let nbytes = handles.iter().map(|handle| handle.size).sum();
+            Tally { id, worker: Some(WorkerId { node: node.id(), index }), name: None, nbytes, age }
         });
-        let open = node.open_tickets(self.missing).map(|(value, id, age)| Ticket {
-            id: id.to_string(),
-            worker: None,
-            name: node.published_name(value, id).map(String::from),
-            nbytes: node.size_of(value).unwrap_or(0),
-            age_s: age.as_secs_f64(),
-        });
-        let (published, tickets) = held.chain(open).partition(|ticket| ticket.name.is_some());
-        let [published, tickets] = [published, tickets].map(|all| Ticket::oldest(all, limit));
-        let largest = node.largest_values(limit, self.missing).into_iter();
-        let values = largest.filter_map(|value| self.describe(value, HOLDERS_SHOWN)).collect();
-        Inventory { values, tickets, published, ..Inventory::default() }
+        held.chain(open.into_values()).collect()
     }
 
     fn describe(&self, value: ValueId, holders_shown: usize) -> Option<Value> {

@@ -69,13 +69,35 @@ pub enum Purpose {
 pub enum Operation {
     Status,
     Workers,
-    List { limit: usize },
-    Why { value: String },
-    Cancel { ticket: String },
+    List {
+        limit: usize,
+    },
+    /// The page of that inventory's values which follows the one of this size and id.
+    ValuesAfter {
+        nbytes: u64,
+        value: String,
+    },
+    /// A page of all its tickets and published names, in the order of their ids.
+    TicketsAfter {
+        ticket: Option<String>,
+    },
+    Why {
+        value: String,
+    },
+    Cancel {
+        ticket: String,
+    },
     Drain,
-    Expel { node: String, is_dead: bool },
-    Restore { without: Vec<String> },
-    Unpublish { name: String },
+    Expel {
+        node: String,
+        is_dead: bool,
+    },
+    Restore {
+        without: Vec<String>,
+    },
+    Unpublish {
+        name: String,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

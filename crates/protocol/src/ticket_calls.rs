@@ -385,6 +385,21 @@ mod tests {
         cx.signals().into_iter().filter_map(question).collect()
     }
 
+    /// Looking through every question at the end of each call would take minutes.
+    #[test]
+    fn it_keeps_up_when_a_worker_goes_with_many_calls_open() {
+        let (mut calls, mut cx) = (TicketCalls::default(), context(C));
+        let (keys, began) =
+            ((0..200_000).map(|n| (7, crate::CallId(n))), std::time::Instant::now());
+        let ticket = Ticket { id: TICKET, kind: TicketKind::Reusable, handles: vec![handle(1)] };
+        keys.clone().for_each(|k| calls.begin(&mut cx, k, Goal::Check, ticket.clone(), Vec::new()));
+        for key in keys {
+            calls.abandon(&mut cx, key);
+            assert!(began.elapsed().as_secs() < 20, "the node would have lost its lease");
+        }
+        assert_eq!(calls.len(), 0);
+    }
+
     #[test]
     fn a_load_spends_only_after_an_answer_from_the_present_epoch() {
         let (mut calls, mut cx) = begin(Goal::Prepare);

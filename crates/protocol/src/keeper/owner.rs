@@ -239,6 +239,25 @@ mod tests {
         assert_eq!((cx.sent_to(D), owner.is_newcomer_ready()), (vec![YES], false));
     }
 
+    /// Looking through them for each new one, and for each confirmation, would take minutes.
+    #[test]
+    fn it_keeps_up_with_answers_that_wait_for_a_paused_backup() {
+        const COUNT: usize = 400_000;
+        let (mut cx, began) = (context(A), std::time::Instant::now());
+        let mut owner = owner(&mut cx);
+        owner.on_synced(&mut cx, B);
+        for step in 0..2 * COUNT {
+            if step < COUNT {
+                owner.mirror(&mut cx, TicketOp::Prepare, Vec::new());
+                owner.answer(&mut cx, D, YES);
+            } else {
+                owner.on_mirrored(&mut cx, B);
+            }
+            assert!(began.elapsed().as_secs() < 20, "the node would have lost its lease");
+        }
+        assert_eq!((cx.sent_to(D).len(), owner.len()), (COUNT, 0));
+    }
+
     #[test]
     fn an_operators_cancel_waits_for_the_newcomer_too() {
         let mut cx = context(A);

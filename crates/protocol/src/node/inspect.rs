@@ -79,10 +79,16 @@ impl Node {
         self.cx.settings().capacity.saturating_sub(self.copies.kept_bytes())
     }
 
-    /// The largest of those values, largest first.
-    pub fn largest_values(&self, limit: usize, missing: &[Missing]) -> Vec<ValueId> {
-        let mut sizes: Vec<_> =
-            self.described_values(missing).map(|(value, size)| (Reverse(size), value)).collect();
+    /// The largest of those values, largest first, from behind the one of this size and id if any.
+    pub fn largest_values(
+        &self,
+        limit: usize,
+        after: Option<(u64, ValueId)>,
+        missing: &[Missing],
+    ) -> Vec<ValueId> {
+        let after = after.map(|(size, value)| (Reverse(size), value));
+        let sizes = self.described_values(missing).map(|(value, size)| (Reverse(size), value));
+        let mut sizes: Vec<_> = sizes.filter(|rank| Some(*rank) > after).collect();
         if limit < sizes.len() {
             sizes.select_nth_unstable(limit);
             sizes.truncate(limit);

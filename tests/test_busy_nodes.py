@@ -53,7 +53,7 @@ def test_those_who_ask_for_stats_together_share_one_look(start, connect):
 
 
 def test_workers_that_leave_together_share_one_pass_over_the_holds(start, connect):
-    (node,) = start(1, copies=1).nodes
+    (node,) = start(1, copies=1, memory="256MiB").nodes
     keeper = connect(node)
     held = many_values(keeper, 100_000)
     one_pass = cost(node, keeper.stats)

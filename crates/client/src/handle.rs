@@ -1,6 +1,7 @@
 //! Handles, and how they are packed for a message or a ticket and unpacked again.
 
 use std::{
+    collections::VecDeque,
     fmt,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
@@ -15,6 +16,9 @@ use crate::{
     nest::{Graph, Nests, Packed},
     session::{End, Session},
 };
+
+/// Enough to keep the backups busy. Far more would queue for so long that each was tried elsewhere too.
+const MAX_PARALLEL_RESAVES: usize = 1024;
 
 /// Keeps one value alive, with all that it contains, and its worker too. Dropping it lets go.
 pub struct Handle {
@@ -308,13 +312,18 @@ impl Worker {
         Ok(!handles.iter().map(|handle| handle.value).eq(before))
     }
 
-    fn resave<'a>(&self, handles: impl Iterator<Item = &'a mut Handle>, wait: Wait) -> Result<()> {
-        let mut resaving = Vec::new();
-        for handle in handles {
-            resaving.push((self.session().start(|| Ok(Call::Resave(handle.held()?)))?, handle));
-        }
-        for (call, handle) in resaving {
-            let outcome = call.finish("a value to be saved again", wait)?;
+    fn resave<'a>(&self, mut handles: impl Iterator<Item = &'a mut Handle>, wait: Wait) -> Result<()> {
+        const WHAT: &str = "a value to be saved again";
+        let (mut started, mut overrun) = (VecDeque::new(), wait.with_grace().start());
+        loop {
+            for handle in handles.by_ref().take(MAX_PARALLEL_RESAVES - started.len()) {
+                let call = self.session().start(|| Ok(Call::Resave(handle.held()?)))?;
+                started.push_back((call, handle));
+            }
+            let Some((call, handle)) = started.pop_front() else { return Ok(()) };
+            // Each call may overrun the deadline a little, but not all of them in turn.
+            overrun.next_sleep(WHAT)?;
+            let outcome = call.finish(WHAT, wait)?;
             let label = Label { first_saved_as: Some(handle.first_saved_as), ..handle.label() };
             let mut saved = Handle::from_outcome(self, outcome, &label)?;
             if handle.is_container {
@@ -322,7 +331,6 @@ impl Worker {
             }
             *handle = saved;
         }
-        Ok(())
     }
 }
 

@@ -135,6 +135,7 @@ Each `Flaw` is given to a small check that the real code passes, and must make i
 | `DropEarly` | A keeper is dropped that could have been replaced. |
 | `DeadWorkerHolds`, `NoCatchUp`, `NoReconcile`, `KeepDisowned` | A value that nobody holds is kept for ever. |
 | `NoCoverWhenDown` | A handoff is never covered. |
+| `NoEnclosure` | A message that had arrived is lost with its sender's host. |
 | `CarriedWithoutBytes` | A carried handle's bytes are on another host. |
 | `ForgetWhenSent`, `AcceptDuplicates` | A message is lost with its connection, or arrives twice. |
 | `CountOwnPause`, `ExpelInMinority` | A host is expelled for the registry's outage, or by a minority. |

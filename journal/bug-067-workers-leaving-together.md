@@ -1,0 +1,11 @@
+# Bug 67: a thousand workers that left together got their host expelled
+
+**How it showed.** On a host with 500,000 values, a thousand workers closed at the end of their work. The node froze for over 30 s.
+
+**Cause.** Each departure went through every hold, copy, held ticket and open call on the node, all in one turn.
+
+**Fix.** A worker's calls and tickets are found by their range of keys. Its handles are let go by `Node::release_departed`, in one pass for all who have gone, and the daemon rests between passes. An index of each worker's handles would have cost memory for every one of millions.
+
+**Cost.** A worker's handles can be released up to 0.5 s after it has gone, on a node where a pass is slow. An operator's question never sees that.
+
+**Test.** `test_workers_that_leave_together_share_one_pass_over_the_holds`, in `tests/test_busy_nodes.py`, compares the loop's processor time for 200 departures with that for one look, and fails on the old code.

@@ -1,0 +1,11 @@
+# Bug 70: a `dumps` of 500,000 carried handles froze the node
+
+**How it showed.** One `dumps` of half a million small values that had been read held the node up for tens of seconds, or failed.
+
+**Cause.** Each handle is saved again, and for each the node added up the sizes of the worker's other open puts. With that mended the call still failed: all were begun at once, and the backups fell too far behind.
+
+**Fix.** The node keeps a running total. The client has at most 1,024 of them under way.
+
+**Cost.** None.
+
+**Test.** `it_keeps_up_with_one_workers_many_puts`, in `daemon/calls.rs`, takes under a second and gives up after 20, as it does without the total. The limit of 1,024 has no test in the project. The script that first showed the bug failed without it, and passes with it.

@@ -312,7 +312,11 @@ impl Worker {
         Ok(!handles.iter().map(|handle| handle.value).eq(before))
     }
 
-    fn resave<'a>(&self, mut handles: impl Iterator<Item = &'a mut Handle>, wait: Wait) -> Result<()> {
+    fn resave<'a>(
+        &self,
+        mut handles: impl Iterator<Item = &'a mut Handle>,
+        wait: Wait,
+    ) -> Result<()> {
         const WHAT: &str = "a value to be saved again";
         let (mut started, mut overrun) = (VecDeque::new(), wait.with_grace().start());
         loop {

@@ -196,7 +196,14 @@ impl Links {
     pub fn begin_reading(&mut self, id: u32) -> Option<Reading> {
         let (connection, mut scratch) = (self.connections.remove(&id)?, take(&mut self.scratch));
         scratch.resize(READ_BYTES, 0);
-        Some(Reading { id, connection, scratch, acknowledged: 0, is_amid_a_frame: false, unfinished: None })
+        Some(Reading {
+            id,
+            connection,
+            scratch,
+            acknowledged: 0,
+            is_amid_a_frame: false,
+            unfinished: None,
+        })
     }
 
     pub fn end_reading(
@@ -207,7 +214,8 @@ impl Links {
         host: &mut Host,
         now: Time,
     ) {
-        let Reading { id, connection, scratch, acknowledged, is_amid_a_frame, unfinished } = reading;
+        let Reading { id, connection, scratch, acknowledged, is_amid_a_frame, unfinished } =
+            reading;
         self.unread.extend(unfinished.map(|is_closed| (id, is_closed)));
         let peer = connection.peer;
         self.scratch = scratch;

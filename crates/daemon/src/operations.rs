@@ -292,7 +292,8 @@ impl<'a> Cluster<'a> {
 
     fn inventory(&mut self, records: &Records, limit: usize) -> Result<Inventory> {
         let page = limit.min(PAGE);
-        let mut surveyed = self.survey::<Inventory>(Topic::Inventory { limit: page }, |_, _| true)?;
+        let mut surveyed =
+            self.survey::<Inventory>(Topic::Inventory { limit: page }, |_, _| true)?;
         let names_unread = self.add_names(records, &mut surveyed);
         let [unavailable_names, lost_names] = [&surveyed.unavailable, &surveyed.lost]
             .map(|held| held.names.iter().take(limit).cloned().collect());

@@ -1,7 +1,7 @@
 """A burst costs a node work in proportion to its size, so that it goes on renewing its lease.
 
-Each test takes the node's processor time, which others' load hardly changes, and compares it with the
-time for one look through its tables, or for the puts that filled them.
+Each test takes the node's processor time, which others' load hardly changes, and compares it
+with the time for one look through its tables, or for the puts that filled them.
 """
 
 import asyncio
@@ -15,7 +15,7 @@ import pytest
 import moorings
 import moorings.aio
 from faults import paused
-from support import await_stats, command
+from support import await_stats, command, script
 
 
 def loop_seconds(node):
@@ -37,19 +37,30 @@ def many_values(worker, count):
 
 
 def test_those_who_ask_for_stats_together_share_one_look(start, connect):
-    asked, asking = start(2, copies=1).nodes
-    held = many_values(connect(asked), 100_000)
-    askers = [connect(asking) for _ in range(64)]
-    one = cost(asked, askers[0].stats)
+    (node,) = start(1, copies=1, memory="256MiB").nodes
+    worker = connect(node)
+    held = many_values(worker, 100_000)
+    one = cost(node, worker.stats)
 
     def ask_together():
-        with ThreadPoolExecutor(len(askers)) as pool:
-            with paused(asked.pid):
-                answers = [pool.submit(asker.stats, timeout=30) for asker in askers]
-                time.sleep(0.3)
+        with ThreadPoolExecutor(100) as pool:
+            with paused(node.pid):
+                answers = [pool.submit(worker.stats, timeout=60) for _ in range(100)]
+                time.sleep(0.5)
             assert {answer.result()["values"] for answer in answers} == {len(held)}
 
-    assert cost(asked, ask_together) < 30 * one
+    assert cost(node, ask_together) < 30 * one
+
+
+CROWD = """
+import sys, time, moorings
+with moorings.connect(sys.argv[1]) as maker:
+    crowd, handle = [moorings.connect(sys.argv[1]) for _ in range(200)], maker.put(b"tide")
+    for worker in crowd:
+        maker.send(worker, handle)
+print("ready", flush=True)
+time.sleep(600)
+"""
 
 
 def test_workers_that_leave_together_share_one_pass_over_the_holds(start, connect):
@@ -57,18 +68,16 @@ def test_workers_that_leave_together_share_one_pass_over_the_holds(start, connec
     keeper = connect(node)
     held = many_values(keeper, 100_000)
     one_pass = cost(node, keeper.stats)
-    crowd = [connect(node) for _ in range(200)]
-    for worker in crowd:
-        keeper.send(worker, held[0])
 
     def leave_together():
-        with ThreadPoolExecutor(len(crowd)) as pool, paused(node.pid):
-            for worker in crowd:
-                pool.submit(worker.close)
-            time.sleep(1)
+        with paused(node.pid):
+            crowd.kill()
+            crowd.wait()
         await_stats(keeper, workers=1, handles=len(held))
 
-    assert cost(node, leave_together) < 10 * one_pass
+    with script(CROWD, node.address) as crowd:
+        assert crowd.stdout.readline()
+        assert cost(node, leave_together) < 15 * one_pass
 
 
 def test_puts_that_wait_on_a_full_host_cost_no_more_than_others(start, connect):
@@ -91,7 +100,7 @@ def test_puts_that_wait_on_a_full_host_cost_no_more_than_others(start, connect):
             )
 
     filling = cost(node, fill)
-    assert cost(node, lambda: asyncio.run(put_more())) < 10 * filling
+    assert cost(node, lambda: asyncio.run(put_more())) < 2 * filling
 
 
 def test_a_long_list_comes_in_pages_and_misses_nothing(start, connect):

@@ -119,7 +119,9 @@ impl Mail {
             }
         }
         self.mailboxes.remove(&worker);
-        self.awaiting_receipts.extract_if(calls_of(worker), |_, _| true).for_each(drop);
+        while let Some((&key, _)) = self.awaiting_receipts.range(calls_of(worker)).next() {
+            self.awaiting_receipts.remove(&key);
+        }
         self.followed.retain(|(_, receiver), _| *receiver != worker);
         for node in self.flows.keys().copied().collect::<Vec<_>>() {
             self.update_flow(cx, node, |flow| {

@@ -198,12 +198,13 @@ impl Owner {
         let confirmed =
             awaited.map(|follower| follower.mirrors_confirmed).min().unwrap_or(u64::MAX);
         if self.is_informed() || cx.has(Flaw::AnswerBeforeInventory) {
-            let due = self.answers.extract_if(..=confirmed, |_, _| true);
-            for Answer { asker, message } in due.flat_map(|(_, answers)| answers) {
-                if let Message::Lost(value) = message {
-                    self.losses_to_tell.remove(&(asker, value));
+            while let Some(due) = self.answers.first_entry().filter(|due| *due.key() <= confirmed) {
+                for Answer { asker, message } in due.remove() {
+                    if let Message::Lost(value) = message {
+                        self.losses_to_tell.remove(&(asker, value));
+                    }
+                    cx.tell(asker, message);
                 }
-                cx.tell(asker, message);
             }
         }
     }

@@ -254,7 +254,7 @@ impl Porter {
 
     fn welcome(&self, stream: &UnixStream, newcomer: Newcomer, claim: u64) -> io::Result<()> {
         let Newcomer { cluster, worker, marks, descriptors } = newcomer;
-        let heartbeat = LONGEST_HEARTBEAT.min(self.settings.beat() / 2);
+        let heartbeat = LONGEST_HEARTBEAT.min(self.settings.heartbeat());
         let Self { carry_limit, mailbox_bytes, .. } = *self;
         let welcome =
             Welcome { cluster, worker, claim, carry_limit, mailbox_bytes, heartbeat, marks };

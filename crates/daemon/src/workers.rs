@@ -79,7 +79,7 @@ impl Workers {
             waker: Waker::start()?,
             mailbox_carried_bytes: mailbox_carried_bytes(memory_bytes),
             sessions: FxHashMap::default(),
-            silence: Silence::new(settings),
+            silence: Silence::of_workers(settings),
             next_look: Time::ZERO,
             lease: Time::ZERO,
             written_to: Vec::new(),
@@ -213,7 +213,7 @@ impl Workers {
         if now < self.next_look {
             return Vec::new();
         }
-        self.next_look = now + self.settings.beat();
+        self.next_look = now + self.settings.heartbeat();
         self.silence.observe(now, members.map(|(id, s)| (*id, s.shared.heartbeat())));
         self.silence.overdue().filter(|_| !self.settings.has(Flaw::NeverExpel)).collect()
     }

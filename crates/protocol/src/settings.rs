@@ -57,9 +57,14 @@ impl Default for Settings {
 }
 
 impl Settings {
-    /// The unit in which silence is judged, and how often a node looks at its workers' hearts.
+    /// The unit in which silence is judged.
     pub fn beat(&self) -> Duration {
         self.expel_after / 30
+    }
+
+    /// How often a worker shows that it runs, and its node looks. Both cost next to nothing.
+    pub fn heartbeat(&self) -> Duration {
+        self.beat() / 8
     }
 
     /// How often a node renews its lease and reads its peers'. However late they would expel it, the

@@ -29,6 +29,12 @@ impl<K: Copy + Ord> Silence<K> {
         }
     }
 
+    /// For counters that advance, and are looked at, every [`Settings::heartbeat`]. One look may be late
+    /// to see the last sign of life and another to see the limit pass, and it is still within `expel_after`.
+    pub fn of_workers(settings: &Settings) -> Self {
+        Self { limit: settings.expel_after - settings.heartbeat() * 2, ..Self::new(settings) }
+    }
+
     /// For leases that are overdue after only `repair_after`, and so must be watched without a break.
     pub(crate) fn brief(settings: &Settings) -> Self {
         let longest_step = settings.renew_every() * 5 / 4;

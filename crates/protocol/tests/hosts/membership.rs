@@ -145,6 +145,27 @@ fn a_busy_worker_is_not_taken_for_dead() {
     assert_eq!(silence.overdue().collect::<Vec<_>>(), [dead]);
 }
 
+/// Whether a worker that stops at this moment is expelled before it resumes.
+fn is_worker_expelled(stops_at: Time, pause: Duration, first_look: Time) -> bool {
+    let settings = Settings::default();
+    let (mut silence, heartbeat) = (Silence::of_workers(&settings), settings.heartbeat());
+    let looks = (0..).map(|look| first_look + heartbeat * look);
+    looks.take_while(|now| *now < stops_at + pause).any(|now| {
+        silence.observe(now, [((), now.min(stops_at).div_duration_f64(heartbeat) as u64)]);
+        silence.overdue().count() > 0
+    })
+}
+
+#[test]
+fn a_worker_survives_a_pause_of_29_and_a_half_seconds_and_none_of_30() {
+    let moments = || (0..40).map(|steps| STEP * steps);
+    for (stop, look) in moments().flat_map(|stop| moments().map(move |look| (stop, look / 5))) {
+        let expelled =
+            [59, 60].map(|n| is_worker_expelled(seconds(2) + stop, seconds(n) / 2, look));
+        assert_eq!(expelled, [false, true], "{stop:?}, {look:?}");
+    }
+}
+
 #[test]
 fn a_link_that_is_full_does_not_starve_renewals() {
     let mut hosts = Hosts::new(2);

@@ -6,6 +6,6 @@
 
 **Fix.** `Chunks` gives out what it has after each read of the disk, and each of those is sent at once.
 
-**Cost.** A thin part travels in more, smaller pieces.
+**Cost.** A thin part travels in more, smaller pieces. The call is still allowed time for the part's own bytes, so it raises `Unavailable` if the disk needs over 45 s more than that.
 
 **Test.** `test_a_column_arrives_from_a_disk_that_needs_long_to_read_it_all`, and `a_thin_slab_is_given_out_after_each_read_of_the_disk`.

@@ -661,3 +661,5 @@ We took it that one keeper was cut off, and that the other's answer missed its 2
   Our guess is that the host behind found the broken one slow, and went to the host ahead of it. The cause was another: the proxy counted bytes over all
   its connections, so its one fault could fall on the zeros of a trial, and the value went through unharmed. That test now counts by connection, and its assertions are the same.
 - After the fix for too much in etcd, that test failed once in three runs that shared one core beside a build, and we did not keep its output. Six more passed, three of them again on one core.
+  With four copies of it on one core, one run in eight failed: etcd did not answer the test's own request within 10 s, since the nodes kept asking it for all the rubbish. A node now leaves such a range alone for
+  three times as long as its read took, and any timeout meanwhile says what to delete. We can't know that the first failure was the same.

@@ -144,9 +144,8 @@ impl Worker {
                     return Ok(Look::Nothing);
                 }
             };
-            let is_whole = |(envelope, rest): &(Envelope<_>, &[u8])| {
-                !envelope.is_wrapped || rest.is_empty() && !handles.is_empty()
-            };
+            let is_whole =
+                |(envelope, rest): &(Envelope<_>, &[u8])| !envelope.is_wrapped || rest.is_empty();
             let Some((Envelope { is_wrapped, has_nests, tag, name }, bytes)) =
                 Envelope::read(body).filter(is_whole)
             else {
@@ -165,6 +164,7 @@ impl Worker {
             }
             let content = match is_wrapped.then(|| handles.pop()).flatten() {
                 Some(wrapper) => Content::Wrapped { wrapper, fetch: None },
+                None if is_wrapped => Content::TooLong,
                 None => Content::Inline(bytes.to_vec()),
             };
             let letter = Letter { sender, tag, handles, has_nests, content };
@@ -222,6 +222,13 @@ impl Worker {
         let (wrapper, fetch) = match &mut letter.content {
             Content::Inline(bytes) => return Ok(Some(Body(Bytes::Copied(take(bytes).into())))),
             Content::Wrapped { wrapper, fetch } => (*wrapper, fetch),
+            Content::TooLong => {
+                return Err(refused(format!(
+                    "a message from {} was larger than this host's whole store, and is discarded; \
+                     have it sent in parts, or give the node more --memory",
+                    session.qualify(letter.sender)
+                )));
+            }
         };
         let Some(call) = *fetch else {
             let call = *fetch.insert(session.new_call_id());

@@ -8,10 +8,11 @@ use moorings_shm::{
     store::{Usage, Warmth},
 };
 
-use crate::{Config, memory::Limits};
-
-/// How long a large put may keep smaller ones from the room that comes free. It may never fit.
-const LONGEST_HOLD: Duration = Duration::from_secs(5);
+use crate::{
+    Config,
+    memory::Limits,
+    precedence::{Claimant, Precedence, Request},
+};
 
 /// Memory must be back 15 s after the last drop. Learning of that takes a few windows, and warm pages
 /// may have the rest of this. What is left is for a busy host, and for links that must open again.
@@ -33,7 +34,7 @@ pub struct Allocator {
     capacity: u64,
     /// The most that an allocation has been short of since the last eviction.
     shortfall: u64,
-    largest_refused: Option<Refused>,
+    pub precedence: Precedence,
 }
 
 /// A worker's call for room.
@@ -44,16 +45,14 @@ pub struct RoomRequest {
     pub since: Time,
 }
 
-#[derive(Clone, Copy)]
-struct Refused {
-    request: RoomRequest,
-    /// Smaller requests have been refused too, and they would take all room as it came free.
-    holds_line: bool,
-}
-
 impl Allocator {
     pub fn new(store: Store) -> Self {
-        Self { capacity: store.usage().capacity, store, shortfall: 0, largest_refused: None }
+        Self {
+            capacity: store.usage().capacity,
+            store,
+            shortfall: 0,
+            precedence: Precedence::default(),
+        }
     }
 
     pub fn capacity(&self) -> u64 {
@@ -86,23 +85,24 @@ impl Allocator {
         now: Time,
         is_open: impl Fn((WorkerId, CallId)) -> bool,
     ) -> Option<BlobMut> {
-        let largest = (self.largest_refused)
-            .filter(|r| now < r.request.since + LONGEST_HOLD && is_open(r.request.call));
-        let larger = largest.filter(|r| r.request.len > request.len);
-        if larger.is_some_and(|r| r.holds_line && r.request.since <= request.since) {
+        self.precedence.forget_unless(is_open);
+        let RoomRequest { call, len, since } = request;
+        self.allocate_in_turn(Request { by: Claimant::Put(call), len, since }, Room::Saved, now)
+    }
+
+    /// Room for a value that is to be kept, unless it must give way to a larger one.
+    pub fn allocate_in_turn(&mut self, request: Request, room: Room, now: Time) -> Option<BlobMut> {
+        if self.precedence.holds_back(&request, now) {
             return None;
         }
-        let room = self.allocate(request.len, Room::Saved);
-        if room.is_none() {
-            let refused = Refused { request, holds_line: false };
-            self.largest_refused = match larger {
-                // An older request counts too: newer ones may each find room that they just freed.
-                Some(larger) => Some(Refused { holds_line: true, ..larger }),
-                None if now >= request.since + LONGEST_HOLD => largest,
-                None => largest.filter(|r| r.request.len >= request.len).or(Some(refused)),
-            };
+        let (blob, usage) = (self.allocate(request.len, room), self.usage());
+        if blob.is_some() {
+            self.precedence.forget(request.by);
+        } else if request.len <= usage.capacity {
+            let missing = (usage.used + request.len).saturating_sub(usage.capacity);
+            self.precedence.note_refusal(request, missing, now);
         }
-        room
+        blob
     }
 
     pub fn note_shortfall(&mut self, bytes: u64) {

@@ -243,6 +243,15 @@ impl Calls {
             .copied()
     }
 
+    /// A pull that began at this time has room which can't be spilled until it ends. The calls that
+    /// were within their wait then begin that again, so a stream of pulls can't keep one for ever.
+    pub fn prolong_waits_for_room(&mut self, pull_began: Time, now: Time) {
+        for (_, (worker, id)) in self.for_room.iter().filter(|at| pull_began < at.0 + ROOM_WAIT) {
+            let call = self.by_worker.get_mut(worker).and_then(|calls| calls.get_mut(id));
+            call.expect("only an open call is in line").deadline = now + ROOM_WAIT;
+        }
+    }
+
     /// When the first in that line began to wait, and for how many bytes.
     pub fn first_in_line(&self) -> Option<(Time, u64)> {
         let (since, (worker, id)) = self.for_room.first()?;

@@ -13,7 +13,7 @@ use std::{
 use moorings_protocol::{
     Body, Host, LONG_PUT_BYTES, Node, NodeId, Purpose, Slab, Table, Time, ValueId,
 };
-use moorings_shm::{Blob, Room, store::Prefix};
+use moorings_shm::{Blob, BlobMut, Room, Usage, awake_time, store::Prefix};
 use moorings_transport::{Peer, Pull, PullId, Transport};
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
@@ -22,6 +22,7 @@ use crate::{
     allocator::Allocator,
     mends::Mends,
     peers,
+    precedence::{Claimant, Request},
     reading::Reading,
     repairs::{Repairs, Start},
     spill_order::Rank,
@@ -31,6 +32,8 @@ use crate::{
 /// The owner of a short put is told that it is being pulled only once that has taken this long, and only
 /// if bytes have come within this time.
 const SHORT_PULL: Duration = Duration::from_millis(50);
+/// A pull that has lasted this long keeps puts from giving up, unless it has been quiet for as long.
+const LONG_PULL: Duration = Duration::from_secs(2);
 /// A shorter one arrives all at once.
 const LEAST_REPORTED_BYTES: u64 = 64 << 10;
 
@@ -49,6 +52,9 @@ pub struct Copies {
     pulls: FxHashMap<PullId, ValueId>,
     /// Fetches and backups, which someone is waiting for.
     without_room: Vec<ValueId>,
+    /// One of those is a fetch, so later fetches wait behind it. A message is opened only after its
+    /// sender's earlier ones, and would keep for ever the room that they need.
+    has_fetch_waiting: bool,
     /// Being pulled for other hosts' puts, or lately so, each with when that began.
     backups: Vec<(ValueId, Instant)>,
     repairs: Repairs,
@@ -71,6 +77,8 @@ struct Wanted {
     /// The bytes themselves, if they came with a parcel. They then wait only for room.
     enclosed: Option<Body>,
     lacks_room: bool,
+    /// When it was wanted, and then when its pull began.
+    since: Time,
 }
 
 impl Copies {
@@ -85,6 +93,7 @@ impl Copies {
             wanted_bytes: 0,
             pulls: FxHashMap::default(),
             without_room: Vec::new(),
+            has_fetch_waiting: false,
             backups: Vec::new(),
             repairs: Repairs::default(),
             largest: OnceCell::new(),
@@ -212,11 +221,15 @@ impl Copies {
                 pull: None,
                 enclosed: None,
                 lacks_room: false,
+                since: awake_time(),
             }
         });
         let old_sources = replace(&mut wanted.sources, sources);
         let was_running = self.repairs.forget(value, size, &old_sources);
         (wanted.purpose, wanted.enclosed) = (purpose, None);
+        if purpose != Purpose::Backup {
+            self.allocator.precedence.forget(Claimant::Backup(value));
+        }
         match &wanted.pull {
             Some(pull) => {
                 pull.set_sources(peers::among(&wanted.sources, host));
@@ -236,7 +249,15 @@ impl Copies {
         self.wanted_bytes += size;
         self.wanted.insert(
             value,
-            Wanted { size, sources, purpose, pull: None, enclosed, lacks_room: false },
+            Wanted {
+                size,
+                sources,
+                purpose,
+                pull: None,
+                enclosed,
+                lacks_room: false,
+                since: awake_time(),
+            },
         );
         self.seek(value, 0, host);
     }
@@ -259,6 +280,7 @@ impl Copies {
 
     /// Each should be given to [`Self::seek`] again.
     pub fn take_without_room(&mut self) -> Vec<ValueId> {
+        self.has_fetch_waiting = false;
         take(&mut self.without_room)
     }
 
@@ -269,12 +291,12 @@ impl Copies {
     pub fn seek(&mut self, value: ValueId, unsaved_bytes: u64, host: &mut Host) {
         let Some(wanted) = self.wanted.get(&value) else { return };
         match wanted.purpose {
-            Purpose::Fetch | Purpose::Prefetch => self.start_pull(value, Room::Fetched, host),
+            Purpose::Fetch | Purpose::Prefetch => self.start_pull(value, Room::Fetched, true, host),
             Purpose::Backup => {
                 let to_spill = |_| wanted.size.max(self.allocator.capacity() / 8);
                 let spills = self.spills.as_ref().filter(|_| !self.repairs.lack_room());
                 let beyond = spills.map_or(0, to_spill).max(unsaved_bytes);
-                self.start_pull(value, Room::Overdrawn(beyond), host);
+                self.start_pull(value, Room::Overdrawn(beyond), unsaved_bytes == 0, host);
             }
             Purpose::Repair => self.repairs.enqueue(value, wanted.size, &wanted.sources),
         }
@@ -330,7 +352,8 @@ impl Copies {
 
     pub fn stop_pulling(&mut self) {
         (self.wanted, self.wanted_bytes, self.pulls) = Default::default();
-        (self.without_room, self.repairs) = Default::default();
+        (self.without_room, self.has_fetch_waiting, self.repairs) = Default::default();
+        self.allocator.precedence = Default::default();
     }
 
     /// For a node that is stopping. A worker that keeps one array keeps the whole file open.
@@ -352,15 +375,52 @@ impl Copies {
     fn stop_wanting(&mut self, value: ValueId) {
         let Some(wanted) = self.wanted.remove(&value) else { return };
         self.wanted_bytes -= wanted.size;
+        self.allocator.precedence.forget(Claimant::Backup(value));
         if let Some(pull) = wanted.pull {
             self.pulls.remove(&pull.id());
         }
         self.repairs.forget(value, wanted.size, &wanted.sources);
     }
 
-    fn start_pull(&mut self, value: ValueId, limit: Room, host: &mut Host) {
-        let Some(wanted) = self.wanted.get_mut(&value).filter(|w| w.pull.is_none()) else { return };
-        let Some(mut room) = self.allocator.allocate(wanted.size, limit) else {
+    /// Whether a large put has this value's fetch or backup wait a moment, for the disk to make room.
+    fn is_paused(&self, value: ValueId, now: Time) -> bool {
+        self.spills.is_some() && self.allocator.precedence.pauses_overdrafts(value, now)
+    }
+
+    fn room_to_pull(&mut self, value: ValueId, limit: Room, may_give_way: bool) -> Option<BlobMut> {
+        let (&Wanted { size: len, purpose, since, .. }, now) = (&self.wanted[&value], awake_time());
+        let is_paused = may_give_way && self.is_paused(value, now);
+        match purpose {
+            Purpose::Fetch | Purpose::Prefetch => {
+                let has_its_turn = !is_paused && !self.has_fetch_waiting;
+                // One that is refused for its own size must keep nobody waiting.
+                let Usage { used, capacity, .. } = self.allocator.usage();
+                let awaits_room = len <= capacity && (is_paused || used > capacity);
+                let room = has_its_turn.then(|| self.allocator.allocate(len, limit)).flatten();
+                self.has_fetch_waiting |=
+                    room.is_none() && purpose == Purpose::Fetch && awaits_room;
+                room
+            }
+            Purpose::Backup if is_paused => None,
+            Purpose::Backup if may_give_way => {
+                let request = Request { by: Claimant::Backup(value), len, since };
+                self.allocator.allocate_in_turn(request, limit, now)
+            }
+            Purpose::Backup | Purpose::Repair => {
+                let room = self.allocator.allocate(len, limit)?;
+                self.allocator.precedence.forget(Claimant::Backup(value));
+                Some(room)
+            }
+        }
+    }
+
+    fn start_pull(&mut self, value: ValueId, limit: Room, may_give_way: bool, host: &mut Host) {
+        if self.wanted.get(&value).is_none_or(|wanted| wanted.pull.is_some()) {
+            return;
+        }
+        let room = self.room_to_pull(value, limit, may_give_way);
+        let wanted = self.wanted.get_mut(&value).expect("it has just been seen");
+        let Some(mut room) = room else {
             if wanted.purpose == Purpose::Prefetch {
                 return host.node_mut().into_iter().for_each(|node| node.evict(value));
             }
@@ -387,7 +447,7 @@ impl Copies {
             Purpose::Repair => unreachable!("a repair waits for its turn"),
         };
         self.pulls.insert(pull.id(), value);
-        wanted.pull = Some(pull);
+        (wanted.pull, wanted.since) = (Some(pull), awake_time());
         if wanted.purpose == Purpose::Backup && wanted.size >= LEAST_REPORTED_BYTES {
             self.backups.push((value, Instant::now()));
         }
@@ -403,6 +463,15 @@ impl Copies {
     pub fn is_only_on_disk(&self, value: ValueId) -> bool {
         self.spills().is_some_and(|spills| spills.file(value).is_some())
             && !self.blobs.contains_key(&value)
+    }
+
+    /// When the oldest long pull that is still getting bytes began, if the disk will take those.
+    pub fn room_is_coming_since(&self, now: Time) -> Option<Time> {
+        self.spills().filter(|spills| spills.can_write())?;
+        let pulled = self.pulls.values().filter_map(|value| self.wanted.get(value));
+        let advancing =
+            pulled.filter(|w| w.pull.as_ref().is_some_and(|pull| pull.quiet_for() < LONG_PULL));
+        advancing.map(|wanted| wanted.since).min().filter(|since| *since + LONG_PULL <= now)
     }
 
     /// How many bytes should leave memory.
@@ -497,7 +566,11 @@ impl Copies {
         let spills = self.spills.as_mut()?;
         let file = spills.file(value)?.clone();
         if !reading.as_ref().is_some_and(|reading| reading.is_of(&file)) {
-            let room = || self.allocator.allocate(part.packed_bytes(), Room::Fetched);
+            let is_paused = self.allocator.precedence.pauses_overdrafts(value, now);
+            let room = || match is_paused {
+                true => None,
+                false => self.allocator.allocate(part.packed_bytes(), Room::Fetched),
+            };
             *reading = spills.read(value, part, now, room);
         }
         let blob = reading.as_ref()?.blob()?;

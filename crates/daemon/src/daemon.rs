@@ -83,8 +83,15 @@ impl Daemon {
         let start_spills = |directory| Spills::start(directory, config.carry_limit, &inbox);
         let spills = config.spill_directory.as_deref().map(start_spills).transpose()?;
         let capacity = if spills.is_some() { u64::MAX } else { config.memory_bytes };
-        let settings =
-            Settings { capacity, carry_limit: config.carry_limit, ..config.settings.clone() };
+        // The store gives out whole pages.
+        let store_bytes =
+            config.memory_bytes - config.memory_bytes % rustix::param::page_size() as u64;
+        let settings = Settings {
+            capacity,
+            store_bytes,
+            carry_limit: config.carry_limit,
+            ..config.settings.clone()
+        };
         let host = Host::new(settings, profile, ClusterId(random()?));
         let records = Records::new(&config);
         let names = Names::start(records.clone(), inbox.clone())?;

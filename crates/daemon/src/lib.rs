@@ -28,6 +28,7 @@ mod out_of_reach;
 mod pacing;
 mod peers;
 mod poller;
+mod precedence;
 mod publications;
 mod questions;
 mod reading;

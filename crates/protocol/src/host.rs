@@ -519,7 +519,7 @@ impl Host {
         }
         let unheard = &self.reach.health().unheard;
         for (peer, link) in self.links.iter_mut().filter(|(peer, _)| unheard.contains(peer)) {
-            link.allow_for_silence(unheard.len());
+            link.allow_for_silence(unheard.len(), &self.settings);
             node.set_link_full(*peer, link.is_full());
         }
         if !self.reach.health().is_isolated {

@@ -23,6 +23,13 @@ const EXTRA_FOR_THE_UNHEARD: usize = 128 << 20;
 /// throttled long before, but one message can carry gigabytes, and go to every host.
 const ENCLOSING_LIMIT: usize = 32 << 20;
 
+/// A carried value of this size is a long body. It waits in the sender's store, and counts as backlog.
+const LEAST_BODY_BYTES: u64 = 32 << 10;
+/// Bodies for peers that don't answer may take this share of the store, all together.
+const BODIES_SHARE_OF_STORE: u64 = 4;
+/// After this many bytes of bodies an acknowledgement goes without waiting for the window.
+const ACKNOWLEDGE_BODY_BYTES: usize = BACKLOG_LIMIT / 4;
+
 /// After this many messages an acknowledgement goes without waiting for the window.
 const ACKNOWLEDGE_EVERY: u64 = 64;
 
@@ -48,8 +55,12 @@ pub(crate) struct Link {
     outgoing: Vec<u8>,
     forgotten: usize,
     written: usize,
-    /// The `sent` count and the length of each frame from `forgotten` on.
-    frames: VecDeque<(u64, usize)>,
+    /// The `sent` count, the length and the bodies' bytes of each frame from `forgotten` on.
+    frames: VecDeque<(u64, usize, usize)>,
+    /// The sum of the last.
+    body_bytes: usize,
+    /// Of the bodies that have been received since the peer was last told.
+    body_bytes_untold: usize,
     sent: u64,
     acknowledged: u64,
     received: u64,
@@ -63,6 +74,8 @@ pub(crate) struct Link {
     is_view_awaited: bool,
     /// What is left of this link's share of [`EXTRA_FOR_THE_UNHEARD`].
     extra_backlog: usize,
+    /// How much of that may be bodies.
+    extra_body_bytes: usize,
     last_parcel: Place,
     /// The latest view that the peer is known to have.
     peers_view: u64,
@@ -71,6 +84,12 @@ pub(crate) struct Link {
 /// A message's number on its link, and the view that the peer needs to handle it.
 pub(crate) type Place = (u64, u64);
 
+fn body_bytes_of(message: &Message) -> usize {
+    let Message::Parcel(parcel) = message else { return 0 };
+    let body = parcel.handles.last().filter(|last| last.carried && last.size >= LEAST_BODY_BYTES);
+    body.map_or(0, |body| body.size as usize)
+}
+
 impl Link {
     /// Queues a message, or a bare acknowledgement. Returns the frame's length.
     pub fn push(&mut self, view: u64, message: Option<Message>) -> usize {
@@ -78,12 +97,14 @@ impl Link {
         if let Some(Message::Parcel(_)) = message {
             self.last_parcel = (self.sent, view);
         }
-        self.received_told = self.received;
+        (self.received_told, self.body_bytes_untold) = (self.received, 0);
+        let body_bytes = message.as_ref().map_or(0, body_bytes_of);
+        self.body_bytes += body_bytes;
         let start = self.outgoing.len();
         let frame = Frame { received: self.received, sent: self.sent, view, message };
         wire::encode(&frame, &mut self.outgoing);
         let length = self.outgoing.len() - start;
-        self.frames.push_back((self.sent, length));
+        self.frames.push_back((self.sent, length, body_bytes));
         length
     }
 
@@ -106,6 +127,7 @@ impl Link {
         }
         self.is_view_awaited &= !matches!(message, Message::View(_));
         self.received = self.received.max(frame.sent);
+        self.body_bytes_untold = self.body_bytes_untold.saturating_add(body_bytes_of(&message));
         self.incoming.push_back((frame.view, message));
         Ok(())
     }
@@ -140,6 +162,7 @@ impl Link {
 
     pub fn owes_acknowledgement_now(&self) -> bool {
         self.received - self.received_told >= ACKNOWLEDGE_EVERY
+            || self.body_bytes_untold >= ACKNOWLEDGE_BODY_BYTES
     }
 
     pub fn awaits_acknowledgement(&self) -> bool {
@@ -169,25 +192,32 @@ impl Link {
     }
 
     pub fn is_full(&self) -> bool {
-        self.backlog() > BACKLOG_LIMIT + self.extra_backlog
+        self.weight() > BACKLOG_LIMIT + self.extra_backlog
+            || self.body_bytes > BACKLOG_LIMIT.max(self.extra_body_bytes)
+    }
+
+    fn weight(&self) -> usize {
+        self.backlog() + self.body_bytes
     }
 
     /// The peer is one of `unheard` that don't answer.
-    pub fn allow_for_silence(&mut self, unheard: usize) {
+    pub fn allow_for_silence(&mut self, unheard: usize, settings: &Settings) {
         self.extra_backlog = EXTRA_FOR_THE_UNHEARD / unheard;
+        self.extra_body_bytes = (settings.store_bytes / BODIES_SHARE_OF_STORE) as usize / unheard;
     }
 
     fn forget_acknowledged(&mut self) {
         // A frame that is half written must be finished, even if an older connection delivered it.
-        while let Some(&(sent, length)) = self.frames.front()
+        while let Some(&(sent, length, body_bytes)) = self.frames.front()
             && sent <= self.acknowledged
             && self.forgotten + length <= self.written
         {
             self.forgotten += length;
+            self.body_bytes -= body_bytes;
             self.frames.pop_front();
             // Senders get half of the room that this makes, so they go on and the backlog still shrinks.
-            self.extra_backlog =
-                self.extra_backlog.saturating_sub(length.div_ceil(2)).min(self.backlog());
+            let given_up = (length + body_bytes).div_ceil(2);
+            self.extra_backlog = self.extra_backlog.saturating_sub(given_up).min(self.weight());
         }
         if self.forgotten > self.backlog() {
             self.outgoing.drain(..self.forgotten);

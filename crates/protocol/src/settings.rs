@@ -13,6 +13,8 @@ pub struct Settings {
     /// This host's room for values, in bytes. Fetches may go beyond it, and repairs may not. A host
     /// that spills has no such limit.
     pub capacity: u64,
+    /// All the memory of this host's store, which a disk does not add to.
+    pub store_bytes: u64,
     /// A worker that has fetched a value of up to this many bytes goes on to carry it.
     pub carry_limit: u64,
     /// Whether arrays are encrypted between hosts, as all else is. The whole cluster must agree on it.
@@ -42,6 +44,7 @@ impl Default for Settings {
             copies: 2,
             repair_after: Duration::from_secs(2),
             capacity: u64::MAX,
+            store_bytes: u64::MAX,
             carry_limit: 0,
             encrypts_values: false,
             window: Duration::from_millis(250),

@@ -299,7 +299,24 @@ impl Node {
         }
     }
 
-    fn route_parcel(&mut self, from: NodeId, parcel: Parcel) {
+    /// A long body that this host's store could never take would hold back all that follows it. Its
+    /// message goes on without it or any other handle, from which the receiver can tell.
+    fn strip_if_too_long(&mut self, from: NodeId, parcel: &mut Parcel) {
+        let is_too_long = parcel.handles.last().is_some_and(|last| {
+            let sender = || self.view().members.get(&from);
+            last.size > self.cx.settings().store_bytes
+                && sender().is_some_and(|sender| sender.unlisted_group == last.value.group())
+        });
+        if is_too_long && from != self.id() {
+            for handle in std::mem::take(&mut parcel.handles) {
+                let handoff = self.holdings.receive_handoff(from);
+                self.holdings.cover(&self.cx, handoff, handle.size);
+            }
+        }
+    }
+
+    fn route_parcel(&mut self, from: NodeId, mut parcel: Parcel) {
+        self.strip_if_too_long(from, &mut parcel);
         let has_receiver = self.mail.has_worker(parcel.receiver);
         let mut enclosed = self.mail.take_enclosed(from);
         for &handle in &parcel.handles {

@@ -1,7 +1,7 @@
 //! Finding a member of etcd that works. Reads are harmless to repeat, so they race across members.
 //! A swap reads first, and then goes once to the member that answered.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -18,6 +18,9 @@ use crate::Error;
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a read waits before it also asks the next member.
 const PATIENCE: Duration = Duration::from_millis(250);
+/// A read of too much makes etcd copy all of it, and then nobody gets an answer, not even whoever
+/// comes to delete it. So that range is left alone for this many times as long as the read took.
+const REST_FACTOR: u32 = 3;
 /// What a write gets even after a slow read, since giving up on it leaves its outcome unknown.
 const MIN_WRITE_TIMEOUT: Duration = Duration::from_millis(400);
 
@@ -27,8 +30,8 @@ pub(super) struct Members {
     tls: Option<Arc<ClientConfig>>,
     /// The member that last won a read, and the connection that it won on.
     preferred: Mutex<(usize, Option<Connection>)>,
-    /// The first key of each range that held too much when it was last read.
-    overfull: Mutex<BTreeSet<Vec<u8>>>,
+    /// The first key of each range that held too much when it was last read, and when to try again.
+    overfull: Mutex<BTreeMap<Vec<u8>, Instant>>,
 }
 
 pub(super) struct Answer {
@@ -42,7 +45,7 @@ impl Members {
         Members { location, tls, preferred: Mutex::default(), overfull: Mutex::default() }
     }
 
-    fn overfull(&self) -> MutexGuard<'_, BTreeSet<Vec<u8>>> {
+    fn overfull(&self) -> MutexGuard<'_, BTreeMap<Vec<u8>, Instant>> {
         self.overfull.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
@@ -53,13 +56,18 @@ impl Members {
     /// Asks the preferred member, and then the others in turn on new connections, without giving
     /// up on the slow ones. The turn comes round again, in case only a connection was at fault.
     pub async fn read(self: &Arc<Self>, range: Range) -> Result<Answer, Error> {
-        let deadline = Instant::now() + CALL_TIMEOUT;
+        let began = Instant::now();
+        let deadline = began + CALL_TIMEOUT;
+        let rest_until = || Instant::now() + began.elapsed().min(CALL_TIMEOUT) * REST_FACTOR;
+        if self.overfull().get(&range.key).is_some_and(|until| began < *until) {
+            return Err(Error::Unavailable(format!("etcd's last answer showed that {TOO_MUCH}")));
+        }
         let members = &self.location.members;
         let (first, mut kept) = self.preferred().clone();
         let mut attempts = JoinSet::new();
         let mut failures = BTreeMap::new();
         // Then it is probably only slow, and each try makes it copy all of that again.
-        let was_overfull = self.overfull().contains(&range.key);
+        let was_overfull = self.overfull().contains_key(&range.key);
         let patience = if was_overfull { CALL_TIMEOUT / 2 } else { PATIENCE };
         for turn in (0..).take_while(|_| Instant::now() < deadline) {
             let member = (first + turn) % members.len();
@@ -80,7 +88,7 @@ impl Members {
                         }
                         // Every member would say the same.
                         Err((member, failure)) if failure.to_string() == TOO_MUCH => {
-                            self.overfull().insert(range.key);
+                            self.overfull().insert(range.key, rest_until());
                             return Err(Error::Unavailable(self.explain(member, &failure)));
                         }
                         Err((member, failure)) => drop(failures.insert(member, failure)),
@@ -94,7 +102,12 @@ impl Members {
         }
         let mut reasons: Vec<_> =
             failures.iter().map(|(&member, why)| self.explain(member, why)).collect();
-        reasons.extend(was_overfull.then(|| format!("its last answer showed that {TOO_MUCH}")));
+        if was_overfull {
+            self.overfull().insert(range.key, rest_until());
+        }
+        if !self.overfull().is_empty() {
+            reasons.push(format!("an earlier answer showed that {TOO_MUCH}"));
+        }
         Err(Error::Unavailable(reasons.join("; ")))
     }
 

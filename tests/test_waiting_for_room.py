@@ -1,0 +1,142 @@
+"""Who gets the room that comes free: puts, backups, fetches and the bodies of long messages."""
+
+import collections
+import contextlib
+import itertools
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import moorings
+from faults import paused
+from network import Hosts, isolated, shell
+from support import MB, await_empty, eventually, noise
+
+
+@contextlib.contextmanager
+def meanwhile(*loops):
+    """Runs each in a thread, with an event that tells it to end."""
+    over = threading.Event()
+    with ThreadPoolExecutor(len(loops)) as pool:
+        running = [pool.submit(loop, over) for loop in loops]
+        try:
+            yield
+        finally:
+            over.set()
+    for loop in running:
+        loop.result()
+
+
+def test_a_body_that_its_receivers_store_cannot_take_is_an_error_in_its_place(start, connect):
+    cluster = start(2, memory=64 * MB)
+    sender, receiver = connect(cluster.nodes[0]), connect(cluster.add_node(memory=4 * MB))
+    with sender.put(bytes(100_000)) as handle:
+        sender.send(receiver, "before")
+        sender.send(receiver, (handle, bytes(5 * MB)), tag="long")
+        sender.send(receiver, "after", tag="short")
+    assert receiver.recv(tag="short", timeout=10).body == "after"
+    assert receiver.recv(timeout=10).body == "before"
+    with pytest.raises(moorings.Refused, match="larger than this host's whole store"):
+        receiver.recv(timeout=10)
+    sender.send(receiver, "later")
+    assert receiver.recv(timeout=10).body == "later"
+    await_empty(receiver)
+
+
+def test_a_later_fetch_does_not_take_the_room_that_a_body_waits_for(start, connect):
+    """Were that fetch of the sender's next body, it would keep the room for ever."""
+    cluster, size = start(2, memory=4 * MB, copies=1), MB + 100_000
+    sender, receiver = map(connect, cluster.nodes)
+    sender.send(receiver, [sender.put(noise(size)) for _ in range(2)])
+    first, later = receiver.recv(timeout=10).body
+    _full, array = receiver.create(4 * MB, "u1"), first.fetch(timeout=10)
+    first.drop()
+    sender.send(receiver, bytes(size))
+    sender.stats()
+    connect(cluster.nodes[0]).send(receiver, "behind it on the link")
+    assert receiver.recv(timeout=10).body == "behind it on the link"
+    # The node finds the room free, and the fetch asking for it, in one turn.
+    with paused(cluster.nodes[1].pid):
+        del array
+        fetch = later.fetch_async()
+    assert receiver.recv(timeout=10).body == bytes(size)
+    assert len(fetch.result(10)) == size
+
+
+@pytest.mark.parametrize("large_is", ["put among backups", "backup among puts", "put among puts"])
+def test_small_values_do_not_take_all_the_room_that_a_large_one_waits_for(start, connect, large_is):
+    is_alone = large_is == "put among puts"
+    cluster = start(1, memory=16 * MB, copies=1 if is_alone else 2)
+    tight = cluster.nodes[0]
+    roomy = tight if is_alone else cluster.add_node(memory=256 * MB)
+    small, large = map(connect, (tight, roomy) if large_is[0] == "b" else (roomy, tight))
+    held = collections.deque(small.put(bytes(MB)) for _ in range(16))
+
+    def produce(over):
+        while not over.is_set():
+            with contextlib.suppress(moorings.StoreFull, moorings.Timeout, moorings.NotSaved):
+                held.append(small.put(bytes(MB), timeout=2))
+
+    def expire(over):
+        """Alone, it takes longer to free enough than a put may hold the line with nothing gained."""
+        while not over.wait(0.9 if is_alone else 0.3):
+            with contextlib.suppress(IndexError):
+                held.popleft().drop()
+
+    with meanwhile(expire, *[produce] * 4):
+        large.put(bytes(8 * MB))
+
+
+def test_readers_do_not_keep_a_large_put_out_of_a_host_that_spills(start, connect, tmp_path):
+    worker = connect(start(1, memory=22 * MB, copies=1, spill_directory=tmp_path).nodes[0])
+    handles, reading = [worker.put(noise(3 * MB)) for _ in range(12)], threading.Event()
+
+    def read(over):
+        """It lets go of each array when it has the next, or has waited for that for a while."""
+        arrays = []
+        for handle in itertools.cycle(handles):
+            while not over.wait(0.05):
+                try:
+                    arrays[:] = [handle.fetch(timeout=0.3)]
+                    break
+                except (moorings.Timeout, moorings.Unavailable):
+                    arrays.clear()
+            else:
+                return
+            reading.set()
+
+    with meanwhile(read):
+        assert reading.wait(10)
+        worker.put(bytes(20 * MB))
+
+
+@pytest.mark.slow
+@isolated
+def test_a_put_waits_for_a_fetch_whose_room_will_then_be_spilled(tmp_path):
+    flags = ["--copies=1", f"--spill-directory={tmp_path}"]
+    a, b = Hosts(tmp_path, flags=flags, count=2).workers
+    _rest = b.create(490 * MB, "u1")
+    shell("tc qdisc add dev v1 root tbf rate 7mbit burst 64kb latency 50ms")
+    a.send(b.id, a.put(bytes(20 * MB)))
+    handle = b.recv(timeout=10).body
+    with ThreadPoolExecutor() as pool:
+        fetching = pool.submit(lambda: len(handle.fetch()))
+        eventually(lambda: sum(h["used_bytes"] for h in b.stats()["hosts"].values()) >= 530 * MB)
+        b.put(bytes(10 * MB))
+        assert fetching.result() == 20 * MB
+
+
+def test_long_bodies_for_a_paused_host_leave_room_in_the_senders_store(start, connect):
+    cluster = start(2, memory=64 * MB, copies=1)
+    (sender, receiver), bystander, sent = map(connect, cluster.nodes), connect(cluster.nodes[0]), 0
+    sender.send(receiver, "hello")
+    receiver.recv(timeout=10)
+    with paused(cluster.nodes[1].pid):
+        with pytest.raises(moorings.Timeout):
+            while True:
+                sender.send(receiver, (sent, bytes(MB)), timeout=4)
+                sent += 1
+        bystander.put(bytes(32 * MB), timeout=5)
+    assert [receiver.recv(timeout=10).body[0] for _ in range(sent)] == list(range(sent))
+    sender.send(receiver, "again", timeout=10)

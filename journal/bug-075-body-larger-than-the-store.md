@@ -4,7 +4,7 @@
 
 **Cause.** The receiver's node waited for room for the body, for ever, and held back all that followed.
 
-**Fix.** The node passes such a message on without its body and its handles, and lets the sender free them. The `recv` that would have returned it raises `Refused`, names the sender and the cause, and discards it. Order and tags work as usual.
+**Fix.** The node passes such a message on without its body and its handles, and lets the sender free them. The `recv` that would have returned it raises `StoreFull`, names the sender and the cause, and discards it. Order and tags work as usual.
 
 **Cost.** That message is lost, and only its receiver is told.
 What remains: a message whose many carried values together outgrow the store still waits for room, as does one carried value that is larger than the store, which takes a `--carry-limit` that high.

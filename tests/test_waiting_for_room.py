@@ -37,7 +37,7 @@ def test_a_body_that_its_receivers_store_cannot_take_is_an_error_in_its_place(st
         sender.send(receiver, "after", tag="short")
     assert receiver.recv(tag="short", timeout=10).body == "after"
     assert receiver.recv(timeout=10).body == "before"
-    with pytest.raises(moorings.Refused, match="larger than this host's whole store"):
+    with pytest.raises(moorings.StoreFull, match="larger than this host's whole store"):
         receiver.recv(timeout=10)
     sender.send(receiver, "later")
     assert receiver.recv(timeout=10).body == "later"

@@ -7,7 +7,7 @@ use moorings_types::{self as protocol, Handles, WorkerId};
 use smallvec::SmallVec;
 
 use crate::{
-    Buffer, ErrorKind, Handle, Result, Select, Tag, Wait, Worker,
+    Buffer, Error, ErrorKind, Handle, Result, Select, Tag, Wait, Worker,
     envelope::Envelope,
     error::nonsense,
     handle::{labels_of, pack_nests},
@@ -190,9 +190,11 @@ impl Worker {
 
     fn take_from_aside(&self, inbox: &mut Inbox, place: Place) -> Result<Look> {
         let mut letter = inbox.aside.take(place).expect("the caller has just found it");
+        let can_come = !matches!(letter.content, Content::TooLong);
+        let may_pass = |kind| matches!(kind, ErrorKind::Unavailable | ErrorKind::StoreFull);
         let body = match self.body_of(&mut letter) {
             Ok(Some(body)) => Ok(body),
-            Err(error) if !matches!(error.kind, ErrorKind::Unavailable | ErrorKind::StoreFull) => {
+            Err(error) if !(can_come && may_pass(error.kind)) => {
                 self.session().drop_all(&letter.handles);
                 if let Content::Wrapped { wrapper, .. } = letter.content {
                     self.session().drop_all(&[wrapper]);
@@ -223,11 +225,14 @@ impl Worker {
             Content::Inline(bytes) => return Ok(Some(Body(Bytes::Copied(take(bytes).into())))),
             Content::Wrapped { wrapper, fetch } => (*wrapper, fetch),
             Content::TooLong => {
-                return Err(refused(format!(
-                    "a message from {} was larger than this host's whole store, and is discarded; \
+                return Err(Error::new(
+                    ErrorKind::StoreFull,
+                    format!(
+                        "a message from {} was larger than this host's whole store, and is discarded; \
                      have it sent in parts, or give the node more --memory",
-                    session.qualify(letter.sender)
-                )));
+                        session.qualify(letter.sender)
+                    ),
+                ));
             }
         };
         let Some(call) = *fetch else {

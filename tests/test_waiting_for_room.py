@@ -44,6 +44,18 @@ def test_a_body_that_its_receivers_store_cannot_take_is_an_error_in_its_place(st
     await_empty(receiver)
 
 
+def test_the_error_for_such_a_body_is_not_handed_to_another_stream(start, connect):
+    cluster = start(1, memory=64 * MB, copies=1)
+    sender, receiver = connect(cluster.nodes[0]), connect(cluster.add_node(memory=4 * MB))
+    for body, tag in [("before", "long"), (bytes(5 * MB), "long"), ("other", "short")]:
+        sender.send(receiver, body, tag=tag)
+    sender.flush()
+    assert [m.body for m in receiver.recv_many(5, tag="long", timeout=10)] == ["before"]
+    assert receiver.recv(tag="short", timeout=10).body == "other"
+    with pytest.raises(moorings.StoreFull):
+        receiver.recv(tag="long", timeout=10)
+
+
 def test_a_later_fetch_does_not_take_the_room_that_a_body_waits_for(start, connect):
     """Were that fetch of the sender's next body, it would keep the room for ever."""
     cluster, size = start(2, memory=4 * MB, copies=1), MB + 100_000

@@ -63,6 +63,13 @@ pub(crate) enum Look {
     Nothing,
 }
 
+/// Whether the call has a message to return already.
+#[derive(PartialEq, Eq)]
+enum Looking {
+    First,
+    Further,
+}
+
 impl Worker {
     pub fn recv(&self, wait: Wait) -> Result<Message> {
         self.recv_selected(Select::default(), wait)
@@ -83,7 +90,7 @@ impl Worker {
         if inbox.aside.oldest(wanted).is_some_and(|place| inbox.aside.is_wrapped(place)) {
             return None;
         }
-        match self.look(inbox, Some(wanted)) {
+        match self.look_as(inbox, Some(wanted), Looking::Further) {
             Ok(Look::Found(message)) => return Some(message),
             Ok(_) => {}
             Err(error) => inbox.failure = Some(error),
@@ -112,6 +119,15 @@ impl Worker {
     /// Reads the ring once at most, so that a flood can't keep it from returning. With nothing
     /// `wanted`, it sets every message aside.
     pub(crate) fn look(&self, inbox: &mut Inbox, wanted: Option<&Filter>) -> Result<Look> {
+        self.look_as(inbox, wanted, Looking::First)
+    }
+
+    fn look_as(
+        &self,
+        inbox: &mut Inbox,
+        wanted: Option<&Filter>,
+        looking: Looking,
+    ) -> Result<Look> {
         if let Some(error) = inbox.failure.take() {
             return Err(error);
         }
@@ -169,7 +185,11 @@ impl Worker {
             };
             let letter = Letter { sender, tag, handles, has_nests, content };
             if is_match {
+                let is_an_error = matches!(letter.content, Content::TooLong);
                 let place = inbox.aside.push(letter);
+                if is_an_error && looking == Looking::Further {
+                    return Ok(Look::Nothing);
+                }
                 return self.take_from_aside(inbox, place);
             }
             inbox.pass_over(letter, wanted, session);

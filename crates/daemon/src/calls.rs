@@ -247,7 +247,7 @@ impl Calls {
     /// were within their wait then begin that again, so a stream of pulls can't keep one for ever.
     pub fn prolong_waits_for_room(&mut self, pull_began: Time, now: Time) {
         for (_, (worker, id)) in self.for_room.iter().filter(|at| pull_began < at.0 + ROOM_WAIT) {
-            let call = self.by_worker.get_mut(worker).and_then(|calls| calls.get_mut(id));
+            let call = self.by_worker.get_mut(worker).and_then(|calls| calls.by_id.get_mut(id));
             call.expect("only an open call is in line").deadline = now + ROOM_WAIT;
         }
     }

@@ -94,7 +94,7 @@ impl Aside {
     }
 
     pub fn is_wrapped(&self, place: Place) -> bool {
-        matches!(self.letters[&place].content, Content::Wrapped { .. })
+        !matches!(self.letters[&place].content, Content::Inline(_))
     }
 
     /// The bytes that one sender's letters take, here and in the store.

@@ -91,7 +91,7 @@ def test_small_values_do_not_take_all_the_room_that_a_large_one_waits_for(start,
                 held.append(small.put(bytes(MB), timeout=2))
 
     def expire(over):
-        """Alone, it takes longer to free enough than a put may hold the line with nothing gained."""
+        """Alone, it needs longer than a put may hold the line with nothing gained."""
         while not over.wait(0.9 if is_alone else 0.3):
             with contextlib.suppress(IndexError):
                 held.popleft().drop()

@@ -235,6 +235,7 @@ impl Options {
             advertise: self.advertise,
             secret: secret::read(secret_file)?,
             registry: Registry::open(&self.registry, tls)?,
+            registry_url: self.registry,
             socket: self.socket,
             memory_bytes: self.memory.map_or_else(
                 || Limits::of_this_process().default_bytes(self.nodes_here),

@@ -7,6 +7,7 @@
 //! `daemon` sleeps and `dispatcher` takes a turn. Each other module has one type that owns its state,
 //! and knows nothing of those two.
 
+mod acquaintances;
 mod allocator;
 mod asking;
 mod call_handler;
@@ -59,6 +60,7 @@ pub struct Config {
     /// What every node of the cluster knows, and nobody else.
     pub secret: Vec<u8>,
     pub registry: Registry,
+    pub registry_url: String,
     /// Where workers connect.
     pub socket: PathBuf,
     pub memory_bytes: u64,

@@ -67,6 +67,17 @@ pub fn claim(
     }
 }
 
+/// Removes the records that give a name to such a worker, and says how many.
+pub fn take_from(records: &Records, test: impl Fn(WorkerId) -> bool) -> Result<usize, Error> {
+    let mut removed = 0;
+    for (name, bytes) in records.of_this_cluster().list(FOLDER)? {
+        if let worker @ Some(_) = parse(&bytes).filter(|worker| test(*worker)) {
+            removed += usize::from(swap(records, &name, worker, None)?);
+        }
+    }
+    Ok(removed)
+}
+
 /// Gives a claim that has been made a higher number than every earlier claim of that name. One that
 /// has been overtaken already gets 0.
 pub fn number_claim(records: &Records, name: &str, worker: WorkerId) -> Result<u64, Error> {

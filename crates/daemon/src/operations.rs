@@ -552,9 +552,8 @@ impl<'a> Cluster<'a> {
             return Err(refused(format!("{} is this host; ask one that is to stay", self.me)));
         }
         let nodes = self.view.members.keys().copied().filter(|node| !without.contains(node));
-        let ask_keepers = |nodes| self.ask(nodes, Question::Published);
         Plan::new(self.ask(nodes.collect(), Question::Recollect), &without)
-            .and_then(|plan| plan.carry_out(records, self.inbox, ask_keepers))
+            .and_then(|plan| plan.carry_out(records, self.inbox))
             .map_err(|error| refused(error.to_string()))
     }
 

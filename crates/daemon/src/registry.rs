@@ -16,7 +16,7 @@ use std::{
     thread,
 };
 
-use moorings_protocol::{ClusterId, NodeId, RegistryReply, RegistryRequest, Stall, View};
+use moorings_protocol::{ClusterId, Lease, NodeId, RegistryReply, RegistryRequest, Stall, View};
 use moorings_registry::{self as registry, Sealed};
 use moorings_transport::VERSION;
 use serde::{Serialize, de::DeserializeOwned};
@@ -80,6 +80,11 @@ impl Records {
 
 pub fn lease_key(node: NodeId) -> String {
     format!("{LEASES}/{node}")
+}
+
+pub fn read_leases(sealed: &Sealed) -> Result<BTreeMap<NodeId, Lease>> {
+    let found = sealed.list(LEASES)?.into_iter();
+    found.map(|(node, lease)| Ok((node.parse()?, decode(&lease)?))).collect()
 }
 
 pub fn get<T: DeserializeOwned>(sealed: &Sealed, key: &str) -> Result<Option<T>> {
@@ -201,9 +206,7 @@ impl Executor {
         let (view, mut leases) = (self.read_view()?, BTreeMap::new());
         if let Some(view) = &view {
             let cluster = self.records.of(view.cluster);
-            for (node, lease) in cluster.list(LEASES)? {
-                leases.insert(node.parse()?, decode(&lease)?);
-            }
+            leases = read_leases(&cluster)?;
             self.records.this_cluster.get_or_init(|| cluster);
         }
         Ok(RegistryReply::Read { view, leases })

@@ -4,9 +4,9 @@
 //! one. Nothing that is written is news, so the nodes need not be told: each goes on when it finds
 //! that the registry has caught up with it. On a sound registry it changes nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use moorings_protocol::{Lease, NodeId, Seen, TicketId, ValueId, View, WorkerId, published::Label};
+use moorings_protocol::{Lease, NodeId, Profile, Seen, View, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -14,6 +14,7 @@ use crate::{
     names, operations, publications,
     registry::{self, LEASES, Records, Result, VIEW},
     report::Restored,
+    workers::Workers,
 };
 
 /// What one member knows that the registry should hold.
@@ -22,21 +23,22 @@ pub struct Recollection {
     /// A [`Seen`] in postcard, since JSON would limit what a view may contain.
     seen: Vec<u8>,
     names: Vec<(String, WorkerId)>,
+    /// An old registry may still give a name to one of these.
+    nameless: Vec<WorkerId>,
 }
 
 impl Recollection {
-    pub fn new(seen: &Seen, names: Vec<(String, WorkerId)>) -> Self {
-        Self { seen: postcard::to_stdvec(seen).expect("a view is plain data"), names }
+    pub fn new(seen: &Seen, workers: &Workers) -> Self {
+        let seen = postcard::to_stdvec(seen).expect("a view is plain data");
+        Self { seen, names: workers.names(), nameless: workers.nameless() }
     }
 }
-
-/// What each member says of the published tickets in its store, if it answers.
-type Kept = Vec<(NodeId, Option<Vec<(ValueId, TicketId, Label)>>)>;
 
 /// What the members agree on.
 pub struct Plan {
     newest: Seen,
     names: Vec<(String, WorkerId)>,
+    nameless: BTreeSet<WorkerId>,
     /// Members that the operator says are gone.
     left_out: Vec<NodeId>,
 }
@@ -45,11 +47,13 @@ impl Plan {
     /// Takes the answers of all the members that this host knows, apart from `without`.
     pub fn new(answers: Vec<(NodeId, Option<Recollection>)>, without: &[NodeId]) -> Result<Self> {
         let (mut seen, mut silent, mut names) = (BTreeMap::new(), Vec::new(), Vec::new());
+        let mut nameless = BTreeSet::new();
         for (node, answer) in answers {
             match answer {
                 Some(answer) => {
                     seen.insert(node, postcard::from_bytes::<Seen>(&answer.seen)?);
                     names.extend(answer.names);
+                    nameless.extend(answer.nameless);
                 }
                 None => silent.push(node),
             }
@@ -70,17 +74,12 @@ impl Plan {
         }
         names.retain(|(_, worker)| members.contains_key(&worker.node));
         let left_out = without.iter().copied().filter(|node| members.contains_key(node)).collect();
-        Ok(Self { newest, names, left_out })
+        Ok(Self { newest, names, nameless, left_out })
     }
 
     /// The order matters. No view may be proposed that keeps a host that was left out, and no node
     /// may find its lease, and so go on, beside an older view or without the names.
-    pub fn carry_out(
-        self,
-        records: &Records,
-        inbox: &Inbox,
-        ask_keepers: impl FnOnce(Vec<NodeId>) -> Kept,
-    ) -> Result<Restored> {
+    pub fn carry_out(self, records: &Records, inbox: &Inbox) -> Result<Restored> {
         let ours = records.of_this_cluster();
         let mut removed = records.root.remove_forgery(VIEW)?;
         let found = records.view()?;
@@ -91,19 +90,35 @@ impl Plan {
             )
             .into());
         }
+        removed += ours.remove_forgeries_in(LEASES)? + ours.remove_forgeries_in(names::FOLDER)?;
         let newest = &*self.newest.view;
-        if found.as_ref().is_some_and(|v| v.number > newest.number && !v.can_follow(newest))
-            && !self.newest.is_disputed
-        {
+        let rival = found.as_ref().filter(|v| !v.can_follow(newest) && !newest.can_follow(v));
+        if rival.is_some_and(|rival| self.has_left_out_the_makers_of(rival)) {
+            // Its ids mean other things. Without their leases, its nodes write no more.
+            for folder in [LEASES, names::FOLDER, publications::FOLDER] {
+                for (name, bytes) in ours.list_in_pages(folder)? {
+                    ours.swap(&format!("{folder}/{name}"), Some(&bytes), None)?;
+                }
+            }
+        } else if rival.is_some_and(|v| v.number > newest.number) && !self.newest.is_disputed {
             return Err("other nodes have built on an older view; stop them, empty the registry, \
                         and try again"
                 .into());
         }
-        removed += ours.remove_forgeries_in(LEASES)? + ours.remove_forgeries_in(names::FOLDER)?;
 
-        let (mut written, forged) =
-            publications::restore(records, newest, || self.published_entries(ask_keepers))?;
+        let is_sound =
+            self.newest.fault_in(found.as_ref(), &registry::read_leases(ours)?).is_none();
+        let later = found.as_ref().filter(|found| self.is_overtaken_by(found));
+        let asked = newest.members.keys().copied().filter(|node| !self.left_out.contains(node));
+        let (mut written, forged) = publications::restore(
+            records,
+            inbox,
+            later.unwrap_or(newest),
+            asked.collect(),
+            is_sound,
+        )?;
         removed += forged;
+        written += names::take_from(records, |worker| self.nameless.contains(&worker))?;
         for (name, worker) in &self.names {
             if names::holder(records, name)? != Some(*worker) {
                 let is_free =
@@ -121,22 +136,25 @@ impl Plan {
         Ok(Restored { view: self.newest.view.number, written, removed })
     }
 
-    fn published_entries(
-        &self,
-        ask_keepers: impl FnOnce(Vec<NodeId>) -> Kept,
-    ) -> Result<Vec<(ValueId, TicketId, Label)>> {
-        let members = self.newest.view.members.keys().filter(|node| !self.left_out.contains(node));
-        let mut entries = Vec::new();
-        for (node, answer) in ask_keepers(members.copied().collect()) {
-            entries.extend(answer.ok_or(format!("{node} has stopped answering; try again"))?);
-        }
-        Ok(entries)
+    /// Whether the members that only this other history has are all on hosts that were left out.
+    fn has_left_out_the_makers_of(&self, rival: &View) -> bool {
+        let ours = &self.newest.view.members;
+        let is_ours = |profile: &Profile| ours.values().any(|member| member.profile == *profile);
+        let is_left_out = |profile: &Profile| {
+            self.left_out.iter().any(|n| ours[n].profile.address == profile.address)
+        };
+        !self.left_out.is_empty()
+            && rival.members.values().all(|m| is_ours(&m.profile) || is_left_out(&m.profile))
+    }
+
+    fn is_overtaken_by(&self, found: &View) -> bool {
+        let newest = &self.newest.view;
+        found.number > newest.number && found.can_follow(newest) && !self.newest.is_disputed
     }
 
     fn write_view(&self, records: &Records, found: Option<View>) -> Result<usize> {
         let newest = &*self.newest.view;
-        let is_later = |found: &View| found.number > newest.number && !self.newest.is_disputed;
-        if found.as_ref().is_some_and(|found| found == newest || is_later(found)) {
+        if found.as_ref().is_some_and(|found| found == newest || self.is_overtaken_by(found)) {
             return Ok(0);
         }
         match records.swap_view(found.as_ref(), newest)? {
@@ -150,7 +168,10 @@ impl Plan {
 fn newest_of(answers: &BTreeMap<NodeId, Seen>) -> Result<(NodeId, Seen)> {
     let conflicts = |one: &Seen, other: &Seen| match one.view.number == other.view.number {
         true => one.view != other.view,
-        false => one.is_disputed && one.view.number < other.view.number,
+        false => {
+            one.view.number < other.view.number
+                && (one.is_disputed || !other.view.can_follow(&one.view))
+        }
     };
     let ahead = answers.iter().max_by_key(|(_, seen)| seen.view.number);
     let (&ahead, newest) = ahead.ok_or("no host answered; try again")?;

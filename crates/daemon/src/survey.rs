@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     copies::Copies,
+    publications::Page,
     report::{
         Counts, HolderKind, Holding, HostStatus, Inventory, Member, PAGE, SilentWorker, Ticket,
         Value, holder_id,
@@ -40,8 +41,8 @@ pub enum Question {
     Workers,
     /// `Recollection`
     Recollect,
-    /// `Vec<(ValueId, TicketId, Label)>`: the published tickets in the node's store.
-    Published,
+    /// `Page`: the published tickets in the node's store, from this one on.
+    Published(Option<TicketId>),
     /// A slow reader asks that this name's replaced editions stay for so long. It needs no answer.
     Linger(String, Duration),
 }
@@ -106,10 +107,8 @@ pub fn answer(
         Question::IsAlive(worker) => serde_json::to_vec(&node.has_worker(worker)),
         Question::Workers => serde_json::to_vec(&survey.members()),
         Question::Linger(..) => return None,
-        Question::Published => serde_json::to_vec(&Vec::from_iter(node.published_entries())),
-        Question::Recollect => {
-            serde_json::to_vec(&Recollection::new(&host.seen(), workers.names()))
-        }
+        Question::Published(from) => serde_json::to_vec(&Page::of(node, from)),
+        Question::Recollect => serde_json::to_vec(&Recollection::new(&host.seen(), workers)),
     }
     .ok()
 }

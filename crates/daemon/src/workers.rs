@@ -135,6 +135,11 @@ impl Workers {
         members.filter_map(|(worker, session)| Some((session.name.clone()?, *worker))).collect()
     }
 
+    /// The members that have been replaced, or never had a name. None of them will ever have one.
+    pub fn nameless(&self) -> Vec<WorkerId> {
+        self.members().filter(|(_, name, _)| name.is_none()).map(|(worker, ..)| worker).collect()
+    }
+
     /// Each member, with its name and its process.
     pub fn members(&self) -> impl Iterator<Item = (WorkerId, Option<&str>, u32)> {
         let members = self.sessions.iter().filter(|(_, s)| s.is_member() && !s.is_claiming);

@@ -10,8 +10,9 @@ use std::{
 };
 
 use crate::{
-    Change, ClusterId, Event, Flaw, Health, LinkError, Message, Mismatch, Node, NodeId, Profile,
-    RegistryReply, RegistryRequest, Seen, Settings, Stall, Store, TicketId, Time, ValueId, View,
+    Acquaintances, Change, ClusterId, Event, Flaw, Health, LinkError, Message, Mismatch, Node,
+    NodeId, Profile, RegistryReply, RegistryRequest, Seen, Settings, Stall, Store, Testimony,
+    TicketId, Time, ValueId, View,
     change_requests::ChangeRequests,
     context::QUEUE_KEPT,
     deaths::{Deaths, Evidence, Objection},
@@ -40,6 +41,9 @@ pub enum HostEvent {
     /// The driver tries the address of each of these nodes of that view once, and tells
     /// [`Host::on_reached`] of those that answer. An expelled host joins again only when enough do.
     Seek(Arc<View>, Vec<NodeId>),
+    /// The driver asks whoever listens at each address what it has [seen](Host::seen), and always
+    /// tells [`Host::on_testimony`] what came of it.
+    Consult(Vec<String>),
     /// The host has stopped for good, with the same effect.
     Mismatch(Mismatch),
 }
@@ -177,6 +181,15 @@ impl Host {
         self.deaths.on_reached(self.now, member);
     }
 
+    /// Tells a new process whom its predecessor was with.
+    pub fn recall(&mut self, former: Acquaintances) {
+        self.membership.witnesses.recall(former);
+    }
+
+    pub fn on_testimony(&mut self, address: &str, testimony: Testimony) {
+        self.membership.on_testimony(address, testimony);
+    }
+
     /// Asks for a drain, an expulsion or a death, with no evidence. A host that orders its own does not
     /// come back.
     pub fn order(&mut self, change: Change) {
@@ -213,6 +226,16 @@ impl Host {
             still: self.membership.still(),
         };
         self.deaths.objection(node, &self.settings, &evidence)
+    }
+
+    /// Renews the lease without waiting for the next beat. Once [`Self::renewals`] has reached what this
+    /// gives, the registry can't lose anything that it holds now without stalling this host.
+    pub fn renew_lease(&mut self) -> u64 {
+        self.membership.renew()
+    }
+
+    pub fn renewals(&self) -> u64 {
+        self.membership.renewals()
     }
 
     /// Reads the view without waiting for the next beat.
@@ -283,6 +306,7 @@ impl Host {
         if reply == RegistryReply::Failed {
             self.ask_a_peer_for_its_view();
         }
+        let was_stalled = self.stall().is_some();
         match self.membership.handle_reply(self.now, reply) {
             Some(Finding::View { me, view }) => self.adopt_view(me, view),
             Some(Finding::LeaseUntil(until)) => self.events.push_back(HostEvent::LeaseUntil(until)),
@@ -294,6 +318,10 @@ impl Host {
             Some(Finding::Mismatch(why)) => self.end_membership(HostEvent::Mismatch(why)),
             None => {}
         }
+        if !was_stalled && self.stall().is_some_and(|why| why != Stall::BehindWitness) {
+            self.announce_stall();
+        }
+        self.consult_witnesses();
     }
 
     /// Takes a frame from a connection that was made to or from this host's present membership.
@@ -473,6 +501,7 @@ impl Host {
                     | Message::Doubts(_)
                     | Message::ChangeRequest(_)
                     | Message::Settled
+                    | Message::Stalled
             ))
         );
         match is_for_host.then(|| link.incoming.pop_back()).flatten() {
@@ -489,6 +518,10 @@ impl Host {
                 self.look_out_for_change_requests();
             }
             Some((_, Message::Settled)) => self.membership.hurry(),
+            Some((_, Message::Stalled)) => {
+                self.membership.consult(self.now, from);
+                self.consult_witnesses();
+            }
             Some((_, Message::Doubts(doubts))) => {
                 // A probe carries doubts too, so answering old ones with probes would never end.
                 let new = self.reach.on_doubts(from, doubts.clone());
@@ -602,6 +635,20 @@ impl Host {
         for joiner in view.members.keys().filter(|node| !before.members.contains_key(node)) {
             self.transmit(*joiner, 0, Some(Message::Doubts(self.reach.doubts().clone())));
         }
+    }
+
+    /// The others may not have read what the registry has lost.
+    fn announce_stall(&mut self) {
+        let Some(node) = &self.node else { return };
+        let (me, view) = (node.id(), node.view().clone());
+        for peer in view.members.keys().filter(|peer| **peer != me) {
+            self.transmit(*peer, 0, Some(Message::Stalled));
+        }
+    }
+
+    fn consult_witnesses(&mut self) {
+        let addresses = self.membership.witnesses.take_consultations();
+        self.events.extend((!addresses.is_empty()).then_some(HostEvent::Consult(addresses)));
     }
 
     fn seek_members(&mut self) {

@@ -38,10 +38,12 @@ mod dense;
 mod event;
 #[cfg(test)]
 mod fixture;
+mod group_set;
 mod held_tickets;
 mod holder;
 mod host;
 mod keeper;
+mod lineage;
 mod link;
 mod mail;
 mod membership;
@@ -61,10 +63,12 @@ mod ticket_calls;
 mod view;
 pub mod wire;
 mod withdrawals;
+mod witnesses;
 
 pub use ahead::RUN;
 pub use deaths::Objection;
 pub use event::{Event, Misuse, Outcome, Purpose, Reason};
+pub use group_set::GroupSet;
 pub use holder::{Holder, LocalHold};
 pub use host::{Host, HostEvent, SentMail, Traffic};
 pub use keeper::Store;
@@ -80,6 +84,7 @@ pub use reach::Health;
 pub use settings::{Flaw, Settings};
 pub use silence::Silence;
 pub use view::{Change, Group, Member, Profile, Step, View};
+pub use witnesses::{Acquaintances, Testimony};
 
 /// A moment, as the time since any fixed origin on a clock that runs on while the host sleeps.
 pub type Time = std::time::Duration;

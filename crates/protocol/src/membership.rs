@@ -5,6 +5,7 @@
 //!
 //! What a node has seen never goes back. A read that shows anything older counts as no answer, so
 //! the node writes nothing, keeps all that it has, and goes on when the registry has caught up.
+//! The same goes for a read that is older than one of its [`Witnesses`] has seen.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -15,7 +16,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Change, ClusterId, Flaw, Health, NodeId, Profile, Settings, Silence, Time, View,
-    rejoin::Rejoin, succession::Succession,
+    rejoin::Rejoin,
+    succession::Succession,
+    witnesses::{Testimony, Witnesses},
 };
 
 /// A member's lease only ever grows, in this order.
@@ -97,15 +100,55 @@ pub enum Stall {
     /// A later view might follow from either, so only an operator can end this one.
     #[error("the registry has shown two different views with the number {0}")]
     TwoViews(u64),
+    #[error("the registry has lost what another running node has seen")]
+    BehindWitness,
+    #[error(
+        "the registry is empty, and a host of this one's last cluster does not answer (to found a \
+         new cluster instead, delete the .members file beside the socket, and start again)"
+    )]
+    Emptied,
 }
 
 /// The least that the registry must hold for a node to believe it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Seen {
     pub view: Arc<View>,
     pub leases: BTreeMap<NodeId, Lease>,
     /// The node has also been shown another view with this one's number.
     pub is_disputed: bool,
+}
+
+impl Seen {
+    /// What is wrong with a read that began after this was seen.
+    pub fn fault_in(&self, view: Option<&View>, leases: &BTreeMap<NodeId, Lease>) -> Option<Stall> {
+        fault_in_view(view, &self.view).or_else(|| fault_in_leases(view?, leases, &self.leases))
+    }
+}
+
+fn fault_in_view(view: Option<&View>, seen: &View) -> Option<Stall> {
+    let Some(view) = view else { return (seen.number > 0).then_some(Stall::OldView) };
+    if seen.number == 0 {
+        None
+    } else if view.cluster != seen.cluster {
+        Some(Stall::OtherCluster)
+    } else if view.number < seen.number {
+        Some(Stall::OldView)
+    } else if view.can_follow(seen) {
+        None
+    } else if view.number == seen.number {
+        Some(Stall::TwoViews(view.number))
+    } else {
+        Some(Stall::OtherHistory)
+    }
+}
+
+fn fault_in_leases(
+    view: &View,
+    leases: &BTreeMap<NodeId, Lease>,
+    seen: &BTreeMap<NodeId, Lease>,
+) -> Option<Stall> {
+    let is_old = |node: &&NodeId| leases.get(node) < seen.get(node);
+    view.members.keys().find(is_old).map(|node| Stall::OldLease(*node))
 }
 
 /// What a round has shown.
@@ -133,6 +176,7 @@ pub(crate) struct Membership {
     succession: Succession,
     /// As of the last view that had this host as a member. An expulsion does not end a drain.
     is_draining: bool,
+    pub witnesses: Witnesses,
     /// From the last read that was believed, with this node's own renewal since.
     leases: BTreeMap<NodeId, Lease>,
     /// The last renewal known to have been written.
@@ -156,6 +200,7 @@ impl Membership {
     pub fn new(settings: &Settings, profile: Profile, cluster: ClusterId) -> Self {
         Self {
             settings: settings.clone(),
+            witnesses: Witnesses::new(settings, profile.address.clone()),
             profile,
             view: Arc::new(View::empty(cluster, settings)),
             me: None,
@@ -191,6 +236,16 @@ impl Membership {
         self.stopped = true;
     }
 
+    /// Has the lease renewed soon, and gives a count that only a renewal which is sent from now on reaches.
+    pub fn renew(&mut self) -> u64 {
+        self.hurry();
+        self.attempted + 1
+    }
+
+    pub fn renewals(&self) -> u64 {
+        self.renewals
+    }
+
     pub fn stall(&self) -> Option<Stall> {
         self.stall
     }
@@ -219,6 +274,20 @@ impl Membership {
         }
     }
 
+    pub fn on_testimony(&mut self, address: &str, testimony: Testimony) {
+        // A node that is waiting asks again each round, so the answers must not hurry it.
+        if self.witnesses.hear(address, testimony, self.view.cluster) && self.stall.is_none() {
+            self.hurry();
+        }
+    }
+
+    /// Finds out what a member has seen, unless this node is stalled anyway.
+    pub fn consult(&mut self, now: Time, node: NodeId) {
+        if let Some(member) = self.view.members.get(&node).filter(|_| self.stall.is_none()) {
+            self.witnesses.consult(now, &member.profile.address);
+        }
+    }
+
     /// A view that came from a peer has been seen too.
     pub fn note(&mut self, view: &Arc<View>) {
         self.note_drain(view);
@@ -237,6 +306,7 @@ impl Membership {
         self.in_flight = self.planned.pop_front().or_else(|| {
             self.round_began = now;
             self.next_round = now + self.settings.renew_every();
+            self.witnesses.begin_read();
             Some(RegistryRequest::Read)
         });
         self.in_flight.clone()
@@ -246,7 +316,7 @@ impl Membership {
     pub fn handle_reply(&mut self, now: Time, reply: RegistryReply) -> Option<Finding> {
         match (self.in_flight.take()?, reply) {
             (RegistryRequest::Read, RegistryReply::Read { view, leases }) => {
-                if let Some(doubt) = self.find_fault(view.as_ref(), &leases) {
+                if let Some(doubt) = self.find_fault(now, view.as_deref(), &leases) {
                     self.disbelieve(now, doubt);
                     return None;
                 }
@@ -300,30 +370,26 @@ impl Membership {
         }
     }
 
-    /// Compares a read with what this node has seen.
+    /// Compares a read with what this node has seen, and then with what others have.
     fn find_fault(
-        &self,
-        view: Option<&Arc<View>>,
+        &mut self,
+        now: Time,
+        view: Option<&View>,
         leases: &BTreeMap<NodeId, Lease>,
     ) -> Option<Stall> {
-        let seen = &self.view;
-        let Some(view) = view else { return (seen.number > 0).then_some(Stall::OldView) };
-        let is_old = |node: &&NodeId| leases.get(node) < self.leases.get(node);
-        if seen.number == 0 {
-            None
-        } else if view.cluster != seen.cluster {
-            Some(Stall::OtherCluster)
-        } else if view.number < seen.number {
-            Some(Stall::OldView)
-        } else if view.number == seen.number && view != seen {
-            Some(Stall::TwoViews(view.number))
-        } else if !view.can_follow(seen) {
-            Some(Stall::OtherHistory)
-        } else if self.awaited_lease().is_some_and(|(me, lease)| leases.get(&me) != Some(&lease)) {
-            self.stall
-        } else {
-            view.members.keys().find(is_old).map(|node| Stall::OldLease(*node))
-        }
+        let own = fault_in_view(view, &self.view).or_else(|| {
+            let view = view.filter(|_| self.view.number > 0)?;
+            let awaits_operator =
+                self.awaited_lease().is_some_and(|(me, lease)| leases.get(&me) != Some(&lease));
+            // Once the registry has gone back, no view gets the benefit of the doubt.
+            let is_unproven = self.stall.is_some_and(|why| why != Stall::BehindWitness)
+                && view.descends_from(&self.view).is_none();
+            match awaits_operator || is_unproven {
+                true => self.stall,
+                false => fault_in_leases(view, leases, &self.leases),
+            }
+        });
+        own.or_else(|| self.witnesses.object_to(now, view, leases).then_some(Stall::BehindWitness))
     }
 
     fn is_disputed(&self) -> bool {
@@ -336,6 +402,9 @@ impl Membership {
     }
 
     fn disbelieve(&mut self, now: Time, doubt: Stall) {
+        if doubt == Stall::BehindWitness {
+            self.succession.forget_old_view();
+        }
         let before = self.doubt.replace(doubt);
         let is_certain = before == Some(doubt) || matches!(doubt, Stall::TwoViews(_));
         if is_certain && !self.is_disputed() {
@@ -409,8 +478,13 @@ impl Membership {
                 .for_each(|c| self.propose(vec![c]));
             return Some(Finding::Stranded);
         }
-        let drain = self.is_draining.then(|| Change::Drain(self.view.next_joiner()));
-        self.propose([Change::Join(self.profile.clone())].into_iter().chain(drain).collect());
+        let have_spoken = self.witnesses.have_spoken(now, &self.view, &self.leases);
+        if self.view.number == 0 && self.witnesses.consult_former(now) {
+            self.stall = self.witnesses.has_waited_long(now).then_some(Stall::Emptied);
+        } else if have_spoken {
+            let drain = self.is_draining.then(|| Change::Drain(self.view.next_joiner()));
+            self.propose([Change::Join(self.profile.clone())].into_iter().chain(drain).collect());
+        }
         None
     }
 
@@ -425,6 +499,11 @@ impl Membership {
         self.silence.observe(now, peers.clone());
         let stillness = self.stillness.get_or_insert_with(|| Silence::brief(&self.settings));
         stillness.observe(now, peers.chain(self.view.absent.keys().map(counter)));
+        // One that is stalled renews nothing, and knows better than to be expelled.
+        self.witnesses.dismiss(now);
+        for (node, _) in self.silence.silent().collect::<Vec<_>>() {
+            self.consult(now, node);
+        }
     }
 
     /// Plans to mark the leases of those that are overdue, and to revoke those of the stranded.

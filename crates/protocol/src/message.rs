@@ -143,6 +143,8 @@ pub enum Message {
     ChangeRequest(Vec<Change>),
     /// For the host: the latest view leaves nothing of its request.
     Settled,
+    /// The sender has stopped believing the registry, so the receiver should consult it.
+    Stalled,
 }
 
 impl Message {

@@ -21,6 +21,13 @@ pub(crate) enum Succession {
 }
 
 impl Succession {
+    /// The first view has turned out to be an old one, which may not show the real predecessor.
+    pub fn forget_old_view(&mut self) {
+        if let Self::Follows(_) = self {
+            *self = Self::Unknown;
+        }
+    }
+
     /// Takes each view that this process is about to join.
     pub fn is_replaced(
         &mut self,

@@ -14,7 +14,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, GroupId, NodeId, Settings, ValueId, placement};
+use crate::{ClusterId, GroupId, GroupSet, NodeId, Settings, ValueId, lineage::Lineage, placement};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct View {
@@ -31,9 +31,10 @@ pub struct View {
     pub absent: BTreeMap<NodeId, Profile>,
     pub groups: BTreeMap<GroupId, Group>,
     /// Groups whose keepers all died. Any other that is gone was retired, because it was empty.
-    pub lost: BTreeSet<GroupId>,
+    pub lost: GroupSet,
     next_node: u32,
     next_group: u32,
+    lineage: Lineage,
 }
 
 /// What a node says of itself when it joins.
@@ -145,9 +146,10 @@ impl View {
             members: BTreeMap::new(),
             absent: BTreeMap::new(),
             groups: BTreeMap::new(),
-            lost: BTreeSet::new(),
+            lost: GroupSet::default(),
             next_node: 1,
             next_group: 1,
+            lineage: Lineage::default(),
         }
     }
 
@@ -188,8 +190,20 @@ impl View {
         self.knows_node(node) && !self.members.contains_key(&node)
     }
 
-    /// False if the two are plainly of different histories: an id is never given out twice.
+    /// Whether this is that view, or came from it. Absent if that one is too old to tell.
+    pub fn descends_from(&self, earlier: &View) -> Option<bool> {
+        match self.number.checked_sub(earlier.number) {
+            None | Some(0) => Some(self == earlier),
+            Some(later_by) => self.lineage.has(earlier, later_by - 1),
+        }
+    }
+
+    /// The same, but one that is too old to tell passes unless an id has been given out twice.
     pub fn can_follow(&self, earlier: &View) -> bool {
+        self.descends_from(earlier).unwrap_or_else(|| self.keeps_ids_of(earlier))
+    }
+
+    fn keeps_ids_of(&self, earlier: &View) -> bool {
         let is_same = |(node, member): (&NodeId, &Member)| match earlier.members.get(node) {
             Some(before) => before.profile == member.profile,
             None => !earlier.knows_node(*node),
@@ -229,6 +243,7 @@ impl View {
     pub fn after(&self, changes: impl IntoIterator<Item = Change>) -> View {
         let mut next = self.clone();
         next.number += 1;
+        next.lineage = self.lineage.continued_by(self);
         let (steps, others): (Vec<_>, Vec<_>) =
             changes.into_iter().partition(|change| matches!(change, Change::Step { .. }));
         others.into_iter().chain(steps).for_each(|change| next.apply(change));

@@ -313,3 +313,20 @@ fn a_step_from_a_later_view_is_void_although_its_epoch_matches() {
         assert_eq!(view.after([death.clone(), early]), view.after([death.clone()]));
     }
 }
+
+#[test]
+fn restarting_every_host_adds_little_to_the_view() {
+    const HOSTS: usize = 12;
+    let restarted = |view: View, round: usize| {
+        let new =
+            |host| Profile { address: profile(host).address, ..profile(round * HOSTS + host) };
+        let view = view.after((0..HOSTS).map(|host| Change::Join(new(host))));
+        let members = Vec::from_iter(view.members.keys().copied());
+        let pairs = members.iter().flat_map(|a| members.iter().map(|b| vec![*a, *b]));
+        view.after(pairs.filter(|pair| pair[0] != pair[1]).map(Change::OpenAimed))
+    };
+    let view = (0..50).fold(View::empty(ClusterId(1), &Settings::default()), restarted);
+    assert!(view.lost.len() > 49 * HOSTS * (HOSTS - 1));
+    let bytes = postcard::to_stdvec(&view.lost).unwrap().len();
+    assert!(bytes < 50 * 2 * HOSTS, "the lost groups take {bytes} bytes");
+}

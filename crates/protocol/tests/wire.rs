@@ -125,6 +125,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::Unexpect(value(n)),
         Message::ChangeRequest(vec![Change::Step { group, epoch: n, step: Step::Retire }]),
         Message::Settled,
+        Message::Stalled,
         Message::Doubts(list.iter().map(|n| NodeId(*n as u32)).collect()),
     ];
     messages.get(kind % (messages.len() + 1)).cloned()

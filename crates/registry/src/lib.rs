@@ -50,10 +50,17 @@ pub enum Error {
 #[derive(Clone, Debug)]
 pub struct Registry(Arc<dyn Backend>);
 
+type Page = (Vec<(String, Vec<u8>)>, bool);
+
 trait Backend: fmt::Debug + Send + Sync {
     fn get(&self, key: Key) -> Result<Option<Vec<u8>>, Error>;
     fn list(&self, folder: &str) -> Result<Vec<(String, Vec<u8>)>, Error>;
     fn swap(&self, key: Key, expected: Option<&[u8]>, new: Option<&[u8]>) -> Result<bool, Error>;
+
+    /// The first entries of the list, or the next after this name, and whether there are more.
+    fn page(&self, folder: &str, _after: Option<&str>) -> Result<Page, Error> {
+        Ok((self.list(folder)?, false))
+    }
 
     /// What keeps these keys apart from others in the same place.
     fn prefix(&self) -> &str {

@@ -9,7 +9,7 @@
 
 use aws_lc_rs::hmac;
 
-use crate::{Error, Key, Registry};
+use crate::{Error, Key, Registry, check_word};
 
 const SEAL_BYTES: usize = 32;
 
@@ -45,6 +45,45 @@ impl Sealed {
             self.verify(&format!("{folder}/{name}"), &record).map(|contents| (name, contents))
         };
         self.registry.list(folder)?.into_iter().map(verify).collect()
+    }
+
+    /// For a folder of any size. Each page is verified before the next is read, so only records that
+    /// were made with the secret can take up memory.
+    pub fn list_in_pages(&self, folder: &str) -> Result<Vec<(String, Vec<u8>)>, Error> {
+        let mut found = Vec::new();
+        self.visit_in_pages(folder, |name, record| {
+            let contents = self.verify(&format!("{folder}/{name}"), record)?;
+            found.push((name.to_owned(), contents));
+            Ok(())
+        })?;
+        Ok(found)
+    }
+
+    /// Like [`Self::remove_forgeries_in`], for a folder of any size.
+    pub fn remove_forgeries_in_pages(&self, folder: &str) -> Result<usize, Error> {
+        let mut removed = 0;
+        self.visit_in_pages(folder, |name, record| {
+            removed += self.remove_if_forged(Key { folder: Some(folder), name }, record)?;
+            Ok(())
+        })?;
+        Ok(removed)
+    }
+
+    fn visit_in_pages(
+        &self,
+        folder: &str,
+        mut visit: impl FnMut(&str, &[u8]) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        check_word(folder)?;
+        let mut after = None;
+        loop {
+            let (mut page, has_more) = self.registry.0.page(folder, after.as_deref())?;
+            page.iter().try_for_each(|(name, record)| visit(name, record))?;
+            match page.pop().filter(|_| has_more) {
+                Some((last, _)) => after = Some(last),
+                None => return Ok(()),
+            }
+        }
     }
 
     /// A forgery equals no `expected`, so it stays until `moorings restore` removes it.

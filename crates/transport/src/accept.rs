@@ -110,6 +110,9 @@ async fn admit(
         Purpose::Question => {
             tokio::spawn(question::answer(shared, session.into_channel()));
         }
+        Purpose::Consult => {
+            tokio::spawn(question::testify(shared, session.into_channel()));
+        }
         Purpose::Probe => {}
         Purpose::ProbeOf(member) => {
             tokio::spawn(path::probe_for_caller(

@@ -57,6 +57,8 @@ pub enum Purpose {
         to: NodeId,
         is_link: bool,
     },
+    /// Asks what the node has seen of the registry, whoever it is and whether or not it is a member.
+    Consult,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -253,7 +255,10 @@ pub async fn accept(
         }
         session.flush().await?;
         let greeting: Greeting = session.receive().await?;
-        let membership = shared.membership();
+        let membership = match greeting.purpose {
+            Purpose::Consult => Some(Arc::new(Membership::new(greeting.cluster, greeting.to))),
+            _ => shared.membership(),
+        };
         let verdict = match &membership {
             Some(here) if here.cluster != greeting.cluster => Verdict::WrongCluster,
             _ if greeting.encrypts_values != shared.encrypts_values => Verdict::WrongEncryption,

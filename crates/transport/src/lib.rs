@@ -65,7 +65,7 @@ pub use crate::{
     link::LinkStream,
     pace::{Stopwatch, paces::Pace},
     pull::{Pull, PullId},
-    question::Answerer,
+    question::{Answerer, Consulted},
 };
 
 pub struct Config {
@@ -120,6 +120,12 @@ pub enum Event {
     Question {
         question: Vec<u8>,
         answer: Answerer,
+    },
+    /// Some node is consulting this one.
+    Testify(Answerer),
+    Consulted {
+        address: String,
+        outcome: Consulted,
     },
 }
 
@@ -374,6 +380,15 @@ impl Transport {
             if path::could_reach(&shared, &nobody, &peer, thirds).await {
                 (shared.on_event)(Event::Reached { peer: peer.node });
             }
+        });
+    }
+
+    /// Asks whichever node listens there to testify. It leads to one [`Event::Consulted`].
+    pub fn consult(&self, address: String) {
+        let shared = self.shared.clone();
+        self.shared.long_runtime.spawn(async move {
+            let outcome = question::consult(&shared, address.clone()).await;
+            (shared.on_event)(Event::Consulted { address, outcome });
         });
     }
 

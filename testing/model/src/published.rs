@@ -8,7 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use moorings_protocol::{
     Change, ClusterId, Flaw, GroupId, Handle, NodeId, Reason, Settings, TicketId, ValueId, View,
     WorkerId,
-    published::{Action, Failure, KeepersTask, Label, Proposal, Record, Reply, Transaction},
+    published::{
+        Action, Failure, KeepersTask, Kept, Label, Proposal, PublishedTicket, Record, Reply,
+        Transaction,
+    },
 };
 
 use crate::{Model, Violation, profile, settings, shared::Shared};
@@ -86,6 +89,7 @@ impl Published {
         let settings = settings(flaw);
         let joins = (0..=wishes.len()).map(|number| Change::Join(profile(number)));
         let view = View::empty(ClusterId(1), &settings).after(joins);
+        assert!(view.knows_group(GroupId(2)), "a restore trusts a record of later groups");
         let mut model = Self {
             settings,
             view: Shared::new(view),
@@ -186,13 +190,13 @@ impl Published {
     fn restore(&mut self) -> Result<(), Violation> {
         let entries = self.entries();
         let was_sound = !std::mem::replace(&mut self.was_restored, true);
-        if was_sound && self.record.restored(&entries, &self.view) != self.record {
+        if was_sound && self.record.restored(&entries, &self.view, &[].into()) != self.record {
             return Err("a restore would change a sound record".into());
         }
         let is_saving =
             |r: &&Runner| matches!(r.action, Some(Action::Keepers(KeepersTask::Save { .. })));
         self.saved_across.extend(self.runners.iter().filter(is_saving).map(|r| r.transaction.id()));
-        self.record = Record::default().restored(&entries, &self.view);
+        self.record = Record::default().restored(&entries, &self.view, &[].into());
         let current = self.record.current().map(|edition| edition.ticket.id);
         while let Some(id) = self.committed.pop_if(|id| Some(*id) != current) {
             let is_told = |r: &Runner| r.transaction.id() == id && r.wish.is_some() && is_ok(r);
@@ -203,8 +207,12 @@ impl Published {
         Ok(())
     }
 
-    fn entries(&self) -> Vec<(ValueId, TicketId, Label)> {
-        self.kept.iter().map(|(&(value, id), label)| (value, id, label.clone())).collect()
+    fn entries(&self) -> Vec<Kept> {
+        let part = |(&(value, id), label): (&(ValueId, TicketId), &Label)| Kept {
+            ticket: PublishedTicket { id, groups: [value.group()].into() },
+            label: label.clone(),
+        };
+        self.kept.iter().map(part).collect()
     }
 }
 
@@ -333,7 +341,7 @@ impl Model for Published {
                 self.restore()?;
             }
             NameStep::RestoreAgain => {
-                self.record = self.record.restored(&self.entries(), &self.view);
+                self.record = self.record.restored(&self.entries(), &self.view, &[].into());
                 self.was_restored = false;
             }
         }

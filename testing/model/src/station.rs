@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use moorings_protocol::{
     ClusterId, Event, Host, HostEvent, Lease, Mismatch, Node, NodeId, Profile, RegistryReply,
-    RegistryRequest, Settings, Time, View,
+    RegistryRequest, Settings, Testimony, Time, View,
 };
 
 use crate::profile;
@@ -60,6 +60,8 @@ pub struct Station {
     pub expulsions: u32,
     /// Once it has been expelled, it reaches no member.
     pub is_stranded: bool,
+    /// The addresses that it waits to hear from. With `None`, it finds nobody at any of them.
+    pub consulting: Option<Vec<String>>,
     pub mismatch: Option<Mismatch>,
     /// What its node has said, oldest first.
     pub events: Vec<Event>,
@@ -79,6 +81,7 @@ impl Station {
             lease_until: Time::ZERO,
             expulsions: 0,
             is_stranded: false,
+            consulting: None,
             mismatch: None,
             events: Vec::new(),
             now: Time::ZERO,
@@ -140,6 +143,10 @@ impl Station {
                 }
                 HostEvent::Seek(..) if self.is_stranded => {}
                 HostEvent::Seek(_, all) => all.into_iter().for_each(|n| self.host.on_reached(n)),
+                HostEvent::Consult(all) => match &mut self.consulting {
+                    Some(consulting) => consulting.extend(all),
+                    None => all.iter().for_each(|a| self.host.on_testimony(a, Testimony::Nobody)),
+                },
                 HostEvent::Mismatch(why) => {
                     (self.lease_until, self.mismatch) = (Time::ZERO, Some(why))
                 }

@@ -2,8 +2,8 @@
 
 use std::{io, mem::replace, sync::mpsc, time::Duration};
 
-use moorings_protocol::{Change, Node, NodeId, RegistryReply};
-use moorings_transport::{self as transport};
+use moorings_protocol::{Change, Node, NodeId, RegistryReply, Testimony};
+use moorings_transport::{self as transport, Consulted};
 use tracing::warn;
 
 use super::{Dispatcher, steps::Step};
@@ -92,6 +92,19 @@ impl Dispatcher {
                 self.links.on_new_path(peer, &self.host, self.now)
             }
             transport::Event::Reached { peer } => self.host.on_reached(peer),
+            transport::Event::Testify(answer) => {
+                answer.send(postcard::to_stdvec(&self.host.seen()).expect("a view is plain data"));
+            }
+            transport::Event::Consulted { address, outcome } => {
+                let testimony = match outcome {
+                    Consulted::Answer(bytes) => {
+                        postcard::from_bytes(&bytes).map_or(Testimony::Silent, Testimony::Seen)
+                    }
+                    Consulted::Nobody => Testimony::Nobody,
+                    Consulted::Silent => Testimony::Silent,
+                };
+                self.host.on_testimony(&address, testimony);
+            }
             transport::Event::Pulled { pull, blob } => {
                 if let Some(value) = self.copies.value_of(pull) {
                     self.copies.on_pulled(value, blob, &mut self.host);
@@ -124,6 +137,7 @@ impl Dispatcher {
         let stalled = self.host.stall();
         self.host.handle_registry(reply);
         registry::log_stall(stalled, self.host.stall());
+        self.publish(|names, means| names.on_registry_reply(means));
         let silent: Vec<NodeId> = self.host.silent_peers().map(|(node, _)| node).collect();
         let Some(node) = self.host.node_mut() else { return };
         let advice = report::advice_when_outnumbered(silent.len(), node.view().members.len());

@@ -24,6 +24,7 @@ use tracing::warn;
 use self::steps::Step;
 use crate::{
     Config,
+    acquaintances::AddressBook,
     call_handler::CallHandler,
     calls::Calls,
     copies::Copies,
@@ -56,6 +57,7 @@ pub struct Dispatcher {
     host: Host,
     transport: Arc<Transport>,
     registry: mpsc::Sender<RegistryRequest>,
+    address_book: AddressBook,
     links: Links,
     workers: Workers,
     calls: Calls,
@@ -88,14 +90,17 @@ pub struct Dispatcher {
 impl Dispatcher {
     pub fn new(
         config: &Config,
-        host: Host,
+        mut host: Host,
         copies: Copies,
         transport: Arc<Transport>,
         registry: mpsc::Sender<RegistryRequest>,
         (names, publications): (Names, Publications),
         poller: Poller,
     ) -> io::Result<Self> {
+        let (address_book, former) = AddressBook::open(config)?;
+        former.into_iter().for_each(|former| host.recall(former));
         Ok(Self {
+            address_book,
             links: Links::new(transport.clone(), poller.clone()),
             workers: Workers::new(&config.settings, config.memory_bytes, poller)?,
             calls: Calls::new(config.settings.expel_after),

@@ -1,9 +1,11 @@
 //! Carries out calls about published names, and sweeps up after nodes that could not finish theirs.
 //!
 //! Invariant: each job awaits exactly one reply, from the registry's threads or from the protocol, or else
-//! is put off in [`Lingering`]. A transaction runs to its end whatever becomes of its caller, unless this node's membership ends first.
+//! awaits a renewal of the lease, or is put off in [`Lingering`].
+//! A transaction runs to its end whatever becomes of its caller, unless this node's membership ends first.
 
 mod lingering;
+mod mending;
 mod stored;
 
 use std::{
@@ -19,10 +21,13 @@ use moorings_protocol::{
     published::{Action, Proposal, Reply, Transaction},
 };
 
-pub use self::stored::{Finding, editions, restore};
 use self::{
     lingering::Lingering,
     stored::{Question, Readers},
+};
+pub use self::{
+    mending::{Page, restore},
+    stored::{FOLDER, Finding, editions},
 };
 use crate::{
     calls::{CallKey, TIME_TO_RECOVER},
@@ -47,6 +52,9 @@ pub struct Publications {
     readers: Readers,
     lingering: Lingering,
     jobs: BTreeMap<u64, Job>,
+    /// Jobs that have committed, each after the renewal that it awaits. Only a lease shows that the
+    /// registry has gone back, so one must be written between a commit and its confirmation.
+    awaiting_renewal: BTreeSet<(u64, u64)>,
     last_job: u64,
     next_sweep: Time,
     /// What the last sweep found committed. What the next finds too has been held up.
@@ -88,6 +96,7 @@ impl Publications {
             inbox,
             lingering: Lingering::default(),
             jobs: BTreeMap::new(),
+            awaiting_renewal: BTreeSet::new(),
             last_job: 0,
             next_sweep: Time::ZERO,
             lately_committed: BTreeSet::new(),
@@ -166,6 +175,14 @@ impl Publications {
     /// This node's membership has ended, so others will sweep up after it.
     pub fn forget_all(&mut self) {
         self.jobs.clear();
+        self.awaiting_renewal.clear();
+    }
+
+    pub fn on_registry_reply(&mut self, means: &mut Means) {
+        let later = self.awaiting_renewal.split_off(&(means.host.renewals() + 1, 0));
+        for (_, number) in std::mem::replace(&mut self.awaiting_renewal, later) {
+            self.ask_next(number, means);
+        }
     }
 
     pub fn on_keepers(&mut self, call: CallId, result: Result<(), Reason>, means: &mut Means) {
@@ -202,8 +219,8 @@ impl Publications {
 
     fn begin(&mut self, work: Work, caller: Option<(Caller, Time)>, means: &mut Means) {
         self.last_job += 1;
-        if matches!(work, Work::Sweep) {
-            self.readers.ask(self.last_job, Question::Unfinished, means.host);
+        if let (Work::Sweep, Some(node)) = (&work, means.host.node()) {
+            self.readers.ask(self.last_job, Question::Unfinished(node.view().clone()), means.host);
             self.jobs.insert(self.last_job, Job { work, caller, trouble: None });
         } else {
             self.jobs.insert(self.last_job, Job { work, caller, trouble: None });
@@ -212,11 +229,16 @@ impl Publications {
     }
 
     fn advance(&mut self, number: u64, means: &mut Means) {
-        if let Some(Work::Change(name, transaction)) = self.jobs.get(&number).map(|job| &job.work)
-            && transaction.is_about_to_end_a_ticket()
-            && self.lingering.put_off(number, name, means.now)
-        {
-            return;
+        if let Some(Work::Change(name, transaction)) = self.jobs.get(&number).map(|job| &job.work) {
+            if transaction.is_about_to_confirm() {
+                self.awaiting_renewal.insert((means.host.renew_lease(), number));
+                return;
+            }
+            if transaction.is_about_to_end_a_ticket()
+                && self.lingering.put_off(number, name, means.now)
+            {
+                return;
+            }
         }
         self.ask_next(number, means);
     }
@@ -229,6 +251,9 @@ impl Publications {
         let question = match (&job.work, &job.caller) {
             (Work::Change(name, transaction), _) => match transaction.action(node.view().number) {
                 Some(Action::Keepers(task)) => return node.ask_keepers(CallId(number), name, task),
+                Some(Action::Read) if transaction.is_about_to_unpublish() => {
+                    Some(Question::ReadToUnpublish(name.clone()))
+                }
                 Some(Action::Read) => Some(Question::Read(name.clone())),
                 Some(Action::Swap { from, to }) => Some(Question::Swap(name.clone(), from, to)),
                 Some(Action::CheckName(name, worker)) => Some(Question::HasName(name, worker)),
@@ -244,19 +269,18 @@ impl Publications {
         }
     }
 
-    fn sweep(&mut self, records: stored::Named, means: &mut Means) {
-        let Some(view) = means.host.node().map(|node| node.view().clone()) else { return };
+    fn sweep(&mut self, records: Vec<stored::Unfinished>, means: &mut Means) {
         let mut in_hand: BTreeSet<(String, TicketId)> = (self.jobs.values())
             .filter_map(|job| match &job.work {
                 Work::Change(name, transaction) => Some((name.clone(), transaction.id())),
                 _ => None,
             })
             .collect();
-        let committed = records.iter().flat_map(|(_, record)| record.committed()).collect();
+        let committed = records.iter().flat_map(|(_, record, _)| record.committed()).collect();
         let seen_before = std::mem::replace(&mut self.lately_committed, committed);
-        for (name, record) in records {
+        for (name, record, orphans) in records {
             let held_up = record.committed().filter(|id| seen_before.contains(id));
-            for id in record.orphans(&view).chain(held_up) {
+            for id in orphans.into_iter().chain(held_up) {
                 if in_hand.insert((name.clone(), id)) {
                     let transaction = Box::new(Transaction::sweep(id, &self.settings));
                     self.begin(Work::Change(name.clone(), transaction), None, means);

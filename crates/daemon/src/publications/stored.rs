@@ -4,9 +4,9 @@
 //!
 //! Invariant: nothing that is read counts unless this node's lease, read after it, is as high as the
 //! node has seen. So a registry that was emptied gives no answer, and never says that a name is unknown.
+//! Nor does one that was restored without some keepers, until they have been heard: see [`super::mending`].
 
 use std::{
-    collections::BTreeMap,
     io,
     sync::{Arc, Mutex, mpsc},
     thread,
@@ -15,17 +15,18 @@ use std::{
 
 use moorings_ipc::Outcome;
 use moorings_protocol::{
-    Host, Lease, NodeId, TicketId, ValueId, View, WorkerId,
-    published::{Edition, Label, Record, Reply},
+    Host, Lease, NodeId, TicketId, View, WorkerId,
+    published::{Edition, Record, Reply},
 };
 
+use super::mending;
 use crate::{
     inbox::{Inbox, Input},
     names,
     registry::{self, Records, Result},
 };
 
-const FOLDER: &str = "published";
+pub const FOLDER: &str = "published";
 
 /// Each call blocks for a round trip or two, and a host has a few dozen workers.
 const THREADS: usize = 4;
@@ -35,22 +36,29 @@ const PAUSE_AFTER_A_FAILURE: Duration = Duration::from_millis(50);
 
 const BEHIND: &str = "the registry has lost what it held; run `moorings restore`";
 
+const UNSETTLED: &str = "the registry was restored while some hosts were away, and only they may know \
+    of a name; bring back the absent keepers that `moorings status` lists, or `moorings expel --dead` them";
+
 pub type Named = Vec<(String, Record)>;
+
+pub type Unfinished = (String, Record, Vec<TicketId>);
 
 pub enum Question {
     Read(String),
+    /// A name that was unpublished while the names are unsettled might come back.
+    ReadToUnpublish(String),
     Swap(String, Record, Record),
     HasName(String, WorkerId),
     LookUp(String),
     List(String),
-    Unfinished,
+    Unfinished(Arc<View>),
 }
 
 pub enum Finding {
     Reply(Reply),
     Outcome(Outcome),
-    /// The records with attempts that may need a sweep.
-    Unfinished(Named),
+    /// The records with attempts that may need a sweep, each with its orphans that are safe to finish.
+    Unfinished(Vec<Unfinished>),
 }
 
 /// A job's number, its question, and the lease that must be there. A stalled node has none.
@@ -67,7 +75,12 @@ impl Readers {
             let next = move || pending.lock().expect("a panic ends the node").recv().ok();
             thread::Builder::new().name("published".into()).spawn(move || {
                 while let Some((job, question, lease)) = next() {
-                    let reader = lease.map(|(me, lease)| Reader { records: &records, me, lease });
+                    let reader = lease.map(|(me, lease)| Reader {
+                        records: &records,
+                        inbox: &inbox,
+                        me,
+                        lease,
+                    });
                     let finding = reader.map_or(Err(BEHIND.into()), |r| r.answer(question));
                     if finding.is_err() {
                         thread::sleep(PAUSE_AFTER_A_FAILURE);
@@ -81,14 +94,21 @@ impl Readers {
 
     /// Leads to one [`Input::Published`].
     pub fn ask(&self, job: u64, question: Question, host: &Host) {
-        let me = host.node().map(|node| node.id()).filter(|_| host.stall().is_none());
-        let lease = me.map(|me| (me, host.seen().leases.get(&me).copied()));
+        let leases = host.seen().leases;
+        // What is published after a restore must be of a later view than anything that the hosts
+        // which it left out may have.
+        let is_due_to_change = |view: &View| {
+            view.members.keys().any(|node| leases.get(node) == Some(&Lease::Expelled))
+        };
+        let node = host.node().filter(|n| host.stall().is_none() && !is_due_to_change(n.view()));
+        let lease = node.map(|node| (node.id(), leases.get(&node.id()).copied()));
         _ = self.0.send((job, question, lease));
     }
 }
 
 struct Reader<'a> {
     records: &'a Records,
+    inbox: &'a Inbox,
     me: NodeId,
     lease: Option<Lease>,
 }
@@ -106,17 +126,28 @@ impl Reader<'_> {
                 }));
             }
             Question::Read(name) => Finding::Reply(Reply::Record(get(self.records, &name)?)),
+            Question::ReadToUnpublish(name) => {
+                self.check_settled()?;
+                return self.answer(Question::Read(name));
+            }
             // The commit follows at once, and fails by itself if the registry has gone back.
             Question::HasName(name, worker) if self.has_name(&name, worker)? => {
                 return Ok(Finding::Reply(Reply::HasName(true)));
             }
             Question::HasName(..) => Finding::Reply(Reply::HasName(false)),
             Question::LookUp(name) => {
-                let record = self.fenced(&name, get(self.records, &name)?)?;
+                let read = || self.fenced(&name, get(self.records, &name)?);
+                let mut record = read()?;
+                if record.current().is_none() {
+                    // Only a record that is read after the names were settled shows that there is none.
+                    self.check_settled()?;
+                    record = read()?;
+                }
                 let found = record.current().map(|edition| (edition.ticket.id, edition.body));
                 Finding::Outcome(Outcome::Published(found))
             }
             Question::List(prefix) => {
+                self.check_settled()?;
                 let mut names = Vec::new();
                 for (name, record) in list(self.records)? {
                     if name.starts_with(&prefix) && self.fenced(&name, record)?.current().is_some()
@@ -126,9 +157,9 @@ impl Reader<'_> {
                 }
                 Finding::Outcome(Outcome::Names(names))
             }
-            Question::Unfinished => {
-                let records = list(self.records)?.into_iter();
-                Finding::Unfinished(records.filter(|(_, record)| record.has_attempts()).collect())
+            Question::Unfinished(view) => {
+                self.check_lease()?;
+                Finding::Unfinished(mending::prepare_sweep(self.records, self.inbox, &view)?)
             }
         };
         self.check_lease().map(|()| finding)
@@ -141,6 +172,10 @@ impl Reader<'_> {
             _ if found < self.lease => Err(BEHIND.into()),
             _ => Ok(()),
         }
+    }
+
+    fn check_settled(&self) -> Result<()> {
+        if mending::unsettled(self.records)?.is_empty() { Ok(()) } else { Err(UNSETTLED.into()) }
     }
 
     fn has_name(&self, name: &str, worker: WorkerId) -> Result<bool> {
@@ -168,44 +203,22 @@ impl Reader<'_> {
     }
 }
 
-/// Brings the records into line with what the keepers have, and says how many it wrote and how many
-/// forgeries it removed. `ask_keepers` must come after the records are read, as [`Record::restored`] says.
-pub fn restore(
-    records: &Records,
-    view: &View,
-    ask_keepers: impl FnOnce() -> Result<Vec<(ValueId, TicketId, Label)>>,
-) -> Result<(usize, usize)> {
-    let removed = records.of_this_cluster().remove_forgeries_in(FOLDER)?;
-    let found = list(records)?.into_iter().map(|(name, record)| (name, (record, Vec::new())));
-    let mut names: BTreeMap<_, _> = found.collect();
-    for entry in ask_keepers()? {
-        names.entry(entry.2.name.clone()).or_default().1.push(entry);
-    }
-    let mut written = 0;
-    for (name, (found, entries)) in names {
-        let restored = found.restored(&entries, view);
-        // Only a node that finds the registry sound can have changed it since.
-        written += usize::from(restored != found && swap(records, &name, &found, &restored)?);
-    }
-    Ok((written, removed))
-}
-
 /// What each name means now, for operators.
 pub fn editions(records: &Records) -> Result<Vec<(String, Edition)>> {
     let all = list(records)?.into_iter();
     Ok(all.filter_map(|(name, record)| Some((name, record.current()?.clone()))).collect())
 }
 
-fn get(records: &Records, name: &str) -> Result<Record> {
+pub fn get(records: &Records, name: &str) -> Result<Record> {
     Ok(registry::get(records.of_this_cluster(), &format!("{FOLDER}/{name}"))?.unwrap_or_default())
 }
 
-fn swap(records: &Records, name: &str, from: &Record, to: &Record) -> Result<bool> {
+pub fn swap(records: &Records, name: &str, from: &Record, to: &Record) -> Result<bool> {
     let [from, to] = [from, to].map(|record| Some(record).filter(|record| !record.is_absent()));
     registry::swap(records.of_this_cluster(), &format!("{FOLDER}/{name}"), from, to)
 }
 
-fn list(records: &Records) -> Result<Named> {
-    let found = records.of_this_cluster().list(FOLDER)?.into_iter();
+pub fn list(records: &Records) -> Result<Named> {
+    let found = records.of_this_cluster().list_in_pages(FOLDER)?.into_iter();
     found.map(|(name, bytes)| Ok((name, registry::decode(&bytes)?))).collect()
 }

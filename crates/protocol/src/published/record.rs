@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{GroupId, Handle, NodeId, TicketId, ValueId, View, WorkerId};
+use crate::{GroupId, Handle, NodeId, TicketId, View, WorkerId};
 
 /// More changes than a record has between two commits, so a restored one repeats none that was lost.
 const LEAP: u64 = 1 << 16;
@@ -49,6 +49,14 @@ pub struct Label {
     pub name: String,
     /// With the body, once the ticket has become current. A registry is restored from these.
     pub confirmed: Option<Edition>,
+}
+
+/// What one keeper has of a ticket.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Kept {
+    /// With only the groups in which it has entries.
+    pub ticket: PublishedTicket,
+    pub label: Label,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -111,34 +119,62 @@ impl Record {
         self.with(id, Attempt::Void { discard: ticket.clone() })
     }
 
-    /// What the record should be, given every entry that the members' keepers have for the name. That
-    /// is this one, if it was read before they were asked and the registry has lost nothing.
-    pub fn restored(&self, entries: &[(ValueId, TicketId, Label)], view: &View) -> Self {
-        let mut kept: BTreeMap<TicketId, BTreeSet<GroupId>> = BTreeMap::new();
-        for (value, id, _) in entries {
-            kept.entry(*id).or_default().insert(value.group());
+    /// The ticket of an attempt that, by this record, never became current.
+    pub fn uncommitted(&self, id: TicketId) -> Option<&PublishedTicket> {
+        match self.attempt(id)? {
+            Attempt::Intent { ticket, .. } | Attempt::Void { discard: ticket } => {
+                ticket.as_ref().filter(|ticket| ticket.id == id)
+            }
+            Attempt::Committed { .. } => None,
         }
-        let is_discard = |id| self.attempts.values().flat_map(Attempt::discard).any(|t| t.id == id);
-        let confirmed = entries.iter().filter_map(|(.., label)| label.confirmed.as_ref());
+    }
+
+    /// With the commit that an old record does not show, and that the edition's keepers know of.
+    /// Absent if the name has moved on since.
+    pub fn recommitting(&self, edition: &Edition) -> Option<Self> {
+        let discard = self.current.clone().map(|edition| edition.ticket);
+        let next = self.with(edition.ticket.id, Attempt::Committed { discard });
+        let revision = next.revision.max(edition.revision) + LEAP;
+        let is_newer = self.current().is_none_or(|current| current.revision < edition.revision);
+        is_newer.then(|| Self { current: Some(edition.clone()), revision, ..next })
+    }
+
+    /// What the record should be, given all that the keepers have for the name. That is this one, if it
+    /// was read before they were asked and the registry has lost nothing.
+    ///
+    /// No keeper of the `unheard` groups has answered. Any ticket may then be that of the newest
+    /// edition, whose body they keep, so none is discarded.
+    pub fn restored(&self, found: &[Kept], view: &View, unheard: &BTreeSet<GroupId>) -> Self {
+        let mut kept: BTreeMap<TicketId, BTreeSet<GroupId>> = BTreeMap::new();
+        for Kept { ticket, .. } in found {
+            kept.entry(ticket.id).or_default().extend(&ticket.groups);
+        }
+        // An orphan's edition that was confirmed had been committed, whatever an old record says.
+        let is_discard = |id: TicketId| {
+            self.attempts.values().flat_map(Attempt::discard).any(|ticket| ticket.id == id)
+                && !(self.uncommitted(id).is_some() && view.has_expelled(id.maker.node))
+        };
+        let confirmed = found.iter().filter_map(|kept| kept.label.confirmed.as_ref());
         let newest = confirmed.max_by_key(|edition| edition.revision);
+        let successor = newest.filter(|edition| !is_discard(edition.ticket.id));
         let still_stands = |edition: &&Edition| {
             let group = edition.body.value.group();
             let may_be_kept = kept.contains_key(&edition.ticket.id)
-                || view.is_down(group)
+                || unheard.contains(&group)
+                || !view.knows_group(group)
                 || view.lost.contains(&group);
-            may_be_kept && newest.is_none_or(|newest| newest.revision <= self.revision)
+            may_be_kept
+                && newest.is_none_or(|newest| newest.revision <= self.revision)
+                && successor.is_none_or(|successor| successor.revision <= edition.revision)
         };
-        let current = (self.current().filter(still_stands))
-            .or(newest.filter(|edition| !is_discard(edition.ticket.id)));
+        let current = self.current().filter(still_stands).or(successor);
 
         let mut restored = Self { current: current.cloned(), ..self.clone() };
         if restored.current != self.current {
             restored.attempts.clear();
         }
-        let down = view.groups.keys().copied().filter(|group| view.is_down(*group));
-        for (id, mut groups) in kept {
+        for (id, groups) in kept.into_iter().filter(|_| unheard.is_empty()) {
             if !restored.mentions(id) {
-                groups.extend(down.clone());
                 let discard = Some(PublishedTicket { id, groups });
                 restored.attempts.insert(restored.unused_orphan_id(), Attempt::Void { discard });
             }

@@ -125,6 +125,16 @@ impl Transaction {
         self.verdict
     }
 
+    /// Whether it is an `unpublish` that has yet to begin.
+    pub fn is_about_to_unpublish(&self) -> bool {
+        self.proposal.handles.is_empty() && self.stage == (Stage::Intend { may_turn_up: false })
+    }
+
+    /// The driver first renews its lease.
+    pub fn is_about_to_confirm(&self) -> bool {
+        matches!(self.stage, Stage::Confirm(_)) && self.record.is_some()
+    }
+
     /// The driver may put that off for as long as it likes.
     pub fn is_about_to_end_a_ticket(&self) -> bool {
         matches!(self.stage, Stage::End(_)) && self.record.is_some()

@@ -7,6 +7,7 @@ mod inventories;
 mod links;
 mod membership;
 mod newcomers;
+mod old_registry;
 mod replacements;
 mod silent_backups;
 mod unreachable_owner;
@@ -19,8 +20,8 @@ use std::{
 use moorings_model::{Station, Store, profile};
 use moorings_protocol::{
     CallId, Change, Event, Group, Handle, LinkError, Message, Mismatch, NodeId, Objection, Outcome,
-    Profile, Reason, RegistryReply, Settings, Silence, Stall, Ticket, TicketId, TicketKind, Time,
-    ValueId, View, WorkerId, wire,
+    Profile, Reason, RegistryReply, Settings, Silence, Stall, Testimony, Ticket, TicketId,
+    TicketKind, Time, ValueId, View, WorkerId, wire,
 };
 
 const STEP: Duration = Duration::from_millis(25);
@@ -105,6 +106,8 @@ impl Hosts {
             station.reply(RegistryReply::Failed);
         }
         station.use_registry(&mut self.store);
+        self.consult(index);
+        let station = &mut self.all[index];
         for event in std::mem::take(&mut station.events) {
             match event {
                 Event::Pull { value, sources, .. } => {
@@ -122,6 +125,18 @@ impl Hosts {
             }
         }
         self.all[index].take_events();
+    }
+
+    /// For a station that is `consulting`. Host 0 has the address of `profile(1)`, and so on.
+    fn consult(&mut self, index: usize) {
+        for address in self.all[index].consulting.as_mut().map(std::mem::take).unwrap_or_default() {
+            let testimony = match (0..self.all.len()).find(|n| profile(n + 1).address == address) {
+                Some(other) if self.paused.contains(&other) => Testimony::Silent,
+                Some(other) => Testimony::Seen(self.all[other].host.seen()),
+                None => Testimony::Nobody,
+            };
+            self.all[index].host.on_testimony(&address, testimony);
+        }
     }
 
     /// A pull takes no time, but needs a source that is awake, has the bytes and can be reached.

@@ -1,5 +1,7 @@
 //! Two processes with one address: the older never has the newer taken for dead.
 
+use moorings_protocol::RegistryRequest;
+
 use super::*;
 
 /// Starts a process with the address of host `old`, and returns its index.
@@ -14,7 +16,9 @@ fn start_and_pause(hosts: &mut Hosts) -> usize {
     let index = hosts.all.len();
     let mut station = Station::new(index + 1, &Settings::default());
     station.tick(hosts.now);
-    station.reply(hosts.store.serve(station.request.as_ref().unwrap()));
+    while station.request == Some(RegistryRequest::Read) {
+        station.reply(hosts.store.serve(&RegistryRequest::Read));
+    }
     hosts.all.push(station);
     hosts.paused.insert(index);
     index

@@ -16,11 +16,14 @@ pub(super) struct Range {
     /// Empty to read `key` alone.
     #[prost(bytes, tag = 2)]
     pub range_end: Vec<u8>,
+    /// The most keys to give, or 0 for all.
+    #[prost(int64, tag = 3)]
+    pub limit: i64,
 }
 
 impl Range {
     pub(super) fn one(key: Vec<u8>) -> Range {
-        Range { key, range_end: Vec::new() }
+        Range { key, range_end: Vec::new(), limit: 0 }
     }
 }
 
@@ -33,6 +36,8 @@ impl Call for Range {
 pub(super) struct RangeResponse {
     #[prost(message, repeated, tag = 2)]
     pub kvs: Vec<KeyValue>,
+    #[prost(bool, tag = 3)]
+    pub more: bool,
 }
 
 #[derive(Message)]

@@ -12,8 +12,11 @@ use tokio::runtime::{self, Runtime};
 
 pub(crate) use self::location::Location;
 use self::members::Members;
-use self::messages::{KeyValue, Range};
-use crate::{Backend, Error, Key, Tls};
+use self::messages::{KeyValue, Range, RangeResponse};
+use crate::{Backend, Error, Key, Page, Tls};
+
+/// A page has this many keys, or a sixteenth as many whenever that is too much for one answer.
+const MOST_PAGE_KEYS: i64 = 4096;
 
 const FOR_EVER: Duration = Duration::from_secs(1 << 32);
 const MOST_LOOKUPS: usize = 32;
@@ -57,10 +60,21 @@ impl Etcd {
         receiver.recv().expect("the etcd client panicked")
     }
 
-    fn read(&self, range: Range) -> Result<Vec<KeyValue>, Error> {
+    fn read(&self, range: Range) -> Result<RangeResponse, Error> {
         let members = self.members.clone();
-        self.wait(async move { Ok(members.read(range).await?.response.kvs) })
+        self.wait(async move { Ok(members.read(range).await?.response) })
     }
+
+    fn range_of(&self, folder: &str) -> Range {
+        let key = self.full_key(Key { folder: Some(folder), name: "" });
+        // No UTF-8 name begins with this byte, or a higher one.
+        Range { range_end: [&key[..], &[0xff]].concat(), key, limit: 0 }
+    }
+}
+
+fn named(found: Vec<KeyValue>, folder: &Range) -> Vec<(String, Vec<u8>)> {
+    let name = |key: &[u8]| String::from_utf8(key.strip_prefix(&folder.key[..])?.to_vec()).ok();
+    found.into_iter().filter_map(|kv| Some((name(&kv.key)?, kv.value))).collect()
 }
 
 impl Drop for Etcd {
@@ -75,16 +89,35 @@ impl Drop for Etcd {
 impl Backend for Etcd {
     fn get(&self, key: Key) -> Result<Option<Vec<u8>>, Error> {
         let mut found = self.read(Range::one(self.full_key(key)))?;
-        Ok(found.pop().map(|kv| kv.value))
+        Ok(found.kvs.pop().map(|kv| kv.value))
     }
 
     fn list(&self, folder: &str) -> Result<Vec<(String, Vec<u8>)>, Error> {
-        let start = self.full_key(Key { folder: Some(folder), name: "" });
-        // No UTF-8 name begins with this byte, or a higher one.
-        let range_end = [&start[..], &[0xff]].concat();
-        let found = self.read(Range { key: start.clone(), range_end })?;
-        let name = |key: &[u8]| String::from_utf8(key.strip_prefix(&start[..])?.to_vec()).ok();
-        Ok(found.into_iter().filter_map(|kv| Some((name(&kv.key)?, kv.value))).collect())
+        let folder = self.range_of(folder);
+        Ok(named(self.read(folder.clone())?.kvs, &folder))
+    }
+
+    fn page(&self, folder: &str, after: Option<&str>) -> Result<Page, Error> {
+        let folder = self.range_of(folder);
+        let mut range = Range { limit: MOST_PAGE_KEYS, ..folder.clone() };
+        range.key.extend(after.into_iter().flat_map(|name| name.bytes().chain([0])));
+        loop {
+            match self.read(range.clone()) {
+                Err(Error::Unavailable(why)) if why.contains(grpc::TOO_MUCH) && range.limit > 1 => {
+                    range.limit /= 16;
+                }
+                Err(error) => return Err(error),
+                Ok(RangeResponse { kvs, more }) => {
+                    let last = kvs.last().map(|kv| [&kv.key[..], &[0]].concat());
+                    let page = named(kvs, &folder);
+                    match last.filter(|_| more && page.is_empty()) {
+                        // It had only keys that are not names.
+                        Some(next) => range.key = next,
+                        None => return Ok((page, more)),
+                    }
+                }
+            }
+        }
     }
 
     fn swap(&self, key: Key, expected: Option<&[u8]>, new: Option<&[u8]>) -> Result<bool, Error> {

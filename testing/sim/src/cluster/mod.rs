@@ -450,6 +450,7 @@ impl Cluster {
                     self.notices.extend(ended);
                 }
                 HostEvent::Seek(_, members) => self.seek(machine, members),
+                HostEvent::Consult(addresses) => self.consult(machine, addresses),
                 HostEvent::Mismatch(why) => self.notices.push_back(Notice::Stopped(why)),
             }
         }

@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, mem::replace, rc::Rc, time::Duration};
 
-use moorings_protocol::{Content, Message, Node, NodeId, Time, wire};
+use moorings_protocol::{Content, Message, Node, NodeId, Testimony, Time, wire};
 use rustc_hash::FxHashMap;
 
 use super::{Cluster, Input, Notice};
@@ -92,6 +92,22 @@ impl Cluster {
             if is_running && !self.is_cut(machine, other) && !self.is_cut(other, machine) {
                 self.process(machine).host.on_reached(member);
             }
+        }
+    }
+
+    /// That takes no time either, so that a false objection from a real witness shows as a stall.
+    pub(super) fn consult(&mut self, machine: usize, addresses: Vec<String>) {
+        for address in addresses {
+            let other = address.parse::<usize>().expect("an address is a machine's index");
+            let is_heard = self.machines[other].paused_until <= self.now
+                && !self.is_cut(machine, other)
+                && !self.is_cut(other, machine);
+            let testimony = match self.host(other) {
+                _ if !is_heard => Testimony::Silent,
+                Some(host) => Testimony::Seen(host.seen()),
+                None => Testimony::Nobody,
+            };
+            self.process(machine).host.on_testimony(&address, testimony);
         }
     }
 

@@ -1,0 +1,179 @@
+//! Bringing the records of published names into line with what their keepers know.
+//!
+//! Invariants:
+//!
+//! - A restore that can't hear some group leaves the names **unsettled**: that group may keep a name, or
+//!   a newer edition, of which nobody else knows. The first sweep that can hear it settles them.
+//! - The sweep ends no orphan's ticket until its keepers have said that it was never confirmed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use moorings_protocol::{
+    GroupId, Node, NodeId, TicketId, View,
+    published::{Edition, Kept, Label, PublishedTicket, Record},
+};
+use serde::{Deserialize, Serialize};
+
+use super::stored::{self, FOLDER, Unfinished};
+use crate::{
+    asking,
+    inbox::Inbox,
+    registry::{self, Records, Result},
+    survey::Question,
+};
+
+/// The key of the groups that a restore could not hear.
+const UNSETTLED: &str = "unsettled";
+
+/// Far below what one answer may have.
+const PAGE_BYTES: usize = 256 << 10;
+
+/// Some of the published tickets in one node's store.
+#[derive(Serialize, Deserialize)]
+pub struct Page {
+    tickets: Vec<Kept>,
+    next: Option<TicketId>,
+}
+
+impl Page {
+    pub fn of(node: &Node, from: Option<TicketId>) -> Self {
+        let mut all = BTreeMap::<TicketId, (BTreeSet<GroupId>, &Label)>::new();
+        for (value, id, label) in node.published_entries().filter(|entry| Some(entry.1) >= from) {
+            let (groups, best) = all.entry(id).or_insert((BTreeSet::new(), label));
+            groups.insert(value.group());
+            if label.confirmed.is_some() {
+                *best = label;
+            }
+        }
+        let (mut tickets, mut bytes) = (Vec::new(), 0);
+        for (id, (groups, label)) in all {
+            if bytes >= PAGE_BYTES {
+                return Self { tickets, next: Some(id) };
+            }
+            let kept = Kept { ticket: PublishedTicket { id, groups }, label: label.clone() };
+            bytes += serde_json::to_vec(&kept).expect("a ticket is plain data").len();
+            tickets.push(kept);
+        }
+        Self { tickets, next: None }
+    }
+}
+
+pub fn unsettled(records: &Records) -> Result<BTreeSet<GroupId>> {
+    Ok(registry::get(records.of_this_cluster(), UNSETTLED)?.unwrap_or_default())
+}
+
+/// Says how many records it wrote, and how many forgeries it removed. `is_sound` is false if the
+/// registry is known to have lost something.
+pub fn restore(
+    records: &Records,
+    inbox: &Inbox,
+    view: &View,
+    asked: BTreeSet<NodeId>,
+    is_sound: bool,
+) -> Result<(usize, usize)> {
+    let ours = records.of_this_cluster();
+    let removed = ours.remove_forgery(UNSETTLED)? + ours.remove_forgeries_in_pages(FOLDER)?;
+    let groups = view.groups.iter();
+    let unheard = groups.filter(|(_, group)| group.keepers.iter().all(|k| !asked.contains(k)));
+    let unheard: BTreeSet<GroupId> = unheard.map(|(id, _)| *id).collect();
+    let doubted = unsettled(records)?;
+    let still_doubted = if is_sound { &unheard & &doubted } else { unheard.clone() };
+
+    // A record is removed only after its tickets have ended. So one that is absent between two
+    // sightings of a ticket was lost, and not unpublished.
+    let early: BTreeSet<_> =
+        ask_keepers(inbox, &asked)?.iter().map(|kept| kept.ticket.id).collect();
+    let found = stored::list(records)?.into_iter();
+    let mut names: BTreeMap<String, (Record, Vec<Kept>)> =
+        found.map(|(name, record)| (name, (record, Vec::new()))).collect();
+    for kept in ask_keepers(inbox, &asked)? {
+        let (record, tickets) = names.entry(kept.label.name.clone()).or_default();
+        if !record.is_absent() || early.contains(&kept.ticket.id) {
+            tickets.push(kept);
+        }
+    }
+
+    let mut written = 0;
+    for (name, (found, tickets)) in names {
+        let restored = found.restored(&tickets, view, &unheard);
+        // Only a node that finds the registry sound can have changed it since.
+        written +=
+            usize::from(restored != found && stored::swap(records, &name, &found, &restored)?);
+    }
+    if doubted != still_doubted {
+        let [from, to] = [doubted, still_doubted].map(|set| Some(set).filter(|s| !s.is_empty()));
+        if !registry::swap(ours, UNSETTLED, from, to)? {
+            return Err("another restore is under way; try again".into());
+        }
+        written += 1;
+    }
+    Ok((written, removed))
+}
+
+/// Settles the names if that is now possible, and finds what there is to sweep.
+pub fn prepare_sweep(records: &Records, inbox: &Inbox, view: &View) -> Result<Vec<Unfinished>> {
+    if unsettled(records)?.iter().any(|group| !view.is_down(*group)) {
+        // If some member is silent, the next sweep tries again.
+        _ = restore(records, inbox, view, view.members.keys().copied().collect(), true);
+    }
+    let mut confirmations = Confirmations { inbox, view, by_owner: BTreeMap::new() };
+    let mut unfinished = Vec::new();
+    for (name, mut record) in stored::list(records)?.into_iter().filter(|(_, r)| r.has_attempts()) {
+        let mut orphans = Vec::new();
+        for id in record.orphans(view).collect::<Vec<_>>() {
+            if let Some(ticket) = record.uncommitted(id) {
+                let Ok(confirmed) = confirmations.of(ticket) else { continue };
+                if let Some(mended) = confirmed.and_then(|it| record.recommitting(&it)) {
+                    if !stored::swap(records, &name, &record, &mended)? {
+                        continue;
+                    }
+                    record = mended;
+                }
+            }
+            orphans.push(id);
+        }
+        unfinished.push((name, record, orphans));
+    }
+    Ok(unfinished)
+}
+
+/// What the owners say of published tickets. Each is asked at most once.
+struct Confirmations<'a> {
+    inbox: &'a Inbox,
+    view: &'a View,
+    by_owner: BTreeMap<NodeId, Option<Vec<Kept>>>,
+}
+
+impl Confirmations<'_> {
+    /// The ticket's edition, if it was confirmed. Fails if that can't be known yet.
+    fn of(&mut self, ticket: &PublishedTicket) -> Result<Option<Edition>> {
+        let is_gone = |id| self.view.knows_group(id) && !self.view.groups.contains_key(&id);
+        for id in ticket.groups.iter().filter(|id| !is_gone(**id)) {
+            let owner = self.view.groups.get(id).and_then(|group| group.owner).ok_or("no owner")?;
+            let ask = || ask_keepers(self.inbox, &[owner].into()).ok();
+            let kept =
+                self.by_owner.entry(owner).or_insert_with(ask).as_ref().ok_or("no answer")?;
+            let found = kept.iter().find(|kept| kept.ticket.id == ticket.id);
+            if let Some(edition) = found.and_then(|kept| kept.label.confirmed.clone()) {
+                return Ok(Some(edition));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Every published ticket that these nodes keep.
+fn ask_keepers(inbox: &Inbox, nodes: &BTreeSet<NodeId>) -> Result<Vec<Kept>> {
+    let ask = |nodes, from| asking::ask::<Page>(inbox, nodes, Question::Published(from)).given;
+    let (mut first_pages, mut all) = (ask(nodes.iter().copied().collect(), None), Vec::new());
+    for &node in nodes {
+        let mut answer = first_pages.remove(&node);
+        loop {
+            let page = answer.ok_or(format!("{node} has stopped answering; try again"))?;
+            all.extend(page.tickets);
+            let Some(next) = page.next else { break };
+            answer = ask(vec![node], Some(next)).remove(&node);
+        }
+    }
+    Ok(all)
+}

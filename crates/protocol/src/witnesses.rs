@@ -1,0 +1,185 @@
+//! Asking other nodes whether the registry has gone back, which a node can't always see for itself.
+//!
+//! One that has just started has seen nothing, and one that was paused may have missed what was lost.
+//! So a node consults the members before it joins, and a member consults those that stop renewing.
+//!
+//! Invariant: what a witness has seen is compared only with reads that began after it answered. So on a
+//! sound registry nobody objects.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterId, Lease, NodeId, Seen, Settings, Time, View};
+
+/// What came of consulting an address.
+#[derive(Clone, Debug)]
+pub enum Testimony {
+    Seen(Seen),
+    /// No node that could be of this cluster listens there.
+    Nobody,
+    Silent,
+}
+
+/// Whom a host was with before its node was restarted. An empty registry names nobody to ask.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Acquaintances {
+    pub cluster: ClusterId,
+    pub addresses: Vec<String>,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub(crate) struct Witnesses {
+    beat: Duration,
+    own_address: String,
+    /// Until this process joins, and without those that have turned out to be gone.
+    former: Option<Acquaintances>,
+    /// When this node, which is not a member, first asked.
+    vetting_since: Option<Time>,
+    by_address: BTreeMap<String, Witness>,
+    to_consult: Vec<String>,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+struct Witness {
+    asked_at: Time,
+    is_awaited: bool,
+    /// It came after the latest read began.
+    fresh: Option<Seen>,
+    /// It stands while the witness is silent, since a pause makes the registry no newer.
+    standing: Option<Seen>,
+}
+
+impl Witnesses {
+    pub fn new(settings: &Settings, own_address: String) -> Self {
+        Self {
+            beat: settings.beat(),
+            own_address,
+            former: None,
+            vetting_since: None,
+            by_address: BTreeMap::new(),
+            to_consult: Vec::new(),
+        }
+    }
+
+    pub fn recall(&mut self, mut former: Acquaintances) {
+        former.addresses.retain(|address| *address != self.own_address);
+        self.former = Some(former);
+    }
+
+    /// Unless it has been asked lately.
+    pub fn consult(&mut self, now: Time, address: &str) {
+        let is_due = |witness: &Witness| witness.is_done_by(now, self.beat);
+        if address != self.own_address && self.by_address.get(address).is_none_or(is_due) {
+            let witness = self.by_address.entry(address.into()).or_default();
+            (witness.asked_at, witness.is_awaited) = (now, true);
+            self.to_consult.push(address.into());
+        }
+    }
+
+    pub fn take_consultations(&mut self) -> Vec<String> {
+        std::mem::take(&mut self.to_consult)
+    }
+
+    /// Says whether the registry should now be read. `cluster` is the one that it last showed.
+    pub fn hear(&mut self, address: &str, testimony: Testimony, cluster: ClusterId) -> bool {
+        let Some(witness) = self.by_address.get_mut(address) else { return false };
+        witness.is_awaited = false;
+        let is_ours = |id| id == cluster || self.former.as_ref().is_some_and(|f| f.cluster == id);
+        match testimony {
+            Testimony::Seen(seen) if seen.view.number > 0 && is_ours(seen.view.cluster) => {
+                witness.fresh = Some(seen);
+            }
+            Testimony::Silent if witness.standing.is_some() || self.vetting_since.is_some() => {}
+            Testimony::Silent => _ = self.by_address.remove(address),
+            Testimony::Seen(_) | Testimony::Nobody => {
+                self.by_address.remove(address);
+                self.former.iter_mut().for_each(|f| f.addresses.retain(|known| known != address));
+            }
+        }
+        match self.vetting_since {
+            Some(_) => self.by_address.values().all(|witness| !witness.is_awaited),
+            None => self.by_address.get(address).is_some_and(|witness| witness.fresh.is_some()),
+        }
+    }
+
+    pub fn begin_read(&mut self) {
+        for witness in self.by_address.values_mut() {
+            witness.standing = witness.fresh.take().or(witness.standing.take());
+        }
+    }
+
+    /// Whether a witness has seen more than this read shows. Such a one is asked again, in case it has ended.
+    pub fn object_to(
+        &mut self,
+        now: Time,
+        view: Option<&View>,
+        leases: &BTreeMap<NodeId, Lease>,
+    ) -> bool {
+        // Nobody need listen to a host that an operator has left out of a restore.
+        let counts = |address: &String| {
+            self.former.as_ref().is_some_and(|former| former.addresses.contains(address))
+                || view.is_none_or(|view| addresses(view, leases).any(|known| known == address))
+        };
+        let objectors: Vec<String> = (self.by_address.iter())
+            .filter_map(|(address, witness)| Some((address, witness.standing.as_ref()?)))
+            .filter(|(address, seen)| counts(address) && seen.fault_in(view, leases).is_some())
+            .map(|(address, _)| address.clone())
+            .collect();
+        objectors.iter().for_each(|address| self.consult(now, address));
+        !objectors.is_empty()
+    }
+
+    /// For a node that wants to join, after a read that nobody objected to: whether all have had their say.
+    pub fn have_spoken(
+        &mut self,
+        now: Time,
+        view: &View,
+        leases: &BTreeMap<NodeId, Lease>,
+    ) -> bool {
+        if self.vetting_since.is_none() {
+            self.vetting_since = Some(now);
+            self.by_address.clear();
+            addresses(view, leases).for_each(|address| self.consult(now, address));
+            self.consult_former(now);
+        }
+        let count =
+            |test: fn(&Witness) -> bool| self.by_address.values().filter(|w| test(w)).count();
+        let (awaited, content) = (count(|w| w.is_awaited), count(|w| w.standing.is_some()));
+        // One frozen host should not hold up a restart for long, if the rest are content.
+        let has_waited = self.vetting_since.is_some_and(|since| since + self.beat <= now);
+        count(|w| w.fresh.is_some()) == 0 && (awaited == 0 || has_waited && awaited <= content)
+    }
+
+    /// Asks those that this host was last with, and says whether any of them may still be running.
+    pub fn consult_former(&mut self, now: Time) -> bool {
+        let former = self.former.as_ref().map(|f| f.addresses.clone()).unwrap_or_default();
+        former.iter().for_each(|address| self.consult(now, address));
+        !former.is_empty()
+    }
+
+    pub fn has_waited_long(&self, now: Time) -> bool {
+        self.vetting_since.is_some_and(|since| since + self.beat * 4 <= now)
+    }
+
+    /// For a member, after a read that nobody objected to.
+    pub fn dismiss(&mut self, now: Time) {
+        (self.former, self.vetting_since) = (None, None);
+        self.by_address.retain(|_, witness| !witness.is_done_by(now, self.beat));
+    }
+}
+
+impl Witness {
+    fn is_done_by(&self, now: Time, beat: Duration) -> bool {
+        !self.is_awaited && self.fresh.is_none() && self.asked_at + beat * 4 <= now
+    }
+}
+
+/// Of the members that are not marked for expulsion.
+fn addresses<'a>(
+    view: &'a View,
+    leases: &'a BTreeMap<NodeId, Lease>,
+) -> impl Iterator<Item = &'a String> {
+    let members = view.members.iter().filter(|(id, _)| leases.get(id) != Some(&Lease::Expelled));
+    members.map(|(_, member)| &member.profile.address)
+}

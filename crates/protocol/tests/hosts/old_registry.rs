@@ -1,0 +1,85 @@
+//! Nodes that start on a registry that has gone back, and views of another history.
+
+use super::*;
+
+/// Replaces the host's process. The new one consults the others for real.
+fn restart(hosts: &mut Hosts, index: usize) {
+    let profile = Profile { address: profile(index + 1).address, ..profile(index + 100) };
+    hosts.all[index] = Station::with_profile(profile, &Settings::default());
+    hosts.all[index].consulting = Some(Vec::new());
+}
+
+/// The registry loses three seconds of renewals. Also gives what it held.
+fn rolled_back(count: usize) -> (Hosts, Store) {
+    let mut hosts = Hosts::new(count);
+    let backup = hosts.store.clone();
+    hosts.run(seconds(3));
+    let latest = std::mem::replace(&mut hosts.store, backup);
+    (hosts, latest)
+}
+
+#[test]
+fn a_node_that_starts_on_an_old_registry_writes_nothing_even_if_its_witnesses_then_pause() {
+    let (mut hosts, latest) = rolled_back(3);
+    let backup = hosts.store.clone();
+    restart(&mut hosts, 2);
+    hosts.run(seconds(5));
+    hosts.pause_for([0, 1], seconds(60));
+    assert_eq!(hosts.store, backup);
+    assert_eq!(hosts.all[2].host.stall(), Some(Stall::BehindWitness));
+    hosts.store = latest;
+    hosts.run(seconds(2));
+    assert!(hosts.members() == [1, 2, 4] && hosts.has_lease(2));
+}
+
+#[test]
+fn nodes_that_joined_unawares_do_not_expel_those_that_know_better() {
+    let (mut hosts, _) = rolled_back(4);
+    (2..4).for_each(|index| restart(&mut hosts, index));
+    hosts.pause_for([0, 1], seconds(3));
+    assert_eq!(hosts.members(), [1, 2, 5, 6]);
+    hosts.run(seconds(90));
+    assert_eq!(hosts.members(), [1, 2, 5, 6]);
+    assert!(hosts.all.iter().all(|station| station.host.stall().is_some()));
+}
+
+#[test]
+fn a_paused_member_holds_up_no_restart_on_a_sound_registry() {
+    let mut hosts = Hosts::new(3);
+    restart(&mut hosts, 2);
+    hosts.pause_for([0], seconds(1));
+    assert!(hosts.has_lease(2));
+}
+
+#[test]
+fn a_later_view_of_another_history_is_not_obeyed_though_no_id_gives_it_away() {
+    for later_by in [1, 2, 200, 1000] {
+        let mut hosts = Hosts::new(3);
+        let before = hosts.store.view.clone().unwrap();
+        hosts.store.view = Some(before.after([Change::Drain(node(2))]).into());
+        hosts.run(seconds(3));
+        let (value, genuine) = (hosts.put(0), hosts.store.clone());
+        let mut fork = before.after([Change::Dead(node(0)), Change::Dead(node(1))]);
+        if later_by == 1000 {
+            // It is too far ahead to tell, but the hosts have seen the registry go back.
+            hosts.store.view = Some(before);
+            hosts.run(seconds(2));
+        }
+        while fork.number < genuine.view.as_ref().unwrap().number + later_by {
+            fork = fork.after(vec![Change::Open(vec![node(2)]); 8 * usize::from(fork.number < 20)]);
+        }
+        hosts.store.view = Some(fork.into());
+        hosts.run(seconds(60));
+        assert!(hosts.all.iter().all(|s| s.host.stall().is_some() && s.expulsions == 0));
+        assert!(hosts.has_copy(0, value.value) && hosts.has_copy(1, value.value));
+    }
+}
+
+#[test]
+fn a_host_that_has_slept_through_more_views_than_are_remembered_goes_on() {
+    let mut hosts = Hosts::new(2);
+    let later = (0..1000).fold(hosts.view().clone(), |view, _| view.after([]));
+    hosts.store.view = Some(later.into());
+    hosts.run(seconds(40));
+    assert!(hosts.has_lease(0) && hosts.has_lease(1));
+}

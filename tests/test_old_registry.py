@@ -1,0 +1,256 @@
+"""A registry that goes back or is emptied costs time, and never a value or a right answer."""
+
+import base64
+import contextlib
+import itertools
+import json
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import moorings
+from faults import Saved, keepers, paused
+from support import MB, command, eventually
+from test_registry_tampering import Intruder
+
+pytestmark = pytest.mark.slow
+
+EXPEL_AFTER_SECONDS = 6
+
+
+@pytest.fixture
+def disk(etcd):
+    return Intruder(etcd)
+
+
+def go_back(disk, backup):
+    disk.write(dict.fromkeys(disk.read()) | backup)
+
+
+def stalls(node):
+    return node.log.read_text().count("stalled:")
+
+
+def restore(node, without=()):
+    flags = ["--without", ",".join(without)] if without else []
+    command("restore", *flags, node=node)
+
+
+def listed(node):
+    return json.loads(command("ls", "--json", node=node).stdout)["values"]
+
+
+@contextlib.contextmanager
+def restarting(node):
+    """Gives a future that is done once the node has joined."""
+    pool = ThreadPoolExecutor()
+    try:
+        yield pool.submit(node.restart)
+    finally:
+        pool.shutdown(wait=False)
+
+
+@pytest.mark.parametrize("damage", ["old", "empty"])
+def test_a_node_that_restarts_on_it_waits_for_the_restore(start, connect, disk, damage):
+    cluster = start(3, registry=disk.url)
+    home, _, node = cluster.nodes
+    backup = disk.read() if damage == "old" else {}
+    connect(home).publish("checkpoint", "day 7")
+    eventually(lambda: home.listen in members_file(node))
+    gone = node.id
+    node.kill()
+    go_back(disk, backup)
+    eventually(lambda: stalls(home))
+    with restarting(node) as joined:
+        eventually(lambda: joined.done() or stalls(node))
+        assert not joined.done()
+        restore(home, without=[gone])
+        joined.result(30)
+    assert connect(node).lookup("checkpoint", timeout=10) == "day 7"
+
+
+def test_a_node_founds_no_cluster_while_its_last_one_is_silent_but_does_once_it_has_ended(
+    start, disk
+):
+    other, node = start(2, registry=disk.url, expel_after=EXPEL_AFTER_SECONDS).nodes
+    eventually(lambda: other.listen in members_file(node))
+    node.kill()
+    with paused(other.pid):
+        disk.empty()
+        with restarting(node) as joined:
+            eventually(lambda: joined.done() or "does not answer" in node.log.read_text())
+            assert not joined.done() and "view" not in disk.read()
+            other.kill()
+            joined.result(30)
+
+
+def members_file(node):
+    with contextlib.suppress(FileNotFoundError), open(f"{node.address}.members") as file:
+        return file.read()
+    return ""
+
+
+def test_nodes_that_went_on_from_an_old_view_wipe_nothing_and_can_be_left_out(start, connect, disk):
+    cluster = start(6, registry=disk.url)
+    staying, restarted = cluster.nodes[:3], cluster.nodes[3:]
+    workers, gone = [connect(node) for node in staying], [node.id for node in restarted]
+    backup, saved = disk.read(), []
+
+    def put_in_new_groups():
+        saved.extend(Saved.put(a, MB // 8, to=b) for a, b in itertools.permutations(workers, 2))
+        return disk.read()["view"] != backup["view"]
+
+    eventually(put_in_new_groups)
+    put_in_new_groups()
+    saved = [it for it in saved[-6:] if set(keepers(it.handle, cluster)) <= set(staying)]
+    assert saved
+    with paused(*(node.pid for node in staying)), ThreadPoolExecutor() as pool:
+        for node in restarted:
+            node.kill()
+        go_back(disk, backup)
+        list(pool.map(lambda node: node.restart(), restarted))
+    eventually(lambda: all(stalls(node) for node in cluster.nodes), 30)
+    restore(staying[0], without=gone)
+    eventually(lambda: set(workers[0].stats()["hosts"]) == {node.id for node in staying})
+    for it in saved:
+        it.check()
+
+
+@pytest.mark.parametrize("how", ["expelled", "left out"])
+def test_a_name_whose_keepers_miss_the_restore_is_unavailable_until_they_return(
+    start, connect, disk, how
+):
+    cluster = start(5, registry=disk.url)
+    workers = [connect(node) for node in cluster.nodes]
+    parts = [Saved.put(worker, MB).hand(worker, workers[0]) for worker in workers[1:]]
+    parts.append(Saved.put(workers[0], MB))
+    workers[0].publish("checkpoint", [part.handle for part in parts])
+    for worker in workers:
+        worker.close()
+    (body,) = (value for value in listed(cluster.nodes[0]) if value["nbytes"] < MB)
+    away = [node for node in cluster.nodes if node.id in (body["owner"], *body["backups"])]
+    home = next(node for node in cluster.nodes if node not in away)
+    reader = connect(home)
+
+    with paused(*(node.pid for node in away)):
+        for node in away if how == "expelled" else ():
+            command("expel", node.id, node=home)
+        disk.empty()
+        eventually(lambda: stalls(home))
+        restore(home, without=[node.id for node in away if how == "left out"])
+        reader.publish("other", 1, timeout=20)
+        with ThreadPoolExecutor() as pool:
+            calls = [
+                pool.submit(reader.lookup, "checkpoint"),
+                pool.submit(reader.unpublish, "checkpoint", timeout=2),
+                pool.submit(reader.published, timeout=2),
+            ]
+        assert all(isinstance(call.exception(), moorings.Unavailable) for call in calls)
+        assert reader.lookup("other") == 1
+    found = reader.lookup("checkpoint", timeout=30)
+    assert all(part.matches(it.fetch(timeout=10)) for part, it in zip(parts, found, strict=True))
+    assert reader.published(timeout=10) == ["checkpoint", "other"]
+
+
+@pytest.mark.parametrize("successor", ["stays", "has left"])
+def test_a_replaced_worker_does_not_get_its_name_back(start, connect, disk, successor):
+    first, second, third = start(3, registry=disk.url).nodes
+    old = connect(first, "member")
+    backup = disk.read()
+    with moorings.connect(second.address, name="member", replace=True) as new:
+        new.publish("state", "the successor's")
+        eventually(lambda: command("workers", "--json", node=first).stdout.count('"member"') == 1)
+        if successor == "has left":
+            new.close()
+        disk.write({"names/member": backup["names/member"]})
+        restore(third)
+        with pytest.raises(moorings.Refused):
+            old.publish("state", "stale")
+        if successor == "stays":
+            new.publish("state", "the successor's")
+    assert old.lookup("state") == "the successor's"
+
+
+def test_a_restore_copes_with_many_published_handles(start, connect, disk):
+    home, _ = start(2, registry=disk.url).nodes
+    worker, names = connect(home), [f"{number:0>240}" for number in range(110)]
+    tiles = [worker.put(b"%d" % number) for number in range(2000)]
+    for name in names:
+        worker.publish(name, tiles)
+    disk.empty()
+    restore(home)
+    assert worker.published(timeout=10) == names
+
+
+def test_more_names_than_one_answer_of_etcd_holds_are_listed_and_restored(start, connect, disk):
+    """A long prefix stands in for 100,000 names. The keepers' answers take several pages too."""
+    disk.prefix += "p" * 30_000 + "/"
+    home, _ = start(2, registry=f"etcd://{disk.etcd}{disk.prefix}").nodes
+    worker, names = connect(home), [f"{number:0>240}" for number in range(600)]
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda name: worker.publish(name, None), names))
+    assert worker.published(timeout=30) == names
+    disk.write({f"published/{name}": None for name in names[::60]})
+    restore(home)
+    assert worker.published(timeout=30) == names
+    disk.empty()
+
+
+def test_losing_only_the_moment_of_a_publish_stalls_every_node(start, connect, disk):
+    cluster = start(3, registry=disk.url)
+    publisher, reader = connect(cluster.nodes[0]), connect(cluster.nodes[1])
+    backup = disk.read()
+    publisher.publish("checkpoint", "day 30")
+    lease = f"leases/{cluster.nodes[0].id}"
+    with paused(*(node.pid for node in cluster.nodes)):
+        disk.write({"published/checkpoint": None, lease: backup[lease]})
+    eventually(lambda: all(stalls(node) for node in cluster.nodes))
+    with pytest.raises(moorings.Unavailable):
+        reader.published(timeout=1)
+    restore(cluster.nodes[2])
+    assert reader.lookup("checkpoint", timeout=10) == "day 30"
+
+
+def test_restoring_a_sound_registry_brings_back_no_name(start, connect):
+    cluster = start(3)
+    reader, stopping = connect(cluster.nodes[0]), threading.Event()
+    # Going through these keeps a restore from writing until long after it has asked the keepers.
+    for number in range(500):
+        reader.publish(f"archive/{number}", number)
+
+    def flip(worker):
+        for number in itertools.takewhile(lambda _: not stopping.is_set(), itertools.count()):
+            worker.publish(name := f"scratch/{worker.id}/{number}", number)
+            assert worker.unpublish(name)
+
+    with ThreadPoolExecutor(6) as pool:
+        flippers = [pool.submit(flip, connect(node)) for node in cluster.nodes * 2]
+        try:
+            for _ in range(40):
+                done = command("restore", "--json", node=cluster.nodes[1])
+                assert json.loads(done.stdout)["written"] == 0
+        finally:
+            stopping.set()
+    for flipper in flippers:
+        flipper.result()
+    assert reader.published("scratch/") == []
+
+
+def test_a_record_that_shows_a_finished_publish_as_under_way_frees_nothing(start, connect, disk):
+    home, node, _ = start(3, registry=disk.url, expel_after=EXPEL_AFTER_SECONDS).nodes
+    with moorings.connect(node.address) as publisher:
+        saved = Saved.put(publisher, MB)
+        publisher.publish("checkpoint", saved.handle)
+    key = f"{disk.prefix}published/checkpoint".encode()
+
+    def record(**when):
+        return disk.call("range", key=key, **when).get("kvs", [{}])[0]
+
+    # The intent, the commit and the removal of the note.
+    eventually(lambda: record()["version"] == "3")
+    intent = base64.b64decode(record(revision=record()["create_revision"])["value"])
+    disk.write({"published/checkpoint": intent})
+    node.restart()
+    eventually(lambda: record().get("version") != "4")
+    assert saved.matches(connect(home).lookup("checkpoint", timeout=10).fetch(timeout=10))

@@ -4,13 +4,14 @@ import base64
 import contextlib
 import itertools
 import json
+import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import moorings
-from faults import Saved, keepers, paused
+from faults import Etcd, Saved, keepers, paused
 from support import MB, command, eventually
 from test_registry_tampering import Intruder
 
@@ -210,6 +211,24 @@ def test_losing_only_the_moment_of_a_publish_stalls_every_node(start, connect, d
         reader.published(timeout=1)
     restore(cluster.nodes[2])
     assert reader.lookup("checkpoint", timeout=10) == "day 30"
+
+
+def test_a_lookup_that_waits_out_a_power_cut_of_etcd_gets_no_wrong_answer(start, connect, tmp_path):
+    with Etcd(tmp_path / "etcd", 1) as etcd, ThreadPoolExecutor() as pool:
+        cluster = start(2, registry=etcd.url)
+        publisher, reader = map(connect, cluster.nodes)
+        with paused(etcd.processes[0].pid):
+            shutil.copytree(etcd.data, tmp_path / "older")
+        publisher.publish("checkpoint", "day 30")
+        etcd.kill()
+        waiting = pool.submit(reader.lookup, "checkpoint")
+        shutil.rmtree(etcd.data)
+        (tmp_path / "older").rename(etcd.data)
+        etcd.start()
+        eventually(lambda: all(stalls(node) for node in cluster.nodes))
+        restore(cluster.nodes[0])
+        assert not isinstance(waiting.exception(), moorings.NotFound)
+        assert reader.lookup("checkpoint", timeout=10) == "day 30"
 
 
 def test_restoring_a_sound_registry_brings_back_no_name(start, connect):

@@ -81,17 +81,22 @@ pub fn take_from(records: &Records, test: impl Fn(WorkerId) -> bool) -> Result<u
 /// Gives a claim that has been made a higher number than every earlier claim of that name. One that
 /// has been overtaken already gets 0.
 pub fn number_claim(records: &Records, name: &str, worker: WorkerId) -> Result<u64, Error> {
+    let number = raise_claim_number(records)?;
+    Ok(if holder(records, name)? == Some(worker) { number } else { 0 })
+}
+
+/// Has every node check the holders that it remembers.
+pub fn raise_claim_number(records: &Records) -> Result<u64, Error> {
     let last = last_claim(records)?;
     // The clock keeps the numbers rising when the registry has been emptied or has gone back.
     let now = UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64);
     let next = now.max(last.unwrap_or(0) + 1);
     let [from, to] = [last, Some(next)].map(|number| number.map(|n| n.to_string().into_bytes()));
-    let number = match records.of_this_cluster().swap(LAST_CLAIM, from.as_deref(), to.as_deref())? {
+    Ok(match records.of_this_cluster().swap(LAST_CLAIM, from.as_deref(), to.as_deref())? {
         true => next,
         // Another claim has raised it just now, which serves as well.
         false => last_claim(records)?.unwrap_or(next),
-    };
-    Ok(if holder(records, name)? == Some(worker) { number } else { 0 })
+    })
 }
 
 /// A forged number is removed, since the next claim makes it good.
@@ -143,7 +148,9 @@ impl Reader {
                 Ok(Job::Release(name, worker)) => {
                     _ = swap(&self.records, &name, Some(worker), None)
                 }
-                Ok(Job::ReleaseAllOn(node)) => self.release_all_on(node),
+                Ok(Job::ReleaseAllOn(node)) => {
+                    _ = take_from(&self.records, |worker| worker.node == node)
+                }
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
             }
@@ -189,14 +196,6 @@ impl Reader {
         }
         self.seen = last;
         Ok(())
-    }
-
-    fn release_all_on(&self, node: NodeId) {
-        for (name, bytes) in self.records.of_this_cluster().list(FOLDER).unwrap_or_default() {
-            if let worker @ Some(_) = parse(&bytes).filter(|w: &WorkerId| w.node == node) {
-                _ = swap(&self.records, &name, worker, None);
-            }
-        }
     }
 }
 

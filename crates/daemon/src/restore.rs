@@ -118,7 +118,11 @@ impl Plan {
             is_sound,
         )?;
         removed += forged;
-        written += names::take_from(records, |worker| self.nameless.contains(&worker))?;
+        let stale = names::take_from(records, |worker| self.nameless.contains(&worker))?;
+        if stale > 0 {
+            names::raise_claim_number(records)?;
+        }
+        written += stale;
         for (name, worker) in &self.names {
             if names::holder(records, name)? != Some(*worker) {
                 let is_free =

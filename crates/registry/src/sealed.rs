@@ -7,6 +7,8 @@
 //! A seal hides nothing, and does not show that a record is the latest. Callers must notice an old
 //! one that has been put back, as nodes do by the numbers in views and leases.
 
+use std::time::Duration;
+
 use aws_lc_rs::hmac;
 
 use crate::{Error, Key, Registry, check_word};
@@ -84,6 +86,11 @@ impl Sealed {
                 None => return Ok(()),
             }
         }
+    }
+
+    /// Whether the registry may have restarted so lately, and lost its last writes in doing so.
+    pub fn is_back_within(&self, time: Duration) -> bool {
+        self.registry.0.back_since().is_some_and(|since| since.elapsed() < time)
     }
 
     /// A forgery equals no `expected`, so it stays until `moorings restore` removes it.

@@ -34,6 +34,10 @@ const THREADS: usize = 4;
 /// A question that fails is asked again at once, so its thread waits first.
 const PAUSE_AFTER_A_FAILURE: Duration = Duration::from_millis(50);
 
+/// If the registry restarts without its last writes, only their writers can tell. They try it four
+/// times a beat, and then tell the others.
+const TIME_TO_NOTICE_A_LOSS: Duration = Duration::from_secs(2);
+
 const BEHIND: &str = "the registry has lost what it held; run `moorings restore`";
 
 const UNSETTLED: &str = "the registry was restored while some hosts were away, and only they may know \
@@ -174,8 +178,15 @@ impl Reader<'_> {
         }
     }
 
+    /// Whether a name that has no record can be taken not to exist.
     fn check_settled(&self) -> Result<()> {
-        if mending::unsettled(self.records)?.is_empty() { Ok(()) } else { Err(UNSETTLED.into()) }
+        if !mending::unsettled(self.records)?.is_empty() {
+            Err(UNSETTLED.into())
+        } else if self.records.root.is_back_within(TIME_TO_NOTICE_A_LOSS) {
+            Err("the registry has only just come back".into())
+        } else {
+            Ok(())
+        }
     }
 
     fn has_name(&self, name: &str, worker: WorkerId) -> Result<bool> {

@@ -1,0 +1,16 @@
+# Bug 22: a restore freed a checkpoint whose body was on hosts that were away
+
+**How it showed.** Both keepers of a published object's body were paused during a restore. The name was `NotFound`, and its arrays on the other hosts were freed for good.
+
+**Cause.** Only the body's keepers know that an edition was confirmed. Without them, the rest of its ticket looked like a leak.
+
+**Fix.** While some group has no keeper among the hosts that answer, a restore discards nothing. If the registry had lost anything, it also notes that the names are unsettled
+(`publications/mending.rs`), and no name then counts as unknown. The sweep restores the names again once such a group is back or lost.
+
+**What remains.** If a publish was confirmed, and its body's keepers and the registry were all lost in the moment before the edition before it was ended, a lookup gives that older
+edition until they are back.
+
+**Cost.** While the names are unsettled, `published`, `unpublish` and a `lookup` of an unknown name raise `Unavailable`. Always, the first two take one more read of the registry, and the last two more.
+The registry has a new key. Calls about names wait while a member is marked for expulsion and the view has yet to show it.
+
+**Test.** `test_a_name_whose_keepers_miss_the_restore_is_unavailable_until_they_return` in `tests/test_old_registry.py`. The model of published names has no absent keepers.

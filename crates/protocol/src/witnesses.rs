@@ -53,7 +53,7 @@ struct Witness {
 impl Witnesses {
     pub fn new(settings: &Settings, own_address: String) -> Self {
         Self {
-            beat: settings.beat(),
+            beat: settings.renew_every(),
             own_address,
             former: None,
             vetting_since: None,

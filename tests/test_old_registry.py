@@ -6,6 +6,7 @@ import itertools
 import json
 import shutil
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -94,18 +95,21 @@ def members_file(node):
 
 def test_nodes_that_went_on_from_an_old_view_wipe_nothing_and_can_be_left_out(start, connect, disk):
     cluster = start(6, registry=disk.url)
-    staying, restarted = cluster.nodes[:3], cluster.nodes[3:]
-    workers, gone = [connect(node) for node in staying], [node.id for node in restarted]
-    backup, saved = disk.read(), []
+    workers, backup = {node: connect(node) for node in cluster.nodes}, disk.read()
 
-    def put_in_new_groups():
-        saved.extend(Saved.put(a, MB // 8, to=b) for a, b in itertools.permutations(workers, 2))
-        return disk.read()["view"] != backup["view"]
+    def find_pair_with_a_new_group():
+        for pair in itertools.permutations(cluster.nodes, 2):
+            before = disk.read()["view"]
+            Saved.put(workers[pair[0]], MB // 8, to=workers[pair[1]])
+            time.sleep(0.2)
+            if disk.read()["view"] != before:
+                return pair
 
-    eventually(put_in_new_groups)
-    put_in_new_groups()
-    saved = [it for it in saved[-6:] if set(keepers(it.handle, cluster)) <= set(staying)]
-    assert saved
+    maker, consumer = eventually(find_pair_with_a_new_group)
+    saved = Saved.put(workers[maker], MB // 8, to=workers[consumer])
+    kept_by = {maker, *keepers(saved.handle, cluster)}
+    nodes = sorted(cluster.nodes, key=lambda node: node not in kept_by)
+    staying, restarted, gone = nodes[:3], nodes[3:], [node.id for node in nodes[3:]]
     with paused(*(node.pid for node in staying)), ThreadPoolExecutor() as pool:
         for node in restarted:
             node.kill()
@@ -113,9 +117,8 @@ def test_nodes_that_went_on_from_an_old_view_wipe_nothing_and_can_be_left_out(st
         list(pool.map(lambda node: node.restart(), restarted))
     eventually(lambda: all(stalls(node) for node in cluster.nodes), 30)
     restore(staying[0], without=gone)
-    eventually(lambda: set(workers[0].stats()["hosts"]) == {node.id for node in staying})
-    for it in saved:
-        it.check()
+    eventually(lambda: set(workers[maker].stats()["hosts"]) == {node.id for node in staying})
+    saved.check()
 
 
 @pytest.mark.parametrize("how", ["expelled", "left out"])

@@ -7,7 +7,7 @@
 //! A seal hides nothing, and does not show that a record is the latest. Callers must notice an old
 //! one that has been put back, as nodes do by the numbers in views and leases.
 
-use std::time::Duration;
+use std::time::Instant;
 
 use aws_lc_rs::hmac;
 
@@ -88,9 +88,9 @@ impl Sealed {
         }
     }
 
-    /// Whether the registry may have restarted so lately, and lost its last writes in doing so.
-    pub fn is_back_within(&self, time: Duration) -> bool {
-        self.registry.0.back_since().is_some_and(|since| since.elapsed() < time)
+    /// When the registry first answered after its latest failure, in which it may have restarted.
+    pub fn back_since(&self) -> Option<Instant> {
+        self.registry.0.back_since()
     }
 
     /// A forgery equals no `expected`, so it stays until `moorings restore` removes it.

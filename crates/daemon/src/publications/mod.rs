@@ -4,6 +4,7 @@
 //! awaits a renewal of the lease, or is put off in [`Lingering`].
 //! A transaction runs to its end whatever becomes of its caller, unless this node's membership ends first.
 
+mod comeback;
 mod lingering;
 mod mending;
 mod stored;

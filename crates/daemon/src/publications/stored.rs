@@ -19,7 +19,7 @@ use moorings_protocol::{
     published::{Edition, Record, Reply},
 };
 
-use super::mending;
+use super::{comeback::Comeback, mending};
 use crate::{
     inbox::{Inbox, Input},
     names,
@@ -33,10 +33,6 @@ const THREADS: usize = 4;
 
 /// A question that fails is asked again at once, so its thread waits first.
 const PAUSE_AFTER_A_FAILURE: Duration = Duration::from_millis(50);
-
-/// If the registry restarts without its last writes, only their writers can tell. They try it four
-/// times a beat, and then tell the others.
-const TIME_TO_NOTICE_A_LOSS: Duration = Duration::from_secs(2);
 
 const BEHIND: &str = "the registry has lost what it held; run `moorings restore`";
 
@@ -74,7 +70,9 @@ impl Readers {
     pub fn start(records: Records, inbox: Inbox) -> io::Result<Self> {
         let (questions, pending) = mpsc::channel::<Asked>();
         let pending = Arc::new(Mutex::new(pending));
+        let comeback = Arc::new(Comeback::default());
         for _ in 0..THREADS {
+            let comeback = comeback.clone();
             let (pending, records, inbox) = (pending.clone(), records.clone(), inbox.clone());
             let next = move || pending.lock().expect("a panic ends the node").recv().ok();
             thread::Builder::new().name("published".into()).spawn(move || {
@@ -82,6 +80,7 @@ impl Readers {
                     let reader = lease.map(|(me, lease)| Reader {
                         records: &records,
                         inbox: &inbox,
+                        comeback: &comeback,
                         me,
                         lease,
                     });
@@ -113,6 +112,7 @@ impl Readers {
 struct Reader<'a> {
     records: &'a Records,
     inbox: &'a Inbox,
+    comeback: &'a Comeback,
     me: NodeId,
     lease: Option<Lease>,
 }
@@ -182,7 +182,7 @@ impl Reader<'_> {
     fn check_settled(&self) -> Result<()> {
         if !mending::unsettled(self.records)?.is_empty() {
             Err(UNSETTLED.into())
-        } else if self.records.root.is_back_within(TIME_TO_NOTICE_A_LOSS) {
+        } else if self.comeback.is_in_doubt(self.records)? {
             Err("the registry has only just come back".into())
         } else {
             Ok(())

@@ -4,12 +4,12 @@ use std::{
     any::Any,
     ffi::c_char,
     sync::{
-        Arc, Mutex, MutexGuard, PoisonError,
+        Arc, Mutex, PoisonError,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
 
-use moorings_client::{Handle, Worker};
+use moorings_client::{Handle, Worker, postpone_forks};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::status::{Error, Result, moorings_status::*, refused};
@@ -65,7 +65,7 @@ static WORKERS: Table<Worker> = Table::new();
 static HANDLES: Table<Arc<Handle>> = Table::new();
 static PINS: Table<Box<dyn Any + Send>> = Table::new();
 
-/// Nothing waits, and nothing is dropped, under a table's lock.
+/// Nothing waits, and nothing is dropped, under a table's lock. No child is forked with it held.
 struct Table<T>(Mutex<FxHashMap<u64, T>>);
 
 impl<T> Table<T> {
@@ -73,19 +73,20 @@ impl<T> Table<T> {
         Self(Mutex::new(FxHashMap::with_hasher(FxBuildHasher)))
     }
 
-    fn lock(&self) -> MutexGuard<'_, FxHashMap<u64, T>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    fn with<R>(&self, step: impl FnOnce(&mut FxHashMap<u64, T>) -> R) -> R {
+        let _no_fork = postpone_forks();
+        step(&mut self.0.lock().unwrap_or_else(PoisonError::into_inner))
     }
 
     fn insert(&self, item: T) -> u64 {
         static NEXT: AtomicU64 = AtomicU64::new(1);
         let number = NEXT.fetch_add(1, Relaxed);
-        self.lock().insert(number, item);
+        self.with(|all| all.insert(number, item));
         number
     }
 
     fn remove(&self, number: u64) -> Option<T> {
-        self.lock().remove(&number)
+        self.with(|all| all.remove(&number))
     }
 }
 
@@ -95,16 +96,17 @@ impl moorings_worker {
     }
 
     pub fn get(self) -> Result<Worker> {
-        let worker = WORKERS.lock().get(&self.number).cloned();
+        let worker = WORKERS.with(|all| all.get(&self.number).cloned());
         worker.ok_or_else(|| refused("this worker was closed, or never connected; connect again"))
     }
 
     /// Takes the worker out, and its handles.
     pub fn take(self) -> Option<(Worker, Vec<Arc<Handle>>)> {
         let worker = WORKERS.remove(self.number)?;
-        let mut all = HANDLES.lock();
-        let own = all.extract_if(|_, handle| *handle.worker() == worker);
-        let handles = own.map(|(_, handle)| handle).collect();
+        let handles = HANDLES.with(|all| {
+            let own = all.extract_if(|_, handle| *handle.worker() == worker);
+            own.map(|(_, handle)| handle).collect()
+        });
         Some((worker, handles))
     }
 }
@@ -115,7 +117,7 @@ impl moorings_handle {
     }
 
     pub fn get(self) -> Result<Arc<Handle>> {
-        let handle = HANDLES.lock().get(&self.number).cloned();
+        let handle = HANDLES.with(|all| all.get(&self.number).cloned());
         handle.ok_or_else(|| {
             let (status, message) = match self.number {
                 0 => {

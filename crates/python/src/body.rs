@@ -5,13 +5,14 @@
 use std::sync::Mutex;
 
 use moorings_client::{self as client, plain::MARK as PLAIN};
-use pyo3::{exceptions::PyException, prelude::*, sync::PyOnceLock, types::PyBytes};
+use pyo3::{exceptions::PyException, prelude::*, types::PyBytes};
 use smallvec::SmallVec;
 
 use crate::{
     buffers::Borrowed,
     errors::{BadMessage, is_from_signal, raise},
     exit,
+    forks::Found,
     handle::Handle,
     plain,
 };
@@ -65,7 +66,7 @@ pub fn decode<'py>(
     bytes: &[u8],
     handles: &[Bound<'py, Handle>],
 ) -> PyResult<Bound<'py, PyAny>> {
-    static LOAD: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    static LOAD: Found<PyAny> = Found::new();
     exit::guard_this_thread();
     let body = match bytes {
         [PLAIN, rest @ ..] => plain::decode(py, rest, handles),

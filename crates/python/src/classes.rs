@@ -11,15 +11,16 @@ use std::{
 };
 
 use pyo3::{
-    intern,
     prelude::*,
     pybacked::PyBackedBytes,
-    sync::PyOnceLock,
     types::{PyBytes, PyDict, PyString, PyTuple, PyType},
 };
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use crate::lock;
+use crate::{
+    forks::{Found, intern},
+    lock,
+};
 
 const HELPERS: &str = "moorings._classes";
 
@@ -50,7 +51,7 @@ impl<'py> FromPyObject<'_, 'py> for Name {
 
 impl Name {
     fn still_finds_class(&self, py: Python) -> PyResult<bool> {
-        static MODULES: PyOnceLock<Py<PyDict>> = PyOnceLock::new();
+        static MODULES: Found<PyDict> = Found::new();
         let module = MODULES.import(py, "sys", "modules")?.get_item(&self.module)?;
         let found = self.path.iter().fold(module, |outer, part| outer?.getattr(part).ok());
         Ok(found.is_some_and(|found| found.is(&self.class)))
@@ -137,13 +138,13 @@ impl Sendable {
 }
 
 fn has_reducer(class: &Bound<PyType>) -> PyResult<bool> {
-    static REDUCERS: PyOnceLock<Py<PyDict>> = PyOnceLock::new();
+    static REDUCERS: Found<PyDict> = Found::new();
     REDUCERS.import(class.py(), "copyreg", "dispatch_table")?.contains(class)
 }
 
 /// Whether an instance with these attributes has its own say in how it is pickled.
 pub fn has_hooks(attributes: &Bound<PyDict>) -> PyResult<bool> {
-    static HOOKS: PyOnceLock<Py<PyTuple>> = PyOnceLock::new();
+    static HOOKS: Found<PyTuple> = Found::new();
     let mut hooks = HOOKS.import(attributes.py(), HELPERS, "HOOKS")?.iter();
     hooks.try_fold(false, |found, hook| Ok(found || attributes.contains(hook)?))
 }

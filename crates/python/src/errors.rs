@@ -8,19 +8,22 @@ use rustix::{process::getpid, thread::gettid};
 
 use crate::{exit, unpickling};
 
-import_exception!(moorings.errors, BadHandle);
-import_exception!(moorings.errors, BadMessage);
-import_exception!(moorings.errors, Expelled);
-import_exception!(moorings.errors, HandleDropped);
-import_exception!(moorings.errors, HandleExpired);
-import_exception!(moorings.errors, NotFound);
-import_exception!(moorings.errors, NotSaved);
-import_exception!(moorings.errors, PeerGone);
-import_exception!(moorings.errors, Refused);
-import_exception!(moorings.errors, StoreFull);
-import_exception!(moorings.errors, Timeout);
-import_exception!(moorings.errors, Unavailable);
-import_exception!(moorings.errors, ValueLost);
+macro_rules! import_exceptions {
+    ($($name:ident)*) => {
+        $(import_exception!(moorings.errors, $name);)*
+
+        /// At import, since a fork must not find PyO3 looking for one: see `forks.rs`.
+        pub fn find_classes(py: Python) {
+            $(py.get_type::<$name>();)*
+            py.get_type::<pyo3::panic::PanicException>();
+        }
+    };
+}
+
+import_exceptions!(
+    BadHandle BadMessage Expelled HandleDropped HandleExpired NotFound NotSaved
+    PeerGone Refused StoreFull Timeout Unavailable ValueLost
+);
 
 pub fn raise(Error { kind, message }: Error) -> PyErr {
     match kind {

@@ -10,7 +10,7 @@ use std::{
 use moorings_client::{Wait, Worker};
 use pyo3::Python;
 
-use crate::{lock, unpickling};
+use crate::{forks, lock, unpickling};
 
 static OPEN_WORKERS: Mutex<Vec<Worker>> = Mutex::new(Vec::new());
 
@@ -44,7 +44,11 @@ extern "C" fn close_all() {
 /// Runs `then` on one of the client's own threads, unless the interpreter has ended.
 pub fn attach(then: impl FnOnce(Python)) {
     guard_this_thread();
-    Python::try_attach(then);
+    let entry = forks::Entry::begin();
+    Python::try_attach(|py| {
+        drop(entry);
+        then(py)
+    });
 }
 
 /// Call it before running Python code.

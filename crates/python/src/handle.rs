@@ -5,7 +5,6 @@ use std::hash::BuildHasher;
 use moorings_client::{self as client, Axis, Fetched, Slab};
 use pyo3::{
     prelude::*,
-    sync::PyOnceLock,
     types::{PyDict, PyModule, PyTuple},
 };
 use rustc_hash::FxBuildHasher;
@@ -13,7 +12,9 @@ use rustc_hash::FxBuildHasher;
 use crate::{
     buffers::Buffer,
     errors::{HandleDropped, Refused, blocking, raise},
-    exit, unpickling,
+    exit,
+    forks::Found,
+    unpickling,
 };
 
 /// Keeps one value alive until it is dropped.
@@ -241,7 +242,7 @@ pub fn slab(start: u64, run_bytes: u64, axes: Vec<(u64, u64)>) -> PyResult<Slab>
 }
 
 fn values(py: Python<'_>) -> PyResult<&Bound<'_, PyModule>> {
-    static VALUES: PyOnceLock<Py<PyModule>> = PyOnceLock::new();
+    static VALUES: Found<PyModule> = Found::new();
     exit::guard_this_thread();
-    Ok(VALUES.get_or_try_init(py, || py.import("moorings._values").map(Bound::unbind))?.bind(py))
+    VALUES.by(py, || py.import("moorings._values"))
 }

@@ -11,6 +11,7 @@
 //! | `unpickling` | loading the handles in a plain pickle |
 //! | `hand_over` | using the handle of another worker in this process |
 //! | `errors`, `exit` | waiting without the GIL, exceptions, and closing workers at exit |
+//! | `forks` | forking beside other threads |
 //! | `tls` | the encrypted connections of `moorings run` |
 
 mod aio;
@@ -20,6 +21,7 @@ mod call;
 mod classes;
 mod errors;
 mod exit;
+mod forks;
 mod hand_over;
 mod handle;
 mod message;
@@ -61,6 +63,8 @@ mod _native {
     #[pymodule_init]
     fn init(module: &Bound<PyModule>) -> PyResult<()> {
         exit::close_workers_after_the_interpreter();
+        errors::find_classes(module.py());
+        forks::watch(module.py())?;
         module.add("VERSION", env!("CARGO_PKG_VERSION"))
     }
 }

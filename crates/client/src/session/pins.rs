@@ -177,6 +177,10 @@ impl Session {
 
     /// In case that could not be done at the fork, for want of a descriptor.
     pub(super) fn leave_mark_to_children(&self) {
+        // Or every heartbeat would wait for a slow fork.
+        if !self.pins().mark.as_ref().is_some_and(Mark::is_passed_on) {
+            return;
+        }
         let _no_fork = fork::postpone();
         self.with_outbox(|outbox| {
             // Once it is disconnected, its forks are not reported.

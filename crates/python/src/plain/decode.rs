@@ -8,14 +8,16 @@ use std::{
 use moorings_client::plain::Token;
 use pyo3::{
     exceptions::PyTypeError,
-    intern,
     prelude::*,
-    sync::PyOnceLock,
     types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple},
 };
 
 use super::{Items, MAX_DEPTH, malformed};
-use crate::{classes, handle::Handle};
+use crate::{
+    classes,
+    forks::{Found, intern},
+    handle::Handle,
+};
 
 pub fn decode<'py>(
     py: Python<'py>,
@@ -117,7 +119,7 @@ impl<'py> Decoder<'_, 'py> {
 }
 
 fn set_state(instance: &Bound<PyAny>, state: &Bound<PyAny>) -> PyResult<()> {
-    static INTERN: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    static INTERN: Found<PyAny> = Found::new();
     let py = instance.py();
     if state.is_none() {
         return Ok(());
@@ -151,7 +153,7 @@ fn as_dict<'a, 'py>(state: &'a Bound<'py, PyAny>) -> PyResult<&'a Bound<'py, PyD
 
 /// Through Python's `getattr`, which alone can find nothing without making an exception.
 fn own_setter<'py>(instance: &Bound<'py, PyAny>) -> PyResult<Option<Bound<'py, PyAny>>> {
-    static GETATTR: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    static GETATTR: Found<PyAny> = Found::new();
     let py = instance.py();
     let (getattr, missing) = (GETATTR.import(py, "builtins", "getattr")?, py.NotImplemented());
     let setter = getattr.call1((instance, intern!(py, "__setstate__"), &missing))?;

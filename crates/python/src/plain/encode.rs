@@ -5,7 +5,6 @@ use std::sync::Arc;
 use moorings_client::plain::Token;
 use pyo3::{
     exceptions::PyException,
-    intern,
     prelude::*,
     types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple},
 };
@@ -16,6 +15,7 @@ use super::{Items, MAX_DEPTH};
 use crate::{
     buffers::with_bytes_of,
     classes::{self, Form, Plan, Sendable},
+    forks::intern,
     handle::Handle,
 };
 

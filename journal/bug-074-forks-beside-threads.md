@@ -1,0 +1,16 @@
+# Bug 74: a child that was forked beside other threads hung
+
+**How it showed.** In three ways. A child that was forked during another thread's first `fetch` hung in its own. One that was forked just as a future completed never returned from
+`os.fork`. In C, one that was forked while another thread was in the library hung in its first put.
+
+**Cause.** Each inherited a lock from a thread that it does not have: a PyO3 cell that was being filled, the interpreter's list of thread states, or a table's mutex.
+
+**Fix.** The extension's cells are now filled in one step under the GIL (`python/forks.rs`), and the classes of exceptions are found at import. `os.fork` waits, without the GIL, for any
+thread of ours that is entering the interpreter, and none begins to until it is over. The C tables are used only while forks are postponed.
+
+**Cost.** A C call takes one more lock. No future completes during a fork, so a hook that runs before one must not wait for a future.
+
+**Test.** `tests/test_forks_beside_threads.py`. The first two force their moments. The C one forks 100 times beside two busy threads.
+
+**What remains.** A fork while another thread is in the middle of an `import` can leave that module locked in the child, as in any Python program. That includes the import of NumPy by a
+first fetch, in a program that has not imported it itself.

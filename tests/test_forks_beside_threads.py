@@ -1,0 +1,69 @@
+"""A child is never born waiting for a thread that only its parent has."""
+
+import pytest
+
+from support import script
+from toolchain import PROGRAMS
+
+
+@pytest.mark.parametrize(
+    "module, call",
+    [("moorings._values", "handle.fetch()"), ("moorings._pickling", "worker.send(worker.id, len)")],
+)
+def test_a_fork_while_another_thread_makes_the_first_call(cluster, module, call):
+    program = f"""
+        import builtins, os, signal, sys, threading, moorings
+        worker = moorings.connect(sys.argv[1])
+        handle = worker.put(b"parent")
+        real_import, is_inside, is_forked = __import__, threading.Event(), threading.Event()
+
+        def slow_import(name, *rest):
+            if name == {module!r} and not is_inside.is_set():
+                is_inside.set()
+                is_forked.wait()
+            return real_import(name, *rest)
+
+        builtins.__import__ = slow_import
+        threading.Thread(target=lambda: {call}).start()
+        assert is_inside.wait(10)
+        if os.fork() == 0:
+            signal.alarm(20)
+            worker = moorings.connect(sys.argv[1])
+            handle = worker.put(b"child")
+            {call}
+            os._exit(0)
+        is_forked.set()
+        print(os.wait()[1])
+    """
+    with script(program, cluster.nodes[0].address) as parent:
+        assert parent.communicate(timeout=60)[0] == "0\n"
+
+
+def test_no_future_enters_the_interpreter_in_the_middle_of_a_fork(cluster):
+    """Its thread would take a lock without the GIL, which Python 3.11's child then waits for."""
+    program = """
+        import os, signal, sys, time
+
+        def answer_at_the_last_moment():
+            os.kill(node, signal.SIGCONT)
+            time.sleep(1)
+            print(future.done())
+
+        os.register_at_fork(before=answer_at_the_last_moment)
+        import moorings
+        node, handle = int(sys.argv[2]), moorings.connect(sys.argv[1]).put(b"tide")
+        os.kill(node, signal.SIGSTOP)
+        while open(f"/proc/{node}/stat").read().split()[2] != "T":
+            time.sleep(0.01)
+        future = handle.fetch_async()
+        if os.fork() == 0:
+            os._exit(0)
+        print(future.result(30) == b"tide")
+    """
+    node = cluster.nodes[0]
+    with script(program, node.address, node.pid) as parent:
+        assert parent.communicate(timeout=60)[0] == "False\nTrue\n"
+
+
+def test_a_c_program_forks_while_its_threads_use_handles(tools, cluster, tmp_path):
+    tools.run(tools.compile_c(PROGRAMS / "forker.c", tmp_path), node=cluster.nodes[0])

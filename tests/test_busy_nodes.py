@@ -10,8 +10,6 @@ import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 import moorings
 import moorings.aio
 from faults import paused
@@ -123,16 +121,13 @@ def test_a_long_list_comes_in_pages_and_misses_nothing(start, connect):
     assert len(most["tickets"]) == 4100
 
 
-@pytest.mark.slow
 def test_a_list_can_be_longer_than_a_frame(start, connect):
-    (node,) = start(1, copies=1, carry_limit=0).nodes
+    (node,) = start(1, copies=1, memory="256MiB").nodes
     maker, *holders = (connect(node) for _ in range(5))
-    held = []
-    for _ in range(50):
-        held.append(some := [put.result() for put in [maker.put_async(b"x") for _ in range(2000)]])
-        for holder in holders:
-            maker.send(holder, some)
-            held.append(holder.recv(timeout=20).body)
+    held = many_values(maker, 100_000)
+    for holder in holders:
+        maker.send(holder, held)
+        maker.flush()
     text = command("ls", "--json", "--limit=100000", node=node).stdout
     assert len(text) > 64 << 20
     assert text.count('"under_replicated"') == 100_000

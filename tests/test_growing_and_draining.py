@@ -68,6 +68,7 @@ def test_nests_outlive_both_founders_once_those_are_drained(start, connect):
     await_members(joiners[0], 2)
     joiners[0].kill()
     await_members(joiners[1], 1)
+    command("expel", joiners[0].id, "--dead", node=joiners[1])
     unpack(connect(joiners[1]), nests)
 
 
@@ -190,6 +191,7 @@ def test_a_cancelled_ticket_has_expired_although_no_member_was_to_stay(start, co
         founders[0].kill()
     await_members(joiner, 2)
     time.sleep(5)
+    command("expel", founders[0].id, "--dead", node=founders[1])
     reader = connect(founders[1])
     unpack(reader, nests)
     with pytest.raises(moorings.HandleExpired):

@@ -65,6 +65,10 @@ def test_hosts_are_lost_one_after_another_down_to_two_and_then_one(start, connec
     with pytest.raises(moorings.NotSaved):
         reader.put(noise(MB), timeout=2)
     command("expel", cluster.nodes[2].id, node=cluster.nodes[3])
+    with pytest.raises(moorings.Timeout):
+        reader.loads(ticket, timeout=2)
+    assert "ticket calls wait" in command("status", node=cluster.nodes[3]).stdout
+    command("expel", cluster.nodes[2].id, "--dead", node=cluster.nodes[3])
     assert reader.loads(ticket).fetch()[0].fetch().nbytes == MB
 
 

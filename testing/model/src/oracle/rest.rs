@@ -101,14 +101,14 @@ impl Cluster {
     fn check_handoffs(&self, spending: &[Handle]) -> Result<(), Violation> {
         let spending = self.oracle.with_nest(spending);
         for (_, Handle { value, .. }) in self.promised() {
-            // A waiting load holds its listed handles in the same way.
-            let is_loading = spending.iter().any(|handle| handle.value == value);
+            // A waiting call holds its handles in the same way.
+            let is_loading =
+                |carried| spending.iter().any(|h| (h.value, h.carried) == (value, carried));
             for node in self.members().map(|machine| &machine.node) {
                 let mut holds = node.local_holds(value).into_iter();
-                ensure(
-                    holds.all(|hold| hold.in_transit == 0 || is_loading && !hold.carried),
-                    || format!("a handoff of {value} from {} is never covered", node.id()),
-                )?;
+                ensure(holds.all(|hold| hold.in_transit == 0 || is_loading(hold.carried)), || {
+                    format!("a handoff of {value} from {} is never covered", node.id())
+                })?;
             }
         }
         Ok(())

@@ -191,7 +191,8 @@ def test_a_cancelled_ticket_has_expired_although_no_member_was_to_stay(start, co
         founders[0].kill()
     await_members(joiner, 2)
     time.sleep(5)
-    command("expel", founders[0].id, "--dead", node=founders[1])
+    # It is a keeper no more if the drain was undone in time for the joiner to replace it.
+    command("expel", founders[0].id, "--dead", node=founders[1], check=False)
     reader = connect(founders[1])
     unpack(reader, nests)
     with pytest.raises(moorings.HandleExpired):

@@ -11,8 +11,8 @@ use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use moorings_client::{Operation, Wait, operate};
 use moorings_daemon::report::{
-    self, Counts, Expulsion, Holding, HostStatus, Inventory, Member, OutOfReach, PAGE, Restored,
-    Roll, Status, Ticket, Why,
+    self, AbsentKeeper, Counts, Expulsion, Holding, HostStatus, Inventory, Member, OutOfReach,
+    PAGE, Restored, Roll, Status, Ticket, Why,
 };
 use serde::de::DeserializeOwned;
 use tabwriter::TabWriter;
@@ -148,12 +148,17 @@ pub fn status(target: &Target) -> Result<()> {
         let advice = report::advice_when_outnumbered(silent, hosts.len());
         // A host that may be cut off can't tell who is gone.
         let absent = status.absent.iter().filter(|_| advice.is_none());
-        for (id, keeper) in absent.filter(|(_, keeper)| keeper.down_groups > 0) {
+        for (id, AbsentKeeper { groups, down_groups, .. }) in absent {
+            let trouble = if *down_groups > 0 {
+                format!("{id} keeps {down_groups} groups that are down")
+            } else if status.repairs.is_empty() || status.irreplaceable.contains(id) {
+                format!("ticket calls wait for {id}, which keeps {groups} groups")
+            } else {
+                continue;
+            };
             writeln!(
                 out,
-                "{id} keeps {} groups that are down; if it is gone for good, restart its node or \
-                 run: moorings expel {id} --dead",
-                keeper.down_groups
+                "{trouble}; if it is gone for good, restart its node or run: moorings expel {id} --dead"
             )?;
         }
         for worker in hosts.iter().flat_map(|(_, host)| &host.silent_workers) {

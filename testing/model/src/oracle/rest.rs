@@ -83,6 +83,13 @@ impl Cluster {
                 _ => return Err(format!("{worker} waits for ever in {op:?}")),
             }
         }
+        // A load whose worker has gone waits for the same, while its node takes it back.
+        for facts in self.oracle.tickets.values().filter(|facts| self.is_being_reopened(facts)) {
+            let ticket = &facts.ticket;
+            if self.has_value_down(ticket, self.view()) || self.awaits_absent_keeper(ticket) {
+                held.extend(&ticket.handles);
+            }
+        }
         Ok(held)
     }
 

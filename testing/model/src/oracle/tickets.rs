@@ -137,6 +137,11 @@ impl Cluster {
         }
     }
 
+    pub(super) fn is_being_reopened(&self, facts: &TicketFacts) -> bool {
+        let has_exited = |worker: &WorkerId| self.is_member(worker.node) && !self.is_live(*worker);
+        facts.ticket.kind == TicketKind::Open && facts.loaders.iter().any(has_exited)
+    }
+
     /// Whether the ticket may rightly still hold its handles, once the cluster is at rest.
     pub(super) fn may_linger(&self, facts: &TicketFacts) -> bool {
         let gets_through = |worker: &WorkerId| {

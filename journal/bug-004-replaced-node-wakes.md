@@ -10,8 +10,13 @@ that a member or an absent keeper. One that has not yet been a member may join o
 it read, or over one that has never had a lease, which is how a dead predecessor's last join looks. In every other case it has been replaced, and exits with a message. Its own
 store was struck when its successor joined, so nothing is lost with it.
 
-**Cost.** A replaced process exits. So may a restarted one that loses the registry for over 30 s in the middle of its
+A process that reads its first view only after its successor has joined, as when a service manager starts the old one again, can't tell that from the registry.
+So a joiner that is about to take a store for dead first asks who answers at its own address, and stops if that is another process.
+If the store there is silent at that moment, the joiner takes its place, as any restarted node does.
+
+**Cost.** A restart waits for its own address to answer or fail, for 3 s at most. A replaced process exits. So may a restarted one that loses the registry for over 30 s in the middle of its
 join, if its predecessor's last join lands just then. Starting it again mends that.
 
-**Test.** `crates/protocol/tests/hosts/replacements.rs`. Three of its cases fail without the fix, and the fourth guards against stopping the wrong process.
+**Test.** `crates/protocol/tests/hosts/replacements.rs`. Four of its cases fail without the fix, and the fifth guards against stopping the wrong process.
+With real processes, `test_a_node_that_starts_with_a_live_hosts_address_does_not_replace_it` fails without it.
 The simulator's `--laggards` wakes replaced processes, and catches the flaw `StrikeSuccessor`.

@@ -1,10 +1,11 @@
-"""An operator's `expel` harms no host that lives, and does nothing once it has failed."""
+"""No host that lives is taken for dead, and an `expel` does nothing once it has failed."""
 
 import subprocess
 import time
 
 import pytest
 
+import moorings
 from faults import Etcd, Saved, paused
 from network import Hosts, isolated, members
 from support import MB, MOORINGS, command, eventually
@@ -50,6 +51,14 @@ def test_an_absent_host_that_answers_cannot_be_called_dead(start, connect, tmp_p
     other.kill()
     command("expel", other.id, "--dead", node=here)
     saved.check()
+
+
+def test_a_node_that_starts_with_a_live_hosts_address_does_not_replace_it(start, connect):
+    cluster = start(2)
+    worker = connect(cluster.nodes[0])
+    with pytest.raises(moorings.Error):
+        cluster.add_node(advertise=cluster.nodes[0].listen)
+    Saved.put(worker, MB).check()
 
 
 @isolated

@@ -78,8 +78,8 @@ pub enum Mismatch {
     )]
     Settings,
     #[error(
-        "a newer node has joined with this one's address, and taken its place; to bring this host \
-         back, start its node with an address of its own"
+        "another node has this one's address, and so its place; stop that one, or start this one \
+         with an address of its own"
     )]
     Replaced,
 }
@@ -112,6 +112,8 @@ pub enum Stall {
 /// The least that the registry must hold for a node to believe it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Seen {
+    /// Whose word this is.
+    pub store: u64,
     pub view: Arc<View>,
     pub leases: BTreeMap<NodeId, Lease>,
     /// The node has also been shown another view with this one's number.
@@ -200,7 +202,7 @@ impl Membership {
     pub fn new(settings: &Settings, profile: Profile, cluster: ClusterId) -> Self {
         Self {
             settings: settings.clone(),
-            witnesses: Witnesses::new(settings, profile.address.clone()),
+            witnesses: Witnesses::new(settings, &profile),
             profile,
             view: Arc::new(View::empty(cluster, settings)),
             me: None,
@@ -252,7 +254,12 @@ impl Membership {
 
     pub fn seen(&self) -> Seen {
         let leases = self.leases.clone().into_iter().chain(self.awaited_lease()).collect();
-        Seen { view: self.view.clone(), leases, is_disputed: self.is_disputed() }
+        Seen {
+            store: self.profile.store,
+            view: self.view.clone(),
+            leases,
+            is_disputed: self.is_disputed(),
+        }
     }
 
     /// The members and absent keepers that have lately renewed no lease, if the registry answers.
@@ -428,7 +435,8 @@ impl Membership {
         let Some(me) = me.filter(|_| lease.is_none_or(Lease::can_be_renewed)) else {
             // A member's workers are first told of its expulsion.
             let is_replaced = self.me.is_none()
-                && self.succession.is_replaced(&self.profile, &self.view, &self.leases);
+                && (self.succession.is_replaced(&self.profile, &self.view, &self.leases)
+                    || self.witnesses.is_address_taken());
             if is_replaced && !self.settings.has(Flaw::StrikeSuccessor) {
                 return Err(Mismatch::Replaced);
             }

@@ -35,9 +35,7 @@ impl Succession {
         view: &View,
         leases: &BTreeMap<NodeId, Lease>,
     ) -> bool {
-        let members = view.members.iter().map(|(node, member)| (node, &member.profile));
-        let rival = (members.chain(&view.absent))
-            .find(|(_, other)| other.address == own.address && other.store != own.store);
+        let rival = view.rival_at(&own.address, own.store);
         match *self {
             Self::Unknown => {
                 *self = Self::Follows(rival.map(|(_, other)| other.store));
@@ -45,7 +43,7 @@ impl Succession {
             }
             // A predecessor's last join can land after its death, but then it never gets a lease.
             Self::Follows(predecessor) => rival.is_some_and(|(node, other)| {
-                let may_have_run = leases.contains_key(node) || view.has_expelled(*node);
+                let may_have_run = leases.contains_key(&node) || view.has_expelled(node);
                 may_have_run && Some(other.store) != predecessor
             }),
             Self::Joined => rival.is_some(),

@@ -181,6 +181,13 @@ impl View {
         self.members.get(&node).map(|member| &member.profile).or(self.absent.get(&node))
     }
 
+    /// The member or absent keeper that has this address, unless it is this store.
+    pub(crate) fn rival_at(&self, address: &str, store: u64) -> Option<(NodeId, &Profile)> {
+        let members = self.members.iter().map(|(node, member)| (node, &member.profile));
+        let mut known = members.chain(&self.absent).map(|(node, profile)| (*node, profile));
+        known.find(|(_, other)| other.address == address && other.store != store)
+    }
+
     /// False for a group that is made in a later view.
     pub fn knows_group(&self, group: GroupId) -> bool {
         group.0 < self.next_group

@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Lease, NodeId, Seen, Settings, Time, View};
+use crate::{ClusterId, Lease, NodeId, Profile, Seen, Settings, Time, View};
 
 /// What came of consulting an address.
 #[derive(Clone, Debug)]
@@ -32,6 +32,9 @@ pub struct Acquaintances {
 pub(crate) struct Witnesses {
     beat: Duration,
     own_address: String,
+    own_store: u64,
+    /// Another process of this cluster has answered at this one's address.
+    is_address_taken: bool,
     /// Until this process joins, and without those that have turned out to be gone.
     former: Option<Acquaintances>,
     /// When this node, which is not a member, first asked.
@@ -51,10 +54,12 @@ struct Witness {
 }
 
 impl Witnesses {
-    pub fn new(settings: &Settings, own_address: String) -> Self {
+    pub fn new(settings: &Settings, own: &Profile) -> Self {
         Self {
             beat: settings.renew_every(),
-            own_address,
+            own_address: own.address.clone(),
+            own_store: own.store,
+            is_address_taken: false,
             former: None,
             vetting_since: None,
             by_address: BTreeMap::new(),
@@ -70,7 +75,7 @@ impl Witnesses {
     /// Unless it has been asked lately.
     pub fn consult(&mut self, now: Time, address: &str) {
         let is_due = |witness: &Witness| witness.is_done_by(now, self.beat);
-        if address != self.own_address && self.by_address.get(address).is_none_or(is_due) {
+        if self.by_address.get(address).is_none_or(is_due) {
             let witness = self.by_address.entry(address.into()).or_default();
             (witness.asked_at, witness.is_awaited) = (now, true);
             self.to_consult.push(address.into());
@@ -87,6 +92,10 @@ impl Witnesses {
         witness.is_awaited = false;
         let is_ours = |id| id == cluster || self.former.as_ref().is_some_and(|f| f.cluster == id);
         match testimony {
+            Testimony::Seen(seen) if address == self.own_address => {
+                self.is_address_taken = seen.store != self.own_store && is_ours(seen.view.cluster);
+                self.by_address.remove(address);
+            }
             Testimony::Seen(seen) if seen.view.number > 0 && is_ours(seen.view.cluster) => {
                 witness.fresh = Some(seen);
             }
@@ -101,6 +110,10 @@ impl Witnesses {
             Some(_) => self.by_address.values().all(|witness| !witness.is_awaited),
             None => self.by_address.get(address).is_some_and(|witness| witness.fresh.is_some()),
         }
+    }
+
+    pub fn is_address_taken(&self) -> bool {
+        self.is_address_taken
     }
 
     pub fn begin_read(&mut self) {
@@ -140,7 +153,11 @@ impl Witnesses {
         if self.vetting_since.is_none() {
             self.vetting_since = Some(now);
             self.by_address.clear();
-            addresses(view, leases).for_each(|address| self.consult(now, address));
+            // Its own address too, if a join would take the store that has it for dead.
+            let own = self.own_address.clone();
+            let rival = view.rival_at(&own, self.own_store).map(|_| &own);
+            let others = addresses(view, leases).filter(|address| **address != own);
+            others.chain(rival).for_each(|address| self.consult(now, address));
             self.consult_former(now);
         }
         let count =

@@ -53,6 +53,19 @@ fn a_node_that_was_replaced_before_it_knew_itself_a_member_stops() {
     }
 }
 
+/// It was restarted on a host that had been replaced, or had never reached the registry before.
+#[test]
+fn a_node_stops_if_another_answers_at_its_address() {
+    let mut hosts = Hosts::new(3);
+    let late = start_at_address_of(&mut hosts, 1);
+    hosts.all[late].consulting = Some(Vec::new());
+    hosts.run(seconds(3));
+    assert_eq!(
+        (hosts.members(), hosts.all[late].mismatch),
+        (vec![1, 2, 3], Some(Mismatch::Replaced))
+    );
+}
+
 #[test]
 fn a_replaced_node_leaves_an_expelled_successor_its_place() {
     let mut hosts = Hosts::new(2);

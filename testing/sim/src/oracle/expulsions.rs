@@ -91,10 +91,10 @@ impl Oracle {
         Ok(())
     }
 
-    /// It has ended or been paused, or some of its messages may have been lost, since it last renewed.
+    /// It is not running as that member, or has been paused, or some of its messages may have been lost.
     fn may_be_unheard(&self, cluster: &Cluster, node: NodeId) -> bool {
         let (machine, renewed) = (cluster.registry.machine_of(node), self.renewed_at[&node]);
-        self.is_lost(node)
+        cluster.node(machine).is_none_or(|running| running.id() != node)
             || cluster.machines[machine].paused_until > renewed
             || cluster.network.mishaps_until > renewed
             || self

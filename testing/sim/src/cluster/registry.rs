@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use moorings_protocol::{
-    ClusterId, HostEvent, Lease, NodeId, RegistryReply, RegistryRequest, Settings, Time, View,
+    ClusterId, HostEvent, Lease, NodeId, RegistryReply, RegistryRequest, Settings, Testimony, Time,
+    View,
 };
 use rustc_hash::FxHashMap;
 
@@ -11,7 +12,7 @@ use super::{Cluster, Happening, Input, Notice, Process, REJOIN_BITS};
 use crate::seconds_between;
 
 /// Enough for a host to learn that it was expelled, and to join again.
-const REQUESTS_TO_JOIN: usize = 5;
+const REQUESTS_TO_JOIN: usize = 8;
 
 pub struct Registry {
     /// Number 0 stands for none.
@@ -110,15 +111,19 @@ impl Cluster {
         }
     }
 
-    /// A process that was frozen runs again, and reaches everyone at once.
+    /// A process that was frozen runs again. Nobody tells it anything that would keep it from joining.
     pub fn wake(&mut self, Process { mut host, clock_ahead, .. }: Process) {
         let mut reply = RegistryReply::Failed;
         for _ in 0..REQUESTS_TO_JOIN {
             host.handle_registry(reply);
             host.tick(self.now + clock_ahead);
             while let Some(event) = host.poll_event() {
-                if let HostEvent::Seek(_, members) = event {
-                    members.into_iter().for_each(|member| host.on_reached(member));
+                match event {
+                    HostEvent::Seek(_, all) => all.into_iter().for_each(|n| host.on_reached(n)),
+                    HostEvent::Consult(all) => {
+                        all.iter().for_each(|at| host.on_testimony(at, Testimony::Silent));
+                    }
+                    _ => {}
                 }
             }
             host.catch_up();

@@ -663,3 +663,8 @@ We took it that one keeper was cut off, and that the other's answer missed its 2
 - After the fix for too much in etcd, that test failed once in three runs that shared one core beside a build, and we did not keep its output. Six more passed, three of them again on one core.
   With four copies of it on one core, one run in eight failed: etcd did not answer the test's own request within 10 s, since the nodes kept asking it for all the rubbish. A node now leaves such a range alone for
   three times as long as its read took, and any timeout meanwhile says what to delete. We can't know that the first failure was the same.
+
+## An idle node that never slept
+
+`repairs_without_room_let_the_node_sleep_and_go_on_once_there_is_some` saw 183 wakes in 4 s, where it allows 100, once repairs were reviewed with every chore and idle links were probed. Each of those counted as activity,
+which has a host take turns for a window, and a link that awaited an acknowledgement was looked at every 20 ms. Now a review, a bare acknowledgement and a round of the registry start no turns, a probe starts one, and a link is looked at when it could first be doubted. The test is unchanged.

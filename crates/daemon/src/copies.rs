@@ -345,8 +345,8 @@ impl Copies {
             }
         }
         let is_making_room = self.spills().is_some_and(|spills| spills.is_making_room(now));
-        if let Some(node) = host.node_mut().filter(|_| !is_making_room) {
-            self.repairs.stuck(now).for_each(|value| node.no_room(value));
+        if !is_making_room {
+            self.repairs.stuck(now).for_each(|value| host.no_room_for_repair(value));
         }
     }
 

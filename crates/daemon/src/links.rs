@@ -56,8 +56,8 @@ pub struct Links {
     unread: BTreeMap<u32, bool>,
     next_id: u32,
     scratch: Vec<u8>,
-    /// Some link has unacknowledged messages.
-    waiting: bool,
+    /// The earliest time at which [`Self::mend`] can have anything to do.
+    mend_at: Option<Time>,
 }
 
 struct Connection {
@@ -114,12 +114,12 @@ impl Links {
             unread: BTreeMap::new(),
             next_id: 0,
             scratch: Vec::new(),
-            waiting: false,
+            mend_at: None,
         }
     }
 
-    pub fn is_waiting(&self) -> bool {
-        self.waiting
+    pub fn mend_at(&self) -> Option<Time> {
+        self.mend_at
     }
 
     pub fn has_backlog(&self) -> bool {
@@ -225,6 +225,9 @@ impl Links {
             (route.acknowledged, route.quiet_since) = (acknowledged, None);
             (route.redial, route.dial_after) = (Duration::ZERO, Time::ZERO);
             route.vain_connections = 0;
+            if host.awaits_acknowledgement(peer) {
+                self.mend_at = Some(Time::ZERO);
+            }
         }
         // The acknowledgement may be waiting behind that frame.
         if let Some(route) = route.as_mut().filter(|_| is_amid_a_frame) {
@@ -261,7 +264,7 @@ impl Links {
 
     fn note_unwritten(&mut self, host: &mut Host) {
         while let Some(peer) = host.poll_transmit() {
-            self.waiting = true;
+            self.mend_at = Some(Time::ZERO);
             if !self.fresh.contains(&peer) {
                 self.fresh.push(peer);
             }
@@ -271,14 +274,16 @@ impl Links {
     /// Dials again for each link that has no connection, or one that has stalled.
     pub fn mend(&mut self, host: &Host, now: Time) {
         let mut broken = Vec::new();
-        self.waiting = false;
+        self.mend_at = None;
         for (&peer, route) in &mut self.routes {
             if !host.awaits_acknowledgement(peer) {
                 route.quiet_since = None;
                 continue;
             }
-            self.waiting = true;
-            let quiet_for = now.saturating_sub(*route.quiet_since.get_or_insert(now));
+            let quiet_since = *route.quiet_since.get_or_insert(now);
+            let due = if route.current.is_some() { quiet_since + DOUBT_AFTER } else { now };
+            self.mend_at = Some(self.mend_at.map_or(due, |at| at.min(due)));
+            let quiet_for = now.saturating_sub(quiet_since);
             if quiet_for > DOUBT_AFTER {
                 self.transport.doubt_path(peer);
             }

@@ -238,6 +238,11 @@ impl Host {
         self.membership.renewals()
     }
 
+    /// Like [`Node::no_room`]. It may be said for hours, so it does not count as activity.
+    pub fn no_room_for_repair(&mut self, value: ValueId) {
+        self.node.iter_mut().for_each(|node| node.no_room(value));
+    }
+
     /// Reads the view without waiting for the next beat.
     pub fn catch_up(&mut self) {
         self.membership.hurry();
@@ -331,7 +336,12 @@ impl Host {
         if cut_off || from == node.id() {
             return Err(LinkError::NotMember);
         }
-        self.turns_left = TURNS;
+        // Probes and their acknowledgements go on in an idle cluster, and must not keep it busy.
+        self.turns_left = self.turns_left.max(match frame.message {
+            None => 0,
+            Some(Message::Doubts(_)) => 1,
+            Some(_) => TURNS,
+        });
         let link = self.links.entry(from).or_default();
         let (was_full, awaited) = (link.is_full(), link.awaited_after());
         // A frame that is refused may still have acknowledged something.
@@ -593,7 +603,9 @@ impl Host {
         let peers: Vec<NodeId> = members.filter(|p| p.0 % TURNS == self.turn).copied().collect();
         peers.iter().for_each(|peer| node.flush(*peer));
         self.collect_node_events();
-        for peer in peers {
+        // The last turn before a rest leaves no peer waiting.
+        let due = if self.turns_left == 0 { self.links.keys().copied().collect() } else { peers };
+        for peer in due {
             if self.links.get(&peer).is_some_and(Link::owes_acknowledgement) {
                 self.acknowledge(peer);
             }

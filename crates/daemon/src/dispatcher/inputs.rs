@@ -139,11 +139,13 @@ impl Dispatcher {
         registry::log_stall(stalled, self.host.stall());
         self.publish(|names, means| names.on_registry_reply(means));
         let silent: Vec<NodeId> = self.host.silent_peers().map(|(node, _)| node).collect();
-        let Some(node) = self.host.node_mut() else { return };
+        let Some(node) = self.host.node() else { return };
         let advice = report::advice_when_outnumbered(silent.len(), node.view().members.len());
         if advice.is_none() {
             // A long put would otherwise allow its backup all the time that a slow link needs.
-            silent.into_iter().for_each(|peer| node.suspect(peer));
+            for peer in silent {
+                self.host.node_mut().into_iter().for_each(|node| node.suspect(peer));
+            }
         }
         if !replace(&mut self.is_outnumbered, advice.is_some()) {
             advice.inspect(|advice| warn!("{advice}"));

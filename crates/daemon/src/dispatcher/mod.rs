@@ -153,15 +153,16 @@ impl Dispatcher {
         if has_work_left || self.links.has_backlog() || self.workers.have_work(wake) {
             return Time::ZERO;
         }
-        let is_waiting = self.links.is_waiting()
-            || self.copies.is_waiting()
+        let is_waiting = self.copies.is_waiting()
             || self.copies.has_backups()
             || !self.calls.is_empty()
             || self.publications.is_waiting()
             || self.workers.have_a_full_mailbox();
         let chores = if is_waiting { self.next_chores } else { self.workers.next_look() };
         let repairs = self.copies.has_repairs().then(|| self.next_chores + REPAIR_INTERVAL);
-        let chores = repairs.map_or(chores, |at| at.min(chores)).max(self.after_chores.until);
+        let links = self.links.mend_at().map(|at| at.max(self.next_chores));
+        let chores = [repairs, links].into_iter().flatten().fold(chores, Time::min);
+        let chores = chores.max(self.after_chores.until);
         let timers = [self.host.next_tick(), self.stop_at, self.next_release()];
         timers.into_iter().flatten().fold(chores, Time::min)
     }

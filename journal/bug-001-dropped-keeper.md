@@ -26,4 +26,5 @@ says. With that error allowed too, none of its three cases loses a value.
 | `a_keeper_is_given_up_only_if…` and `the_expelled_backup_is_given_up_only_when…` | The keeper must stay, and the call must end once a newcomer has room. |
 | `a_lone_host_makes_an_open_ticket_only_once…` and `a_ticket_that_ends_on_a_lone_host_stays_ended…` | `a_lone_host_makes_no_open_ticket`, `a_ticket_ends_on_a_lone_host_only_once_its_backup_knows` and `a_load_on_a_lone_host_costs_the_absent_keeper_nothing`. |
 | The simulator's `check_is_no_shorter` and the model's `oracle/keepers.rs` let an expelled keeper go if any host had ever been full. | Only a death shortens a group. In return a ticket call may wait for an absent keeper, but only if no member can replace it. In the model it then holds its carried handles in transit too, and so does a load that is being taken back. |
+| `--steady` let an absent keeper be dropped late. | It does not. |
 | `BackupFull` was excused in the simulator if any host had ever been full, and in the model always. | The simulator needs a refusal of one of that put's own attempts, and the model a refusal in that run. |

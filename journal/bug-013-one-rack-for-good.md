@@ -10,4 +10,5 @@
 
 **Test.** `test_both_copies_leave_one_rack_when_the_other_answers_again` fails on the old code. `backups_go_back_to_another_rack_once_it_has_returned` has the views alone.
 
-**Checks replaced.** None. The stand-in for an owner in `tests/views.rs` has learned whom such a newcomer replaces.
+**Checks replaced.** The simulator demanded that a settled group has no newcomer, and does not change. Seed 800437 of `--ambush --plots --losses --steady` then failed, as a member
+of the other rack was tried again a minute after it had been full. Just that is now allowed: a whole group in one rack, and a newcomer from another that has been full. The stand-in for an owner in `tests/views.rs` has learned whom such a newcomer replaces.

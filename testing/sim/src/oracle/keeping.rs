@@ -122,7 +122,7 @@ impl Oracle {
         for (id, group) in &view.groups {
             let is_whole = group.keepers.iter().filter(stays).count() == due
                 && group.keepers.iter().all(|keeper| !self.is_lost(*keeper))
-                && group.newcomer.is_none();
+                && (group.newcomer.is_none() || cluster.tries_another_rack_again(group));
             let is_filling = group.newcomer.is_some() && fits_no_other(*id, group);
             ensure!(is_whole || is_filling, Progress, "{id:?} is not whole: {group:?}");
         }
@@ -153,6 +153,22 @@ impl Oracle {
 
     pub(super) fn is_dead(&self, cluster: &Cluster, keeper: NodeId) -> bool {
         !cluster.is_alive(keeper) || self.called_dead.contains(&keeper)
+    }
+}
+
+impl Cluster {
+    /// Whether the group's keepers are in one rack, and its newcomer is in another and has been full.
+    /// Nobody is told when room comes free, so such a member is tried a minute after it refused.
+    pub fn tries_another_rack_again(&self, group: &Group) -> bool {
+        let machine = |node: &NodeId| &self.machines[self.registry.machine_of(*node)];
+        let rack = &machine(&group.keepers[0]).rack;
+        group.keepers.len() == self.settings.copies
+            && group.keepers.iter().all(|keeper| machine(keeper).rack == *rack)
+            && group
+                .newcomer
+                .iter()
+                .map(machine)
+                .any(|m| m.rack != *rack && !m.full_until.is_zero())
     }
 }
 

@@ -109,11 +109,10 @@ impl Trial {
             let is_seized = old.owner != new.owner && !old.owner.is_some_and(may_be_deposed);
             ensure!(!is_seized, Cause, "in {steady:?}, {id:?} became {new:?} from {old:?}");
             let is_late = self.cluster.now > unsettled_at + SETTLED_WITHIN + self.time_to_repair();
-            // With nobody to replace it, an absent keeper goes when a ticket call first waits for it.
-            let present = old.keepers.iter().filter(|keeper| !before.has_expelled(**keeper));
-            let is_given_up = new.keepers.len() < old.keepers.len() && present.eq(&new.keepers);
+            let is_tried_again =
+                [old, new].into_iter().any(|group| self.cluster.tries_another_rack_again(group));
             ensure!(
-                !is_late || is_given_up,
+                !is_late || is_tried_again,
                 Progress,
                 "late in {steady:?}, {id:?} became {new:?} from {old:?}"
             );

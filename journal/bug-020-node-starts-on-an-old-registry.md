@@ -17,6 +17,6 @@ A host that has lost the file founds a cluster on an empty registry.
 **Cost.** A join takes a handshake with each member and one more read. A silent member adds 1 s, or 3 s if most are silent. A node that starts on an old registry waits for the restore.
 A stall of one node now spreads to all. There is a new kind of connection, a new message, and the file `SOCKET.members`.
 
-**Test.** The first two tests of `tests/test_old_registry.py`, and `crates/protocol/tests/hosts/old_registry.rs`. The simulator's nodes consult each other too, but its registry never goes back.
+**Test.** The first two tests of `tests/test_old_registry.py`, and `crates/protocol/tests/hosts/old_registry.rs`, which tries every choice of restarted and paused hosts among four. The simulator's nodes consult each other too, but its registry never goes back.
 
 **Checks replaced.** None, but `start_and_pause` in `hosts/replacements.rs` now serves reads until the host asks to join, which takes two.

@@ -83,3 +83,27 @@ fn a_host_that_has_slept_through_more_views_than_are_remembered_goes_on() {
     hosts.run(seconds(40));
     assert!(hosts.has_lease(0) && hosts.has_lease(1));
 }
+
+/// Of four hosts, any but the first may be restarted on the old registry, while any others are paused.
+#[test]
+fn whoever_restarts_or_sleeps_through_a_rollback_no_store_is_wiped_and_all_stall() {
+    let among = |set: u32| (0..4).filter(move |index| set & (1 << index) != 0);
+    for (restarted, asleep) in (0..16).step_by(2).flat_map(|r| (0..16).map(move |a| (r, a))) {
+        if restarted & asleep != 0 {
+            continue;
+        }
+        let mut hosts = Hosts::new(4);
+        let backup = hosts.store.clone();
+        hosts.all[0].host.order(Change::Drain(node(3)));
+        hosts.run(seconds(3));
+        let value = hosts.put(0).value;
+        let keepers = Vec::from_iter(among(!restarted).filter(|n| hosts.has_copy(*n, value)));
+        hosts.store = backup;
+        among(restarted).for_each(|index| restart(&mut hosts, index));
+        hosts.pause_for(among(asleep), seconds(10));
+        hosts.run(seconds(40));
+        let case = format!("restarted {restarted:04b}, asleep {asleep:04b}");
+        assert!(keepers.iter().all(|index| hosts.has_copy(*index, value)), "{case}");
+        assert!(hosts.all.iter().all(|s| s.host.stall().is_some() && s.expulsions == 0), "{case}");
+    }
+}

@@ -176,6 +176,20 @@ def test_a_replaced_worker_does_not_get_its_name_back(start, connect, disk, succ
     assert old.lookup("state") == "the successor's"
 
 
+def test_a_workers_name_is_neither_unknown_nor_free_until_the_restore(start, connect, disk):
+    first, second, third = start(3, registry=disk.url).nodes
+    holder, other = connect(first, "member"), connect(second)
+    disk.empty()
+    with pytest.raises(moorings.Unavailable):
+        other.send("member", "too early", timeout=1)
+    with pytest.raises((moorings.Unavailable, moorings.Timeout)):
+        moorings.connect(third.address, name="member", timeout=1)
+    assert not disk.read()
+    restore(second)
+    other.send("member", "found", timeout=10)
+    assert (holder.recv(timeout=10).body, holder.name) == ("found", "member")
+
+
 def test_a_restore_copes_with_many_published_handles(start, connect, disk):
     home, _ = start(2, registry=disk.url).nodes
     worker, names = connect(home), [f"{number:0>240}" for number in range(110)]

@@ -208,14 +208,19 @@ impl Porter {
         let failure = loop {
             // This runs between the read and the swap, so the client was still waiting when that
             // holder had the name. A swap that gets no answer may have been made, so it is noted.
+            let mut is_current = Ok(());
             let may_take_from = |holder: Option<WorkerId>| {
-                let may_take = (replace
-                    || holder.is_none_or(|holder| !operations::may_be_alive(&self.inbox, holder)))
+                is_current = self.records.check_is_current();
+                let may_take = is_current.is_ok()
+                    && (replace
+                        || holder
+                            .is_none_or(|holder| !operations::may_be_alive(&self.inbox, holder)))
                     && !socket::has_hung_up(client);
                 from = if may_take { holder } else { from };
                 may_take
             };
-            let numbered = match names::claim(&self.records, name, worker, may_take_from) {
+            let claimed = names::claim(&self.records, name, worker, may_take_from);
+            let numbered = match is_current.and(claimed) {
                 Ok(None) => {
                     has_taken = true;
                     names::number_claim(&self.records, name, worker).map(Ok)

@@ -3,6 +3,7 @@
 //! Invariant: what is remembered of a name was read after the last claim of it that this node has
 //! heard of, and its holder is not known to have gone. Every claim is announced to every node.
 //! Since a cut can hold that up, each also raises a number in the registry, which nodes keep an eye on.
+//! Nothing is looked up in a registry that has gone back, and nothing is claimed there but by a restore.
 
 use std::{
     collections::VecDeque,
@@ -15,7 +16,7 @@ use std::{
 };
 
 use moorings_ipc::Holder;
-use moorings_protocol::{Node, NodeId, Time, WorkerId};
+use moorings_protocol::{Host, Node, NodeId, Time, WorkerId};
 use moorings_registry::Error;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tracing::warn;
@@ -164,7 +165,9 @@ impl Reader {
     fn look_up(&mut self, name: String) {
         let found = last_claim(&self.records).and_then(|number| {
             let as_of = number.unwrap_or(0);
-            Ok(holder(&self.records, &name)?.map(|worker| Holder { worker, as_of }))
+            let found = holder(&self.records, &name)?;
+            self.records.check_is_current()?;
+            Ok(found.map(|worker| Holder { worker, as_of }))
         });
         match &found {
             Ok(Some(holder)) => _ = self.told.insert(name.clone(), holder.worker),
@@ -209,6 +212,7 @@ struct Lookup {
 }
 
 pub struct Names {
+    records: Records,
     jobs: mpsc::Sender<Job>,
     known: FxHashMap<String, Holder>,
     lookups: FxHashMap<String, Lookup>,
@@ -224,9 +228,16 @@ pub struct Names {
 impl Names {
     pub fn start(records: Records, inbox: Inbox) -> io::Result<Self> {
         let (jobs, pending) = mpsc::channel();
-        let reader = Reader { records, inbox, told: <_>::default(), seen: 0, last_forgery: None };
+        let reader = Reader {
+            records: records.clone(),
+            inbox,
+            told: <_>::default(),
+            seen: 0,
+            last_forgery: None,
+        };
         thread::Builder::new().name("names".into()).spawn(move || reader.run(&pending))?;
         Ok(Self {
+            records,
             jobs,
             known: FxHashMap::default(),
             lookups: FxHashMap::default(),
@@ -235,6 +246,10 @@ impl Names {
             gone: FxHashSet::default(),
             gone_in_order: VecDeque::new(),
         })
+    }
+
+    pub fn on_registry_reply(&self, host: &Host) {
+        self.records.note_standing(host);
     }
 
     /// A worker on this host has gone.

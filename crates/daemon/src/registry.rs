@@ -12,11 +12,13 @@ use std::{
     collections::BTreeMap,
     error::Error,
     io,
-    sync::{Arc, OnceLock, mpsc},
+    sync::{Arc, Mutex, OnceLock, mpsc},
     thread,
 };
 
-use moorings_protocol::{ClusterId, Lease, NodeId, RegistryReply, RegistryRequest, Stall, View};
+use moorings_protocol::{
+    ClusterId, Host, Lease, NodeId, RegistryReply, RegistryRequest, Stall, View,
+};
 use moorings_registry::{self as registry, Sealed};
 use moorings_transport::VERSION;
 use serde::{Serialize, de::DeserializeOwned};
@@ -48,13 +50,18 @@ pub struct Records {
     pub root: Sealed,
     /// Set by the first view that this process reads. The protocol stalls on a view of any other.
     this_cluster: Arc<OnceLock<Sealed>>,
+    standing: Arc<Mutex<Option<Standing>>>,
 }
+
+/// A member that is not stalled, and its lease as it last saw it.
+type Standing = (NodeId, Option<Lease>);
 
 impl Records {
     pub fn new(config: &Config) -> Self {
         Self {
             root: Sealed::new(config.registry.clone(), &config.secret),
             this_cluster: Arc::default(),
+            standing: Arc::default(),
         }
     }
 
@@ -63,6 +70,24 @@ impl Records {
         self.this_cluster
             .get()
             .expect("only a member has a lease or workers, and it has read a view")
+    }
+
+    pub fn note_standing(&self, host: &Host) {
+        let me = host.node().map(|node| node.id()).filter(|_| host.stall().is_none());
+        *self.standing.lock().expect("a panic ends the node") =
+            me.map(|me| (me, host.seen().leases.get(&me).copied()));
+    }
+
+    /// Fails if what has just been read may be from a registry that has gone back.
+    pub fn check_is_current(&self) -> std::result::Result<(), registry::Error> {
+        let behind = || {
+            registry::Error::Unavailable("it has lost what it held; run `moorings restore`".into())
+        };
+        let (me, seen) =
+            (*self.standing.lock().expect("a panic ends the node")).ok_or_else(behind)?;
+        let found = self.of_this_cluster().get(&lease_key(me))?;
+        let is_current = found.and_then(|bytes| decode::<Lease>(&bytes).ok()) >= seen;
+        is_current.then_some(()).ok_or_else(behind)
     }
 
     pub fn view(&self) -> Result<Option<View>> {

@@ -17,4 +17,4 @@ What nodes say has changed (`TicketOp::Spend`, `TicketOp::Reopen`, `Term::Spent`
 Its `ticket_end` let an open ticket hold for as long as a worker lived that had given up a load, and start its `ttl` again. Now it allows neither. The model's `may_linger` demanded that a dead worker's load spend the ticket. Now `relying_on` demands that it does not.
 The unit test of `ticket_calls.rs` expects `Spend` in the second round, in place of `End`.
 
-**What remains.** If the loader's own node dies or is expelled after `Spend` and before the load is settled or taken back, the ticket stays spent. No other host can tell that from a load that returned, whose values must be freed.
+**What remains.** If the loader's own node dies or is expelled after `Spend` and before the load is settled or taken back, the ticket stays spent. No other host can tell that from a load that returned, whose values must be freed. `test_an_open_ticket_outlasts_a_node_that_dies_in_its_load` is expected to fail.

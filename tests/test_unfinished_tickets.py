@@ -1,5 +1,6 @@
 """A ticket is either in its maker's hands or withdrawn, and its bytes are enough to end it."""
 
+import contextlib
 import io
 import pickle
 import time
@@ -92,6 +93,48 @@ def test_a_maker_that_is_expelled_in_dumps_still_gets_a_ticket_that_was_made(sta
     with scene.reader.loads(ticket) as handle:
         Saved(handle, scene.saved.seed).check()
     await_empty(scene.reader)
+
+
+# Not strict, since on a slow machine the node may die before it has asked.
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 96")
+def test_an_open_ticket_is_ended_if_its_makers_node_dies_in_dumps(start, connect):
+    scene = Scene(start, connect)
+    with script(MAKER, scene.home.address, "") as maker:
+        scene.hand_to("maker")
+        with paused(scene.backup.pid):
+            begin_dumps(maker)
+            scene.home.kill()
+    await_empty(scene.reader)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 97")
+def test_a_plain_pickle_that_fails_keeps_nothing(a):
+    with a.put(b"value") as handle, pytest.raises(TypeError):
+        pickle.dumps([handle, (n for n in ())])
+    await_empty(a)
+
+
+class Killer:
+    """As it is unpickled, it kills a process and waits for that to be noticed."""
+
+    def __init__(self, pid):
+        self.pid = pid
+
+    def __reduce__(self):
+        return exec, (f"import os, time; os.kill({self.pid}, 9); time.sleep(2)",)
+
+
+@pytest.mark.xfail(strict=True, raises=moorings.HandleExpired, reason="bug 35")
+def test_an_open_ticket_outlasts_a_node_that_dies_in_its_load(start, connect):
+    scene = Scene(start, connect)
+    loader = connect(scene.home)
+    with scene.saved.handle as handle:
+        ticket = scene.writer.dumps([handle, Killer(scene.home.pid)])
+    with contextlib.suppress(moorings.Expelled):
+        loader.loads(ticket)
+    with contextlib.suppress(AssertionError):
+        await_empty(scene.reader)
+    scene.reader.loads(ticket)
 
 
 class Unloadable:

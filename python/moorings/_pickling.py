@@ -239,14 +239,16 @@ def is_running(line: tuple[int, int, int]) -> bool:
 
 
 def passes_through_handler(traceback: TracebackType | None) -> bool:
-    """A signal's handler is told apart by its argument: the frame that it has interrupted."""
+    """A signal's handler is told by its arguments: a number, and the frame that it interrupted."""
+    import inspect
+
     while traceback:
         frame, traceback = traceback.tb_frame, traceback.tb_next
-        code = frame.f_code
-        for name in code.co_varnames[: code.co_argcount + code.co_kwonlyargcount + 1]:
-            value = frame.f_locals.get(name)
-            arguments = value if type(value) is tuple else (value,)
-            if frame.f_back and any(argument is frame.f_back for argument in arguments):
+        names, rest_name, _, values = inspect.getargvalues(frame)
+        rest = values.get(rest_name or "")
+        arguments = [*map(values.get, names), *(rest if type(rest) is tuple else ())]
+        for number, interrupted in itertools.pairwise(arguments):
+            if type(number) is int and frame.f_back and interrupted is frame.f_back:
                 return True
     return False
 

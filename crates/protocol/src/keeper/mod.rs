@@ -39,7 +39,7 @@ use self::{
 };
 use crate::{
     Change, EntryKey, Flaw, Group, GroupId, Handle, Health, Holder, ListUpdate, Message, NodeId,
-    Purpose, Table, TicketId, TicketOp, TicketPage, Time, ValueId,
+    Purpose, Table, Term, TicketId, TicketOp, TicketPage, Time, ValueId,
     context::{Context, Signal},
     published::Label,
     ticket_calls::Withdrawal,
@@ -162,6 +162,11 @@ impl Keeper {
             if self.replicas.entry(id).or_default().epoch != group.epoch {
                 self.begin_epoch(cx, id, group);
             }
+            if let Some(owner) = self.owner(id) {
+                for (ticket, values) in owner.end_unanswered_saves(cx) {
+                    self.apply(cx, &TicketOp::End(ticket), &values);
+                }
+            }
         }
         if cx.has(Flaw::NoBarrier) {
             self.free_all_unheld(cx);
@@ -208,7 +213,12 @@ impl Keeper {
             let (puts, lost) =
                 (replica.handles(|v, _| is_put(v)), replica.handles_that_are(Bytes::Lost));
             let tickets = self.tickets.page(cx, id, None);
-            Role::Owner(Owner::begin(cx, id, group, [values, puts, lost], tickets))
+            let is_same_tenure = group.owner_since <= replica.epoch;
+            let mut owner = Owner::begin(cx, id, group, [values, puts, lost], tickets);
+            if let Some(last) = self.owner(id).filter(|_| is_same_tenure) {
+                owner.unconfirmed = std::mem::take(&mut last.unconfirmed);
+            }
+            Role::Owner(owner)
         } else {
             Role::Follower(Follower::new(id, owner))
         };
@@ -337,7 +347,11 @@ impl Keeper {
         }
         // Even a plain no waits for the followers: one may have taken over, and still have the value.
         owner.mirror(cx, op.clone(), values.clone());
-        owner.answer(cx, asker, answer);
+        let saved = match op {
+            TicketOp::Save(id, Term::Open(_)) => Some((id, values.clone())),
+            _ => None,
+        };
+        owner.answer_saving(cx, asker, answer, saved);
         self.apply(cx, &op, &values);
     }
 

@@ -8,13 +8,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::inquiries::Inquiries;
 use crate::{
-    Flaw, Group, GroupId, Handle, Message, NodeId, TicketOp, TicketPage, ValueId,
+    Flaw, Group, GroupId, Handle, Message, NodeId, TicketId, TicketOp, TicketPage, ValueId,
     context::{Context, Signal},
 };
 
 #[derive(Clone, Debug, Hash)]
 pub(super) struct Owner {
     pub inquiries: Inquiries,
+    /// The open tickets that no answer has confirmed, with who asked and their values in this group.
+    /// No worker has their bytes. That stays true in a later epoch only if this node still owns it.
+    pub unconfirmed: BTreeMap<TicketId, (NodeId, Vec<ValueId>)>,
     group: GroupId,
     followers: Vec<Follower>,
     /// The puts that are not yet saved, and who has yet to confirm each.
@@ -39,6 +42,8 @@ struct Follower {
 struct Answer {
     asker: NodeId,
     message: Message,
+    /// The open ticket that it confirms, if it does.
+    saved: Option<TicketId>,
 }
 
 impl Owner {
@@ -59,6 +64,7 @@ impl Owner {
         });
         let mut owner = Self {
             inquiries: Inquiries::default(),
+            unconfirmed: BTreeMap::new(),
             group: id,
             followers: followers.collect(),
             puts: BTreeMap::new(),
@@ -105,22 +111,50 @@ impl Owner {
 
     /// Tells the followers to apply the op too.
     pub fn mirror(&mut self, cx: &mut Context, op: TicketOp, values: Vec<ValueId>) {
+        if let TicketOp::End(id) = &op {
+            self.unconfirmed.remove(id);
+        }
         self.mirrors_sent += 1;
         self.tell_followers(cx, &Message::Mirror { group: self.group, op, values });
     }
 
     /// Sends an answer once the followers have confirmed all that was mirrored so far.
     pub fn answer(&mut self, cx: &mut Context, asker: NodeId, message: Message) {
+        self.answer_saving(cx, asker, message, None);
+    }
+
+    /// The same for an answer without which no worker can be given the ticket that was `saved`.
+    pub fn answer_saving(
+        &mut self,
+        cx: &mut Context,
+        asker: NodeId,
+        message: Message,
+        saved: Option<(TicketId, Vec<ValueId>)>,
+    ) {
+        let saved = saved.map(|(id, values)| {
+            self.unconfirmed.insert(id, (asker, values));
+            id
+        });
         let mirrors_needed = if cx.has(Flaw::TicketWithoutBackup) { 0 } else { self.mirrors_sent };
-        self.answers.entry(mirrors_needed).or_default().push(Answer { asker, message });
+        self.answers.entry(mirrors_needed).or_default().push(Answer { asker, message, saved });
         self.release_answers(cx);
     }
 
     /// Says that some values are here. That changes nothing, so it waits only for the inventory: a
     /// keeper that has not had it may have obeyed an earlier owner's `Free`.
     pub fn answer_yes(&mut self, cx: &mut Context, asker: NodeId, message: Message) {
-        self.answers.entry(0).or_default().push(Answer { asker, message });
+        self.answers.entry(0).or_default().push(Answer { asker, message, saved: None });
         self.release_answers(cx);
+    }
+
+    /// Ends the tickets whose makers' nodes have been expelled unanswered, and gives them.
+    pub fn end_unanswered_saves(&mut self, cx: &mut Context) -> Vec<(TicketId, Vec<ValueId>)> {
+        let orphans = self.unconfirmed.iter().filter(|(_, (asker, _))| !cx.is_member(*asker));
+        let tickets: Vec<_> = orphans.map(|(id, (_, values))| (*id, values.clone())).collect();
+        for (id, values) in &tickets {
+            self.mirror(cx, TicketOp::End(*id), values.clone());
+        }
+        tickets
     }
 
     pub fn on_kept(&mut self, cx: &mut Context, from: NodeId, value: ValueId) {
@@ -169,7 +203,10 @@ impl Owner {
     }
 
     pub fn len(&self) -> usize {
-        self.puts.len() + self.answers.values().map(Vec::len).sum::<usize>() + self.inquiries.len()
+        self.puts.len()
+            + self.answers.values().map(Vec::len).sum::<usize>()
+            + self.inquiries.len()
+            + self.unconfirmed.len()
     }
 
     fn await_put(&mut self, cx: &mut Context, value: ValueId) {
@@ -199,7 +236,8 @@ impl Owner {
             awaited.map(|follower| follower.mirrors_confirmed).min().unwrap_or(u64::MAX);
         if self.is_informed() || cx.has(Flaw::AnswerBeforeInventory) {
             while let Some(due) = self.answers.first_entry().filter(|due| *due.key() <= confirmed) {
-                for Answer { asker, message } in due.remove() {
+                for Answer { asker, message, saved } in due.remove() {
+                    saved.and_then(|id| self.unconfirmed.remove(&id));
                     if let Message::Lost(value) = message {
                         self.losses_to_tell.remove(&(asker, value));
                     }

@@ -165,3 +165,16 @@ fn a_load_that_does_not_return_leaves_an_open_ticket_open() {
         assert_loads(&mut k, b, ticket, &[v]);
     }
 }
+
+#[test]
+fn an_owner_ends_a_ticket_that_it_never_confirmed_to_a_node_that_has_gone() {
+    let (mut k, [o, b, a]) = cluster();
+    let v = k.put_for(o, a);
+    let ticket = k.ticket(a, TicketKind::Open, v);
+    k.begin(a, Op::MakeTicket(ticket, None));
+    k.settle_without(b);
+    k.expel(a);
+    k.install(o);
+    k.come_to_rest();
+    assert_eq!(k.copies(v), []);
+}

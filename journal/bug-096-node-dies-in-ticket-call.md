@@ -1,0 +1,14 @@
+# Bug 96: a node that dies in `dumps` or `loads` leaves a ticket for good
+
+**How it showed.** A worker's node was restarted while `dumps` waited for a paused backup. `dumps` raised `Expelled`, and the value stayed for good.
+
+**Cause.** Only the maker's node withdrew a ticket that no worker was given.
+
+**Fix.** In part. An owner that still owes its answer to a `Save` when the asker is expelled ends that ticket in its group. No worker can have the bytes, since the call needed that answer, and the group has had no other owner since.
+
+**Cost.** None.
+
+**Test.** `an_owner_ends_a_ticket_that_it_never_confirmed_to_a_node_that_has_gone` in the protocol's traps. `test_an_open_ticket_is_ended_if_its_makers_node_dies_in_dumps` in `tests/test_unfinished_tickets.py` shows what remains, and is expected to fail.
+
+**What remains.** An owner that has answered can't tell whether the answer arrived before the node died. If it did, the program may have sent the bytes on, and ending the ticket would free its values early. So the ticket stays in each
+group that answered before the expulsion, or changed its owner, until `moorings cancel`. The same goes for the groups that a load had not yet reached when its node died; another load or a `cancel` ends those.

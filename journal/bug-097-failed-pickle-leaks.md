@@ -1,0 +1,12 @@
+# Bug 97: a plain `pickle.dumps` that fails keeps its values for good
+
+**How it showed.** `pickle.dumps([handle, threading.Lock()])` raised `TypeError`, and the value stayed after its only holder had left.
+
+**Cause.** The handle had already made its open ticket, and a pickler tells it nothing of what happens later.
+
+**Fix.** None. [Loading](bug-101-reused-unpickler.md) now watches for an unpickler that is freed while an exception is on its way, because a wrong guess there only frees a value late. The same guess for a pickler frees one early: `pickle.dump(obj, pipe)` looks
+the same from inside, and may have written the ticket before it fails. [The other options](exceptions.md#plain-pickles) share that fault. `worker.dumps` leaves no ticket when it fails, and `moorings cancel` ends one that was left.
+
+**Cost.** None.
+
+**Test.** `test_a_plain_pickle_that_fails_keeps_nothing` in `tests/test_unfinished_tickets.py` is expected to fail.

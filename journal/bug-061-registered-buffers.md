@@ -11,5 +11,8 @@ and no device open but terminals and the like. The counts alone were tried first
 
 **Test.** `test_a_registered_buffer_cannot_write_to_a_sealed_draft` in `tests/test_unusual_workers.py`. RDMA and GPUs were not tried.
 
-**What remains.** The kernel does not say which pages are registered, so this is an inference. It misses an uncounted registration whose descriptor has been closed, and a direct read
+**Still open.** The kernel does not say which pages are registered, so this is an inference. It misses an uncounted registration whose descriptor has been closed, and a direct read
 that is still under way at the `seal`. A buffer must also be unregistered before its draft is dropped, since the pages are then reused.
+
+**Attacked.** A second reader changed a sealed value through root's io_uring, whose descriptor only another process still had. That is `test_nor_can_one_whose_ring_only_another_process_has`,
+which is expected to fail. Only a copy at every `seal` would prevent it, and a draft is promised to need none.

@@ -3,16 +3,18 @@
 import ctypes
 import mmap
 import os
+import re
 import struct
 import subprocess
 import sys
+from pathlib import Path
 
 import numpy as np
 import pytest
 
 import moorings
 from faults import paused
-from support import MB, eventually
+from support import MB, eventually, script
 
 IO_URING_SETUP, IO_URING_ENTER, IO_URING_REGISTER = 425, 426, 427
 READ_FIXED, OFFSET_OF_ENTRIES = 4, 0x10000000
@@ -34,12 +36,15 @@ class Ring:
         self.fd = syscall(IO_URING_SETUP, 1, self.parameters)
         syscall(IO_URING_REGISTER, self.fd, 0, struct.pack("QQ", *self.place), 1)
 
-    def read(self, file):
+    def queue_read(self, file):
         entry = struct.pack("BBHiQQI", READ_FIXED, 0, 0, file.fileno(), 0, *self.place)
         with mmap.mmap(self.fd, 64, offset=OFFSET_OF_ENTRIES) as entries:
             entries[: len(entry)] = entry
         with mmap.mmap(self.fd, 1024) as queue:
             struct.pack_into("I", queue, struct.unpack_from("I", self.parameters, 44)[0], 1)
+
+    def read(self, file):
+        self.queue_read(file)
         syscall(IO_URING_ENTER, self.fd, 1, 1, 1, 0, 0)
 
     def close(self):
@@ -65,6 +70,32 @@ def test_a_registered_buffer_cannot_write_to_a_sealed_draft(a, b, tmp_path):
         assert np.array_equal(copy.fetch(), np.ones(MB - 5, "u1"))
 
 
+@pytest.mark.xfail(strict=True, reason="bug 61")
+def test_nor_can_one_whose_ring_only_another_process_has(a, tmp_path):
+    files = " ".join(map(os.path.realpath, Path("/proc/self/fd").iterdir()))
+    if re.search("io_uring|/dev/(?!null|pts/|shm/|urandom)", files):
+        pytest.skip("needs a process with no device open")
+    (tmp_path / "twos").write_bytes(b"\2" * MB)
+    draft = a.create(MB - 5, "u1")
+    try:
+        ring = Ring(draft.array)
+    except OSError:
+        pytest.skip("needs io_uring")
+    status = Path("/proc/self/status").read_text().splitlines()
+    if any(line.split()[1] != "0" for line in status if line.startswith(("VmPin", "VmLck"))):
+        ring.close()
+        pytest.skip("needs a registration that the kernel does not count")
+    enter = f"ctypes.CDLL(None).syscall({IO_URING_ENTER}, {ring.fd}, 1, 1, 1, None, None)"
+    with open(tmp_path / "twos", "rb") as twos:
+        ring.queue_read(twos)
+        source = f"import ctypes; input(); {enter}"
+        with script(source, pass_fds=[ring.fd, twos.fileno()]) as reader:
+            os.close(ring.fd)
+            handle = draft.seal()
+            reader.communicate("\n", timeout=30)
+    assert not handle.fetch().any()
+
+
 def test_a_late_answer_is_let_go_of_in_time_however_long_expulsion_takes(start, connect):
     node = start(2, memory=64 * MB, expel_after=7200).nodes[0]
     worker, watcher = connect(node), connect(node)
@@ -83,3 +114,23 @@ def test_a_worker_whose_boot_clock_is_ahead_has_its_nodes_lease(cluster):
     program = "import sys, moorings; moorings.connect(sys.argv[1]).put(1, timeout=10).fetch()"
     words = [*enter, sys.executable, "-c", program, cluster.nodes[0].address]
     subprocess.run(words, check=True, timeout=60)
+
+
+def test_a_worker_does_not_take_its_childrens_boot_clock_for_its_own(cluster):
+    program = """
+        import ctypes, pathlib, sys
+        CLONE_NEWTIME = 0x80
+        try:
+            assert ctypes.CDLL(None).unshare(CLONE_NEWTIME) == 0
+            pathlib.Path("/proc/self/timens_offsets").write_text("boottime -30 0")
+        except (AssertionError, OSError):
+            print("unable")
+            sys.exit()
+        import moorings
+        print(moorings.connect(sys.argv[1]).put(1, timeout=10).fetch())
+    """
+    with script(program, cluster.nodes[0].address) as process:
+        said = process.communicate(timeout=60)[0]
+    if said == "unable\n":
+        pytest.skip("needs time namespaces")
+    assert said == "1\n"

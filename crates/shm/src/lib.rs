@@ -27,7 +27,7 @@ pub mod sums;
 mod sync;
 mod uncached;
 
-use std::{fs, time::Duration};
+use std::{fs, io, os::unix::fs::MetadataExt, time::Duration};
 
 pub use arena::{Arena, Piece, Readable, Window, Writable, page_bytes};
 pub use awake::{READ_AWAKE_TIME_EVERY, awake_time};
@@ -70,12 +70,24 @@ pub fn boottime() -> Duration {
     Duration::new(now.tv_sec as u64, now.tv_nsec as u32)
 }
 
+/// The kernel fixes this inode number.
+const HOSTS_TIME_NAMESPACE: u64 = 0xEFFF_FFFA;
+
 /// How far this process's time namespace puts [`boottime`] ahead of the host's own.
-fn boottime_offset_ns() -> i64 {
+fn boottime_offset_ns() -> io::Result<i64> {
+    let namespace = |name| fs::metadata(format!("/proc/self/ns/{name}")).ok().map(|ns| ns.ino());
+    match namespace("time") {
+        None | Some(HOSTS_TIME_NAMESPACE) => return Ok(0),
+        // The kernel shows only the offsets of a process's children.
+        own if own != namespace("time_for_children") => {
+            return Err(io::Error::other("this process is between two time namespaces"));
+        }
+        Some(_) => {}
+    }
     let offsets = fs::read_to_string("/proc/self/timens_offsets").unwrap_or_default();
     let parse = |line: &str| {
         let mut numbers = line.strip_prefix("boottime")?.split_whitespace().map(str::parse::<i64>);
         Some(numbers.next()?.ok()? * 1_000_000_000 + numbers.next()?.ok()?)
     };
-    offsets.lines().find_map(parse).unwrap_or(0)
+    Ok(offsets.lines().find_map(parse).unwrap_or(0))
 }

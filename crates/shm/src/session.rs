@@ -89,7 +89,7 @@ impl NodeSession {
                 written: [0; 2],
                 stalled: [false; 2],
                 corrupt: false,
-                clock_offset_ns: boottime_offset_ns(),
+                clock_offset_ns: boottime_offset_ns()?,
             },
             file,
         ))
@@ -203,7 +203,7 @@ impl WorkerSession {
         let session = Arc::new(Self {
             shared: Shared::open(file, READ_WRITE)?,
             bell,
-            clock_offset_ns: boottime_offset_ns(),
+            clock_offset_ns: boottime_offset_ns()?,
         });
         let inlet = |which| Inlet { session: session.clone(), which, read: 0 };
         Ok(WorkerEnds {

@@ -14,7 +14,12 @@ a row of 32 bytes, in a sparse file of 1 GiB.
 **Test.** `test_a_killed_nodes_memory_comes_back_with_no_worker_running` in `tests/test_inherited_arrays.py`, for a paused worker and for an orphaned child. It looks during the pause,
 and checks their arrays afterwards. `test_freeing_a_dead_nodes_memory_spares_everyones_arrays` now meets the janitor too.
 
-**What remains.** The table stands still at the node's death. So while one worker is paused, what another had pinned then stays until it has let go of all of it, and so do
+**Still open.** The table stands still at the node's death. So while one worker is paused, what another had pinned then stays until it has let go of all of it, and so do
 the paused one's unfinished calls. If the janitor is killed with its node, as when a whole control group is, things are as they were.
+`test_all_but_arrays_comes_back_from_a_killed_node_beside_a_paused_worker` shows both, and is expected to fail. Neither gives a wrong answer.
 
 **Checks replaced.** `test_a_killed_launcher_leaves_nothing_despite_its_forks_and_a_stopped_node` counted four processes. It now counts the three janitors too, and demands that they also go.
+
+**Attacked.** A second reader ran three workers of two threads each, which put, fetched, sealed, closed, exited and forked at random. Their children closed descriptors and forked again.
+The node was killed or stopped at a random moment, sometimes after a pause, with one worker paused. In 29 rounds, with over 1,100 processes, no array was wrong, and each time all the memory
+came back and the janitor ended. The replaced check is stricter than before.

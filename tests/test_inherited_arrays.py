@@ -28,6 +28,12 @@ PRELUDE = """
         input()
         os._exit(0)
 
+    def await_end(worker):
+        deadline = time.monotonic() + 15
+        while worker.alive:
+            assert time.monotonic() < deadline
+            time.sleep(0.01)
+
     @contextlib.contextmanager
     def no_descriptors():
         limits = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -66,6 +72,14 @@ def ask(process):
 
 def await_used(worker, node, at_most):
     eventually(lambda: worker.stats()["hosts"][node.id]["used_bytes"] <= at_most)
+
+
+def arena_of(node):
+    for path in Path(f"/proc/{node.pid}/fd").iterdir():
+        # The node opens and closes others meanwhile.
+        with contextlib.suppress(FileNotFoundError):
+            if "moorings-arena" in os.readlink(path):
+                return open(path, "rb")
 
 
 def check_kept_until_the_end(process, other, node):
@@ -152,9 +166,7 @@ def test_a_killed_nodes_memory_comes_back_with_no_worker_running(node, who):
         array = np.concatenate(array)
         show_when_asked()
     """
-    files = Path(f"/proc/{node.pid}/fd").iterdir()
-    arena = next(path for path in files if "moorings-arena" in os.readlink(path))
-    with open(arena, "rb") as pages, program(node, source) as process:
+    with arena_of(node) as pages, program(node, source) as process:
         process.stdout.readline()
         janitors = psutil.Process(node.pid).children()
 
@@ -303,3 +315,58 @@ def test_a_child_sees_what_was_written_to_a_draft_after_its_seal(node):
     """
     with program(node, source) as process:
         assert process.communicate(timeout=30)[0] == "[2.]\n[1.]\n"
+
+
+def test_a_worker_leaves_alone_the_files_that_take_its_descriptors_numbers(node, tmp_path):
+    source = f"""
+        handle = worker.put(bytes(100_000))
+        os.closerange(3, 1000)
+        paths = [f"{tmp_path}/{{index}}" for index in range(20)]
+        files = [os.open(path, os.O_CREAT | os.O_RDWR) for path in paths]
+        del handle
+        await_end(worker)
+        del array, worker
+        time.sleep({3 * SETTLE_SECONDS})
+        print([os.readlink(f"/proc/self/fd/{{file}}") for file in files] == paths)
+        print(sum(map(os.path.getsize, paths)))
+    """
+    with program(node, source) as process:
+        assert process.communicate(timeout=30)[0] == "True\n0\n"
+
+
+@pytest.mark.parametrize("first_array", ["kept", "dropped"])
+def test_a_worker_that_takes_anothers_descriptors_numbers_is_unharmed(node, first_array):
+    source = f"""
+        first, first_array = worker, array
+        del handle, array
+        os.closerange(3, 1000)
+        worker = moorings.connect(sys.argv[1])
+        array = worker.put(np.full(1 << 20, 7)).fetch()
+        await_end(first)
+        if {first_array == "dropped"}:
+            del first, first_array
+        time.sleep({2 * SETTLE_SECONDS})
+        print(worker.put(b"tide").fetch() == b"tide")
+        show_when_asked()
+    """
+    with program(node, source) as process:
+        assert process.stdout.readline() == "True\n"
+        node.kill()
+        time.sleep(2 * SETTLE_SECONDS)
+        assert ask(process) == "[7]"
+
+
+@pytest.mark.xfail(strict=True, reason="bug 94")
+@pytest.mark.parametrize("janitor", ["runs", "is killed too"])
+def test_all_but_arrays_comes_back_from_a_killed_node_beside_a_paused_worker(node, other, janitor):
+    handles = [other.put(bytes(size)) for size in (100_000, 40 * MB)]
+    arrays = [handle.fetch() for handle in handles[: 2 if janitor == "runs" else 1]]
+    with arena_of(node) as pages, program(node, "print(); input()") as process:
+        process.stdout.readline()
+        with paused(process.pid):
+            if janitor != "runs":
+                psutil.Process(node.pid).children()[0].kill()
+            node.kill()
+            del arrays[1:]
+            time.sleep(3 * SETTLE_SECONDS)
+            assert os.fstat(pages.fileno()).st_blocks * 512 <= 20 * MB

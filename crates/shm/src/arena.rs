@@ -97,16 +97,20 @@ impl Arena {
     /// If the node is dead by the time that this is dropped, that frees all that no other process keeps.
     pub fn open(file: OwnedFd) -> io::Result<Self> {
         let lock = ArenaLock::on_all_of(file.as_fd()).ok();
-        let file = lock.as_ref().map_or(Ok(file), |lock| lock.file_to_map())?;
-        Ok(Self { lock, ..Self::open_unlocked(file)? })
+        let file = lock.as_ref().map_or_else(|| Opened::new(file), |lock| lock.file_to_map())?;
+        Self::map(file, lock)
     }
 
     /// For a file that is not a node's. None of it is ever freed.
     pub fn open_unlocked(file: OwnedFd) -> io::Result<Self> {
-        let len = rustix::fs::fstat(&file)?.st_size as usize;
-        let mapping = Mapping::shared(file.as_fd(), 0, len, ProtFlags::READ)?;
+        Self::map(Opened::new(file)?, None)
+    }
+
+    fn map(file: Opened, lock: Option<Arc<ArenaLock>>) -> io::Result<Self> {
+        let len = rustix::fs::fstat(file.fd()?)?.st_size as usize;
+        let mapping = Mapping::shared(file.fd()?, 0, len, ProtFlags::READ)?;
         mapping.leave_out_of_core_dumps();
-        Ok(Self { file: Opened::new(file)?, mapping, lock: None })
+        Ok(Self { file, mapping, lock })
     }
 
     /// If the node is dead, frees all that neither these stretches nor another process's cover.

@@ -9,7 +9,7 @@
 use std::{
     io,
     ops::Range,
-    os::fd::{AsRawFd, BorrowedFd, OwnedFd},
+    os::fd::{AsRawFd, BorrowedFd},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::SeqCst},
@@ -59,9 +59,8 @@ impl ArenaLock {
         })
     }
 
-    pub fn file_to_map(&self) -> io::Result<OwnedFd> {
-        let [copy] = crate::clear_of_streams(|| Ok([self.plain.fd()?.try_clone_to_owned()?]))?;
-        Ok(copy)
+    pub fn file_to_map(&self) -> io::Result<Opened> {
+        self.plain.try_clone()
     }
 
     pub fn shrink_to(&self, mut stretches: Vec<Range<u64>>) -> io::Result<()> {

@@ -3,7 +3,7 @@
 
 use std::{
     io,
-    os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
+    os::fd::{AsFd, AsRawFd, BorrowedFd},
     path::Path,
     sync::Arc,
     time::Duration,
@@ -11,15 +11,15 @@ use std::{
 
 use rustix::{
     event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll},
-    net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType},
+    net::{self, AddressFamily, Shutdown, SocketAddrUnix, SocketFlags, SocketType},
 };
 
-use crate::{clear_of_streams, fork};
+use crate::{clear_of_streams, descriptors::Opened, fork};
 
 /// A non-blocking Unix socket, and a way to wake whoever waits on it.
 pub struct Connection {
-    socket: OwnedFd,
-    nudge: OwnedFd,
+    socket: Opened,
+    nudge: Opened,
 }
 
 impl Connection {
@@ -32,42 +32,57 @@ impl Connection {
                     net::socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?;
                 Ok([socket, eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?])
             })?;
-            Ok(Self { socket, nudge })
+            Ok(Self { socket: Opened::new(socket)?, nudge: Opened::new(nudge)? })
         })?;
-        net::connect(&connection.socket, &SocketAddrUnix::new(path)?)?;
+        net::connect(&*connection, &SocketAddrUnix::new(path)?)?;
         Ok(connection)
+    }
+
+    /// False once the program has closed our descriptors. Their numbers may be anybody's by now.
+    pub fn is_intact(&self) -> bool {
+        self.descriptors().is_some()
+    }
+
+    fn descriptors(&self) -> Option<[BorrowedFd<'_>; 2]> {
+        Some([self.socket.fd().ok()?, self.nudge.fd().ok()?])
     }
 
     /// Waits for a nudge, or for the socket to be readable or closed, which gives `true`.
     pub fn wait(&self, timeout: Duration) -> bool {
-        let mut polled = [&self.socket, &self.nudge].map(|fd| PollFd::new(fd, PollFlags::IN));
+        let Some(descriptors) = self.descriptors() else { return true };
+        let mut polled = descriptors.each_ref().map(|fd| PollFd::new(fd, PollFlags::IN));
         let _ = poll(&mut polled, Timespec::try_from(timeout).ok().as_ref());
+        let Some([_, nudge]) = self.descriptors() else { return true };
         if !polled[1].revents().is_empty() {
-            let _ = rustix::io::read(&self.nudge, &mut [0; 8]);
+            let _ = rustix::io::read(nudge, &mut [0; 8]);
         }
         !polled[0].revents().is_empty()
     }
 
     pub fn nudge(&self) {
-        let _ = rustix::io::write(&self.nudge, &1u64.to_ne_bytes());
+        if let Some([_, nudge]) = self.descriptors() {
+            let _ = rustix::io::write(nudge, &1u64.to_ne_bytes());
+        }
     }
 
-    /// Closes the socket, although others may still refer to this object.
+    /// Hangs up, although others may still refer to this object.
     pub fn close(&self) {
-        // SAFETY: both descriptors are ours. The socket's number stays taken, by a harmless copy
-        // of the other, so it can't come to mean somebody else's file.
-        unsafe { libc::dup3(self.nudge.as_raw_fd(), self.socket.as_raw_fd(), libc::O_CLOEXEC) };
+        let _ = self.socket.fd().map(|socket| net::shutdown(socket, Shutdown::Both));
     }
 }
 
 impl AsFd for Connection {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.socket.as_fd()
+        self.socket.unchecked_fd()
     }
 }
 
 impl fork::Watcher for Connection {
     fn in_child(&self) {
-        self.close();
+        if let Some([socket, nudge]) = self.descriptors() {
+            // SAFETY: both descriptors are ours. The socket's number stays taken, by a harmless copy
+            // of the other, so it can't come to mean somebody else's file.
+            unsafe { libc::dup3(nudge.as_raw_fd(), socket.as_raw_fd(), libc::O_CLOEXEC) };
+        }
     }
 }

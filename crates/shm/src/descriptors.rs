@@ -5,11 +5,12 @@
 
 use std::{
     fs::File,
-    io, iter,
+    io, iter, mem,
     os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd},
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-use rustix::fs::{self, Mode, OFlags};
+use rustix::fs::{self, Mode, OFlags, SeekFrom};
 
 const FIRST_UNSTANDARD: RawFd = 3;
 
@@ -35,15 +36,26 @@ pub(crate) enum Access {
     ReadWrite,
 }
 
-/// An opening of a file, which knows whether its number still means that file.
+/// An opening of a file, which knows whether its number still means it, and otherwise leaves that alone.
 pub(crate) struct Opened {
-    fd: OwnedFd,
-    identity: (u64, u64),
+    /// Absent only as this ends.
+    fd: Option<OwnedFd>,
+    inode: (u64, u64),
+    /// A position that no other opening of the file has in this process. Nothing reads or writes there.
+    tag: Option<u64>,
 }
 
 impl Opened {
+    /// It can't be told from another opening of the same file, nor one eventfd from another.
     pub fn new(fd: OwnedFd) -> io::Result<Self> {
-        Ok(Self { identity: identity_of(fd.as_fd())?, fd })
+        Ok(Self { inode: inode_of(fd.as_fd())?, fd: Some(fd), tag: None })
+    }
+
+    /// For an opening that no other process uses. It can be told from that of a later worker.
+    pub fn tagged(fd: OwnedFd) -> io::Result<Self> {
+        static NEXT_TAG: AtomicU64 = AtomicU64::new(1);
+        let tag = fs::seek(&fd, SeekFrom::Start(NEXT_TAG.fetch_add(1, Relaxed)))?;
+        Ok(Self { inode: inode_of(fd.as_fd())?, fd: Some(fd), tag: Some(tag) })
     }
 
     /// Another opening of the same file, with locks of its own.
@@ -51,20 +63,39 @@ impl Opened {
         let path = format!("/proc/self/fd/{}", file.as_raw_fd());
         let open = || File::options().read(true).write(access == Access::ReadWrite).open(path);
         let [fd] = clear_of_streams(|| Ok([open()?.into()]))?;
-        Self::new(fd)
+        Self::tagged(fd)
+    }
+
+    pub fn try_clone(&self) -> io::Result<Self> {
+        let [copy] = clear_of_streams(|| Ok([self.fd()?.try_clone_to_owned()?]))?;
+        Ok(Self { fd: Some(copy), ..*self })
     }
 
     pub fn fd(&self) -> io::Result<BorrowedFd<'_>> {
-        let is_same = identity_of(self.fd.as_fd())? == self.identity;
+        let fd = self.unchecked_fd();
+        let is_same =
+            inode_of(fd)? == self.inode && self.tag.is_none_or(|tag| fs::tell(fd) == Ok(tag));
         let closed = || io::Error::other("the program has closed this descriptor");
-        is_same.then(|| self.fd.as_fd()).ok_or_else(closed)
+        is_same.then_some(fd).ok_or_else(closed)
     }
 
-    pub fn into_fd(self) -> OwnedFd {
-        self.fd
+    pub fn unchecked_fd(&self) -> BorrowedFd<'_> {
+        self.fd.as_ref().expect("it has not ended").as_fd()
+    }
+
+    pub fn into_fd(mut self) -> OwnedFd {
+        self.fd.take().expect("it has not ended")
     }
 }
 
-fn identity_of(file: BorrowedFd) -> io::Result<(u64, u64)> {
+impl Drop for Opened {
+    fn drop(&mut self) {
+        if self.fd.is_some() && self.fd().is_err() {
+            mem::forget(self.fd.take());
+        }
+    }
+}
+
+fn inode_of(file: BorrowedFd) -> io::Result<(u64, u64)> {
     fs::fstat(file).map(|found| (found.st_dev, found.st_ino)).map_err(Into::into)
 }

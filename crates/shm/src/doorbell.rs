@@ -15,6 +15,7 @@ use rustix::{
 };
 
 use crate::{
+    descriptors::Opened,
     mapping::{Shareable, Shared},
     sync::{AtomicU32, fence},
 };
@@ -86,7 +87,7 @@ impl AsFd for Doorbell {
 
 /// A worker's end of the [`Doorbell`].
 pub struct Bellpull {
-    event: OwnedFd,
+    event: Opened,
     sleep: Shared<Sleep>,
     last_rung: AtomicU32,
 }
@@ -94,7 +95,7 @@ pub struct Bellpull {
 impl Bellpull {
     pub fn open([event, sleep_file]: [OwnedFd; 2]) -> io::Result<Self> {
         let sleep = Shared::open(sleep_file.as_fd(), ProtFlags::READ)?;
-        Ok(Self { event, sleep, last_rung: AtomicU32::new(0) })
+        Ok(Self { event: Opened::new(event)?, sleep, last_rung: AtomicU32::new(0) })
     }
 
     /// Makes a system call only if the node sleeps, wants to hear, and has not been told yet.
@@ -103,7 +104,7 @@ impl Bellpull {
         let sleep = self.sleep.state.load(Relaxed);
         let least = if urgent { Wake::Urgent } else { Wake::Anything };
         if sleep & WAKE_BITS >= least as u32 && self.last_rung.swap(sleep, Relaxed) != sleep {
-            let _ = rustix::io::write(&self.event, &1u64.to_ne_bytes());
+            let _ = self.event.fd().map(|event| rustix::io::write(event, &1u64.to_ne_bytes()));
         }
     }
 }

@@ -75,7 +75,7 @@ pub struct Mark {
 impl Mark {
     /// Takes the first of the numbers that came with the file.
     pub fn first(file: OwnedFd, numbers: Range<u64>) -> io::Result<Self> {
-        let file = Opened::new(file)?;
+        let file = Opened::tagged(file)?;
         // Without `/proc` this opening is the only one, and the worker's children all share its mark.
         let own = Opened::anew(file.fd()?, Access::Read).ok();
         let anchor = take(own.as_ref().unwrap_or(&file), numbers.start)?;

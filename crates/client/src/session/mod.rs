@@ -17,7 +17,7 @@ mod pins;
 mod spin;
 
 use std::{
-    io,
+    io, mem,
     os::fd::{AsFd, OwnedFd},
     sync::{
         Arc, Mutex, MutexGuard, OnceLock, PoisonError,
@@ -335,6 +335,15 @@ impl Session {
                 // Listening costs the node a system call, so it comes only after a look has failed.
                 _ => listening = Some((signal, signal.listen())),
             }
+        }
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        // Their eventfds can't be told from others that have taken the numbers, so none may be closed.
+        if !self.connection.is_intact() {
+            mem::forget((self.connection.clone(), self.shared.clone()));
         }
     }
 }

@@ -12,5 +12,8 @@ thread of ours that is entering the interpreter, and none begins to until it is 
 
 **Test.** `tests/test_forks_beside_threads.py`. The first two force their moments. The C one forks 100 times beside two busy threads.
 
-**What remains.** A fork while another thread is in the middle of an `import` can leave that module locked in the child, as in any Python program. That includes the import of NumPy by a
+**Still open.** A fork while another thread is in the middle of an `import` can leave that module locked in the child, as in any Python program. That includes the import of NumPy by a
 first fetch, in a program that has not imported it itself.
+
+**Attacked.** A second reader forced that case, in `test_a_fork_while_another_threads_first_fetch_imports_numpy`, which is expected to fail. Importing NumPy first avoids it.
+The random forks of [bug 94's attack](bug-094-a-killed-nodes-memory.md), beside a thread that awaited futures, never hung.

@@ -13,3 +13,5 @@ still shared, which errs only towards keeping.
 
 **Checks replaced.** That test excused a wrong keep among 20,000 pins, and now allows none. The shared slot has a test of its own in `shm/pins.rs`.
 `garbage::in_a_session` and `nothing_that_a_worker_writes_harms_the_node` scribbled over a session's whole length. They leave out the new slots, and so write just what they wrote before.
+
+**Attacked.** A second reader put the table back to 8,192 slots, and saw the test fail. The replaced checks are sound: the first is stricter, and the other two write what they wrote before.

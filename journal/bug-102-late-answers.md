@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_a_late_answer_is_let_go_of_in_time_however_long_expulsion_takes` in `tests/test_unusual_workers.py`.
+
+**Attacked.** A second reader only ran its test, on busy cores.

@@ -1,5 +1,6 @@
 """A child is never born waiting for a thread that only its parent has."""
 
+import numpy as np
 import pytest
 
 from support import script
@@ -35,6 +36,35 @@ def test_a_fork_while_another_thread_makes_the_first_call(cluster, module, call)
         is_forked.set()
         print(os.wait()[1])
     """
+    with script(program, cluster.nodes[0].address) as parent:
+        assert parent.communicate(timeout=60)[0] == "0\n"
+
+
+@pytest.mark.xfail(strict=True, reason="bug 74")
+def test_a_fork_while_another_threads_first_fetch_imports_numpy(cluster, a):
+    program = """
+        import os, signal, sys, threading, moorings
+        is_inside, is_forked = threading.Event(), threading.Event()
+
+        def dawdle(event, arguments):
+            if event == "import" and arguments[0].startswith("numpy.") and not is_inside.is_set():
+                is_inside.set()
+                is_forked.wait(30)
+
+        def fetch():
+            moorings.connect(sys.argv[1]).lookup("tide").fetch()
+
+        sys.addaudithook(dawdle)
+        threading.Thread(target=fetch).start()
+        assert is_inside.wait(30)
+        if os.fork() == 0:
+            signal.alarm(5)
+            fetch()
+            os._exit(0)
+        is_forked.set()
+        print(os.wait()[1])
+    """
+    a.publish("tide", a.put(np.arange(9)))
     with script(program, cluster.nodes[0].address) as parent:
         assert parent.communicate(timeout=60)[0] == "0\n"
 

@@ -10,3 +10,7 @@
 The number of values is a lower bound. `why` still does not name the name, and an open ticket is still not counted, as the guide says: nobody but its keepers knows of it.
 
 **Test.** `test_what_only_a_published_name_holds_is_counted_when_unavailable_or_lost`.
+
+**Still open.** A value that only an open ticket holds is counted neither as unavailable nor as lost once its keepers are gone. `test_what_only_an_open_ticket_holds_is_counted_when_unavailable` shows it, and is expected to fail. Counting it needs a record of each open ticket outside its keepers.
+
+**Attacked.** A second reader read the fix, ran its test under load, and wrote that test.

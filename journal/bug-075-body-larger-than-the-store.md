@@ -4,9 +4,16 @@
 
 **Cause.** The receiver's node waited for room for the body, for ever, and held back all that followed.
 
-**Fix.** The node passes such a message on without its body and its handles, and lets the sender free them. The `recv` that would have returned it raises `StoreFull`, names the sender and the cause, and discards it. Order and tags work as usual.
+**Fix.** A message is too long if its body, or the values that it carries, could not be let into an empty store. The node marks it, passes it on without its body and its handles, and lets the sender free them. The `recv` that would have returned it raises `StoreFull`, names the sender and the cause, and discards it. Order and tags work as usual.
 
 **Cost.** That message is lost, and only its receiver is told.
-What remains: a message whose many carried values together outgrow the store still waits for room, as does one carried value that is larger than the store, which takes a `--carry-limit` that high.
+The top bit of a body's first byte is that mark, so what a node says to its workers has changed.
 
 **Test.** `test_a_body_that_its_receivers_store_cannot_take_is_an_error_in_its_place`.
+
+`test_so_is_a_message_whose_carried_values_outgrow_the_store` is for carried values.
+
+**Still open.** An addressed ticket whose carried values outgrow its addressee's store still waits for room for ever, and holds back its maker's later messages to that worker. That takes over 64,000 carried values for each gigabyte of store.
+`test_a_ticket_whose_carried_values_outgrow_the_store_holds_up_no_mail` shows it, and is expected to fail. Values that share pages are counted at their length, so a message of those that only just outgrows the store would wait too.
+
+**Attacked.** A second reader sent 200 carried values of 16 KiB to a store of 2 MiB, with a short body and a long one. Both hung, and are mended. The ticket was found in the same way.

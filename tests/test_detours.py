@@ -232,6 +232,20 @@ def test_a_message_that_needs_seconds_to_cross_is_not_started_again(tmp_path):
 
 
 @isolated
+def test_nor_is_one_that_its_senders_socket_has_taken_whole(tmp_path):
+    """The sender sees no progress then, and only its longer patience lets the frame end."""
+    hosts = Hosts(tmp_path, count=2)
+    a, b = hosts.workers
+    handle, count = a.put(bytes(100_000)), 50_000
+    shell("""
+        ip netns exec h0 sh -c 'echo 4000000 4000000 4000000 > /proc/sys/net/ipv4/tcp_wmem'
+        tc -n h0 qdisc add dev eth0 root tbf rate 1mbit burst 16kb limit 32kb
+    """)
+    a.send(b.id, [handle] * count)
+    assert len(b.recv(timeout=60).body) == count
+
+
+@isolated
 def test_an_expelled_host_joins_again_through_a_third(tmp_path):
     hosts = Hosts(tmp_path, count=4, flags=["--expel-after=4"])
     with hosts.losing((0, 1), (1, 0), (0, 2), (2, 0)):

@@ -42,22 +42,25 @@ def spilling(start, directory):
     )
 
 
+def start_on_faulty_disk(stack, tmp_path, directory, index, *flags):
+    """Gives a worker, the disk that its node has, and that node's process."""
+    faulty, socket = disk.Disk(directory), tmp_path / f"{index}"
+    words = [MOORINGS, "node", "--listen=127.0.0.1:0", f"--socket={socket}"]
+    words += [f"--registry=file://{tmp_path}/registry", f"--memory={MEMORY}"]
+    words += [f"--spill-directory={directory}", *flags]
+    threading.Thread(target=faulty.serve, daemon=True).start()
+    node = subprocess.Popen(words, stdout=subprocess.PIPE, preexec_fn=faulty.enter)
+    stack.enter_context(node)
+    stack.callback(node.kill)
+    assert node.stdout.readline()
+    return stack.enter_context(moorings.connect(str(socket))), faulty, node
+
+
 @pytest.fixture
 def on_faulty_disks(tmp_path, directory):
     """Two hosts, each as a worker and the disk that its node has."""
     with contextlib.ExitStack() as stack:
-        hosts = []
-        for index in range(2):
-            faulty, socket = disk.Disk(directory), tmp_path / f"{index}"
-            words = [MOORINGS, "node", "--listen=127.0.0.1:0", f"--socket={socket}"]
-            words += [f"--registry=file://{tmp_path}/registry", f"--memory={MEMORY}"]
-            words += [f"--spill-directory={directory}"]
-            threading.Thread(target=faulty.serve, daemon=True).start()
-            node = subprocess.Popen(words, stdout=subprocess.PIPE, preexec_fn=faulty.enter)
-            stack.enter_context(node)
-            stack.callback(node.kill)
-            assert node.stdout.readline()
-            hosts.append((stack.enter_context(moorings.connect(str(socket))), faulty))
+        hosts = [start_on_faulty_disk(stack, tmp_path, directory, index)[:2] for index in range(2)]
         eventually(lambda: all(len(worker.stats()["hosts"]) == 2 for worker, _ in hosts))
         yield hosts
 
@@ -246,6 +249,42 @@ def test_a_copy_that_never_reads_again_is_mended_from_the_other(on_faulty_disks,
     await_stats(a, damaged_copies=1)
     other.fails_reads = lambda: True
     value.check()
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        "one block",
+        pytest.param(
+            "every block", marks=[pytest.mark.slow, pytest.mark.xfail(strict=True, reason="bug 9")]
+        ),
+    ],
+)
+def test_a_last_copy_that_never_reads_keeps_no_other_value_from_its_backup(
+    tmp_path, directory, fault
+):
+    with contextlib.ExitStack() as stack:
+        hosts = (
+            start_on_faulty_disk(stack, tmp_path, directory, index, "--expel-after=4")
+            for index in range(3)
+        )
+        (a, faulty, first), (b, _, second) = next(hosts), next(hosts)
+        eventually(lambda: len(a.stats()["hosts"]) == 2)
+        doomed = a.put(noise(2 * MB))
+        push_to_disk(a)
+        sound = Saved.put(a, MB)
+        faulty.is_bad_block = lambda offset: offset == 0 or fault == "every block"
+        c, _, _ = next(hosts)
+        sound = sound.hand(a, c)
+
+        dead = b.id.split("-")[1].split(".")[0].replace("w", "n")
+        second.kill()
+        command("expel", dead, "--dead", "--node", str(tmp_path / "0"))
+        eventually(lambda: c.stats().items() >= {"values": 2, "under_replicated": 1}.items(), 15)
+        with pytest.raises(moorings.ValueLost, match="damaged"):
+            doomed.fetch(timeout=10)
+        first.kill()
+        sound.check()
 
 
 def test_a_fetch_on_a_full_host_whose_disk_hangs_comes_from_the_other_keeper(on_faulty_disks):

@@ -6,6 +6,7 @@ import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
 
 import moorings
@@ -54,6 +55,38 @@ def test_the_error_for_such_a_body_is_not_handed_to_another_stream(start, connec
     assert receiver.recv(tag="short", timeout=10).body == "other"
     with pytest.raises(moorings.StoreFull):
         receiver.recv(tag="long", timeout=10)
+
+
+def carried_values(worker, count):
+    handles = [worker.put(noise(16 << 10, seed)) for seed in range(count)]
+    worker.fetch_many(handles)
+    assert all(handle.carried for handle in handles)
+    return handles
+
+
+@pytest.mark.parametrize("padding", [0, MB], ids=["short", "long"])
+def test_so_is_a_message_whose_carried_values_outgrow_the_store(start, connect, padding):
+    cluster = start(1, memory=64 * MB, copies=1)
+    sender, receiver = connect(cluster.nodes[0]), connect(cluster.add_node(memory=2 * MB))
+    handles = carried_values(sender, 200)
+    sender.send(receiver, (handles, bytes(padding)))
+    # A reader's overdraft takes these, and a value needs its room only once.
+    sender.send(receiver, handles[:150] * 3)
+    with pytest.raises(moorings.StoreFull, match="larger than this host's whole store"):
+        receiver.recv(timeout=10)
+    assert len(receiver.recv(timeout=10).body) == 450
+    del handles
+    await_empty(receiver)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 75")
+def test_a_ticket_whose_carried_values_outgrow_the_store_holds_up_no_mail(start, connect):
+    cluster = start(1, memory=64 * MB, copies=1)
+    sender, receiver = connect(cluster.nodes[0]), connect(cluster.add_node(memory=2 * MB))
+    with contextlib.suppress(moorings.StoreFull, moorings.Timeout):
+        sender.dumps(carried_values(sender, 200), to=[receiver.id], timeout=2)
+    sender.send(receiver, "after")
+    assert receiver.recv(timeout=3).body == "after"
 
 
 def test_a_later_fetch_does_not_take_the_room_that_a_body_waits_for(start, connect):
@@ -123,20 +156,26 @@ def test_readers_do_not_keep_a_large_put_out_of_a_host_that_spills(start, connec
         worker.put(bytes(20 * MB))
 
 
-@pytest.mark.slow
+@pytest.mark.parametrize("part", [False, True], ids=["whole", "part"])
 @isolated
-def test_a_put_waits_for_a_fetch_whose_room_will_then_be_spilled(tmp_path):
+def test_a_put_does_not_wait_for_the_end_of_a_fetch_that_has_its_room(tmp_path, part):
+    """The fetch would need over two minutes, and the put must end within its 20 s."""
     flags = ["--copies=1", f"--spill-directory={tmp_path}"]
     a, b = Hosts(tmp_path, flags=flags, count=2).workers
     _rest = b.create(490 * MB, "u1")
-    shell("tc qdisc add dev v1 root tbf rate 7mbit burst 64kb latency 50ms")
-    a.send(b.id, a.put(bytes(20 * MB)))
+    shell("tc qdisc add dev v1 root tbf rate 1mbit burst 64kb latency 50ms")
+    value = noise(21 * MB if part else 20 * MB)
+    a.send(b.id, a.put(value))
     handle = b.recv(timeout=10).body
     with ThreadPoolExecutor() as pool:
-        fetching = pool.submit(lambda: len(handle.fetch()))
+        fetching = pool.submit(lambda: handle[: 20 * MB] if part else handle.fetch())
         eventually(lambda: sum(h["used_bytes"] for h in b.stats()["hosts"].values()) >= 530 * MB)
-        b.put(bytes(10 * MB))
-        assert fetching.result() == 20 * MB
+        try:
+            b.put(bytes(10 * MB), timeout=20)
+            assert not fetching.done()
+        finally:
+            shell("tc qdisc del dev v1 root")
+        assert np.array_equal(fetching.result(), value[: 20 * MB])
 
 
 def test_long_bodies_for_a_paused_host_leave_room_in_the_senders_store(start, connect):

@@ -216,6 +216,19 @@ def test_what_only_a_published_name_holds_is_counted_when_unavailable_or_lost(cl
     eventually(lambda: seen() == [(False, []), (False, [])])
 
 
+@pytest.mark.xfail(strict=True, reason="bug 54")
+def test_what_only_an_open_ticket_holds_is_counted_when_unavailable(cluster, connect):
+    node, doomed = cluster.nodes[0], [cluster.add_node(), cluster.nodes[1]]
+    writer, maker = connect(doomed[0]), connect(node)
+    tries = (Saved.put(writer, MB).hand(writer, maker) for _ in range(20))
+    with next(saved for saved in tries if keepers(saved.handle, cluster) == doomed).handle as field:
+        maker.dumps(field)
+    eventually(lambda: maker.stats()["handles"] == 0)
+    for keeper in doomed:
+        keeper.kill()
+    assert json.loads(command("status", "--json", node=node).stdout)["unavailable"] > 0
+
+
 class TestABrokenPair:
     @pytest.fixture
     def network(self, start):

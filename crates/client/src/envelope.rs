@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use moorings_types::STRIPPED;
 use serde::{Deserialize, Serialize};
 
 use crate::{Result, error::refused};
@@ -63,7 +64,7 @@ impl<'a> Envelope<'a, Tag> {
     /// Also gives what follows.
     #[inline]
     pub fn read(body: &'a [u8]) -> Option<(Self, &'a [u8])> {
-        let (&flags, mut rest) = body.split_first().filter(|(flags, _)| **flags < 2 * NAMED)?;
+        let (&flags, mut rest) = body.split_first().filter(|(f, _)| *f & !STRIPPED < 2 * NAMED)?;
         let (is_wrapped, has_nests) = (flags & WRAPPED != 0, flags & NESTS != 0);
         let tag = if flags & TAGGED != 0 { Some(take(&mut rest)?) } else { None };
         let name = if flags & NAMED != 0 { Some(take(&mut rest)?) } else { None };

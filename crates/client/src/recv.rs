@@ -3,7 +3,7 @@
 use std::{iter::from_fn, mem::take, ops::Deref};
 
 use moorings_ipc::{Call, Delivery, Outcome, Request};
-use moorings_types::{self as protocol, Handles, WorkerId};
+use moorings_types::{self as protocol, Handles, STRIPPED, WorkerId};
 use smallvec::SmallVec;
 
 use crate::{
@@ -160,8 +160,10 @@ impl Worker {
                     return Ok(Look::Nothing);
                 }
             };
-            let is_whole =
-                |(envelope, rest): &(Envelope<_>, &[u8])| !envelope.is_wrapped || rest.is_empty();
+            let is_stripped = body.first().is_some_and(|flags| flags & STRIPPED != 0);
+            let is_whole = |(envelope, rest): &(Envelope<_>, &[u8])| {
+                !envelope.is_wrapped || rest.is_empty() && (is_stripped || !handles.is_empty())
+            };
             let Some((Envelope { is_wrapped, has_nests, tag, name }, bytes)) =
                 Envelope::read(body).filter(is_whole)
             else {
@@ -172,7 +174,7 @@ impl Worker {
                 session.notices().peers.note_holder(name, sender, Rank::Claimed(claim));
             }
             let is_match = wanted.is_some_and(|wanted| wanted.matches(sender, &tag));
-            if is_match && !is_wrapped {
+            if is_match && !is_wrapped && !is_stripped {
                 let (handles, body) = self.adopt(&handles, bytes, has_nests)?;
                 let body = Body(Bytes::Copied(SmallVec::from_slice(body)));
                 let place = inbox.aside.next_place();
@@ -180,7 +182,7 @@ impl Worker {
             }
             let content = match is_wrapped.then(|| handles.pop()).flatten() {
                 Some(wrapper) => Content::Wrapped { wrapper, fetch: None },
-                None if is_wrapped => Content::TooLong,
+                None if is_stripped => Content::TooLong,
                 None => Content::Inline(bytes.to_vec()),
             };
             let letter = Letter { sender, tag, handles, has_nests, content };
@@ -249,7 +251,7 @@ impl Worker {
                     ErrorKind::StoreFull,
                     format!(
                         "a message from {} was larger than this host's whole store, and is discarded; \
-                     have it sent in parts, or give the node more --memory",
+                         have it sent in parts, or give the node more --memory",
                         session.qualify(letter.sender)
                     ),
                 ));

@@ -14,6 +14,9 @@ use crate::{
     precedence::{Claimant, Precedence, Request},
 };
 
+/// A put or a backup that has waited this long no longer counts the room of what is still arriving.
+const WAIT_FOR_ARRIVALS: Duration = Duration::from_secs(2);
+
 /// Memory must be back 15 s after the last drop. Learning of that takes a few windows, and warm pages
 /// may have the rest of this. What is left is for a busy host, and for links that must open again.
 const BACK_WITHIN: Duration = Duration::from_secs(10);
@@ -35,6 +38,8 @@ pub struct Allocator {
     /// The most that an allocation has been short of since the last eviction.
     shortfall: u64,
     pub precedence: Precedence,
+    /// As of the latest chores during which anything waited for room. It is zero without a disk.
+    pub arriving_bytes: u64,
 }
 
 /// A worker's call for room.
@@ -52,6 +57,7 @@ impl Allocator {
             store,
             shortfall: 0,
             precedence: Precedence::default(),
+            arriving_bytes: 0,
         }
     }
 
@@ -95,7 +101,9 @@ impl Allocator {
         if self.precedence.holds_back(&request, now) {
             return None;
         }
-        let (blob, usage) = (self.allocate(request.len, room), self.usage());
+        let blob =
+            self.allocate(request.len, room).or_else(|| self.overtake_arrivals(request, now));
+        let usage = self.usage();
         if blob.is_some() {
             self.precedence.forget(request.by);
         } else if request.len <= usage.capacity {
@@ -103,6 +111,15 @@ impl Allocator {
             self.precedence.note_refusal(request, missing, now);
         }
         blob
+    }
+
+    /// The overdraft is the one that those fetches would have had, so it has the same limit.
+    fn overtake_arrivals(&self, Request { len, since, .. }: Request, now: Time) -> Option<BlobMut> {
+        let settled_bytes = self.usage().used.saturating_sub(self.arriving_bytes);
+        let may_overtake = self.arriving_bytes > 0
+            && since + WAIT_FOR_ARRIVALS <= now
+            && settled_bytes.saturating_add(len) <= self.capacity;
+        may_overtake.then(|| self.store.allocate(len, Room::Fetched))?
     }
 
     pub fn note_shortfall(&mut self, bytes: u64) {

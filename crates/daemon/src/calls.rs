@@ -243,13 +243,16 @@ impl Calls {
             .copied()
     }
 
-    /// A pull that began at this time has room which can't be spilled until it ends. The calls that
-    /// were within their wait then begin that again, so a stream of pulls can't keep one for ever.
-    pub fn prolong_waits_for_room(&mut self, pull_began: Time, now: Time) {
-        for (_, (worker, id)) in self.for_room.iter().filter(|at| pull_began < at.0 + ROOM_WAIT) {
-            let call = self.by_worker.get_mut(worker).and_then(|calls| calls.by_id.get_mut(id));
-            call.expect("only an open call is in line").deadline = now + ROOM_WAIT;
-        }
+    /// The room that calls have taken for bytes which are still to come, from a keeper or the disk.
+    pub fn arriving_bytes(&self) -> u64 {
+        let calls = self.by_worker.values().flat_map(|calls| calls.by_id.values());
+        let room_of = |call: &OpenCall| match &call.waiting {
+            Waiting::Part { part, pull, reading, .. } if pull.is_some() || reading.is_some() => {
+                part.packed_bytes()
+            }
+            _ => 0,
+        };
+        calls.map(room_of).sum()
     }
 
     /// When the first in that line began to wait, and for how many bytes.

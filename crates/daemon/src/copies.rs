@@ -32,8 +32,6 @@ use crate::{
 /// The owner of a short put is told that it is being pulled only once that has taken this long, and only
 /// if bytes have come within this time.
 const SHORT_PULL: Duration = Duration::from_millis(50);
-/// A pull that has lasted this long keeps puts from giving up, unless it has been quiet for as long.
-const LONG_PULL: Duration = Duration::from_secs(2);
 /// A shorter one arrives all at once.
 const LEAST_REPORTED_BYTES: u64 = 64 << 10;
 
@@ -77,7 +75,6 @@ struct Wanted {
     /// The bytes themselves, if they came with a parcel. They then wait only for room.
     enclosed: Option<Body>,
     lacks_room: bool,
-    /// When it was wanted, and then when its pull began.
     since: Time,
 }
 
@@ -447,7 +444,7 @@ impl Copies {
             Purpose::Repair => unreachable!("a repair waits for its turn"),
         };
         self.pulls.insert(pull.id(), value);
-        (wanted.pull, wanted.since) = (Some(pull), awake_time());
+        wanted.pull = Some(pull);
         if wanted.purpose == Purpose::Backup && wanted.size >= LEAST_REPORTED_BYTES {
             self.backups.push((value, Instant::now()));
         }
@@ -465,13 +462,15 @@ impl Copies {
             && !self.blobs.contains_key(&value)
     }
 
-    /// When the oldest long pull that is still getting bytes began, if the disk will take those.
-    pub fn room_is_coming_since(&self, now: Time) -> Option<Time> {
-        self.spills().filter(|spills| spills.can_write())?;
+    /// Room for bytes that are still to come can't be spilled, however long they take. So a put that
+    /// has waited is let in as if it had come before them, if the disk can make up for that later.
+    pub fn note_arrivals(&mut self, for_calls: impl FnOnce() -> u64) {
+        let can_spill = self.spills().is_some_and(Spills::can_write) && !self.repairs.lack_room();
         let pulled = self.pulls.values().filter_map(|value| self.wanted.get(value));
-        let advancing =
-            pulled.filter(|w| w.pull.as_ref().is_some_and(|pull| pull.quiet_for() < LONG_PULL));
-        advancing.map(|wanted| wanted.since).min().filter(|since| *since + LONG_PULL <= now)
+        self.allocator.arriving_bytes = match can_spill {
+            true => pulled.map(|wanted| wanted.size).sum::<u64>() + for_calls(),
+            false => 0,
+        };
     }
 
     /// How many bytes should leave memory.

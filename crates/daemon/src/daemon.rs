@@ -80,7 +80,7 @@ impl Daemon {
         let random = || getrandom::u64().map_err(|error| io::Error::other(error.to_string()));
         let profile =
             Profile { address, rack: config.rack.clone(), token: random()?, store: random()? };
-        let start_spills = |directory| Spills::start(directory, config.carry_limit, &inbox);
+        let start_spills = |directory| Spills::start(directory, &config, &inbox);
         let spills = config.spill_directory.as_deref().map(start_spills).transpose()?;
         let capacity = if spills.is_some() { u64::MAX } else { config.memory_bytes };
         // The store gives out whole pages.

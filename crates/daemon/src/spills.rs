@@ -22,6 +22,7 @@ use rustc_hash::FxHashMap;
 use tracing::{info, warn};
 
 use crate::{
+    Config,
     inbox::{Inbox, Input},
     reading::Reading,
     spill_order::{Rank, SpillOrder},
@@ -77,10 +78,13 @@ pub struct Spills {
 }
 
 impl Spills {
-    pub fn start(directory: &Path, carry_limit: u64, inbox: &Inbox) -> io::Result<Self> {
+    pub fn start(directory: &Path, config: &Config, inbox: &Inbox) -> io::Result<Self> {
+        let (carry_limit, bad_block_after) = (config.carry_limit, config.settings.expel_after);
         let tell = |inbox: Inbox| move |event| inbox.send(Input::Disk(event));
         let [on_damage, on_written, on_read] = [(); 3].map(|()| tell(inbox.clone()));
-        let disk = Disk::open(directory, move |value| on_damage(DiskEvent::Unread(value)));
+        let disk = Disk::open(directory, bad_block_after, move |value| {
+            on_damage(DiskEvent::Unread(value))
+        });
         let disk = Arc::new(disk.map_err(|error| {
             let directory = directory.display();
             io::Error::other(format!(

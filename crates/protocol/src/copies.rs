@@ -387,6 +387,26 @@ impl Copies {
         self.copies.get(&value).is_some_and(|c| matches!(c.bytes, Bytes::Here | Bytes::Enclosed))
     }
 
+    /// Whether the carried values among these could not all be here at once, even in an empty store.
+    /// The last to come is let in unless the others have taken it a quarter beyond its size.
+    pub fn could_never_take(&self, handles: &[Handle], store_bytes: u64) -> bool {
+        const LEAST_PAGE_BYTES: u64 = 4096;
+        let room_for = |handle: &Handle| match handle.size {
+            shares_a_page @ ..LEAST_PAGE_BYTES => shares_a_page,
+            size => size.next_multiple_of(LEAST_PAGE_BYTES),
+        };
+        let carried = || handles.iter().filter(|handle| handle.carried);
+        if carried().map(room_for).fold(0, u64::saturating_add) <= store_bytes {
+            return false;
+        }
+        let mut seen = BTreeSet::new();
+        let distinct = Vec::from_iter(carried().filter(|handle| seen.insert(handle.value)));
+        let Some(last) = distinct.iter().rfind(|h| !self.has(h.value)) else { return false };
+        let others = distinct.iter().filter(|h| h.value != last.value).map(|h| room_for(h));
+        distinct.iter().any(|handle| handle.size > store_bytes)
+            || others.fold(0, u64::saturating_add) > store_bytes + store_bytes / 4
+    }
+
     /// Absent unless the bytes are here.
     pub fn size_of(&self, value: ValueId) -> Option<u64> {
         self.copies.get(&value).filter(|copy| copy.bytes == Bytes::Here).map(|copy| copy.size)

@@ -22,21 +22,22 @@ use moorings_types::ValueId;
 use crate::{
     Spilled,
     files::{Buffer, Files},
-    spilled::{OnDamage, Traits},
+    spilled::{Home, Traits},
 };
 
 const TMPFS_MAGIC: u32 = 0x0102_1994;
 
 pub struct Disk {
-    files: Files,
-    on_damage: OnDamage,
+    home: Arc<Home>,
     wrote_at_ms: AtomicU64,
 }
 
 impl Disk {
     /// Makes the directory if need be. `on_damage` is called by each read that fails, on its thread.
+    /// A chunk is damaged once it has given errors for `bad_block_after`, while the disk worked.
     pub fn open(
         directory: &Path,
+        bad_block_after: Duration,
         on_damage: impl Fn(ValueId) + Send + Sync + 'static,
     ) -> io::Result<Self> {
         fs::create_dir_all(directory)?;
@@ -44,15 +45,16 @@ impl Disk {
             let directory = directory.display();
             tracing::warn!("{directory} is in memory itself, so spilling there frees none");
         }
-        let (files, on_damage) = (Files::new(directory.to_owned())?, Arc::new(on_damage));
-        Ok(Self { files, on_damage, wrote_at_ms: AtomicU64::default() })
+        let (files, on_damage) = (Files::new(directory.to_owned())?, Box::new(on_damage));
+        let home = Arc::new(Home { files, bad_block_after, on_damage });
+        Ok(Self { home, wrote_at_ms: AtomicU64::default() })
     }
 
     /// Gives `None` if the blob is dropped meanwhile. It is held only while a chunk is copied out of
     /// it, so a disk that hangs keeps no memory from being freed.
     pub fn write(&self, value: ValueId, blob: &Weak<Blob>) -> io::Result<Option<Spilled>> {
         let Some(traits) = blob.upgrade().map(|blob| Traits::of(&blob)) else { return Ok(None) };
-        let (stretch, mut buffer) = (self.files.reserve(traits.len)?, Buffer::default());
+        let (stretch, mut buffer) = (self.home.files.reserve(traits.len)?, Buffer::default());
         let mut sums = Vec::new();
         for index in 0..(traits.len as usize).div_ceil(CHUNK_BYTES) {
             let Some(blob) = blob.upgrade() else { return Ok(None) };
@@ -65,7 +67,7 @@ impl Disk {
             stretch.write(index, &mut buffer)?;
             self.wrote_at_ms.store(awake_time().as_millis() as u64, Relaxed);
         }
-        Ok(Some(Spilled::new(value, traits, stretch, sums, self.on_damage.clone())))
+        Ok(Some(Spilled::new(value, traits, stretch, sums, self.home.clone())))
     }
 
     /// When a chunk was last written, by [`awake_time`].

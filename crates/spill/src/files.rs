@@ -69,6 +69,14 @@ impl Files {
         }
     }
 
+    /// Whether the disk takes a new block, and gives it back.
+    pub fn passes_trial(&self) -> bool {
+        let mut block = Buffer::default();
+        block.resize(BLOCK_BYTES);
+        let trial = self.reserve(BLOCK_BYTES as u64);
+        trial.is_ok_and(|new| new.write(0, &mut block).is_ok() && new.read(0, &mut block).is_ok())
+    }
+
     fn create(&self) -> io::Result<File> {
         let file = tempfile::tempfile_in(&self.directory)?;
         if self.turn.is_none() {

@@ -1,13 +1,15 @@
 //! One copy on the disk, and reading it.
 //!
 //! Invariant: no byte is given out unless its whole chunk matched its checksum. A copy is damaged, for
-//! good, only if the disk keeps giving other bytes. An error says nothing about the bytes.
+//! good, only if the disk keeps giving other bytes, or keeps giving errors for one chunk while it shows
+//! that it works elsewhere. An error of the whole disk says nothing about the bytes.
 
 use std::{
+    collections::BTreeMap,
     io,
     ops::Range,
     sync::{
-        Arc,
+        Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     thread,
@@ -15,18 +17,23 @@ use std::{
 };
 
 use moorings_shm::{
-    Blob,
+    Blob, awake_time,
     sums::{self, CHUNK_BYTES},
 };
 use moorings_types::{Slab, ValueId};
 use tracing::warn;
 
-use crate::files::{Buffer, Stretch};
+use crate::files::{Buffer, Files, Stretch};
 
 /// This may be the value's last copy, so one bad read must not condemn it.
 const READ_AGAIN_AFTER: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(200)];
 
-pub(crate) type OnDamage = Arc<dyn Fn(ValueId) + Send + Sync>;
+/// What the copies on one disk share.
+pub(crate) struct Home {
+    pub files: Files,
+    pub bad_block_after: Duration,
+    pub on_damage: Box<dyn Fn(ValueId) + Send + Sync>,
+}
 
 /// What a blob has besides its bytes.
 pub(crate) struct Traits {
@@ -50,7 +57,9 @@ pub struct Spilled {
     sums: Vec<u64>,
     is_damaged: AtomicBool,
     has_failed: AtomicBool,
-    on_damage: OnDamage,
+    /// The chunks that give errors though the disk works, each with since when.
+    suspects: Mutex<BTreeMap<usize, Duration>>,
+    home: Arc<Home>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -67,10 +76,10 @@ impl Spilled {
         traits: Traits,
         stretch: Stretch,
         sums: Vec<u64>,
-        on_damage: OnDamage,
+        home: Arc<Home>,
     ) -> Self {
-        let (is_damaged, has_failed) = Default::default();
-        Self { value, traits, stretch, sums, is_damaged, has_failed, on_damage }
+        let (is_damaged, has_failed, suspects) = Default::default();
+        Self { value, traits, stretch, sums, is_damaged, has_failed, suspects, home }
     }
 
     pub fn size(&self) -> u64 {
@@ -112,25 +121,47 @@ impl Spilled {
         let (mut pauses, mut disk_error) = (READ_AGAIN_AFTER.into_iter(), None);
         while !self.is_damaged() {
             match self.stretch.read(index, buffer) {
-                Ok(()) if sums::of_chunk(buffer.bytes()) == self.sums[index] => return Ok(()),
+                Ok(()) if sums::of_chunk(buffer.bytes()) == self.sums[index] => {
+                    self.suspects().remove(&index);
+                    return Ok(());
+                }
                 Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => {
                     disk_error = Some(error);
                 }
                 _other_bytes_or_too_few => {}
             }
             let Some(pause) = pauses.next() else {
-                self.note_failure(disk_error);
+                let is_on_bad_block = disk_error.is_some() && self.is_on_bad_block(index, buffer);
+                self.note_failure(disk_error, is_on_bad_block);
                 break;
             };
             thread::sleep(pause);
         }
-        (self.on_damage)(self.value);
+        (self.home.on_damage)(self.value);
         Err(if self.is_damaged() { ReadError::Damaged } else { ReadError::Failed })
     }
 
-    fn note_failure(&self, disk_error: Option<io::Error>) {
+    /// The chunk is read once more after the trial, since an outage may have ended just then.
+    fn is_on_bad_block(&self, index: usize, buffer: &mut Buffer) -> bool {
+        let fails_alone =
+            self.home.files.passes_trial() && self.stretch.read(index, buffer).is_err();
+        let (mut suspects, now) = (self.suspects(), awake_time());
+        if !fails_alone {
+            suspects.remove(&index);
+        }
+        fails_alone && *suspects.entry(index).or_insert(now) + self.home.bad_block_after <= now
+    }
+
+    fn suspects(&self) -> MutexGuard<'_, BTreeMap<usize, Duration>> {
+        self.suspects.lock().expect("nothing here panics")
+    }
+
+    fn note_failure(&self, disk_error: Option<io::Error>, is_on_bad_block: bool) {
         let value = self.value;
         match disk_error {
+            Some(error) if is_on_bad_block && !self.is_damaged.swap(true, Relaxed) => {
+                warn!("the spilled copy of {value} is damaged: it lies on a bad block: {error}");
+            }
             Some(error) if !self.has_failed.swap(true, Relaxed) => {
                 warn!("the spilled copy of {value} can't be read just now, and is kept: {error}");
             }

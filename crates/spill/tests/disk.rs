@@ -14,6 +14,7 @@ use moorings_spill::{Disk, ReadError, Spilled};
 use moorings_types::{Axis, GroupId, Slab, ValueId};
 
 const MIB: u64 = 1 << 20;
+const BAD_BLOCK_AFTER: Duration = Duration::from_secs(30);
 
 fn value() -> ValueId {
     ValueId::new(GroupId(1), 2)
@@ -56,7 +57,8 @@ fn await_disk_use_under(directory: &Path, limit: u64) {
 #[test]
 fn any_slab_reads_back_as_it_was_written() {
     let directory = directory();
-    let disk = Disk::open(directory.path(), |_| panic!("nothing is damaged")).unwrap();
+    let disk =
+        Disk::open(directory.path(), BAD_BLOCK_AFTER, |_| panic!("nothing is damaged")).unwrap();
     let blobs = [100, 3 * MIB + 1234].map(blob);
     let [small, large] = blobs.each_ref().map(|blob| spill(&disk, blob));
     assert_eq!(read(&small, &Slab::range(0..100), 0).unwrap(), blobs[0].as_slice());
@@ -73,7 +75,8 @@ fn any_slab_reads_back_as_it_was_written() {
 #[test]
 fn a_thin_slab_is_given_out_after_each_read_of_the_disk() {
     let directory = directory();
-    let disk = Disk::open(directory.path(), |_| panic!("nothing is damaged")).unwrap();
+    let disk =
+        Disk::open(directory.path(), BAD_BLOCK_AFTER, |_| panic!("nothing is damaged")).unwrap();
     let column = Slab::new(0, 8, vec![Axis { count: 64, stride_bytes: MIB / 16 }]).unwrap();
     let pieces = spill(&disk, &blob(4 * MIB)).read(column, 0..8 * 64);
     assert_eq!(pieces.map(|piece| piece.unwrap().len()).collect::<Vec<_>>(), [8 * 16; 4]);
@@ -82,7 +85,9 @@ fn a_thin_slab_is_given_out_after_each_read_of_the_disk() {
 #[test]
 fn one_changed_bit_condemns_its_copy_and_no_other() {
     let (directory, (found, damage)) = (directory(), mpsc::channel());
-    let disk = Disk::open(directory.path(), move |value| found.send(value).unwrap()).unwrap();
+    let disk =
+        Disk::open(directory.path(), BAD_BLOCK_AFTER, move |value| found.send(value).unwrap())
+            .unwrap();
     let (blob, whole) = (blob(2 * MIB), Slab::range(0..2 * MIB));
     let [first, second] = [(); 2].map(|()| spill(&disk, &blob));
     let file = File::options().write(true).open(&open_files_in(directory.path())[0]).unwrap();
@@ -96,7 +101,7 @@ fn one_changed_bit_condemns_its_copy_and_no_other() {
 #[test]
 fn a_copy_has_no_name_and_its_room_comes_back_when_it_is_dropped() {
     let directory = directory();
-    let disk = Disk::open(directory.path(), |_| ()).unwrap();
+    let disk = Disk::open(directory.path(), BAD_BLOCK_AFTER, |_| ()).unwrap();
     let [large, small] = [8 * MIB, 100].map(|len| spill(&disk, &blob(len)));
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
     assert_eq!(open_files_in(directory.path()).len(), 1);

@@ -12,6 +12,15 @@ pub type Handles = SmallVec<[Handle; 1]>;
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Body(SmallVec<[u8; 40]>);
 
+/// In a body's first byte, this is the node's: the message's handles have been left out.
+pub const STRIPPED: u8 = 0x80;
+
+impl Body {
+    pub fn mark_as_stripped(&mut self) {
+        self.0.first_mut().into_iter().for_each(|flags| *flags |= STRIPPED);
+    }
+}
+
 impl From<&[u8]> for Body {
     fn from(bytes: &[u8]) -> Self {
         Self(SmallVec::from_slice(bytes))

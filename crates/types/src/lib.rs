@@ -10,7 +10,7 @@ mod ids;
 mod slab;
 mod table;
 
-pub use body::{Body, Handles};
+pub use body::{Body, Handles, STRIPPED};
 pub use encoding::append;
 pub use ids::*;
 pub use slab::{Axis, Slab};

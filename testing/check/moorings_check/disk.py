@@ -80,6 +80,7 @@ class Disk:
         self.note: Callable[[str], object] = lambda _what: None
         self.is_full: Callable[[], bool] = lambda: False
         self.fails_reads: Callable[[], bool] = lambda: False
+        self.is_bad_block: Callable[[int], bool] = lambda _offset: False
         self.delay_s: Callable[[], float] = lambda: 0.0
         self._seccomp, *self._calls = _CALLS[platform.machine()]
         self._ours, self._theirs = socket.socketpair()
@@ -108,7 +109,8 @@ class Disk:
         os.close(listener)
 
     def _answer(self, listener: int, question: bytes) -> None:
-        id, thread, _, call, _, _, descriptor, mode = struct.unpack_from("QIIiIQQQ", question)
+        id, thread, _, call, _, _, *arguments = struct.unpack_from("QIIiIQQQQQ", question)
+        descriptor, mode, _, offset = arguments
 
         def reply(error: int = 0) -> None:
             with contextlib.suppress(OSError):
@@ -126,7 +128,7 @@ class Disk:
         elif self.is_full() and (call == write or call == allocate and mode == 0):
             self.note("disk-refused")
             reply(errno.ENOSPC)
-        elif self.fails_reads() and call == read:
+        elif call == read and (self.fails_reads() or self.is_bad_block(offset)):
             self.note("disk-failed")
             reply(errno.EIO)
         elif self.delay_s():

@@ -266,10 +266,8 @@ impl Dispatcher {
         // Saved values come first, since one death would lose those that are being repaired.
         self.start_repairs();
         self.copies.allocator.precedence.forget_unless(|call| self.calls.is_open(call));
-        if self.calls.first_in_line().is_some()
-            && let Some(pull_began) = self.copies.room_is_coming_since(self.now)
-        {
-            self.calls.prolong_waits_for_room(pull_began, self.now);
+        if self.calls.first_in_line().is_some() || self.copies.is_waiting() {
+            self.copies.note_arrivals(|| self.calls.arriving_bytes());
         }
         // Backups come before new puts, which would only want backups of their own.
         let unsaved_bytes = if self.copies.is_waiting() { self.calls.unsaved_bytes() } else { 0 };

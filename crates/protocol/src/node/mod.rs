@@ -14,8 +14,8 @@ pub use inspect::{Census, Listing, Missing};
 pub use published::NODE_ITSELF;
 
 use crate::{
-    Change, Event, Flaw, Handle, Health, Holder, Message, NodeId, Parcel, Settings, Store, Time,
-    ValueId, View, WorkerId,
+    Change, Content, Event, Flaw, Handle, Health, Holder, Message, NodeId, Parcel, Settings, Store,
+    Time, ValueId, View, WorkerId,
     context::{Context, Signal},
     copies::Copies,
     held_tickets::HeldTickets,
@@ -299,15 +299,13 @@ impl Node {
         }
     }
 
-    /// A long body that this host's store could never take would hold back all that follows it. Its
-    /// message goes on without it or any other handle, from which the receiver can tell.
+    /// A message that this host's store could never take would hold back all that follows it. It goes
+    /// on without its handles, of which a long body is one, and is marked.
     fn strip_if_too_long(&mut self, from: NodeId, parcel: &mut Parcel) {
-        let is_too_long = parcel.handles.last().is_some_and(|last| {
-            let sender = || self.view().members.get(&from);
-            last.size > self.cx.settings().store_bytes
-                && sender().is_some_and(|sender| sender.unlisted_group == last.value.group())
-        });
-        if is_too_long && from != self.id() {
+        if let Content::Body(body) = &mut parcel.content
+            && self.copies.could_never_take(&parcel.handles, self.cx.settings().store_bytes)
+        {
+            body.mark_as_stripped();
             for handle in std::mem::take(&mut parcel.handles) {
                 let handoff = self.holdings.receive_handoff(from);
                 self.holdings.cover(&self.cx, handoff, handle.size);

@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 import moorings
 import moorings.aio
 from faults import paused
-from support import await_stats, command, script
+from support import await_stats, command, eventually, script
 
 
 def loop_seconds(node):
@@ -131,3 +131,16 @@ def test_a_list_can_be_longer_than_a_frame(start, connect):
     text = command("ls", "--json", "--limit=100000", node=node).stdout
     assert len(text) > 64 << 20
     assert text.count('"under_replicated"') == 100_000
+
+
+def test_carried_values_are_saved_again_a_thousand_at_a_time(start, connect):
+    nodes = start(2).nodes
+    worker = connect(nodes[0])
+    worker.fetch_many(read := [worker.put(bytes(8)) for _ in range(3000)])
+    await_stats(worker, values=0)
+    with ThreadPoolExecutor() as pool:
+        with paused(nodes[1].pid):
+            saving = pool.submit(worker.dumps, read, timeout=60)
+            eventually(lambda: worker.stats()["values"] >= 1024, 20)
+            assert worker.stats()["values"] == 1024
+        assert len(worker.loads(saving.result())) == 3000

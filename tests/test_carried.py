@@ -8,9 +8,10 @@ import subprocess
 import time
 
 import numpy as np
+import psutil
 import pytest
 
-from faults import paused
+from faults import fill, paused
 from support import (
     MB,
     MOORINGS,
@@ -130,3 +131,24 @@ def test_a_drain_waits_for_the_mail_that_its_host_has_yet_to_deliver(start, conn
     nodes[0].kill()
     handle, padding = receiver.recv(timeout=10).body
     assert (bytes(handle.fetch()), padding) == (b"x" * 1000, bytes(nbytes))
+
+
+def test_carried_values_that_find_a_host_full_wait_with_their_senders(start, connect):
+    """All but the first 32 MiB, that is. The rest would be in the receiving node's own memory."""
+    cluster = start(1, copies=1, memory="16MiB")
+    full, roomy = cluster.nodes[0], cluster.add_node(memory="256MiB")
+    receiver, sender, witness = connect(full), connect(roomy), connect(full)
+    held = fill(receiver)
+    for number in range(40):
+        puts = [sender.put_async(bytes([number]) * 16_000) for _ in range(250)]
+        sender.fetch_many(handles := [put.result() for put in puts])
+        sender.send(receiver, handles)
+        sender.send(witness, number)
+        assert witness.recv(timeout=30).body == number
+    memory = psutil.Process(full.pid).memory_info()
+    assert memory.rss - memory.shared < 96 * MB
+    held.clear()
+    for number in range(40):
+        handles = receiver.recv(timeout=30).body
+        assert [bytes(h.fetch()) for h in handles] == [bytes([number]) * 16_000] * 250
+        del handles

@@ -320,3 +320,13 @@ def test_a_sender_whose_node_is_paused_follows_a_take_over(cluster, a, b):
     a.send(b, "last")
     assert b.recv(timeout=10).body == "last"
     new.close()
+
+
+def test_workers_lists_those_of_a_host_that_its_node_has_yet_to_hear_of(cluster, connect, a):
+    for _ in range(3):
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            with paused(cluster.nodes[0].pid):
+                newcomer = connect(cluster.add_node())
+                asking = pool.submit(a.workers)
+                time.sleep(0.1)
+            assert newcomer.id in {worker.id for worker in asking.result(60)}

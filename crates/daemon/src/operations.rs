@@ -27,7 +27,7 @@ use crate::{
     registry::Records,
     report::{
         AbsentKeeper, BrokenPair, Counts, Expulsion, HolderKind, Holding, HostStatus, Inventory,
-        Member, OutOfReach, PAGE, Repair, Restored, Roll, Status, Ticket, Value, Why,
+        Member, OutOfReach, PAGE, Repair, Restored, Roll, Status, Ticket, Value, Why, page_of,
     },
     restore::Plan,
     spare_room,
@@ -61,7 +61,7 @@ pub fn perform(
     let mut cluster = Cluster::reach(inbox)?;
     match operation {
         Operation::Status => cluster.status(records).map(text),
-        Operation::Workers => Ok(text(cluster.roll())),
+        Operation::Workers => Ok(text(cluster.roll(records))),
         Operation::List { limit } => cluster.inventory(records, limit).map(text),
         Operation::ValuesAfter { nbytes, value } => {
             cluster.values_after(nbytes, cluster.parse(&value)?).map(text)
@@ -284,9 +284,22 @@ impl<'a> Cluster<'a> {
         Ok(status.with_slow_hosts())
     }
 
-    fn roll(&self) -> Roll {
-        let Answers { given, missing } = self.ask_all::<Vec<Member>>(Question::Workers);
-        let workers = given.into_values().flatten().collect();
+    /// A host that has joined, by the word of the registry or of any member, can't be asked until this
+    /// node has heard so. Until then it is late.
+    fn roll(&self, records: &Records) -> Roll {
+        let recorded = records.view().ok().flatten().filter(|v| v.cluster == self.view.cluster);
+        let mut hosts =
+            BTreeSet::from_iter(recorded.into_iter().flat_map(|v| v.members.into_keys()));
+        let Answers { given, mut missing } =
+            self.ask_all::<(Vec<NodeId>, Vec<Member>)>(Question::Workers);
+        let mut workers = Vec::new();
+        for (members, own) in given.into_values() {
+            hosts.extend(members);
+            workers.extend(own);
+        }
+        hosts
+            .retain(|node| !self.view.members.contains_key(node) && !self.view.has_expelled(*node));
+        missing.extend(hosts.into_iter().map(|node| Missing { node, is_silent: false }));
         Roll { workers, silent_hosts: names(&missing, true), late_hosts: names(&missing, false) }
     }
 
@@ -338,7 +351,7 @@ impl<'a> Cluster<'a> {
         for part in surveyed.findings.into_values().flat_map(|part| part.tickets) {
             by_id.entry(self.parse(&part.id)?).or_default().push(part);
         }
-        let tickets = by_id.into_values().take(PAGE).flatten().collect();
+        let tickets = page_of(by_id.into_values());
         Ok(Inventory {
             tickets,
             late_hosts: names(&surveyed.missing, false),

@@ -195,6 +195,19 @@ pub struct Member {
 /// The most values, tickets or published names in one [`Inventory`]. Whoever wants more asks again.
 pub const PAGE: usize = 2000;
 
+/// The parts of the first tickets, up to the end of the one that fills a page. A ticket has a part for
+/// each of its addressees.
+pub(crate) fn page_of<T>(tickets: impl Iterator<Item = impl IntoIterator<Item = T>>) -> Vec<T> {
+    let mut page = Vec::new();
+    for parts in tickets {
+        if page.len() >= PAGE {
+            break;
+        }
+        page.extend(parts);
+    }
+    page
+}
+
 /// The largest values, and the oldest tickets and published names.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Inventory {

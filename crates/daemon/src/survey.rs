@@ -14,7 +14,7 @@ use crate::{
     publications::Page,
     report::{
         Counts, HolderKind, Holding, HostStatus, Inventory, Member, PAGE, SilentWorker, Ticket,
-        Value, holder_id,
+        Value, holder_id, page_of,
     },
     restore::Recollection,
     spare_room::SpareRoom,
@@ -37,7 +37,7 @@ pub enum Question {
     Cancel(TicketId),
     /// `bool`
     IsAlive(WorkerId),
-    /// `Vec<Member>`
+    /// `(Vec<NodeId>, Vec<Member>)`: the members of its view, and its own workers.
     Workers,
     /// `Recollection`
     Recollect,
@@ -105,7 +105,9 @@ pub fn answer(
             serde_json::to_vec(&Cancellation { was_here, is_confirmed, view: node.view().number })
         }
         Question::IsAlive(worker) => serde_json::to_vec(&node.has_worker(worker)),
-        Question::Workers => serde_json::to_vec(&survey.members()),
+        Question::Workers => {
+            serde_json::to_vec(&(Vec::from_iter(node.view().members.keys()), survey.members()))
+        }
         Question::Linger(..) => return None,
         Question::Published(from) => serde_json::to_vec(&Page::of(node, from)),
         Question::Recollect => serde_json::to_vec(&Recollection::new(&host.seen(), workers)),
@@ -249,8 +251,8 @@ impl Survey<'_> {
         let mut later = self.tickets();
         later.retain(|ticket| Some(ticket.id) > after);
         later.sort_unstable_by_key(|ticket| ticket.id);
-        let page = later.chunk_by(|one, other| one.id == other.id).take(PAGE).flatten();
-        Inventory { tickets: page.map(Tally::report).collect(), ..Inventory::default() }
+        let page = page_of(later.chunk_by(|one, other| one.id == other.id));
+        Inventory { tickets: page.into_iter().map(Tally::report).collect(), ..Inventory::default() }
     }
 
     fn tickets(&self) -> Vec<Tally<'_>> {

@@ -26,6 +26,10 @@ use crate::{
     holder::{Entries, Handoff, HoldKind},
 };
 
+/// Enclosures wait for room outside the store, and any number of workers may send to a full host. Those
+/// beyond this many bytes are dropped, and pulled when there is room. Their senders still have them.
+const MOST_ENCLOSED_BYTES: usize = 32 << 20;
+
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Copies {
     /// Boxed, since most of a table's buckets are empty.
@@ -34,6 +38,8 @@ pub(crate) struct Copies {
     fetches: BTreeMap<CallKey, Handle>,
     /// The size of all the copies that are [`Keeping::Kept`].
     kept_bytes: u64,
+    /// The length of all that are [`Bytes::Enclosed`].
+    enclosed_bytes: usize,
     /// Never forgotten, since a carried handle can bring the bytes at any time.
     called_lost: BTreeSet<ValueId>,
 }
@@ -59,9 +65,15 @@ enum Bytes {
     Wanted,
     /// What the driver was last asked to do.
     Pulling(Vec<NodeId>, Purpose),
-    /// They came with a parcel, and the driver has yet to store them.
-    Enclosed,
+    /// So many came with a parcel, and the driver has yet to store them.
+    Enclosed(usize),
     Here,
+}
+
+impl Bytes {
+    fn enclosed(&self) -> Option<usize> {
+        if let Self::Enclosed(length) = self { Some(*length) } else { None }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -177,8 +189,11 @@ impl Copies {
         if !is_here {
             let copy = self.copy_of(handle);
             copy.arriving.entry(sender).or_default().push(number);
-            if let Some(bytes) = enclosed.filter(|_| copy.bytes != Bytes::Enclosed) {
-                copy.bytes = Bytes::Enclosed;
+            if copy.bytes.enclosed().is_none()
+                && let Some(bytes) = enclosed
+                && self.enclosed_bytes + bytes.len() <= MOST_ENCLOSED_BYTES
+            {
+                self.set_bytes(handle.value, Bytes::Enclosed(bytes.len()));
                 cx.emit(Event::Unpack { value: handle.value, bytes });
             }
             cx.signal(Signal::Review(handle.value));
@@ -196,6 +211,12 @@ impl Copies {
         self.kept_bytes -= kept(replace(&mut copy.keeping, keeping));
     }
 
+    fn set_bytes(&mut self, value: ValueId, bytes: Bytes) {
+        let copy = self.copies.get_mut(&value).expect("the caller has seen it");
+        self.enclosed_bytes += bytes.enclosed().unwrap_or(0);
+        self.enclosed_bytes -= replace(&mut copy.bytes, bytes).enclosed().unwrap_or(0);
+    }
+
     fn copy_of(&mut self, handle: Handle) -> &mut LocalCopy {
         let new = || Box::new(LocalCopy { size: handle.size, ..LocalCopy::default() });
         self.copies.entry(handle.value).or_insert_with(new)
@@ -208,7 +229,7 @@ impl Copies {
         let Some(copy) = self.copies.get(&value) else { return };
         match (copy.is_needed(), copy.bytes == Bytes::Here) {
             (true, true) => self.serve_waiting(cx, value),
-            (true, false) if copy.bytes == Bytes::Enclosed && copy.carriers.is_held() => {}
+            (true, false) if copy.bytes.enclosed().is_some() && copy.carriers.is_held() => {}
             (true, false) => self.seek(cx, value),
             (false, false) if copy.expected_from.is_some() => self.seek(cx, value),
             (false, true) if copy.expected_from.is_some() || is_held() => {}
@@ -217,8 +238,8 @@ impl Copies {
     }
 
     pub fn pulled(&mut self, cx: &mut Context, value: ValueId) {
-        match self.copies.get_mut(&value) {
-            Some(copy) => copy.bytes = Bytes::Here,
+        match self.copies.get(&value) {
+            Some(_) => self.set_bytes(value, Bytes::Here),
             None => cx.emit(Event::Discard(value)),
         }
         cx.signal(Signal::Review(value));
@@ -261,7 +282,8 @@ impl Copies {
 
     pub fn start_over(&mut self, cx: &mut Context, value: ValueId) {
         if let Some(copy) = self.copies.get_mut(&value).filter(|copy| !copy.carriers.is_held()) {
-            (copy.bytes, copy.expected_from) = (Bytes::Wanted, None);
+            copy.expected_from = None;
+            self.set_bytes(value, Bytes::Wanted);
             cx.emit(Event::Discard(value));
             cx.signal(Signal::Review(value));
         }
@@ -354,8 +376,8 @@ impl Copies {
         if copy.bytes != pulling {
             // A pull that changes its purpose may have its room already.
             copy.fits = purpose == Purpose::Repair && (copy.fits || copy.bytes == Bytes::Wanted);
-            copy.bytes = pulling;
             cx.emit(Event::Pull { value, size: copy.size, sources, purpose });
+            self.set_bytes(value, pulling);
         }
     }
 
@@ -370,6 +392,7 @@ impl Copies {
 
     fn discard(&mut self, cx: &mut Context, value: ValueId) {
         let mut copy = self.copies.remove(&value).expect("the caller has seen it");
+        self.enclosed_bytes -= copy.bytes.enclosed().unwrap_or(0);
         assert!(!copy.is_needed(), "{value} is still needed");
         cx.emit(Event::Discard(value));
         copy.cover_arriving(cx);
@@ -384,7 +407,7 @@ impl Copies {
 
     /// Whether the bytes are here, or wait on this host for room.
     pub fn is_at_hand(&self, value: ValueId) -> bool {
-        self.copies.get(&value).is_some_and(|c| matches!(c.bytes, Bytes::Here | Bytes::Enclosed))
+        self.copies.get(&value).is_some_and(|c| matches!(c.bytes, Bytes::Here | Bytes::Enclosed(_)))
     }
 
     /// Whether the carried values among these could not all be here at once, even in an empty store.
@@ -551,6 +574,26 @@ mod tests {
         copies.pulled(&mut cx, value);
         copies.review(&mut cx, value, || false);
         assert!(cx.signals().contains(&Signal::Arrived(value)));
+    }
+
+    #[test]
+    fn only_so_many_enclosures_wait_for_room_and_the_rest_are_pulled() {
+        let (mut copies, mut cx) = (Copies::default(), context(D));
+        let carried = |serial| Handle { carried: true, ..handle(serial) };
+        let is_taken = |copies: &mut Copies, cx: &mut Context, serial| {
+            let (handle, half) = (carried(serial), vec![0; MOST_ENCLOSED_BYTES / 2]);
+            copies.acquire(handle, Holder::Worker(1), HoldKind::Handle);
+            copies.on_handoff(cx, handle, (A, serial), Some(half.into()));
+            copies.review(cx, handle.value, || false);
+            let last = cx.events().pop();
+            assert!(matches!(last, Some(Event::Unpack { .. } | Event::Pull { .. })));
+            copies.is_at_hand(handle.value)
+        };
+        assert_eq!([1, 2, 3].map(|n| is_taken(&mut copies, &mut cx, n)), [true, true, false]);
+        copies.pulled(&mut cx, handle(1).value);
+        copies.release(&mut cx, carried(2), Holder::Worker(1), HoldKind::Handle);
+        copies.review(&mut cx, handle(2).value, || false);
+        assert_eq!([4, 5, 6].map(|n| is_taken(&mut copies, &mut cx, n)), [true, true, false]);
     }
 
     #[test]

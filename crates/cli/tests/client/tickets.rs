@@ -176,3 +176,26 @@ fn an_open_ticket_that_an_interrupted_load_spent_can_be_loaded_again_or_cancelle
         cluster.await_empty();
     }
 }
+
+#[test]
+fn a_page_of_tickets_is_short_however_many_workers_each_is_for() {
+    let cluster = Cluster::start(2, &[]);
+    let names: Vec<String> = (0..30).map(|n| format!("loader-{n}")).collect();
+    let crowd: Vec<_> =
+        names.iter().zip(0..).map(|(name, n)| cluster.worker(n % 2, name)).collect();
+    let (to, handle): (Vec<_>, _) = (names.iter().map(Into::into).collect(), put(&crowd[0], b"a"));
+    for _ in 0..200 {
+        let terms = Terms { to: Some(&to), ..Terms::default() };
+        crowd[0].dumps(b"", &[&handle], terms, patient()).unwrap();
+    }
+    let (mut lengths, mut ticket) = (Vec::new(), None);
+    while lengths.last() != Some(&0) {
+        let page =
+            operate(Some(&cluster.address(0)), Operation::TicketsAfter { ticket }, patient());
+        let page: serde_json::Value = serde_json::from_str(&page.unwrap()).unwrap();
+        let parts = page["tickets"].as_array().unwrap();
+        ticket = parts.last().and_then(|part| part["id"].as_str()).map(String::from);
+        lengths.push(parts.len());
+    }
+    assert_eq!(lengths, [2010, 2010, 1980, 0]);
+}

@@ -19,3 +19,7 @@ Without that limit one message to every host could copy tens of gigabytes in one
 The oracles of the model and the simulator excused any message from a lost host. Both now demand one that had arrived with nothing left to pull, and both catch the new flaw `NoEnclosure`.
 
 **Checks replaced.** None is weaker. Two traps in `traps/fetching.rs` and the model's start `CarriedOnItsWay` are about bytes that must be pulled from the sender, so they now send with `pass_bare`, as a crowded link does. Their assertions are unchanged.
+
+**Attacked.** A second reader sent 72 MB of carried values with long bodies, across the 32 MiB edge, flushed, and killed the sender's host; and mixed them with a body that was too long for its receiver. All that should arrive did.
+The fix had brought two bugs, both on full hosts and both now fixed: [165](bug-165-enclosures-fill-a-full-node.md) and [166](bug-166-enclosure-takes-a-pulls-room.md).
+What is still pulled breaks no promise, since no such message has been flushed. The replaced checks keep their assertions, and both oracles only demand more.

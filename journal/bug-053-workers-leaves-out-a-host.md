@@ -11,3 +11,7 @@
 **Test.** `test_workers_waits_for_a_paused_host_and_leaves_nobody_out` in `tests/test_restarting.py`.
 
 **Checks replaced.** The audit's judge let a list leave out the workers of a troubled host, and let no such host explain a `Timeout`. Now the list must have every live worker, and a host that is silent explains the wait.
+
+**Attacked.** A second reader found another way to a short list: a node that had just been paused left out the workers of a host that had joined meanwhile, 3 times in 4.
+Now a host that the registry or any member names, and that this node has yet to hear of, counts as late, so `workers()` waits for it. That costs one read of the registry, or 2 s if it is silent, and a node's answer also lists its view's members.
+`test_workers_lists_those_of_a_host_that_its_node_has_yet_to_hear_of` failed without it. The judge's change is sound: it demands more of a list, and excuses only a wait that overlaps a host's fault.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `an_arrival_does_not_look_through_a_long_parcel_again`, in `protocol/mail.rs`, counts the looks: at most 2,000 for 1,000 handles. It fails if the search starts again from the first handle.
+
+**Attacked.** A second reader reran the script that first showed it, and read the index for a pair that could be left out of it. None was found.

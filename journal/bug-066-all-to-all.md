@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `an_arrival_looks_only_at_the_parcels_that_await_it`, in `protocol/mail.rs`, counts the looks: at most 2,000 for 1,000 senders. It fails if an arrival wakes every pair.
+
+**Attacked.** A second reader reran the script that first showed it, and read the index for a pair that could be left out of it. None was found.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `it_keeps_up_with_answers_that_wait_for_a_paused_backup`, in `keeper/owner.rs`, and `it_keeps_up_when_a_worker_goes_with_many_calls_open`, in `ticket_calls.rs`. Each takes under a second, and gives up after 20, as it does when the scan is put back.
+
+**Attacked.** A second reader reran the script that first showed it, and read the change. The tests' limit is over 20 times what they need, and they passed on a crowded machine.

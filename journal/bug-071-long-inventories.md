@@ -12,3 +12,6 @@ The list of the group's values is still one message, at about 20 bytes each. Tha
 **Cost.** The wire format changes. Each page takes a round trip, and ticket calls on the group wait for the last.
 
 **Test.** `no_frame_of_a_repair_grows_with_the_tickets`, in `protocol/tests/hosts/inventories.rs`, fails if a page has no limit. Over half of the simulator's seeds now have pages of two entries.
+
+**Attacked.** A second reader ran the model's ordinary checks with one entry to a page. On real nodes with three copies and 300,000 entries, the owner was killed, and the next owner at six delays of up to 1.15 s after that.
+The tickets that were loaded had their values, the count of open ones was exact, and all was freed in the end. The one message of values breaks no promise: a frame has room for 50 million.

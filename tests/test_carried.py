@@ -133,6 +133,12 @@ def test_a_drain_waits_for_the_mail_that_its_host_has_yet_to_deliver(start, conn
     assert (bytes(handle.fetch()), padding) == (b"x" * 1000, bytes(nbytes))
 
 
+def carried(worker, count, byte=0):
+    puts = [worker.put_async(bytes([byte]) * 16_000) for _ in range(count)]
+    worker.fetch_many(handles := [put.result() for put in puts])
+    return handles
+
+
 def test_carried_values_that_find_a_host_full_wait_with_their_senders(start, connect):
     """All but the first 32 MiB, that is. The rest would be in the receiving node's own memory."""
     cluster = start(1, copies=1, memory="16MiB")
@@ -140,9 +146,7 @@ def test_carried_values_that_find_a_host_full_wait_with_their_senders(start, con
     receiver, sender, witness = connect(full), connect(roomy), connect(full)
     held = fill(receiver)
     for number in range(40):
-        puts = [sender.put_async(bytes([number]) * 16_000) for _ in range(250)]
-        sender.fetch_many(handles := [put.result() for put in puts])
-        sender.send(receiver, handles)
+        sender.send(receiver, carried(sender, 250, number))
         sender.send(witness, number)
         assert witness.recv(timeout=30).body == number
     memory = psutil.Process(full.pid).memory_info()
@@ -152,3 +156,34 @@ def test_carried_values_that_find_a_host_full_wait_with_their_senders(start, con
         handles = receiver.recv(timeout=30).body
         assert [bytes(h.fetch()) for h in handles] == [bytes([number]) * 16_000] * 250
         del handles
+
+
+def test_a_value_that_is_being_pulled_keeps_its_room_when_a_message_brings_it(start, connect):
+    """Its first message holds back later ones, which would take all the room that comes."""
+    cluster = start(1, copies=1, memory="16MiB")
+    full, slow, other = cluster.nodes[0], *(cluster.add_node(memory="256MiB") for _ in range(2))
+    receiver, filler, witness = (connect(full) for _ in range(3))
+    sender, second = connect(slow), connect(other)
+
+    def send(worker, to, body):
+        worker.send(to, body)
+        worker.send(witness, None)
+        witness.recv(timeout=30)
+
+    (first,) = carried(sender, 1)
+    sender.send(second, first)
+    again = second.recv(timeout=10).body
+    _held = fill(filler)
+    # So many wait for room that the sender's have to be pulled.
+    for _ in range(16):
+        send(sender, filler, carried(sender, 250))
+    send(sender, receiver, first)
+    for _ in range(8):
+        send(sender, receiver, carried(sender, 250))
+    with paused(slow.pid):
+        filler.close()
+        time.sleep(SETTLE_SECONDS)
+        send(second, receiver, again)
+    assert bytes(receiver.recv(sender=sender, timeout=20).body.fetch()) == bytes(16_000)
+    for _ in range(8):
+        assert len(receiver.recv(sender=sender, timeout=20).body) == 250

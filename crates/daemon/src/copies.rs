@@ -240,8 +240,14 @@ impl Copies {
 
     /// Takes bytes that have come with a parcel, in place of any pull.
     pub fn unpack(&mut self, value: ValueId, bytes: Body, host: &mut Host) {
+        let had_room = self.wanted.get(&value).is_some_and(|wanted| wanted.pull.is_some());
         self.stop_wanting(value);
         let (size, purpose) = (bytes.len() as u64, Purpose::Fetch);
+        // It must not go to the back of the line, behind messages that wait for it.
+        if had_room && let Some(mut room) = self.allocator.allocate(size, Room::Exchanged) {
+            room.as_mut_slice().copy_from_slice(&bytes);
+            return self.on_pulled(value, room.freeze(), host);
+        }
         let (sources, enclosed) = (Vec::new(), Some(bytes));
         self.wanted_bytes += size;
         self.wanted.insert(

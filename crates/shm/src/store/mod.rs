@@ -52,6 +52,8 @@ pub enum Room {
     /// over a quarter beyond it. So a full host can fetch, and resident memory never passes 2.25
     /// times the capacity.
     Fetched,
+    /// The same in place of as many bytes that have just been given up, so the quarter does not apply.
+    Exchanged,
 }
 
 /// In bytes, counting whole pages.

@@ -122,6 +122,7 @@ impl SpaceMap {
                     self.used + bytes <= self.capacity.saturating_add(by)
                 }
                 Room::Fetched => self.used <= self.overdraft_limit() + self.excused,
+                Room::Exchanged => true,
             }
     }
 

@@ -10,3 +10,5 @@ are then made to check the holders that they remember.
 **Cost.** A longer answer to the restore's question.
 
 **Test.** `test_a_replaced_worker_does_not_get_its_name_back` in `tests/test_old_registry.py`.
+
+**Attacked.** A second reader read the fix and ran its test under load, and tried nothing new.

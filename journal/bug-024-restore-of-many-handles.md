@@ -9,3 +9,5 @@
 **Cost.** The question and its answer have a new format. A node goes through its tickets once for each page.
 
 **Test.** `test_a_restore_copes_with_many_published_handles` in `tests/test_old_registry.py`. The test after it needs several pages.
+
+**Attacked.** A second reader read the fix and ran its test under load, and tried nothing new.

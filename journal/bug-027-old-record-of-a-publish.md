@@ -7,8 +7,12 @@
 **Fix.** It first asks the owners of the ticket's groups. If one has the edition as confirmed, the sweep commits it again, unless the name has a newer one. A restore likewise
 does not believe that such an edition was made void.
 
-**What remains.** The check is the sweep's, and not the keepers' own. A writer that puts the record back between that check and the sweep's next read, or under a publisher that is still at work and then gives up, can still free the object.
+A sweep that found the publish committed, and a publisher that has had it confirmed, stop short if a later read shows it as not committed.
+
+**What remains.** A record that is deleted between the confirmation and the publisher's next read makes the publish fail, and its object is freed. The publisher is told that the outcome is unknown.
 
 **Cost.** What a dead node's publish left is freed only once the owners of all its groups answer.
 
-**Test.** `test_a_record_that_shows_a_finished_publish_as_under_way_frees_nothing` in `tests/test_old_registry.py`.
+**Test.** `test_a_record_that_shows_a_finished_publish_as_under_way_frees_nothing` in `tests/test_old_registry.py`, and the first two of `crates/protocol/tests/old_records.rs`.
+
+**Attacked.** A second reader put the old record back between the sweep's check and its next read, and under a publisher that then gave up. Both freed the object, and both are mended.

@@ -9,3 +9,5 @@
 **Cost.** One read for every 4,096 names.
 
 **Test.** `test_more_names_than_one_answer_of_etcd_holds_are_listed_and_restored` in `tests/test_old_registry.py`.
+
+**Attacked.** A second reader read the fix and ran its test under load, and tried nothing new.

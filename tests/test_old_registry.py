@@ -8,6 +8,7 @@ import shutil
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -87,6 +88,60 @@ def test_a_node_founds_no_cluster_while_its_last_one_is_silent_but_does_once_it_
             joined.result(30)
 
 
+@pytest.mark.parametrize(
+    "host",
+    ["remembers", pytest.param("is new", marks=pytest.mark.xfail(strict=True, reason="bug 20"))],
+)
+def test_a_node_that_restarts_on_it_waits_though_all_who_know_better_are_silent(
+    start, connect, disk, host
+):
+    *others, node = start(3, registry=disk.url).nodes
+    worker = connect(others[0])
+    worker.publish("older", "day 6")
+    backup, gone = disk.read(), node.id
+    worker.publish("checkpoint", "day 7")
+    renewed = renewals_noted(node) + 3
+    eventually(lambda: renewals_noted(node) >= renewed)
+    with contextlib.ExitStack() as pause:
+        pause.enter_context(paused(*(other.pid for other in others)))
+        node.kill() if host == "remembers" else kill_and_forget(node)
+        go_back(disk, backup)
+        with restarting(node) as joined:
+            eventually(lambda: joined.done() or stalls(node), 20)
+            assert not joined.done()
+            pause.close()
+            restore(others[0], without=[gone])
+            joined.result(30)
+    assert connect(node).lookup("checkpoint", timeout=10) == "day 7"
+
+
+@pytest.mark.parametrize("damage", ["old", "empty"])
+def test_a_whole_cluster_starts_again_on_it_unaided(start, connect, disk, damage):
+    nodes = start(3, registry=disk.url).nodes
+    backup = disk.read() if damage == "old" else {}
+    renewed = max(map(renewals_noted, nodes)) + 3
+    eventually(lambda: min(map(renewals_noted, nodes)) >= renewed)
+    for node in nodes:
+        node.kill()
+    go_back(disk, backup)
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(lambda node: node.restart(), nodes))
+    connect(nodes[0]).publish("checkpoint", "day 0", timeout=20)
+    assert connect(nodes[2]).lookup("checkpoint") == "day 0"
+
+
+def kill_and_forget(node):
+    node.kill()
+    Path(f"{node.address}.members").unlink(missing_ok=True)
+
+
+def renewals_noted(node):
+    """The file may be read while it is being written."""
+    with contextlib.suppress(ValueError):
+        return json.loads(members_file(node))["members"]["renewals"]
+    return 0
+
+
 def members_file(node):
     with contextlib.suppress(FileNotFoundError), open(f"{node.address}.members") as file:
         return file.read()
@@ -112,13 +167,44 @@ def test_nodes_that_went_on_from_an_old_view_wipe_nothing_and_can_be_left_out(st
     staying, restarted, gone = nodes[:3], nodes[3:], [node.id for node in nodes[3:]]
     with paused(*(node.pid for node in staying)), ThreadPoolExecutor() as pool:
         for node in restarted:
-            node.kill()
+            kill_and_forget(node)
         go_back(disk, backup)
         list(pool.map(lambda node: node.restart(), restarted))
     eventually(lambda: all(stalls(node) for node in cluster.nodes), 30)
     restore(staying[0], without=gone)
     eventually(lambda: set(workers[maker].stats()["hosts"]) == {node.id for node in staying})
     saved.check()
+
+
+@pytest.mark.parametrize("history", ["its own", "another"])
+def test_a_node_that_sleeps_through_hundreds_of_views_follows_only_its_own_history(
+    start, connect, disk, history
+):
+    home, busy, sleeper = start(3, registry=disk.url).nodes
+    backup, gone = disk.read(), sleeper.id
+    busy.restart()
+    worker = connect(sleeper)
+    eventually(lambda: busy.id in worker.stats()["hosts"])
+    with paused(sleeper.pid):
+        if history == "another":
+            kill_and_forget(home)
+            kill_and_forget(busy)
+            go_back(disk, backup)
+            home.restart()
+        command("expel", gone, node=home)
+        # No member is left with an id that would give a fork away. None waits for the sleeper.
+        kill_and_forget(home)
+        home.restart()
+        while json.loads(command("status", "--json", node=home).stdout)["view"] < 300:
+            for _ in range(10):
+                kill_and_forget(busy)
+                busy.restart()
+    if history == "another":
+        eventually(lambda: "can't be traced" in sleeper.log.read_text(), 30)
+        assert "this node was expelled" not in sleeper.log.read_text()
+    else:
+        observer = connect(home)
+        eventually(lambda: len(observer.stats()["hosts"]) == 3, 30)
 
 
 @pytest.mark.parametrize("how", ["expelled", "left out"])
@@ -228,6 +314,28 @@ def test_losing_only_the_moment_of_a_publish_stalls_every_node(start, connect, d
         reader.published(timeout=1)
     restore(cluster.nodes[2])
     assert reader.lookup("checkpoint", timeout=10) == "day 30"
+
+
+@pytest.mark.xfail(strict=True, raises=moorings.NotFound, reason="bug 25")
+def test_losing_the_moment_of_a_publish_and_its_node_makes_no_name_unknown(start, connect, disk):
+    home, node, _ = start(3, registry=disk.url).nodes
+    reader = connect(home)
+    with moorings.connect(node.address) as publisher:
+        publisher.publish("checkpoint", "day 30")
+    node.kill()
+    # Its last renewal makes no difference, unless another node happened to read it.
+    disk.write({"published/checkpoint": None})
+    with contextlib.suppress(moorings.Unavailable):
+        reader.lookup("checkpoint", timeout=2)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 140")
+def test_losing_only_the_moment_of_a_claim_frees_no_name(start, connect, disk):
+    first, second = start(2, registry=disk.url).nodes
+    connect(first, "member")
+    disk.write({"names/member": None})
+    with pytest.raises((moorings.Refused, moorings.Unavailable, moorings.Timeout)):
+        moorings.connect(second.address, name="member", timeout=5).close()
 
 
 def test_a_lookup_that_waits_out_a_power_cut_of_etcd_gets_no_wrong_answer(start, connect, tmp_path):

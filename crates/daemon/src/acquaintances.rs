@@ -1,18 +1,20 @@
-//! A file beside the socket, with the addresses of the members that this host was last with.
+//! A file beside the socket, with the addresses of the members that this host was last with, and how
+//! far the registry had got.
 //!
-//! It is all that a node leaves for its successor, which consults them before it believes that an
-//! empty registry means no cluster. A thread writes it, so that a slow disk holds up nothing.
+//! It is all that a node leaves for its successor, which hears them all before it believes a registry
+//! that has less. A thread writes it, so that a slow disk holds up nothing.
 
 use std::{
-    fs::{self, OpenOptions},
+    fs::{self, File, OpenOptions},
     io::{self, Write},
-    os::unix::fs::OpenOptionsExt,
+    mem,
+    os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::mpsc,
     thread,
 };
 
-use moorings_protocol::{Acquaintances, View};
+use moorings_protocol::{Acquaintances, Host};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
@@ -26,7 +28,8 @@ struct Contents {
 }
 
 pub struct AddressBook {
-    latest: Option<Acquaintances>,
+    /// The view's number and the count of renewals.
+    latest: (u64, u64),
     to_write: mpsc::Sender<Acquaintances>,
 }
 
@@ -38,33 +41,56 @@ impl AddressBook {
         let former = found.filter(|found: &Contents| found.registry == registry);
         let (to_write, pending) = mpsc::channel();
         thread::Builder::new().name("address-book".into()).spawn(move || {
-            for members in pending {
-                if let Err(error) = write(&path, &Contents { registry: registry.clone(), members })
-                {
-                    warn!("could not note the members in {}: {error}", path.display());
+            let (mut writer, mut has_failed) = (Writer { path, open: None }, false);
+            while let Ok(members) = pending.recv() {
+                let members = pending.try_iter().last().unwrap_or(members);
+                let outcome = writer.write(&Contents { registry: registry.clone(), members });
+                if let (Err(error), false) = (&outcome, has_failed) {
+                    warn!("could not note the members in {}: {error}", writer.path.display());
                 }
+                has_failed = outcome.is_err();
             }
         })?;
-        Ok((Self { latest: None, to_write }, former.map(|former| former.members)))
+        Ok((Self { latest: (0, 0), to_write }, former.map(|former| former.members)))
     }
 
-    pub fn note(&mut self, view: &View) {
-        let profiles = view.members.values().map(|m| &m.profile).chain(view.absent.values());
-        let addresses = profiles.map(|profile| profile.address.clone()).collect();
-        let members = Acquaintances { cluster: view.cluster, addresses };
-        if self.latest.as_ref() != Some(&members) {
-            _ = self.to_write.send(members.clone());
-            self.latest = Some(members);
+    pub fn note(&mut self, host: &Host) {
+        let Some(node) = host.node() else { return };
+        let (view, renewals) = (node.view(), host.renewals());
+        if mem::replace(&mut self.latest, (view.number, renewals)) != self.latest {
+            let profiles = view.members.values().map(|m| &m.profile).chain(view.absent.values());
+            _ = self.to_write.send(Acquaintances {
+                cluster: view.cluster,
+                addresses: profiles.map(|profile| profile.address.clone()).collect(),
+                view: view.number,
+                node: node.id(),
+                renewals,
+            });
         }
     }
 }
 
-fn write(path: &Path, contents: &Contents) -> io::Result<()> {
-    let draft = beside(path, ".new");
-    _ = fs::remove_file(&draft);
-    let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;
-    file.write_all(&serde_json::to_vec(contents)?)?;
-    fs::rename(draft, path)
+struct Writer {
+    path: PathBuf,
+    /// The file, and how long it is.
+    open: Option<(File, usize)>,
+}
+
+impl Writer {
+    /// Mostly only a digit changes. That is written in place, since a rename sends a file to the disk.
+    fn write(&mut self, contents: &Contents) -> io::Result<()> {
+        let bytes = serde_json::to_vec(contents)?;
+        if let Some((file, _)) = self.open.as_ref().filter(|(_, length)| *length == bytes.len()) {
+            return file.write_all_at(&bytes, 0);
+        }
+        let draft = beside(&self.path, ".new");
+        _ = fs::remove_file(&draft);
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;
+        file.write_all(&bytes)?;
+        fs::rename(draft, &self.path)?;
+        self.open = Some((file, bytes.len()));
+        Ok(())
+    }
 }
 
 fn beside(path: &Path, suffix: &str) -> PathBuf {

@@ -17,7 +17,7 @@ use std::{
 };
 
 use moorings_protocol::{
-    ClusterId, Host, Lease, NodeId, RegistryReply, RegistryRequest, Stall, View,
+    ClusterId, Digest, Host, Lease, NodeId, RegistryReply, RegistryRequest, Stall, View,
 };
 use moorings_registry::{self as registry, Sealed};
 use moorings_transport::VERSION;
@@ -31,6 +31,7 @@ use crate::{
 
 pub const VIEW: &str = "view";
 pub const LEASES: &str = "leases";
+const ANNALS: &str = "annals";
 
 const WRONG_SECRET: &str = "the registry's view was made with another secret or by Moorings 0.1, \
     or is forged; give every node the same --secret-file, or use an empty registry";
@@ -98,6 +99,10 @@ impl Records {
         swap(&self.root, VIEW, from.map(|from| (VERSION, from)), Some((VERSION, to)))
     }
 
+    pub fn traces_back(&self, view: &View, to: &View) -> Result<bool> {
+        view.traces_back_to(to, |digest| get(&self.of(view.cluster), &annals_key(digest)))
+    }
+
     fn of(&self, cluster: ClusterId) -> Sealed {
         self.root.within(&cluster.to_string())
     }
@@ -105,6 +110,10 @@ impl Records {
 
 pub fn lease_key(node: NodeId) -> String {
     format!("{LEASES}/{node}")
+}
+
+fn annals_key(digest: Digest) -> String {
+    format!("{ANNALS}/{:016x}", u64::from_le_bytes(digest))
 }
 
 pub fn read_leases(sealed: &Sealed) -> Result<BTreeMap<NodeId, Lease>> {
@@ -145,7 +154,7 @@ pub fn start(records: Records, inbox: Inbox) -> io::Result<mpsc::Sender<Registry
     let (mut executor, mut health) = (Executor { records, last_view: None }, Health::default());
     thread::Builder::new().name("registry".into()).spawn(move || {
         for request in pending {
-            let is_read = matches!(request, RegistryRequest::Read);
+            let is_read = matches!(request, RegistryRequest::Read | RegistryRequest::Trace { .. });
             let reply = executor.carry_out(request);
             // Before any view has been read, a wrong secret or version is most likely this node's
             // own, and it loses nothing by exiting.
@@ -222,7 +231,14 @@ impl Executor {
                     .map(RegistryReply::Swapped)
             }
             RegistryRequest::SwapView { from, to } => {
+                if let Some((digest, lineage)) = from.as_ref().and_then(|v| v.entry_for_annals()) {
+                    // If there is one already, it is the same.
+                    swap(self.records.of_this_cluster(), &annals_key(digest), None, Some(lineage))?;
+                }
                 self.records.swap_view(from.as_deref(), &to).map(RegistryReply::Swapped)
+            }
+            RegistryRequest::Trace { view, back_to } => {
+                self.records.traces_back(&view, &back_to).map(RegistryReply::Traced)
             }
         }
     }

@@ -92,7 +92,8 @@ impl Plan {
         }
         removed += ours.remove_forgeries_in(LEASES)? + ours.remove_forgeries_in(names::FOLDER)?;
         let newest = &*self.newest.view;
-        let rival = found.as_ref().filter(|v| !v.can_follow(newest) && !newest.can_follow(v));
+        let has_gone_on = found.as_ref().map_or(Ok(false), |v| records.traces_back(v, newest))?;
+        let rival = found.as_ref().filter(|v| !has_gone_on && !newest.can_follow(v));
         if rival.is_some_and(|rival| self.has_left_out_the_makers_of(rival)) {
             // Its ids mean other things. Without their leases, its nodes write no more.
             for folder in [LEASES, names::FOLDER, publications::FOLDER] {
@@ -106,9 +107,9 @@ impl Plan {
                 .into());
         }
 
-        let is_sound =
-            self.newest.fault_in(found.as_ref(), &registry::read_leases(ours)?).is_none();
-        let later = found.as_ref().filter(|found| self.is_overtaken_by(found));
+        let is_sound = rival.is_none()
+            && self.newest.fault_in(found.as_ref(), &registry::read_leases(ours)?).is_none();
+        let later = found.as_ref().filter(|_| has_gone_on && !self.newest.is_disputed);
         let asked = newest.members.keys().copied().filter(|node| !self.left_out.contains(node));
         let (mut written, forged) = publications::restore(
             records,
@@ -133,7 +134,9 @@ impl Plan {
         for &node in &self.left_out {
             written += raise_lease(records, node, Lease::Expelled)?;
         }
-        written += self.write_view(records, found)?;
+        if later.is_none() {
+            written += self.write_view(records, found)?;
+        }
         for (&node, &lease) in &self.newest.leases {
             written += raise_lease(records, node, lease)?;
         }
@@ -151,14 +154,9 @@ impl Plan {
             && rival.members.values().all(|m| is_ours(&m.profile) || is_left_out(&m.profile))
     }
 
-    fn is_overtaken_by(&self, found: &View) -> bool {
-        let newest = &self.newest.view;
-        found.number > newest.number && found.can_follow(newest) && !self.newest.is_disputed
-    }
-
     fn write_view(&self, records: &Records, found: Option<View>) -> Result<usize> {
         let newest = &*self.newest.view;
-        if found.as_ref().is_some_and(|found| found == newest || self.is_overtaken_by(found)) {
+        if found.as_ref() == Some(newest) {
             return Ok(0);
         }
         match records.swap_view(found.as_ref(), newest)? {

@@ -518,7 +518,9 @@ impl Host {
             Some((_, Message::AskView)) => self.transmit(from, 0, Some(Message::View(own.clone()))),
             // Only the registry can tell a node that it has been expelled.
             Some((_, Message::View(view)))
-                if was_asked && view.members.contains_key(&me) && view.can_follow(own) =>
+                if was_asked
+                    && view.members.contains_key(&me)
+                    && view.descends_from(own) == Some(true) =>
             {
                 self.membership.note(&view);
                 self.install(me, &view)

@@ -72,6 +72,7 @@ pub use group_set::GroupSet;
 pub use holder::{Holder, LocalHold};
 pub use host::{Host, HostEvent, SentMail, Traffic};
 pub use keeper::Store;
+pub use lineage::{Digest, Lineage};
 pub use link::LinkError;
 pub use membership::{Lease, Mismatch, RegistryReply, RegistryRequest, Seen, Stall};
 pub use message::{

@@ -52,9 +52,15 @@ pub enum RegistryRequest {
         from: Option<Lease>,
         to: Option<Lease>,
     },
+    /// Any [`View::entry_for_annals`] of `from` is written first.
     SwapView {
         from: Option<Arc<View>>,
         to: Arc<View>,
+    },
+    /// See [`View::traces_back_to`].
+    Trace {
+        view: Arc<View>,
+        back_to: Arc<View>,
     },
 }
 
@@ -65,6 +71,7 @@ pub enum RegistryReply {
         leases: BTreeMap<NodeId, Lease>,
     },
     Swapped(bool),
+    Traced(bool),
     /// No answer came. A swap may have happened, or may yet.
     Failed,
 }
@@ -97,16 +104,21 @@ pub enum Stall {
         "the registry's view does not follow from this node's: it was rolled back and built on"
     )]
     OtherHistory,
+    #[error(
+        "the registry's view is far ahead, and can't be traced back to this node's (if the rest of \
+         the cluster is well, restart this node, which gives up its copies)"
+    )]
+    Untraced,
     /// A later view might follow from either, so only an operator can end this one.
     #[error("the registry has shown two different views with the number {0}")]
     TwoViews(u64),
     #[error("the registry has lost what another running node has seen")]
     BehindWitness,
     #[error(
-        "the registry is empty, and a host of this one's last cluster does not answer (to found a \
-         new cluster instead, delete the .members file beside the socket, and start again)"
+        "the registry is empty or old, and a host of this one's last cluster does not answer (to go \
+         on without it, delete the .members file beside the socket, and start again)"
     )]
-    Emptied,
+    BehindPredecessor,
 }
 
 /// The least that the registry must hold for a node to believe it.
@@ -172,6 +184,8 @@ pub(crate) struct Membership {
     profile: Profile,
     /// The newest view seen, or the one to found the cluster from.
     view: Arc<View>,
+    /// A view that is far ahead of that one, and has been traced back to it.
+    traced: Option<Arc<View>>,
     me: Option<NodeId>,
     /// From an expulsion until the next membership.
     rejoin: Option<Rejoin>,
@@ -205,6 +219,7 @@ impl Membership {
             witnesses: Witnesses::new(settings, &profile),
             profile,
             view: Arc::new(View::empty(cluster, settings)),
+            traced: None,
             me: None,
             rejoin: None,
             succession: Succession::default(),
@@ -299,7 +314,7 @@ impl Membership {
     pub fn note(&mut self, view: &Arc<View>) {
         self.note_drain(view);
         if view.number > self.view.number && !self.is_disputed() {
-            self.view = view.clone();
+            (self.view, self.traced) = (view.clone(), None);
         }
     }
 
@@ -325,6 +340,10 @@ impl Membership {
             (RegistryRequest::Read, RegistryReply::Read { view, leases }) => {
                 if let Some(doubt) = self.find_fault(now, view.as_deref(), &leases) {
                     self.disbelieve(now, doubt);
+                    if let (Stall::Untraced, Some(view)) = (doubt, view) {
+                        let back_to = self.view.clone();
+                        self.planned.push_back(RegistryRequest::Trace { view, back_to });
+                    }
                     return None;
                 }
                 (self.leases, self.doubt, self.stall) = (leases, None, None);
@@ -345,6 +364,11 @@ impl Membership {
                     return None;
                 }
                 Some(Finding::LeaseUntil(self.round_began + self.settings.expel_after))
+            }
+            (RegistryRequest::Trace { view, back_to }, RegistryReply::Traced(true)) => {
+                self.traced = (back_to == self.view).then_some(view);
+                self.hurry();
+                None
             }
             (_, RegistryReply::Swapped(_)) => {
                 self.hurry();
@@ -388,12 +412,12 @@ impl Membership {
             let view = view.filter(|_| self.view.number > 0)?;
             let awaits_operator =
                 self.awaited_lease().is_some_and(|(me, lease)| leases.get(&me) != Some(&lease));
-            // Once the registry has gone back, no view gets the benefit of the doubt.
-            let is_unproven = self.stall.is_some_and(|why| why != Stall::BehindWitness)
-                && view.descends_from(&self.view).is_none();
-            match awaits_operator || is_unproven {
-                true => self.stall,
-                false => fault_in_leases(view, leases, &self.leases),
+            let is_proven = (self.traced.iter().chain([&self.view]))
+                .any(|known| view.descends_from(known) == Some(true));
+            match (awaits_operator, is_proven) {
+                (true, _) => self.stall,
+                (false, false) => Some(Stall::Untraced),
+                (false, true) => fault_in_leases(view, leases, &self.leases),
             }
         });
         own.or_else(|| self.witnesses.object_to(now, view, leases).then_some(Stall::BehindWitness))
@@ -461,7 +485,7 @@ impl Membership {
         {
             return Err(Mismatch::Settings);
         }
-        self.view = view;
+        (self.view, self.traced) = (view, None);
         Ok(())
     }
 
@@ -487,8 +511,8 @@ impl Membership {
             return Some(Finding::Stranded);
         }
         let have_spoken = self.witnesses.have_spoken(now, &self.view, &self.leases);
-        if self.view.number == 0 && self.witnesses.consult_former(now) {
-            self.stall = self.witnesses.has_waited_long(now).then_some(Stall::Emptied);
+        if self.witnesses.await_former(now, &self.view, &self.leases) {
+            self.stall = self.witnesses.has_waited_long(now).then_some(Stall::BehindPredecessor);
         } else if have_spoken {
             let drain = self.is_draining.then(|| Change::Drain(self.view.next_joiner()));
             self.propose([Change::Join(self.profile.clone())].into_iter().chain(drain).collect());

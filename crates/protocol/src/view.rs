@@ -34,7 +34,7 @@ pub struct View {
     pub lost: GroupSet,
     next_node: u32,
     next_group: u32,
-    lineage: Lineage,
+    pub(crate) lineage: Lineage,
 }
 
 /// What a node says of itself when it joins.
@@ -205,7 +205,8 @@ impl View {
         }
     }
 
-    /// The same, but one that is too old to tell passes unless an id has been given out twice.
+    /// The same, but one that is too old to tell passes unless an id has been given out twice. That
+    /// is no proof, so no node acts on it.
     pub fn can_follow(&self, earlier: &View) -> bool {
         self.descends_from(earlier).unwrap_or_else(|| self.keeps_ids_of(earlier))
     }

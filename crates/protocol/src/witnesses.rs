@@ -21,11 +21,26 @@ pub enum Testimony {
     Silent,
 }
 
-/// Whom a host was with before its node was restarted. An empty registry names nobody to ask.
+/// Whom a host was with before its node was restarted, and how far they had got. An empty registry
+/// names nobody to ask, and an old one looks sound while those that know better are silent.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Acquaintances {
     pub cluster: ClusterId,
     pub addresses: Vec<String>,
+    pub view: u64,
+    pub node: NodeId,
+    /// How often that node had renewed its lease, at least.
+    pub renewals: u64,
+}
+
+impl Acquaintances {
+    fn are_ahead_of(&self, view: &View, leases: &BTreeMap<NodeId, Lease>) -> bool {
+        let has_lost_renewals = view.members.contains_key(&self.node)
+            && self.renewals > 0
+            && leases.get(&self.node) < Some(&Lease::Renewed(self.renewals));
+        view.number == 0
+            || view.cluster == self.cluster && (view.number < self.view || has_lost_renewals)
+    }
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -168,11 +183,27 @@ impl Witnesses {
         count(|w| w.fresh.is_some()) == 0 && (awaited == 0 || has_waited && awaited <= content)
     }
 
-    /// Asks those that this host was last with, and says whether any of them may still be running.
-    pub fn consult_former(&mut self, now: Time) -> bool {
+    /// Whether the registry has less than this host's last node saw, and someone who was with that
+    /// node has neither spoken nor ended. Silence is then no consent, so they are asked again.
+    pub fn await_former(
+        &mut self,
+        now: Time,
+        view: &View,
+        leases: &BTreeMap<NodeId, Lease>,
+    ) -> bool {
+        let has_spoken = |address: &&String| {
+            self.by_address.get(*address).is_some_and(|witness| witness.standing.is_some())
+        };
+        let former = self.former.iter().filter(|former| former.are_ahead_of(view, leases));
+        let unheard = former.flat_map(|former| &former.addresses).filter(|at| !has_spoken(at));
+        let unheard = Vec::from_iter(unheard.cloned());
+        unheard.iter().for_each(|address| self.consult(now, address));
+        !unheard.is_empty()
+    }
+
+    fn consult_former(&mut self, now: Time) {
         let former = self.former.as_ref().map(|f| f.addresses.clone()).unwrap_or_default();
         former.iter().for_each(|address| self.consult(now, address));
-        !former.is_empty()
     }
 
     pub fn has_waited_long(&self, now: Time) -> bool {

@@ -296,7 +296,9 @@ impl Model for Published {
     fn take(&mut self, step: &NameStep) -> Result<(), Violation> {
         match *step {
             NameStep::Act(index) => self.act(index)?,
-            NameStep::Sweep(id) => self.run(Transaction::sweep(id, &self.settings), None),
+            NameStep::Sweep(id) => {
+                self.run(Transaction::sweep(id, &self.record, &self.settings), None)
+            }
             NameStep::Expel(index) => {
                 self.left.expulsions -= 1;
                 let node = self.runners[index].transaction.id().maker.node;

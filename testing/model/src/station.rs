@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use moorings_protocol::{
-    ClusterId, Event, Host, HostEvent, Lease, Mismatch, Node, NodeId, Profile, RegistryReply,
-    RegistryRequest, Settings, Testimony, Time, View,
+    ClusterId, Digest, Event, Host, HostEvent, Lease, Lineage, Mismatch, Node, NodeId, Profile,
+    RegistryReply, RegistryRequest, Settings, Testimony, Time, View,
 };
 
 use crate::profile;
@@ -14,6 +14,7 @@ use crate::profile;
 pub struct Store {
     pub view: Option<Arc<View>>,
     pub leases: BTreeMap<NodeId, Lease>,
+    pub annals: BTreeMap<Digest, Lineage>,
 }
 
 impl Store {
@@ -33,8 +34,13 @@ impl Store {
                 true
             }
             RegistryRequest::SwapView { from, to } if self.view == *from => {
+                self.annals.extend(from.as_ref().and_then(|from| from.entry_for_annals()));
                 self.view = Some(to.clone());
                 true
+            }
+            RegistryRequest::Trace { view, back_to } => {
+                let annals = |digest| Ok::<_, ()>(self.annals.get(&digest).cloned());
+                return RegistryReply::Traced(view.traces_back_to(back_to, annals) == Ok(true));
             }
             _ => false,
         })

@@ -120,7 +120,7 @@ impl Dispatcher {
             self.transport.set_identity(Some((view.cluster, me)));
         }
         self.transport.set_view(view.number);
-        self.address_book.note(&view);
+        self.address_book.note(&self.host);
         let was_member = |node: &NodeId| old.as_ref().is_some_and(|o| o.members.contains_key(node));
         let joined: Vec<_> = view.members.keys().copied().filter(|n| !was_member(n)).collect();
         for peer in peers::among(&joined, &self.host).into_iter().filter(|peer| peer.node != me) {

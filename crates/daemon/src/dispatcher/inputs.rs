@@ -137,6 +137,7 @@ impl Dispatcher {
         let stalled = self.host.stall();
         self.host.handle_registry(reply);
         registry::log_stall(stalled, self.host.stall());
+        self.address_book.note(&self.host);
         self.names.on_registry_reply(&self.host);
         self.publish(|names, means| names.on_registry_reply(means));
         let silent: Vec<NodeId> = self.host.silent_peers().map(|(node, _)| node).collect();

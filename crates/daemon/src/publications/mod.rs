@@ -283,7 +283,7 @@ impl Publications {
             let held_up = record.committed().filter(|id| seen_before.contains(id));
             for id in orphans.into_iter().chain(held_up) {
                 if in_hand.insert((name.clone(), id)) {
-                    let transaction = Box::new(Transaction::sweep(id, &self.settings));
+                    let transaction = Box::new(Transaction::sweep(id, &record, &self.settings));
                     self.begin(Work::Change(name.clone(), transaction), None, means);
                 }
             }

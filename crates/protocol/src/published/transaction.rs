@@ -8,6 +8,7 @@
 //! - The ticket is saved only after its intent is in the record, and committed only after it is saved.
 //! - A commit swaps a record that was read before the worker's name was last checked.
 //! - Nothing is ended, and no publisher hears of success, until the keepers know the current edition.
+//! - A ticket that is known to have become current is ended by its successor alone, whatever is read later.
 
 use super::{
     Edition, PublishedTicket, Record,
@@ -26,6 +27,8 @@ pub struct Transaction {
     failure: Option<Failure>,
     /// Whether the name meant anything before, or why it has not changed.
     verdict: Option<Result<bool, Failure>>,
+    /// The keepers have been told of the commit, or may have been.
+    is_past_undoing: bool,
     settings: Settings,
 }
 
@@ -107,13 +110,23 @@ impl Transaction {
     /// `id` names the attempt and its ticket. Its maker's node must be the one that drives it.
     pub fn new(id: TicketId, proposal: Proposal, settings: &Settings) -> Self {
         let (stage, settings) = (Stage::Intend { may_turn_up: false }, settings.clone());
-        Self { id, proposal, stage, record: None, failure: None, verdict: None, settings }
+        Self {
+            id,
+            proposal,
+            stage,
+            record: None,
+            failure: None,
+            verdict: None,
+            is_past_undoing: false,
+            settings,
+        }
     }
 
-    /// Finishes one of [`Record::orphans`] or [`Record::committed`].
-    pub fn sweep(id: TicketId, settings: &Settings) -> Self {
+    /// Finishes one of [`Record::orphans`] or [`Record::committed`], as it was `found`.
+    pub fn sweep(id: TicketId, found: &Record, settings: &Settings) -> Self {
         let (stage, failure) = (Stage::Withdraw, Some(Failure::Abandoned));
-        Self { stage, failure, ..Self::new(id, Proposal::default(), settings) }
+        let is_past_undoing = found.committed().any(|committed| committed == id);
+        Self { stage, failure, is_past_undoing, ..Self::new(id, Proposal::default(), settings) }
     }
 
     pub fn id(&self) -> TicketId {
@@ -193,7 +206,9 @@ impl Transaction {
                 self.failure.get_or_insert(Failure::NotSaved(reason));
             }
             // A body whose group is down can't be confirmed, and must not hold up the discard.
-            (Reply::Keepers(_), Stage::Confirm(_)) => self.stage = Stage::Confirmed,
+            (Reply::Keepers(_), Stage::Confirm(_)) => {
+                (self.stage, self.is_past_undoing) = (Stage::Confirmed, true);
+            }
             (Reply::Keepers(_), _) => {
                 let is_open = self.record.as_ref().is_some_and(|r| r.attempt(self.id).is_some());
                 self.stage = if is_open { Stage::Close } else { Stage::Done };
@@ -205,6 +220,22 @@ impl Transaction {
                 Stage::Save | Stage::CheckName | Stage::Commit => self.stage = Stage::Withdraw,
                 _ => {}
             }
+        }
+        if self.is_past_undoing && self.is_about_to_undo() {
+            self.verdict.get_or_insert(Err(Failure::Unknown));
+            self.stage = Stage::Done;
+        }
+    }
+
+    /// By a record that shows this attempt as never committed, or after its publisher has heard of success.
+    fn is_about_to_undo(&self) -> bool {
+        let Some(record) = &self.record else { return false };
+        match &self.stage {
+            Stage::Withdraw => true,
+            Stage::End(ticket) if ticket.id == self.id => {
+                record.uncommitted(self.id).is_some() || matches!(self.verdict, Some(Ok(_)))
+            }
+            _ => false,
         }
     }
 

@@ -1,5 +1,7 @@
 //! Nodes that start on a registry that has gone back, and views of another history.
 
+use moorings_protocol::RegistryRequest;
+
 use super::*;
 
 /// Replaces the host's process. The new one consults the others for real.
@@ -75,13 +77,57 @@ fn a_later_view_of_another_history_is_not_obeyed_though_no_id_gives_it_away() {
     }
 }
 
+/// Others write so many views, with no change in them.
+fn add_views(store: &mut Store, count: u64) {
+    for _ in 0..count {
+        let from = store.view.clone();
+        let to = from.as_ref().unwrap().after([]).into();
+        store.serve(&RegistryRequest::SwapView { from, to });
+    }
+}
+
 #[test]
 fn a_host_that_has_slept_through_more_views_than_are_remembered_goes_on() {
     let mut hosts = Hosts::new(2);
-    let later = (0..1000).fold(hosts.view().clone(), |view, _| view.after([]));
-    hosts.store.view = Some(later.into());
-    hosts.run(seconds(40));
-    assert!(hosts.has_lease(0) && hosts.has_lease(1));
+    for count in [1000, 256, 257, 383, 384, 385, 5000] {
+        add_views(&mut hosts.store, count);
+        hosts.run_watching(seconds(40), |hosts| assert_eq!(hosts.all[0].host.stall(), None));
+        assert!(hosts.has_lease(0) && hosts.has_lease(1));
+        assert_eq!(hosts.all[0].host.node().unwrap().view().number, hosts.view().number);
+    }
+}
+
+#[test]
+fn a_host_that_sleeps_far_into_another_history_wipes_nothing() {
+    for are_annals_deleted in [false, true] {
+        let mut hosts = Hosts::new(3);
+        let before = hosts.store.view.clone().unwrap();
+        hosts.store.view = Some(before.after([Change::Drain(node(2))]).into());
+        hosts.run(seconds(3));
+        let value = hosts.put(0).value;
+        let reopened = vec![Change::Open(vec![node(2)]); 100];
+        let fork = before.after([Change::Dead(node(0)), Change::Dead(node(1))]).after(reopened);
+        hosts.store.view = Some(fork.into());
+        add_views(&mut hosts.store, 1000);
+        hosts.store.annals.retain(|_, _| !are_annals_deleted);
+        hosts.run(seconds(60));
+        assert!(hosts.has_copy(0, value) && hosts.has_copy(1, value));
+        assert!(hosts.all.iter().all(|s| s.host.stall() == Some(Stall::Untraced)));
+    }
+}
+
+#[test]
+fn annals_that_are_begun_afresh_reach_back_before_their_beginning() {
+    for offset in 0..256 {
+        let mut store = Station::joined(1, &Settings::default()).1;
+        add_views(&mut store, offset);
+        let back_to = store.view.clone().unwrap();
+        add_views(&mut store, 128);
+        store.annals.clear();
+        add_views(&mut store, 300);
+        let request = RegistryRequest::Trace { view: store.view.clone().unwrap(), back_to };
+        assert_eq!(store.serve(&request), RegistryReply::Traced(true), "from view {offset}");
+    }
 }
 
 /// Of four hosts, any but the first may be restarted on the old registry, while any others are paused.

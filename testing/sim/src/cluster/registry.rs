@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use moorings_protocol::{
-    ClusterId, HostEvent, Lease, NodeId, RegistryReply, RegistryRequest, Settings, Testimony, Time,
-    View,
+    ClusterId, Digest, HostEvent, Lease, Lineage, NodeId, RegistryReply, RegistryRequest, Settings,
+    Testimony, Time, View,
 };
 use rustc_hash::FxHashMap;
 
@@ -25,6 +25,7 @@ pub struct Registry {
     /// Each is a whole view on the wire, and only one that is first is written.
     pub views_proposed: u64,
     leases: BTreeMap<NodeId, Lease>,
+    annals: BTreeMap<Digest, Lineage>,
     /// The machine and the process of every node that there has been.
     homes: FxHashMap<NodeId, (usize, u64)>,
 }
@@ -50,8 +51,14 @@ impl Registry {
             leases_read: 0,
             views_proposed: 0,
             leases: BTreeMap::new(),
+            annals: BTreeMap::new(),
             homes: FxHashMap::default(),
         }
+    }
+
+    fn trace(&self, view: &View, back_to: &View) -> RegistryReply {
+        let annals = |digest| Ok::<_, ()>(self.annals.get(&digest).cloned());
+        RegistryReply::Traced(view.traces_back_to(back_to, annals) == Ok(true))
     }
 
     /// Where a node runs, or once ran.
@@ -102,6 +109,7 @@ impl Cluster {
             RegistryRequest::SwapView { from, to } => {
                 RegistryReply::Swapped(self.swap_view(from, to))
             }
+            RegistryRequest::Trace { view, back_to } => self.registry.trace(&view, &back_to),
         };
         if let Some((machine, life)) = visit.caller {
             let (slow_until, delay) = self.machines[machine].slow_registry;
@@ -139,6 +147,7 @@ impl Cluster {
                 RegistryRequest::SwapView { from, to } => {
                     RegistryReply::Swapped(self.swap_view(from, to))
                 }
+                RegistryRequest::Trace { view, back_to } => self.registry.trace(&view, &back_to),
             };
         }
     }
@@ -165,6 +174,7 @@ impl Cluster {
         if from.map_or(registry.view.number > 0, |from| from != registry.view) {
             return false;
         }
+        registry.annals.extend(registry.view.entry_for_annals());
         for (node, member) in &to.members {
             let machine = member.profile.address.parse().expect("an address is a machine's index");
             registry.homes.insert(*node, (machine, member.profile.token >> REJOIN_BITS));

@@ -1,0 +1,80 @@
+//! Old records of a published name that are put back at the worst moment.
+
+use moorings_model::Station;
+use moorings_protocol::{
+    CallId, Event, GroupId, Handle, NODE_ITSELF, NodeId, Outcome, Settings, TicketId, WorkerId,
+    published::{Action, KeepersTask, Kept, Label, Proposal, Record, Reply, Transaction},
+};
+
+const ID: TicketId =
+    TicketId { maker: WorkerId { node: NodeId(1), index: NODE_ITSELF }, serial: 1 };
+
+fn body() -> Handle {
+    let (mut stations, _) = Station::joined(1, &Settings { copies: 1, ..Settings::default() });
+    let worker = stations[0].node_mut().add_worker();
+    stations[0].node_mut().put(worker, CallId(0), 1000).unwrap();
+    stations[0].take_events();
+    match stations[0].events.pop() {
+        Some(Event::Done { result: Ok(Outcome::Handle(handle)), .. }) => handle,
+        other => panic!("a put ended with {other:?}"),
+    }
+}
+
+/// Does the next action, if there is one, and fails if that frees the object.
+fn step(transaction: &mut Transaction, record: &mut Record) -> Option<Action> {
+    let action = transaction.action(1)?;
+    transaction.on_reply(match &action {
+        Action::Read => Reply::Record(record.clone()),
+        Action::Swap { from, .. } if from != record => Reply::Conflict,
+        Action::Swap { to, .. } => {
+            *record = to.clone();
+            Reply::Record(to.clone())
+        }
+        Action::Keepers(KeepersTask::End(ticket)) => panic!("{ticket:?} was ended"),
+        Action::Keepers(_) => Reply::Keepers(Ok(())),
+        Action::CheckName(..) => Reply::HasName(true),
+    });
+    Some(action)
+}
+
+/// A publish that has just been confirmed, its record now, and the record that showed its intent.
+fn confirmed() -> (Transaction, Record, Record) {
+    let proposal = Proposal { handles: vec![body()], ..Proposal::default() };
+    let mut publish = Transaction::new(ID, proposal, &Settings::default());
+    let (mut record, mut intent) = (Record::default(), Record::default());
+    loop {
+        match step(&mut publish, &mut record).unwrap() {
+            Action::Keepers(KeepersTask::Save { .. }) => intent = record.clone(),
+            Action::Keepers(_) => return (publish, record, intent),
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn a_sweep_that_found_a_publish_committed_does_not_undo_it() {
+    let (_, found, intent) = confirmed();
+    for mut old in [intent.voiding(ID), intent] {
+        let mut sweep = Transaction::sweep(ID, &found, &Settings::default());
+        while step(&mut sweep, &mut old).is_some() {}
+    }
+}
+
+#[test]
+fn a_publisher_that_gives_up_does_not_undo_what_it_has_confirmed() {
+    let (mut publish, _, mut intent) = confirmed();
+    publish.abandon();
+    while step(&mut publish, &mut intent).is_some() {}
+}
+
+/// Bug 22 is still open. The keepers of the newer edition's body are away, and the older one was about to be ended.
+#[test]
+#[should_panic(expected = "the older edition is served")]
+fn a_restore_that_cannot_hear_a_newer_edition_does_not_serve_the_older() {
+    let older = confirmed().1.current().unwrap().clone();
+    let label = Label { name: "checkpoint".into(), confirmed: Some(older.clone()) };
+    let kept = [Kept { ticket: older.ticket.clone(), label }];
+    let view = Station::joined(1, &Settings::default()).1.view.unwrap();
+    let restored = Record::default().restored(&kept, &view, &[GroupId(99)].into());
+    assert!(restored.current() != Some(&older), "the older edition is served");
+}

@@ -28,3 +28,8 @@ says. With that error allowed too, none of its three cases loses a value.
 | The simulator's `check_is_no_shorter` and the model's `oracle/keepers.rs` let an expelled keeper go if any host had ever been full. | Only a death shortens a group. In return a ticket call may wait for an absent keeper, but only if no member can replace it. In the model it then holds its carried handles in transit too, and so does a load that is being taken back. |
 | `--steady` let an absent keeper be dropped late. | It does not. |
 | `BackupFull` was excused in the simulator if any host had ever been full, and in the model always. | The simulator needs a refusal of one of that put's own attempts, and the model a refusal in that run. |
+
+**Attacked.** A second reader agrees that the one script is wrong: the entry that it belongs to demands `NotSaved` of a lone host. With that error allowed, the old code loses the value in all three of its cases, and the new in none.
+Each replaced check was read beside the old one, and is as strict. The two new allowances are the fix's own cost. A call may wait only if its ticket's group has an expelled keeper, and no staying member
+could replace it: in the simulator, none with room. A load that is being taken back may hold only its own ticket's values, and only then or while their group is down.
+The audit now lets two deaths explain `ValueLost` from a name only once they have been made known. It still can't tell whether those two hosts kept the name.

@@ -14,3 +14,6 @@ long `--expel-after` does not slow them.
 **Test.** `test_a_repair_gets_the_room_of_spares_while_fetches_make_more` and `test_a_repair_gets_room_on_a_host_that_spills_while_puts_go_on` fail on the old code.
 
 **Checks replaced.** The simulator's driver evicted spares and then refused the repair anyway, as the daemon did. It now takes that room.
+
+**Attacked.** A second reader ran the four scripts that first showed it again, on shared cores, and set repairs against each other, which found [bug 170](bug-170-repairs-move-in-a-herd.md).
+The simulator's driver is now as the daemon is, and excuses less. The audit's `repair_may_run` and the check's allowance under `delay` are as they were: a tighter time needs measuring at full load.

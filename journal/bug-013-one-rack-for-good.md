@@ -12,3 +12,7 @@
 
 **Checks replaced.** The simulator demanded that a settled group has no newcomer, and does not change. Seed 800437 of `--ambush --plots --losses --steady` then failed, as a member
 of the other rack was tried again a minute after it had been full. Just that is now allowed: a whole group in one rack, and a newcomer from another that has been full. The stand-in for an owner in `tests/views.rs` has learned whom such a newcomer replaces.
+
+**Attacked.** A second reader joined one 12 MB host, as a new rack, to three that kept 40 MB each, for 75 s of puts and ticket calls. No call failed or took a second, the small host was tried once a minute,
+and it still took a put of its own. The allowance for a late try is needed, since nobody is told when room comes free. But it would have passed an owner that tried without end,
+so the simulator now also demands 55 s between a group's late tries of one member.

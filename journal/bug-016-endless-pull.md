@@ -10,3 +10,5 @@ and the protocol threw the copy away as beyond the capacity.
 **Cost.** None.
 
 **Test.** `test_a_repair_ends_on_a_host_whose_tickets_share_one_values_bytes` fails on the old code. `a_copy_that_the_driver_found_room_for_is_not_pulled_again` has the rule alone.
+
+**Attacked.** A second reader read the fix, and ran its test and the script that first showed it again, under load. No new case was tried.

@@ -10,3 +10,6 @@ As in a container, a lost value in the nest of a handle does not fail the call, 
 **Cost.** `Call::Resave` takes listed handles too: it gives a duplicate of one that has keepers.
 
 **Test.** `test_publishing_a_lost_value_saves_the_copy_that_this_host_has` fails on the old code. `test_a_handle_stays_lost…` now also has `publish` say it first.
+
+**Attacked.** On real processes a second reader published a lost value twice in one object, again and again, inside a container, and beside a lost value that the host had never fetched; and a lost
+container whose contents were sound. The last copy stayed readable each time. A lost value inside a container stays lost for other hosts, as the promise says. Nothing broke.

@@ -7,9 +7,12 @@
 **Fix.** A copy within the carry limit is treated as one that is carried already, and stays.
 
 The other ways to `Misuse` were read for an honest worker that could reach them. Saving a carried value again did, if its copy had been spilled and was then
-found damaged; that now raises `Unavailable`. Bugs 33 and 37 are two more. One is left, and was not reproduced: with different `--carry-limit`s on different hosts, a value that one host
-would carry can be spilled by its keepers. If every keeper's copy is then found damaged in the instant between a newcomer's fetch and its `Carry`, that copy is discarded too.
+found damaged; that now raises `Unavailable`. Bugs 33 and 37 are two more. The last was this: with different `--carry-limit`s on different hosts, a value that one host
+would carry can be spilled by its keepers. If every keeper's copy is then found damaged in the instant between a newcomer's fetch and its `Carry`, that copy was discarded too. Now one rule, `may_be_carried`, keeps it in both places.
 
 **Cost.** Small values that are fetched during their repair are kept even beyond `--memory`, in the room for fetches, as carried ones were.
 
 **Test.** `test_a_worker_may_fetch_a_small_value_that_its_full_host_is_to_repair` fails on the old code. `a_fetched_copy_that_may_be_carried_stays…` has the rule alone.
+
+**Attacked.** A second reader forced that last race in `a_fetched_copy_that_may_be_carried_stays_though_its_keepers_lose_theirs`, which failed, and mended it. On real processes a worker fetched 24 MB of
+small values on an 8 MB host that was to repair them. It was not expelled. It held them all, so its fetches timed out once the room for fetches was full, at 10 MB.

@@ -8,6 +8,8 @@ import random
 import subprocess
 import threading
 
+import pytest
+
 import moorings
 from faults import Saved, keepers, paused
 from moorings_check import disk
@@ -198,6 +200,17 @@ def test_the_room_that_the_guide_asks_for_is_enough_for_a_repair(start, connect)
     memory = kept + kept // 2 + kept // (hosts - 2)
     cluster, reader, held = fill_evenly(start, connect, hosts, kept, memory)
     assert reader.stats()["irreplaceable"] == []
+    lose(cluster.nodes[2], cluster.nodes[0])
+    await_repair(reader)
+    lose(cluster.nodes[3], cluster.nodes[0])
+    for saved in held:
+        saved.check()
+
+
+@pytest.mark.slow
+def test_a_hosts_copies_are_repaired_onto_many_hosts_that_have_little_room_each(start, connect):
+    """The guide asks for a sixth of what is kept, and a sixteenth of the store."""
+    cluster, reader, held = fill_evenly(start, connect, 8, kept=16 * MB, memory=20 * MB)
     lose(cluster.nodes[2], cluster.nodes[0])
     await_repair(reader)
     lose(cluster.nodes[3], cluster.nodes[0])

@@ -162,7 +162,9 @@ class Judge:
                 return any(rival.start < call.end for rival in rivals)
             case "ValueLost" if call.op in NAME_CALLS:
                 # Nothing says where the object itself is kept.
-                deaths = [f for f in history.faults if f.kind == "dead" and f.start < call.end]
+                deaths = [
+                    f for f in history.faults if f.kind == "dead" and (f.known or inf) < call.end
+                ]
                 return any(
                     sum(len(f.hosts) for f in deaths if 0 <= f.start - first.start < REPAIRED)
                     >= history.run.copies

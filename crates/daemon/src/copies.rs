@@ -349,7 +349,7 @@ impl Copies {
         }
         let is_making_room = self.spills().is_some_and(|spills| spills.is_making_room(now));
         if !is_making_room {
-            self.repairs.stuck(now).for_each(|value| host.no_room_for_repair(value));
+            self.repairs.stuck(now).into_iter().for_each(|value| host.no_room_for_repair(value));
         }
     }
 

@@ -4,7 +4,8 @@
 //! same sources share a queue, so a silent host holds up only the repairs that need it. In a queue
 //! they go group by group, since only a whole one is of use, and a group that stalls goes to the back.
 //!
-//! One that finds no room is tried again in every turn, so that it never has to be lucky.
+//! One that finds no room is tried again in every turn, so that it never has to be lucky. Groups that
+//! share out too little room would all leave together, for the same next host. So one is left to finish.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -25,8 +26,12 @@ const FEW_BYTES: u64 = 4 << 20;
 /// A search for spares looks at every copy, and a store can stay full for hours.
 const MAKE_ROOM_EVERY: Duration = Duration::from_millis(500);
 
+/// How long a group waits for the room of those that have been sent elsewhere.
+const RIVALS_LEAVE_WITHIN: Duration = Duration::from_secs(2);
+
 /// How long a pull may be quiet while another group waits. It doubles each time that the group gives
-/// way, so that groups on a slow disk don't keep stopping each other.
+/// way, so that groups on a slow disk don't keep stopping each other. A group that has hung for hours
+/// has no more than the one that waits.
 const FIRST_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -38,6 +43,8 @@ pub struct Repairs {
     /// Whether one has started since room was last made, which shows that it is worth making more.
     has_advanced: bool,
     next_making_of_room: Time,
+    /// The group that is to have the room of the others, since that refusal.
+    favoured: Option<GroupId>,
 }
 
 /// Whether a repair has started.
@@ -61,6 +68,8 @@ struct Backlog {
     due: VecDeque<(u64, ValueId)>,
     without_room: BTreeSet<(u64, ValueId)>,
     patience: Duration,
+    /// The room that it has been given so far.
+    taken_bytes: u64,
 }
 
 impl Backlog {
@@ -74,17 +83,29 @@ impl Queue {
         let index = self.backlogs.iter().position(|backlog| backlog.group == group);
         let index = index.unwrap_or_else(|| {
             let (due, without_room) = Default::default();
-            self.backlogs.push(Backlog { group, due, without_room, patience: FIRST_PATIENCE });
+            let patience = FIRST_PATIENCE;
+            self.backlogs.push(Backlog { group, due, without_room, patience, taken_bytes: 0 });
             self.backlogs.len() - 1
         });
         &mut self.backlogs[index]
     }
 
-    fn send_to_the_back(&mut self, group: GroupId, stopped: Vec<(u64, ValueId)>) {
+    /// Absent while no other group waits. One that lacks room may not use a turn, so it hurries nobody.
+    fn patience_with(&self, backlog: &Backlog) -> Option<Duration> {
+        let waiting = self.backlogs.iter().filter(|b| b.group != backlog.group && !b.is_empty());
+        let allowed = waiting.map(|b| if b.due.is_empty() { backlog.patience } else { b.patience });
+        Some(allowed.min()?.min(backlog.patience))
+    }
+
+    fn send_to_the_back(&mut self, group: GroupId, stopped: Vec<(u64, ValueId)>, after: Duration) {
         let backlog = self.backlog(group);
         backlog.due.extend(stopped);
-        backlog.patience *= 2;
-        self.backlogs.sort_by_key(|backlog| backlog.group == group);
+        backlog.patience = backlog.patience.max(after * 2);
+        self.backlogs.sort_by_key(|backlog| (backlog.group == group, backlog.patience));
+    }
+
+    fn is_running(&self, group: GroupId) -> bool {
+        self.running.iter().any(|(_, value)| value.group() == group)
     }
 
     /// Returns whether there is still anything in it.
@@ -128,7 +149,7 @@ impl Repairs {
         self.queues.retain(|_, queue| queue.tidy());
         let mut is_refused = false;
         for (sources, Queue { backlogs, running }) in &mut self.queues {
-            for Backlog { due, without_room, .. } in backlogs {
+            for Backlog { due, without_room, taken_bytes, .. } in backlogs {
                 // If the smallest does not fit, none does.
                 let mut may_fit = true;
                 while has_a_turn(running) {
@@ -138,6 +159,7 @@ impl Repairs {
                     match start(value, sources) {
                         Start::Yes => {
                             running.push((size, value));
+                            *taken_bytes += size;
                             self.has_advanced = true;
                         }
                         Start::NoRoom => {
@@ -152,7 +174,7 @@ impl Repairs {
             }
         }
         if !is_refused {
-            self.refused_since = None;
+            (self.refused_since, self.favoured) = (None, None);
         } else if self.refused_since.is_none() {
             (self.refused_since, self.has_advanced) = (Some(now), true);
         }
@@ -177,29 +199,108 @@ impl Repairs {
     }
 
     /// One of each group that has no room although there has been time to make it.
-    pub fn stuck(&self, now: Time) -> impl Iterator<Item = ValueId> {
-        let is_stuck = self.refused_since.is_some_and(|since| since + MAKE_ROOM_EVERY <= now);
-        let backlogs = self.queues.values().filter(move |_| is_stuck).flat_map(|q| &q.backlogs);
-        backlogs.filter_map(|backlog| backlog.without_room.last()).map(|(_, value)| *value)
+    pub fn stuck(&mut self, now: Time) -> Vec<ValueId> {
+        let stuck_for = self.refused_since.and_then(|at| now.checked_sub(at + MAKE_ROOM_EVERY));
+        let Some(stuck_for) = stuck_for else { return Vec::new() };
+        self.favoured = match stuck_for < RIVALS_LEAVE_WITHIN {
+            true => self.favoured.or_else(|| self.nearest_to_fitting()),
+            false => None,
+        };
+        let others = self.short_of_room().filter(|backlog| Some(backlog.group) != self.favoured);
+        others.filter_map(|backlog| backlog.without_room.last()).map(|(_, value)| *value).collect()
+    }
+
+    /// Of the groups that might fit if the others left, the one that lacks least.
+    fn nearest_to_fitting(&self) -> Option<GroupId> {
+        let taken: u64 = self.short_of_room().map(|backlog| backlog.taken_bytes).sum();
+        let shortfalls = self.short_of_room().filter_map(|backlog| {
+            // What is free now is less than its smallest.
+            let lacking: u64 = backlog.without_room.iter().skip(1).map(|(size, _)| size).sum();
+            (lacking < taken - backlog.taken_bytes).then_some((lacking, backlog.group))
+        });
+        shortfalls.min().map(|(_, group)| group)
+    }
+
+    fn short_of_room(&self) -> impl Iterator<Item = &Backlog> {
+        let backlogs = self.queues.values().flat_map(|queue| &queue.backlogs);
+        backlogs.filter(|backlog| !backlog.without_room.is_empty())
     }
 
     /// Takes their turns from the pulls that keep another group waiting. The caller must stop them.
     pub fn take_stalled(&mut self, quiet_for: impl Fn(ValueId) -> Duration) -> Vec<ValueId> {
         let mut stalled = Vec::new();
         for queue in self.queues.values_mut().filter(|queue| !has_a_turn(&queue.running)) {
-            let groups: Vec<_> = queue.backlogs.iter().map(|b| (b.group, b.patience)).collect();
-            for (group, patience) in groups {
-                let is_awaited = queue.backlogs.iter().any(|b| b.group != group && !b.is_empty());
+            let running = queue.backlogs.iter().filter(|backlog| queue.is_running(backlog.group));
+            let awaited = running.filter_map(|b| Some((b.group, queue.patience_with(b)?)));
+            for (group, patience) in awaited.collect::<Vec<_>>() {
                 let is_stalled = |(_, value): &mut (u64, ValueId)| {
-                    is_awaited && value.group() == group && quiet_for(*value) >= patience
+                    value.group() == group && quiet_for(*value) >= patience
                 };
                 let stopped: Vec<_> = queue.running.extract_if(.., is_stalled).collect();
                 if !stopped.is_empty() {
                     stalled.extend(stopped.iter().map(|(_, value)| *value));
-                    queue.send_to_the_back(group, stopped);
+                    queue.send_to_the_back(group, stopped, patience);
                 }
             }
         }
         stalled
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn enqueue(repairs: &mut Repairs, group: u32) {
+        for serial in 0..2 {
+            repairs.enqueue(ValueId::new(GroupId(group), serial), FEW_BYTES, &[NodeId(1)]);
+        }
+    }
+
+    /// Stops those that have been quiet for this long, if they must give way. Gives the groups that start.
+    fn turn(repairs: &mut Repairs, quiet_for: Duration) -> BTreeSet<u32> {
+        repairs.take_stalled(|_| quiet_for);
+        let mut started = BTreeSet::new();
+        repairs.start_due(Time::ZERO, |value, _| {
+            started.insert(value.group().0);
+            Start::Yes
+        });
+        started
+    }
+
+    #[test]
+    fn a_new_group_soon_has_its_turn_however_long_others_have_hung() {
+        let mut repairs = Repairs::default();
+        (1..=2).for_each(|group| enqueue(&mut repairs, group));
+        for _ in 0..20 {
+            assert_eq!(turn(&mut repairs, Duration::from_secs(3600)).len(), 1);
+        }
+        assert_eq!(turn(&mut repairs, FIRST_PATIENCE), [].into());
+        enqueue(&mut repairs, 3);
+        assert_eq!(turn(&mut repairs, FIRST_PATIENCE), [3].into());
+    }
+
+    #[test]
+    fn of_groups_that_share_out_too_little_room_one_waits_for_the_others_to_leave() {
+        let (mut repairs, mut room) = (Repairs::default(), 3);
+        for serial in 0..2 {
+            for group in 1..=3 {
+                let value = ValueId::new(GroupId(group), serial);
+                repairs.enqueue(value, FEW_BYTES, &[NodeId(group)]);
+            }
+            repairs.start_due(Time::ZERO, |_, _| {
+                room -= 1;
+                if room >= 0 { Start::Yes } else { Start::NoRoom }
+            });
+        }
+        assert_eq!(repairs.stuck(MAKE_ROOM_EVERY).len(), 2);
+        assert_eq!(repairs.stuck(MAKE_ROOM_EVERY + RIVALS_LEAVE_WITHIN).len(), 3);
+    }
+
+    #[test]
+    fn groups_on_a_slow_disk_soon_cease_to_stop_each_other() {
+        let mut repairs = Repairs::default();
+        (1..=3).for_each(|group| enqueue(&mut repairs, group));
+        assert!((0..12).any(|_| turn(&mut repairs, FIRST_PATIENCE * 5).is_empty()));
     }
 }

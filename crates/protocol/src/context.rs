@@ -60,6 +60,8 @@ pub(crate) enum Signal {
     BeginPut(Handle),
     /// Every follower has the value of this put.
     Saved(ValueId),
+    /// This node has freed a value that it owned.
+    Freed(Handle),
     /// If the value was the one that was saved, this is who holds it now.
     EndPut(ValueId, Option<Holder>),
 

@@ -94,6 +94,12 @@ impl LocalCopy {
         self.carriers.is_held() || !self.fetches.is_empty()
     }
 
+    /// A worker says that it carries a small value only after its fetch has ended.
+    fn may_be_carried(&self, cx: &Context) -> bool {
+        self.carriers.is_held()
+            || (self.bytes == Bytes::Here && self.size <= cx.settings().carry_limit)
+    }
+
     fn cover_arriving(&mut self, cx: &mut Context) {
         for (sender, numbers) in take(&mut self.arriving) {
             numbers.into_iter().for_each(|n| cx.signal(Signal::Cover((sender, n), self.size)));
@@ -281,7 +287,7 @@ impl Copies {
     }
 
     pub fn start_over(&mut self, cx: &mut Context, value: ValueId) {
-        if let Some(copy) = self.copies.get_mut(&value).filter(|copy| !copy.carriers.is_held()) {
+        if let Some(copy) = self.copies.get_mut(&value).filter(|copy| !copy.may_be_carried(cx)) {
             copy.expected_from = None;
             self.set_bytes(value, Bytes::Wanted);
             cx.emit(Event::Discard(value));
@@ -321,8 +327,7 @@ impl Copies {
         let copy = &self.copies[&value];
         let lacks_room = copy.keeping == Keeping::Awaited(Purpose::Repair)
             && !copy.fits
-            && !copy.carriers.is_held()
-            && copy.size > cx.settings().carry_limit
+            && !copy.may_be_carried(cx)
             && self.kept_bytes.saturating_add(copy.size) > cx.settings().capacity;
         if matches!(copy.keeping, Keeping::Awaited(_)) && !lacks_room {
             self.set_keeping(value, Keeping::Kept);
@@ -562,6 +567,19 @@ mod tests {
         copies.pulled(&mut cx, value);
         copies.review(&mut cx, value, || true);
         assert!(!cx.signals().contains(&Signal::PullAgain(value)));
+    }
+
+    #[test]
+    fn a_fetched_copy_that_may_be_carried_stays_though_its_keepers_lose_theirs() {
+        let settings = Settings { carry_limit: 100, ..Settings::default() };
+        let (mut copies, mut cx) = (Copies::default(), with_settings(settings));
+        let value = handle(1).value;
+        copies.fetch(&mut cx, CALL, handle(1));
+        copies.pulled(&mut cx, value);
+        copies.review(&mut cx, value, || true);
+        copies.start_over(&mut cx, value);
+        copies.review(&mut cx, value, || true);
+        assert!(copies.has(value), "the worker's `Carry` would get it expelled");
     }
 
     #[test]

@@ -367,10 +367,11 @@ impl Keeper {
     fn free_if_unheld(&mut self, cx: &mut Context, value: ValueId) {
         let is_unheld = self.lists.is_unlisted(value) && !self.tickets.holds(value);
         if is_unheld
-            && self.size_of(value).is_some()
+            && let Some(size) = self.size_of(value)
             && let Some(owner) = self.owner(value.group()).filter(|owner| !owner.is_saving(value))
         {
             owner.free(cx, value);
+            cx.signal(Signal::Freed(Handle { value, size, carried: false }));
             self.forget(cx, value);
         }
     }

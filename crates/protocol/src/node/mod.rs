@@ -386,6 +386,7 @@ impl Node {
                 self.copies.adopt(handle);
                 self.keeper.begin_put(cx, handle);
             }
+            Signal::Freed(handle) => self.puts.on_freed(handle),
             Signal::Saved(value) => self.puts.on_saved(cx, value),
             Signal::EndPut(value, holder) => self.keeper.end_put(cx, value, holder),
             Signal::HoldTicket { worker, ticket, handles, ttl } => {

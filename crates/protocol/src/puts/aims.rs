@@ -97,7 +97,7 @@ impl Aims {
     }
 }
 
-fn most_groups(cx: &Context) -> usize {
+pub(super) fn most_groups(cx: &Context) -> usize {
     (MOST_IN_THE_VIEW / cx.view().members.len()).min(MOST_PER_NODE)
 }
 

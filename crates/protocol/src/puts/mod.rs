@@ -9,6 +9,7 @@
 
 mod aims;
 mod backups;
+mod sizes;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,6 +22,7 @@ pub use self::backups::LONG_PUT_BYTES;
 use self::{
     aims::Aims,
     backups::{Backups, patience},
+    sizes::{Sizes, are_twins},
 };
 use crate::{
     Change, Event, Group, GroupId, Handle, Health, Holder, NodeId, Outcome, Reason, Time, ValueId,
@@ -38,6 +40,7 @@ pub(crate) struct Puts {
     open_groups: Vec<GroupId>,
     backups: Backups,
     aims: Aims,
+    sizes: Sizes,
     last_serial: u64,
 }
 
@@ -109,6 +112,11 @@ impl Puts {
     pub fn on_unkept(&mut self, cx: &mut Context, value: ValueId) {
         self.aims.withdraw(cx, value);
         self.backups.note_freed(value);
+    }
+
+    /// This node has freed the value, as its owner.
+    pub fn on_freed(&mut self, handle: Handle) {
+        self.sizes.note_freed(handle.value.group(), handle.size);
     }
 
     /// Makes a new id, and has the driver serve the call's bytes under it.
@@ -237,6 +245,7 @@ impl Puts {
         let view = cx.view().clone();
         self.backups.install(cx);
         self.open_groups = view.open_groups_of(cx.me()).map(|(id, _)| id).collect();
+        self.sizes.install(&self.open_groups);
         self.aims.install(cx);
         let is_own = |value: &ValueId| view.group_of(*value).is_some_and(|group| group.is_open);
         self.attempts.retain(|value, _| is_own(value));
@@ -252,7 +261,8 @@ impl Puts {
     }
 
     pub fn wanted_changes(&self, cx: &Context, health: &Health) -> Vec<Change> {
-        [self.wanted_groups(cx, health), self.aims.wanted_groups(cx, health)].concat()
+        let twins = self.sizes.wanted_twins(cx, health);
+        [self.wanted_groups(cx, health), self.aims.wanted_groups(cx, health), twins].concat()
     }
 
     /// More groups, if this node has too few, or one more if a put has tried them all. Only groups whose
@@ -263,9 +273,10 @@ impl Puts {
         let answers = |group: &&Group| {
             can_save(cx, group) && !group.named().any(|node| health.unheard.contains(&node))
         };
-        let (open, answering) = (ordinary.clone().count(), ordinary.filter(answers).count());
+        let open = ordinary.clone().count();
+        let answering: BTreeSet<_> = ordinary.filter(answers).map(|group| &group.keepers).collect();
         let is_stuck = self.puts.values().any(|put| put.hedge_at.is_none());
-        let needs_one_more = is_stuck && answering < MOST_GROUPS_PER_NODE;
+        let needs_one_more = is_stuck && answering.len() < MOST_GROUPS_PER_NODE;
         let most = GROUPS_PER_NODE.max(open + usize::from(needs_one_more));
         if open >= most || health.is_isolated {
             return Vec::new();
@@ -298,6 +309,7 @@ impl Puts {
             self.aims.deliver(cx, handle, self.puts[&key].consumers.clone());
         }
         self.backups.note_sent(value, size, cx.view().groups[&group].followers());
+        self.sizes.note_put(cx, group, size);
         self.attempts.insert(value, key);
         let put = self.put(key);
         put.attempts.push(value);
@@ -318,7 +330,10 @@ impl Puts {
 
     fn best_group(&self, cx: &Context, put: &Put) -> Option<GroupId> {
         let view = cx.view();
-        let is_untried = |id: &&GroupId| put.attempts.iter().all(|value| value.group() != **id);
+        let is_untried = |id: &&GroupId| {
+            let mut tried = put.attempts.iter().map(|value| value.group());
+            !tried.any(|group| group == **id || are_twins(cx, group, **id))
+        };
         let rank = |group: &Group| {
             let shunned_for =
                 group.followers().map(|backup| self.backups.shunned_for(backup, cx.now())).max();
@@ -331,7 +346,7 @@ impl Puts {
         let groups = self.open_groups.iter().filter(is_untried).map(|id| (*id, &view.groups[id]));
         groups
             .filter(|(_, group)| view.is_staying(cx.me()) && can_save(cx, group))
-            .min_by_key(|(_, group)| rank(group))
+            .min_by_key(|(id, group)| (rank(group), self.sizes.excess(cx, *id, put.size)))
             .map(|(id, _)| id)
     }
 

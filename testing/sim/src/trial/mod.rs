@@ -173,6 +173,8 @@ struct Trial {
     strike: Option<aims::Strike>,
     no_strike_until: Time,
     steady: Option<steady::Steady>,
+    /// When each group last tried each member of another rack, once all should have settled.
+    late_tries: FxHashMap<(GroupId, NodeId), Time>,
     /// Processes that have yet to wake, each with the machine whose address it had.
     frozen: Vec<(usize, Process)>,
     /// Nodes that have crashed, each with when an operator will say so.
@@ -220,6 +222,7 @@ impl Trial {
             ever_started: Vec::new(),
             serial: 0,
             steady: None,
+            late_tries: FxHashMap::default(),
             frozen: Vec::new(),
             untold_deaths: Vec::new(),
             lacked_room_at: FxHashMap::default(),

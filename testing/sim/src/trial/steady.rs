@@ -16,6 +16,9 @@ const REPAIRED_WITHIN: Duration = Duration::from_secs(5);
 /// After this, no group may change its keepers again, unless a stranded member is expelled.
 const SETTLED_WITHIN: Duration = Duration::from_secs(12);
 
+/// But a member of another rack that had no room may be tried this often.
+const TRIED_AGAIN_AFTER: Duration = Duration::from_secs(55);
+
 /// Shorter than an expulsion takes.
 const SILENCE: Duration = Duration::from_secs(20);
 
@@ -116,6 +119,12 @@ impl Trial {
                 Progress,
                 "late in {steady:?}, {id:?} became {new:?} from {old:?}"
             );
+            if let Some(tried) = new.newcomer.filter(|node| is_late && old.newcomer != Some(*node))
+            {
+                let last = self.late_tries.insert((*id, tried), self.cluster.now);
+                let is_due = last.is_none_or(|at| at + TRIED_AGAIN_AFTER <= self.cluster.now);
+                ensure!(is_due, Progress, "in {steady:?}, {id:?} keeps trying {tried}");
+            }
         }
         Ok(())
     }

@@ -1,0 +1,84 @@
+//! Keeping groups small enough to be repaired.
+//!
+//! A group is repaired whole, onto one host, and the more hosts there are, the less room each has to
+//! spare. So a group that is filling gets a *twin*: another with the same keepers. That changes neither
+//! where a put goes nor which deaths lose something, but each twin finds a newcomer of its own.
+//!
+//! No put waits for a twin. They stay open, so a steady load needs no more views.
+
+use std::collections::BTreeMap;
+
+use super::{aims::most_groups, can_save};
+use crate::{Change, Group, GroupId, Health, NodeId, context::Context};
+
+/// With fewer, the spare room that each must have anyway is as large as a group.
+const FEWEST_MEMBERS: usize = 8;
+
+/// Every node reads the whole view, so a group may always have one in this many of a store's bytes.
+const MOST_SHARES: usize = 64;
+
+/// The bytes in each of this node's open groups.
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct Sizes(BTreeMap<GroupId, u64>);
+
+impl Sizes {
+    pub fn install(&mut self, open_groups: &[GroupId]) {
+        self.0 = open_groups.iter().map(|id| (*id, self.of(*id))).collect();
+    }
+
+    pub fn note_put(&mut self, cx: &mut Context, group: GroupId, size: u64) {
+        let before = self.of(group);
+        let after = before.saturating_add(size);
+        self.0.insert(group, after);
+        if limit(cx).is_some_and(|limit| (before..after).contains(&(limit / 2))) {
+            cx.want_view();
+        }
+    }
+
+    pub fn note_freed(&mut self, group: GroupId, size: u64) {
+        self.0.entry(group).and_modify(|bytes| *bytes = bytes.saturating_sub(size));
+    }
+
+    /// How far beyond the limit such a put would take the group.
+    pub fn excess(&self, cx: &Context, group: GroupId, size: u64) -> u64 {
+        limit(cx).map_or(0, |limit| self.of(group).saturating_add(size).saturating_sub(limit))
+    }
+
+    /// One more for any keepers whose groups are all over half full.
+    pub fn wanted_twins(&self, cx: &Context, health: &Health) -> Vec<Change> {
+        let Some(limit) = limit(cx).filter(|_| !health.is_isolated) else { return Vec::new() };
+        let view = cx.view();
+        let mut twins: BTreeMap<&[NodeId], Vec<(&Group, u64)>> = BTreeMap::new();
+        for (id, group) in view.open_groups_of(cx.me()) {
+            twins.entry(&group.keepers).or_default().push((group, self.of(id)));
+        }
+        let allowed = (most_groups(cx) + twins.len()).saturating_sub(self.0.len());
+        // A put takes an aimed group only if there is no other.
+        let next = twins.values().filter_map(|t| t.iter().min_by_key(|(g, n)| (g.aim, *n)));
+        let is_fit = |node| view.is_staying(node) && !health.unheard.contains(&node);
+        next.filter(|(group, bytes)| {
+            *bytes > limit / 2 && can_save(cx, group) && group.named().all(is_fit)
+        })
+        .map(|(group, _)| Change::Open(group.keepers.clone()))
+        .take(allowed)
+        .collect()
+    }
+
+    fn of(&self, group: GroupId) -> u64 {
+        self.0.get(&group).copied().unwrap_or(0)
+    }
+}
+
+/// Whether a put that waits in one would wait in the other too.
+pub(super) fn are_twins(cx: &Context, one: GroupId, other: GroupId) -> bool {
+    let named = |id| cx.view().groups.get(&id).map(|group| (&group.keepers, group.newcomer));
+    limit(cx).is_some() && named(one) == named(other)
+}
+
+/// Half of what each host must spare for another's loss.
+fn limit(cx: &Context) -> Option<u64> {
+    let (view, capacity) = (cx.view(), cx.settings().capacity);
+    let shares = (2 * view.members.len()).min(MOST_SHARES) as u64;
+    let may_lack_room = view.copies > 1 && capacity < u64::MAX;
+    (may_lack_room && view.members.len() >= FEWEST_MEMBERS).then(|| capacity / shares)
+}

@@ -11,3 +11,5 @@ Taking page faults ahead is only a help, and is left out if its thread can't sta
 At the limit a node still can't take a new worker or command, and one that can't start its first threads still ends before it has joined.
 
 **Test.** `tests/test_thread_limit.py` has the kernel refuse a node's new threads, for each of the four uses.
+
+**Attacked.** A second reader only read the fix, and reran its script and its tests, the tests under load.

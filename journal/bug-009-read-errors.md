@@ -13,7 +13,7 @@ A block is taken for bad, and its copy for damaged, once it has failed for `expe
 
 **Test.** `test_errors_from_every_disk_delay_a_fetch_and_lose_nothing`. `test_a_copy_that_never_reads_again_is_mended_from_the_other` passed before too, and guards the mending.
 
-`test_a_last_copy_that_never_reads_keeps_no_other_value_from_its_backup[one block]` is for the bad block.
+`test_a_last_copy_that_never_reads_keeps_no_other_value_from_its_backup[one block]` is for the bad block, and `test_a_long_outage_of_the_whole_disk_is_not_taken_for_a_bad_block` fails without the trial.
 
 **Still open.** If the disk of a group's last keeper fails every read for good, or is full and so can't take the trial, nothing shows that its copies are lost. Fetches raise `Unavailable`, and the group's repair waits until those values are dropped, as it does for a hung disk.
 So the group's other values, even those in memory, have one keeper meanwhile. Mending that needs a newcomer that may be promoted while it lacks a value, which we did not try. The test is the case `[every block]`, which is expected to fail.

@@ -9,3 +9,5 @@
 **Cost.** On a host that is beyond its limit for fetches, a new one may wait up to 20 ms longer.
 
 **Test.** `test_a_later_fetch_does_not_take_the_room_that_a_body_waits_for` forces the race, with a fetch in the place of the later body.
+
+**Attacked.** A second reader only read the fix, and reran its script and its tests, the tests under load.

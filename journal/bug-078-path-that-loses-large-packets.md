@@ -9,3 +9,5 @@
 **Cost.** A round trip and 20 KB more for each probe. What nodes say to each other has changed.
 
 **Test.** `test_messages_go_round_a_path_that_loses_only_large_packets`.
+
+**Attacked.** A second reader only reran its script and its test, the test under load.

@@ -10,3 +10,5 @@ A whole value that comes from the other keeper becomes this host's copy in memor
 **Cost.** Whichever gives up its turn loses what it had read.
 
 **Test.** `test_a_fetch_on_a_full_host_whose_disk_hangs_comes_from_the_other_keeper`, and `test_a_full_host_goes_back_to_its_disk_if_the_other_keeper_is_no_better`.
+
+**Attacked.** A second reader only read the fix, and reran its script and its tests, the tests under load. The check of every promise passed with its faulty disks.

@@ -9,3 +9,5 @@
 **Cost.** Up to three more connections for each member that is sought, in each round. What nodes say to each other has changed.
 
 **Test.** `test_an_expelled_host_joins_again_through_a_third`.
+
+**Attacked.** A second reader only reran its script and its test, the test under load.

@@ -9,3 +9,5 @@
 **Cost.** Two short pulls and four stripes at once between a pair on a detour, where there were eight and sixteen. A third that is short of files costs handshakes. The greeting has a new field.
 
 **Test.** `test_a_third_keeps_open_files_for_itself`.
+
+**Attacked.** A second reader left a third files for only about half of the nine links between two racks, and had all 18 directions send and fetch at once. All arrived within 3 s, and nobody was expelled. It was not tried with 60 hosts.

@@ -12,3 +12,6 @@ On a host that spills, fetches and backups overdraw and are hardly ever refused.
 What remains: on a host with no disk, fetches never give way, since reading is how a full host frees memory. Readers that always have an array there can keep a put out, and the store is then really full.
 
 **Test.** `test_small_values_do_not_take_all_the_room_that_a_large_one_waits_for`, in three cases, `test_readers_do_not_keep_a_large_put_out_of_a_host_that_spills`, and `a_claim_holds_the_line_only_while_its_room_is_coming`. The first is stricter than `small_puts_do_not_starve_a_large_one`, which stays.
+
+**Attacked.** A second reader ran two full hosts against each other for 30 s, with puts of 2, 9 and 20 MB in stores of 32 MB, with and without a disk. None failed, and none waited over 1.1 s.
+Beside ten workers that kept trying puts that could never fit, no small put failed, but they waited up to 7 s. What remains breaks no promise, since that store is full.

@@ -9,3 +9,5 @@
 **Cost.** After over 4 MiB of bodies, senders to that host wait for a round trip. We did not measure that. There are a few more acknowledgements.
 
 **Test.** `test_long_bodies_for_a_paused_host_leave_room_in_the_senders_store`.
+
+**Attacked.** A second reader only read the fix, and reran its script and its tests, the tests under load.

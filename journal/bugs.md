@@ -668,3 +668,7 @@ We took it that one keeper was cut off, and that the other's answer missed its 2
 
 `repairs_without_room_let_the_node_sleep_and_go_on_once_there_is_some` saw 183 wakes in 4 s, where it allows 100, once repairs were reviewed with every chore and idle links were probed. Each of those counted as activity,
 which has a host take turns for a window, and a link that awaited an acknowledgement was looked at every 20 ms. Now a review, a bare acknowledgement and a round of the registry start no turns, a probe starts one, and a link is looked at when it could first be doubted. The test is unchanged.
+
+A second reader left four hosts idle, then dropped a value, with and without a pause of one host, and found the memory back each time within 4 s.
+That reader also checked the proxy's count by connection: the test's faults, places and assertions are the same, a hold still stops every connection, and a trial is too short to reach the fault. It passed eight times under load.
+The test of too much in etcd passed with four copies on one core. The rest after such a read has no test of its own.

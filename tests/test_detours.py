@@ -241,7 +241,10 @@ def test_nor_is_one_that_its_senders_socket_has_taken_whole(tmp_path):
         ip netns exec h0 sh -c 'echo 4000000 4000000 4000000 > /proc/sys/net/ipv4/tcp_wmem'
         tc -n h0 qdisc add dev eth0 root tbf rate 1mbit burst 16kb limit 32kb
     """)
-    a.send(b.id, [handle] * count)
+    # Only a new connection gets the larger buffer.
+    with hosts.losing((0, 1)):
+        a.send(b.id, [handle] * count)
+        time.sleep(3)
     assert len(b.recv(timeout=60).body) == count
 
 

@@ -287,6 +287,19 @@ def test_a_last_copy_that_never_reads_keeps_no_other_value_from_its_backup(
         sound.check()
 
 
+def test_a_long_outage_of_the_whole_disk_is_not_taken_for_a_bad_block(tmp_path, directory):
+    with contextlib.ExitStack() as stack:
+        flags = ["--copies=1", "--expel-after=4"]
+        a, faulty, _ = start_on_faulty_disk(stack, tmp_path, directory, 0, *flags)
+        value = Saved.put(a, 2 * MB)
+        push_to_disk(a)
+        faulty.fails_reads = lambda: True
+        with pytest.raises((moorings.Timeout, moorings.Unavailable)):
+            value.handle.fetch(timeout=6)
+        faulty.fails_reads = lambda: False
+        value.check()
+
+
 def test_a_fetch_on_a_full_host_whose_disk_hangs_comes_from_the_other_keeper(on_faulty_disks):
     (a, faulty), (b, _) = on_faulty_disks
     value = Saved.put(a, 5 * MB)

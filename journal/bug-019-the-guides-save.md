@@ -9,3 +9,5 @@
 **Cost.** A save that is overtaken raises `FileNotFoundError`. Two that begin in the same instant may both do so.
 
 **Test.** `test_the_guides_save_that_was_overtaken_changes_nothing` in `tests/test_docs.py` runs the function as the page has it.
+
+**Attacked.** A second reader went through the orders of two saves on paper, and found none in which the older lookup renames last. Only the test and the first script were run.

@@ -14,3 +14,7 @@ that has a class of that name gets a second one, unless the definition began the
 
 **Test.** `test_an_instance_never_becomes_another_class_of_the_same_name` in `tests/test_notebooks.py`, by
 put, message, ticket and published name.
+
+**Attacked.** A second reader defined `Row` again *between* the put and the fetch, and got `lat=-30`. Dataclasses with slots and enumerations were misread too. The name now goes with the
+fields or members, and the receiver's class is used only if it has the same: `test_a_value_keeps_its_meaning_when_its_class_is_defined_again`. What goes by name alone, as a script's
+top-level classes do, is read as plain pickle reads it.

@@ -13,3 +13,5 @@ objects too.
 
 **Test.** `test_some_fields_of_a_masked_table_keep_their_mask` and the seeded random arrays, in
 `tests/test_random_arrays.py`.
+
+**Attacked.** A second reader sent reordered, nested and strided selections by put, part and message, inside a list and beside a lambda. Each kept its mask.

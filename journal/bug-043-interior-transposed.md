@@ -15,3 +15,6 @@ Fortran see its indices the other way round, as on the other hosts.
 
 **Test.** `test_a_part_is_stored_in_its_arrays_order_on_every_host` in `tests/test_random_arrays.py`, on a
 host with the value and one without.
+
+**Attacked.** A second reader put 1,500 random parts, with reversed axes and steps beyond the end, on four hosts. Each had one layout everywhere. A single row that NumPy itself cuts with a
+step has no order to keep, and is stored alike on every host.

@@ -15,4 +15,7 @@ and no device open but terminals and the like. The counts alone were tried first
 that is still under way at the `seal`. A buffer must also be unregistered before its draft is dropped, since the pages are then reused.
 
 **Attacked.** A second reader changed a sealed value through root's io_uring, whose descriptor only another process still had. That is `test_nor_can_one_whose_ring_only_another_process_has`,
-which is expected to fail. Only a copy at every `seal` would prevent it, and a draft is promised to need none.
+which is expected to fail. A copy at every `seal` would prevent it, but a draft is promised to need none.
+
+Another reader looked for a cure with no copy. The one exact test that was found is `F_SEAL_WRITE`: on a memfd with a page that io_uring had registered it failed with `EBUSY`, and otherwise it succeeded. But it seals a whole
+file for good, and a store is one file whose pages are reused. So it would take a file for each draft, and readers, senders and spilling that know of such files. That was not attempted.

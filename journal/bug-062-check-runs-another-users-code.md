@@ -11,3 +11,6 @@
 **Test.** `test_the_checker_is_not_taken_from_a_place_that_may_be_another_users` in `tests/test_commands.py`.
 
 **Checks replaced.** That test replaces `test_the_checker_is_found_in_the_checkout_that_pip_installed_from`, which demanded the hole.
+
+**Attacked.** A second reader checked that the command starts Python with `-P`, so the current folder is not searched either, and ran the test and the first script. The replaced test demanded
+the hole, and the new one plants a package in both places.

@@ -11,3 +11,5 @@
 
 **Test.** `test_a_program_can_be_checked_with_valgrind` in `tests/test_c.py`. The bug needs Linux 6.4 or later
 to show.
+
+**Attacked.** A second reader only ran its test and the script that first showed it.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_python_ranks[one_bad_part]` in `tests/test_mpi.py`.
+
+**Attacked.** A second reader read the fix, and ran its test and the script that first showed it.

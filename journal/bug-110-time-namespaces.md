@@ -12,3 +12,5 @@
 
 **Attacked.** A second reader put workers ahead and behind, and nodes ahead, and each could put. But the file has the offsets of a process's *children*. A worker on the host's clock that had
 made a namespace for them used theirs, and so could not put, or would have trusted a lapsed lease. That is mended: `test_a_worker_does_not_take_its_childrens_boot_clock_for_its_own`.
+
+Another reader read that mend and ran its tests, and found nothing.

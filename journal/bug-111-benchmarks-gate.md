@@ -11,3 +11,5 @@
 **Test.** `test_the_gate_times_a_value_from_its_real_last_drop_when_a_worker_is_late` in `tests/test_bench.py`.
 
 **Checks replaced.** The limit is still 15 s, and a value that can't be followed still fails the gate.
+
+**Attacked.** A second reader read the change and ran its test. The limit is the same. A value that some holder never lets go of is still followed from the others' drops, and fails the gate.

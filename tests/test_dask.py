@@ -5,6 +5,7 @@ import gc
 import os
 import pickle
 import signal
+import threading
 import time
 import uuid
 from dataclasses import dataclass
@@ -425,3 +426,25 @@ def test_in_threads_dropping_ones_own_handle_leaves_dasks(a):
         time.sleep(SETTLE_SECONDS)
         assert all(client.gather(client.map(is_right, [made, scattered], [1, 2])))
         assert type(client.submit(check_and_drop, make(3), retries=1).exception()) is OSError
+
+
+@pytest.mark.parametrize(
+    "holder",
+    ["a tuple", pytest.param("an object", marks=pytest.mark.xfail(strict=True, reason="bug 56"))],
+)
+def test_in_threads_a_handle_beside_a_lock_is_dasks_own_too(a, holder):
+    def make_with_lock():
+        pair = threading.Lock(), make(1)
+        return pair if holder == "a tuple" else Opaque(pair)
+
+    def handle_in(result):
+        return getattr(result, "handle", result)[1]
+
+    def check(result):
+        return is_right(handle_in(result), 1)
+
+    with Client(processes=False, n_workers=1, dashboard_address=":0") as client:
+        moorings.dask.attach(client)
+        made = client.submit(make_with_lock)
+        handle_in(made.result(SECONDS)).drop()
+        assert client.submit(check, made).result(SECONDS)

@@ -254,6 +254,11 @@ def test_an_array_of_unknown_size_is_refused_and_never_taken_for_empty(run):
     run(f"call {call}\n{check} &\nerror stop '{call}'" for call in calls)
 
 
+@pytest.mark.xfail(strict=True, reason="bug 30")
+def test_every_empty_section_can_be_put(run):
+    run(["call moorings_put(worker, a(:, three:1), handle)"])
+
+
 def test_a_fetch_takes_an_empty_section_and_a_pointer_with_any_bounds(run):
     def fetch(bounds, shape):
         return f"""p => below_zero

@@ -334,6 +334,22 @@ def test_a_worker_leaves_alone_the_files_that_take_its_descriptors_numbers(node,
         assert process.communicate(timeout=30)[0] == "True\n0\n"
 
 
+def test_nor_does_it_ring_an_eventfd_that_takes_the_doorbells_number(node):
+    source = f"""
+        import select
+
+        time.sleep({SETTLE_SECONDS})
+        os.closerange(3, 1000)
+        events = [os.eventfd(0) for _ in range(20)]
+        with contextlib.suppress(moorings.Error):
+            worker.put(b"tide", timeout=3)
+        await_end(worker)
+        print(select.select(events, [], [], 0)[0])
+    """
+    with program(node, source) as process:
+        assert process.communicate(timeout=30)[0] == "[]\n"
+
+
 @pytest.mark.parametrize("first_array", ["kept", "dropped"])
 def test_a_worker_that_takes_anothers_descriptors_numbers_is_unharmed(node, first_array):
     source = f"""

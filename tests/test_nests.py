@@ -1,12 +1,16 @@
 """Whoever holds a container holds every value that can be reached from it."""
 
 import concurrent.futures
+import contextvars
 import copy
 import json
 import pickle
+import signal
 import time
+import weakref
 import zlib
 
+import numpy as np
 import pytest
 
 import moorings
@@ -309,10 +313,84 @@ def test_a_handle_in_an_inner_pickle_is_held_for_every_load(start, connect, extr
     await_empty(a)
 
 
-def test_an_inner_pickle_that_is_loaded_late_works_in_a_message_and_otherwise_says_why(a, b):
+@pytest.mark.parametrize("is_carried", [False, True], ids=["listed", "carried"])
+def test_an_inner_pickle_can_be_loaded_late(start, connect, is_carried):
+    a, b = (connect(node) for node in start(2).nodes)
     with a.put(b"tide") as handle:
-        a.send("b", Lazy(handle))
-        container = a.put(Lazy(handle))
+        if is_carried:
+            handle.fetch()
+        a.send(b, Lazy(handle))
+        a.send(b, a.put(Lazy(handle)))
     assert b.recv(timeout=10).body.load().fetch() == b"tide"
-    with pytest.raises(moorings.BadHandle, match="__setstate__"):
-        container.fetch().load()
+    with b.recv(timeout=10).body as container:
+        for _ in range(2):
+            lazy = container.fetch()
+            time.sleep(SETTLE_SECONDS)
+            assert lazy.load().fetch() == b"tide"
+    await_empty(a)
+    with pytest.raises(moorings.HandleExpired):
+        lazy.load()
+
+
+class Interrupted:
+    def __init__(self, interrupt):
+        self.interrupt = interrupt
+
+    def __getstate__(self):
+        self.interrupt()
+
+
+@pytest.mark.parametrize(
+    "by",
+    [
+        *("signal", "__del__", "weakref.finalize", "a later callback"),
+        pytest.param("__getstate__", marks=pytest.mark.xfail(strict=True, reason="bug 58")),
+    ],
+)
+def test_a_pickle_that_is_no_part_of_a_put_keeps_its_own_ticket(a, by):
+    handle, pickles, contexts = a.put(b"tide"), [], []
+
+    def save(*_):
+        pickles.append(pickle.dumps(handle))
+
+    class Doomed:
+        def __del__(self):
+            save()
+
+    interruptions = {
+        "signal": lambda: signal.raise_signal(signal.SIGUSR1),
+        "__del__": Doomed,
+        "weakref.finalize": lambda: weakref.finalize(set(), save),
+        "a later callback": lambda: contexts.append(contextvars.copy_context()),
+        "__getstate__": save,
+    }
+    usual = signal.signal(signal.SIGUSR1, save)
+    try:
+        a.put(Interrupted(interruptions[by])).drop()
+    finally:
+        signal.signal(signal.SIGUSR1, usual)
+    for context in contexts:
+        context.run(save)
+    handle.drop()
+    time.sleep(SETTLE_SECONDS)
+    assert pickle.loads(pickles[0]).fetch() == b"tide"
+
+
+@pytest.mark.parametrize("is_masked", [False, True], ids=["plain", "masked"])
+def test_an_array_holds_the_handles_in_its_dtypes_metadata(a, is_masked):
+    with a.put(b"tide") as handle:
+        array = np.ones(3, np.dtype("f8", metadata={"grid": handle}))
+        container = a.put(np.ma.array(array, mask=[0, 1, 0]) if is_masked else array)
+        with pytest.raises(moorings.Refused, match="use put"):
+            a.create(3, array.dtype)
+    for _ in range(2):
+        with container.fetch().dtype.metadata["grid"] as grid:
+            assert grid.fetch() == b"tide"
+        time.sleep(SETTLE_SECONDS)
+    assert (container.dtype, container[2]) == (array.dtype, 1)
+    with a.put(b"tide") as handle:
+        records = np.ones(3, [(("Salt", "s"), np.dtype("f4", metadata={"grid": handle}), 2)])
+        with a.put(records) as table:
+            assert table.dtype == records.dtype and not table.dtype["s"].base.metadata
+    container.drop()
+    await_empty(a)

@@ -6,6 +6,7 @@ import re
 import sys
 import textwrap
 
+import cloudpickle
 import numpy as np
 import pytest
 from jupyter_client.manager import start_new_kernel
@@ -196,6 +197,51 @@ def test_an_instance_never_becomes_another_class_of_the_same_name(cluster, is_in
     """
     with script(program, cluster.nodes[0].address) as child:
         assert child.stdout.read().split() == ["60"] * 8
+
+
+def test_a_class_that_left_by_another_route_is_not_rewound_either(a):
+    class Clock:
+        day = 1
+
+    relay = """
+        import pickle, sys, moorings
+
+        with moorings.connect(sys.argv[1]) as worker:
+            worker.send("a", pickle.loads(bytes.fromhex(input())))
+    """
+    with script(relay, a.address) as child:
+        child.communicate(cloudpickle.dumps(Clock()).hex() + "\n", 60)
+    Clock.day = 2
+    assert type(a.recv(timeout=60).body) is Clock and Clock.day == 2
+
+
+@pytest.mark.parametrize(
+    "definition",
+    [
+        "collections.namedtuple('Row', fields)",
+        "dataclasses.make_dataclass('Row', fields, frozen=True, slots=True)",
+        "enum.Enum('Row', fields)",
+    ],
+)
+def test_a_value_keeps_its_meaning_when_its_class_is_defined_again(cluster, definition):
+    program = f"""
+        import collections, dataclasses, enum, sys, moorings
+
+        def define(*fields):
+            Row = {definition}
+            Row.__module__ = "__main__"
+            return Row
+
+        Row = define("lon", "lat")
+        row = Row.lat if issubclass(Row, enum.Enum) else Row(lon=-30, lat=60)
+        handle = moorings.connect(sys.argv[1]).put(row)
+        Row = define("lon", "lat")
+        assert type(handle.fetch()) is Row
+        Row = define("lat", "lon")
+        assert repr(handle.fetch()) == repr(row), handle.fetch()
+    """
+    with script(program, cluster.nodes[0].address) as child:
+        assert child.wait(60) == 0
 
 
 def test_lambdas_and_local_classes_go_by_every_route_with_their_handles(a, b):

@@ -82,6 +82,10 @@ def test_numpy_never_computes_with_what_lies_under_a_mask(a, array):
         for argument in handle, [handle, handle]:
             with pytest.raises(moorings.Refused, match=r"masked.*fetch\(\)"):
                 function(argument)
+    # These never ask for the data.
+    assert np.array_equal(np.ma.getmaskarray(handle), np.ma.getmaskarray(array))
+    if not array.dtype.names:
+        assert np.ma.is_masked(handle) and np.ma.count_masked(handle) == array.mask.sum()
 
 
 @pytest.mark.parametrize("mask", [np.ma.nomask, False], ids=["no mask", "all false"])

@@ -138,7 +138,10 @@ def test_some_fields_of_a_masked_table_keep_their_mask(a, depth):
 def test_a_masked_array_that_has_been_shown_can_be_fetched(a, dtype):
     array = np.ma.array(np.arange(3).astype(dtype), mask=[False, True, False])
     repr(array)  # This gives it a fill value, which may not fit its dtype.
-    for fetched in a.put(array).fetch(), a.put([array]).fetch()[0]:
+    a.publish("array", array)
+    a.send(a, array)
+    bodies = a.lookup("array"), a.recv(timeout=60).body, a.loads(a.dumps(array))
+    for fetched in a.put(array).fetch(), a.put([array]).fetch()[0], *bodies:
         assert fetched.tolist() == array.tolist() and fetched[1:].tolist() == array.tolist()[1:]
 
 

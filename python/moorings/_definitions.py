@@ -4,34 +4,37 @@ Two rules are added to cloudpickle's.
 
 - If the sender's main module has a class under its own name, and the receiver's has one under that
   name, the receiver's is used, just as with plain pickle. cloudpickle would give a forked worker a
-  second class that fails `isinstance`.
+  second class that fails `isinstance`. But it must take an instance's parts to mean the same.
 - A definition fills in only a class that was made for it. cloudpickle would overwrite a class's
   methods and attributes when its instances came home.
 """
 
+import enum
 import sys
+import threading
 import weakref
 from collections.abc import Callable
 from typing import Any, TypeAlias
 
 import cloudpickle
+from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID
 
 from . import _pickling
 from ._native import Collector
 
-Name: TypeAlias = tuple[str, str] | None
-"""A class's module and qualified name, if the sender finds that very class by them."""
+Name: TypeAlias = tuple[str, str, list[Any]] | None
+"""A class's module, qualified name and `positions`, if the sender finds that very class by them."""
 
-# The classes whose definitions this process has sent, and those that it has made from others'.
-_defined_here: weakref.WeakSet[type] = weakref.WeakSet()
+# The classes that this process has made from others' definitions.
 _made_here: weakref.WeakSet[type] = weakref.WeakSet()
+_making = threading.RLock()
 
 
 class Pickler(cloudpickle.Pickler):
     def __init__(self, file: Any, buffer_callback: Any, collector: Collector) -> None:
         self.persistent_id = collector.persistent_id
         is_value = buffer_callback is not None
-        self.reduce_array = _pickling.reduce_array if is_value else _pickling.reduce_masked_table
+        self.reduce_array = _pickling.reduce_array if is_value else _pickling.reduce_masked
         super().__init__(file, 5, buffer_callback)
 
     def reducer_override(self, value: Any) -> Any:
@@ -41,11 +44,18 @@ class Pickler(cloudpickle.Pickler):
         if reduced is NotImplemented or not isinstance(value, type) or len(reduced) < 6:
             return reduced
         make, arguments, state, _, _, fill = reduced
-        if value not in _made_here:
-            _defined_here.add(value)
-        claimed = value.__module__, value.__qualname__
+        claimed = value.__module__, value.__qualname__, positions(value)
         name = claimed if own_class(claimed) is value else None
         return own_or_new, (name, make, arguments), (name, fill, state), None, None, fill_if_new
+
+
+def positions(cls: type) -> list[Any]:
+    """What gives an instance's parts their meaning, where its pickle does not name them."""
+    if issubclass(cls, enum.Enum):
+        return [(name, repr(member._value_)) for name, member in cls.__members__.items()]
+    if issubclass(cls, tuple):
+        return list(getattr(cls, "_fields", ()))
+    return list(getattr(cls, "__dataclass_fields__", ())) if hasattr(cls, "__slots__") else []
 
 
 def own_class(name: Name) -> type | None:
@@ -54,14 +64,17 @@ def own_class(name: Name) -> type | None:
     found: Any = sys.modules["__main__"]
     for part in name[1].split("."):
         found = getattr(found, part, None)
-    return found if isinstance(found, type) else None
+    return found if isinstance(found, type) and positions(found) == name[2] else None
 
 
 def own_or_new(name: Name, make: Callable[..., type], arguments: Any) -> type:
-    if (cls := own_class(name)) is None:
-        # cloudpickle gives the same class again for a definition that has been here before.
+    if (cls := own_class(name)) is not None:
+        return cls
+    with _making:
+        # cloudpickle gives the same class again for a definition that it has met, by any route.
+        is_new = arguments[-2] not in _DYNAMIC_CLASS_TRACKER_BY_ID
         cls = make(*arguments)
-        if cls not in _defined_here:
+        if is_new:
             _made_here.add(cls)
     return cls
 

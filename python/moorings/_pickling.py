@@ -7,6 +7,7 @@ import itertools
 import pickle
 import sys
 import threading
+import weakref
 from collections.abc import Iterable, Iterator
 from contextvars import ContextVar, copy_context
 from types import FrameType, TracebackType
@@ -14,7 +15,7 @@ from typing import Any
 
 from . import _notebook
 from ._native import Collector, Handle, Unpickling
-from .errors import BadHandle, Refused
+from .errors import Refused
 
 # An object may pickle its own state, in `__getstate__`. The handles in such an inner pickle go
 # beside the outer one too, as a ticket would be spent by the first load. These are the lists of
@@ -24,6 +25,7 @@ _writing: ContextVar[list[Handle] | None] = ContextVar("writing", default=None)
 _reading: ContextVar[list[Handle] | None] = ContextVar("reading", default=None)
 
 LOAD_HANDLE = Unpickling()
+FINALIZE = weakref.finalize.__call__.__code__
 
 
 # Not every Python lets these hooks be set on the base classes.
@@ -96,11 +98,16 @@ def masked(data: Any, mask: Any, fill_value: Any, is_hard: bool) -> Any:
     return array
 
 
-def reduce_masked_table(value: Any) -> Any:
-    """NumPy pickles a mask's bytes as they lie, and unpickles them as if they were packed."""
+def reduce_masked(value: Any) -> Any:
+    """For the masked arrays that NumPy would pickle, and then refuse or misread."""
     masked_type = getattr(sys.modules.get("numpy.ma"), "MaskedArray", ())
-    if not issubclass(type(value), masked_type) or not value.dtype.names:
+    if not issubclass(type(value), masked_type):
         return NotImplemented
+    if value.dtype.kind in "mM" and is_plainly_masked(value):
+        return masked, masked_parts(value)  # Its fill value may not fit.
+    if not value.dtype.names:
+        return NotImplemented
+    # NumPy pickles a mask's bytes as they lie, and unpickles them as if they were packed.
     table = value.view()
     if (mask := packed_mask(value)) is not None:
         table._mask = mask
@@ -110,11 +117,7 @@ def reduce_masked_table(value: Any) -> Any:
 def reduce_array(value: Any) -> Any:
     """Keeps masked and strided arrays, and times, out of band. NumPy would copy them."""
     if type(value) is not array_type():
-        return (
-            (masked, masked_parts(value))
-            if is_plainly_masked(value)
-            else reduce_masked_table(value)
-        )
+        return (masked, masked_parts(value)) if is_plainly_masked(value) else reduce_masked(value)
     if value.dtype.hasobject:
         return NotImplemented
     if value.dtype.kind in "mM":
@@ -125,7 +128,7 @@ def reduce_array(value: Any) -> Any:
 
 
 class BodyPickler(Pickler):
-    reducer_override = staticmethod(reduce_masked_table)
+    reducer_override = staticmethod(reduce_masked)
 
 
 class ValuePickler(Pickler):
@@ -202,21 +205,32 @@ def instead_of_ticket(handle: Handle) -> Any:
         )
     if module == "dask.tokenize":
         return tuple, (("moorings.Handle", handle.id),)
-    if (inner := _writing.get()) is None:
+    if (inner := _writing.get()) is None or not _is_for_outer_pickle():
         return None
-    inner.append(copy.copy(handle))
-    return load_inner_handle, (handle.id, len(inner) - 1)
+    ticket, address, held = handle._cancelled_ticket()
+    inner.append(held)
+    return load_inner_handle, (held.id, len(inner) - 1, ticket, address)
 
 
-def load_inner_handle(value_id: str, index: int) -> Handle:
-    """What a handle in an inner pickle calls. These handles come last, and in reverse."""
+def _is_for_outer_pickle() -> bool:
+    """A signal's handler or a finalizer has only interrupted it, and a callback may outlast it."""
+    frame = sys._getframe().f_back
+    while frame and frame.f_code is not _dump.__code__:
+        if frame.f_code is FINALIZE or frame.f_code.co_name == "__del__" or _is_handler(frame):
+            return False
+        frame = frame.f_back
+    return frame is not None
+
+
+def load_inner_handle(value_id: str, index: int, ticket: bytes, address: str) -> Any:
+    """What a handle in an inner pickle calls. These handles come last, and in reverse.
+
+    After the outer pickle has been read, the ticket serves for as long as the value is held.
+    """
     for handles, at in (_reading.get(), -1 - index), (_writing.get(), index):
         if handles and index < len(handles) and handles[at].id == value_id:
             return copy.copy(handles[at])
-    raise BadHandle(
-        f"the handle to {value_id} was pickled as part of an object that Moorings stored, and can "
-        "be loaded only while that is; unpickle it in `__setstate__`, or use worker.dumps for it"
-    )
+    return Unpickling()(ticket, address)
 
 
 def calling_line() -> tuple[int, int, int]:
@@ -239,18 +253,22 @@ def is_running(line: tuple[int, int, int]) -> bool:
 
 
 def passes_through_handler(traceback: TracebackType | None) -> bool:
+    while traceback and not _is_handler(traceback.tb_frame):
+        traceback = traceback.tb_next
+    return traceback is not None
+
+
+def _is_handler(frame: FrameType) -> bool:
     """A signal's handler is told by its arguments: a number, and the frame that it interrupted."""
     import inspect
 
-    while traceback:
-        frame, traceback = traceback.tb_frame, traceback.tb_next
-        names, rest_name, _, values = inspect.getargvalues(frame)
-        rest = values.get(rest_name or "")
-        arguments = [*map(values.get, names), *(rest if type(rest) is tuple else ())]
-        for number, interrupted in itertools.pairwise(arguments):
-            if type(number) is int and frame.f_back and interrupted is frame.f_back:
-                return True
-    return False
+    names, rest_name, _, values = inspect.getargvalues(frame)
+    rest = values.get(rest_name or "")
+    arguments = [*map(values.get, names), *(rest if type(rest) is tuple else ())]
+    return frame.f_back is not None and any(
+        type(number) is int and interrupted is frame.f_back
+        for number, interrupted in itertools.pairwise(arguments)
+    )
 
 
 def strings_in(data: bytes) -> Iterator[bytes]:

@@ -60,6 +60,29 @@ def describe(shape: tuple[int, ...], dtype: Any, fortran: bool) -> bytes:
     return meta
 
 
+def holds_handles(dtype: Any) -> bool:
+    """Its metadata may. A layout can't keep them alive."""
+    return bool((dtype.kind == "V" or dtype.metadata) and _pickling.dump(dtype)[1])
+
+
+def without_metadata(dtype: Any) -> Any:
+    import numpy
+
+    if dtype.subdtype:
+        return numpy.dtype((without_metadata(dtype.base), dtype.shape))
+    if dtype.names is None:
+        return numpy.dtype(dtype.str)
+    fields = [(*dtype.fields[name], None) for name in dtype.names]
+    description: Any = {
+        "names": dtype.names,
+        "formats": [without_metadata(field[0]) for field in fields],
+        "offsets": [field[1] for field in fields],
+        "titles": [field[2] for field in fields],
+        "itemsize": dtype.itemsize,
+    }
+    return numpy.dtype(description)
+
+
 def layout(meta: bytes) -> Layout:
     return _shared_layout(meta) or _read_layout(meta)
 
@@ -91,13 +114,18 @@ def pack(value: Any) -> tuple[list[Any], list[Handle], bytes]:
         return *pack_pickle(value), _native.describe_pickle()
     import numpy
 
+    if holds_handles(value.dtype):
+        return pack_pickled_array(value, without_metadata(value.dtype))
     if _pickling.is_plainly_masked(value):
         return pack_masked(value)
     if type(value) not in (numpy.ndarray, numpy.memmap) or value.dtype.hasobject:
-        meta = _native.describe_pickle() + pickle.dumps((value.shape, value.dtype), 5)
-        return *pack_pickle(value), meta
+        return pack_pickled_array(value, value.dtype)
     fortran = _pickling.in_fortran_order(value)
     return bytes_of(value, "F" if fortran else "C"), [], describe(value.shape, value.dtype, fortran)
+
+
+def pack_pickled_array(value: Any, dtype: Any) -> tuple[list[Any], list[Handle], bytes]:
+    return *pack_pickle(value), _native.describe_pickle() + pickle.dumps((value.shape, dtype), 5)
 
 
 def bytes_of(array: NDArray[Any], order: Literal["C", "F", "K"]) -> list[Any]:
@@ -193,6 +221,13 @@ def _unmasked(handle: Handle, array: Any) -> Any:
             "give it handle.fetch(), or handle.fetch().filled()"
         )
     return array.data
+
+
+def mask_of(handle: Handle, meta: bytes) -> Any:
+    shape, _, order, _ = layout(meta)
+    if shape is None or order:
+        raise AttributeError(f"{handle.id} is not a masked array")
+    return handle.fetch()._mask
 
 
 def summarize(meta: bytes, nbytes: int) -> str:

@@ -192,7 +192,7 @@ def _draft_layout(
 
     dtype = numpy.dtype(dtype)
     lengths = (*numpy.ravel(shape).tolist(), *dtype.shape)  # type: ignore[arg-type]
-    if dtype.hasobject:
+    if dtype.hasobject or _values.holds_handles(dtype):
         raise Refused("Python objects can't lie in shared memory; use put")
     if min(lengths, default=0) < 0 or order not in ("C", "F"):
         raise Refused(f"no array has shape {shape} and order {order!r}")

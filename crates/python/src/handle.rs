@@ -152,6 +152,12 @@ impl Handle {
         (1, 0)
     }
 
+    /// Where `numpy.ma` looks for a mask, without asking for the array.
+    #[getter]
+    fn _mask<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
+        values(this.py())?.call_method1("mask_of", (this, this.get().0.meta()))
+    }
+
     #[getter]
     fn _meta(&self) -> &[u8] {
         self.0.meta()
@@ -192,6 +198,21 @@ impl Handle {
 
     fn __deepcopy__(&self, _memo: &Bound<PyAny>) -> PyResult<Self> {
         self.__copy__()
+    }
+
+    /// A ticket that holds nothing, its node's address, and a handle that keeps it good to load.
+    ///
+    /// That is a new handle, since a ticket saves a carried value anew.
+    fn _cancelled_ticket<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyTuple>> {
+        let (py, worker) = (this.py(), this.get().0.worker());
+        let terms = client::Terms { reusable: true, ..client::Terms::default() };
+        let ticket = crate::worker::dumps(worker, this, terms, None)?;
+        let data = ticket.as_bytes();
+        let loaded = blocking(py, None, |wait| worker.begin_load(data, false, wait));
+        worker.withdraw(data);
+        let client::Loaded { mut handles, receipt, .. } = loaded?;
+        receipt.keep().map_err(raise)?;
+        (ticket, worker.address().as_os_str(), handles.pop().map(Self)).into_pyobject(py)
     }
 
     fn __reduce__<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyTuple>> {

@@ -6,6 +6,7 @@
 use std::{
     io,
     os::fd::{AsFd, BorrowedFd, OwnedFd},
+    sync::Arc,
     sync::atomic::Ordering::{Relaxed, SeqCst},
 };
 
@@ -15,6 +16,7 @@ use rustix::{
 };
 
 use crate::{
+    Connection,
     descriptors::Opened,
     mapping::{Shareable, Shared},
     sync::{AtomicU32, fence},
@@ -88,6 +90,7 @@ impl AsFd for Doorbell {
 /// A worker's end of the [`Doorbell`].
 pub struct Bellpull {
     event: Opened,
+    connection: Option<Arc<Connection>>,
     sleep: Shared<Sleep>,
     last_rung: AtomicU32,
 }
@@ -95,7 +98,17 @@ pub struct Bellpull {
 impl Bellpull {
     pub fn open([event, sleep_file]: [OwnedFd; 2]) -> io::Result<Self> {
         let sleep = Shared::open(sleep_file.as_fd(), ProtFlags::READ)?;
-        Ok(Self { event: Opened::new(event)?, sleep, last_rung: AtomicU32::new(0) })
+        Ok(Self {
+            event: Opened::new(event)?,
+            connection: None,
+            sleep,
+            last_rung: AtomicU32::new(0),
+        })
+    }
+
+    /// One eventfd can't be told from another, so it then rings only while these descriptors are ours.
+    pub fn beside(self, connection: Arc<Connection>) -> Self {
+        Self { connection: Some(connection), ..self }
     }
 
     /// Makes a system call only if the node sleeps, wants to hear, and has not been told yet.
@@ -103,7 +116,10 @@ impl Bellpull {
         fence(SeqCst);
         let sleep = self.sleep.state.load(Relaxed);
         let least = if urgent { Wake::Urgent } else { Wake::Anything };
-        if sleep & WAKE_BITS >= least as u32 && self.last_rung.swap(sleep, Relaxed) != sleep {
+        if sleep & WAKE_BITS >= least as u32
+            && self.last_rung.swap(sleep, Relaxed) != sleep
+            && self.connection.as_deref().is_none_or(Connection::is_intact)
+        {
             let _ = self.event.fd().map(|event| rustix::io::write(event, &1u64.to_ne_bytes()));
         }
     }

@@ -181,9 +181,11 @@ class Search(cloudpickle.Pickler):
         super().__init__(Nowhere(), 5, lambda _buffer: None)
         self.handles: list[Handle] = []
         self.arrays: list[numpy.ndarray[Any, Any]] = []
+        self.is_complete = False
         # What can't be pickled never leaves the process, where its handles hold themselves.
         with contextlib.suppress(Exception):
             self.dump(value)
+            self.is_complete = True
 
     def reducer_override(self, value: Any) -> Any:
         if type(value) is Handle:

@@ -31,11 +31,30 @@ def with_own_handles(part: Any) -> Any:
         return {key: with_own_handles(item) for key, item in part.items()}
     if type(part) is list:
         return list(map(with_own_handles, part))
-    if type(part) not in (Serialize, ToPickle) or not (found := Search(part.data)).handles:
+    if type(part) not in (Serialize, ToPickle):
         return part
-    stand_ins: dict[int, Any] = {id(array): array for array in found.arrays}
+    shared: list[Any] = []
+    if not (found := Search(part.data)).is_complete:
+        found = SearchAround(part.data, shared)
+    if not found.handles:
+        return part
+    stand_ins: dict[int, Any] = {id(each): each for each in found.arrays + shared}
     stand_ins |= {id(handle): another(handle) for handle in found.handles}
     return type(part)(copied(part.data, stand_ins))
+
+
+class SearchAround(Search):
+    """Passes over objects that can't be pickled, which both ends are meant to share."""
+
+    def __init__(self, value: object, shared: list[Any]) -> None:
+        self.shared = shared
+        super().__init__(value)
+
+    def reducer_override(self, value: Any) -> Any:
+        if Search(value).is_complete:
+            return super().reducer_override(value)
+        self.shared.append(value)
+        return tuple, ()
 
 
 def copied(value: Any, stand_ins: dict[int, Any]) -> Any:

@@ -97,7 +97,8 @@ impl Session {
         connection: Arc<Connection>,
         [session, marks, arena, bell_event, bell_state]: [OwnedFd; 5],
     ) -> io::Result<Arc<Self>> {
-        let ends = WorkerSession::open(session.as_fd(), Bellpull::open([bell_event, bell_state])?)?;
+        let bell = Bellpull::open([bell_event, bell_state])?.beside(connection.clone());
+        let ends = WorkerSession::open(session.as_fd(), bell)?;
         let arena = Arena::open(arena)?;
         let session = fork::watched(|| {
             let mark = Mark::first(marks, welcome.marks.clone())?;

@@ -1,0 +1,11 @@
+# Bug 185: an array with a handle in its dtype's metadata was saved, but soon could not be fetched
+
+**How it showed.** The array's first fetch worked. Later ones, and even `handle.shape`, raised `HandleExpired`.
+
+**Cause.** The dtype was pickled into the handle's description, with an open ticket that the first reader spent.
+
+**Fix.** Such an array is stored as a pickle, which holds its handles as any container does. The description has the dtype without its metadata.
+
+**Cost.** A dtype with fields or metadata is pickled once more at each put. A part of such an array fetches all of it, `handle.dtype` lacks the metadata, and `create` refuses the dtype.
+
+**Test.** `test_an_array_holds_the_handles_in_its_dtypes_metadata` in `tests/test_nests.py`.

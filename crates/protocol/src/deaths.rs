@@ -3,7 +3,7 @@
 //! A death can't be undone, and the word may be old, or come from a host that is itself cut off.
 //!
 //! Invariant: a death is proposed only in a round whose own read, and this node's links at that moment,
-//! show no sign of life.
+//! show no sign of life. It is sent to the registry only if that still holds.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,6 +24,8 @@ pub enum Objection {
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Deaths {
     reported: BTreeMap<NodeId, Report>,
+    /// Those that the latest round has found dead.
+    pub proposed: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, Default, Hash)]

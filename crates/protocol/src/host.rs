@@ -208,6 +208,7 @@ impl Host {
 
     /// Takes back one order, or one report of a death. What is on its way to the registry may still land.
     pub fn withdraw(&mut self, change: &Change) {
+        self.membership.retract();
         if let Some(index) = self.orders.iter().position(|order| order == change) {
             self.orders.remove(index);
         } else if let Change::Dead(node) = change {
@@ -223,7 +224,7 @@ impl Host {
             view: own.view(),
             health: self.reach.health(),
             doubts: self.reach.doubts(),
-            still: self.membership.still(),
+            still: self.membership.still(self.now),
         };
         self.deaths.objection(node, &self.settings, &evidence)
     }
@@ -304,6 +305,9 @@ impl Host {
 
     /// The next request, once the last has had its reply.
     pub fn poll_registry(&mut self) -> Option<RegistryRequest> {
+        if self.deaths.proposed.iter().any(|node| self.objection_to_death(*node).is_some()) {
+            self.membership.retract();
+        }
         self.membership.poll_request(self.now)
     }
 
@@ -689,7 +693,8 @@ impl Host {
             // An expulsion must follow from this very view.
             self.look_at_peers();
         }
-        self.membership.judge_others(me, self.reach.health());
+        let acknowledged_by = |peer| self.links.get(&peer).map_or(0, Link::acknowledged);
+        self.membership.judge_others(self.now, me, self.reach.health(), acknowledged_by);
         let Some(node) = &self.node else { return };
         let mut changes = node.wanted_changes(self.reach.health());
         if let Some(end) = self.reopening.rests_until(self.now) {
@@ -698,7 +703,8 @@ impl Host {
         }
         self.pool_changes(me, &view, &mut changes);
         changes.extend(self.orders.iter().cloned());
-        changes.extend(self.look_into_deaths(&view).into_iter().map(Change::Dead));
+        self.deaths.proposed = self.look_into_deaths(&view);
+        changes.extend(self.deaths.proposed.iter().copied().map(Change::Dead));
         if self.settings.has(Flaw::ExpelUnderLease) {
             changes.extend(self.reach.health().stranded.iter().map(|n| Change::Expel(*n)));
         }

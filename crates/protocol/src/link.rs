@@ -174,6 +174,10 @@ impl Link {
         self.awaits_acknowledgement().then_some(self.acknowledged)
     }
 
+    pub fn acknowledged(&self) -> u64 {
+        self.acknowledged
+    }
+
     pub fn backlog(&self) -> usize {
         self.outgoing.len() - self.forgotten
     }

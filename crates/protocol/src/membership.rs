@@ -27,6 +27,7 @@ pub enum Lease {
     Renewed(u64),
     /// Written over a stranded node's count. The node can never renew again, but may still be answering
     /// its workers. It is expelled when it has stopped and says so, or when the lease has run out.
+    /// As an absent keeper that can't join again, it counts on from there, to show that it is not dead.
     Revoked(u64),
     /// Written over a lease that had stood still. Its node can never renew again.
     Expelled,
@@ -204,7 +205,9 @@ pub(crate) struct Membership {
     stall: Option<Stall>,
     stopped: bool,
     pub silence: Silence<NodeId>,
-    /// The same of absent keepers too, since the registry last failed. Absent until it answers.
+    /// The same, but an acknowledgement on a link is a sign of life too.
+    utter_silence: Silence<NodeId>,
+    /// Of the leases of absent keepers too, since the registry last failed. Absent until it answers.
     stillness: Option<Silence<NodeId>>,
     round_began: Time,
     next_round: Time,
@@ -231,6 +234,7 @@ impl Membership {
             stall: None,
             stopped: false,
             silence: Silence::new(settings),
+            utter_silence: Silence::new(settings),
             stillness: None,
             round_began: Time::ZERO,
             next_round: Time::ZERO,
@@ -278,8 +282,9 @@ impl Membership {
     }
 
     /// The members and absent keepers that have lately renewed no lease, if the registry answers.
-    pub fn still(&self) -> Option<BTreeSet<NodeId>> {
-        self.stillness.as_ref().map(|stillness| stillness.overdue().collect())
+    pub fn still(&self, now: Time) -> Option<BTreeSet<NodeId>> {
+        let is_fresh = now <= self.round_began + self.settings.repair_after * 2;
+        self.stillness.as_ref().filter(|_| is_fresh).map(|stillness| stillness.overdue().collect())
     }
 
     /// The members that this host should try to reach, while it waits to join again.
@@ -370,6 +375,10 @@ impl Membership {
                 self.hurry();
                 None
             }
+            (
+                RegistryRequest::SwapLease { to: Some(Lease::Revoked(_)), .. },
+                RegistryReply::Swapped(true),
+            ) if self.me.is_none() => None,
             (_, RegistryReply::Swapped(_)) => {
                 self.hurry();
                 None
@@ -392,12 +401,21 @@ impl Membership {
         }
     }
 
+    /// Has the next round think again about a view that has yet to be sent.
+    pub fn retract(&mut self) {
+        if let Some(RegistryRequest::SwapView { .. }) = self.planned.back() {
+            self.planned.pop_back();
+            self.hurry();
+        }
+    }
+
     fn back_off(&mut self, now: Time) {
         self.planned.clear();
         self.next_round = now + self.settings.renew_every() / 4;
         self.stillness = None;
         if !self.settings.has(Flaw::CountOwnPause) {
             self.silence.excuse();
+            self.utter_silence.excuse();
         }
     }
 
@@ -503,11 +521,7 @@ impl Membership {
             return Some(Finding::Expelled);
         }
         if self.sought().is_some() {
-            // Its workers have been stopped, so nobody need wait for a revoked lease to run out.
-            let own = self.view.members.iter().find(|(_, m)| m.profile.store == self.profile.store);
-            own.map(|(node, _)| Change::Expel(*node))
-                .into_iter()
-                .for_each(|c| self.propose(vec![c]));
+            self.stand_aside();
             return Some(Finding::Stranded);
         }
         let have_spoken = self.witnesses.have_spoken(now, &self.view, &self.leases);
@@ -518,6 +532,19 @@ impl Membership {
             self.propose([Change::Join(self.profile.clone())].into_iter().chain(drain).collect());
         }
         None
+    }
+
+    /// For a host that has stopped its workers, and reaches only the registry.
+    fn stand_aside(&mut self) {
+        let is_own = |profile: &Profile| profile.store == self.profile.store;
+        if let Some((&node, _)) = self.view.members.iter().find(|(_, m)| is_own(&m.profile)) {
+            // Nobody need wait for a revoked lease to run out.
+            self.propose(vec![Change::Expel(node)]);
+        } else if let Some((&node, _)) = self.view.absent.iter().find(|(_, p)| is_own(p)) {
+            let from = self.leases.get(&node).copied();
+            let to = Some(Lease::Revoked(Lease::count(from.as_ref()) + 1));
+            self.planned.push_back(RegistryRequest::SwapLease { node, from, to });
+        }
     }
 
     fn note_drain(&mut self, view: &View) {
@@ -539,11 +566,20 @@ impl Membership {
     }
 
     /// Plans to mark the leases of those that are overdue, and to revoke those of the stranded.
-    pub fn judge_others(&mut self, me: NodeId, health: &Health) {
+    pub fn judge_others(
+        &mut self,
+        now: Time,
+        me: NodeId,
+        health: &Health,
+        acknowledged_by: impl Fn(NodeId) -> u64,
+    ) {
+        let signs = |node: &NodeId| Lease::count(self.leases.get(node)) + acknowledged_by(*node);
+        let peers = self.view.members.keys().filter(|node| **node != me);
+        self.utter_silence.observe(now, peers.map(|node| (*node, signs(node))));
         let outnumbered = self.silence.silent().count() * 2 > self.view.members.len();
         if outnumbered && !self.settings.has(Flaw::ExpelInMinority) {
-            // If they answer, the fault is the registry's.
-            self.silence.excuse_those(|node| !health.unheard.contains(node));
+            // For as long as they answered, the fault was the registry's.
+            self.silence.excuse_beyond(&self.utter_silence);
         }
         for &node in &health.stranded {
             let from = self.leases.get(&node).copied();
@@ -557,7 +593,11 @@ impl Membership {
         let overdue = self.silence.overdue().map(|node| (node, Some(Lease::Expelled)));
         // One node is enough to clear away the leases of those that have gone.
         let tidies = self.view.members.keys().next() == Some(&me);
-        let stale = self.leases.keys().filter(|node| tidies && self.view.has_expelled(**node));
+        let may_count_on = |node: &NodeId| {
+            self.view.absent.contains_key(node) && matches!(self.leases[node], Lease::Revoked(_))
+        };
+        let stale = (self.leases.keys())
+            .filter(|node| tidies && self.view.has_expelled(**node) && !may_count_on(node));
         for (node, to) in overdue.chain(stale.map(|node| (*node, None))) {
             let from = self.leases.get(&node).copied();
             if from != to {

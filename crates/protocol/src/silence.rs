@@ -76,12 +76,20 @@ impl<K: Copy + Ord> Silence<K> {
 
     /// The silence may not be their fault, so leaves everyone time to show that they are alive.
     pub(crate) fn excuse(&mut self) {
-        self.excuse_those(|_| true);
+        let most = self.longest_excused();
+        self.watched.values_mut().for_each(|seen| seen.1 = seen.1.min(most));
     }
 
-    pub(crate) fn excuse_those(&mut self, is_excused: impl Fn(&K) -> bool) {
-        let most = self.limit - self.beat * 10;
-        let excused = self.watched.iter_mut().filter(|(key, _)| is_excused(key));
-        excused.for_each(|(_, seen)| seen.1 = seen.1.min(most));
+    /// The same, except as far as `other` has found them silent too.
+    pub(crate) fn excuse_beyond(&mut self, other: &Self) {
+        let most = self.longest_excused();
+        for (key, seen) in &mut self.watched {
+            let confirmed = other.watched.get(key).map_or(Duration::ZERO, |seen| seen.1);
+            seen.1 = seen.1.min(most.max(confirmed));
+        }
+    }
+
+    fn longest_excused(&self) -> Duration {
+        self.limit - self.beat * 10
     }
 }

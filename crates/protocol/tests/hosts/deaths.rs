@@ -1,5 +1,7 @@
 //! An operator's word that a host is dead counts only while nothing shows otherwise.
 
+use moorings_protocol::RegistryRequest;
+
 use super::*;
 
 /// What host 0 has against the death of host 1, ten seconds after it was told of it.
@@ -75,4 +77,78 @@ fn what_has_been_withdrawn_is_not_carried_out() {
     hosts.registry_is_down = false;
     hosts.run(seconds(10));
     assert_eq!(hosts.members(), [1, 2, 3]);
+}
+
+#[test]
+fn an_expelled_host_that_reaches_only_the_registry_is_not_dead_until_it_stops() {
+    // Nobody can take its copies, so it stays a keeper.
+    let mut hosts = Hosts::with(3, &Settings { copies: 3, ..Settings::default() });
+    hosts.put(1);
+    (0..3).for_each(|peer| hosts.cut(1, peer));
+    hosts.run(seconds(35));
+    assert!(hosts.view().absent.contains_key(&node(1)));
+    // Nor does host 0 reach its address.
+    hosts.cut(0, 2);
+    hosts.paused.insert(2);
+    assert_eq!(objection(&mut hosts), Some(Objection::RenewsLease));
+    hosts.pause_for([1], seconds(4));
+    assert_eq!(hosts.view().profile_of(node(1)), None);
+    hosts.pause_for([1], seconds(2));
+    assert!(!hosts.store.leases.contains_key(&node(1)));
+}
+
+/// Host 0 has found host 1 dead, and will say so when the renewal that it has asked for is answered.
+fn about_to_declare_a_death() -> Hosts {
+    let mut hosts = Hosts::new(2);
+    hosts.paused.insert(1);
+    hosts.run(seconds(5));
+    let station = &mut hosts.all[0];
+    station.host.report_death(node(1));
+    station.tick(hosts.now);
+    station.reply(hosts.store.serve(&RegistryRequest::Read));
+    assert_eq!(station.host.objection_to_death(node(1)), None);
+    assert!(matches!(station.request, Some(RegistryRequest::SwapLease { .. })));
+    hosts
+}
+
+#[test]
+fn a_death_that_has_yet_to_be_sent_to_the_registry_is_called_off() {
+    for why in ["nothing", "withdrawn", "answers", "old evidence"] {
+        let mut hosts = about_to_declare_a_death();
+        match why {
+            "withdrawn" => hosts.all[0].host.withdraw(&Change::Dead(node(1))),
+            "answers" => {
+                hosts.cut_from_registry.insert(1);
+                let probes = hosts.write(0, 1);
+                hosts.read(0, 1, &probes).unwrap();
+                hosts.paused = [0].into();
+                hosts.run(seconds(1));
+                let answers = hosts.write(1, 0);
+                hosts.read(1, 0, &answers).unwrap();
+            }
+            "old evidence" => {
+                hosts.pause_for([0], seconds(20));
+                hosts.pause_for([0], STEP * 4);
+            }
+            _ => {}
+        }
+        hosts.paused = [1].into();
+        hosts.run(STEP);
+        assert_eq!(hosts.members() == [1], why == "nothing", "{why}");
+    }
+}
+
+/// Bug 6 is open this far: no registry lets a write that has been sent be called back.
+#[test]
+#[should_panic(expected = "a host that is back is taken for dead")]
+fn a_death_that_is_on_its_way_to_the_registry_is_called_off() {
+    let mut hosts = about_to_declare_a_death();
+    let station = &mut hosts.all[0];
+    station.reply(hosts.store.serve(station.request.as_ref().unwrap()));
+    let late = station.request.clone().unwrap();
+    station.host.withdraw(&Change::Dead(node(1)));
+    (hosts.registry_is_down, hosts.paused) = (true, [].into());
+    hosts.run(seconds(5));
+    hosts.store.serve(&late);
+    assert_eq!(hosts.members(), [1, 2], "a host that is back is taken for dead");
 }

@@ -26,6 +26,19 @@ fn a_pause_of_33_seconds_is_expulsion_and_the_host_returns_as_a_new_member() {
     }
 }
 
+/// Bug 109 is open for a host that is silent together with its workers.
+#[test]
+#[should_panic(expected = "a pause of over 30 s is survived")]
+fn a_host_survives_no_pause_of_over_30_seconds() {
+    for offset in (0..40).map(|steps| STEP * steps) {
+        let mut hosts = Hosts::new(3);
+        hosts.run(offset);
+        hosts.pause_for([1], seconds(30) + STEP * 8);
+        hosts.run(seconds(5));
+        assert_eq!(hosts.all[1].expulsions, 1, "a pause of over 30 s is survived");
+    }
+}
+
 /// Host 1 still has the registry, and is owed a message.
 fn strand(count: usize) -> Hosts {
     let mut hosts = Hosts::new(count);
@@ -60,6 +73,23 @@ fn a_stranded_member_is_expelled_although_nobody_has_anything_to_tell_it() {
             assert!(hosts.members().contains(&2) && hosts.has_lease(1));
             hosts.run(seconds(4));
             assert!(!hosts.members().contains(&2) && !hosts.has_lease(1), "{count}, {offset:?}");
+        }
+    }
+}
+
+/// Of the 33 s that it may take, a busy machine needs some for itself.
+#[test]
+fn a_stranded_member_is_expelled_with_a_second_to_spare() {
+    for (count, copies) in [(3, 2), (6, 2), (6, 1)] {
+        let moments = || (0..5).map(|steps| STEP * 8 * steps);
+        for (phase, offset) in moments().flat_map(|phase| moments().map(move |at| (phase, at))) {
+            let mut hosts = Hosts::with(count, &Settings { copies, ..Settings::default() });
+            hosts.run(phase);
+            hosts.all[1].host.catch_up();
+            hosts.run(seconds(1) + offset);
+            (0..count).for_each(|peer| hosts.cut(1, peer));
+            hosts.run(seconds(32));
+            assert!(!hosts.members().contains(&2), "{count}, {phase:?}, {offset:?}");
         }
     }
 }
@@ -230,6 +260,31 @@ fn a_minority_expels_nobody_that_answers_unless_an_operator_says_so() {
 #[should_panic(expected = "hosts that answer are expelled")]
 fn most_hosts_losing_the_registry_must_count_as_its_outage() {
     cut_most_from_the_registry(&flawed(moorings_protocol::Flaw::ExpelInMinority));
+}
+
+#[test]
+fn a_pause_of_29_seconds_is_survived_while_most_hosts_lack_the_registry() {
+    for begins_after in (0..50).map(|steps| STEP * 41 * steps) {
+        for (pause, members) in [(29, vec![1, 2, 3]), (33, vec![1, 3])] {
+            let mut hosts = Hosts::new(3);
+            hosts.cut_from_registry.extend([1, 2]);
+            hosts.run(begins_after);
+            hosts.pause_for([1], seconds(pause));
+            hosts.run(seconds(5));
+            assert_eq!(hosts.members(), members, "{pause} s, after {begins_after:?}");
+        }
+    }
+}
+
+/// What is left of bug 59: nobody can tell that it has stopped its workers until its lease has run out.
+#[test]
+#[should_panic(expected = "it is still a member")]
+fn a_stranded_member_that_then_loses_the_registry_is_expelled_on_time() {
+    let mut hosts = strand(3);
+    hosts.run(seconds(28));
+    hosts.cut_from_registry.insert(1);
+    hosts.run(seconds(5));
+    assert_eq!(hosts.members(), [1, 3], "it is still a member");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
@@ -59,6 +60,20 @@ def test_a_node_that_starts_with_a_live_hosts_address_does_not_replace_it(start,
     with pytest.raises(moorings.Error):
         cluster.add_node(advertise=cluster.nodes[0].listen)
     Saved.put(worker, MB).check()
+
+
+def test_a_replaced_host_that_is_started_again_leaves_its_successor_alone(start):
+    cluster = start(2, expel_after=120)
+    old = cluster.nodes[1]
+    eventually(Path(f"{old.address}.members").exists)
+    old.kill()
+    successor = cluster.add_node(advertise=old.listen)
+    # The old host still takes the address for its own, so it finds only itself there.
+    with pytest.raises(moorings.Error, match="has this one's address"):
+        old.restart()
+    assert successor.running and "this node was expelled" not in successor.log.read_text()
+    successor.kill()
+    old.restart()
 
 
 @isolated

@@ -64,6 +64,7 @@ impl AddressBook {
                 addresses: profiles.map(|profile| profile.address.clone()).collect(),
                 view: view.number,
                 node: node.id(),
+                store: view.members[&node.id()].profile.store,
                 renewals,
             });
         }

@@ -183,7 +183,7 @@ impl Host {
 
     /// Tells a new process whom its predecessor was with.
     pub fn recall(&mut self, former: Acquaintances) {
-        self.membership.witnesses.recall(former);
+        self.membership.recall(former);
     }
 
     pub fn on_testimony(&mut self, address: &str, testimony: Testimony) {

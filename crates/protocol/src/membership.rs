@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Change, ClusterId, Flaw, Health, NodeId, Profile, Settings, Silence, Time, View,
     rejoin::Rejoin,
-    succession::Succession,
-    witnesses::{Testimony, Witnesses},
+    succession::{Succession, Vigil},
+    witnesses::{Acquaintances, Testimony, Witnesses},
 };
 
 /// A member's lease only ever grows, in this order.
@@ -35,7 +35,7 @@ pub enum Lease {
 
 impl Lease {
     /// How often a node with this lease, or with none, has renewed.
-    fn count(lease: Option<&Self>) -> u64 {
+    pub(crate) fn count(lease: Option<&Self>) -> u64 {
         if let Some(Self::Renewed(count) | Self::Revoked(count)) = lease { *count } else { 0 }
     }
 
@@ -191,6 +191,8 @@ pub(crate) struct Membership {
     /// From an expulsion until the next membership.
     rejoin: Option<Rejoin>,
     succession: Succession,
+    /// Until this process joins, if it knows which store its host last had.
+    vigil: Option<Vigil>,
     /// As of the last view that had this host as a member. An expulsion does not end a drain.
     is_draining: bool,
     pub witnesses: Witnesses,
@@ -226,6 +228,7 @@ impl Membership {
             me: None,
             rejoin: None,
             succession: Succession::default(),
+            vigil: None,
             is_draining: false,
             leases: BTreeMap::new(),
             renewals: 0,
@@ -241,6 +244,11 @@ impl Membership {
             planned: VecDeque::new(),
             in_flight: None,
         }
+    }
+
+    pub fn recall(&mut self, former: Acquaintances) {
+        self.vigil = Some(Vigil::new(&self.settings, former.store));
+        self.witnesses.recall(former);
     }
 
     /// Starts the next round as soon as this one ends.
@@ -475,16 +483,20 @@ impl Membership {
             .map(|(node, _)| *node);
         let lease = me.and_then(|me| self.leases.get(&me).copied());
         let Some(me) = me.filter(|_| lease.is_none_or(Lease::can_be_renewed)) else {
+            if let Some(vigil) = &mut self.vigil {
+                vigil.observe(now, &self.profile, &self.view, &self.leases);
+            }
             // A member's workers are first told of its expulsion.
             let is_replaced = self.me.is_none()
                 && (self.succession.is_replaced(&self.profile, &self.view, &self.leases)
-                    || self.witnesses.is_address_taken());
+                    || self.witnesses.is_address_taken()
+                    || self.vigil.as_ref().is_some_and(Vigil::has_seen_life));
             if is_replaced && !self.settings.has(Flaw::StrikeSuccessor) {
                 return Err(Mismatch::Replaced);
             }
             return Ok(self.join(now));
         };
-        self.succession = Succession::Joined;
+        (self.succession, self.vigil) = (Succession::Joined, None);
 
         let renewals = Lease::count(lease.as_ref());
         (self.me, self.rejoin) = (Some(me), None);
@@ -527,7 +539,7 @@ impl Membership {
         let have_spoken = self.witnesses.have_spoken(now, &self.view, &self.leases);
         if self.witnesses.await_former(now, &self.view, &self.leases) {
             self.stall = self.witnesses.has_waited_long(now).then_some(Stall::BehindPredecessor);
-        } else if have_spoken {
+        } else if have_spoken && self.vigil.as_ref().is_none_or(Vigil::is_over) {
             let drain = self.is_draining.then(|| Change::Drain(self.view.next_joiner()));
             self.propose([Change::Join(self.profile.clone())].into_iter().chain(drain).collect());
         }

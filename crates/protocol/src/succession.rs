@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Lease, NodeId, Profile, View};
+use crate::{Lease, NodeId, Profile, Settings, Silence, Time, View};
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
 pub(crate) enum Succession {
@@ -48,5 +48,51 @@ impl Succession {
             }),
             Self::Joined => rival.is_some(),
         }
+    }
+}
+
+/// Watches a store that has this host's address, and is known not to be the one that the host last had.
+///
+/// The address was given away then, and a service manager may just have started the loser again. So that
+/// this process can listen there shows nothing, and only the lease can.
+#[derive(Clone, Debug, Hash)]
+pub(crate) struct Vigil {
+    former_store: u64,
+    /// The other store's node, and its count at the last look.
+    watched: Option<(NodeId, u64)>,
+    renewals: u32,
+    stillness: Silence<NodeId>,
+}
+
+impl Vigil {
+    pub fn new(settings: &Settings, former_store: u64) -> Self {
+        Self { former_store, watched: None, renewals: 0, stillness: Silence::brief(settings) }
+    }
+
+    pub fn observe(
+        &mut self,
+        now: Time,
+        own: &Profile,
+        view: &View,
+        leases: &BTreeMap<NodeId, Lease>,
+    ) {
+        let rival = view.rival_at(&own.address, own.store);
+        let watched = (rival.filter(|(_, other)| other.store != self.former_store))
+            .map(|(node, _)| (node, Lease::count(leases.get(&node))));
+        self.renewals = match self.watched.zip(watched) {
+            Some((last, this)) => self.renewals + u32::from(this > last),
+            None => 0,
+        };
+        self.watched = watched;
+        self.stillness.observe(now, watched);
+    }
+
+    /// One renewal may have landed after its process died.
+    pub fn has_seen_life(&self) -> bool {
+        self.renewals >= 2
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.watched.is_none() || self.stillness.overdue().next().is_some()
     }
 }

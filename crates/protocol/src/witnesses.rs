@@ -26,6 +26,8 @@ pub enum Testimony {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Acquaintances {
     pub cluster: ClusterId,
+    /// The store that the host had then.
+    pub store: u64,
     pub addresses: Vec<String>,
     pub view: u64,
     pub node: NodeId,

@@ -13,3 +13,5 @@ epochs matched by chance, and the step was applied to a group that it had never 
 
 **Test.** `a_step_from_a_later_view_is_void_although_its_epoch_matches`, in `crates/protocol/tests/views.rs`, panics without the fix.
 So did 6 of 1,000 seeds of the simulator with its new option `--laggards`, which delays the registry's answers.
+
+**Attacked.** A second reader read the rule, and ran 600 fresh seeds with `--laggards --aimed --ambush`. It held.

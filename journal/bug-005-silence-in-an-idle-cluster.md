@@ -19,3 +19,7 @@ no longer sends everyone a message to reveal a cut, a third of its trials have n
 **Checks replaced.** `an_idle_cluster_sends_nothing` demanded the bug. Its successor decodes every frame of an idle link, and allows exactly one empty
 probe a second and at most one acknowledgement. `a_batch_is_kept_until_it_is_acknowledged` and the simulator's `check_empty` and `acknowledgements_that_vanish_into_a_half_read_frame…` demanded empty links at one instant, when a probe
 may now be under way. Each link must now be seen empty within the same time, which for `check_empty` is one second.
+
+**Attacked.** A second reader stranded an idle host at each phase of the probes and rounds, in clusters of three and six. It was expelled after 30.2 s to 31.5 s, and
+`a_stranded_member_is_expelled_with_a_second_to_spare` now holds it to 32 s. With real processes under load, in `moorings check`, its workers were stopped after 30.3 s. The replaced checks were read.
+The idle link's is as strict as the fix allows. The three of empty links still fail for a frame that is never acknowledged.

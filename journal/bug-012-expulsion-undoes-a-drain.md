@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `a_drained_host_is_still_drained_when_it_returns_from_an_expulsion`, in `crates/protocol/tests/hosts/membership.rs`, fails without the fix.
+
+**Attacked.** A second reader only read it, with an expulsion before, during and after the drain in mind, and found nothing.

@@ -11,3 +11,9 @@ An operator's `expel` still does not wait, as its page says.
 
 **Test.** `a_stranded_member_is_expelled_only_when_it_has_stopped_answering_its_workers`, in `crates/protocol/tests/hosts/membership.rs`, fails without the fix.
 The simulator no longer excuses the expulsion of a stranded node that may still answer, and catches the flaw `ExpelUnderLease`.
+
+**Still open.** A stranded host that loses the registry too, before it has read that its lease is revoked, is expelled 30 s after its last renewal, so up to 60 s after it was stranded. Its handles never work after its
+expulsion, but that comes late. It did before this fix too, if the registry was lost before the 30 s were up. Nobody can tell such a host to stop, and it can't tell that it is the one at fault.
+`a_stranded_member_that_then_loses_the_registry_is_expelled_on_time`, in `crates/protocol/tests/hosts/membership.rs`, is expected to fail.
+
+**Attacked.** A second reader ran the `stranded` episode of `moorings check`, and fresh seeds with `--steady`. No handle worked after an expulsion. The oracle is stricter than it was.

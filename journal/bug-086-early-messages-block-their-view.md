@@ -9,3 +9,5 @@
 **Cost.** In that time the receiver may hold the sender's whole backlog, which the sender's own limit bounds.
 
 **Test.** `a_view_that_was_asked_for_gets_past_any_number_of_messages_that_wait_for_it`, in `crates/protocol/tests/hosts/links.rs`, fails without the fix.
+
+**Attacked.** A second reader only read the change and its test, and found nothing.

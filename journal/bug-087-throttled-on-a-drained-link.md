@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `a_link_that_is_drained_by_a_frame_that_is_refused_resumes_its_senders`, in `crates/protocol/tests/hosts/links.rs`, fails without the fix.
+
+**Attacked.** A second reader only read the change and its test, and found nothing.

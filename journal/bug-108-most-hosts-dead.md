@@ -19,3 +19,9 @@ if these are stopped while one runs on. No saved value is lost by that. The docu
 - The model of leases has no links, so its paused hosts never answer. It forbade a minority to expel them, and now demands that a host which was never troubled does. It still forbids any expulsion before 30 s.
 - `test_a_node_among_the_dead_members_of_an_old_cluster…` demanded the advice to expel them by hand. It now demands that they are expelled unasked, and that `status` then offers `--dead` for each.
 - `test_every_call_about_a_ticket_gives_up_and_leaves_nothing` paused two hosts of three to keep them from being expelled. It now cuts two of four off, and asserts the same.
+
+**Attacked.** A second reader suspended and resumed five nodes one after another, and nobody was expelled. But while most hosts lacked the registry, one of them was expelled for a pause of 29 s, because its excuse left it only about 10 s.
+In that state a host's 30 s now count from its last renewal or acknowledgement. `a_pause_of_29_seconds_is_survived_while_most_hosts_lack_the_registry` fails without that. Rollbacks were not tried.
+
+The five replacements were read, and each demands what the new rule allows and no less, except the simulator's, which excuses a minority for any host that had some trouble since its last renewal. It missed this
+fault, which the new test covers. The model no longer catches `ExpelInMinority`, and the host test and the simulator do.

@@ -209,3 +209,14 @@ def test_a_host_whose_drain_is_refused_halfway_takes_puts_again(start, connect):
         assert drain.wait(30) != 0
         for saved in [*held, Saved.put(worker, MB)]:
             saved.check()
+
+
+def test_a_drain_that_has_finished_is_not_called_refused(start, connect):
+    drained, other, last = start(3).nodes
+    Saved.put(connect(drained), MB).check()
+    command("drain", node=drained)
+    with paused(last.pid):
+        command("expel", last.id, node=other)
+        onlooker = connect(drained)
+        eventually(lambda: len(onlooker.stats()["hosts"]) == 2)
+        command("drain", node=drained)

@@ -498,8 +498,11 @@ impl<'a> Cluster<'a> {
             self.inbox.send(Input::Withdraw(Change::Drain(me)));
             self.inbox.send(Input::Order(Change::Undrain(me)));
             self.wait_until(|view| Ok(view.is_staying(me) || is_drained(view)))?;
+            // If not, it has finished after all.
+            if Self::reach(self.inbox)?.view.is_staying(me) {
+                return outcome;
+            }
         }
-        outcome?;
         self.await_deliveries()
     }
 

@@ -21,7 +21,10 @@ if these are stopped while one runs on. No saved value is lost by that. The docu
 - `test_every_call_about_a_ticket_gives_up_and_leaves_nothing` paused two hosts of three to keep them from being expelled. It now cuts two of four off, and asserts the same.
 
 **Attacked.** A second reader suspended and resumed five nodes one after another, and nobody was expelled. But while most hosts lacked the registry, one of them was expelled for a pause of 29 s, because its excuse left it only about 10 s.
-In that state a host's 30 s now count from its last renewal or acknowledgement. `a_pause_of_29_seconds_is_survived_while_most_hosts_lack_the_registry` fails without that. Rollbacks were not tried.
+In that state a host's 30 s now count from its last renewal or acknowledgement. `a_pause_of_29_seconds_is_survived_while_most_hosts_lack_the_registry` fails without that.
+
+Four hosts were also put through a rollback with every choice of restarts and pauses of 45 s. No store was wiped. But if all who know better are paused for that long, nodes that start with no `.members` file
+now expel them even as a minority, and run on while those stall. That widens what is still open of bug 20.
 
 The five replacements were read, and each demands what the new rule allows and no less, except the simulator's, which excuses a minority for any host that had some trouble since its last renewal. It missed this
 fault, which the new test covers. The model no longer catches `ExpelInMinority`, and the host test and the simulator do.

@@ -10,3 +10,5 @@ No other absent record is written.
 **Cost.** A restore asks each node twice.
 
 **Test.** `test_restoring_a_sound_registry_brings_back_no_name` in `tests/test_old_registry.py`. It does not force the race, but runs 40 restores beside six publishers.
+
+**Attacked.** A second reader looked for a race that could fail the test on a sound registry, found none, and ran it eight times on loaded cores.

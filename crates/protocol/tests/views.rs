@@ -314,19 +314,32 @@ fn a_step_from_a_later_view_is_void_although_its_epoch_matches() {
     }
 }
 
-#[test]
-fn restarting_every_host_adds_little_to_the_view() {
-    const HOSTS: usize = 12;
+fn after_restarts_of_every_host(hosts: usize, rounds: usize) -> View {
     let restarted = |view: View, round: usize| {
         let new =
-            |host| Profile { address: profile(host).address, ..profile(round * HOSTS + host) };
-        let view = view.after((0..HOSTS).map(|host| Change::Join(new(host))));
+            |host| Profile { address: profile(host).address, ..profile(round * hosts + host) };
+        let view = view.after((0..hosts).map(|host| Change::Join(new(host))));
         let members = Vec::from_iter(view.members.keys().copied());
         let pairs = members.iter().flat_map(|a| members.iter().map(|b| vec![*a, *b]));
         view.after(pairs.filter(|pair| pair[0] != pair[1]).map(Change::OpenAimed))
     };
-    let view = (0..50).fold(View::empty(ClusterId(1), &Settings::default()), restarted);
+    (0..rounds).fold(View::empty(ClusterId(1), &Settings::default()), restarted)
+}
+
+#[test]
+fn restarting_every_host_adds_little_to_the_view() {
+    const HOSTS: usize = 12;
+    let view = after_restarts_of_every_host(HOSTS, 50);
     assert!(view.lost.len() > 49 * HOSTS * (HOSTS - 1));
     let bytes = postcard::to_stdvec(&view.lost).unwrap().len();
     assert!(bytes < 50 * 2 * HOSTS, "the lost groups take {bytes} bytes");
+}
+
+/// Bug 29 is still open.
+#[test]
+#[should_panic(expected = "the view keeps growing")]
+fn restarting_every_host_again_and_again_adds_nothing_in_the_end() {
+    let bytes =
+        |rounds| postcard::to_stdvec(&after_restarts_of_every_host(3, rounds).lost).unwrap().len();
+    assert!(bytes(200) < bytes(100) + 8, "the view keeps growing");
 }

@@ -10,4 +10,6 @@
 
 **Test.** `test_a_send_of_thousands_of_handles_that_raises_has_sent_nothing` in `tests/test_interruptions.py`.
 
-**What remains.** Another thread's request pushes the message out ahead of itself. If that completes it just as its sender is interrupted, it is sent and the signal is raised as the call returns.
+**Still open.** Another thread's request pushes the message out ahead of itself. If that completes it just as its sender is interrupted, it is sent and the signal is raised as the call returns. A retry then sends it twice. `test_a_long_send_that_raises_has_sent_nothing_though_another_call_came_behind_it` is expected to fail.
+
+**Attacked.** A second reader saw both tests fail on the old code, and forced the case above with a handler that makes a call before it raises.

@@ -8,7 +8,11 @@
 
 **Cost.** None.
 
-**Test.** `an_owner_ends_a_ticket_that_it_never_confirmed_to_a_node_that_has_gone` in the protocol's traps. `test_an_open_ticket_is_ended_if_its_makers_node_dies_in_dumps` in `tests/test_unfinished_tickets.py` shows what remains, and is expected to fail.
+**Test.** `an_owner_ends_a_ticket_that_it_never_confirmed_to_a_node_that_has_gone` in the protocol's traps. `test_a_ticket_is_ended_if_its_makers_node_dies_in_dumps` in `tests/test_unfinished_tickets.py` shows what remains, and is expected to fail.
 
-**What remains.** An owner that has answered can't tell whether the answer arrived before the node died. If it did, the program may have sent the bytes on, and ending the ticket would free its values early. So the ticket stays in each
+**Still open.** An owner that has answered can't tell whether the answer arrived before the node died. If it did, the program may have sent the bytes on, and ending the ticket would free its values early. So the ticket stays in each
 group that answered before the expulsion, or changed its owner, until `moorings cancel`. The same goes for the groups that a load had not yet reached when its node died; another load or a `cancel` ends those.
+
+An addressed ticket stays too, at each addressee's node that had taken it, until that worker leaves or `moorings cancel`.
+
+**Attacked.** A second reader read the fix, and made the expected failure strict, for open and addressed tickets: the call is held up until `ls` shows the ticket, and then its node is killed.

@@ -10,4 +10,6 @@
 
 **Test.** `test_a_threads_call_goes_on_while_another_thread_holds_the_gil` in `tests/test_interruptions.py`.
 
-**What remains.** A large put on the main thread that has to wait for room still looks. If another thread then holds the GIL for longer than the node's deadline for the put, it raises `NotSaved`.
+**Still open.** A large put on the main thread that has to wait for room still looks. If another thread then holds the GIL for longer than the node's deadline for the put, it raises `NotSaved`. `test_a_put_that_waited_for_room_is_saved_though_another_thread_held_the_gil` is expected to fail.
+
+**Attacked.** A second reader forced the case above, and tried no fix. The node could start the put's deadline at its first bytes.

@@ -236,6 +236,88 @@ def test_an_unpickler_that_is_used_again_takes_back_only_the_load_that_failed(cl
     await_stats(a, values=1, handles=0)
 
 
+@pytest.mark.parametrize("error", [moorings.Unavailable, moorings.Timeout])
+def test_a_pickle_whose_own_code_waited_in_vain_can_be_loaded_again(a, b, error):
+    with a.put(VALUE) as handle:
+        data = pickle.dumps(Hook(handle))
+
+    def give_up(handle):
+        handle.drop()
+        raise error("as a fetch would")
+
+    Hook.actions.append(give_up)
+    with pytest.raises(error):
+        pickle.loads(data)
+    time.sleep(SETTLE_SECONDS)
+    with pickle.loads(data).handle as handle:
+        assert handle.fetch() == VALUE
+    await_empty(a)
+
+
+def test_closing_with_asyncio_does_not_take_back_what_a_kept_unpickler_gave(a, b):
+    with a.put(VALUE) as handle:
+        unpickler = pickle.Unpickler(io.BytesIO(pickle.dumps(handle)))
+    unpickler.load()
+    asyncio.run(moorings.aio.Worker(b).close())
+    await_empty(a)
+
+
+@pytest.mark.xfail(strict=True, raises=moorings.HandleExpired, reason="bug 34")
+def test_a_kept_unpickler_that_is_interrupted_in_another_object_has_spent_nothing(a, b):
+    with a.put(VALUE) as handle:
+        data = pickle.dumps(Hook(handle))
+    unpickler = pickle.Unpickler(io.BytesIO(data))
+    Hook.actions.append(drop_and_signal)
+    with pytest.raises(Stop):
+        unpickler.load()
+    del unpickler
+    with contextlib.suppress(AssertionError):
+        await_empty(a)
+    pickle.loads(data)
+
+
+class Redeemer:
+    """As it is unpickled, it loads a ticket, and lets go of the handle in that."""
+
+    def __init__(self, ticket):
+        self.ticket = ticket
+
+    def __setstate__(self, state):
+        moorings.current_worker().loads(state["ticket"]).drop()
+
+
+@pytest.mark.xfail(strict=True, raises=moorings.BadMessage, reason="bug 34")
+def test_an_interrupted_message_that_loads_a_ticket_of_its_own_can_be_received_again(a, b):
+    with a.put(VALUE) as handle:
+        a.send(b, [Redeemer(a.dumps(handle)), Hook()])
+    Hook.actions.append(signal_now)
+    with pytest.raises(Stop):
+        b.recv(timeout=10)
+    with contextlib.suppress(AssertionError):
+        await_empty(a)
+    b.recv(timeout=10)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 101")
+def test_an_unpickler_in_a_loop_takes_back_only_the_load_that_failed(cluster, a, b):
+    file = io.BytesIO()
+    pickler = pickle.Pickler(file)
+    for _ in range(3):
+        with a.put(VALUE) as handle:
+            pickler.dump(handle)
+    unpickler = pickle.Unpickler(io.BytesIO(file.getvalue()))
+    with pytest.raises(Stop):
+        for turn in range(3):
+            if turn == 2:
+                pause(cluster.nodes[1].pid)
+                threading.Timer(0.3, os.kill, (os.getpid(), signal.SIGUSR1)).start()
+            unpickler.load()
+    os.kill(cluster.nodes[1].pid, signal.SIGCONT)
+    b.close()
+    await_stats(a, values=1)
+
+
 LOADER = """
     import pickle, sys, moorings
     worker = moorings.connect(sys.argv[1])
@@ -295,6 +377,25 @@ def test_a_load_that_is_taken_back_does_not_open_what_another_has_spent(a, b, c)
     await_empty(a)
 
 
+@pytest.mark.parametrize("ended_by", ["an earlier load", "another load", "a cancel"])
+def test_a_load_that_is_taken_back_does_not_revive_an_addressed_ticket(a, b, ended_by):
+    def end_and_signal(_):
+        if ended_by == "another load":
+            b.loads(data).handle.drop()
+        elif ended_by == "a cancel":
+            a.cancel(data)
+        signal_now()
+
+    with a.put(VALUE) as handle:
+        data = a.dumps(Hook(handle), to=b)
+        if ended_by == "an earlier load":
+            b.loads(data).handle.drop()
+        Hook.actions.append(end_and_signal)
+        with pytest.raises(Stop):
+            b.loads(data)
+    await_empty(a)
+
+
 @pytest.mark.parametrize("how", ["times out", "is interrupted"])
 def test_a_send_of_thousands_of_handles_that_raises_has_sent_nothing(cluster, a, b, how):
     node = cluster.nodes[0]
@@ -312,6 +413,22 @@ def test_a_send_of_thousands_of_handles_that_raises_has_sent_nothing(cluster, a,
     assert (word, len(handles)) == ("whole", 5500)
     del handles
     await_empty(a)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 38")
+def test_a_long_send_that_raises_has_sent_nothing_though_another_call_came_behind_it(cluster, a, b):
+    def handler(*_):
+        os.kill(cluster.nodes[0].pid, signal.SIGCONT)
+        a.put(b"behind").drop()
+        raise Stop
+
+    signal.signal(signal.SIGUSR1, handler)
+    a.send(b, "before")
+    with a.put(VALUE) as handle, paused(cluster.nodes[0].pid), pytest.raises(Stop):
+        threading.Timer(1, os.kill, (os.getpid(), signal.SIGUSR1)).start()
+        a.send(b, [handle] * 5500)
+    a.send(b, "after")
+    assert [b.recv(timeout=10).body for _ in range(2)] == ["before", "after"]
 
 
 def test_a_call_that_is_given_up_as_it_borrows_another_workers_handle_leaks_nothing(cluster, a, b):
@@ -353,3 +470,27 @@ def test_a_threads_call_goes_on_while_another_thread_holds_the_gil(start, connec
         ctypes.PyDLL(None).read(receiver.stdout.fileno(), answer, 1)
         assert answer.raw == b"!"
         sent.result()
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=moorings.NotSaved, reason="bug 106")
+def test_a_put_that_waited_for_room_is_saved_though_another_thread_held_the_gil(start, connect):
+    """Another process makes the room, and the node gives the put 18 s from then."""
+    cluster = start(2, memory="32MiB", expel_after=2)
+    filler = """
+        import sys, time, moorings
+        handle = moorings.connect(sys.argv[1]).put(bytes(26 << 20))
+        print()
+        input()
+        time.sleep(1)
+    """
+    worker = connect(cluster.nodes[0])
+    with script(filler, cluster.nodes[0].address) as holder:
+        holder.stdout.readline()
+
+        def hold_the_gil():
+            print(file=holder.stdin, flush=True)
+            ctypes.PyDLL(None).sleep(28)
+
+        threading.Timer(1, hold_the_gil).start()
+        worker.put(bytes(8 << 20))

@@ -2,14 +2,28 @@
 
 import contextlib
 import io
+import json
+import os
 import pickle
+import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import moorings
+import moorings.aio
 from faults import Saved, keepers, pause, paused
-from support import MB, SETTLE_SECONDS, await_empty, await_stats, command, script
+from support import (
+    MB,
+    SETTLE_SECONDS,
+    await_empty,
+    await_stats,
+    command,
+    eventually,
+    is_gone,
+    script,
+)
 
 pytestmark = pytest.mark.slow
 
@@ -95,16 +109,44 @@ def test_a_maker_that_is_expelled_in_dumps_still_gets_a_ticket_that_was_made(sta
     await_empty(scene.reader)
 
 
-# Not strict, since on a slow machine the node may die before it has asked.
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 96")
-def test_an_open_ticket_is_ended_if_its_makers_node_dies_in_dumps(start, connect):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 96")
+@pytest.mark.parametrize("kind", ["addressed", "open"])
+def test_a_ticket_is_ended_if_its_makers_node_dies_in_dumps(start, connect, kind):
+    """The call is never resumed, so it does not hear that the ticket was made."""
     scene = Scene(start, connect)
-    with script(MAKER, scene.home.address, "") as maker:
-        scene.hand_to("maker")
-        with paused(scene.backup.pid):
-            begin_dumps(maker)
-            scene.home.kill()
-    await_empty(scene.reader)
+    maker, to = connect(scene.home), [scene.reader] if kind == "addressed" else None
+    scene.hand_to(maker.id)
+    maker.send(scene.reader, "so that the call has nobody to look up")
+    call = moorings.aio.Worker(maker)._dumps(maker.recv().body, to, False, None, None)
+    with paused(scene.backup.pid):
+        call.resume()
+    eventually(lambda: json.loads(command("ls", "--json", node=scene.owner).stdout)["tickets"])
+    time.sleep(SETTLE_SECONDS)
+    scene.home.kill()
+    with contextlib.closing(call):
+        await_empty(scene.reader)
+
+
+@pytest.mark.parametrize("kind", ["addressed", "open"])
+def test_a_worker_that_is_closed_in_dumps_leaves_no_ticket_but_those_it_gave(a, kind):
+    """The node must answer in the instant before it reads of the closing, so there are many tries."""
+
+    def make_tickets(maker, handle, tickets):
+        with contextlib.suppress(moorings.Refused, moorings.HandleDropped):
+            while True:
+                tickets.append(maker.dumps(handle, to=a if kind == "addressed" else None))
+
+    with a.put(bytes(MB)) as handle, ThreadPoolExecutor(1) as pool:
+        for turn in range(100):
+            maker, tickets = moorings.connect(a.address), []
+            a.send(maker, handle)
+            making = pool.submit(make_tickets, maker, maker.recv().body, tickets)
+            time.sleep(turn * 30e-6)
+            maker.close()
+            making.result()
+            for ticket in tickets:
+                a.cancel(ticket)
+    await_empty(a)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 97")
@@ -114,6 +156,12 @@ def test_a_plain_pickle_that_fails_keeps_nothing(a):
     await_empty(a)
 
 
+def kill_and_wait(pid):
+    if not is_gone(pid):
+        os.kill(pid, signal.SIGKILL)
+        time.sleep(2)
+
+
 class Killer:
     """As it is unpickled, it kills a process and waits for that to be noticed."""
 
@@ -121,7 +169,7 @@ class Killer:
         self.pid = pid
 
     def __reduce__(self):
-        return exec, (f"import os, time; os.kill({self.pid}, 9); time.sleep(2)",)
+        return kill_and_wait, (self.pid,)
 
 
 @pytest.mark.xfail(strict=True, raises=moorings.HandleExpired, reason="bug 35")
@@ -135,6 +183,23 @@ def test_an_open_ticket_outlasts_a_node_that_dies_in_its_load(start, connect):
     with contextlib.suppress(AssertionError):
         await_empty(scene.reader)
     scene.reader.loads(ticket)
+
+
+class Pauser(Killer):
+    """As it is unpickled, it pauses a process."""
+
+    def __reduce__(self):
+        return pause, (self.pid,)
+
+
+def test_a_load_that_returned_has_spent_its_ticket_though_its_node_never_said_so(start, connect):
+    """To every other host, this is the same as the test above."""
+    scene = Scene(start, connect)
+    with scene.saved.handle as handle:
+        ticket = scene.writer.dumps([handle, Pauser(scene.home.pid)])
+    connect(scene.home).loads(ticket)
+    scene.home.kill()
+    await_empty(scene.reader)
 
 
 class Unloadable:

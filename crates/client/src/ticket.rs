@@ -155,11 +155,7 @@ impl Worker {
             handles: held.collect::<Result<_>>()?,
         };
         if !handles.is_empty() {
-            let (required, ttl) = (handles.len(), terms.ttl);
-            session
-                .start(|| Ok(Call::MakeTicket { ticket: ticket.clone(), required, ttl }))?
-                .or_undo(Undo::Cancel(ticket.clone()))
-                .finish("a ticket to be saved", wait)?;
+            session.make_ticket(&ticket, handles.len(), terms.ttl, wait)?;
         }
         let (cluster, outer, ttl) = (self.cluster(), handles.len(), terms.ttl);
         let labels = &[nests.graph, labels_of(&handles)].concat();

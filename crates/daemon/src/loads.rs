@@ -45,7 +45,7 @@ impl Loads {
     pub fn settle(&mut self, key @ (worker, call): CallKey, is_kept: bool, node: &mut Node) {
         let Some(Load { ticket, ttl, is_answered: true }) = self.0.remove(&key) else { return };
         match is_kept {
-            true => node.confirm_load(&ticket),
+            true => node.confirm_load(worker, &ticket),
             false => _ = node.unload(worker, call, ticket.clone(), ttl),
         }
         ticket.handles.into_iter().for_each(|handle| _ = node.drop_handle(worker, handle));

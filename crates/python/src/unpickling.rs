@@ -18,7 +18,7 @@ use pyo3::{
 
 use crate::{
     body,
-    errors::{HandleExpired, blocking, is_from_signal, raise},
+    errors::{HandleExpired, Timeout, Unavailable, blocking, is_from_signal, raise},
     exit, lock,
     worker::Worker,
 };
@@ -100,11 +100,14 @@ impl Unpickling {
 }
 
 impl Drop for Unpickling {
-    /// If a signal has stopped `pickle.loads` in some other object, its exception is on its way now.
+    /// If a signal or a wait has stopped `pickle.loads` in some other object, its exception is on its
+    /// way now, and the program may try again.
     fn drop(&mut self) {
         let is_interrupted = Python::try_attach(|py| {
             let error = PyErr::take(py)?;
-            let is_interrupted = is_from_signal(py, &error);
+            let is_interrupted = error.is_instance_of::<Unavailable>(py)
+                || error.is_instance_of::<Timeout>(py)
+                || is_from_signal(py, &error);
             error.restore(py);
             Some(is_interrupted)
         });

@@ -10,7 +10,7 @@ use std::{
 
 use moorings_protocol::{
     CallId, Change, Event, Handle, Health, Message, Misuse, Node, NodeId, Purpose, Ticket,
-    TicketId, Time, ValueId, View, WorkerId,
+    TicketId, TicketKind, Time, ValueId, View, WorkerId,
 };
 
 use crate::{fingerprint, shared::Shared};
@@ -256,7 +256,13 @@ fn work(
         Op::MakeTicket(ticket, ttl) => {
             node.make_ticket(worker, call, whole(&ticket), ticket.handles.len(), ttl)?;
         }
-        Op::Load(ticket) => node.load(worker, call, whole(&ticket), ticket.handles.len())?,
+        Op::Load(ticket) => {
+            node.load(worker, call, whole(&ticket), ticket.handles.len())?;
+            // A load that finds the worker's share has ended already.
+            if matches!(ticket.kind, TicketKind::Addressed(_)) {
+                node.confirm_load(worker, &whole(&ticket));
+            }
+        }
         Op::Cancel(ticket) => node.cancel(worker, call, whole(&ticket))?,
         Op::Abandon(call) => node.abandon(worker, call),
         Op::Exit => node.remove_worker(worker),

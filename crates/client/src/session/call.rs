@@ -5,7 +5,7 @@ use std::{mem, sync::atomic::Ordering::Relaxed, time::Duration};
 use moorings_ipc::{Call, Outcome, Request};
 use moorings_types::{self as protocol, CallId, Ticket};
 
-use super::{Session, Step, spin::spin_until};
+use super::{End, Session, Step, spin::spin_until};
 use crate::{Error, ErrorKind, Result, Wait, wait::GRACE};
 
 /// What to do, beyond dropping what the answer itself brings, if a call succeeds too late.
@@ -60,6 +60,25 @@ impl Session {
 
     pub fn call(&self, call: Call, what: &str, wait: Wait) -> Result<Outcome> {
         self.start(|| Ok(call))?.finish(what, wait)
+    }
+
+    /// If this fails, the ticket is withdrawn, even if that is because the worker was closed.
+    pub fn make_ticket(
+        &self,
+        ticket: &Ticket,
+        required: usize,
+        ttl: Option<Duration>,
+        wait: Wait,
+    ) -> Result<()> {
+        self.request(|outbox| Ok(outbox.unfinished_tickets.insert(ticket.id, ticket.clone())))?;
+        let making = self.start(|| Ok(Call::MakeTicket { ticket: ticket.clone(), required, ttl }));
+        let made = making.and_then(|making| {
+            making.or_undo(Undo::Cancel(ticket.clone())).finish("a ticket to be saved", wait)
+        });
+        match self.request(|outbox| Ok(outbox.unfinished_tickets.remove(&ticket.id))) {
+            Err(closed) if self.ended() == Some(End::Closed) => Err(closed),
+            _ => made.map(drop),
+        }
     }
 
     /// Cancels a ticket that no program was given, without waiting.

@@ -212,6 +212,10 @@ impl Session {
         let told = self.request(|outbox| {
             self.leaving.store(will_wait, SeqCst);
             self.finish(End::Closed);
+            for ticket in mem::take(&mut outbox.unfinished_tickets).into_values() {
+                // One that is too long to cancel was too long to make.
+                let _ = outbox.push(&Request::Call(self.new_call_id(), Call::Cancel(ticket)), true);
+            }
             outbox.push(&Request::Call(call, Call::Leave), true)
         });
         told.ok().map(|()| call)

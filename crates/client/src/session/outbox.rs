@@ -2,7 +2,7 @@
 
 use moorings_ipc::{MAX_FRAME, Request, frame};
 use moorings_shm::{Outlet, RING_BYTES};
-use moorings_types::{Handle, WorkerId};
+use moorings_types::{Handle, Ticket, TicketId, WorkerId};
 use rustc_hash::FxHashMap;
 
 use super::pins::LARGE_BYTES;
@@ -28,6 +28,8 @@ pub(crate) struct Outbox {
     /// Reused by each send, so that it allocates nothing.
     pub spare_body: Vec<u8>,
     pub nests: Nests,
+    /// Those that are being made, and that the worker cancels if it leaves meanwhile.
+    pub unfinished_tickets: FxHashMap<TicketId, Ticket>,
 }
 
 impl Outbox {
@@ -42,6 +44,7 @@ impl Outbox {
             unflushed: FxHashMap::default(),
             spare_body: Vec::new(),
             nests: Nests::default(),
+            unfinished_tickets: FxHashMap::default(),
         }
     }
 

@@ -65,7 +65,8 @@ impl Node {
     }
 
     /// Ends once the worker holds one of each of the ticket's handles. A value that is lost fails
-    /// the load only if it is among the first `required`, and this host can't fetch it.
+    /// the load only if it is among the first `required`, and this host can't fetch it. An addressee
+    /// keeps its share of the ticket until the load [is confirmed](Self::confirm_load).
     pub fn load(
         &mut self,
         worker: WorkerId,
@@ -83,9 +84,6 @@ impl Node {
                 .handles
                 .iter()
                 .for_each(|handle| self.acquire(*handle, holder, HoldKind::Handle));
-            if ticket.kind != TicketKind::Reusable {
-                self.held_tickets.end(&mut self.cx, worker.index, ticket.id);
-            }
             self.cx.finish(key, Ok(Outcome::Nothing));
         } else if ticket.handles.iter().any(lacks_bytes) {
             self.cx.finish(key, Err(Reason::Expired));
@@ -99,8 +97,8 @@ impl Node {
     }
 
     /// Takes back a load that has ended well, but that no program has had the good of. The worker
-    /// must still hold the ticket's handles. An addressed ticket's `ttl` starts afresh, and the load of
-    /// an open one ends again, as abandoned.
+    /// must still hold the ticket's handles. An addressed ticket's `ttl` starts afresh, unless it has
+    /// ended meanwhile. The load of an open one ends again, as abandoned.
     pub fn unload(
         &mut self,
         worker: WorkerId,
@@ -109,9 +107,10 @@ impl Node {
         ttl: Option<Duration>,
     ) -> Result<(), Misuse> {
         let key = self.check_call(worker, call, &ticket.handles)?;
+        let is_held = self.held_tickets.holds(worker.index, ticket.id, &ticket.handles);
         match ticket.kind {
-            TicketKind::Addressed(_) => self.hold_ticket(worker, ticket, ttl),
-            TicketKind::Reusable => {}
+            TicketKind::Addressed(_) if is_held => self.hold_ticket(worker, ticket, ttl),
+            TicketKind::Addressed(_) | TicketKind::Reusable => {}
             TicketKind::Open => {
                 self.ticket_calls.begin(&mut self.cx, key, Goal::Reopen, ticket, Vec::new())
             }
@@ -122,11 +121,15 @@ impl Node {
 
     /// A load that has ended well will not be taken back. Without this, an open ticket's keepers would
     /// remember it for as long as its values live.
-    pub fn confirm_load(&mut self, ticket: &Ticket) {
-        if ticket.kind == TicketKind::Open {
-            self.ticket_calls.end_spent(&mut self.cx, ticket);
-            self.route_signals();
+    pub fn confirm_load(&mut self, worker: WorkerId, ticket: &Ticket) {
+        match ticket.kind {
+            TicketKind::Addressed(_) => {
+                self.held_tickets.end(&mut self.cx, worker.index, ticket.id)
+            }
+            TicketKind::Reusable => {}
+            TicketKind::Open => self.ticket_calls.end_spent(&mut self.cx, ticket),
         }
+        self.route_signals();
     }
 
     /// Ends once the ticket holds nothing.

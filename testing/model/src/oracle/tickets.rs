@@ -22,6 +22,8 @@ pub(crate) struct TicketFacts {
     /// Those that have begun to load it, and to cancel it, less those that were told to try again.
     loaders: Vec<WorkerId>,
     cancellers: Vec<WorkerId>,
+    /// Those whose loads of an open ticket have had no answer.
+    unanswered: Vec<WorkerId>,
 }
 
 impl Oracle {
@@ -49,10 +51,17 @@ impl Oracle {
                     has_been_down: false,
                     loaders: Vec::new(),
                     cancellers: Vec::new(),
+                    unanswered: Vec::new(),
                 };
                 self.tickets.insert(ticket.id, facts);
             }
-            Op::Load(ticket) => insert_sorted(&mut self.ticket(ticket.id).loaders, worker),
+            Op::Load(ticket) => {
+                let facts = self.ticket(ticket.id);
+                insert_sorted(&mut facts.loaders, worker);
+                if ticket.kind == TicketKind::Open {
+                    insert_sorted(&mut facts.unanswered, worker);
+                }
+            }
             Op::Cancel(ticket) => {
                 let facts = self.ticket(ticket.id);
                 insert_sorted(&mut facts.cancellers, worker);
@@ -83,6 +92,9 @@ impl Cluster {
         let is_listed = ticket.handles.iter().all(|handle| !handle.carried);
         self.oracle.edit(|oracle| {
             let facts = oracle.ticket(ticket.id);
+            if matches!(op, Op::Load(_)) && ticket.kind == TicketKind::Open {
+                remove_one(&mut facts.unanswered, &worker);
+            }
             match (op, failure) {
                 (Op::MakeTicket(..), _) => facts.is_made = failure.is_none(),
                 (_, None | Some(Reason::Expired | Reason::ValueLost)) => {
@@ -139,7 +151,7 @@ impl Cluster {
 
     pub(super) fn is_being_reopened(&self, facts: &TicketFacts) -> bool {
         let has_exited = |worker: &WorkerId| self.is_member(worker.node) && !self.is_live(*worker);
-        facts.ticket.kind == TicketKind::Open && facts.loaders.iter().any(has_exited)
+        facts.unanswered.iter().any(has_exited)
     }
 
     /// Whether the ticket may rightly still hold its handles, once the cluster is at rest.

@@ -410,7 +410,14 @@ impl Trial {
         let ticket = self.oracle.tickets[index].ticket.clone();
         let call = self.begin(actor, Goal::Load(index), ticket.handles.clone());
         let required = self.oracle.tickets[index].outer;
-        self.call(actor, |node| node.load(id, call, ticket, required))
+        self.call(actor, |node| {
+            node.load(id, call, ticket.clone(), required)?;
+            // A load that finds the worker's share has ended already.
+            if matches!(ticket.kind, TicketKind::Addressed(_)) {
+                node.confirm_load(id, &ticket);
+            }
+            Ok(())
+        })
     }
 
     /// Mostly one that is unspent, and otherwise a recent one.

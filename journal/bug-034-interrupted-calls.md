@@ -12,11 +12,14 @@ A handler's exception is known by a frame in its traceback that was given the fr
 
 **Test.** `tests/test_interruptions.py`: the tests of `recv`, `recv_many`, loads, `dumps` and `connect`.
 
-**What remains.** A signal after the last look is raised in the caller's code, as with any function. For `pickle.loads` that look is at the last handle, unless later objects run Python. A handler that is written in C and raises an ordinary `Exception` in the middle of unpickling still counts as `BadMessage`. What a body's own code has done by then, such as loading a ticket of its own, is not undone.
+**What remains.** A signal after the last look is raised in the caller's code, as with any function. For `pickle.loads` that look is at the last handle, unless later objects run Python. A handler that is written in C and raises an ordinary `Exception` in the middle of unpickling still counts as `BadMessage`. What the code of a plain pickle or of a fetched value has done by then, such as loading a ticket of its own, is not undone.
 
-**Still open.** Two interruptions still spend a ticket, so that a retry finds its values freed. One stops an `Unpickler` that the program keeps in a variable, as `dill` and the unpickler written in Python do, in some other object than a handle. Nothing then tells
-the handles that the load has failed. The other stops a message whose own code has loaded a ticket. `test_a_kept_unpickler_that_is_interrupted_in_another_object_has_spent_nothing` and
-`test_an_interrupted_message_that_loads_a_ticket_of_its_own_can_be_received_again` are expected to fail. No fix of the second has been tried; the message could keep such loads unsettled until it is given to the program.
+**Still open.** An interruption still spends tickets if it stops an `Unpickler` that the program keeps in a variable, as `dill` and the unpickler written in Python do, in some other object than a handle. Nothing then tells
+the handles that the load has failed, and a retry finds their values freed. `test_a_kept_unpickler_that_is_interrupted_in_another_object_has_spent_nothing` is expected to fail.
 
-**Attacked.** A second reader sent signals at random instants into 1,500 loads of open tickets and 1,500 of addressed ones, mixed with `timeout=0`, and none was lost or left. That reader found the two cases above, and a third, which is mended: a `pickle.loads` spent its tickets
+**Attacked.** A second reader sent signals at random instants into 1,500 loads of open tickets and 1,500 of addressed ones, mixed with `timeout=0`, and none was lost or left. That reader found the case above, and mended two more. A `pickle.loads` spent its tickets
 if an object's own code raised `Unavailable` or `Timeout`, as a fetch in `__setstate__` may. Such a load is now taken back. `test_a_pickle_whose_own_code_waited_in_vain_can_be_loaded_again` failed before.
+And a message that was put back was lost if its own code had loaded a ticket. Loads that the code of a message or a ticket makes now become final only with that.
+`test_an_interrupted_body_that_loads_a_ticket_of_its_own_can_be_opened_again` failed before.
+
+**Checks replaced.** `test_a_load_that_is_taken_back_does_not_open_what_another_has_spent` now makes its other load on another thread, as one that the body itself makes is taken back with it. It demands the same.

@@ -283,19 +283,28 @@ class Redeemer:
         self.ticket = ticket
 
     def __setstate__(self, state):
-        moorings.current_worker().loads(state["ticket"]).drop()
+        ticket = state["ticket"]
+        loads = moorings.current_worker().loads if ticket.startswith(b"moor") else pickle.loads
+        with loads(ticket) as handle:
+            self.value = bytes(handle.fetch())
 
 
-@pytest.mark.xfail(strict=True, raises=moorings.BadMessage, reason="bug 34")
-def test_an_interrupted_message_that_loads_a_ticket_of_its_own_can_be_received_again(a, b):
+@pytest.mark.parametrize("inner", ["open", "addressed", "pickle"])
+@pytest.mark.parametrize("outer", ["message", "ticket"])
+def test_an_interrupted_body_that_loads_a_ticket_of_its_own_can_be_opened_again(a, b, outer, inner):
     with a.put(VALUE) as handle:
-        a.send(b, [Redeemer(a.dumps(handle)), Hook()])
+        body = [Redeemer(ways(a, b)[inner][0](handle)), Hook()]
+    data = a.send(b, body) if outer == "message" else a.dumps(body)
+
+    def open_it():
+        return b.recv(timeout=10).body if outer == "message" else b.loads(data)
+
     Hook.actions.append(signal_now)
     with pytest.raises(Stop):
-        b.recv(timeout=10)
-    with contextlib.suppress(AssertionError):
-        await_empty(a)
-    b.recv(timeout=10)
+        open_it()
+    time.sleep(SETTLE_SECONDS)
+    assert open_it()[0].value == VALUE
+    await_empty(a)
 
 
 @pytest.mark.slow
@@ -363,12 +372,18 @@ def test_an_open_ticket_outlasts_a_loader_that_is_killed(cluster, a, b, kind, wh
     await_empty(a)
 
 
+def load_on_another_thread(worker, data):
+    """A load by the code of a body would be taken back with that body."""
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(worker.loads, data).result().handle.drop()
+
+
 def test_a_load_that_is_taken_back_does_not_open_what_another_has_spent(a, b, c):
     with a.put(VALUE) as handle:
         data = a.dumps(Hook(handle))
 
     def load_elsewhere_and_signal(_):
-        c.loads(data).handle.drop()
+        load_on_another_thread(c, data)
         signal_now()
 
     Hook.actions.append(load_elsewhere_and_signal)
@@ -381,7 +396,7 @@ def test_a_load_that_is_taken_back_does_not_open_what_another_has_spent(a, b, c)
 def test_a_load_that_is_taken_back_does_not_revive_an_addressed_ticket(a, b, ended_by):
     def end_and_signal(_):
         if ended_by == "another load":
-            b.loads(data).handle.drop()
+            load_on_another_thread(b, data)
         elif ended_by == "a cancel":
             a.cancel(data)
         signal_now()

@@ -129,7 +129,7 @@ def test_a_ticket_is_ended_if_its_makers_node_dies_in_dumps(start, connect, kind
 
 @pytest.mark.parametrize("kind", ["addressed", "open"])
 def test_a_worker_that_is_closed_in_dumps_leaves_no_ticket_but_those_it_gave(a, kind):
-    """The node must answer in the instant before it reads of the closing, so there are many tries."""
+    """The node must answer just before it reads of the closing, so there are many tries."""
 
     def make_tickets(maker, handle, tickets):
         with contextlib.suppress(moorings.Refused, moorings.HandleDropped):

@@ -2,9 +2,9 @@
 //!
 //! The first byte says whether the rest is [`plain`] or a pickle.
 
-use std::sync::Mutex;
+use std::{cell::RefCell, sync::Mutex};
 
-use moorings_client::{self as client, plain::MARK as PLAIN};
+use moorings_client::{self as client, Receipt, plain::MARK as PLAIN};
 use pyo3::{exceptions::PyException, prelude::*, types::PyBytes};
 use smallvec::SmallVec;
 
@@ -87,12 +87,46 @@ pub fn open_ticket<'py>(
     py: Python<'py>,
     payload: &[u8],
     handles: Vec<client::Handle>,
-    receipt: client::Receipt,
+    receipt: Receipt,
 ) -> PyResult<Bound<'py, PyAny>> {
-    let object = decode(py, payload, &into_python(py, handles)?)?;
+    let (object, inner) = decode_undoably(py, payload, &into_python(py, handles)?);
+    let object = object?;
     py.check_signals()?;
-    receipt.keep().map_err(raise)?;
+    keep(receipt).map_err(raise)?;
+    keep_all(inner);
     Ok(object)
+}
+
+thread_local! {
+    /// The loads that have been made by the code of the body that this thread is decoding.
+    static INNER_LOADS: RefCell<Option<Vec<Receipt>>> = const { RefCell::new(None) };
+}
+
+/// Like [`decode`], but tickets that the body's own code loads are not final until they are kept.
+pub fn decode_undoably<'py>(
+    py: Python<'py>,
+    bytes: &[u8],
+    handles: &[Bound<'py, Handle>],
+) -> (PyResult<Bound<'py, PyAny>>, Vec<Receipt>) {
+    if !runs_python(bytes) {
+        return (decode(py, bytes, handles), Vec::new());
+    }
+    let outer = INNER_LOADS.replace(Some(Vec::new()));
+    let body = decode(py, bytes, handles);
+    (body, INNER_LOADS.replace(outer).unwrap_or_default())
+}
+
+/// Makes a load final, or leaves that to the body whose code made it.
+fn keep(receipt: Receipt) -> client::Result<()> {
+    INNER_LOADS.with_borrow_mut(|inner| match inner {
+        Some(inner) => receipt.check().map(|()| inner.push(receipt)),
+        None => receipt.keep(),
+    })
+}
+
+/// The load of a worker that has ended is taken back in any case.
+pub fn keep_all(receipts: impl IntoIterator<Item = Receipt>) {
+    receipts.into_iter().for_each(|receipt| _ = keep(receipt));
 }
 
 fn unpickling_failed(py: Python, cause: PyErr) -> PyErr {

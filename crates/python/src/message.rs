@@ -2,7 +2,7 @@
 
 use std::mem::take;
 
-use moorings_client::{self as client, Select, Tag, WorkerId};
+use moorings_client::{self as client, Receipt, Select, Tag, WorkerId};
 use pyo3::{
     IntoPyObjectExt, PyTraverseError, PyVisit,
     exceptions::{PyOverflowError, PyTypeError},
@@ -77,6 +77,8 @@ struct Opening<'a, 'py> {
     /// It keeps its handles if decoding runs the program's own code, which is given copies.
     message: client::Message,
     given: body::Handles<'py>,
+    /// Of the tickets that the program's own code has loaded. It will need them again if this is put back.
+    loads: Vec<Receipt>,
 }
 
 /// With its body.
@@ -92,7 +94,13 @@ impl<'a, 'py> Opening<'a, 'py> {
             true => duplicates(&message.handles).map_err(raise)?,
             false => take(&mut message.handles),
         };
-        Ok(Self { receiver, message, given: body::into_python(py, given)? })
+        Ok(Self { receiver, message, given: body::into_python(py, given)?, loads: Vec::new() })
+    }
+
+    fn decode(&mut self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        let body;
+        (body, self.loads) = body::decode_undoably(py, &self.message.body, &self.given);
+        body
     }
 
     fn begin(
@@ -100,10 +108,13 @@ impl<'a, 'py> Opening<'a, 'py> {
         receiver: &'a client::Worker,
         message: client::Message,
     ) -> PyResult<Opened<'a, 'py>> {
-        let opening = Self::new(py, receiver, message)?;
-        match body::decode(py, &opening.message.body, &opening.given) {
+        let mut opening = Self::new(py, receiver, message)?;
+        match opening.decode(py) {
             Ok(body) => Ok((opening, body)),
-            Err(error) if error.is_instance_of::<BadMessage>(py) => Err(error),
+            Err(error) if error.is_instance_of::<BadMessage>(py) => {
+                body::keep_all(opening.loads);
+                Err(error)
+            }
             Err(interruption) => Err(opening.put_back_after(interruption)),
         }
     }
@@ -116,8 +127,8 @@ impl<'a, 'py> Opening<'a, 'py> {
     ) -> PyResult<Option<Opened<'a, 'py>>> {
         let Some(message) = receiver.try_recv_more(select) else { return Ok(None) };
         // Only the worker's end makes this fail, and the next call says so.
-        let Ok(opening) = Self::new(py, receiver, message) else { return Ok(None) };
-        match body::decode(py, &opening.message.body, &opening.given) {
+        let Ok(mut opening) = Self::new(py, receiver, message) else { return Ok(None) };
+        match opening.decode(py) {
             Ok(body) => Ok(Some((opening, body))),
             Err(error) => match opening.put_back_after(error) {
                 error if error.is_instance_of::<BadMessage>(py) => Ok(None),
@@ -127,6 +138,7 @@ impl<'a, 'py> Opening<'a, 'py> {
     }
 
     fn finish(self, body: Bound<PyAny>) -> Message {
+        body::keep_all(self.loads);
         let client::Message { sender, tag, .. } = self.message;
         Message { receiver: self.receiver.clone(), sender, tag, body: body.unbind() }
     }

@@ -111,7 +111,10 @@ impl Drop for Unpickling {
             error.restore(py);
             Some(is_interrupted)
         });
-        settle(|loads| loads.unpickling == self.0, is_interrupted != Some(Some(true)));
+        let receipts = take(|loads| loads.unpickling == self.0);
+        if is_interrupted != Some(Some(true)) {
+            body::keep_all(receipts);
+        }
     }
 }
 
@@ -133,8 +136,12 @@ pub fn keep_all() {
 }
 
 fn settle(test: impl Fn(&Loads) -> bool, is_kept: bool) {
-    let settled: Vec<_> = lock(&UNSETTLED).extract_if(.., |loads| test(loads)).collect();
+    let receipts = take(test);
     if is_kept {
-        settled.into_iter().flat_map(|loads| loads.receipts).for_each(|receipt| _ = receipt.keep());
+        receipts.into_iter().for_each(|receipt| _ = receipt.keep());
     }
+}
+
+fn take(test: impl Fn(&Loads) -> bool) -> Vec<Receipt> {
+    lock(&UNSETTLED).extract_if(.., |loads| test(loads)).flat_map(|loads| loads.receipts).collect()
 }

@@ -33,3 +33,4 @@ says. With that error allowed too, none of its three cases loses a value.
 Each replaced check was read beside the old one, and is as strict. The two new allowances are the fix's own cost. A call may wait only if its ticket's group has an expelled keeper, and no staying member
 could replace it: in the simulator, none with room. A load that is being taken back may hold only its own ticket's values, and only then or while their group is down.
 The audit now lets two deaths explain `ValueLost` from a name only once they have been made known. It still can't tell whether those two hosts kept the name.
+Under recorded load, with two hosts, with three full ones and with deaths in turn, two runs of each lost no saved value.

@@ -16,3 +16,5 @@ of the other rack was tried again a minute after it had been full. Just that is 
 **Attacked.** A second reader joined one 12 MB host, as a new rack, to three that kept 40 MB each, for 75 s of puts and ticket calls. No call failed or took a second, the small host was tried once a minute,
 and it still took a put of its own. The allowance for a late try is needed, since nobody is told when room comes free. But it would have passed an owner that tried without end,
 so the simulator now also demands 55 s between a group's late tries of one member.
+The fix had brought a fault of its own. An empty group fits even on a full host, so each that a put had opened in its own rack, for want of room elsewhere, moved there in the end. After twelve, the node
+could open no more, and its puts had no backup with room. An empty group now stays once its owner has six that span racks: `not_every_empty_group_moves_to_another_rack` failed before.

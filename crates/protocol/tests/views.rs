@@ -106,6 +106,20 @@ fn backups_go_back_to_another_rack_once_it_has_returned() {
     assert!(!view.groups.values().any(|group| shares_a_rack(&view, group)));
 }
 
+/// A put opens such a group when the other rack is full, and its node may have only twelve.
+#[test]
+fn not_every_empty_group_moves_to_another_rack() {
+    let mut view = cluster(3, 2);
+    let in_one_rack = vec![NodeId(1), NodeId(3)];
+    assert!(!view.spans_racks(&in_one_rack));
+    let has_one =
+        |view: &View| view.open_groups_of(NodeId(1)).any(|(_, group)| shares_a_rack(view, group));
+    while view.open_groups_of(NodeId(1)).count() < 12 {
+        view = repaired(view.after([Change::Open(in_one_rack.clone())]));
+    }
+    assert!(has_one(&view));
+}
+
 #[test]
 fn backups_are_spread_evenly_when_nodes_join_one_by_one() {
     for racks in [0, 4] {

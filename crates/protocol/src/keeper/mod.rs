@@ -186,6 +186,7 @@ impl Keeper {
                 let age = |until: &Time| FULL_FOR.saturating_sub(until.saturating_sub(cx.now()));
                 let situation = Situation {
                     is_empty: replica.values.is_empty(),
+                    has_saved_values: replica.values.len() > owner.unsaved_puts(),
                     is_newcomer_ready: owner.is_newcomer_ready(),
                     has_unreadable_values: owner.inquiries.len() > 0,
                     full: full.map(|(node, until)| (*node, age(until))).collect(),

@@ -190,6 +190,10 @@ impl Owner {
         self.puts.contains_key(&value)
     }
 
+    pub fn unsaved_puts(&self) -> usize {
+        self.puts.len()
+    }
+
     /// Who has yet to confirm this put.
     pub fn awaited_for(&self, value: ValueId) -> &[NodeId] {
         self.puts.get(&value).map_or(&[], Vec::as_slice)

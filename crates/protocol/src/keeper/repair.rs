@@ -10,7 +10,11 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use crate::{Flaw, Group, Health, NodeId, Step, context::Context, placement::Placement};
+use crate::{
+    Flaw, Group, Health, NodeId, Step,
+    context::Context,
+    placement::{MOST_GROUPS_PER_NODE, Placement},
+};
 
 /// While every member is full, each is tried again this often. A try costs a view and some copying.
 const TRY_FULL_EVERY: Duration = Duration::from_secs(10);
@@ -19,6 +23,7 @@ const TRY_FULL_EVERY: Duration = Duration::from_secs(10);
 #[derive(Clone, Debug, Default)]
 pub(super) struct Situation {
     pub is_empty: bool,
+    pub has_saved_values: bool,
     pub is_newcomer_ready: bool,
     /// It can't read some value, so any other keeper may have the only good copy.
     pub has_unreadable_values: bool,
@@ -102,7 +107,11 @@ impl<'a> Repair<'a> {
     fn step_to_span_racks(&mut self, group: &Group, situation: &Situation) -> Option<Step> {
         let (view, me) = (self.cx.view(), self.cx.me());
         let backup = group.keepers.iter().copied().rfind(|keeper| *keeper != me);
-        if backup.is_none() || view.spans_racks(&group.keepers) {
+        // An empty group fits anywhere. But puts need some to stay, for when the other racks are full.
+        let spanning = view.open_groups_of(me).filter(|(_, open)| view.spans_racks(&open.keepers));
+        let is_in_reserve =
+            || !situation.has_saved_values && spanning.count() >= MOST_GROUPS_PER_NODE / 2;
+        if backup.is_none() || view.spans_racks(&group.keepers) || is_in_reserve() {
             return group.newcomer.map(|_| Step::Recruit(None));
         }
         let is_elsewhere = |node: &NodeId| view.racks_differ(me, *node) && self.is_fit(*node);

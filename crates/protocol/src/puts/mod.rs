@@ -22,7 +22,7 @@ pub use self::backups::LONG_PUT_BYTES;
 use self::{
     aims::Aims,
     backups::{Backups, patience},
-    sizes::{Sizes, are_twins},
+    sizes::{Sizes, are_twins, most_twins},
 };
 use crate::{
     Change, Event, Group, GroupId, Handle, Health, Holder, NodeId, Outcome, Reason, Time, ValueId,
@@ -274,9 +274,11 @@ impl Puts {
             can_save(cx, group) && !group.named().any(|node| health.unheard.contains(&node))
         };
         let open = ordinary.clone().count();
-        let answering: BTreeSet<_> = ordinary.filter(answers).map(|group| &group.keepers).collect();
+        let answering: Vec<_> = ordinary.filter(answers).map(|group| &group.keepers).collect();
+        let has_enough = BTreeSet::from_iter(&answering).len() >= MOST_GROUPS_PER_NODE
+            || answering.len() >= MOST_GROUPS_PER_NODE + most_twins(cx);
         let is_stuck = self.puts.values().any(|put| put.hedge_at.is_none());
-        let needs_one_more = is_stuck && answering.len() < MOST_GROUPS_PER_NODE;
+        let needs_one_more = is_stuck && !has_enough;
         let most = GROUPS_PER_NODE.max(open + usize::from(needs_one_more));
         if open >= most || health.is_isolated {
             return Vec::new();

@@ -52,7 +52,7 @@ impl Sizes {
         for (id, group) in view.open_groups_of(cx.me()) {
             twins.entry(&group.keepers).or_default().push((group, self.of(id)));
         }
-        let allowed = (most_groups(cx) + twins.len()).saturating_sub(self.0.len());
+        let allowed = (most_twins(cx) + twins.len()).saturating_sub(self.0.len());
         // A put takes an aimed group only if there is no other.
         let next = twins.values().filter_map(|t| t.iter().min_by_key(|(g, n)| (g.aim, *n)));
         let is_fit = |node| view.is_staying(node) && !health.unheard.contains(&node);
@@ -67,6 +67,10 @@ impl Sizes {
     fn of(&self, group: GroupId) -> u64 {
         self.0.get(&group).copied().unwrap_or(0)
     }
+}
+
+pub(super) fn most_twins(cx: &Context) -> usize {
+    limit(cx).map_or(0, |_| most_groups(cx))
 }
 
 /// Whether a put that waits in one would wait in the other too.

@@ -25,4 +25,4 @@ A stall of one node now spreads to all. There is a new kind of connection, a new
 **Checks replaced.** None, but `start_and_pause` in `hosts/replacements.rs` now serves reads until the host asks to join, which takes two.
 
 **Attacked.** A second reader restarted a node on an old registry while all the others were paused. It joined at once, and that is mended as above. Sixty nodes on an etcd of three were started at once,
-and restarted whole three times, with no false stall. The change to `start_and_pause` was only read.
+and restarted whole three times, with no false stall, though on four cores their links timed out so often that `status` did too. Twenty were also restarted while each member of etcd was paused in turn. The change to `start_and_pause` was only read.

@@ -17,3 +17,5 @@ expulsion, but that comes late. It did before this fix too, if the registry was 
 `a_stranded_member_that_then_loses_the_registry_is_expelled_on_time`, in `crates/protocol/tests/hosts/membership.rs`, is expected to fail.
 
 **Attacked.** A second reader ran the `stranded` episode of `moorings check`, and fresh seeds with `--steady`. No handle worked after an expulsion. The oracle is stricter than it was.
+It is too strict in seed 4102 of `--steady --ambush --plots --losses --actions 1000`, which still fails. Two members of three had not heard the third for 30 s, and their revocation landed 47 ms after a fourth had joined.
+The oracle counts the majority in the later view. The host was rightly expelled, so no promise is broken.

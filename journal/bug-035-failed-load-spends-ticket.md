@@ -18,8 +18,8 @@ Its `ticket_end` let an open ticket hold for as long as a worker lived that had 
 The unit test of `ticket_calls.rs` expects `Spend` in the second round, in place of `End`.
 
 **Still open.** If the loader's own node dies or is expelled after `Spend` and before the load is settled or taken back, the ticket stays spent. No other host can tell that from a load that returned, whose values must be freed. `test_an_open_ticket_outlasts_a_node_that_dies_in_its_load` is expected to fail.
-The audit has met this under plain load. `test_a_load_that_returned_has_spent_its_ticket_though_its_node_never_said_so` is its twin: the other hosts hear exactly the same, and promise 5 demands that they free the value. So no rule keeps both promises.
-The keepers could err on the late side, and reopen what a departed node had not settled. A second reader tried that: the audit's case then held, and the twin's value stayed for good. It was not kept, since it weakens promise 5, and the model, the simulator and the audit would all have to allow for that. It would still be the lesser fault.
+The audit has met this under plain load, and once with no death: a cut healed just as its host was expelled, and 18 waiting loads raised `Expelled` and spent their tickets. `test_a_load_that_returned_has_spent_its_ticket_though_its_node_never_said_so` is its twin: the other hosts hear exactly the same, and promise 5 demands that they free the value. So no rule keeps both promises.
+The keepers could err on the late side, and reopen what a departed node had not settled. A second reader tried that: the audit's case then held, and the twin's value stayed for good. It was not kept, since it weakens promise 5, and the model, the simulator and the audit would all have to allow for that. It would still be the lesser fault, and is the next thing to try. An expelled host could send its `End`s when it returns, as it does its withdrawals, so that only a death would leave a ticket.
 
 **Attacked.** A second reader killed the owner or the backup between `Spend` and the settling, with and without time for a failover, and then interrupted the load, closed its worker or let it return. All twelve cases held.
 The fix had a hole: taking back the load of an addressed ticket revived one that had been cancelled, or spent by an earlier or another load, until its addressee left. An addressee now keeps its share until the load is settled, so nothing is made again.

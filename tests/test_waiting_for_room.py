@@ -79,6 +79,19 @@ def test_so_is_a_message_whose_carried_values_outgrow_the_store(start, connect, 
     await_empty(receiver)
 
 
+@pytest.mark.parametrize("nbytes", [1025, 2049])
+def test_short_carried_values_count_for_the_room_that_they_take(start, connect, nbytes):
+    cluster = start(1, memory=64 * MB, copies=1)
+    sender, receiver = connect(cluster.nodes[0]), connect(cluster.add_node(memory=2 * MB))
+    puts = [sender.put_async(bytes(nbytes)) for _ in range(2 * MB // nbytes)]
+    sender.fetch_many(handles := [put.result() for put in puts])
+    sender.send(receiver, handles)
+    sender.send(receiver, fitting := handles[: len(handles) * 3 // 5])
+    with pytest.raises(moorings.StoreFull, match="larger than this host's whole store"):
+        receiver.recv(timeout=10)
+    assert len(receiver.recv(timeout=10).body) == len(fitting)
+
+
 @pytest.mark.xfail(strict=True, reason="bug 75")
 def test_a_ticket_whose_carried_values_outgrow_the_store_holds_up_no_mail(start, connect):
     cluster = start(1, memory=64 * MB, copies=1)

@@ -419,8 +419,10 @@ impl Copies {
     /// The last to come is let in unless the others have taken it a quarter beyond its size.
     pub fn could_never_take(&self, handles: &[Handle], store_bytes: u64) -> bool {
         const LEAST_PAGE_BYTES: u64 = 4096;
+        const LEAST_SLOT_BYTES: u64 = 64;
         let room_for = |handle: &Handle| match handle.size {
-            shares_a_page @ ..LEAST_PAGE_BYTES => shares_a_page,
+            // The store cuts pages into slots for these.
+            size @ 1..LEAST_PAGE_BYTES => size.next_power_of_two().max(LEAST_SLOT_BYTES),
             size => size.next_multiple_of(LEAST_PAGE_BYTES),
         };
         let carried = || handles.iter().filter(|handle| handle.carried);

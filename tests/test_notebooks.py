@@ -244,6 +244,28 @@ def test_a_value_keeps_its_meaning_when_its_class_is_defined_again(cluster, defi
         assert child.wait(60) == 0
 
 
+def test_an_enumeration_is_known_again_though_its_values_print_differently(cluster, monkeypatch):
+    program = """
+        import enum, sys, moorings
+
+        class Mode(enum.Enum):
+            FAST = 1
+            FIELDS = frozenset("abcdefgh")
+            GRIDS = (2, {"names": [set("abcdefgh")]})
+            AUTOMATIC = object()
+
+        with moorings.connect(sys.argv[1]) as worker:
+            if sys.argv[2] == "1":
+                worker.publish("job", (Mode.FAST, lambda: None))
+            else:
+                assert worker.lookup("job")[0] is Mode.FAST
+    """
+    for seed in "12":
+        monkeypatch.setenv("PYTHONHASHSEED", seed)
+        with script(program, cluster.nodes[0].address, seed) as child:
+            assert child.wait(60) == 0
+
+
 def test_lambdas_and_local_classes_go_by_every_route_with_their_handles(a, b):
     Point = collections.namedtuple("Point", "x")
     handle = a.put(b"tide")

@@ -10,6 +10,7 @@ Two rules are added to cloudpickle's.
 """
 
 import enum
+import re
 import sys
 import threading
 import weakref
@@ -52,10 +53,19 @@ class Pickler(cloudpickle.Pickler):
 def positions(cls: type) -> list[Any]:
     """What gives an instance's parts their meaning, where its pickle does not name them."""
     if issubclass(cls, enum.Enum):
-        return [(name, repr(member._value_)) for name, member in cls.__members__.items()]
+        return [(name, outline(member._value_)) for name, member in cls.__members__.items()]
     if issubclass(cls, tuple):
         return list(getattr(cls, "_fields", ()))
     return list(getattr(cls, "__dataclass_fields__", ())) if hasattr(cls, "__slots__") else []
+
+
+def outline(value: Any) -> Any:
+    """Like `repr`, less what differs between processes: addresses, and the order of a set."""
+    if isinstance(value, set | frozenset):
+        return sorted(str(outline(item)) for item in value)
+    if isinstance(value, tuple | list | dict):
+        return tuple(map(outline, value.items() if isinstance(value, dict) else value))
+    return re.sub(r" at 0x[0-9a-f]+>", ">", repr(value))
 
 
 def own_class(name: Name) -> type | None:

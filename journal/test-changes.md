@@ -543,3 +543,9 @@ A second reader's verdicts are [on their own page](test-changes-sick-hosts.md).
 | --- | --- | --- |
 | The judge, of a put with no timeout that took over 10 s | It needed the cause of a `Timeout`, which no shortage of room is. Seed 2 failed on a put that waited 10.7 s on a full host with a full disk, and succeeded when the disk came back, as documented. | That wait is also explained if that host's disk was full or slow throughout, and its memory was full enough to explain `StoreFull`. The same record was judged again. |
 | The simulator's oracle | A living keeper has every held value, and only deaths explain `ValueLost`. | The same, but for copies that `--damage` has struck: see `oracle/damage.rs`. Without that option no rule changes. |
+
+## A listing just before two hosts are parted
+
+`test_every_promise_holds[early-repair]` failed once with every promise held: no listing showed a group whose keepers were then parted.
+There was one. Its first value was put 50 ms after the last listing before the cut, and the next listing met the cut, and so ended after the repair.
+The check now takes one more listing, a second before each such cut. The faults, their times, the load, the seed and the test's demands are as they were.

@@ -17,5 +17,8 @@ expulsion, but that comes late. It did before this fix too, if the registry was 
 `a_stranded_member_that_then_loses_the_registry_is_expelled_on_time`, in `crates/protocol/tests/hosts/membership.rs`, is expected to fail.
 
 **Attacked.** A second reader ran the `stranded` episode of `moorings check`, and fresh seeds with `--steady`. No handle worked after an expulsion. The oracle is stricter than it was.
-It is too strict in seed 4102 of `--steady --ambush --plots --losses --actions 1000`, which still fails. Two members of three had not heard the third for 30 s, and their revocation landed 47 ms after a fourth had joined.
-The oracle counts the majority in the later view. The host was rightly expelled, so no promise is broken.
+It was too strict in seed 4102 of `--steady --ambush --plots --losses --actions 1000`. Two members of three had not heard the third for 30 s, and their revocation landed 47 ms after a fourth had joined.
+The oracle counted the majority in the later view. The host was rightly expelled, so no promise is broken.
+
+**Checks replaced.** A third reader agreed: a lease is swapped by itself, so a join can always overtake a revocation, and the outcome is that of the other order. The oracle now leaves out of the count just those members
+that joined after the revoker's last read. The simulated registry knows which, so no node's word is taken. A node that has read of a newcomer must still count it, and the rest of the check is the same.

@@ -26,5 +26,8 @@ In that state a host's 30 s now count from its last renewal or acknowledgement. 
 Four hosts were also put through a rollback with every choice of restarts and pauses of 45 s. No store was wiped. But if all who know better are paused for that long, nodes that start with no `.members` file
 now expel them even as a minority, and run on while those stall. That widens what is still open of bug 20.
 
-The five replacements were read, and each demands what the new rule allows and no less, except the simulator's, which excuses a minority for any host that had some trouble since its last renewal. It missed this
+The five replacements were read, and each demands what the new rule allows and no less, except the simulator's, which excused a minority for any host that had some trouble since its last renewal. It missed this
 fault, which the new test covers. The model no longer catches `ExpelInMinority`, and the host test and the simulator do.
+
+A third reader tightened that excuse. A minority may now expel a running node only if, for over 29 s on end since its last renewal, it was paused, cut off from the very node that marks its lease, or among mishaps.
+A cut or a mishap counts for 4 s more, for the link to connect again. With the first fix's rule put back by hand, 14 of seeds 0 to 7,999 with `--ambush` fail this check, the first being seed 8.

@@ -23,7 +23,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::oracle::{Verdict, ensure};
 pub use bytes::Tag;
 pub use network::{Mishaps, Network};
-pub use registry::Registry;
+pub use registry::{Registry, Writer};
 
 /// A host counts its token up each time that it joins again. The bits above these name its process.
 const REJOIN_BITS: u32 = 16;
@@ -76,9 +76,9 @@ pub enum Notice {
         until: Time,
     },
     /// A node has marked this one's lease in the registry, because it was silent.
-    Condemned(NodeId),
+    Condemned(NodeId, Writer),
     /// Or because it was stranded.
-    Revoked(NodeId),
+    Revoked(NodeId, Writer),
     /// The registry has a new view, which follows this one.
     ViewAfter(Arc<View>),
 }
@@ -130,6 +130,8 @@ pub struct Process {
     tick_at: Time,
     /// A request has yet to be answered.
     in_registry: bool,
+    /// The newest member in the last view that the registry has shown it.
+    newest_read: Option<NodeId>,
     hearts: BTreeMap<WorkerId, Heart>,
     silence: Silence<WorkerId>,
     drafts: FxHashMap<(WorkerId, CallId), Tag>,
@@ -346,6 +348,7 @@ impl Cluster {
             clock_ahead: Duration::from_millis(self.rng.u64(..1_000_000)),
             tick_at: self.now,
             in_registry: false,
+            newest_read: None,
             hearts: BTreeMap::new(),
             silence: Silence::new(&self.settings),
             drafts: FxHashMap::default(),
@@ -376,8 +379,12 @@ impl Cluster {
             Input::Segment(connection, bytes) => self.read_segment(machine, &connection, &bytes),
             Input::Reset(connection) => self.on_reset(machine, &connection),
             Input::Registry(reply) => {
-                self.process(machine).in_registry = false;
-                self.process(machine).host.handle_registry(reply);
+                let process = self.process(machine);
+                process.in_registry = false;
+                if let RegistryReply::Read { view: Some(view), .. } = &reply {
+                    process.newest_read = view.members.keys().max().copied();
+                }
+                process.host.handle_registry(reply);
             }
             Input::Pull(request, answer) => self.on_pull_answered(request, answer),
             Input::LookAtPull(value, pull) => self.look_at_pull(machine, value, pull),

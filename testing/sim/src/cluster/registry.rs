@@ -30,10 +30,19 @@ pub struct Registry {
     homes: FxHashMap<NodeId, (usize, u64)>,
 }
 
+/// Who sent a request, and what it could know then.
+#[derive(Clone, Copy, Debug)]
+pub struct Writer {
+    pub machine: usize,
+    /// Members with higher ids joined after its last read.
+    pub newest_read: Option<NodeId>,
+}
+
 /// A request on its way to the registry.
 pub(super) struct Visit {
     /// The machine and its life, unless it has already been told that the request failed.
     caller: Option<(usize, u32)>,
+    writer: Writer,
     request: RegistryRequest,
     /// What the first half of a read saw.
     view: Option<Arc<View>>,
@@ -76,8 +85,9 @@ impl Cluster {
         let Registry { failing_until, failure_chance, .. } = self.registry;
         let fails = self.machines[machine].cut_from_registry_until > self.now
             || (failing_until > self.now && self.rng.f64() < failure_chance);
-        let mut visit =
-            Visit { caller: Some((machine, self.machines[machine].life)), request, view: None };
+        let caller = Some((machine, self.machines[machine].life));
+        let writer = Writer { machine, newest_read: self.process(machine).newest_read };
+        let mut visit = Visit { caller, writer, request, view: None };
         let mut after = self.latency();
         if fails {
             let wait = seconds_between(&mut self.rng, 0.01, Registry::TIMEOUT.as_secs_f64());
@@ -104,7 +114,7 @@ impl Cluster {
                 RegistryReply::Read { view, leases: self.registry.leases.clone() }
             }
             RegistryRequest::SwapLease { node, from, to } => {
-                RegistryReply::Swapped(self.swap_lease(node, from, to))
+                RegistryReply::Swapped(self.swap_lease(visit.writer, node, from, to))
             }
             RegistryRequest::SwapView { from, to } => {
                 RegistryReply::Swapped(self.swap_view(from, to))
@@ -120,7 +130,7 @@ impl Cluster {
     }
 
     /// A process that was frozen runs again. Nobody tells it anything that would keep it from joining.
-    pub fn wake(&mut self, Process { mut host, clock_ahead, .. }: Process) {
+    pub fn wake(&mut self, machine: usize, Process { mut host, clock_ahead, .. }: Process) {
         let mut reply = RegistryReply::Failed;
         for _ in 0..REQUESTS_TO_JOIN {
             host.handle_registry(reply);
@@ -142,7 +152,9 @@ impl Cluster {
                     leases: self.registry.leases.clone(),
                 },
                 RegistryRequest::SwapLease { node, from, to } => {
-                    RegistryReply::Swapped(self.swap_lease(node, from, to))
+                    let newest_read = self.registry.view.members.keys().max().copied();
+                    let writer = Writer { machine, newest_read };
+                    RegistryReply::Swapped(self.swap_lease(writer, node, from, to))
                 }
                 RegistryRequest::SwapView { from, to } => {
                     RegistryReply::Swapped(self.swap_view(from, to))
@@ -152,7 +164,13 @@ impl Cluster {
         }
     }
 
-    fn swap_lease(&mut self, node: NodeId, from: Option<Lease>, to: Option<Lease>) -> bool {
+    fn swap_lease(
+        &mut self,
+        writer: Writer,
+        node: NodeId,
+        from: Option<Lease>,
+        to: Option<Lease>,
+    ) -> bool {
         if self.registry.leases.get(&node).copied() != from {
             return false;
         }
@@ -162,8 +180,8 @@ impl Cluster {
         };
         self.notices.extend(to.map(|lease| match lease {
             Lease::Renewed(_) => Notice::Renewed(node),
-            Lease::Revoked(_) => Notice::Revoked(node),
-            Lease::Expelled => Notice::Condemned(node),
+            Lease::Revoked(_) => Notice::Revoked(node, writer),
+            Lease::Expelled => Notice::Condemned(node, writer),
         }));
         true
     }

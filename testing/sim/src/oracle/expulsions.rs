@@ -5,7 +5,7 @@ use std::{cmp::Reverse, ops::Range, time::Duration};
 use moorings_protocol::{Node, NodeId, Time, View, WorkerId};
 
 use super::{Machines, Oracle, Verdict, ensure};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Writer};
 
 const SURVIVED: Duration = Duration::from_secs(29);
 const FATAL: Duration = Duration::from_secs(33);
@@ -52,7 +52,7 @@ impl Oracle {
         Ok(())
     }
 
-    pub(super) fn on_condemned(&mut self, cluster: &Cluster, node: NodeId) -> Verdict {
+    pub(super) fn on_condemned(&mut self, cluster: &Cluster, node: NodeId, by: Writer) -> Verdict {
         let (now, view) = (cluster.now, &cluster.registry.view);
         if !view.members.contains_key(&node) {
             return Ok(());
@@ -63,10 +63,12 @@ impl Oracle {
         let renewing = renewing
             .fold(0, |set: Machines, (node, _)| set | 1 << cluster.registry.machine_of(*node));
         let renewing = renewing.count_ones() as usize;
+        let is_gone = cluster.node(machine).is_none_or(|running| running.id() != node);
+        let unheard = self.longest_unheard(cluster, node, by.machine);
         ensure!(
-            renewing * 2 >= view.members.len() || self.may_be_unheard(cluster, node),
+            renewing * 2 >= view.members.len() || is_gone || unheard > SURVIVED,
             Cause,
-            "a minority expelled {node}, which answers"
+            "a minority expelled {node}, which was kept from answering for only {unheard:?}"
         );
 
         let since = |machine| {
@@ -91,21 +93,35 @@ impl Oracle {
         Ok(())
     }
 
-    /// It is not running as that member, or has been paused, or some of its messages may have been lost.
-    fn may_be_unheard(&self, cluster: &Cluster, node: NodeId) -> bool {
-        let (machine, renewed) = (cluster.registry.machine_of(node), self.renewed_at[&node]);
-        cluster.node(machine).is_none_or(|running| running.id() != node)
-            || cluster.machines[machine].paused_until > renewed
-            || cluster.network.mishaps_until > renewed
-            || self
-                .cuts
-                .iter()
-                .any(|(pair, during)| pair.contains(&machine) && during.end > renewed)
+    /// The longest unbroken time since its last renewal in which it was paused, or its answers to that
+    /// machine may have been lost.
+    fn longest_unheard(&self, cluster: &Cluster, node: NodeId, judge: usize) -> Duration {
+        let machine = cluster.registry.machine_of(node);
+        let cuts =
+            self.cuts.iter().filter(|(cut, _)| cut.contains(&machine) && cut.contains(&judge));
+        let mishaps = self.troubles.iter().filter(|t| t.machine.is_none() && !t.stops_renewals);
+        let losses = (cuts.map(|(_, during)| during).chain(mishaps.map(|t| &t.during)))
+            .map(|during| during.start..during.end + RECONNECTED_WITHIN);
+        let pauses = self.pauses.iter().filter(|(paused, _)| *paused == machine);
+        let mut spans = Vec::from_iter(losses.chain(pauses.map(|(_, during)| during.clone())));
+        spans.sort_by_key(|span| span.start);
+        let renewed = self.renewed_at[&node];
+        let (mut unbroken, mut longest) = (renewed..renewed, Duration::ZERO);
+        for span in spans {
+            if span.start > unbroken.end {
+                unbroken.start = span.start;
+            }
+            unbroken.end = unbroken.end.max(span.end.min(cluster.now));
+            longest = longest.max(unbroken.end.saturating_sub(unbroken.start));
+        }
+        longest
     }
 
-    pub(super) fn on_revoked(&mut self, cluster: &Cluster, node: NodeId) -> Verdict {
-        let view = &cluster.registry.view;
-        let caused = self.is_lost(node) || self.was_stranded(cluster, view, node);
+    pub(super) fn on_revoked(&mut self, cluster: &Cluster, node: NodeId, by: Writer) -> Verdict {
+        // A lease is swapped by itself, so a join can overtake a revocation that is on its way.
+        let members = cluster.registry.view.members.keys().copied();
+        let known = Vec::from_iter(members.filter(|member| Some(*member) <= by.newest_read));
+        let caused = self.is_lost(node) || self.was_stranded(cluster, &known, node);
         ensure!(caused, Cause, "the lease of {node} was revoked");
         self.revoked.insert(node);
         Ok(())
@@ -148,10 +164,10 @@ impl Oracle {
     }
 
     /// Most members are cut off from it, and one has not been able to hear it for long enough.
-    fn was_stranded(&self, cluster: &Cluster, view: &View, node: NodeId) -> bool {
-        let peers = view.members.keys().filter(|peer| **peer != node);
+    fn was_stranded(&self, cluster: &Cluster, members: &[NodeId], node: NodeId) -> bool {
+        let peers = members.iter().filter(|peer| **peer != node);
         let times = Vec::from_iter(peers.filter_map(|peer| self.parted_for(cluster, node, *peer)));
-        times.len() * 2 > view.members.len() && times.iter().any(|time| *time > SURVIVED)
+        times.len() * 2 > members.len() && times.iter().any(|time| *time > SURVIVED)
     }
 
     /// For how long these two have been parted, up to now and with no break. That takes a cut, which

@@ -95,6 +95,8 @@ pub struct Oracle {
     pub troubles: Vec<Trouble>,
     /// The two machines of each cut, in either order, and when it was.
     pub cuts: Vec<([usize; 2], Range<Time>)>,
+    /// The machine of each pause, and when it was.
+    pub pauses: Vec<(usize, Range<Time>)>,
     /// Nodes that an operator has asked to expel, has asked to drain, or has called dead.
     pub dismissed: BTreeSet<NodeId>,
     pub drained: BTreeSet<NodeId>,
@@ -164,8 +166,8 @@ impl Oracle {
                 let limit = self.must_stop_at.get(&node).map_or(until, |at| cluster.now.max(*at));
                 ensure!(until <= limit, SilentExpelled, "{node} is expelled, and has a new lease");
             }
-            Notice::Condemned(node) => self.on_condemned(cluster, node)?,
-            Notice::Revoked(node) => self.on_revoked(cluster, node)?,
+            Notice::Condemned(node, by) => self.on_condemned(cluster, node, by)?,
+            Notice::Revoked(node, by) => self.on_revoked(cluster, node, by)?,
             Notice::ViewAfter(before) => {
                 self.check_members(cluster, &before)?;
                 self.check_keepers(cluster, &before)?;

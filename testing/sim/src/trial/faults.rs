@@ -185,7 +185,7 @@ impl Trial {
         let woken: Vec<_> = self.frozen.extract_if(.., |(at, _)| *at == machine).collect();
         for (_, process) in woken {
             self.log(format_args!("a process that {successor} has replaced wakes"));
-            self.cluster.wake(process);
+            self.cluster.wake(machine, process);
             self.judge()?;
         }
         Ok(())
@@ -224,6 +224,7 @@ impl Trial {
     pub(super) fn pause(&mut self, machine: usize, until: Time) {
         let paused_until = &mut self.cluster.machines[machine].paused_until;
         *paused_until = until.max(*paused_until);
+        self.oracle.pauses.push((machine, self.cluster.now..until));
         self.note_trouble(Some(machine), until, true);
     }
 

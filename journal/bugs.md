@@ -655,6 +655,12 @@ But a load that is given up makes its ticket again, under the first maker's name
 **`ls` left out a group whose keepers were both hard to reach.** Two of the three runs with a delayed third, made to look for [the late message](#two-from-the-audit-of-the-second-round), showed this instead: 61 and 180 held values were missing from a listing.
 We took it that one keeper was cut off, and that the other's answer missed its 2 s through the slow third. Once a late host was no longer taken for silent (2805542), the same three seeds held.
 
+## From seed 3,000,000 on, and two others
+
+**Twins that were none.** In seed 3000927 an owner kept opening twins of a short group. [Bug 14](bug-014-sizing-rule.md) has the mend.
+
+**A join that overtook a revocation.** Seed 4102 was the oracle's mistake, as [bug 59](bug-059-stranded-worker-keeps-its-handles.md) explains.
+
 ## Two failures that we could not repeat
 
 - `only_the_host_behind_a_broken_silent_or_lying_one_goes_back_to_the_source` saw the source send 1.00 copies, where it expects 1.5 to 2, in 2 of 14 runs on an overloaded machine. In 24 more it sent 1.78 for every fault.

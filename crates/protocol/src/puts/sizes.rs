@@ -56,8 +56,13 @@ impl Sizes {
         // A put takes an aimed group only if there is no other.
         let next = twins.values().filter_map(|t| t.iter().min_by_key(|(g, n)| (g.aim, *n)));
         let is_fit = |node| view.is_staying(node) && !health.unheard.contains(&node);
+        // The twin of a short group would get another keeper at once, and so be no twin.
+        let is_whole = |group: &Group| group.keepers.len() >= view.copies.min(view.members.len());
         next.filter(|(group, bytes)| {
-            *bytes > limit / 2 && can_save(cx, group) && group.named().all(is_fit)
+            *bytes > limit / 2
+                && is_whole(group)
+                && can_save(cx, group)
+                && group.named().all(is_fit)
         })
         .map(|(group, _)| Change::Open(group.keepers.clone()))
         .take(allowed)

@@ -25,3 +25,7 @@ The keepers could err on the late side, and reopen what a departed node had not 
 The fix had a hole: taking back the load of an addressed ticket revived one that had been cancelled, or spent by an earlier or another load, until its addressee left. An addressee now keeps its share until the load is settled, so nothing is made again.
 `test_a_load_that_is_taken_back_does_not_revive_an_addressed_ticket` failed before. The model and the simulator settle such a load at once; neither takes back one that has been answered.
 The audit's replaced checks are stricter than the old ones, and `may_linger` with `relying_on` demands the fix. The model's `rest.rs` excused any exited loader while a keeper was away. It now excuses only one that had no answer.
+
+**Also open: a late free.** A load that is being taken back holds its values until every keeper has confirmed that. If one has been expelled and no member can replace it, they stay although another load has spent the ticket
+and nobody holds them. They go when that keeper returns. This breaks promise 5, and seed 2680 of `--ambush` fails by it. No fix has been tried. Letting go sooner is safe only if the ticket can't open again, which the owner would have to say.
+`a_load_that_is_taken_back_lets_go_while_a_keeper_is_absent`, in `crates/protocol/tests/traps/returns.rs`, is expected to fail.

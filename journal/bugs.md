@@ -661,6 +661,8 @@ We took it that one keeper was cut off, and that the other's answer missed its 2
 
 **A join that overtook a revocation.** Seed 4102 was the oracle's mistake, as [bug 59](bug-059-stranded-worker-keeps-its-handles.md) explains.
 
+**A late free, still open.** Seed 2680 of `--ambush` still fails, so it is not yet among the failed seeds. [Bug 35](bug-035-failed-load-spends-ticket.md) has the cause.
+
 ## Two failures that we could not repeat
 
 - `only_the_host_behind_a_broken_silent_or_lying_one_goes_back_to_the_source` saw the source send 1.00 copies, where it expects 1.5 to 2, in 2 of 14 runs on an overloaded machine. In 24 more it sent 1.78 for every fault.

@@ -241,3 +241,23 @@ Earlier, with the same options, seeds 100,000 to 139,999 passed on `fe862d5`. **
 failed**: a leak after three losses, since mended. [Bugs](bugs.md) has them all, and [the audit](audit.md#separate-machines-and-the-simulator) the last campaigns.
 
 The 600 hosts with faults also passed on `fe862d5`, with `--seed 1 --values 10000 --handoffs-per-s 50000 --puts-per-s 150`. The slowest free took 515 ms.
+
+## The campaign after the fixes
+
+Each row begins at `--first 3000000`, which makes 20,500 runs. They were made on `cbf0a79`, and again with the mend below and the new checks of [bug 59](bug-059-stranded-worker-keeps-its-handles.md) and [bug 108](bug-108-most-hosts-dead.md).
+
+| options | seeds | failed on `cbf0a79` | failed afterwards |
+| --- | --- | --- | --- |
+| none | 5,000 | none | none |
+| `--ambush --plots` | 4,000 | none | none |
+| `--losses --actions 1000` | 2,500 | none | none |
+| `--steady --actions 1000` | 2,500 | none | none |
+| `--ambush --plots --losses --steady` | 2,500 | none | none |
+| `--aimed --tight --actions 1500` | 1,000 | 3000927 | none |
+| `--damage --ambush --actions 1500` | 1,000 | none | none |
+| `--relics` | 500 | none | none |
+| `--laggards --aimed --ambush --actions 1500` | 1,000 | none | none |
+| `--laggards` | 500 | none | none |
+
+Seed 3000927 opened [twins of a short group](bug-014-sizing-rule.md) again and again, which is mended.
+Outside the campaign, **seed 2680 of `--ambush` still fails**, by [a late free](bug-035-failed-load-spends-ticket.md).

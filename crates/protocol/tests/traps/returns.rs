@@ -134,3 +134,37 @@ fn a_host_that_returns_to_find_itself_replaced_tells_nobody_of_its_copies() {
     let node = k.node(back.node);
     assert_eq!((k.messages_in_flight(), node.next_timer(), node.census(&[]).copies), (3, None, 0));
 }
+
+/// `b` has loaded the ticket. It is expelled, and nobody can replace it, while `a` is in the second
+/// round of another load. Then `a` exits.
+fn take_back_a_load_beside_an_absent_keeper() -> (Cluster, WorkerId, Handle) {
+    let mut k = Cluster::lean(3, &[[1, 2, 3]], Settings::default());
+    let [o, b, a] = k.workers();
+    let (v, ticket) = only_in_ticket(&mut k, o);
+    assert_eq!(k.call(b, Op::Load(ticket.clone())), Ok(Outcome::Nothing));
+    k.begin(a, Op::Load(ticket));
+    k.flush(a, o);
+    for (from, to) in [(a, o), (o, b), (b, o), (o, a)].repeat(2) {
+        k.deliver(from, to);
+    }
+    k.expel(b);
+    k.begin(a, Op::Exit);
+    k.settle_without(b);
+    k.come_to_rest();
+    (k, b, v)
+}
+
+#[test]
+fn a_load_that_is_taken_back_lets_go_when_an_absent_keeper_returns() {
+    let (mut k, absent, v) = take_back_a_load_beside_an_absent_keeper();
+    bring_back(&mut k, absent);
+    assert_eq!(k.copies(v), []);
+}
+
+/// The fix of bug 35 frees late here.
+#[test]
+#[should_panic(expected = "nobody holds it, and it is kept")]
+fn a_load_that_is_taken_back_lets_go_while_a_keeper_is_absent() {
+    let (k, _, v) = take_back_a_load_beside_an_absent_keeper();
+    assert_eq!(k.copies(v), [], "nobody holds it, and it is kept");
+}

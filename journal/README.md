@@ -88,7 +88,9 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [Loom](loom.md): the ring and the store in every order of their threads, and twelve bugs planted to test that.
 - [Releasing](releasing.md): a wheel with no container, nodes of different versions, and the site.
 - [The promises' last exceptions](exceptions.md): what "final" can mean, tickets that nobody got, and what no design can know.
-- [Bugs](bugs.md): each one, with the run that showed it.
+- [The numbered bugs](bug-list.md): a page for each that reviews of the code have found, and [what the fixes cost](what-the-fixes-cost.md).
+- [Every promise](promise-list.md), with its last verdict under faults.
+- [Earlier bugs](bugs.md): each one, with the run that showed it.
 - [Measuring](measuring.md): making a load that does not flatter.
 - [A second full load](second-load.md): one written without sight of the first, and timing every kind of handoff.
 - [The first round's figures](first-round-figures.md): every series up to 84e6679.

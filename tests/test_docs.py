@@ -187,3 +187,12 @@ def test_the_guides_save_that_was_overtaken_changes_nothing(a, tmp_path):
     with np.load(path) as saved:
         assert saved["day"] == 10 and set(saved["sst"]) == {10}
     assert list(tmp_path.glob("member-0*")) == [path]
+
+
+def test_the_known_issues_are_the_bugs_whose_tests_are_expected_to_fail():
+    python = "".join(file.read_text() for file in ROOT.glob("tests/*.py"))
+    rust = "".join(file.read_text() for file in ROOT.glob("crates/*/tests/**/*.rs"))
+    marked = re.findall(r'xfail\([^)]*reason="bug (\d+)"', python)
+    marked += re.findall(r"/// .*[Bb]ug (\d+).*\n(?:///.*\n)*#\[test]\n#\[should_panic", rust)
+    listed = re.findall(r"(?m)^\| \[(\d+)]\(journal/bug-", (ROOT / "README.md").read_text())
+    assert set(listed) == set(marked)

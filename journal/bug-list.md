@@ -1,0 +1,126 @@
+# The numbered bugs
+
+Reviews of f7ed91f found the first 111. The rest were found in mending those, or by the audit, and their numbers have gaps.
+Each page says how the bug showed, its cause, the fix, its cost and its test. [The README](../README.md#known-issues) describes what is open.
+
+| bug | what went wrong | state |
+| --- | --- | --- |
+| [1](bug-001-dropped-keeper.md) | One pause and one death lost a value whose backup was alive | fixed |
+| [2](bug-002-starved-repairs.md) | Ordinary load kept repairs from running on hosts that had room | fixed |
+| [3](bug-003-step-from-a-later-view.md) | One host's death aborted a second, healthy node | fixed |
+| [4](bug-004-replaced-node-wakes.md) | A replaced node that woke had its live successor declared dead | fixed |
+| [5](bug-005-silence-in-an-idle-cluster.md) | A silent keeper that nobody was talking to went unnoticed | fixed |
+| [6](bug-006-failed-expel-strikes-later.md) | An `expel --dead` that had failed was carried out later, on hosts that were back | **partly open** |
+| [7](bug-007-cut-off-host-calls-others-dead.md) | A cut-off host offered `expel --dead` for healthy hosts, and did not refuse it | fixed |
+| [8](bug-008-no-threads.md) | At the limit on threads, one put aborted each backup that it tried | fixed |
+| [9](bug-009-read-errors.md) | One second of read errors destroyed sound spilled copies | **partly open** |
+| [10](bug-010-cut-from-the-launcher.md) | A cut from `moorings run` ended every node | fixed |
+| [11](bug-011-carried-value-in-flight.md) | A small value was lost on its way, though its owner and its backup lived | fixed |
+| [12](bug-012-expulsion-undoes-a-drain.md) | An expulsion undid a drain | fixed |
+| [13](bug-013-one-rack-for-good.md) | A short pause of one rack left both copies in the other for good | fixed |
+| [14](bug-014-sizing-rule.md) | A cluster that was sized by the guide could not repair | fixed |
+| [15](bug-015-hung-disk-holds-up-repairs.md) | Two values on a hung disk stopped the repair of another group | fixed |
+| [16](bug-016-endless-pull.md) | A repair pulled the same values for ever | fixed |
+| [17](bug-017-warning-signal.md) | A batch system's warning killed the nodes of a one-machine job | fixed |
+| [18](bug-018-publish-loses-last-copy.md) | A failed `publish` made the last copy of a lost value unreadable | fixed |
+| [19](bug-019-the-guides-save.md) | The guide's `save` let a paused process spoil its successor's file | fixed |
+| [20](bug-020-node-starts-on-an-old-registry.md) | A node that started on an old or empty registry answered and voted at once | **partly open** |
+| [21](bug-021-view-of-another-history.md) | A view of another history was obeyed, and saved values were wiped | fixed |
+| [22](bug-022-restore-without-the-keepers.md) | A restore freed a checkpoint whose body was on hosts that were away | **partly open** |
+| [23](bug-023-restore-and-replaced-workers.md) | A restore gave a name back to a worker that had been replaced | fixed |
+| [24](bug-024-restore-of-many-handles.md) | A restore never succeeded with many published handles | fixed |
+| [25](bug-025-short-rollback.md) | A rollback of under a second undid a publish, and nobody noticed | **partly open** |
+| [26](bug-026-restore-brings-names-back.md) | A restore of a sound registry brought back names that had been unpublished | fixed |
+| [27](bug-027-old-record-of-a-publish.md) | One old record that was put back freed a published object | fixed |
+| [28](bug-028-too-many-names.md) | Past 16 MiB of names, the sweep and restore stopped | fixed |
+| [29](bug-029-view-grows-with-restarts.md) | The view outgrew etcd after many restarts | **partly open** |
+| [30](bug-030-fortran-argument-forms.md) | Fortran saved other elements than it was given | **partly open** |
+| [31](bug-031-print-into-the-store.md) | A forked child's `print` overwrote another worker's value | fixed |
+| [32](bug-032-closed-descriptors.md) | A child that closed its descriptors read another value's bytes | fixed |
+| [33](bug-033-fork-at-the-nodes-limit.md) | A fork beside a node with no descriptors left expelled the worker, and spoiled the child's array | fixed |
+| [34](bug-034-interrupted-calls.md) | Ctrl-C loses a message, frees a ticket's values, or leaves a holder | **partly open** |
+| [35](bug-035-failed-load-spends-ticket.md) | An open ticket is spent by a load that never returned | **partly open** |
+| [36](bug-036-small-fetch-expels.md) | Fetching a small value on a full host expelled the worker | fixed |
+| [37](bug-037-interrupted-unpickle-expels.md) | An interrupted `pickle.loads` expels its worker | fixed |
+| [38](bug-038-long-send-lost.md) | `send` returns, the process exits, and the message never comes | **partly open** |
+| [39](bug-039-imported-class-rewritten.md) | One `recv` rewrote an imported class | fixed |
+| [40](bug-040-class-of-the-same-name.md) | `Row(lon=-30, lat=60)` arrived with `lat=-30` | fixed |
+| [41](bug-041-mask-ignored-through-a-handle.md) | `np.mean(handle)` included the land | fixed |
+| [42](bug-042-mask-of-some-fields.md) | Some fields of a masked table came back with another mask | fixed |
+| [43](bug-043-interior-transposed.md) | The interior of a Fortran array reached Fortran transposed, on some hosts | fixed |
+| [44](bug-044-shared-dtype.md) | Renaming the fields of a private copy renamed other values' fields | fixed |
+| [45](bug-045-xarray-scalars.md) | A checkpoint had day 2 with day 1's field | fixed |
+| [46](bug-046-masked-times.md) | A masked array of times was saved, but could not be fetched | fixed |
+| [47](bug-047-result-zeroed-first.md) | In C, asking for `&m.tag` into `m` took any message | fixed |
+| [48](bug-048-recv-many-misplaced-error.md) | `recv_many` hands its error to another receiver | fixed |
+| [49](bug-049-abandoned-connect.md) | A `connect` that had timed out took the name later | fixed |
+| [50](bug-050-name-during-a-cut.md) | During a cut, messages went to a name's replaced holder | fixed |
+| [51](bug-051-late-message-and-names.md) | `recv(sender=name)` gave a replaced worker's late message | fixed |
+| [52](bug-052-recv-misses-next-holder.md) | A waiting `recv(sender=name)` missed the name's next holder | fixed |
+| [53](bug-053-workers-leaves-out-a-host.md) | `workers()` left out the live workers of a paused host | fixed |
+| [54](bug-054-a-lost-checkpoint-was-not-counted.md) | `status`, `ls` and the metrics did not count a lost or unavailable checkpoint | **partly open** |
+| [55](bug-055-dask-and-the-users-worker.md) | Closing a worker freed a queued Dask task's argument | fixed |
+| [56](bug-056-dask-in-threads.md) | With Dask in threads, dropping your handle dropped Dask's | **partly open** |
+| [57](bug-057-dask-datasets.md) | A Dask dataset's second reader got `HandleExpired` | fixed |
+| [58](bug-058-handle-in-an-inner-pickle.md) | A container did not hold a handle that `__getstate__` pickled | **partly open** |
+| [59](bug-059-stranded-worker-keeps-its-handles.md) | An expelled, stranded worker's handles worked for 29 s more | **partly open** |
+| [60](bug-060-a-childs-sealed-draft.md) | A forked child's copy of a sealed draft's array had other numbers | fixed |
+| [61](bug-061-registered-buffers.md) | Io_uring wrote to a draft after `seal`, so its two copies differed | **partly open** |
+| [62](bug-062-check-runs-another-users-code.md) | `moorings check` ran another user's code | fixed |
+| [63](bug-063-chmod-of-any-path.md) | Another user could make a starting node `chmod` any path | fixed |
+| [64](bug-064-polling-stats.md) | Polling `stats()` froze a node until it was expelled | fixed |
+| [65](bug-065-many-carried-handles.md) | One message of 100,000 carried handles froze its receiver's node | fixed |
+| [66](bug-066-all-to-all.md) | An all-to-all of small values froze the receiving node | fixed |
+| [67](bug-067-workers-leaving-together.md) | A thousand workers that left together got their host expelled | fixed |
+| [68](bug-068-waiting-puts.md) | 25,000 puts that waited on a full host got it expelled | fixed |
+| [69](bug-069-waiting-ticket-calls.md) | Ticket calls that had waited for a paused host froze the owner | fixed |
+| [70](bug-070-saving-many-carried-handles.md) | A `dumps` of 500,000 carried handles froze the node | fixed |
+| [71](bug-071-long-inventories.md) | After a short pause, a long inventory aborted each keeper in turn | fixed |
+| [72](bug-072-unread-log.md) | An unread standard error froze the node until it was expelled | fixed |
+| [73](bug-073-abort-at-exit.md) | A program that ends normally dies of SIGABRT | fixed |
+| [74](bug-074-forks-beside-threads.md) | A child that was forked beside other threads hung | **partly open** |
+| [75](bug-075-body-larger-than-the-store.md) | A body that was larger than its receiver's store stopped all its mail, with no error | **partly open** |
+| [76](bug-076-long-messages-deadlock.md) | Long messages to a full host deadlocked | fixed |
+| [77](bug-077-long-frame-on-a-slow-link.md) | A message that needed over 2 s to cross was started again for ever | fixed |
+| [78](bug-078-path-that-loses-large-packets.md) | A path that lost only large packets stopped messages for good | fixed |
+| [79](bug-079-thin-part-of-a-spilled-array.md) | A face of a large spilled array never arrived | fixed |
+| [80](bug-080-hung-disk-keeps-the-room.md) | On a full host, a hung disk blocked the fetch from the healthy keeper | fixed |
+| [81](bug-081-pickle-in-another-cluster.md) | `Pool.map` hangs if `MOORINGS_NODE` names another cluster | fixed |
+| [82](bug-082-callback-waits-for-future.md) | A callback that waits for a future hangs all the worker's futures | fixed |
+| [83](bug-083-negative-timeout-in-c.md) | In C, a deadline that had just passed waited for ever | fixed |
+| [84](bug-084-ignored-sigchld.md) | `moorings run` hung if its starter ignored `SIGCHLD` | fixed |
+| [85](bug-085-launcher-without-threads.md) | One failed start of a thread deafened the launcher | fixed |
+| [86](bug-086-early-messages-block-their-view.md) | A burst of messages kept a node from the view that they waited for | fixed |
+| [87](bug-087-throttled-on-a-drained-link.md) | Senders stayed throttled on a link that had drained | fixed |
+| [88](bug-088-rejoining-behind-a-detour.md) | A host behind a detour could not join again after a long pause | fixed |
+| [89](bug-089-a-third-runs-out-of-files.md) | A host that forwarded for others ran out of open files | fixed |
+| [90](bug-090-long-lists.md) | A long `ls` took 800 MB of a node, failed, and blamed versions or a healthy host | fixed |
+| [91](bug-091-valgrind.md) | `moorings_connect` crashed under valgrind | fixed |
+| [92](bug-092-fragmented-addresses.md) | A nearly empty store refused a large value for good | fixed |
+| [93](bug-093-a-fork-stops-freeing.md) | After one fork, nothing that a worker put or fetched was freed | fixed |
+| [94](bug-094-a-killed-nodes-memory.md) | A killed node's whole store stayed beside a paused worker or a forked child | **partly open** |
+| [95](bug-095-many-arrays.md) | An expelled worker with over 8,191 arrays kept a fetch's room | fixed |
+| [96](bug-096-node-dies-in-ticket-call.md) | A node that dies in `dumps` or `loads` leaves a ticket for good | **partly open** |
+| [97](bug-097-failed-pickle-leaks.md) | A plain `pickle.dumps` that fails keeps its values for good | **open** |
+| [98](bug-098-cancelled-hand-over-leaks.md) | A cancelled call with another worker's handle leaks the value | fixed |
+| [99](bug-099-room-after-a-fork-or-a-close.md) | A freed value's memory stayed after a fork during `put_async`, or a `close` during `fetch_async` | fixed |
+| [100](bug-100-mpi-gather-leak.md) | One bad part of an MPI `gather` leaked the later parts | fixed |
+| [101](bug-101-reused-unpickler.md) | An interrupted `Unpickler` makes its earlier loads' tickets again | **partly open** |
+| [102](bug-102-late-answers.md) | With a long `--expel-after`, a fetch that timed out kept its room for minutes | fixed |
+| [103](bug-103-large-put-starved.md) | A large put raised `StoreFull` while smaller puts, backups and fetches took the room | fixed |
+| [104](bug-104-put-behind-a-long-fetch.md) | On a spilling host, a put raised `StoreFull` while one large fetch arrived | fixed |
+| [105](bug-105-bodies-for-a-paused-host.md) | Long bodies for a paused host filled the sender's store | fixed |
+| [106](bug-106-waiting-threads-take-the-gil.md) | A put fails while another thread holds the GIL, and idle threads stall the process | **partly open** |
+| [107](bug-107-refused-drain.md) | A refused `drain` left its host unable to put | fixed |
+| [108](bug-108-most-hosts-dead.md) | When most hosts died, nobody was expelled and nothing was freed | fixed |
+| [109](bug-109-pause-of-over-30-seconds.md) | Handles still worked after a pause of 31.8 s | **partly open** |
+| [110](bug-110-time-namespaces.md) | A worker in a time namespace connected, but could never put | fixed |
+| [111](bug-111-benchmarks-gate.md) | The benchmark's memory gate blamed the store for a late worker | fixed |
+| [137](bug-137-sender-that-cannot-learn-of-a-take-over.md) | A sender that can't learn of a take-over still reaches the old holder | **open** |
+| [140](bug-140-names-on-an-old-registry.md) | On an emptied registry a live worker's name was "gone", and was given to another | **partly open** |
+| [150](bug-150-reused-descriptor-numbers.md) | A worker whose descriptors were closed harmed whatever took their numbers | fixed |
+| [165](bug-165-enclosures-fill-a-full-node.md) | Small values that were sent to a full host took its node far past `--memory` | fixed |
+| [166](bug-166-enclosure-takes-a-pulls-room.md) | A value that was sent twice to a full host stopped its first sender's mail for good | fixed |
+| [170](bug-170-repairs-move-in-a-herd.md) | Repairs that each had room kept choosing the same host | fixed |
+| [180](bug-180-closed-in-dumps.md) | Closing a worker in the middle of `dumps` leaves a ticket for good | fixed |
+| [185](bug-185-handles-in-dtype-metadata.md) | An array with a handle in its dtype's metadata was saved, but soon could not be fetched | fixed |

@@ -1,0 +1,52 @@
+# What the fixes for correctness cost
+
+Nothing was tuned afterwards. [Each bug's page](bug-list.md) has its own cost, and this page the ones that matter most.
+
+## Speed
+
+`moorings bench counts --duration 30 --seed 1`: 60 nodes, 1,000 workers and 200,000 handoffs a second, on one 32-core machine, which that load fills.
+The two commits ran in turn, three times each. Each cell has the three runs, in order.
+
+| | f7ed91f | a6d06c5 |
+| --- | --- | --- |
+| 1 MB exchange, p50, ms | 15, 23, 13 | 38, 26, 28 |
+| the same, p99 | 44, 70, 35 | 112, 89, 97 |
+| plain sockets beside it, p99 | 9, 13, 7 | 20, 15, 19 |
+| any handoff, p99 | 19, 29, 15 | 53, 40, 42 |
+| the slowest exchange through three relays, s | 0.1, 1.5, 0.1 | 8.4, 2.7, 3.1 |
+| handoffs a second, thousands | 199.9, 198.6, 200.0 | 195.2, 198.1, 197.7 |
+| node memory for each handle, bytes | 92, 93, 91 | 102, 103, 98 |
+
+So the median p99 is 2.2 times what it was, and two runs of three fell just short of the rate. Plain sockets slowed as much, so the machine is fuller. No run had an error, and all passed the memory gate.
+We have not found which fixes cost that, nor why the slowest exchange takes seconds. a6d06c5 has the first fix of every bug up to 111, but few of the mends that followed.
+
+## Calls that now wait or raise
+
+| call | when | bug |
+| --- | --- | --- |
+| Ticket calls and `lookup` wait | A keeper is absent, and no member has room to replace it, as in a cluster of two. That lasts until it is back or known to be dead. | [1](bug-001-dropped-keeper.md) |
+| `dumps` and `pickle.dumps` raise `NotSaved` | A cluster with backups is down to one host. | [1](bug-001-dropped-keeper.md) |
+| `workers()` waits, or raises `Timeout` | Any member is silent, until it answers or is expelled. | [53](bug-053-workers-leaves-out-a-host.md) |
+| `published`, `unpublish` and a `lookup` of an unknown name wait, or raise `Unavailable` | For 1 to 8 s after a failure of etcd, and while keepers that missed a restore are away. | [22](bug-022-restore-without-the-keepers.md), [25](bug-025-short-rollback.md) |
+| Finding or claiming a worker's name waits, or raises `Unavailable` | The cluster is stalled. | [140](bug-140-names-on-an-old-registry.md) |
+| A node's start waits | For 1 to 3 s if members are silent, and until a restore if the registry is an old one. One node's stall spreads to all. | [20](bug-020-node-starts-on-an-old-registry.md) |
+| `moorings drain` waits | Its host has messages for a silent receiver. | [11](bug-011-carried-value-in-flight.md) |
+| `moorings expel --dead` is refused, or fails | The host's lease still advances, which takes 2 s to see; or the registry is out. | [6](bug-006-failed-expel-strikes-later.md), [7](bug-007-cut-off-host-calls-others-dead.md) |
+| `send` raises `Timeout` | A message of thousands of handles is not taken by its node in time. | [38](bug-038-long-send-lost.md) |
+| `recv` raises `StoreFull` | The message is larger than the receiver's store. | [75](bug-075-body-larger-than-the-store.md) |
+| `numpy.asarray(handle)` raises `Refused` | The array has masked elements. | [41](bug-041-mask-ignored-through-a-handle.md) |
+| `seal` copies, and can raise `StoreFull` | The process may have registered its memory with the kernel. | [61](bug-061-registered-buffers.md) |
+| A C call with a negative timeout other than -1 times out | Always. | [83](bug-083-negative-timeout-in-c.md) |
+
+## Availability
+
+- A minority that has the registry now expels a silent majority after 30 s, where both used to wait ([108](bug-108-most-hosts-dead.md)). That gives up promise P79 as it was worded, for P4.
+- A pause of 29 s has 0.6 s to spare, where it had 1 s ([109](bug-109-pause-of-over-30-seconds.md)).
+- Repairs get room before puts ([2](bug-002-starved-repairs.md)), and the guide asks for more memory ([14](bug-014-sizing-rule.md)).
+- An idle cluster is no longer silent: nodes probe each other once a second ([5](bug-005-silence-in-an-idle-cluster.md)), and workers beat eight times a second ([109](bug-109-pause-of-over-30-seconds.md)).
+- Each node has one more process ([94](bug-094-a-killed-nodes-memory.md)) and several more threads, and needs `/proc` ([32](bug-032-closed-descriptors.md)).
+
+## Formats
+
+The wire version went from 29 to 30, and that between a worker and its node from 16 to 17. The view and the leases have new formats, the registry
+has new keys, and a pickled handle has a new form. A node leaves a file `SOCKET.members` beside its socket. So every node and worker must be of the new release, on an empty registry.

@@ -17,7 +17,7 @@ The two commits ran in turn, three times each. Each cell has the three runs, in 
 | handoffs a second, thousands | 199.9, 198.6, 200.0 | 195.2, 198.1, 197.7 |
 | node memory for each handle, bytes | 92, 93, 91 | 102, 103, 98 |
 
-So the median p99 is 2.2 times what it was, and two runs of three fell just short of the rate. Plain sockets slowed as much, so the machine is fuller. No run had an error, and all passed the memory gate.
+So the median p99 is 2.2 times what it was, and two runs of three fell just short of the rate. Plain sockets slowed as much, which suggests that the machine is fuller. No run had an error, and all passed the memory gate.
 We have not found which fixes cost that, nor why the slowest exchange takes seconds. a6d06c5 has the first fix of every bug up to 111, but few of the mends that followed.
 
 ## Calls that now wait or raise

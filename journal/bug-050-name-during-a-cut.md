@@ -10,6 +10,6 @@
 
 **Test.** `test_senders_follow_a_name_to_a_host_that_they_cannot_hear` in `tests/test_restarting.py`.
 
-**What remains.** A sender whose own node is paused, or reaches neither the registry nor the new holder, can't learn of the take-over. That is [bug 137](bug-137-sender-that-cannot-learn-of-a-take-over.md).
+**What remained.** A sender whose own node is paused, or reaches neither the registry nor the new holder, can't learn of the take-over. That was [bug 137](bug-137-sender-that-cannot-learn-of-a-take-over.md), and such a sender now waits.
 
 **Attacked.** A second reader went through the orders in which swaps, numbers and lookups can come, and found no hole. That was by reading; the test and the script that first showed it were rerun under load.

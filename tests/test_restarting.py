@@ -4,12 +4,13 @@ import concurrent.futures
 import contextlib
 import json
 import os
+import signal
 import time
 
 import pytest
 
 import moorings
-from faults import paused
+from faults import Etcd, paused
 from network import Hosts, isolated, shell
 from support import MB, command, eventually, script, takes
 from toolchain import PROGRAMS
@@ -307,7 +308,6 @@ def test_a_recv_that_waits_on_a_vacant_name_follows_its_next_holder(cluster, con
             assert receiving.result().body == "result"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 137")
 def test_a_sender_whose_node_is_paused_follows_a_take_over(cluster, a, b):
     a.send("b", "first")
     b.recv(timeout=10)
@@ -320,6 +320,40 @@ def test_a_sender_whose_node_is_paused_follows_a_take_over(cluster, a, b):
     a.send(b, "last")
     assert b.recv(timeout=10).body == "last"
     new.close()
+
+
+@isolated
+def test_a_sender_that_is_cut_off_from_all_news_of_a_take_over_waits_for_it(tmp_path):
+    hosts = Hosts(tmp_path, count=3)
+    sender = hosts.workers[0]
+    old = moorings.connect(sender.address, name="member")
+    assert eventually(lambda: reaches(sender, "member", old))
+    on_its_host = f"nsenter --target {hosts.nodes[0].pid} --mount"
+    with hosts.losing((0, 1), (0, 2), (1, 0), (2, 0)):
+        shell(f"{on_its_host} mount -t tmpfs -o ro none {tmp_path}/registry")
+        new = moorings.connect(hosts.workers[2].address, name="member", replace=True, timeout=20)
+        time.sleep(1)
+        with pytest.raises((moorings.Timeout, moorings.Unavailable)):
+            sender.send("member", "for the new one", timeout=1)
+        sender.send(old.id, "by its id", timeout=10)
+        assert old.recv(timeout=10).body == "by its id"
+        shell(f"{on_its_host} umount --lazy {tmp_path}/registry")
+    sender.send("member", "for the new one", timeout=20)
+    assert new.recv(timeout=20).body == "for the new one"
+
+
+@pytest.mark.parametrize("loss", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
+def test_sends_by_name_go_on_while_only_the_registry_is_out(start, connect, tmp_path, loss):
+    with Etcd(tmp_path / "etcd", 1) as etcd:
+        cluster = start(3, registry=etcd.url, expel_after=30)
+        a, b = connect(cluster.nodes[0], "a"), connect(cluster.nodes[2], "b")
+        a.send("b", "before")
+        assert b.recv(sender="a", timeout=10).body == "before"
+        eventually(etcd.leader).send_signal(loss)
+        for turn in range(3):
+            time.sleep(1.1)
+            a.send("b", turn, timeout=5)
+            assert b.recv(sender="a", timeout=5).body == turn
 
 
 def test_workers_lists_those_of_a_host_that_its_node_has_yet_to_hear_of(cluster, connect, a):

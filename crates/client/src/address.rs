@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use moorings_ipc::{Address, Call, Holder, MAX_NAME_BYTES, Outcome};
+use moorings_shm::boottime;
 use moorings_types::{NodeId, WorkerId};
 
 use crate::{
@@ -97,12 +98,21 @@ impl Worker {
         }
     }
 
+    /// Whether `to` is a name that may have been taken over a second ago, unknown to the node.
+    /// Ask before looking at the notices, since the node's word covers only those that it had written.
+    #[inline]
+    pub(crate) fn may_be_stale(&self, to: To) -> bool {
+        let has_lapsed = || self.session().shared.name_lease() <= boottime();
+        matches!(to, To::Text(text) if has_lapsed() && parse_id(text).is_none())
+    }
+
     fn resolve_by(&self, to: To, call: fn(Address) -> Call, wait: Wait) -> Result<WorkerId> {
         let session = self.session();
         session.check()?;
+        let may_be_stale = self.may_be_stale(to);
         let doubts = {
             let peers = &session.notices().peers;
-            if let Some(id) = peers.find(to) {
+            if let Some(id) = peers.find(to).filter(|_| !may_be_stale) {
                 return Ok(id);
             }
             peers.doubts()

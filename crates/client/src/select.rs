@@ -155,9 +155,10 @@ impl Worker {
 
     /// Whom `to` stands for, if that is known without asking.
     fn known_sender(&self, to: To) -> Result<Option<WorkerId>> {
+        let may_be_stale = self.may_be_stale(to);
         let peers = &mut self.session().notices().peers;
         if let Some(id) = peers.find(to) {
-            return Ok(Some(id));
+            return Ok((!may_be_stale).then_some(id));
         }
         Ok(match self.address_of(to)? {
             Address::Id(id) => Some(id),

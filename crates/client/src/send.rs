@@ -43,7 +43,7 @@ enum Offer {
 
 impl Worker {
     /// Hands `body` and `handles` to another worker. The sender keeps its own handles, and may drop
-    /// them or exit at once. Waits only for a name that is not yet known, or for a slow receiver.
+    /// them or exit at once. Waits only to know who has a name, or for a slow receiver.
     /// If it fails, nothing has been sent.
     pub fn send<'a>(
         &self,
@@ -72,8 +72,11 @@ impl Worker {
         let mut doubts = session.notices().peers.doubts();
         let mut to = self.resolve(addressee, wait)?;
         let parcel = Parcel { tag, body, handles, nests: &pack_nests(handles.iter().copied())? };
-        let mut wrapper = None;
+        let (mut wrapper, mut has_waited) = (None, false);
         let offer = session.wait_for("the receiver to catch up", wait, || {
+            if mem::replace(&mut has_waited, true) && self.may_be_stale(addressee) {
+                to = self.resolve(addressee, wait)?;
+            }
             loop {
                 session.check()?;
                 let (is_throttled, doubts_now) = {
@@ -149,9 +152,13 @@ impl Worker {
         let session = self.session();
         handles.iter().try_for_each(|handle| handle.check(self))?;
         session.check()?;
+        let to = to.into();
+        if self.may_be_stale(to) {
+            return Ok(false);
+        }
         let ready = {
             let peers = &session.notices().peers;
-            peers.find(to.into()).filter(|to| !peers.throttled.contains(to))
+            peers.find(to).filter(|to| !peers.throttled.contains(to))
         };
         let is_simple = handles.len() <= MAX_HANDLES_AT_ONCE
             && !handles.iter().any(|handle| handle.is_container());

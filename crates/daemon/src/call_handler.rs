@@ -7,7 +7,7 @@ use moorings_protocol::{
     self as protocol, Handle, Host, Misuse, NodeId, Reason, Slab, Time, ValueId, View, WorkerId,
 };
 use moorings_registry::Error;
-use moorings_shm::Blob;
+use moorings_shm::{Blob, boottime};
 
 use crate::{
     allocator::RoomRequest,
@@ -60,7 +60,7 @@ impl CallHandler<'_> {
             }
             Call::Holder(Address::Name(name)) => {
                 self.names.look_afresh(&name, self.now);
-                Waiting::Name { name, is_unused: false, is_patient: false }
+                Waiting::Name { name, is_unused: false, is_patient: false, asked: boottime() }
             }
             Call::Published(call) => {
                 return self.with_publications(|names, means| names.on_call(key, call, means));
@@ -170,8 +170,10 @@ impl CallHandler<'_> {
             Some(Waiting::View { after, .. } | Waiting::Backup { after, .. }) if *after < view => {
                 self.call_again(key)
             }
-            Some(Waiting::Name { name, .. }) => {
-                if let Some(peer) = self.names.look_up(name, self.now) {
+            Some(Waiting::Name { name, asked, .. }) => {
+                if let Some(peer) = self.names.look_up(name, self.now)
+                    && *asked < self.names.lease.until()
+                {
                     self.introduce(key, peer);
                 }
             }
@@ -277,8 +279,8 @@ impl CallHandler<'_> {
                 self.names.not_found(&name, self.now);
             }
             Some(holder) => {
-                callers.into_iter().for_each(|key| self.introduce(key, holder));
                 self.names.found(name, holder);
+                callers.into_iter().for_each(|key| self.advance(key));
             }
             None => {
                 self.names.not_found(&name, self.now);
@@ -462,7 +464,10 @@ impl CallHandler<'_> {
     fn resolve(&mut self, key: CallKey, address: Address) {
         match address {
             Address::Name(name) => {
-                self.wait(key, Waiting::Name { name, is_unused: false, is_patient: true });
+                self.wait(
+                    key,
+                    Waiting::Name { name, is_unused: false, is_patient: true, asked: boottime() },
+                );
                 self.advance(key);
             }
             Address::Id(peer) => self.resolve_id(key, peer, Call::Resolve(address)),

@@ -35,6 +35,8 @@ pub enum Waiting {
         is_unused: bool,
         /// Whether the call then goes on waiting.
         is_patient: bool,
+        /// By the host's clock. The answer must come under a lease on names that lasts beyond this.
+        asked: Duration,
     },
     /// A call that names a node or a group of a later view than this one.
     View {

@@ -4,6 +4,7 @@ use std::{
     io,
     os::unix::net::UnixStream,
     sync::{Arc, mpsc},
+    time::Duration,
 };
 
 use mio::{Poll, Waker};
@@ -21,6 +22,8 @@ pub enum Input {
     Name(String, Result<Option<moorings_ipc::Holder>, moorings_registry::Error>),
     /// The registry no longer names the holder that was last reported.
     NameChanged(Option<WorkerId>, String),
+    /// Every such change up to this time, by the host's clock, has been reported.
+    NamesChecked(Duration),
     /// What the registry has said to a job of `Publications`.
     Published(u64, Result<Finding, String>),
     /// Gets no reply while the node is not a member.

@@ -23,6 +23,7 @@ mod listener;
 mod loads;
 pub mod memory;
 mod mends;
+mod name_lease;
 mod names;
 mod operations;
 mod out_of_reach;

@@ -3,6 +3,7 @@
 //! Invariant: what is remembered of a name was read after the last claim of it that this node has
 //! heard of, and its holder is not known to have gone. Every claim is announced to every node.
 //! Since a cut can hold that up, each also raises a number in the registry, which nodes keep an eye on.
+//! A node that hears of neither soon stops going by what it remembers: see [`crate::name_lease`].
 //! Nothing is looked up in a registry that has gone back, and nothing is claimed there but by a restore.
 
 use std::{
@@ -18,11 +19,13 @@ use std::{
 use moorings_ipc::Holder;
 use moorings_protocol::{Host, Node, NodeId, Time, WorkerId};
 use moorings_registry::Error;
+use moorings_shm::boottime;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tracing::warn;
 
 use crate::{
     inbox::{Inbox, Input},
+    name_lease::NameLease,
     registry::Records,
 };
 
@@ -156,13 +159,16 @@ impl Reader {
                 Err(RecvTimeoutError::Disconnected) => return,
             }
             if next_look <= Instant::now() {
-                _ = self.look_for_claims();
+                _ = self.check_names();
                 next_look = Instant::now() + LOOK_FOR_CLAIMS_EVERY;
             }
         }
     }
 
     fn look_up(&mut self, name: String) {
+        if self.told.is_empty() {
+            self.inbox.send(Input::NamesChecked(boottime()));
+        }
         let found = last_claim(&self.records).and_then(|number| {
             let as_of = number.unwrap_or(0);
             let found = holder(&self.records, &name)?;
@@ -180,11 +186,18 @@ impl Reader {
         self.inbox.send(Input::Name(name, found));
     }
 
+    fn check_names(&mut self) -> Result<(), Error> {
+        if !self.told.is_empty() {
+            let began = boottime();
+            self.look_for_claims()?;
+            self.records.check_is_current()?;
+            self.inbox.send(Input::NamesChecked(began));
+        }
+        Ok(())
+    }
+
     /// A number that has fallen shows only that the registry is an old one.
     fn look_for_claims(&mut self) -> Result<(), Error> {
-        if self.told.is_empty() {
-            return Ok(());
-        }
         let Some(last) = last_claim(&self.records)?.filter(|last| *last > self.seen) else {
             return Ok(());
         };
@@ -212,6 +225,7 @@ struct Lookup {
 }
 
 pub struct Names {
+    pub lease: NameLease,
     records: Records,
     jobs: mpsc::Sender<Job>,
     known: FxHashMap<String, Holder>,
@@ -237,6 +251,7 @@ impl Names {
         };
         thread::Builder::new().name("names".into()).spawn(move || reader.run(&pending))?;
         Ok(Self {
+            lease: NameLease::default(),
             records,
             jobs,
             known: FxHashMap::default(),
@@ -250,6 +265,10 @@ impl Names {
 
     pub fn on_registry_reply(&self, host: &Host) {
         self.records.note_standing(host);
+    }
+
+    pub fn remembers_any(&self) -> bool {
+        !self.known.is_empty()
     }
 
     /// A worker on this host has gone.

@@ -147,6 +147,10 @@ impl Session {
         frame::encode(notice, &mut self.notices.bytes);
     }
 
+    pub fn has_every_notice(&self) -> bool {
+        self.notices.len() == 0
+    }
+
     pub fn deliver(&mut self, delivery: &Delivery) {
         let carried = match delivery {
             Delivery::Message { handles, .. } => {

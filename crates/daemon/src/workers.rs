@@ -58,6 +58,7 @@ pub struct Workers {
     silence: Silence<WorkerId>,
     next_look: Time,
     lease: Time,
+    name_lease: Duration,
     /// Sessions that have something new to write.
     written_to: Vec<WorkerId>,
 }
@@ -82,6 +83,7 @@ impl Workers {
             silence: Silence::of_workers(settings),
             next_look: Time::ZERO,
             lease: Time::ZERO,
+            name_lease: Duration::ZERO,
             written_to: Vec::new(),
             heirs: Heirs::new()?,
         })
@@ -95,6 +97,7 @@ impl Workers {
     ) -> Attached {
         let (shared, file) = NodeSession::create()?;
         shared.set_lease(self.lease);
+        shared.set_name_lease(self.name_lease);
         let (marks_file, marks) = self.heirs.issue_marks()?;
         let session = Session::new(name, socket, shared, marks.clone(), self.heirs.pin_table())?;
         let worker = node.add_worker();
@@ -197,6 +200,14 @@ impl Workers {
         self.lease = until;
         let members = self.sessions.values().filter(|session| session.is_member());
         members.for_each(|session| session.shared.set_lease(until));
+    }
+
+    /// One with notices that are not yet in its ring must do without, until the next renewal.
+    pub fn set_name_lease(&mut self, until: Duration) {
+        if std::mem::replace(&mut self.name_lease, until) != until {
+            let told = self.sessions.values().filter(|session| session.has_every_notice());
+            told.for_each(|session| session.shared.set_name_lease(until));
+        }
     }
 
     /// Lets go of empty buffers, which would otherwise stay as large as the worst stall made them.

@@ -59,6 +59,10 @@ pub struct Traffic {
 #[derive(Clone, Debug)]
 pub struct SentMail(Vec<(NodeId, Place, u64)>);
 
+/// For each other member, how many messages it must acknowledge to have answered.
+#[derive(Clone, Debug)]
+pub struct RollCall(Vec<(NodeId, u64)>);
+
 #[derive(Clone, Debug, Hash)]
 pub struct Host {
     settings: Settings,
@@ -166,6 +170,27 @@ impl Host {
         }
         self.probe(peer);
         self.links.get(&peer)?.awaited_after()
+    }
+
+    /// Gives every other member something to acknowledge.
+    pub fn call_roll(&mut self) -> Option<RollCall> {
+        let (me, view) = self.node.as_ref().map(|node| (node.id(), node.view().clone()))?;
+        let call = |&peer| {
+            self.transmit(peer, 0, Some(Message::Doubts(self.reach.doubts().clone())));
+            (peer, self.links[&peer].sent())
+        };
+        Some(RollCall(view.members.keys().filter(|peer| **peer != me).map(call).collect()))
+    }
+
+    /// Whether this node has handled all that any member had sent it before the roll was called.
+    /// Absent if the members have changed since, so that it must be called again.
+    pub fn has_heard_all(&self, RollCall(called): &RollCall) -> Option<bool> {
+        let node = self.node.as_ref()?;
+        let peers = node.view().members.keys().filter(|peer| **peer != node.id());
+        let has_answered = |(peer, sent): &(NodeId, u64)| {
+            self.links.get(peer).is_some_and(|link| link.has_answered(*sent, node.view().number))
+        };
+        peers.eq(called.iter().map(|(peer, _)| peer)).then(|| called.iter().all(has_answered))
     }
 
     /// The driver can't reach this peer. Puts go round it, and the host finds out whether it answers.

@@ -70,7 +70,7 @@ pub use deaths::Objection;
 pub use event::{Event, Misuse, Outcome, Purpose, Reason};
 pub use group_set::GroupSet;
 pub use holder::{Holder, LocalHold};
-pub use host::{Host, HostEvent, SentMail, Traffic};
+pub use host::{Host, HostEvent, RollCall, SentMail, Traffic};
 pub use keeper::Store;
 pub use lineage::{Digest, Lineage};
 pub use link::LinkError;

@@ -174,6 +174,16 @@ impl Link {
         self.awaits_acknowledgement().then_some(self.acknowledged)
     }
 
+    pub fn sent(&self) -> u64 {
+        self.sent
+    }
+
+    /// Whether the peer has acknowledged so many messages, all that came before that has been handled,
+    /// and it knows of no later view, which could have more members.
+    pub fn has_answered(&self, sent: u64, view: u64) -> bool {
+        self.acknowledged >= sent && self.incoming.is_empty() && self.peers_view <= view
+    }
+
     pub fn acknowledged(&self) -> u64 {
         self.acknowledged
     }

@@ -1,4 +1,4 @@
-//! The memory that one worker shares with its node: three rings, a heartbeat and a lease.
+//! The memory that one worker shares with its node: three rings, a heartbeat and two leases.
 
 use std::{
     io,
@@ -24,6 +24,7 @@ use crate::{
 struct Standing {
     /// By the host's own clock, since each side may be in a time namespace.
     lease_boottime_ns: AtomicU64,
+    name_lease_boottime_ns: AtomicU64,
     heartbeat: AtomicU64,
     /// Zero, or one more than the bytes of requests that the node had read when it expelled.
     expelled: AtomicU64,
@@ -166,9 +167,17 @@ impl NodeSession {
 
     /// Lets the worker use its handles until [`boottime`](crate::boottime) reaches `deadline`.
     pub fn set_lease(&self, deadline: Duration) {
+        self.set_deadline(&self.shared.standing.lease_boottime_ns, deadline);
+    }
+
+    /// The same for the names that it remembers, once it has read the notices written so far.
+    pub fn set_name_lease(&self, deadline: Duration) {
+        self.set_deadline(&self.shared.standing.name_lease_boottime_ns, deadline);
+    }
+
+    fn set_deadline(&self, place: &AtomicU64, deadline: Duration) {
         let nanos = u64::try_from(deadline.as_nanos()).unwrap_or(u64::MAX);
-        let nanos = nanos.saturating_add_signed(-self.clock_offset_ns);
-        self.shared.standing.lease_boottime_ns.store(nanos, Release);
+        place.store(nanos.saturating_add_signed(-self.clock_offset_ns), Release);
     }
 
     /// Makes every call of the worker fail from now on, including those that are waiting.
@@ -230,8 +239,15 @@ impl WorkerSession {
     }
 
     pub fn lease(&self) -> Duration {
-        let nanos = self.shared.standing.lease_boottime_ns.load(Acquire);
-        Duration::from_nanos(nanos.saturating_add_signed(self.clock_offset_ns))
+        self.deadline(&self.shared.standing.lease_boottime_ns)
+    }
+
+    pub fn name_lease(&self) -> Duration {
+        self.deadline(&self.shared.standing.name_lease_boottime_ns)
+    }
+
+    fn deadline(&self, place: &AtomicU64) -> Duration {
+        Duration::from_nanos(place.load(Acquire).saturating_add_signed(self.clock_offset_ns))
     }
 
     /// Notified when the node has read requests.

@@ -36,6 +36,7 @@ impl Dispatcher {
             Input::Registry(reply) => self.on_registry_reply(reply),
             Input::Name(name, holder) => self.call_handler().on_name(name, holder),
             Input::NameChanged(holder, name) => self.on_name_changed(&name, holder),
+            Input::NamesChecked(at) => self.names.lease.renew(at),
             Input::Published(job, finding) => {
                 self.publish(|names, means| names.on_finding(job, finding, means));
             }

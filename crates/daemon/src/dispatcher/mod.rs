@@ -163,7 +163,8 @@ impl Dispatcher {
         let links = self.links.mend_at().map(|at| at.max(self.next_chores));
         let chores = [repairs, links].into_iter().flatten().fold(chores, Time::min);
         let chores = chores.max(self.after_chores.until);
-        let timers = [self.host.next_tick(), self.stop_at, self.next_release()];
+        let timers =
+            [self.host.next_tick(), self.stop_at, self.next_release(), self.next_roll_call()];
         timers.into_iter().flatten().fold(chores, Time::min)
     }
 
@@ -196,7 +197,11 @@ impl Dispatcher {
         self.copies.forget_largest();
         self.tick();
         self.call_registry();
+        if self.names.remembers_any() {
+            self.step(Step::TendNameLease);
+        }
         self.write_to_workers();
+        self.workers.set_name_lease(self.names.lease.until());
         self.step(Step::WriteLinks);
         self.start_repairs();
     }
@@ -220,6 +225,11 @@ impl Dispatcher {
     /// When to let go of the handles of the workers that have gone, if any have.
     fn next_release(&self) -> Option<Time> {
         self.host.node().filter(|node| node.has_departed()).map(|_| self.after_release.until)
+    }
+
+    fn next_roll_call(&self) -> Option<Time> {
+        let at = self.names.lease.next_roll_call().filter(|_| self.names.remembers_any())?;
+        Some(awake_time() + at.saturating_sub(boottime()))
     }
 
     fn call_handler(&mut self) -> CallHandler<'_> {

@@ -6,6 +6,7 @@ use std::io;
 
 use moorings_ipc::Request;
 use moorings_protocol::{LinkError, Misuse, Node, NodeId, ValueId, WorkerId, wire::Frame};
+use moorings_shm::boottime;
 
 use super::Dispatcher;
 use crate::{calls::CallKey, inbox::Input, links::Reading};
@@ -28,6 +29,7 @@ pub(super) enum Step<'a> {
     ReviewPulls,
     StartRepairs,
     TendPublications,
+    TendNameLease,
     Steer,
     Evict(ValueId),
 }
@@ -83,6 +85,7 @@ impl Dispatcher {
             }
             Step::StartRepairs => self.copies.start_repairs(now, host),
             Step::TendPublications => self.publish(|names, means| names.do_chores(means)),
+            Step::TendNameLease => self.names.lease.tend(host, boottime()),
             Step::Steer => self.steering.advise(host),
             Step::Evict(value) => host.node_mut().into_iter().for_each(|node| node.evict(value)),
         }

@@ -1,0 +1,51 @@
+//! For how long this node and its workers may go by the names that they remember.
+//!
+//! Invariant: every claim that had returned by `checked` has been acted on. A look at the registry
+//! shows that. So does hearing from every member, since each announces its own workers' claims.
+//! Times are by the host's clock, since others can claim a name while this node is suspended.
+
+use std::time::Duration;
+
+use moorings_protocol::{Host, RollCall};
+
+/// Senders must switch to a name's new holder within this.
+const TERM: Duration = Duration::from_secs(1);
+
+/// By now a look at the registry is overdue.
+const CALL_ROLL_AFTER: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct NameLease {
+    checked: Duration,
+    /// With when it began.
+    roll_call: Option<(Duration, RollCall)>,
+}
+
+impl NameLease {
+    pub fn until(&self) -> Duration {
+        self.checked + TERM
+    }
+
+    pub fn renew(&mut self, checked: Duration) {
+        self.checked = self.checked.max(checked);
+        self.roll_call.take_if(|(began, _)| *began <= checked);
+    }
+
+    /// Absent while one waits for its answers.
+    pub fn next_roll_call(&self) -> Option<Duration> {
+        self.roll_call.is_none().then_some(self.checked + CALL_ROLL_AFTER)
+    }
+
+    /// Renews it by the members' word, while the registry's is late.
+    pub fn tend(&mut self, host: &mut Host, now: Duration) {
+        if self.next_roll_call().is_some_and(|at| at <= now) {
+            self.roll_call = host.call_roll().map(|call| (now, call));
+        }
+        let Some((began, call)) = &self.roll_call else { return };
+        match host.has_heard_all(call) {
+            Some(true) => self.renew(*began),
+            Some(false) => {}
+            None => self.roll_call = None,
+        }
+    }
+}

@@ -1,0 +1,27 @@
+# Bug 155: sixty nodes that were restarted together on four cores kept each other busy
+
+**How it showed.** Sixty nodes and an etcd of three shared four cores of a busy machine, and all the nodes were killed and restarted. Thousands of links stalled,
+and `status` timed out. No answer was wrong. The bug is older than this round's fixes: `f7ed91f` does it too.
+
+**Cause.** A peer that is slow to answer has its path doubted, and the search then probes it through up to 24 thirds, with two handshakes for each.
+When all are slow for want of processor time, every node does that for every peer, which keeps them slow. That comes from the code and the runs below, not from a profile.
+
+**Fix.** In `path.rs`. If a node has twelve searches under way, and a peer's host has accepted the direct probe but its node has yet to answer, that peer
+gets a second more and only two thirds are tried. A path that drops packets accepts nothing, so it is searched as before.
+
+Each entry is one restart of all sixty. Cores were counted from 3 s to 5 s after the last node was up, and `status` was then run.
+
+| | cores in use | `status`, s | links that stalled |
+| --- | --- | --- | --- |
+| `f7ed91f` | 3.1, 3.2 | 1.8, failed | 1,171, 6,251 |
+| before the fix | 3.4 | failed | 7,169 |
+| with it | 0.3, 0.3, 0.4 | 0.0, 0.0, 0.0 | 90, 0, 275 |
+| with it, again | 2.9, 0.3, 2.9 | 6.8, 0.0, 2.6 | 4,589, 4, 3,826 |
+
+**Still open.** Two of those six restarts were still congested when measured, though `status` answered. What feeds that is not known. A stalled link still dials again after 2 s, and each join
+begins every search anew. There is no expected-failure test, since it depends on how the cores are shared.
+
+**Cost.** Where something on the way accepts connections and passes nothing, as a proxy may, and twelve or more of a node's paths are doubted at once, a detour comes a second later.
+If few thirds would do, it may take several searches.
+
+**Test.** `a_crowd_of_peers_that_are_only_busy_is_not_probed_through_every_third` counts the connections that a node makes to 24 such peers. Without the fix there are 600.

@@ -116,7 +116,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [109](bug-109-pause-of-over-30-seconds.md) | Handles still worked after a pause of 31.8 s | **partly open** |
 | [110](bug-110-time-namespaces.md) | A worker in a time namespace connected, but could never put | fixed |
 | [111](bug-111-benchmarks-gate.md) | The benchmark's memory gate blamed the store for a late worker | fixed |
-| [137](bug-137-sender-that-cannot-learn-of-a-take-over.md) | A sender that can't learn of a take-over still reaches the old holder | **open** |
+| [137](bug-137-sender-that-cannot-learn-of-a-take-over.md) | A sender that can't learn of a take-over still reached the old holder | fixed |
 | [140](bug-140-names-on-an-old-registry.md) | On an emptied registry a live worker's name was "gone", and was given to another | **partly open** |
 | [150](bug-150-reused-descriptor-numbers.md) | A worker whose descriptors were closed harmed whatever took their numbers | fixed |
 | [165](bug-165-enclosures-fill-a-full-node.md) | Small values that were sent to a full host took its node far past `--memory` | fixed |

@@ -11,3 +11,6 @@
 **Test.** `test_a_third_keeps_open_files_for_itself`.
 
 **Attacked.** A second reader left a third files for only about half of the nine links between two racks, and had all 18 directions send and fetch at once. All arrived within 3 s, and nobody was expelled. It was not tried with 60 hosts.
+
+**Mended again.** The test failed once, with 140 of 160 files open. The third judged by the number of a new connection's descriptor, and a low one may only fill a gap, so after a burst it kept
+up to 138 where the mark is 120. Once any number has passed the mark, it now counts its files, and closes as many connections as it takes. In 24 runs, six at a time, the most was 120. Each new connection then costs a listing of `/proc/self/fd`.

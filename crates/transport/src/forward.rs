@@ -8,7 +8,7 @@
 //! is refused. To the ends either is a broken connection, and they dial again.
 
 use std::{
-    io,
+    fs, io,
     os::fd::AsRawFd,
     sync::{Arc, Mutex, Weak},
     time::{Duration, Instant},
@@ -37,8 +37,7 @@ const BUFFER_BYTES: usize = 64 << 10;
 
 /// A pull's connection that is quiet for this long is probably only waiting in its pool.
 const QUIET: Duration = Duration::from_millis(100);
-/// One more than come, so that the node's own files can grow.
-const CLOSED_FOR_EACH_NEW: usize = 2;
+const FILES_OF_A_JOINT: usize = 2;
 
 /// All the connections that this node forwards.
 #[derive(Default)]
@@ -46,29 +45,51 @@ pub struct Forwarded(Mutex<Vec<Weak<Joint>>>);
 
 struct Joint {
     is_link: bool,
+    /// The higher of its two descriptors.
+    number: usize,
     moved_at: Mutex<Instant>,
     closed: CancellationToken,
 }
 
 impl Forwarded {
-    fn add(&self, is_link: bool) -> Arc<Joint> {
-        let (moved_at, closed) = (Mutex::new(Instant::now()), CancellationToken::new());
-        let (joint, mut all) = (Arc::new(Joint { is_link, moved_at, closed }), lock(&self.0));
+    /// `None` if there are too few files, and no connection is quiet enough to give its own up.
+    fn add(&self, is_link: bool, number: usize) -> Option<Arc<Joint>> {
+        let mut all = lock(&self.0);
         all.retain(|joint| joint.strong_count() > 0);
+        let joints = Vec::from_iter(all.iter().filter_map(Weak::upgrade));
+        let excess = files_beyond_the_mark(&joints, number);
+        // One more than it takes, so that the node's own files can grow.
+        if excess > 0 && !close_quietest(&joints, excess.div_ceil(FILES_OF_A_JOINT) + 1) {
+            return None;
+        }
+        let (moved_at, closed) = (Mutex::new(Instant::now()), CancellationToken::new());
+        let joint = Arc::new(Joint { is_link, number, moved_at, closed });
         all.push(Arc::downgrade(&joint));
-        joint
+        Some(joint)
     }
+}
 
-    /// Says whether there was any. A link goes last, since its ends take its loss for a sign of trouble.
-    fn close_quietest(&self) -> bool {
-        let all = Vec::from_iter(lock(&self.0).iter().filter_map(Weak::upgrade));
-        let open = all.iter().filter(|joint| !joint.closed.is_cancelled());
-        let timed = open.map(|joint| (joint, *lock(&joint.moved_at)));
-        let mut quiet = Vec::from_iter(timed.filter(|(_, moved_at)| moved_at.elapsed() >= QUIET));
-        quiet.sort_unstable_by_key(|&(joint, moved_at)| (joint.is_link, moved_at));
-        quiet.iter().take(CLOSED_FOR_EACH_NEW).for_each(|(joint, _)| joint.closed.cancel());
-        !quiet.is_empty()
+/// The kernel gives out the lowest number that is free, so the files need counting only once a number
+/// has passed the mark. A low number proves nothing after that, since it may only fill a gap.
+fn files_beyond_the_mark(joints: &[Arc<Joint>], newest: usize) -> usize {
+    let mark = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |most| most as usize / 4 * 3);
+    let highest = joints.iter().map(|joint| joint.number).fold(newest, usize::max);
+    if highest < mark {
+        return 0;
     }
+    let open = fs::read_dir("/proc/self/fd").map_or(highest + 1, Iterator::count);
+    let closing = joints.iter().filter(|joint| joint.closed.is_cancelled()).count();
+    open.saturating_sub(mark + closing * FILES_OF_A_JOINT)
+}
+
+/// Says whether there was any. A link goes last, since its ends take its loss for a sign of trouble.
+fn close_quietest(joints: &[Arc<Joint>], count: usize) -> bool {
+    let open = joints.iter().filter(|joint| !joint.closed.is_cancelled());
+    let timed = open.map(|joint| (joint, *lock(&joint.moved_at)));
+    let mut quiet = Vec::from_iter(timed.filter(|(_, moved_at)| moved_at.elapsed() >= QUIET));
+    quiet.sort_unstable_by_key(|&(joint, moved_at)| (joint.is_link, moved_at));
+    quiet.iter().take(count).for_each(|(joint, _)| joint.closed.cancel());
+    !quiet.is_empty()
 }
 
 /// Only between two members, and only for as long as both are.
@@ -96,23 +117,17 @@ async fn join(
     is_link: bool,
 ) -> io::Result<()> {
     let mut callee = within(STALL_LIMIT, socket::connect(shared, address)).await?;
-    let is_short_of_files = is_beyond_the_mark(&caller) || is_beyond_the_mark(&callee);
-    if is_short_of_files && !shared.forwarded.close_quietest() {
+    let number = caller.as_raw_fd().max(callee.as_raw_fd()) as usize;
+    let Some(joint) = shared.forwarded.add(is_link, number) else {
         shared.complaints.make(address, &Failure::TooManyForwarded);
         return Ok(());
-    }
-    let joint = shared.forwarded.add(is_link);
+    };
     let ((asked, to_caller), (answered, to_callee)) = (caller.split(), callee.split());
     tokio::select! {
         outcome = joint.copy(asked, to_callee) => outcome,
         outcome = joint.copy(answered, to_caller) => outcome,
         () = joint.closed.cancelled() => Ok(()),
     }
-}
-
-/// The kernel gives out the lowest number that is free, so all below a new one are in use.
-fn is_beyond_the_mark(new: &TcpStream) -> bool {
-    getrlimit(Resource::Nofile).current.is_some_and(|most| new.as_raw_fd() as u64 >= most / 4 * 3)
 }
 
 impl Joint {

@@ -23,3 +23,4 @@ with the largest groups that an even load can make, and `test_status_says_when_t
 that script's sixteen hosts without that shortcut, twice: every value was repaired, and the next death lost none. Repairs that had room could also chase each other, which is [bug 170](bug-170-repairs-move-in-a-herd.md).
 The twins at first lifted the limit on a stuck put's groups, and seed 818 of `--aimed --tight --actions 1500` opened hundreds. The limit is back, with room for the twins.
 A group that was short of a keeper got twins too. Each was repaired at once, and so was no twin, and seed 3000927 of the same options wrote ten views a second for half a minute. Only a whole group gets a twin now, so a short one has none until it is repaired.
+A third reader ran twins once on 60 hosts of 16 MB, with 3,000 values that filled 61% of the stores. The puts took 4 s, two deaths in turn were each repaired in 3 s, and every value that was read was right.

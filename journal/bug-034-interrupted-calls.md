@@ -23,3 +23,6 @@ And a message that was put back was lost if its own code had loaded a ticket. Lo
 `test_an_interrupted_body_that_loads_a_ticket_of_its_own_can_be_opened_again` failed before.
 
 **Checks replaced.** `test_a_load_that_is_taken_back_does_not_open_what_another_has_spent` now makes its other load on another thread, as one that the body itself makes is taken back with it. It demands the same.
+
+A third reader found that this left two tickets for good, though their loads had returned: one loaded by a worker that the body's code then closed, and one loaded in a child that it forked.
+Closing a worker on that thread now makes such loads final, and a child is inside no body. `test_a_ticket_that_a_bodys_code_has_loaded_is_spent` failed before, both ways. The replaced check is as strict.

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import ctypes
 import io
+import multiprocessing
 import os
 import pickle
 import signal
@@ -304,6 +305,32 @@ def test_an_interrupted_body_that_loads_a_ticket_of_its_own_can_be_opened_again(
         open_it()
     time.sleep(SETTLE_SECONDS)
     assert open_it()[0].value == VALUE
+    await_empty(a)
+
+
+@pytest.mark.parametrize("by", ["a worker that it closes", "a child that it forks"])
+def test_a_ticket_that_a_bodys_code_has_loaded_is_spent(a, b, by):
+    with a.put(VALUE) as handle:
+        data, address = a.dumps(handle), a.address
+
+    def load_and_close(_):
+        with moorings.connect(address) as worker:
+            assert worker.loads(data).fetch() == VALUE
+
+    def load_and_die():
+        worker = moorings.connect(address)
+        worker.loads(data).drop()
+        worker.put(VALUE)  # so that its node has heard all before it
+
+    def fork(_):
+        child = multiprocessing.get_context("fork").Process(target=load_and_die)
+        child.start()
+        child.join()
+        assert child.exitcode == 0
+
+    Hook.actions.append(fork if by == "a child that it forks" else load_and_close)
+    a.send(b, Hook())
+    b.recv(timeout=10)
     await_empty(a)
 
 

@@ -49,6 +49,11 @@ impl Receipt {
         self.0.as_ref().map_or(Ok(()), |(worker, _)| worker.check())
     }
 
+    /// Whether that worker made the load.
+    pub fn is_of(&self, worker: &Worker) -> bool {
+        self.0.as_ref().is_some_and(|(loader, _)| loader == worker)
+    }
+
     fn settle(&mut self, is_kept: bool) -> Result<()> {
         let Some((worker, load)) = self.0.take() else { return Ok(()) };
         worker.session().request(|outbox| {

@@ -2,7 +2,7 @@
 //!
 //! The first byte says whether the rest is [`plain`] or a pickle.
 
-use std::{cell::RefCell, sync::Mutex};
+use std::{cell::RefCell, mem, sync::Mutex};
 
 use moorings_client::{self as client, Receipt, plain::MARK as PLAIN};
 use pyo3::{exceptions::PyException, prelude::*, types::PyBytes};
@@ -98,8 +98,8 @@ pub fn open_ticket<'py>(
 }
 
 thread_local! {
-    /// The loads that have been made by the code of the body that this thread is decoding.
-    static INNER_LOADS: RefCell<Option<Vec<Receipt>>> = const { RefCell::new(None) };
+    /// The loads made by the code of each body that this thread is decoding, the innermost last.
+    static INNER_LOADS: RefCell<Vec<Vec<Receipt>>> = const { RefCell::new(Vec::new()) };
 }
 
 /// Like [`decode`], but tickets that the body's own code loads are not final until they are kept.
@@ -111,14 +111,28 @@ pub fn decode_undoably<'py>(
     if !runs_python(bytes) {
         return (decode(py, bytes, handles), Vec::new());
     }
-    let outer = INNER_LOADS.replace(Some(Vec::new()));
+    INNER_LOADS.with_borrow_mut(|bodies| bodies.push(Vec::new()));
     let body = decode(py, bytes, handles);
-    (body, INNER_LOADS.replace(outer).unwrap_or_default())
+    (body, INNER_LOADS.with_borrow_mut(Vec::pop).unwrap_or_default())
+}
+
+/// For a worker that a body's code closes, which would take back loads that have returned.
+pub fn keep_inner_loads_of(worker: &client::Worker) {
+    INNER_LOADS.with_borrow_mut(|bodies| {
+        for loads in bodies {
+            loads.extract_if(.., |load| load.is_of(worker)).for_each(|load| _ = load.keep());
+        }
+    });
+}
+
+/// A child that a body's code forks may never return from it, and must not wait for that.
+pub fn forget_parents_bodies() {
+    mem::forget(INNER_LOADS.take());
 }
 
 /// Makes a load final, or leaves that to the body whose code made it.
 fn keep(receipt: Receipt) -> client::Result<()> {
-    INNER_LOADS.with_borrow_mut(|inner| match inner {
+    INNER_LOADS.with_borrow_mut(|bodies| match bodies.last_mut() {
         Some(inner) => receipt.check().map(|()| inner.push(receipt)),
         None => receipt.keep(),
     })

@@ -10,7 +10,7 @@ use std::{
 use moorings_client::{Wait, Worker};
 use pyo3::Python;
 
-use crate::{forks, lock, unpickling};
+use crate::{body, forks, lock, unpickling};
 
 static OPEN_WORKERS: Mutex<Vec<Worker>> = Mutex::new(Vec::new());
 
@@ -20,7 +20,9 @@ pub fn remember(worker: &Worker) {
     open.push(worker.clone());
 }
 
+/// It is about to be closed.
 pub fn forget(worker: &Worker) {
+    body::keep_inner_loads_of(worker);
     lock(&OPEN_WORKERS).retain(|open| open != worker);
 }
 

@@ -14,6 +14,8 @@ use std::{
 
 use pyo3::{PyTypeCheck, prelude::*, types::IntoPyDict};
 
+use crate::body;
+
 /// An object that is found when it is first wanted. Threads that race each find it, and none waits.
 pub struct Found<T>(OnceLock<Py<T>>);
 
@@ -118,4 +120,5 @@ fn after_fork_in_parent() {
 fn after_fork_in_child() {
     FORKING.store(0, SeqCst);
     ENTERING.store(0, SeqCst);
+    body::forget_parents_bodies();
 }

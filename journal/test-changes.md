@@ -549,3 +549,7 @@ A second reader's verdicts are [on their own page](test-changes-sick-hosts.md).
 `test_every_promise_holds[early-repair]` failed once with every promise held: no listing showed a group whose keepers were then parted.
 There was one. Its first value was put 50 ms after the last listing before the cut, and the next listing met the cut, and so ended after the repair.
 The check now takes one more listing, a second before each such cut. The faults, their times, the load, the seed and the test's demands are as they were.
+
+A second reader agrees that the test was wrong, and that it is as strict. In that record the group's puts were saved until the cut, and again 2.7 s after it, with another backup. The judge is unchanged, and only gets one more listing.
+But the demand still rests on chance, since this seed parts a host whose workers began 2 s before. The new listing takes 0.92 s of its second, as that host is delayed, and the group may hold no value just then.
+The run's first seconds were repeated six times at the load of 16 cores, and each listed the group. One run at the load of four cores, with a second extra listing, did not. A sure test would part two hosts that are known to share a value.

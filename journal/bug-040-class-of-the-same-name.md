@@ -19,4 +19,6 @@ put, message, ticket and published name.
 fields or members, and the receiver's class is used only if it has the same: `test_a_value_keeps_its_meaning_when_its_class_is_defined_again`. What goes by name alone, as a script's
 top-level classes do, is read as plain pickle reads it.
 A third reader found that members were compared by `repr`, so an enumeration with a set or an `object()` among its values arrived as a second class, and was equal to nothing. Addresses and the order
-of sets are now left out: `test_an_enumeration_is_known_again_though_its_values_print_differently`. A value of the user's own class whose `repr` differs between processes in some other way still does that.
+of sets are now left out: `test_an_enumeration_is_known_again_though_its_values_print_differently`.
+
+**Still open.** A value of the user's own class whose `repr` differs between processes in some other way still does that. The case `[Own()]` of that test is expected to fail.

@@ -19,7 +19,7 @@ Each entry is one restart of all sixty. Cores were counted from 3 s to 5 s after
 | with it, again | 2.9, 0.3, 2.9 | 6.8, 0.0, 2.6 | 4,589, 4, 3,826 |
 
 **Still open.** Two of those six restarts were still congested when measured, though `status` answered. What feeds that is not known. A stalled link still dials again after 2 s, and each join
-begins every search anew. There is no expected-failure test, since it depends on how the cores are shared.
+begins every search anew. `test_sixty_nodes_that_restart_together_on_two_cores_do_not_keep_each_other_busy` is expected to fail. Its mark is not strict, since that depends on how the cores are shared: it failed in one of its first two runs.
 
 **Cost.** Where something on the way accepts connections and passes nothing, as a proxy may, and twelve or more of a node's paths are doubted at once, a detour comes a second later.
 If few thirds would do, it may take several searches.

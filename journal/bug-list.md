@@ -44,7 +44,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [37](bug-037-interrupted-unpickle-expels.md) | An interrupted `pickle.loads` expels its worker | fixed |
 | [38](bug-038-long-send-lost.md) | `send` returns, the process exits, and the message never comes | **partly open** |
 | [39](bug-039-imported-class-rewritten.md) | One `recv` rewrote an imported class | fixed |
-| [40](bug-040-class-of-the-same-name.md) | `Row(lon=-30, lat=60)` arrived with `lat=-30` | fixed |
+| [40](bug-040-class-of-the-same-name.md) | `Row(lon=-30, lat=60)` arrived with `lat=-30` | **partly open** |
 | [41](bug-041-mask-ignored-through-a-handle.md) | `np.mean(handle)` included the land | fixed |
 | [42](bug-042-mask-of-some-fields.md) | Some fields of a masked table came back with another mask | fixed |
 | [43](bug-043-interior-transposed.md) | The interior of a Fortran array reached Fortran transposed, on some hosts | fixed |
@@ -119,6 +119,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [137](bug-137-sender-that-cannot-learn-of-a-take-over.md) | A sender that can't learn of a take-over still reached the old holder | fixed |
 | [140](bug-140-names-on-an-old-registry.md) | On an emptied registry a live worker's name was "gone", and was given to another | **partly open** |
 | [150](bug-150-reused-descriptor-numbers.md) | A worker whose descriptors were closed harmed whatever took their numbers | fixed |
+| [155](bug-155-sixty-nodes-on-four-cores-congest.md) | Sixty nodes that were restarted together on four cores kept each other busy | **partly open** |
 | [165](bug-165-enclosures-fill-a-full-node.md) | Small values that were sent to a full host took its node far past `--memory` | fixed |
 | [166](bug-166-enclosure-takes-a-pulls-room.md) | A value that was sent twice to a full host stopped its first sender's mail for good | fixed |
 | [170](bug-170-repairs-move-in-a-herd.md) | Repairs that each had room kept choosing the same host | fixed |

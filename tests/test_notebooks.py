@@ -244,15 +244,25 @@ def test_a_value_keeps_its_meaning_when_its_class_is_defined_again(cluster, defi
         assert child.wait(60) == 0
 
 
-def test_an_enumeration_is_known_again_though_its_values_print_differently(cluster, monkeypatch):
+@pytest.mark.parametrize(
+    "value",
+    ["object()", pytest.param("Own()", marks=pytest.mark.xfail(strict=True, reason="bug 40"))],
+)
+def test_an_enumeration_is_known_again_though_its_values_print_differently(
+    cluster, monkeypatch, value
+):
     program = """
-        import enum, sys, moorings
+        import enum, os, sys, moorings
+
+        class Own:
+            def __repr__(self):
+                return f"made by {os.getpid()}"
 
         class Mode(enum.Enum):
             FAST = 1
             FIELDS = frozenset("abcdefgh")
             GRIDS = (2, {"names": [set("abcdefgh")]})
-            AUTOMATIC = object()
+            AUTOMATIC = eval(sys.argv[3])
 
         with moorings.connect(sys.argv[1]) as worker:
             if sys.argv[2] == "1":
@@ -262,7 +272,7 @@ def test_an_enumeration_is_known_again_though_its_values_print_differently(clust
     """
     for seed in "12":
         monkeypatch.setenv("PYTHONHASHSEED", seed)
-        with script(program, cluster.nodes[0].address, seed) as child:
+        with script(program, cluster.nodes[0].address, seed, value) as child:
             assert child.wait(60) == 0
 
 

@@ -1,11 +1,15 @@
 """Many workers, and very large values."""
 
+import contextlib
 import multiprocessing
 import os
 import re
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
+import psutil
 import pytest
 
 import moorings
@@ -188,3 +192,22 @@ def test_a_value_over_four_gigabytes(start, connect):
     del draft, original
     await_empty(writer)
     await_memory(nodes, before)
+
+
+@pytest.mark.xfail(strict=False, reason="bug 155")
+def test_sixty_nodes_that_restart_together_on_two_cores_do_not_keep_each_other_busy(start):
+    """How the cores are shared decides it, so now and then it passes."""
+    nodes, cores = start(60, memory="16MiB").nodes, os.sched_getaffinity(0)
+    for node in nodes:
+        node.kill()
+
+    def restart(node):
+        node.restart()
+        for thread in psutil.Process(node.pid).threads():
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(thread.id, sorted(cores)[:2])
+
+    with ThreadPoolExecutor(len(nodes)) as pool:
+        list(pool.map(restart, nodes))
+    time.sleep(10)
+    assert sum(node.log.read_text().count("had stalled") for node in nodes) < len(nodes)

@@ -22,3 +22,6 @@ The oracle counted the majority in the later view. The host was rightly expelled
 
 **Checks replaced.** A third reader agreed: a lease is swapped by itself, so a join can always overtake a revocation, and the outcome is that of the other order. The oracle now leaves out of the count just those members
 that joined after the revoker's last read. The simulated registry knows which, so no node's word is taken. A node that has read of a newcomer must still count it, and the rest of the check is the same.
+
+A fourth reader read that change, and agrees. A member that joins after the read cannot be known to the swap, and newcomers leave both sides of the count. The new excuse for a minority ([bug 108](bug-108-most-hosts-dead.md))
+implies the old one, so it is stricter.

@@ -8,10 +8,7 @@ use std::{
     collections::HashMap,
     io::{self, Read, Write},
     mem::{Discriminant, discriminant},
-    sync::{
-        Arc, Mutex,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
 
@@ -198,31 +195,6 @@ pub async fn dial_through(
     peer: &Peer,
     purpose: Purpose,
 ) -> Result<Session, Failure> {
-    dial_watched(through, shared, membership, peer, purpose, &Progress::default()).await
-}
-
-/// How far a handshake has got.
-#[derive(Default)]
-pub struct Progress {
-    is_accepted: AtomicBool,
-    is_welcomed: AtomicBool,
-}
-
-impl Progress {
-    /// Whether the peer's own host has accepted the connection, and its node has yet to answer.
-    pub fn awaits_node(&self) -> bool {
-        self.is_accepted.load(Relaxed) && !self.is_welcomed.load(Relaxed)
-    }
-}
-
-pub async fn dial_watched(
-    through: Through,
-    shared: &Shared,
-    membership: &Membership,
-    peer: &Peer,
-    purpose: Purpose,
-    progress: &Progress,
-) -> Result<Session, Failure> {
     let greeting = |to, purpose, is_forwarded| Greeting {
         cluster: membership.cluster,
         from: membership.me,
@@ -243,16 +215,7 @@ pub async fn dial_watched(
                 greet(shared, socket, greeting).await?.into_socket()
             }
         };
-        progress.is_accepted.store(through.is_none(), Relaxed);
-        let greeting = greeting(peer.node, purpose, through.is_some());
-        let mut session = greet(shared, socket, greeting).await?;
-        progress.is_welcomed.store(true, Relaxed);
-        if let Purpose::Probe = purpose {
-            let mut padding = vec![0; PADDING_BYTES];
-            session.socket.write_all(&padding).await?;
-            session.socket.read_exact(&mut padding).await?;
-        }
-        Ok(session)
+        greet(shared, socket, greeting(peer.node, purpose, through.is_some())).await
     };
     unless_late(TIME_LIMIT, handshake).await.unwrap_or(Err(Failure::TimedOut))
 }
@@ -265,6 +228,11 @@ async fn greet(shared: &Shared, socket: TcpStream, greeting: Greeting) -> Result
     }
     session.send(&greeting).await?;
     session.receive::<Verdict>().await?.into_result()?;
+    if let Purpose::Probe = greeting.purpose {
+        let mut padding = vec![0; PADDING_BYTES];
+        session.socket.write_all(&padding).await?;
+        session.socket.read_exact(&mut padding).await?;
+    }
     Ok(session)
 }
 

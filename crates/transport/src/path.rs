@@ -26,7 +26,7 @@ use tokio::{
 use crate::{
     Event, Peer, Shared,
     channel::Channel,
-    handshake::{self, Failure, Progress, Purpose},
+    handshake::{self, Failure, Purpose},
     peers::Membership,
     socket::{STALL_LIMIT, within},
 };
@@ -35,14 +35,10 @@ use crate::{
 const DOUBT_AFTER: Duration = Duration::from_millis(500);
 /// How long the present path has to itself in a search, and again once another has answered.
 const HEAD_START: Duration = Duration::from_millis(250);
-/// With this many searches at once, a peer whose host has accepted the probe is probably one of many that
-/// are only busy, and probes through thirds would keep them all so.
-const CROWD_OF_SEARCHES: usize = 12;
-const WAIT_FOR_A_BUSY_PEER: Duration = Duration::from_secs(1);
 const BETWEEN_PROBES: Duration = Duration::from_millis(50);
 const BETWEEN_SEARCHES: Duration = Duration::from_millis(500);
 const THIRDS_IN_A_SEARCH: usize = 24;
-/// Just after one that found nothing, or if the peer seems busy. Each probe waits in its queue of connections.
+/// Just after one that found nothing. Each probe waits in a paused peer's queue of connections.
 const THIRDS_IN_A_FURTHER_SEARCH: usize = 2;
 /// A seek is repeated, with others, for as long as it fails.
 const THIRDS_IN_A_SEEK: usize = 3;
@@ -122,18 +118,7 @@ pub async fn answers(
     membership: &Membership,
     peer: &Peer,
 ) -> bool {
-    answers_watched(through, shared, membership, peer, &Progress::default()).await
-}
-
-async fn answers_watched(
-    through: Through,
-    shared: &Shared,
-    membership: &Membership,
-    peer: &Peer,
-    progress: &Progress,
-) -> bool {
-    match handshake::dial_watched(through, shared, membership, peer, Purpose::Probe, progress).await
-    {
+    match handshake::dial_through(through, shared, membership, peer, Purpose::Probe).await {
         // Whatever answers at that address is as wrong on any other path.
         Err(Failure::WrongNode) => through.is_none(),
         outcome => outcome.is_ok(),
@@ -240,11 +225,9 @@ impl Pathfinder {
 
     /// Says whether any path answered.
     async fn search(&self, thirds: usize) -> bool {
-        let Self { shared, membership, peer, path } = self;
-        let _counted = membership.count_search();
-        let (present, progress) = (path.through(), Progress::default());
-        let mut staying = pin!(answers_watched(present, shared, membership, peer, &progress));
-        let mut leaving = pin!(self.find_better(present, &progress, thirds));
+        let present = self.path.through();
+        let (mut staying, mut leaving) =
+            (pin!(self.probe(present)), pin!(self.find_better(present, thirds)));
         let better = tokio::select! {
             biased;
             works = &mut staying => if works { return true } else { leaving.await },
@@ -254,17 +237,8 @@ impl Pathfinder {
     }
 
     /// The first other path to answer, or the present one if that then answers too.
-    async fn find_better(
-        &self,
-        present: Through,
-        progress: &Progress,
-        mut thirds: usize,
-    ) -> Option<Through> {
+    async fn find_better(&self, present: Through, thirds: usize) -> Option<Through> {
         sleep(HEAD_START).await;
-        if progress.awaits_node() && self.membership.searches() >= CROWD_OF_SEARCHES {
-            sleep(WAIT_FOR_A_BUSY_PEER).await;
-            thirds = THIRDS_IN_A_FURTHER_SEARCH;
-        }
         let (found, took) = self.first_to_answer(present, thirds).await?;
         // The peer may just have woken, or the network healed, and then every path works.
         let again = tokio::time::timeout(HEAD_START.max(took), self.probe(present)).await;

@@ -63,25 +63,14 @@ pub struct Membership {
     pub references_taken: AtomicUsize,
     /// Changes whenever a member is introduced.
     pub joins: watch::Sender<()>,
-    /// Each search for a path holds a clone.
-    searches: Arc<()>,
     ended: CancellationToken,
     pools: Mutex<HashMap<NodeId, Arc<Pool>>>,
 }
 
 impl Membership {
     pub fn new(cluster: ClusterId, me: NodeId) -> Self {
-        let (paces, references_taken, joins, searches, ended, pools) = Default::default();
-        Self { cluster, me, paces, references_taken, joins, searches, ended, pools }
-    }
-
-    /// Until the result is dropped.
-    pub fn count_search(&self) -> Arc<()> {
-        self.searches.clone()
-    }
-
-    pub fn searches(&self) -> usize {
-        Arc::strong_count(&self.searches) - 1
+        let (paces, references_taken, joins, ended, pools) = Default::default();
+        Self { cluster, me, paces, references_taken, joins, ended, pools }
     }
 
     pub fn pool(&self, node: NodeId) -> Arc<Pool> {

@@ -2,7 +2,7 @@ use std::{
     io::{ErrorKind, Read, Write},
     net::{Shutdown, TcpListener, TcpStream},
     sync::mpsc,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use moorings_transport::{Event, LinkStream, Peer};
@@ -234,29 +234,4 @@ fn answers_come_back_in_order_with_a_gap_for_each_failure() {
     }
     drop(rude.event());
     assert!(answers.recv().unwrap() == [None, None, Some(long), None, None, None]);
-}
-
-#[test]
-fn a_crowd_of_peers_that_are_only_busy_is_not_probed_through_every_third() {
-    const PEERS: usize = 24;
-    let seeker = Host::new(1);
-    // Their hosts accept connections, and nobody reads them.
-    let listeners = [(); PEERS].map(|()| TcpListener::bind("127.255.0.2:0").unwrap());
-    let nodes = Vec::from_iter((2..).map(NodeId).take(PEERS));
-    for (&node, listener) in nodes.iter().zip(&listeners) {
-        listener.set_nonblocking(true).unwrap();
-        seeker.transport.warm(Peer { node, address: listener.local_addr().unwrap().to_string() });
-    }
-    // Time for one search for each. A slow machine only makes fewer connections.
-    let mut connections = Vec::new();
-    let began = Instant::now();
-    while began.elapsed() < Duration::from_secs(3) {
-        nodes.iter().for_each(|node| seeker.transport.doubt_path(*node));
-        let accepted =
-            listeners.iter().flat_map(|listener| listener.incoming().map_while(Result::ok));
-        connections.extend(accepted);
-        std::thread::sleep(Duration::from_millis(10));
-    }
-    let count = connections.len();
-    assert!((1..=PEERS * 16).contains(&count), "{count} connections");
 }

@@ -29,7 +29,7 @@ We have not found which fixes cost that, nor why the slowest exchange takes seco
 | `workers()` waits, or raises `Timeout` | Any member is silent, until it answers or is expelled. | [53](bug-053-workers-leaves-out-a-host.md) |
 | `published`, `unpublish` and a `lookup` of an unknown name wait, or raise `Unavailable` | For 1 to 8 s after a failure of etcd, and while keepers that missed a restore are away. | [22](bug-022-restore-without-the-keepers.md), [25](bug-025-short-rollback.md) |
 | Finding or claiming a worker's name waits, or raises `Unavailable` | The cluster is stalled. | [140](bug-140-names-on-an-old-registry.md) |
-| Calls that give a worker's name wait | The caller's node has been paused for a second; or the registry is out and a member is unheard, which narrows promise P78. | [137](bug-137-sender-that-cannot-learn-of-a-take-over.md) |
+| Calls that give a worker's name wait | The caller's node has been paused for a second; or the registry is out and a member is unheard or has just gone, which narrows promise P78. | [137](bug-137-sender-that-cannot-learn-of-a-take-over.md) |
 | A node's start waits | For 1 to 3 s if members are silent, and until a restore if the registry is an old one. One node's stall spreads to all. | [20](bug-020-node-starts-on-an-old-registry.md) |
 | `moorings drain` waits | Its host has messages for a silent receiver. | [11](bug-011-carried-value-in-flight.md) |
 | `moorings expel --dead` is refused, or fails | The host's lease still advances, which takes 2 s to see; or the registry is out. | [6](bug-006-failed-expel-strikes-later.md), [7](bug-007-cut-off-host-calls-others-dead.md) |

@@ -5,6 +5,7 @@ import contextlib
 import json
 import os
 import signal
+import threading
 import time
 
 import pytest
@@ -340,6 +341,48 @@ def test_a_sender_that_is_cut_off_from_all_news_of_a_take_over_waits_for_it(tmp_
         shell(f"{on_its_host} umount --lazy {tmp_path}/registry")
     sender.send("member", "for the new one", timeout=20)
     assert new.recv(timeout=20).body == "for the new one"
+
+
+@isolated
+def test_a_take_over_is_not_missed_because_its_host_was_expelled_before_it_could_tell(tmp_path):
+    hosts = Hosts(tmp_path, count=3)
+    sender, bystander, claimant = hosts.workers
+    old = moorings.connect(sender.address, name="member")
+    assert eventually(lambda: reaches(sender, "member", old))
+    on_its_host = f"nsenter --target {hosts.nodes[0].pid} --mount"
+    with hosts.losing((0, 2), (2, 0), (1, 2), (2, 1)):
+        shell(f"{on_its_host} mount -t tmpfs none {tmp_path}")
+        shell(f"{on_its_host} touch {tmp_path}/registry")  # Every read of it now fails.
+        new = moorings.connect(claimant.address, name="member", replace=True, timeout=20)
+        command("expel", "n3", node=bystander)
+        bystander.watch(new.id, timeout=20).exception(20)
+        bystander.send(sender.id, "in the new view")
+        sender.recv(sender=bystander.id, timeout=20)
+        time.sleep(1)
+        with pytest.raises((moorings.Timeout, moorings.Unavailable)):
+            sender.send("member", "not for the old one", timeout=2)
+
+
+def test_a_send_that_may_not_wait_gives_its_node_a_moment_to_confirm_a_name(
+    start, connect, tmp_path
+):
+    def sends_as_the_others_wake():
+        a.send("b", "under a lease", timeout=20)
+        with contextlib.ExitStack() as pause, contextlib.suppress(moorings.Timeout):
+            pause.enter_context(paused(registry.pid, cluster.nodes[1].pid))
+            time.sleep(1.05)
+            waking = threading.Timer(0.02, pause.pop_all().close)
+            pause.callback(waking.join)
+            waking.start()
+            a.send("b", "past it", timeout=0)
+            return True
+
+    with Etcd(tmp_path / "etcd", 1) as etcd:
+        cluster = start(2, registry=etcd.url, expel_after=30)
+        a, _ = connect(cluster.nodes[0], "a"), connect(cluster.nodes[0], "b")
+        registry = eventually(etcd.leader)
+        # A loaded machine can miss the moment. Without one, no try succeeds.
+        assert any(sends_as_the_others_wake() for _ in range(20))
 
 
 @pytest.mark.parametrize("loss", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])

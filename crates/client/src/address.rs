@@ -71,7 +71,11 @@ pub(crate) fn parse_id(text: &str) -> Option<(u64, WorkerId)> {
 impl Worker {
     /// The live worker that `to` means. The answer is remembered until that worker goes, or loses the name.
     pub fn resolve<'a>(&self, to: impl Into<To<'a>>, wait: Wait) -> Result<WorkerId> {
-        self.resolve_by(to.into(), Call::Resolve, wait)
+        let to = to.into();
+        // Even a call that may not wait gives the node a moment to confirm a name, as after a suspension.
+        let is_to_confirm =
+            self.may_be_stale(to) && self.session().notices().peers.find(to).is_some();
+        self.resolve_by(to, Call::Resolve, if is_to_confirm { wait.with_grace() } else { wait })
     }
 
     /// The same, but does not wait for a name that nobody has. An id means itself, even if it has gone.

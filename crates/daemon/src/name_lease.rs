@@ -17,6 +17,8 @@ const CALL_ROLL_AFTER: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub struct NameLease {
     checked: Duration,
+    /// When a member last went, which may have had a claim still to announce.
+    departure: Duration,
     /// With when it began.
     roll_call: Option<(Duration, RollCall)>,
 }
@@ -31,9 +33,14 @@ impl NameLease {
         self.roll_call.take_if(|(began, _)| *began <= checked);
     }
 
-    /// Absent while one waits for its answers.
+    pub fn on_departure(&mut self, now: Duration) {
+        (self.departure, self.roll_call) = (now, None);
+    }
+
+    /// Absent while one waits for its answers, and after a departure until the registry is read.
     pub fn next_roll_call(&self) -> Option<Duration> {
-        self.roll_call.is_none().then_some(self.checked + CALL_ROLL_AFTER)
+        let is_of_use = self.roll_call.is_none() && self.departure <= self.checked;
+        is_of_use.then_some(self.checked + CALL_ROLL_AFTER)
     }
 
     /// Renews it by the members' word, while the registry's is late.

@@ -406,6 +406,7 @@ impl Names {
     /// Gives its workers that are being watched.
     pub fn on_node_gone(&mut self, node: NodeId, tidies_registry: bool) -> FxHashSet<WorkerId> {
         self.known.retain(|_, holder| holder.worker.node != node);
+        self.lease.on_departure(boottime());
         if tidies_registry {
             _ = self.jobs.send(Job::ReleaseAllOn(node));
         }

@@ -553,3 +553,6 @@ The check now takes one more listing, a second before each such cut. The faults,
 A second reader agrees that the test was wrong, and that it is as strict. In that record the group's puts were saved until the cut, and again 2.7 s after it, with another backup. The judge is unchanged, and only gets one more listing.
 But the demand still rests on chance, since this seed parts a host whose workers began 2 s before. The new listing takes 0.92 s of its second, as that host is delayed, and the group may hold no value just then.
 The run's first seconds were repeated six times at the load of 16 cores, and each listed the group. One run at the load of four cores, with a second extra listing, did not. A sure test would part two hosts that are known to share a value.
+
+So the extra listing was taken out again, and that demand moved to a new run, `parted-keepers`, which parts two hosts twice: the second time after 70 s of load.
+`early-repair` has its faults, times, load and seed as before, and must still keep every promise. So must the new run.

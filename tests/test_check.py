@@ -36,6 +36,8 @@ CLEAN = {
     "detours": ["detour", "detour-one-way", "suspend", "stranded"],
     "slow-hosts": ["slow", "slow-and-lose", "starve"],
     "disks": ["disk-full", "disk-slow", "disk-damage"],
+    # Twice, so once when every host has long had values, as is not so in "early-repair".
+    "parted-keepers": ["partial-long"],
 }
 CROWD = ["--handles", 1000 * CORES, "--forwards", 100 * CORES]
 CROWD += ["--faults", ",".join(["restart,isolate-long,partial,pause-host-33", *WORKER_FAULTS])]
@@ -58,6 +60,7 @@ RUNS += ["KeepDisowned", "early-repair", "WipeWhenExpelled", "copies", "aimed", 
 RUNS += ["detours"]
 RUNS += ["slow-hosts", "disks"]
 RUNS += ["published", "broadcasts"]
+RUNS += ["parted-keepers"]
 # They take a quarter of an hour.
 RUNS_PER_CORE = 5
 
@@ -229,8 +232,9 @@ def test_every_promise_holds(verdict_of, name):
     if name == "published":
         assert {"changes of published names", "lookups"} <= set(verdict["counts"])
     if name == "early-repair":
-        hit = {"groups whose keepers were parted", "groups whose keepers died within 15 s"}
-        assert hit <= set(verdict["counts"])
+        assert "groups whose keepers died within 15 s" in verdict["counts"]
+    if name == "parted-keepers":
+        assert "groups whose keepers were parted" in verdict["counts"]
 
 
 @pytest.mark.parametrize("name", ["broadcasts"])

@@ -18,7 +18,6 @@ SAMPLE_EVERY_S = 1.0
 RESPAWN_AFTER_S = 2.0
 HUNG_AFTER_S = 20
 DRAIN_WITHIN_S = 60
-LIST_BEFORE_PARTING_S = 1.0
 
 Keepers = dict[str, list[str]]  # values' ids, by their owner and backups
 
@@ -39,8 +38,7 @@ class Host:
         for fault in self.plan.faults:
             if fault.kind == "absent" and self.index in fault.hosts:
                 self.clock.sleep_until(fault.end + 1)
-        watches = self.watch_memory, self.watch_cluster, self.watch_partings
-        watchers = [machine.fork(watch) for watch in watches]
+        watchers = [machine.fork(self.watch_memory), machine.fork(self.watch_cluster)]
         self.pids: dict[int, int] = {}
         self.start_at = dict.fromkeys(self.plan.slots_on(self.index), 0.0)
         self.paused: dict[int, Fault] = {}
@@ -126,24 +124,14 @@ class Host:
         moment = self.plan.begin + self.index * gap_s
         while True:
             self.clock.sleep_until(moment)
-            self.record_listing(log)
+            began = log.stamp()
+            if listing := self.list_values():
+                log("listed", began, *summarise(listing["values"]))
+                log("open", began, held_by_open_tickets(listing["values"]))
+                if listing["published"]:
+                    log("kept_names", began, [ticket["name"] for ticket in listing["published"]])
             while moment < self.clock.now():
                 moment += self.plan.hosts * gap_s
-
-    def watch_partings(self) -> None:
-        """A listing that meets a cut ends after the repair, so it can't show who was parted."""
-        partings = (fault for fault in self.plan.faults if fault.kind == "cut" and fault.others)
-        for start in sorted(f.start for f in partings if f.others and f.others[0] == self.index):
-            self.clock.sleep_until(start - LIST_BEFORE_PARTING_S)
-            self.record_listing(Log(self.folder, self.clock, self.index))
-
-    def record_listing(self, log: Log) -> None:
-        began = log.stamp()
-        if listing := self.list_values():
-            log("listed", began, *summarise(listing["values"]))
-            log("open", began, held_by_open_tickets(listing["values"]))
-            if listing["published"]:
-                log("kept_names", began, [ticket["name"] for ticket in listing["published"]])
 
     def list_values(self) -> Any:
         command = [self.command, "ls", "--json", "--limit", "10000000", "--node", self.address]

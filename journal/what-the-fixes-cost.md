@@ -7,18 +7,20 @@ Nothing was tuned afterwards. [Each bug's page](bug-list.md) has its own cost, a
 `moorings bench counts --duration 30 --seed 1`: 60 nodes, 1,000 workers and 200,000 handoffs a second, on one 32-core machine, which that load fills.
 The two commits ran in turn, three times each. Each cell has the three runs, in order.
 
-| | f7ed91f | a6d06c5 |
+| | f7ed91f | c9b0fa5 |
 | --- | --- | --- |
-| 1 MB exchange, p50, ms | 15, 23, 13 | 38, 26, 28 |
-| the same, p99 | 44, 70, 35 | 112, 89, 97 |
-| plain sockets beside it, p99 | 9, 13, 7 | 20, 15, 19 |
-| any handoff, p99 | 19, 29, 15 | 53, 40, 42 |
-| the slowest exchange through three relays, s | 0.1, 1.5, 0.1 | 8.4, 2.7, 3.1 |
-| handoffs a second, thousands | 199.9, 198.6, 200.0 | 195.2, 198.1, 197.7 |
-| node memory for each handle, bytes | 92, 93, 91 | 102, 103, 98 |
+| 1 MB exchange, p50, ms | 28, 19, 17 | 43, 27, 40 |
+| the same, p99 | 108, 59, 43 | 160, 100, 152 |
+| plain sockets beside it, p99 | 15, 11, 10 | 29, 18, 24 |
+| any handoff, p99 | 39, 25, 21 | 67, 42, 63 |
+| the slowest exchange through three relays, s | 4.8, 0.5, 0.1 | 13.1, 3.0, 12.6 |
+| handoffs a second, thousands | 197.6, 199.9, 199.9 | 194.0, 197.8, 194.3 |
+| node memory for each handle, bytes | 93, 92, 92 | 99, 100, 103 |
 
-So the median p99 is 2.2 times what it was, and two runs of three fell just short of the rate. Plain sockets slowed as much, which suggests that the machine is fuller. No run had an error, and all passed the memory gate.
-We have not found which fixes cost that, nor why the slowest exchange takes seconds. a6d06c5 has the first fix of every bug up to 111, but few of the mends that followed.
+So the median p99 is 2.6 times what it was, and every run fell 1 to 3% short of the rate, where one did before. Plain sockets slowed nearly as much, which suggests that the machine is fuller.
+No run had an error, and all passed the memory gate. We have not found which fixes cost that, nor why the slowest exchange takes seconds.
+
+An earlier series, on a6d06c5, which lacks most of the second readers' mends, had a p99 of 112, 89 and 97 ms against 44, 70 and 35.
 
 ## Calls that now wait or raise
 

@@ -13,13 +13,25 @@ What nodes say has changed (`TicketOp::Spend`, `TicketOp::Reopen`, `Term::Spent`
 
 **Test.** `test_an_open_ticket_outlasts_a_loader_that_is_killed` and `test_a_load_that_is_taken_back_does_not_open_what_another_has_spent` in `tests/test_interruptions.py`; `a_load_that_does_not_return_leaves_an_open_ticket_open` in the protocol's traps; a model check with two loads, an abandonment and an exit.
 
-**Checks replaced.** The audit's `has_ended` let any other worker's failed load explain `HandleExpired`. Now one does only if that worker's host may have been lost. A load with no recorded end still does, as it may have returned just before the kill.
+**Checks replaced.** The audit's `has_ended` let any other worker's failed load explain `HandleExpired`. Now none does. A load with no recorded end still does, as it may have returned just before the kill.
 Its `ticket_end` let an open ticket hold for as long as a worker lived that had given up a load, and start its `ttl` again. Now it allows neither. The model's `may_linger` demanded that a dead worker's load spend the ticket. Now `relying_on` demands that it does not.
 The unit test of `ticket_calls.rs` expects `Spend` in the second round, in place of `End`.
 
-**Still open.** If the loader's own node dies or is expelled after `Spend` and before the load is settled or taken back, the ticket stays spent. No other host can tell that from a load that returned, whose values must be freed. `test_an_open_ticket_outlasts_a_node_that_dies_in_its_load` is expected to fail.
-The audit has met this under plain load, and once with no death: a cut healed just as its host was expelled, and 18 waiting loads raised `Expelled` and spent their tickets. `test_a_load_that_returned_has_spent_its_ticket_though_its_node_never_said_so` is its twin: the other hosts hear exactly the same, and promise 5 demands that they free the value. So no rule keeps both promises.
-The keepers could err on the late side, and reopen what a departed node had not settled. A second reader tried that: the audit's case then held, and the twin's value stayed for good. It was not kept, since it weakens promise 5, and the model, the simulator and the audit would all have to allow for that. It would still be the lesser fault, and is the next thing to try. An expelled host could send its `End`s when it returns, as it does its withdrawals, so that only a death would leave a ticket.
+**When the loader's node is lost.** At first the ticket stayed spent if that node died or was expelled between `Spend` and the settling, and its value was freed early. The audit met this under plain load, and once with no death: a cut healed just as
+its host was expelled, and 18 waiting loads raised `Expelled` and spent their tickets. No other host can tell such a load from one that returned, so the keepers now take the late side: only a member's load spends a ticket.
+Each strikes out the others when it installs a view, and leaves them out of a later mirror or inventory, so a promoted or returning keeper agrees. The expelled node's holds go only at the barrier, which is after that.
+An expelled host sends the `End`s of its settled loads when it returns, and a node now sends `End` for a load that raises `ValueLost`.
+The cost is that a load which returned just before its node died can leave its ticket open, which is [bug 96](bug-096-node-dies-in-ticket-call.md). If the host was only expelled, that lasts until it is back. Each view takes one pass over a keeper's tickets. No format has changed.
+The tests are `test_an_open_ticket_outlasts_a_node_that_dies_in_its_load`, `..._is_expelled_in_its_load` and `test_a_load_that_returned_has_spent_its_ticket_once_its_expelled_node_is_back`, two traps in `tickets.rs`, and a model check with a settlement, an expulsion and a return.
+
+**Checks replaced, for that.** Each judge demanded that a ticket stay ended once its load had returned. Each now passes over bug 96, and none lets a lost host's unfinished load explain an early free.
+
+- The model has settling as a step. A ticket may be open after its load only if every loader's node is expelled, and none has had its `End` confirmed. `relying_on` keeps the values until a load returns, whatever becomes of the loader.
+  The trap of an absent keeper, below, now settles its first load.
+- The simulator settles each load as it returns, and has the same rule in `may_be_left`. A load that is lost with its host no longer counts as spending.
+- `moorings check` (`settled_by`) and the audit (`settlement`) allow 5 s for the `End`, and more while faults may hold it up. If the loader's host dies in that time the ticket may stay, and if it may be expelled, until 15 s after it is back.
+  The audit's `has_ended` has lost its excuse for a lost host. Records that are written by hand, or doctored, test both.
+- `test_a_host_that_returns_before_the_last_one_dies_knows_which_ticket_has_ended` killed the loader's node as soon as the load returned, which would now meet bug 96 at times. It first makes and cancels another ticket, which the keepers confirm after the `End`.
 
 **Attacked.** A second reader killed the owner or the backup between `Spend` and the settling, with and without time for a failover, and then interrupted the load, closed its worker or let it return. All twelve cases held.
 The fix had a hole: taking back the load of an addressed ticket revived one that had been cancelled, or spent by an earlier or another load, until its addressee left. An addressee now keeps its share until the load is settled, so nothing is made again.

@@ -531,6 +531,32 @@ def test_no_number_of_losses_lets_a_ticket_that_has_ended_hold_its_value(
 
 
 @pytest.mark.parametrize(
+    ("faults", "at", "is_excused"),
+    [
+        ([], 150, False),
+        ([death(3, 46, 60)], 150, True),
+        ([death(3, 51, 60)], 150, False),
+        ([death(2, 46, 60)], 150, False),
+        ([cut_off(1, 44, 55), death(3, 56, 60)], 150, True),
+        ([cut_off(3, 46, 60)], 150, False),
+        ([cut_off(3, 46, 90)], 100, True),
+        ([cut_off(3, 46, 90)], 150, False),
+        ([cut_off(3, 51, 95)], 100, False),
+        ([cut_off(3, 46, 90), death(3, 91, 95)], 150, True),
+    ],
+)
+def test_a_load_leaves_its_ticket_only_if_its_host_is_lost_before_it_is_settled(
+    violations, faults, at, is_excused
+):
+    events = {
+        0: [*ticket_waits()[0], [31, "drop", KEY]],
+        3: [[45, "loaded", "t", "first"]],
+        4: [listed(at, {"n0 n1": ["v1"]}), [at, "open", at, ["v1"]]],
+    }
+    assert violations(events, faults) == ([] if is_excused else ["still listed", "ticket back"])
+
+
+@pytest.mark.parametrize(
     ("call", "used_bytes", "fault", "is_explained"),
     [
         ("put", 1 << 30, Fault("disk-full", 10, 25, [0]), True),

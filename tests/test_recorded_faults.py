@@ -8,6 +8,7 @@ import sys
 import pytest
 
 from audit import record
+from audit.history import History
 from audit.judge import Judge
 from network import add_host, isolated
 from support import MB, ROOT, etcd_program, leave_out
@@ -42,6 +43,14 @@ def expired_at_its_only_load(events):
     )
     (use,) = (e for e in events if e.ticket == ticket and e.op in ("loads", "cancel"))
     use.update(op="loads", error="HandleExpired")
+    return use
+
+
+def expired_after_a_load_whose_node_died(events):
+    use, death = expired_at_its_only_load(events), first(events, "fault", kind="dead")
+    loader = first(events, "connect", host=death.hosts[0]).worker
+    facts = {"worker": loader, "error": "Expelled", "start": death.start, "end": death.start + 1}
+    events.append(record.Event(**use | facts | {"got": None}))
 
 
 def lost_message(events):
@@ -103,6 +112,7 @@ DOCTORINGS = [
     (failing("fetch", "Unavailable"), "errors have causes"),
     (failing("fetch", "Expelled"), "errors have causes"),
     (expired_at_its_only_load, "errors have causes"),
+    (expired_after_a_load_whose_node_died, "errors have causes"),
     (lost_message, "messages arrive"),
     (repeated_message, "once and in order"),
     (revival, "no revival"),
@@ -128,6 +138,36 @@ def test_a_record_made_under_faults_keeps_every_promise_unless_it_is_doctored(tm
         events = record.read(tmp_path / "short")
         doctor(events)
         assert promise in Judge(events).broken, doctor
+
+
+@pytest.mark.parametrize(
+    ("faults", "ends"),
+    [
+        ([], 10),
+        ([("dead", 1, 11, 20)], 200),
+        ([("dead", 1, 16, 20)], 10),
+        ([("dead", 0, 11, 20)], 10),
+        ([("frozen", 0, 9, 20), ("dead", 1, 22, 30)], 200),
+        ([("cut", 1, 11, 30)], 10),
+        ([("cut", 1, 11, 50)], 65),
+        ([("cut", 1, 16, 60)], 10),
+        ([("cut", 1, 11, 50), ("dead", 1, 51, 60)], 200),
+    ],
+)
+def test_a_load_leaves_its_ticket_only_if_its_host_is_lost_before_it_is_settled(faults, ends):
+    def event(op, start, end=None, **facts):
+        return record.Event(op=op, start=start, end=end or start, **facts)
+
+    made = event("dumps", 5, worker="n0.1", ticket="t", kind="open", values=["v"])
+    events = [
+        event("run", 0, hosts=4, copies=2),
+        *(event("connect", 1, worker=f"n{host}.1", host=host, slot=host) for host in range(2)),
+        made,
+        event("loads", 10, worker="n1.1", ticket="t"),
+        *(event("fault", *span, kind=kind, hosts=[host]) for kind, host, *span in faults),
+        event("sweep", 200),
+    ]
+    assert History(events).ticket_end(made, was_posted=True) == ends
 
 
 def survivor(events):

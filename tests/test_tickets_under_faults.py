@@ -155,7 +155,9 @@ def outlive_the_last_host(start, connect, survivor, ending, nested, is_in_time=F
         if ending == "cancel":
             worker.cancel(ended, timeout=10)
         else:
-            worker.loads(ended, timeout=10).drop()
+            with worker.loads(ended, timeout=10) as handle:
+                # Keepers confirm in order, so this outwaits the settlement, and with it bug 96.
+                worker.cancel(worker.dumps(handle, timeout=10), timeout=10)
     last.restart()
     reader = connect(last)
     await_members(reader, 2)

@@ -57,6 +57,17 @@ class Scene:
             self.writer.send(maker, self.saved.handle)
         time.sleep(SETTLE_SECONDS)
 
+    def await_ticket(self):
+        eventually(lambda: json.loads(command("ls", "--json", node=self.owner).stdout)["tickets"])
+
+    def assert_still_open(self, ticket):
+        """Once its loader's hold has gone, the ticket alone keeps the value."""
+        self.await_ticket()
+        time.sleep(SETTLE_SECONDS)
+        with self.reader.loads(ticket)[0] as handle:
+            Saved(handle, self.saved.seed).check()
+        await_empty(self.reader)
+
 
 def begin_dumps(maker):
     print(file=maker.stdin, flush=True)
@@ -120,7 +131,7 @@ def test_a_ticket_is_ended_if_its_makers_node_dies_in_dumps(start, connect, kind
     call = moorings.aio.Worker(maker)._dumps(maker.recv().body, to, False, None, None)
     with paused(scene.backup.pid):
         call.resume()
-    eventually(lambda: json.loads(command("ls", "--json", node=scene.owner).stdout)["tickets"])
+    scene.await_ticket()
     time.sleep(SETTLE_SECONDS)
     scene.home.kill()
     with contextlib.closing(call):
@@ -172,7 +183,6 @@ class Killer:
         return kill_and_wait, (self.pid,)
 
 
-@pytest.mark.xfail(strict=True, raises=moorings.HandleExpired, reason="bug 35")
 def test_an_open_ticket_outlasts_a_node_that_dies_in_its_load(start, connect):
     scene = Scene(start, connect)
     loader = connect(scene.home)
@@ -180,9 +190,42 @@ def test_an_open_ticket_outlasts_a_node_that_dies_in_its_load(start, connect):
         ticket = scene.writer.dumps([handle, Killer(scene.home.pid)])
     with contextlib.suppress(moorings.Expelled):
         loader.loads(ticket)
-    with contextlib.suppress(AssertionError):
-        await_empty(scene.reader)
-    scene.reader.loads(ticket)
+    scene.assert_still_open(ticket)
+
+
+HOOKS = []
+
+
+def run_hooks():
+    while HOOKS:
+        HOOKS.pop()()
+
+
+class Hook:
+    """The first time that it is unpickled, it calls a function."""
+
+    def __init__(self, function):
+        HOOKS.append(function)
+
+    def __reduce__(self):
+        return run_hooks, ()
+
+
+def test_an_open_ticket_outlasts_a_node_that_is_expelled_in_its_load(start, connect):
+    scene = Scene(start, connect)
+    loader, neighbour = connect(scene.home), connect(scene.home)
+
+    def expel():
+        with paused(scene.home.pid):
+            command("expel", scene.home.id, node=scene.owner)
+        with pytest.raises(moorings.Expelled):
+            neighbour.recv(timeout=30)
+
+    with scene.saved.handle as handle:
+        ticket = scene.writer.dumps([handle, Hook(expel)])
+    with pytest.raises(moorings.Expelled):
+        loader.loads(ticket)
+    scene.assert_still_open(ticket)
 
 
 class Pauser(Killer):
@@ -192,8 +235,20 @@ class Pauser(Killer):
         return pause, (self.pid,)
 
 
+def test_a_load_that_returned_has_spent_its_ticket_once_its_expelled_node_is_back(start, connect):
+    scene = Scene(start, connect)
+    with scene.saved.handle as handle:
+        ticket = scene.writer.dumps([handle, Pauser(scene.home.pid)])
+    connect(scene.home).loads(ticket)
+    with paused(scene.home.pid):
+        command("expel", scene.home.id, node=scene.owner)
+        scene.await_ticket()
+    await_empty(scene.reader)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 96")
 def test_a_load_that_returned_has_spent_its_ticket_though_its_node_never_said_so(start, connect):
-    """To every other host, this is the same as the test above."""
+    """To every other host, this is the same as a node that dies before its load returns."""
     scene = Scene(start, connect)
     with scene.saved.handle as handle:
         ticket = scene.writer.dumps([handle, Pauser(scene.home.pid)])

@@ -123,11 +123,6 @@ class History:
     def may_be_gone(self, worker, by=inf):
         return self.fates[worker][0] < by
 
-    def may_have_lost_host(self, call, by):
-        """Its node may have died or been expelled, from when the call began until then."""
-        host, faults = self.host(call.worker), self.near(call.start, by, self.silences)
-        return self.may_be_gone(call.worker, by) and any(host in fault.hosts for fault in faults)
-
     def own_trouble(self, call):
         born = self.workers[call.worker]
         for fault in self.near(call.start, call.end):
@@ -344,6 +339,24 @@ class History:
                 withdrawn = busy_until if is_expelled else withdrawn
         return withdrawn
 
+    def settlement(self, load):
+        """From when the open ticket that this load has spent may hold nothing.
+
+        If the loader's host is expelled before the keepers have heard that the load is final, they
+        open the ticket again until it is back. If it dies, that is for good, which is bug 96.
+        """
+        born, heard_by, was_away = self.workers[load.worker], load.end + GRACE, False
+        for fault in self.faults:
+            if fault.slots or not fault.overlaps(load.start - GRACE, heard_by):
+                continue
+            if born.host in fault.hosts and self.silences_hosts(fault):
+                if fault.kind == "dead" and born.start < (fault.known or inf):
+                    return inf
+                if fault.kind != "dead" and fault.end - fault.start > LEASE:
+                    heard_by, was_away = max(heard_by, fault.end + RECLAIM), True
+            heard_by = max(heard_by, fault.end + GRACE)
+        return heard_by if was_away else load.end
+
     def ticket_end(self, made, was_posted):
         gone = self.gone
         loads, swept = self.loads[made.ticket], self.of["sweep"][0].end if self.of["sweep"] else inf
@@ -368,7 +381,9 @@ class History:
             ]
             ends.append(max(map(min, done)))
         else:
-            ends += [c.end for c in loads if c.ok or c.error in ("HandleExpired", "ValueLost")]
+            ends += [c.end for c in loads if c.error == "HandleExpired"]
+            spending = (c for c in loads if c.ok or c.error == "ValueLost")
+            ends += [min(self.settlement(c), max(c.end, swept)) for c in spending]
         end = min(ends, default=inf)
         # An addressee that gave a load up may have its share again. No other such load holds on.
         for call in (call for call in loads if not made.to or call.worker in made.to):

@@ -192,14 +192,8 @@ class Judge:
         uses = [each for each in history.loads[made.ticket] if each is not load]
         if made.to or made.kind == "reusable":
             uses = [each for each in uses if each.worker == load.worker and made.to]
-        # A load that failed has spent nothing, unless its host was lost before taking it back.
-        given_up = (*WAITS, "Cancelled", "Expelled")
-        uses = [
-            use
-            for use in uses
-            if use.error not in given_up
-            or (use.worker != load.worker and history.may_have_lost_host(use, load.end))
-        ]
+        # A load that failed has spent nothing, even if its host was lost.
+        uses = [use for use in uses if use.error not in (*WAITS, "Cancelled", "Expelled")]
         return (
             any(use.start < load.end for use in uses + history.cancels[made.ticket])
             or (made.ttl and made.start + made.ttl < load.end)

@@ -37,7 +37,8 @@ pub(crate) struct TicketCalls {
     inherited: Vec<Withdrawal>,
 }
 
-/// A ticket that no worker was given, and that owners may have saved. Only this host can end it.
+/// A ticket that owners may still have, though no worker was given it, or a load of it is final. Only
+/// this host knows that.
 pub(crate) type Withdrawal = (TicketId, Vec<Handle>);
 
 /// Why a call is asking.
@@ -80,8 +81,8 @@ struct Question {
     op: TicketOp,
     handles: Vec<Handle>,
     epoch: Option<u64>,
-    /// It ends a ticket that is not wanted, and so outlives an expulsion. A spending does not: its
-    /// loader gets nothing then, and another may still try.
+    /// It ends a ticket that is not wanted, and so outlives an expulsion. A load that is under way
+    /// does not: its loader gets nothing then, and another may still try.
     withdraws: bool,
 }
 
@@ -180,9 +181,14 @@ impl TicketCalls {
         }
     }
 
-    /// The load that spent this ticket will not be taken back, so its keepers may forget it.
+    /// The load that spent this ticket will not be taken back, so its keepers must forget it.
     pub fn end_spent(&mut self, cx: &mut Context, ticket: &Ticket) {
-        self.ask_owners(cx, None, TicketOp::End(ticket.id), &ticket.handles, false);
+        self.ask_owners(cx, None, TicketOp::End(ticket.id), &ticket.handles, true);
+    }
+
+    pub fn is_ending(&self, ticket: TicketId) -> bool {
+        self.inherited.iter().any(|(id, _)| *id == ticket)
+            || self.questions.values().any(|question| question.op == TicketOp::End(ticket))
     }
 
     fn reopen(&mut self, cx: &mut Context, key: CallKey) {
@@ -352,6 +358,10 @@ impl TicketCalls {
         match (&call.goal, &result) {
             // Some owners may have saved the ticket, and no worker has it to cancel.
             (Goal::Make(_), Err(_)) => {
+                self.ask_owners(cx, None, TicketOp::End(call.ticket), &call.handles, true);
+            }
+            // No worker settles a load that has failed, and this one is final.
+            (Goal::Spend, Err(Reason::ValueLost)) if call.is_spending() => {
                 self.ask_owners(cx, None, TicketOp::End(call.ticket), &call.handles, true);
             }
             (Goal::Check | Goal::Spend, Ok(_)) => {

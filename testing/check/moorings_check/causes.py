@@ -139,6 +139,26 @@ class Causes:
                 sentences.append((moment, fault))
         return min(sentences, key=lambda sentence: sentence[0])
 
+    def settled_by(self, loader: Worker, returned: float) -> float:
+        """From when the open ticket that a load has spent may hold nothing.
+
+        If the loader's host is expelled before the keepers have heard that the load is final, they
+        open the ticket again until it is back. If it dies, that is for good, which is bug 96.
+        """
+        dooms = self.dooms(loader)
+        spans = [(t.start, t.silent_until if t.fatal else t.end, t) for t in self.troubles]
+        outages = [(f.start - f.slack_s, f.end + f.slack_s, None) for f in self.outages]
+        heard_by, was_away = returned + SETTLE_S, False
+        for start, end, trouble in sorted([*spans, *outages], key=lambda span: span[0]):
+            if start > heard_by:
+                break
+            if trouble and trouble in dooms:
+                if trouble.fatal:
+                    return inf
+                heard_by, was_away = max(heard_by, end + RECLAIM_S), True
+            heard_by = max(heard_by, end + SETTLE_S)
+        return heard_by if was_away else returned
+
     def stalled(self, worker: Worker, began: float, ended: float) -> bool:
         pauses = (t for t in self.on_host[worker.host] if t.fault.kind == "pause-host")
         faults = [*self.own_faults[worker], *(trouble.fault for trouble in pauses)]

@@ -81,6 +81,7 @@ class Ticket:
     cancelled: float = inf
     loaded_again: bool = False
     loaded: dict[str, float] = field(default_factory=dict)
+    found_lost: dict[str, float] = field(default_factory=dict)  # a load that ends it all the same
 
 
 @dataclass(eq=False)
@@ -420,7 +421,7 @@ class Reader:
         elif error == "ValueLost" and call == "loads" and subject["kind"] not in HELD_KINDS:
             # An open ticket that can never be loaded is ended, or it would hold its other values.
             self.on_cancelling(began, subject["id"])
-            self.on_cancelled(at, subject["id"])
+            self.history.tickets[subject["id"]].found_lost.setdefault(self.worker.id, at)
 
     def on_make(self, at: float, key: str, inner: list[str]) -> None:
         self.use(at, key).inner = inner or None

@@ -208,9 +208,14 @@ class Reclaiming:
         elif ticket.to:
             spent = max(ticket.loaded.get(id, self.gone[id]) for id in ticket.to)
         else:
-            spent = min(ticket.loaded.values(), default=inf)
+            spent = self.spent_by(ticket)
         issued = min(ticket.issued, self.gone[maker.id])
         return min(spent, ticket.cancelled, issued + ticket.ttl_s)
+
+    def spent_by(self, ticket: Ticket) -> float:
+        loads = [*ticket.loaded.items(), *ticket.found_lost.items()]
+        settled = (self.causes.settled_by(self.history.workers[id], at) for id, at in loads)
+        return min(settled, default=inf)
 
     def places(self, value: Value) -> set[int] | None:
         """The hosts that own it, back it up or may have fetched it. None if that could be any."""
@@ -281,9 +286,9 @@ class Reclaiming:
                     yield began, f"name still kept: {name} has {names.count(name)} tickets"
 
     def revived_tickets(self) -> Iterator[Finding]:
-        """No fault excuses these. The load makes at most one ticket for a value."""
+        """Only a lost loader excuses one. The load makes at most one ticket for a value."""
         ended = {
-            key: min([ticket.cancelled, *ticket.loaded.values()])
+            key: min(ticket.cancelled, self.spent_by(ticket))
             for ticket in self.history.tickets.values()
             for key in self.history.nest(ticket.key)
         }

@@ -395,6 +395,7 @@ impl Cluster {
             }
         }
         effect.for_workers.iter().try_for_each(|event| self.observe(event))?;
+        self.note_settlements(from);
         Ok(!effect.refused)
     }
 

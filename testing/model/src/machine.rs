@@ -43,6 +43,8 @@ pub enum Op {
     Carry(Handle),
     MakeTicket(Ticket, Option<Duration>),
     Load(Ticket),
+    /// Makes the worker's load of an open ticket final, once that has returned.
+    Settle(Ticket),
     Cancel(Ticket),
     Abandon(CallId),
     Exit,
@@ -263,6 +265,7 @@ fn work(
                 node.confirm_load(worker, &whole(&ticket));
             }
         }
+        Op::Settle(ticket) => node.confirm_load(worker, &whole(&ticket)),
         Op::Cancel(ticket) => node.cancel(worker, call, whole(&ticket))?,
         Op::Abandon(call) => node.abandon(worker, call),
         Op::Exit => node.remove_worker(worker),

@@ -27,7 +27,9 @@ impl Cluster {
             | (Op::MakeTicket(..) | Op::Load(_) | Op::Cancel(_), Some(NestFlaw::NoNestInTicket))
             | (Op::PutTo(_) | Op::Wrap | Op::FlushMail(_) | Op::Carry(_), _)
             | (Op::Abandon(_) | Op::Exit, _) => Vec::new(),
-            (Op::Load(ticket) | Op::Cancel(ticket), _) => return nest(&ticket.handles),
+            (Op::Load(ticket) | Op::Settle(ticket) | Op::Cancel(ticket), _) => {
+                return nest(&ticket.handles);
+            }
             (Op::Put(inner), _) => self.oracle.with_nest(inner),
             (Op::Send(_, handles) | Op::SendBare(_, handles), _) => nest(handles),
             (Op::MakeTicket(ticket, _), _) => nest(&ticket.handles),

@@ -223,6 +223,7 @@ part!(open_and_reusable_tickets {
         },
         nodes!(IN_TICKET, loads: 1, abandons: 1, expulsions: 1, full_stores: 1),
         nodes!(IN_TICKET, loads: 1, exits: 1),
+        nodes!(IN_TICKET, loads: 1, settlements: 1, expulsions: 1, returns: 1),
         nodes!(IN_TICKET, early_sweeps: 2, expulsions: 2),
         nodes!(AT_THIRD, ticket_kind: Kind::Open, tickets: 1, abandons: 1, expulsions: 1),
         nodes!(AT_OWNER, ticket_kind: Kind::OpenWithTtl, tickets: 1, loads: 1, early_timers: 2,

@@ -150,6 +150,7 @@ impl Keeper {
 
     pub fn install(&mut self, cx: &mut Context) {
         let (view, me) = (cx.view().clone(), cx.me());
+        self.tickets.install(cx);
         self.lists.install(cx);
         let is_named = |id: &GroupId| view.groups.get(id).is_some_and(|group| group.names(me));
         for id in self.replicas.keys().copied().filter(|id| !is_named(id)).collect::<Vec<_>>() {
@@ -434,7 +435,7 @@ impl Keeper {
             self.tickets.end_unnamed(group, after, &page);
         }
         let end = page.end();
-        page.entries.into_iter().for_each(|entry| self.tickets.save(entry, cx.now()));
+        page.entries.into_iter().for_each(|entry| self.tickets.save(entry, cx));
         self.follower(group).expect("only a follower gets an inventory").on_tickets(cx, end);
     }
 
@@ -590,14 +591,14 @@ impl Keeper {
     fn apply(&mut self, cx: &mut Context, op: &TicketOp, values: &[ValueId]) {
         for &value in values {
             match op {
-                TicketOp::Save(id, term) => self.tickets.save((value, *id, term.clone()), cx.now()),
+                TicketOp::Save(id, term) => self.tickets.save((value, *id, term.clone()), cx),
                 TicketOp::Confirm(edition) => self.tickets.confirm(edition),
                 TicketOp::End(id) | TicketOp::EndInGroup(id) => {
                     self.tickets.end(value, *id);
                     self.free_if_unheld(cx, value);
                 }
                 TicketOp::Spend(id, load) => {
-                    self.tickets.spend(value, *id, *load);
+                    self.tickets.spend(cx, value, *id, *load);
                     self.free_if_unheld(cx, value);
                 }
                 TicketOp::Reopen(id, load) => self.tickets.reopen(value, *id, *load),

@@ -5,9 +5,11 @@
 //! the same way, with a label.
 //!
 //! A load may never return to its program, so it does not remove an entry, but marks it as spent. A
-//! spent entry holds nothing. It goes when the loader's node ends it, or with its value.
+//! spent entry holds nothing. It goes when the loader's node ends it, or with its value. If that
+//! node is expelled first, nobody can tell whether the load returned, so its mark is struck out.
 //!
-//! Invariant: `expiries` has exactly the entries that have a time limit.
+//! Invariants: `expiries` has exactly the entries that have a time limit. Every mark is a member's, so
+//! keepers that have the same view agree, in whatever order they heard of the mark and the expulsion.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -43,13 +45,16 @@ struct Entry {
 
 impl OpenTickets {
     /// Saving an entry again keeps its age.
-    pub fn save(&mut self, (value, id, term): TicketEntry, now: Time) {
+    pub fn save(&mut self, (value, id, term): TicketEntry, cx: &Context) {
+        let now = cx.now();
         let since = self.entries.get(&(value, id)).map_or(now, |entry| entry.since);
         self.end(value, id);
         let (ttl, label, spent_by) = match term {
             Term::Open(ttl) => (ttl, None, BTreeSet::new()),
             Term::Published(label) => (None, Some(label), BTreeSet::new()),
-            Term::Spent(ttl, loads) => (ttl, None, loads.into_iter().collect()),
+            Term::Spent(ttl, loads) => {
+                (ttl, None, loads.into_iter().filter(|load| counts(cx, load)).collect())
+            }
         };
         let deadline = Deadline::after(ttl, now);
         self.entries.insert((value, id), Entry { since, deadline, label, spent_by });
@@ -63,8 +68,15 @@ impl OpenTickets {
         }
     }
 
-    pub fn spend(&mut self, value: ValueId, id: TicketId, load: Load) {
-        self.entries.entry((value, id)).and_modify(|entry| _ = entry.spent_by.insert(load));
+    pub fn spend(&mut self, cx: &Context, value: ValueId, id: TicketId, load: Load) {
+        if counts(cx, &load) {
+            self.entries.entry((value, id)).and_modify(|entry| _ = entry.spent_by.insert(load));
+        }
+    }
+
+    /// Takes back the loads of expelled nodes. Their holds go later, at the barrier.
+    pub fn install(&mut self, cx: &Context) {
+        self.entries.values_mut().for_each(|entry| entry.spent_by.retain(|load| counts(cx, load)));
     }
 
     pub fn reopen(&mut self, value: ValueId, id: TicketId, load: Load) {
@@ -161,21 +173,41 @@ impl OpenTickets {
     }
 }
 
+fn counts(cx: &Context, (loader, _): &Load) -> bool {
+    cx.is_member(loader.node)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fixture::*;
+    use crate::{CallId, Change, fixture::*};
 
     #[test]
     fn an_inventory_ends_the_tickets_of_its_group_that_it_does_not_name() {
         let (mut tickets, ttl) = (OpenTickets::default(), Some(Duration::from_secs(5)));
+        let cx = context(B);
         let values = [handle(1).value, handle(2).value, ValueId::new(GroupId(6), 0)];
-        values.iter().for_each(|value| tickets.save((*value, TICKET, Term::Open(ttl)), Time::ZERO));
+        values.iter().for_each(|value| tickets.save((*value, TICKET, Term::Open(ttl)), &cx));
         let page =
             TicketPage { entries: vec![(values[1], TICKET, Term::Open(None))], has_more: false };
         tickets.end_unnamed(GROUP, None, &page);
-        tickets.save(page.entries[0].clone(), Time::ZERO);
+        tickets.save(page.entries[0].clone(), &cx);
         assert_eq!(values.map(|value| tickets.holds(value)), [false, true, true]);
         assert_eq!(tickets.next_expiry(), Some((Duration::from_secs(5), values[2], TICKET)));
+    }
+
+    #[test]
+    fn an_expelled_nodes_load_spends_nothing_however_a_keeper_hears_of_it() {
+        let (mut tickets, mut cx) = (OpenTickets::default(), context(B));
+        let load = (WorkerId { node: C, index: 1 }, CallId(0));
+        let values @ [early, late, inventoried] = [1, 2, 3].map(|serial| handle(serial).value);
+        tickets.save((early, TICKET, Term::Spent(None, vec![load])), &cx);
+        tickets.save((late, TICKET, Term::Open(None)), &cx);
+        assert!(!tickets.holds(early));
+        cx.change([Change::Expel(C)]);
+        tickets.install(&cx);
+        tickets.spend(&cx, late, TICKET, load);
+        tickets.save((inventoried, TICKET, Term::Spent(None, vec![load])), &cx);
+        assert_eq!(values.map(|value| tickets.holds(value)), [true; 3]);
     }
 }

@@ -120,7 +120,7 @@ impl Node {
     }
 
     /// A load that has ended well will not be taken back. Without this, an open ticket's keepers would
-    /// remember it for as long as its values live.
+    /// open it again if this node were expelled.
     pub fn confirm_load(&mut self, worker: WorkerId, ticket: &Ticket) {
         match ticket.kind {
             TicketKind::Addressed(_) => {
@@ -130,6 +130,11 @@ impl Node {
             TicketKind::Open => self.ticket_calls.end_spent(&mut self.cx, ticket),
         }
         self.route_signals();
+    }
+
+    /// Whether this node has asked an open ticket's keepers to end it, and some have yet to confirm.
+    pub fn is_ending(&self, ticket: TicketId) -> bool {
+        self.ticket_calls.is_ending(ticket)
     }
 
     /// Ends once the ticket holds nothing.

@@ -142,6 +142,8 @@ fn take_back_a_load_beside_an_absent_keeper() -> (Cluster, WorkerId, Handle) {
     let [o, b, a] = k.workers();
     let (v, ticket) = only_in_ticket(&mut k, o);
     assert_eq!(k.call(b, Op::Load(ticket.clone())), Ok(Outcome::Nothing));
+    k.begin(b, Op::Settle(ticket.clone()));
+    k.settle();
     k.begin(a, Op::Load(ticket));
     k.flush(a, o);
     for (from, to) in [(a, o), (o, b), (b, o), (o, a)].repeat(2) {

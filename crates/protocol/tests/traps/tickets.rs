@@ -178,3 +178,38 @@ fn an_owner_ends_a_ticket_that_it_never_confirmed_to_a_node_that_has_gone() {
     k.come_to_rest();
     assert_eq!(k.copies(v), []);
 }
+
+#[test]
+fn a_load_whose_host_is_expelled_before_it_returns_leaves_an_open_ticket_open() {
+    for (steps, loses_owner) in (0..8).flat_map(|steps| [(steps, false), (steps, true)]) {
+        let (mut k, [o, b, a]) = cluster();
+        let (v, ticket) = only_in_ticket(&mut k, o);
+        k.begin(a, Op::Load(ticket.clone()));
+        for (from, to) in [(a, o), (o, b), (b, o), (o, a)].into_iter().cycle().take(steps) {
+            k.deliver(from, to);
+        }
+        k.expel(a);
+        if loses_owner {
+            k.expel(o);
+            come_back(&mut k, o);
+        }
+        k.settle_without(a);
+        come_back(&mut k, a);
+        k.come_to_rest();
+        assert_loads(&mut k, b, ticket, &[v]);
+    }
+}
+
+#[test]
+fn a_host_that_returns_ends_the_tickets_that_its_loads_had_spent() {
+    let (mut k, [o, _b, a]) = cluster();
+    let (v, ticket) = only_in_ticket(&mut k, o);
+    assert_eq!(k.call(a, Op::Load(ticket.clone())), Ok(Outcome::Nothing));
+    k.expel(a);
+    k.settle_without(a);
+    k.begin(a, Op::Settle(ticket));
+    assert_ne!(k.copies(v), []);
+    come_back(&mut k, a);
+    k.settle();
+    assert_eq!(k.copies(v), []);
+}

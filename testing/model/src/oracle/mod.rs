@@ -68,6 +68,7 @@ impl Oracle {
                 self.give(worker, &[Handle { carried: true, ..*handle }]);
             }
             Op::Exit => self.forget_workers(|other| other == worker),
+            Op::Settle(_) => {}
             Op::Abandon(call) => _ = self.abandoned.insert((worker, *call)),
             _ => _ = self.calls.insert((worker, call), op.clone()),
         }

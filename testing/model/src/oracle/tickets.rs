@@ -12,8 +12,12 @@ pub(crate) struct TicketFacts {
     has_ttl: bool,
     /// Its time may be up, or somebody has begun to cancel it.
     may_have_ended: bool,
-    /// Somebody has been told that no keeper has it any more.
-    pub has_ended: bool,
+    /// Somebody, or a loader's node, has been told that no keeper has it any more.
+    has_ended: bool,
+    /// Until then, those whose loads of an open ticket have returned, and are not settled...
+    pub unsettled: Vec<WorkerId>,
+    /// ...and those whose hosts are telling the keepers that they are.
+    settling: Vec<WorkerId>,
     /// Somebody has been told that one of its values has been freed.
     pub has_expired: bool,
     pub is_swept: bool,
@@ -46,6 +50,8 @@ impl Oracle {
                     has_ttl: ttl.is_some(),
                     may_have_ended: false,
                     has_ended: false,
+                    unsettled: Vec::new(),
+                    settling: Vec::new(),
                     has_expired: false,
                     is_swept: false,
                     has_been_down: false,
@@ -61,6 +67,11 @@ impl Oracle {
                 if ticket.kind == TicketKind::Open {
                     insert_sorted(&mut facts.unanswered, worker);
                 }
+            }
+            Op::Settle(ticket) => {
+                let facts = self.ticket(ticket.id);
+                remove_one(&mut facts.unsettled, &worker);
+                insert_sorted(&mut facts.settling, worker);
             }
             Op::Cancel(ticket) => {
                 let facts = self.ticket(ticket.id);
@@ -85,6 +96,27 @@ impl Cluster {
         }
     }
 
+    /// A host goes on settling its loads in its next membership.
+    pub(crate) fn note_settlements(&mut self, node: NodeId) {
+        let store = |node| self.registry.profile_of(node).store;
+        let is_settled = |facts: &&TicketFacts| {
+            facts.settling.iter().any(|loader| store(loader.node) == store(node))
+                && !self.node(node).is_ending(facts.ticket.id)
+        };
+        let settled = self.oracle.tickets.values().filter(is_settled).map(|facts| facts.ticket.id);
+        for id in settled.collect::<Vec<_>>() {
+            self.oracle.edit(|oracle| {
+                let facts = oracle.ticket(id);
+                (facts.has_ended, facts.settling) = (true, Vec::new());
+            });
+        }
+    }
+
+    /// A load that has returned may leave its ticket only if its host is lost before it is settled.
+    pub(super) fn is_spent(&self, facts: &TicketFacts) -> bool {
+        facts.has_ended || facts.spenders().any(|loader| self.is_member(loader.node))
+    }
+
     pub(super) fn end_ticket_call(&mut self, worker: WorkerId, op: &Op, failure: Option<Reason>) {
         let (Op::MakeTicket(ticket, _) | Op::Load(ticket) | Op::Cancel(ticket)) = op else {
             return;
@@ -97,6 +129,12 @@ impl Cluster {
             }
             match (op, failure) {
                 (Op::MakeTicket(..), _) => facts.is_made = failure.is_none(),
+                (Op::Load(_), None) if ticket.kind == TicketKind::Open => {
+                    insert_sorted(&mut facts.unsettled, worker);
+                }
+                (Op::Load(_), Some(Reason::ValueLost)) if ticket.kind == TicketKind::Open => {
+                    insert_sorted(&mut facts.settling, worker);
+                }
                 (_, None | Some(Reason::Expired | Reason::ValueLost)) => {
                     facts.has_ended |= ticket.kind == TicketKind::Open;
                     facts.has_expired |= failure == Some(Reason::Expired) && is_listed;
@@ -129,7 +167,6 @@ impl Cluster {
             let mut calls = self.oracle.calls.iter().filter(|(key, _)| key.0 == worker);
             self.is_live(worker) && calls.any(|(_, op)| matches!(op, Op::Load(t) if t.id == *id))
         };
-        let has_exited = |worker: &WorkerId| self.is_member(worker.node) && !self.is_live(*worker);
         match (kind, facts.loaders.as_slice()) {
             (TicketKind::Addressed(to), loaders) => (to.iter())
                 .filter(|&&worker| match loaders.iter().filter(|l| **l == worker).count() {
@@ -139,11 +176,9 @@ impl Cluster {
                 .map(|worker| worker.node)
                 .collect(),
             (TicketKind::Reusable, _) if self.is_live(id.maker) => vec![id.maker.node],
-            (TicketKind::Open, []) => vec![id.maker.node],
-            (TicketKind::Open, [only]) if is_loading(*only) => vec![only.node],
-            // A load whose worker has gone is taken back, if its host is there to do that.
-            (TicketKind::Open, loaders) if !facts.has_ended && loaders.iter().all(has_exited) => {
-                vec![loaders[0].node]
+            // A load that has not returned lets nothing go, whatever becomes of its worker or host.
+            (TicketKind::Open, _) if !facts.has_ended && facts.spenders().next().is_none() => {
+                vec![id.maker.node]
             }
             _ => Vec::new(),
         }
@@ -160,7 +195,8 @@ impl Cluster {
             self.is_member(worker.node) && (self.is_live(*worker) || !facts.has_been_down)
         };
         let Ticket { id, kind, .. } = &facts.ticket;
-        let is_over = facts.has_ended || facts.has_ttl || facts.cancellers.iter().any(gets_through);
+        let is_over =
+            self.is_spent(facts) || facts.has_ttl || facts.cancellers.iter().any(gets_through);
         let store = self.registry.profile_of(id.maker.node).store;
         // The maker's host withdraws a ticket that nobody got, unless it has died or stays away.
         let can_withdraw = self.view().members.values().any(|member| member.profile.store == store);
@@ -177,6 +213,10 @@ impl Cluster {
 }
 
 impl TicketFacts {
+    fn spenders(&self) -> impl Iterator<Item = &WorkerId> {
+        self.unsettled.iter().chain(&self.settling)
+    }
+
     /// An open ticket that nobody has begun to end.
     pub(super) fn is_untouched(&self) -> bool {
         self.ticket.kind == TicketKind::Open

@@ -2,7 +2,7 @@
 
 use moorings_protocol::{CallId, Handle, Outcome, Reason, TicketKind, Time, ValueId, WorkerId};
 
-use super::{Oracle, Verdict, Violation, damage::Fate, ensure};
+use super::{Oracle, Verdict, Violation, Worker, damage::Fate, ensure};
 use crate::cluster::{Cluster, Tag};
 
 #[derive(Debug)]
@@ -161,7 +161,7 @@ impl Oracle {
                 let state = &mut self.tickets[index];
                 match state.ticket.kind {
                     TicketKind::Addressed(_) => state.kept_for.retain(|other| *other != worker),
-                    TicketKind::Open => self.note_spent(index),
+                    TicketKind::Open => self.note_loaded(index, worker),
                     TicketKind::Reusable => {}
                 }
                 return Ok(self.tickets[index].outer().to_vec());
@@ -190,7 +190,8 @@ impl Oracle {
                 self.tickets[index].spent |= matches!(why, Reason::Behind | Reason::NoBackup);
             }
             (&Goal::Load(index), _) if !self.is_open(index) => {}
-            (&Goal::Load(index), Reason::Expired | Reason::ValueLost) => self.note_spent(index),
+            (&Goal::Load(index), Reason::Expired) => self.note_spent(index),
+            (&Goal::Load(index), Reason::ValueLost) => self.note_loaded(index, to),
             // These can be tried again, so they must have spent nothing.
             (&Goal::Load(index), _) | (&Goal::Cancel(index), Reason::Behind) => {
                 self.tickets[index].spenders -= 1;
@@ -218,6 +219,39 @@ impl Oracle {
     pub fn note_spent(&mut self, index: usize) {
         self.tickets[index].spent = true;
         self.ended_tickets.insert(self.tickets[index].ticket.id);
+        self.settling.remove(&self.tickets[index].ticket.id);
+    }
+
+    fn note_loaded(&mut self, index: usize, by: WorkerId) {
+        let state = &mut self.tickets[index];
+        let id = state.ticket.id;
+        state.spent = true;
+        if self.ended_tickets.insert(id) || self.settling.contains_key(&id) {
+            self.settling.entry(id).or_default().push(by.node);
+        }
+    }
+
+    /// A host goes on settling its loads in its next membership.
+    pub(super) fn note_settlements(&mut self, cluster: &Cluster) {
+        self.settling.retain(|ticket, loaders| {
+            !loaders.iter().any(|loader| {
+                let host = *self.returned_as.get(loader).unwrap_or(loader);
+                let node = cluster.node(cluster.registry.machine_of(host));
+                node.is_some_and(|node| node.id() == host && !node.is_ending(*ticket))
+            })
+        });
+    }
+
+    /// These have gone with their host.
+    pub(super) fn lose_workers(&mut self, is_lost: impl Fn(&WorkerId, &Worker) -> bool) {
+        let lost = self.workers.iter().filter(|(id, worker)| is_lost(id, worker));
+        for call in lost.flat_map(|(_, worker)| worker.calls.values()) {
+            if let Goal::Load(index) = call.goal {
+                let state = &mut self.tickets[index];
+                state.cut_short += u32::from(state.ticket.kind == TicketKind::Open);
+            }
+        }
+        self.workers.retain(|id, worker| !is_lost(id, worker));
     }
 
     fn has_cause(&self, cluster: &Cluster, worker: WorkerId, call: &Call, why: Reason) -> bool {

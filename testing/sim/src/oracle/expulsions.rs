@@ -192,7 +192,7 @@ impl Oracle {
 
     pub(super) fn on_ended(&mut self, cluster: &Cluster, node: NodeId) -> Verdict {
         ensure!(self.is_lost(node), Cause, "{node} takes itself for expelled");
-        self.workers.retain(|worker, _| worker.node != node);
+        self.lose_workers(|worker, _| worker.node == node);
         self.last_expulsion = cluster.now;
         Ok(())
     }
@@ -201,7 +201,7 @@ impl Oracle {
         let view = &cluster.registry.view;
         let members = view.members.keys().filter(|m| cluster.registry.machine_of(**m) == machine);
         self.lost.extend(members.copied().chain(node));
-        self.workers.retain(|_, worker| worker.machine != machine);
+        self.lose_workers(|_, worker| worker.machine == machine);
         self.stored.clone().into_iter().for_each(|value| self.remove_copy(machine, value));
     }
 

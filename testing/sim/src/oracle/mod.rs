@@ -123,6 +123,8 @@ pub struct Oracle {
     called_lost: BTreeSet<(NodeId, ValueId)>,
     /// The open tickets whose load or cancel has returned.
     ended_tickets: FxHashSet<TicketId>,
+    /// Of those, the ones whose keepers may not all know that a load is final, with the loaders' nodes.
+    settling: BTreeMap<TicketId, Vec<NodeId>>,
     clean_up: reclaiming::CleanUp,
     took_stock_at: Time,
     /// When each machine was last seen to be no member, and cut off from most of those that are.
@@ -132,6 +134,7 @@ pub struct Oracle {
 impl Oracle {
     pub fn observe(&mut self, cluster: &Cluster, notice: Notice) -> Verdict {
         self.note_revoked_that_have_ended(cluster);
+        self.note_settlements(cluster);
         match notice {
             Notice::ForWorker(Event::Deliver { receiver, sender, handles, body }, _) => {
                 self.on_delivery(cluster, sender, receiver, &handles, &body)?;
@@ -192,6 +195,7 @@ impl Oracle {
         self.mail.retain(|(_, receiver), letters| {
             !letters.is_empty() && self.workers.contains_key(receiver)
         });
+        self.note_settlements(cluster);
         self.check_silent_are_expelled(cluster)?;
         self.check_none_waits_while_down(cluster)?;
         self.check_tickets(cluster)?;

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use moorings_protocol::{CallId, Handle, Ticket, TicketKind, Time, ValueId, WorkerId};
+use moorings_protocol::{CallId, Handle, Ticket, TicketId, TicketKind, Time, ValueId, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Call, Goal, Oracle, Verdict, ensure};
@@ -60,6 +60,8 @@ pub struct TicketState {
     pub kept_for: Vec<WorkerId>,
     /// How many cancellations, or loads of an open ticket, have begun...
     pub spenders: u32,
+    /// ...how many of those loads were lost with their hosts, and so have spent nothing...
+    pub cut_short: u32,
     /// ...and whether one has ended.
     pub spent: bool,
     /// Its maker was never given it, because the call failed.
@@ -102,9 +104,15 @@ impl Oracle {
         self.is_unspent(state, now) && !is_withdrawn
     }
 
+    /// A load may leave the ticket that it has spent only if its host is lost before it is settled.
+    pub(super) fn may_be_left(&self, ticket: TicketId) -> bool {
+        self.settling.get(&ticket).is_some_and(|nodes| nodes.iter().all(|n| self.is_lost(*n)))
+    }
+
     /// Whether nothing that a worker did, and no time limit, has ended the ticket.
     pub fn is_unspent(&self, state: &TicketState, now: Time) -> bool {
-        if state.spent || state.made_at.zip(state.ttl).is_some_and(|(at, ttl)| at + ttl <= now) {
+        let is_spent = state.spent && !self.may_be_left(state.ticket.id);
+        if is_spent || state.made_at.zip(state.ttl).is_some_and(|(at, ttl)| at + ttl <= now) {
             return false;
         }
         let maker = state.ticket.id.maker;
@@ -119,7 +127,8 @@ impl Oracle {
 
     /// Whether the ticket is surely in force, if no more than `spenders` have begun to spend it.
     pub(super) fn must_hold(&self, state: &TicketState, now: Time, spenders: u32) -> bool {
-        state.spenders <= spenders
+        state.spenders - state.cut_short <= spenders
+            && !state.spent
             && state.made_at.is_some()
             && state.ttl.is_none_or(|ttl| now < state.asked_at + ttl)
             && self.may_hold(state, now)

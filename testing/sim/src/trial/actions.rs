@@ -389,6 +389,7 @@ impl Trial {
             made_at: None,
             kept_for,
             spenders: 0,
+            cut_short: 0,
             spent: false,
             refused: false,
             outer,

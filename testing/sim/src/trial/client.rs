@@ -70,6 +70,24 @@ impl Trial {
         Some((*worker, unpacking))
     }
 
+    /// A load of an open ticket is final as soon as it returns. Call it before the oracle hears that.
+    pub(super) fn settle_load(&mut self, notice: &Notice) -> Verdict {
+        let &Notice::ForWorker(Event::Done { worker: id, call, result: Ok(_) }, _) = notice else {
+            return Ok(());
+        };
+        let Some(worker) = self.oracle.workers.get(&id) else { return Ok(()) };
+        match worker.calls.get(&call).map(|call| &call.goal) {
+            Some(&Goal::Load(index)) if self.oracle.is_open(index) => {
+                let ticket = self.oracle.tickets[index].ticket.clone();
+                self.call_without_judging((id, worker.machine), |node| {
+                    node.confirm_load(id, &ticket);
+                    Ok(())
+                })
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Makes the client hold exactly the nests of the program's handles and open calls.
     pub(super) fn hold_nests(&mut self, actor @ (id, _): Actor, unpacking: Unpacking) -> Verdict {
         let worker = &self.oracle.workers[&id];

@@ -45,6 +45,7 @@ An earlier series, on a6d06c5, which lacks most of the second readers' mends, ha
 
 - A minority that has the registry now expels a silent majority after 30 s, where both used to wait ([108](bug-108-most-hosts-dead.md)). That gives up promise P79 as it was worded, for P4.
 - A pause of 29 s has 0.6 s to spare, where it had 1 s ([109](bug-109-pause-of-over-30-seconds.md)).
+- If a node dies just after a load has returned, the ticket may be open again until it is cancelled. That is the price of never freeing its values early ([35](bug-035-failed-load-spends-ticket.md)).
 - Repairs get room before puts ([2](bug-002-starved-repairs.md)), and the guide asks for more memory ([14](bug-014-sizing-rule.md)).
 - An idle cluster is no longer silent: nodes probe each other once a second ([5](bug-005-silence-in-an-idle-cluster.md)), and workers beat eight times a second ([109](bug-109-pause-of-over-30-seconds.md)).
 - Each node has one more process ([94](bug-094-a-killed-nodes-memory.md)) and several more threads, and needs `/proc` ([32](bug-032-closed-descriptors.md)).

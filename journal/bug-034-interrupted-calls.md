@@ -26,3 +26,4 @@ And a message that was put back was lost if its own code had loaded a ticket. Lo
 
 A third reader found that this left two tickets for good, though their loads had returned: one loaded by a worker that the body's code then closed, and one loaded in a child that it forked.
 Closing a worker on that thread now makes such loads final, and a child is inside no body. `test_a_ticket_that_a_bodys_code_has_loaded_is_spent` failed before, both ways. The replaced check is as strict.
+A fourth reader read that mend, ran its test on busy cores, and made no new attack.

@@ -41,3 +41,7 @@ The audit's replaced checks are stricter than the old ones, and `may_linger` wit
 **Also open: a late free.** A load that is being taken back holds its values until every keeper has confirmed that. If one has been expelled and no member can replace it, they stay although another load has spent the ticket
 and nobody holds them. They go when that keeper returns. This breaks promise 5, and seed 2680 of `--ambush` fails by it. No fix has been tried. Letting go sooner is safe only if the ticket can't open again, which the owner would have to say.
 `a_load_that_is_taken_back_lets_go_while_a_keeper_is_absent`, in `crates/protocol/tests/traps/returns.rs`, is expected to fail.
+
+**The striking out, attacked.** Another reader killed the loader's node after a cancel or another load, half a second after its own load, and together with either keeper, and paused it until its lease ran out. All seven cases held.
+So did the simulator's seeds for 32 cores, and 180 s of `moorings check` with three deaths and a paused host. The replaced checks are as strict, but for bug 96.
+Only read: a node takes its workers' last requests just before it learns of its expulsion, and not after. A load that is settled in between leaves its ticket open, as if that node had died.

@@ -26,3 +26,5 @@ went on to the old holder. And `send(name, timeout=0)` raised `Timeout` just aft
 `test_a_take_over_is_not_missed_because_its_host_was_expelled_before_it_could_tell` and `test_a_send_that_may_not_wait_gives_its_node_a_moment_to_confirm_a_name` failed before these mends.
 No `send` or `recv` by name with `timeout=0` failed in 332 rounds on one core shared with 24 busy loops, or in 5 s with etcd killed, under the usual window or one of 1.9 s on an otherwise idle cluster.
 Only read, and not forced: an acknowledgement can overtake a claim that is still in its node's inbox, if that holds more than one turn's work. Senders then switch late by as long as the claim waited there.
+
+A third reader read these two mends, ran their tests on busy cores, and made no new attack.

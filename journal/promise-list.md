@@ -390,7 +390,7 @@ In two runs a worker was once scheduled late. All 26 spot checks of the usual se
 | [35](bug-035-failed-load-spends-ticket.md), the early free | P3, P8, P21, P50, P53 | Not seen. A load raised `Expelled` for 1,178 open tickets and pickles, and 1,095 of them were loaded later. No ticket in force raised `HandleExpired`. The script that first showed it passes. |
 | [137](bug-137-sender-that-cannot-learn-of-a-take-over.md) | P63 | Not seen. None of 48,926 messages to a contested name went to a replaced holder, allowing 1.5 s. |
 | [140](bug-140-names-on-an-old-registry.md) | P43, P63 | Not seen, and its script passes. The loss of just the moment of a claim was not tried. |
-| [96](bug-096-node-dies-in-ticket-call.md) | P5, P55 | 22 values, in six runs, were kept by tickets that nobody had. For 20, the maker's node died during `dumps`. The other two are below. |
+| [96](bug-096-node-dies-in-ticket-call.md) | P5, P55 | 22 values, in seven runs, were kept by tickets that nobody had. For 20, the maker's node died during `dumps`. The other two are below. |
 | [20](bug-020-node-starts-on-an-old-registry.md) | P7, P75 | Spot: still `NotFound`, if the node has lost its own file too. With the file it held. |
 | [109](bug-109-pause-of-over-30-seconds.md) | P4, P60 | Spot: of six hosts that were paused with their workers for 30.3 s, three kept their handles. |
 | [unflushed](#unflushed-messages) | P3, P40 | 570 messages ended with their senders' hosts, 456 of them in one partition of 31 s. None left a gap. |

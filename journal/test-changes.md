@@ -558,3 +558,8 @@ So the extra listing was taken out again, and that demand moved to a new run, `p
 `early-repair` has its faults, times, load and seed as before, and must still keep every promise. So must the new run.
 
 A second reader finds the suite as strict: both demands are still made, and the judge counts them as before. At the load of four cores the new run kept every promise, and parted the keepers of two groups.
+
+## A failure whose name was lost
+
+One of the newest tests of bugs 34, 35 and 137 failed once on busy cores, in a run that was cut off before it said which. About 150 runs by the same reader did not show it again,
+nor did 48 runs of twelve of those cases, eight at a time on two cores. Its cause is not known.

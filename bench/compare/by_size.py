@@ -101,11 +101,16 @@ def main() -> None:
     parser.add_argument("--moorings-python", default=ROOT / ".venv/bin/python")
     parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS)
     parser.add_argument("--sizes", nargs="+", type=int, default=[1, 16, 128, 2048], metavar="MB")
+    # Gains the figure for a read on the putter's host: 2.7 times Ray's at 1 GB. Off, since the main
+    # job crosses hosts. Turn it on to see what the backup costs. See
+    # journal/second-round-figures.md.
     parser.add_argument("--same-host", action="store_true", help="for Moorings and Ray")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--rests", type=int, default=3, help="exchanges after a rest, in each run")
     parser.add_argument("--store-mb", type=int, default=8192, help="of each host")
     parser.add_argument("--out", type=Path, default=ROOT / "bench/results/compare-sizes.json")
+    # Gains a new chart without a run; the time saved was not measured. Off, since it measures
+    # nothing. Turn it on after changing the drawing. No journal entry is about it.
     parser.add_argument("--draw-only", action="store_true", help="draw --out as it stands")
     options = parser.parse_args()
     if min(options.repeats, options.rests, *options.sizes) < 1:

@@ -98,6 +98,8 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--duration", type=float, default=25, help="seconds of each exchange run")
     parser.add_argument("--out", type=Path, default=ROOT / "bench/results/compare.json")
+    # Gains a new chart without a run; the time saved was not measured. Off, since it measures
+    # nothing. Turn it on after changing the drawing. No journal entry is about it.
     parser.add_argument("--draw-only", action="store_true", help="draw --out as it stands")
     options = parser.parse_args()
     if not options.draw_only:

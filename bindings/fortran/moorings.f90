@@ -78,6 +78,7 @@ contains
     character(*), intent(in), optional :: address, name
     real(c_double), intent(in), optional :: timeout
     integer, intent(out), optional :: stat
+    ! Off for the reasons at `connect` in python/moorings/_worker.py: journal/choosing-a-message.md.
     logical, intent(in), optional :: replace
     character(:, c_char), allocatable, target :: address_text, name_text
     type(c_ptr) :: address_start, name_start
@@ -229,6 +230,7 @@ contains
     integer(c_int8_t), allocatable, intent(out) :: ticket(:)
     type(moorings_handle), intent(in), optional :: handles(..)
     character(*), intent(in), optional :: text, to(:)
+    ! Off for the reasons at `Terms` in crates/client/src/ticket.rs: journal/dask.md.
     logical, intent(in), optional :: reusable
     real(c_double), intent(in), optional :: ttl, timeout
     integer, intent(out), optional :: stat

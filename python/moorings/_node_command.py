@@ -80,11 +80,24 @@ def in_background(work: Callable[..., object], *arguments: object) -> bool:
 def add_options(add: Callable[..., object]) -> None:
     """Gives `add_argument` the options that `moorings up` and `moorings run` have in common."""
     add("--copies", type=int, metavar="N", help="how many hosts keep each value (default: 2)")
+    # Off: a put is quicker (1 GB in 248 ms, not about 635), but dies with its host. For one host,
+    # or values that can be made again. See journal/warm-memory.md.
     add("--no-backups", action="store_const", dest="copies", const=1, help="the same as --copies 1")
+    # Off: a first exchange of 1 GB is quicker (822 ms, not 1,033, in one run), but the memory never
+    # goes back. For large values that come seldom. See journal/warm-memory.md.
     add("--reserve", metavar="SIZE", help="how much of its memory each node keeps ready for good")
+    # Off: three times the memory could stay alive, but it needs a local disk, and is slower. For
+    # data that can outgrow the memory. See journal/spilling.md.
     add("--spill-directory", metavar="DIR", help="on a local disk, for what memory can't hold")
+    # Off: arrays become secret, but an exchange takes 1.10 to 1.41 times as long. For a network on
+    # which others can listen. See journal/tls.md.
     add("--encrypt-values", action="store_true", help="encrypt arrays too, as all else is")
     add("--expel-after", metavar="SECONDS", help="how long a worker or a node may be silent")
     add("--carry-limit", metavar="SIZE", help="the largest value that travels with its handle")
+    # Off: the cluster can be watched (a gain that was not measured), but it opens a port, and a
+    # refresh holds a node with 100,000 values for 18 to 33 ms. For when someone is looking. See
+    # journal/watching.md.
     add("--http", nargs="?", const=True, metavar="HOST:PORT", help="serve a page and /metrics")
+    # Off: the logs outlast the cluster (nothing to measure), which otherwise leaves nothing behind.
+    # For tracing a fault. See journal/local-cluster.md.
     add("--log-directory", metavar="DIR", help="keep the nodes' logs here")

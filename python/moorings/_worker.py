@@ -126,6 +126,10 @@ class Worker(_native.Worker):
         obj: object,
         *,
         to: _Workers = None,
+        # `reusable` gains one ticket for any number of loads; the gain was not measured. Off, since
+        # no load ends it, so it holds its values until it is cancelled or its maker is gone, and it
+        # dies with its maker. Turn it on when the readers aren't known beforehand. See
+        # journal/dask.md.
         reusable: bool = False,
         ttl: float | None = None,
         timeout: float | None = None,
@@ -234,6 +238,9 @@ def connect(
     address: str | os.PathLike[str] | None = None,
     *,
     name: str | None = None,
+    # `replace` gains the name at once, where a restarted worker had waited 32 s. Off, since it
+    # takes the name from a holder that may be alive. Turn it on when restarting a worker. See
+    # journal/choosing-a-message.md.
     replace: bool = False,
     timeout: float | None = None,
 ) -> Worker:

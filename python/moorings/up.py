@@ -16,6 +16,8 @@ def parse_arguments() -> argparse.Namespace:
     )
     add = parser.add_argument
     add("--hosts", type=int, default=3, metavar="N", help="how many nodes (default: 3)")
+    # Gains output that a script can parse; there is nothing to measure. Off, since people read the
+    # default. Turn it on in scripts. No journal entry is about it.
     add("--json", action="store_true", help="print the nodes as one line of JSON")
     add("--memory", metavar="SIZE", help="for each node (default: they share half the machine's)")
     add("--registry", metavar="URL", help="default: a temporary directory")

@@ -38,9 +38,16 @@ def _parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser("moorings bench", description=__doc__)
     add = parser.add_argument
     add("workload", choices=list(_DEFAULTS))
+    # Gains output that a script can parse; there is nothing to measure. Off, since people read the
+    # default. Turn it on in scripts. No journal entry is about it.
     add("--json", action="store_true", help="print JSON instead of a table")
     add("--save", metavar="FILE", help="write the JSON to this file as well")
+    # Gains one transfer in place of two: 1 MB between machines took 20.6 ms, not 38.0, in one run.
+    # Off, since the default times a program that does not know its consumer. Turn it on to time one
+    # that does. See journal/aimed-puts.md.
     add("--aimed", action="store_true", help="each timed exchange's put names its consumers")
+    # Gains workers fast enough to load the nodes: `relay` reached 2.66 million handoffs a second.
+    # Off, since users write Python. Turn it on to find the nodes' limit. See journal/baseline.md.
     add("--native", action="store_true", help="Rust workers instead of Python")
     add("--seed", type=int, default=secrets.randbits(32), help="default: a new one for each run")
 

@@ -44,6 +44,8 @@ impl NodeToAsk {
 pub struct Target {
     #[command(flatten)]
     node: NodeToAsk,
+    // Gains output that a script can parse; there is nothing to measure. Off, since people read the
+    // default. Turn it on in scripts. No journal entry is about it.
     /// Print JSON.
     #[arg(long)]
     json: bool,

@@ -75,6 +75,9 @@ enum Command {
     Expel {
         /// An id or an address from `moorings status`.
         host: String,
+        // Gains an end to every wait for that host; the time saved was not measured. Off, since it
+        // gives up the host's copies for good. Turn it on only when its node is known to have
+        // ended. See journal/bug-007-cut-off-host-calls-others-dead.md.
         /// Say that its node has ended, so that nobody waits for it. This can't be undone: values
         /// that no other host keeps are lost for good, even if the host turns out to be alive.
         #[arg(long)]
@@ -84,6 +87,9 @@ enum Command {
     },
     /// Mend a registry that was emptied, rolled back or tampered with, from what the nodes remember.
     Restore {
+        // Gains a restore that does not wait for those hosts; the time saved was not measured. Off,
+        // since they may know what the others don't. Use it only for hosts that won't answer. See
+        // journal/bug-021-view-of-another-history.md.
         /// Hosts that are known to be gone. They are expelled.
         #[arg(long, value_name = "HOSTS", value_delimiter = ',')]
         without: Vec<String>,

@@ -47,10 +47,18 @@ pub struct Options {
     /// Room for values, such as 16GiB [default: half of this host's memory]
     #[arg(long, value_name = "SIZE", value_parser = store_size)]
     memory: Option<ByteSize>,
+    // Gains pages that are ready: a new cluster's first exchange of 1 GB took 822 ms with it and
+    // 1,033 without, in one run each. Off, since that memory never goes back to the host, and freed
+    // pages stay warm for 9 s anyway. Turn it on where the node has the memory to itself, and large
+    // values come further apart than that. See journal/warm-memory.md.
     /// Keep this much of that room ready from the start, and never give it back. Large values are
     /// then as quick after a long rest as back to back.
     #[arg(long, value_name = "SIZE", value_parser = store_size)]
     reserve: Option<ByteSize>,
+    // Gains room: three times the memory stayed alive with no error, at 300 MB/s in values of up to
+    // 16 MB. While memory suffices, no cost showed. Off, since only the operator knows of a local
+    // disk to use, and a node that spills is slower: at 463 MB/s it did not keep up. Turn it on if
+    // live data can outgrow --memory. See journal/spilling.md.
     /// When that room is full, move copies that no program is using to this directory, which
     /// should be on a local disk. Nothing stays there once the node has ended.
     #[arg(long, value_name = "DIR")]
@@ -62,6 +70,10 @@ pub struct Options {
     /// ~/.config/moorings/secret, which is made if need be]
     #[arg(long, value_name = "FILE")]
     secret_file: Option<PathBuf>,
+    // Gains secrecy for the elements of arrays. Off, since an exchange of 1 MB to 2 GB took 1.10 to
+    // 1.41 times as long, and the rule for a default was under a tenth more. Full load was not
+    // measured. Turn it on if someone who must not read the arrays can listen on the network. See
+    // journal/tls.md.
     /// Encrypt the elements of arrays between hosts too, as all else is. Without this they can be
     /// read on the way, but not altered. The same on every host.
     #[arg(long)]
@@ -78,16 +90,29 @@ pub struct Options {
     /// How many hosts keep each value. The same on every host.
     #[arg(long, value_name = "N", default_value = "2", value_parser = clap::value_parser!(u8).range(1..=8))]
     copies: u8,
+    // Gains the backup's memory and the wait for it: 1 GB put and read on one host took 248 ms,
+    // against about 635. Off, since a value is then lost with its one host. Turn it on for a
+    // cluster of one host, or for values that can be made again. See journal/warm-memory.md.
     /// The same as --copies 1.
     #[arg(long, conflicts_with = "copies")]
     no_backups: bool,
+    // Gains values that outlive a whole rack. Neither that nor its cost was measured as a figure.
+    // Off, since a node can't tell its rack. Turn it on where hosts fail together, and the racks
+    // are alike in size: a small one fills with a large one's backups. See
+    // journal/bug-013-one-rack-for-good.md.
     /// Backups go to another rack where there is one.
     #[arg(long)]
     rack: Option<String>,
+    // Gains a view of the cluster from a browser or Prometheus, which was not measured. Off, since
+    // it opens a port, and each refresh holds the loop of a node with 100,000 values for 18 to 33
+    // ms. Turn it on when someone is watching. See journal/watching.md.
     /// Serve a read-only page, and /metrics. A port alone means loopback. Elsewhere, a visitor
     /// needs the token in the URL that the node prints.
     #[arg(long, value_name = "HOST:PORT", num_args = 0..=1, default_missing_value = "7480")]
     http: Option<String>,
+    // With the next two, gains an etcd that can keep strangers out. Its cost was not measured. Off,
+    // since the certificates must come from whoever runs etcd. Turn it on whenever others can reach
+    // etcd. See journal/registry.md and journal/sealed-registry.md.
     /// For an etcd that demands TLS: the authority that signed its certificate.
     #[arg(long, value_name = "PEM", requires_all = ["etcd_cert", "etcd_key"])]
     etcd_ca: Option<PathBuf>,
@@ -97,9 +122,14 @@ pub struct Options {
     /// The certificate's private key.
     #[arg(long, value_name = "PEM", requires = "etcd_ca")]
     etcd_key: Option<PathBuf>,
+    // Gains a node that ends with its launcher; there is nothing to measure. Off, since a service's
+    // input is closed from the start, and it would stop at once. Turn it on in a launcher that
+    // holds a pipe to the node. See journal/local-cluster.md.
     /// Stop when standard input closes, so that a launcher that is killed leaves nothing behind.
     #[arg(long)]
     exit_with_stdin: bool,
+    // Gains proof that a check can fail; there is nothing to measure. Off, since it breaks a safety
+    // rule. Turn it on only to test a check. See journal/checking.md.
     /// Leave out one rule, to show that the checks notice.
     #[cfg(debug_assertions)]
     #[arg(long, value_parser = |name: &str| serde_json::from_value::<moorings_protocol::Flaw>(name.into()))]

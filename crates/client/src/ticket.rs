@@ -23,6 +23,9 @@ const MAGIC: &[u8] = b"moor\x03";
 pub struct Terms<'a> {
     /// The handles stay alive until each of these workers has loaded them or is gone.
     pub to: Option<&'a [To<'a>]>,
+    // `reusable` gains one ticket for any number of loads; the gain was not measured. Off, since no
+    // load ends it, so it holds its values until it is cancelled or its maker is gone, and it dies
+    // with its maker. Turn it on when the readers aren't known beforehand. See journal/dask.md.
     /// The ticket lasts through any number of loads, until it is cancelled or its maker is gone.
     pub reusable: bool,
     pub ttl: Option<Duration>,

@@ -17,6 +17,7 @@ pub struct Settings {
     pub store_bytes: u64,
     /// A worker that has fetched a value of up to this many bytes goes on to carry it.
     pub carry_limit: u64,
+    // Off by default: `encrypt_values` in crates/cli/src/node.rs says why, from journal/tls.md.
     /// Whether arrays are encrypted between hosts, as all else is. The whole cluster must agree on it.
     pub encrypts_values: bool,
     /// How long changes to holder lists are gathered. Zero sends each one at once.
@@ -32,6 +33,7 @@ pub struct Settings {
     pub page_limit: usize,
     /// How long a put waits on a backup that makes no progress before it tries another too.
     pub hedge_after: Duration,
+    // Off by default: `flaw` in crates/cli/src/node.rs says why, from journal/checking.md.
     /// Does not exist in a release build.
     #[cfg(debug_assertions)]
     pub flaw: Option<Flaw>,

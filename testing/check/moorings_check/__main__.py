@@ -50,6 +50,9 @@ def parser() -> argparse.ArgumentParser:
     add("--aimed", type=float, default=0, help="the share of puts that name their consumers (0)")
     add("--published", type=float, default=0, help="calls a second about published names (0)")
     add("--broadcasts", type=float, default=0, help="values a second that all hosts fetch (0)")
+    # Gains a check of full hosts; how much more it finds was not measured. Off, since it changes
+    # the load that a seed stands for. Turn it on, like --aimed, --published and --broadcasts, after
+    # a change to what it exercises. See journal/aimed-puts.md.
     add("--fill", action="store_true", help="leave one host after another with no room for 3 s")
     binary = argparse.ArgumentParser(add_help=False)
     binary.add_argument("--binary", default=machine.moorings_command(), help="the moorings command")
@@ -59,6 +62,8 @@ def parser() -> argparse.ArgumentParser:
     add("--node", default=os.environ.get("MOORINGS_NODE"), help="its socket ($MOORINGS_NODE)")
     add("--record", type=Path, required=True, help="the folder to write to")
     verdict = argparse.ArgumentParser(add_help=False)
+    # Gains output that a script can parse; there is nothing to measure. Off, since people read the
+    # default. Turn it on in scripts. No journal entry is about it.
     verdict.add_argument("--json", action="store_true", help="print the verdict as JSON")
 
     top = argparse.ArgumentParser(prog="moorings check", description=__doc__)
@@ -78,7 +83,11 @@ def parser() -> argparse.ArgumentParser:
     add("--record", type=Path, help="a new folder to keep the record and the logs in")
     etcd = shutil.which("etcd", path=f".tools:{os.environ.get('PATH', '')}")
     add("--etcd", default=etcd, help="the etcd program, or '' for the file registry")
+    # Gains the disk's faults: one run met 2,915 refused writes and 204 damaged copies. Off, since
+    # it needs a disk. Turn it on after a change to spilling. See journal/spilling.md.
     add("--spill-directory", type=Path, help="for the nodes; the disk's faults need it")
+    # Gains proof that the check can fail; there is nothing to measure. Off, since it breaks a
+    # safety rule. Turn it on only to test the check. See journal/checking.md.
     add("--flaw", help="a deliberate fault for a debug build of the node, to test the check")
     add = command(load_one_host, load, binary, one)
     add("--seed", type=int, default=0, help="the same on every machine (0)")

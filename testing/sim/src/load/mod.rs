@@ -48,6 +48,10 @@ pub struct Load {
     pub window_ms: u64,
     #[arg(long, default_value_t = Settings::default().early_flushes_per_s)]
     pub early_flushes_per_s: u32,
+    // These three gain figures for crashes, faults and rival designs; what they add to a run's time
+    // was not measured. They are off, since the default measures the healthy load alone. Turn one
+    // on to repeat its figures, which are in journal/listing-or-weights.md and
+    // journal/simulation.md.
     /// What to kill a twentieth of, after measuring.
     #[arg(long)]
     pub crash: Option<Crash>,

@@ -41,6 +41,13 @@ pub struct Options {
     /// How many times a worker is asked to act.
     #[arg(long, default_value_t = Self::default().actions)]
     pub actions: u32,
+    // Each switch from here to `laggards` gains faults that plain seeds seldom or never draw. With
+    // `losses`, 613 of 3,000 seeds failed before a fix (journal/losing-both-keepers.md); what the
+    // others gain was not measured in that way. They are off so that older seeds draw what they
+    // did, and since some exclude each other. Turn one on after a change to the rules that it
+    // strikes. See journal/simulation.md, and also journal/aimed-puts.md for `aimed` and `tight`,
+    // journal/unreadable-copies.md for `damage`, and journal/bug-003-step-from-a-later-view.md for
+    // `laggards`.
     /// Add faults that strike just after the view changes, while nodes are still recovering.
     #[arg(long)]
     pub ambush: bool,
@@ -68,9 +75,14 @@ pub struct Options {
     /// Add hosts that hear the registry late, and processes that wake after they were replaced.
     #[arg(long)]
     pub laggards: bool,
+    // Gains an exact replay of those seeds; there is nothing to measure. Off, since it checks less.
+    // Turn it on only for them. See journal/test-changes.md.
     /// End without loading open tickets first, as trials did when the older failed seeds were found.
     #[arg(long)]
     pub plain_ending: bool,
+    // The two flaws gain proof that the oracle can fail, and `trace` a record to read; there is
+    // nothing to measure. They are off, since a flaw breaks a rule and a trace is long. Turn them
+    // on to test the oracle, or to follow one seed. See journal/simulation.md.
     /// Has no effect in a release build.
     #[arg(skip)]
     pub flaw: Option<Flaw>,

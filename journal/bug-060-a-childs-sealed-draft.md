@@ -4,10 +4,10 @@
 
 **Cause.** Those writes are private copies of pages, and the child mapped the draft afresh.
 
-**Fix.** A draft is detached only once, and never in the middle of a fork.
+**Fix.** A fork leaves a draft's mapping alone, since [a draft is now its process's own memory](bug-061-registered-buffers.md). So a child's copy of an *unsealed* draft no longer shows its parent's later writes either.
 
-**Cost.** None. A child's copy of an *unsealed* draft still shows its parent's later writes, as docs/limits.md now says. To prevent that, each fork would have to copy every open draft.
+**Cost.** None.
 
-**Test.** `test_a_child_sees_what_was_written_to_a_draft_after_its_seal` in `tests/test_inherited_arrays.py`.
+**Test.** `test_a_child_sees_what_was_written_to_a_draft_after_its_seal` and `test_a_childs_copy_of_an_unsealed_draft_is_its_own` in `tests/test_inherited_arrays.py`.
 
 **Attacked.** [Bug 94's attack](bug-094-a-killed-nodes-memory.md) forked while another thread sealed and dropped drafts, and every child's view was right.

@@ -2,20 +2,18 @@
 
 **How it showed.** A draft was registered with io_uring and sealed. A later read into it changed the value on its own host, and not on the other.
 
-**Cause.** Sealing swaps the process's mapping, but whatever has registered the pages still writes to them.
+**Cause.** A draft was the store's own pages. Sealing swapped the process's mapping, but whatever had registered the pages still wrote to them. So it did
+after a draft was dropped, into the next value that got its room.
 
-**Fix.** `seal` copies the bytes to new room, as `put` does, unless the process has no means of registering pages (`shm/registered.rs`): none counted in `VmPin` or `VmLck`, no io_uring,
-and no device open but terminals and the like. The counts alone were tried first, and missed root's io_uring.
+**Fix.** A program is never given the store's pages to write to. A draft is its process's own memory, and `create` keeps room for it in the store, with no pages.
+`seal` moves it there 4 MiB at a time: it writes a part, and then maps that part copy-on-write in place of the original (`shm/arena.rs`). A registration keeps only the originals.
 
-**Cost.** Each `seal` reads `/proc` and lists the process's descriptors. In a process with such a device it makes a copy, needs room for both, and can raise `StoreFull`.
+**Cost.** `seal` passes over the bytes once, as `put` does, and an event loop waits for that. But the host never has a second copy, and no more room is needed, which is what is left of "no copy".
+A write by another thread *during* the call can be lost from the draft as well as from the value. An open draft counts as its process's private memory, and `create` no longer brings in its pages.
 
-**Test.** `test_a_registered_buffer_cannot_write_to_a_sealed_draft` in `tests/test_unusual_workers.py`. RDMA and GPUs were not tried.
+**Test.** In `tests/test_unusual_workers.py`: `test_a_registered_buffer_cannot_write_to_a_sealed_draft`, the two after it, and `test_beside_io_uring_a_seal_needs_no_room_or_memory_for_a_second_copy`.
+RDMA and GPUs were not tried.
 
-**Still open.** The kernel does not say which pages are registered, so this is an inference. It misses an uncounted registration whose descriptor has been closed, and a direct read
-that is still under way at the `seal`. A buffer must also be unregistered before its draft is dropped, since the pages are then reused.
-
-**Attacked.** A second reader changed a sealed value through root's io_uring, whose descriptor only another process still had. That is `test_nor_can_one_whose_ring_only_another_process_has`,
-which is expected to fail. A copy at every `seal` would prevent it, but a draft is promised to need none.
-
-Another reader looked for a cure with no copy. The one exact test that was found is `F_SEAL_WRITE`: on a memfd with a page that io_uring had registered it failed with `EBUSY`, and otherwise it succeeded. But it seals a whole
-file for good, and a store is one file whose pages are reused. So it would take a file for each draft, and readers, senders and spilling that know of such files. That was not attempted.
+**Attacked.** The first fix copied to new room only if the process seemed to have the means of registering pages. A second reader changed a sealed value through root's io_uring, whose descriptor only
+another process still had. The kernel does not say which pages are registered. The one exact test that was found, `F_SEAL_WRITE`, seals a whole file for good, and a store is one file whose pages are reused.
+To punch the pages out and write them back at `seal` would show a forked child zeros meanwhile.

@@ -65,7 +65,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [58](bug-058-handle-in-an-inner-pickle.md) | A container did not hold a handle that `__getstate__` pickled | **partly open** |
 | [59](bug-059-stranded-worker-keeps-its-handles.md) | An expelled, stranded worker's handles worked for 29 s more | **partly open** |
 | [60](bug-060-a-childs-sealed-draft.md) | A forked child's copy of a sealed draft's array had other numbers | fixed |
-| [61](bug-061-registered-buffers.md) | Io_uring wrote to a draft after `seal`, so its two copies differed | **partly open** |
+| [61](bug-061-registered-buffers.md) | Io_uring wrote to a draft after `seal`, so its two copies differed | fixed |
 | [62](bug-062-check-runs-another-users-code.md) | `moorings check` ran another user's code | fixed |
 | [63](bug-063-chmod-of-any-path.md) | Another user could make a starting node `chmod` any path | fixed |
 | [64](bug-064-polling-stats.md) | Polling `stats()` froze a node until it was expelled | fixed |

@@ -38,7 +38,7 @@ An earlier series, on a6d06c5, which lacks most of the second readers' mends, ha
 | `send` raises `Timeout` | A message of thousands of handles is not taken by its node in time. | [38](bug-038-long-send-lost.md) |
 | `recv` raises `StoreFull` | The message is larger than the receiver's store. | [75](bug-075-body-larger-than-the-store.md) |
 | `numpy.asarray(handle)` raises `Refused` | The array has masked elements. | [41](bug-041-mask-ignored-through-a-handle.md) |
-| `seal` copies, and can raise `StoreFull` | The process may have registered its memory with the kernel. | [61](bug-061-registered-buffers.md) |
+| `seal` takes about as long as a `put`, and holds up an event loop while it moves the bytes | Always. It needs no more room or memory than before. | [61](bug-061-registered-buffers.md) |
 | A C call with a negative timeout other than -1 times out | Always. | [83](bug-083-negative-timeout-in-c.md) |
 
 ## Availability

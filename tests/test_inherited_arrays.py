@@ -317,6 +317,25 @@ def test_a_child_sees_what_was_written_to_a_draft_after_its_seal(node):
         assert process.communicate(timeout=30)[0] == "[2.]\n[1.]\n"
 
 
+def test_a_childs_copy_of_an_unsealed_draft_is_its_own(node):
+    source = """
+        draft = worker.create(100_000)
+        draft.array[:] = 1
+        sealed, tell = os.pipe()
+        if os.fork() == 0:
+            os.read(sealed, 1)
+            print(np.unique(draft.array))
+            os._exit(0)
+        draft.array[:] = 2
+        handle = draft.seal()
+        os.write(tell, b".")
+        os.wait()
+        print(np.unique(handle.fetch()))
+    """
+    with program(node, source) as process:
+        assert process.communicate(timeout=30)[0] == "[1.]\n[2.]\n"
+
+
 def test_a_worker_leaves_alone_the_files_that_take_its_descriptors_numbers(node, tmp_path):
     source = f"""
         handle = worker.put(bytes(100_000))

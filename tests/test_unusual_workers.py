@@ -3,11 +3,9 @@
 import ctypes
 import mmap
 import os
-import re
 import struct
 import subprocess
 import sys
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -70,21 +68,13 @@ def test_a_registered_buffer_cannot_write_to_a_sealed_draft(a, b, tmp_path):
         assert np.array_equal(copy.fetch(), np.ones(MB - 5, "u1"))
 
 
-@pytest.mark.xfail(strict=True, reason="bug 61")
 def test_nor_can_one_whose_ring_only_another_process_has(a, tmp_path):
-    files = " ".join(map(os.path.realpath, Path("/proc/self/fd").iterdir()))
-    if re.search("io_uring|/dev/(?!null|pts/|shm/|urandom)", files):
-        pytest.skip("needs a process with no device open")
     (tmp_path / "twos").write_bytes(b"\2" * MB)
     draft = a.create(MB - 5, "u1")
     try:
         ring = Ring(draft.array)
     except OSError:
         pytest.skip("needs io_uring")
-    status = Path("/proc/self/status").read_text().splitlines()
-    if any(line.split()[1] != "0" for line in status if line.startswith(("VmPin", "VmLck"))):
-        ring.close()
-        pytest.skip("needs a registration that the kernel does not count")
     enter = f"ctypes.CDLL(None).syscall({IO_URING_ENTER}, {ring.fd}, 1, 1, 1, None, None)"
     with open(tmp_path / "twos", "rb") as twos:
         ring.queue_read(twos)
@@ -94,6 +84,42 @@ def test_nor_can_one_whose_ring_only_another_process_has(a, tmp_path):
             handle = draft.seal()
             reader.communicate("\n", timeout=30)
     assert not handle.fetch().any()
+
+
+def test_nor_to_the_value_that_gets_a_dropped_drafts_room(start, connect, tmp_path):
+    worker = connect(start(1, memory=64 * MB, copies=1).nodes[0])
+    (tmp_path / "twos").write_bytes(b"\2" * MB)
+    draft = worker.create(MB, "u1")
+    try:
+        ring = Ring(draft.array)
+    except OSError:
+        pytest.skip("needs io_uring")
+    del draft
+    eventually(lambda: all(host["used_bytes"] == 0 for host in worker.stats()["hosts"].values()))
+    handles = [worker.put(np.ones(MB, "u1")) for _ in range(8)]
+    with open(tmp_path / "twos", "rb") as twos:
+        ring.read(twos)
+    ring.close()
+    assert all((handle.fetch() == 1).all() for handle in handles)
+
+
+def test_beside_io_uring_a_seal_needs_no_room_or_memory_for_a_second_copy(start):
+    program = f"""
+        import ctypes, re, sys, moorings
+
+        def megabytes(field):
+            return int(re.search(field + r":\\s*(\\d+)", open("/proc/self/status").read())[1]) >> 10
+
+        ctypes.CDLL(None).syscall({IO_URING_SETUP}, 1, ctypes.create_string_buffer(120))
+        draft = moorings.connect(sys.argv[1]).create(200 << 20, "u1")
+        draft.array[:] = 1
+        before = megabytes("VmHWM")
+        handle = draft.seal()
+        assert megabytes("VmHWM") < before + 20 and megabytes("RssAnon") < 100
+        assert handle.fetch().all() and draft.array.all()
+    """
+    with script(program, start(1, memory=256 * MB, copies=1).nodes[0].address) as child:
+        assert child.wait(60) == 0
 
 
 def test_a_late_answer_is_let_go_of_in_time_however_long_expulsion_takes(start, connect):

@@ -113,7 +113,7 @@ class Worker(_native.Worker):
         to: _Workers = None,
         timeout: float | None = None,
     ) -> Draft:
-        """An array of zeros in shared memory, to be filled in and then sealed without a copy.
+        """An array of zeros with room in the store, to be filled in and then sealed.
 
         `to` is as in `put`, and takes effect at `seal`.
         """
@@ -226,7 +226,7 @@ class Draft(_Unsealed):
     """A value that is being written in place. `Worker.create` makes one."""
 
     def seal(self, *, timeout: float | None = None) -> Handle:
-        """Saves the array as `put` would, with no copy on this host. It can be tried only once.
+        """Saves the array as `put` would, with no second copy on this host. It has only one try.
 
         `array` becomes read-only. Writes through an older view of it no longer reach the value.
         """

@@ -132,7 +132,7 @@ class Worker(_native.AsyncWorker):
         to: _Workers = None,
         timeout: float | None = None,
     ) -> Draft:
-        """An array of zeros in shared memory, to be filled in and then sealed without a copy."""
+        """An array of zeros with room in the store, to be filled in and then sealed."""
         lengths, element = _worker._draft_layout(shape, dtype, order)
         memory = await self._run(self._create(math.prod(lengths) * element.itemsize, timeout))
         return Draft(self, memory, _values.array_on(memory, lengths, element, order), _as_list(to))
@@ -283,7 +283,7 @@ class Draft(_worker._Unsealed):
         self._worker = worker
 
     def seal(self, *, timeout: float | None = None) -> Coroutine[Any, Any, Handle]:
-        """Saves the array with no copy on this host. It can be tried only once."""
+        """Saves the array with no second copy on this host. It can be tried only once."""
         self._array.flags.writeable = False
         worker, site = self._worker, _site()
 

@@ -104,7 +104,7 @@ impl Worker {
         let creating = self.session().start(|| Ok(Call::Create { len: padded_len as u64 }))?;
         let room = self.await_room(creating, padded_len as u64, wait)?;
         room.pin().take()?;
-        let window = room.into_window(threads_for(len)).map_err(no_memory)?;
+        let window = room.into_window().map_err(no_memory)?;
         Ok(Draft { window, padded_len, worker: self.clone(), len, sealed: AtomicBool::new(false) })
     }
 
@@ -311,7 +311,7 @@ impl Draft {
         self.window.start()
     }
 
-    /// Saves the bytes, with no copy unless a device could still write to them. Later writes to the draft
+    /// Moves the bytes into the room that was kept for them, and saves them. Later writes to the draft
     /// stay private to it. There is only one try, whether or not it succeeds.
     pub fn seal(&self, meta: &[u8], site: &str, wait: Wait) -> Result<Handle> {
         self.seal_for(&[], meta, site, wait)
@@ -324,10 +324,7 @@ impl Draft {
         if self.sealed.swap(true, Relaxed) {
             return Err(refused("this draft has been sealed already; create another"));
         }
-        if let Some(bytes) = self.window.seal().map_err(no_memory)? {
-            let parts = [&bytes[..self.len]];
-            return self.worker.put(Value { meta, site, to, ..Value::new(&parts) }, wait);
-        }
+        self.window.seal().map_err(no_memory)?;
         allow_in_clear_if_array(self.window.pin(), meta);
         let call = Call::Put {
             pin: self.window.pin().id(),

@@ -84,7 +84,7 @@ impl Buffer {
     }
 }
 
-/// Shared memory that can be written until it is sealed.
+/// Memory that can be written until it is sealed.
 #[pyclass(frozen, module = "moorings._native")]
 pub struct Draft {
     draft: client::Draft,

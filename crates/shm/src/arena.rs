@@ -39,7 +39,7 @@
 //! fn twice(mut room: moorings_shm::Writable<()>) { drop((room.whole(), room.whole())) }
 //! ```
 //! ```compile_fail,E0382
-//! fn both(mut room: moorings_shm::Writable<()>) { drop((room.into_window(1), room.whole())) }
+//! fn both(mut room: moorings_shm::Writable<()>) { drop((room.into_window(), room.whole())) }
 //! ```
 //!
 //! Nor keep what a write shows it, for the next to change:
@@ -57,29 +57,29 @@ use std::{
     os::fd::{AsFd, OwnedFd},
     slice,
     sync::{
-        Arc, Mutex,
+        Arc,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
-    thread,
 };
 
-use rustix::mm::ProtFlags;
+use rustix::{
+    fs::{FallocateFlags, fallocate},
+    mm::ProtFlags,
+};
 
 use crate::{
     Anchor,
     arena_lock::ArenaLock,
     descriptors::Opened,
-    fork,
     mapping::{Mapping, READ_WRITE},
-    registered::may_have_registered_pages,
     uncached,
 };
 
 /// A write can be followed in steps of this size, each still in the cache when it is shown.
 const STEP_BYTES: usize = 256 << 10;
 
-/// A longer window is cleared in parts, and past the caches.
-const BYTES_CLEARED_AT_ONCE: usize = 16 << 20;
+/// A window is moved into the arena in parts of this size, and no more of it is ever in both places.
+const BYTES_MOVED_AT_ONCE: usize = 4 << 20;
 
 /// A shorter write costs as little through a mapping of its own.
 const LEAST_BYTES_TO_OPEN: usize = 64 << 10;
@@ -213,36 +213,15 @@ impl<P> Writable<P> {
         (Piece { arena, offset: *offset, len: *len }, pin)
     }
 
-    /// Maps the stretch for writing, and fills it with zeros. It must start on a page's edge.
-    pub fn into_window(self, threads: usize) -> io::Result<Window<P>> {
-        let Stretch { pin, arena, offset, len } = self.0;
-        let pages = fork::watched(|| {
-            let mapping = Mapping::shared(arena.file.fd()?, offset, len, READ_WRITE)?;
-            Ok(Pages { mapping, arena, offset, is_detached: AtomicBool::new(false) })
-        })?;
-        let mut window = Window { pages: pages.clone(), pin };
-        if len <= BYTES_CLEARED_AT_ONCE {
-            pages.mapping.populate(0..len)?;
-            window.bytes_mut().fill(0);
-            return Ok(window);
-        }
-        let unstarted =
-            Mutex::new(window.bytes_mut().chunks_mut(BYTES_CLEARED_AT_ONCE).enumerate());
-        let next = || unstarted.lock().expect("clearing does not panic").next();
-        let clear = || {
-            std::iter::from_fn(next).try_for_each(|(index, part)| {
-                let start = index * BYTES_CLEARED_AT_ONCE;
-                pages.mapping.populate(start..start + part.len()).map(|()| uncached::zero(part))
-            })
-        };
-        thread::scope(|scope| {
-            // A thread that can't be started just leaves more for the others.
-            let start = |_| thread::Builder::new().spawn_scoped(scope, clear).ok();
-            let others: Vec<_> = (1..threads).filter_map(start).collect();
-            clear()?;
-            others.into_iter().try_for_each(|other| other.join().expect("clearing does not panic"))
-        })?;
-        Ok(window)
+    /// Zeros, which will become this stretch's bytes. It must be whole pages.
+    pub fn into_window(self) -> io::Result<Window<P>> {
+        let Stretch { arena, offset, len, .. } = &self.0;
+        assert!(offset.is_multiple_of(page_bytes() as u64) && len.is_multiple_of(page_bytes()));
+        // Until the seal, the window's memory is in place of the room's.
+        let mode = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        let _ = fallocate(arena.file.fd()?, mode, *offset, *len as u64);
+        let mapping = Mapping::zeros(*offset, *len)?;
+        Ok(Window { mapping, room: self.0, is_sealed: AtomicBool::new(false) })
     }
 }
 
@@ -325,67 +304,51 @@ impl<'a> Piece<'a> {
     }
 }
 
-/// A [`Writable`] that is mapped for writing in place. A forked child gets it detached.
+/// Memory of this process's own, which a program fills in place and then moves into a [`Writable`].
+///
+/// A program is never given the arena's pages to write to. It could register them with io_uring or a
+/// network card, which would go on writing whatever was mapped in their place, and whoever had them next.
 pub struct Window<P> {
-    // Declared before `pin`, so that it is unmapped before the node may reuse the pages.
-    pages: Arc<Pages>,
-    pin: P,
-}
-
-struct Pages {
+    // Declared before `room`, so that it is unmapped before the node may reuse the pages.
     mapping: Mapping,
-    arena: Arc<Arena>,
-    offset: u64,
-    is_detached: AtomicBool,
+    room: Stretch<P>,
+    is_sealed: AtomicBool,
 }
 
 impl<P> Window<P> {
     pub fn pin(&self) -> &P {
-        &self.pin
+        &self.room.pin
     }
 
     pub fn start(&self) -> *mut u8 {
-        self.pages.mapping.start()
+        self.mapping.start()
     }
 
     pub fn bytes_mut(&mut self) -> &mut [u8] {
-        // SAFETY: the whole mapping is writable, and this has taken the place of its `Writable`.
-        unsafe { slice::from_raw_parts_mut(self.start(), self.pages.mapping.len()) }
+        // SAFETY: the whole mapping is writable, and only this process has what is written there.
+        unsafe { slice::from_raw_parts_mut(self.start(), self.mapping.len()) }
     }
 
-    /// The same addresses keep the same bytes, but from now on writes go to private copies.
-    pub fn detach(&self) -> io::Result<()> {
-        let _no_fork = fork::postpone();
-        self.pages.detach()
-    }
-
-    /// Detaches it, and gives its bytes if they must be copied to be safe from change. Pages that are
-    /// registered with io_uring or a network card are written whatever is mapped in their place.
-    pub fn seal(&self) -> io::Result<Option<&[u8]>> {
-        self.detach()?;
-        // SAFETY: the mapping is ours, and while this borrow lasts `bytes_mut` can't be called.
-        let bytes = || unsafe { slice::from_raw_parts(self.start(), self.pages.mapping.len()) };
-        Ok(may_have_registered_pages().then(bytes))
-    }
-}
-
-impl Pages {
-    /// Only once, since a new mapping would lose the private copies.
-    fn detach(&self) -> io::Result<()> {
-        if !self.is_detached.load(SeqCst) {
-            self.mapping.make_private(self.arena.file.fd()?, self.offset)?;
-            self.is_detached.store(true, SeqCst);
-        }
-        Ok(())
-    }
-}
-
-impl fork::Watcher for Pages {
-    fn in_child(&self) {
-        if self.detach().is_err() {
-            // The child could otherwise change a value after its parent has sealed it.
-            std::process::abort();
-        }
+    /// Moves the bytes into the arena. The same addresses show them throughout, and later writes go to
+    /// private copies.
+    ///
+    /// # Panics
+    /// The second time.
+    pub fn seal(&self) -> io::Result<()> {
+        assert!(!self.is_sealed.swap(true, SeqCst), "a window is sealed only once");
+        let Stretch { arena, offset, len, .. } = &self.room;
+        Piece { arena, offset: *offset, len: *len }.split(BYTES_MOVED_AT_ONCE).try_for_each(
+            |piece| {
+                let (place, start) = (piece.offset, (piece.offset - offset) as usize);
+                let part = start..start + piece.len;
+                // SAFETY: the part is in the mapping, and while this borrow lasts `bytes_mut` can't be called.
+                piece.write_uncached(&[unsafe {
+                    slice::from_raw_parts(self.start().add(start), part.len())
+                }])?;
+                // SAFETY: the file now has the same bytes there, and keeps them while the room has its pin.
+                unsafe { self.mapping.replace(part, arena.file.fd()?, place) }
+            },
+        )
     }
 }
 

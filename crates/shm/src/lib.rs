@@ -18,7 +18,6 @@ mod mapping;
 mod marks;
 mod pin_table;
 mod pins;
-mod registered;
 mod ring;
 mod session;
 pub mod socket;

@@ -1,4 +1,4 @@
-//! Owned mappings of shared files.
+//! Owned mappings, most of them of shared files.
 
 use std::{
     ffi::c_void,
@@ -64,6 +64,17 @@ impl Mapping {
         let start =
             unsafe { mm::mmap(ptr::null_mut(), len, prot, MapFlags::SHARED, file, offset) }?;
         Ok(Self { start, len })
+    }
+
+    /// Memory of this process's own, at addresses that suit a file's bytes from `offset`.
+    pub fn zeros(offset: u64, len: usize) -> io::Result<Self> {
+        let place = Self::reserve_in_step_with(offset, len)?;
+        // SAFETY: the range was just reserved, and the advice changes no contents.
+        unsafe {
+            mm::mprotect(place.start, len, MprotectFlags::READ | MprotectFlags::WRITE)?;
+            let _ = mm::madvise(place.start, len, Advice::LinuxHugepage);
+        }
+        Ok(place)
     }
 
     /// Addresses at which the file's huge pages can be mapped whole.
@@ -176,11 +187,21 @@ impl Mapping {
         Ok(opening)
     }
 
-    /// Swaps in a copy-on-write mapping of the stretch that this one was made from.
-    pub fn make_private(&self, file: BorrowedFd, offset: u64) -> io::Result<()> {
+    /// Swaps a copy-on-write mapping of the file in for these pages, in one step.
+    ///
+    /// # Safety
+    /// The file has the same bytes at `offset`, and they stay so for as long as this lives.
+    pub unsafe fn replace(
+        &self,
+        pages: Range<usize>,
+        file: BorrowedFd,
+        offset: u64,
+    ) -> io::Result<()> {
+        assert!(pages.start <= pages.end && pages.end <= self.len);
+        let start = self.start.wrapping_byte_add(pages.start);
         let flags = MapFlags::PRIVATE | MapFlags::FIXED | MapFlags::NORESERVE;
-        // SAFETY: the range is ours, and the kernel replaces it in one step with the same bytes.
-        unsafe { mm::mmap(self.start, self.len, READ_WRITE, flags, file, offset) }?;
+        // SAFETY: the range is ours, and the caller vouches for its bytes.
+        unsafe { mm::mmap(start, pages.len(), READ_WRITE, flags, file, offset) }?;
         Ok(())
     }
 }

@@ -3,26 +3,20 @@
 //! `memcpy` does that too, but only when one call is long enough, and a value is copied in pieces.
 
 #[cfg(not(target_arch = "x86_64"))]
-pub(crate) use portable::{copy, zero};
+pub(crate) use portable::copy;
 #[cfg(target_arch = "x86_64")]
-pub(crate) use x86::{copy, zero};
+pub(crate) use x86::copy;
 
 #[cfg(not(target_arch = "x86_64"))]
 mod portable {
     pub fn copy(to: &mut [u8], from: &[u8]) {
         to.copy_from_slice(from);
     }
-
-    pub fn zero(to: &mut [u8]) {
-        to.fill(0);
-    }
 }
 
 #[cfg(target_arch = "x86_64")]
 mod x86 {
-    use std::arch::x86_64::{
-        __m128i, _mm_loadu_si128, _mm_setzero_si128, _mm_sfence, _mm_stream_si128,
-    };
+    use std::arch::x86_64::{__m128i, _mm_loadu_si128, _mm_sfence, _mm_stream_si128};
 
     /// Four pages, a line of each in turn, keep more of the memory busy than one.
     #[repr(C, align(64))]
@@ -37,15 +31,6 @@ mod x86 {
         let middle = from[head.len()..].as_ptr().cast::<__m128i>();
         // SAFETY: `from` has as many bytes from `middle` on as the blocks have.
         stream(blocks, |index| unsafe { _mm_loadu_si128(middle.add(index)) });
-    }
-
-    pub fn zero(to: &mut [u8]) {
-        // SAFETY: any bytes make a block.
-        let (head, blocks, tail) = unsafe { to.align_to_mut::<Block>() };
-        head.fill(0);
-        tail.fill(0);
-        // SAFETY: every x86-64 has SSE2.
-        stream(blocks, |_| unsafe { _mm_setzero_si128() });
     }
 
     /// `word` is asked for each 16 bytes of the blocks, by index.
@@ -77,9 +62,6 @@ mod tests {
             let (mut found, mut expected) = (vec![255; start + len + 99], vec![255; start + len + 99]);
             super::copy(&mut found[start..][..len], &from[skew..]);
             expected[start..][..len].copy_from_slice(&from[skew..]);
-            prop_assert!(found == expected);
-            super::zero(&mut found[start..][..len]);
-            expected[start..][..len].fill(0);
             prop_assert!(found == expected);
         }
     }

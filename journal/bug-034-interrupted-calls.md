@@ -8,16 +8,18 @@
 unpickling runs the program's code, that gets copies of the handles, so it may drop them. A load is [taken back by the node](bug-035-failed-load-spends-ticket.md). A ticket is withdrawn, and a new worker closed. `send` looks before each try.
 A handler's exception is known by a frame in its traceback that was given the frame below it as an argument.
 
-**Cost.** A message with handles whose body has a class or is a pickle costs a duplicate and a drop for each handle. The form of a pickled handle has changed.
+A plain pickle's loads become final only when its unpickler is seen to have returned. At first that was guessed for one that the program keeps, as `dill` does: a line that no longer ran had succeeded. So an interruption in some other
+object spent the tickets. Now the first handle gives the calling frame a trace function, whose first event is either the call's exception or the next instruction. Loads whose end is never seen are taken back.
+That also mends [bug 101](bug-101-reused-unpickler.md), and two relatives: a pickle that `pickletools.optimize` had shortened spent its ticket at once, and so did a signal that came after the last handle with no Python left to run.
 
-**Test.** `tests/test_interruptions.py`: the tests of `recv`, `recv_many`, loads, `dumps` and `connect`.
+**Cost.** From a plain pickle's first handle to the end of that call, the thread is traced, so Python code in it runs more slowly. A debugger or a coverage tool still gets every event. One that takes the frame over meanwhile
+can leave the tickets open. This has run only on Python 3.11. A message with handles whose body has a class or is a pickle costs a duplicate and a drop for each handle. The form of a pickled handle has changed.
 
-**What remains.** A signal after the last look is raised in the caller's code, as with any function. For `pickle.loads` that look is at the last handle, unless later objects run Python. A handler that is written in C and raises an ordinary `Exception` in the middle of unpickling still counts as `BadMessage`. What the code of a plain pickle or of a fetched value has done by then, such as loading a ticket of its own, is not undone.
+**Test.** `tests/test_interruptions.py`: the tests of `recv`, `recv_many`, loads, `dumps` and `connect`. For kept unpicklers, `test_a_kept_unpickler_that_is_interrupted_in_another_object_has_spent_nothing` and the three after it.
 
-**Still open.** An interruption still spends tickets if it stops an `Unpickler` that the program keeps in a variable, as `dill` and the unpickler written in Python do, in some other object than a handle. Nothing then tells
-the handles that the load has failed, and a retry finds their values freed. `test_a_kept_unpickler_that_is_interrupted_in_another_object_has_spent_nothing` is expected to fail.
+**What remains.** A signal after the last look is raised in the caller's code, as with any function. A handler that is written in C and raises an ordinary `Exception` in the middle of unpickling still counts as `BadMessage`. What the code of a plain pickle or of a fetched value has done by then, such as loading a ticket of its own, is not undone.
 
-**Attacked.** A second reader sent signals at random instants into 1,500 loads of open tickets and 1,500 of addressed ones, mixed with `timeout=0`, and none was lost or left. That reader found the case above, and mended two more. A `pickle.loads` spent its tickets
+**Attacked.** A second reader sent signals at random instants into 1,500 loads of open tickets and 1,500 of addressed ones, mixed with `timeout=0`, and none was lost or left. That reader found the case of the kept unpickler, and mended two more. A `pickle.loads` spent its tickets
 if an object's own code raised `Unavailable` or `Timeout`, as a fetch in `__setstate__` may. Such a load is now taken back. `test_a_pickle_whose_own_code_waited_in_vain_can_be_loaded_again` failed before.
 And a message that was put back was lost if its own code had loaded a ticket. Loads that the code of a message or a ticket makes now become final only with that.
 `test_an_interrupted_body_that_loads_a_ticket_of_its_own_can_be_opened_again` failed before.

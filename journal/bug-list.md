@@ -38,7 +38,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [31](bug-031-print-into-the-store.md) | A forked child's `print` overwrote another worker's value | fixed |
 | [32](bug-032-closed-descriptors.md) | A child that closed its descriptors read another value's bytes | fixed |
 | [33](bug-033-fork-at-the-nodes-limit.md) | A fork beside a node with no descriptors left expelled the worker, and spoiled the child's array | fixed |
-| [34](bug-034-interrupted-calls.md) | Ctrl-C loses a message, frees a ticket's values, or leaves a holder | **partly open** |
+| [34](bug-034-interrupted-calls.md) | Ctrl-C loses a message, frees a ticket's values, or leaves a holder | fixed |
 | [35](bug-035-failed-load-spends-ticket.md) | An open ticket is spent by a load that never returned | **partly open** |
 | [36](bug-036-small-fetch-expels.md) | Fetching a small value on a full host expelled the worker | fixed |
 | [37](bug-037-interrupted-unpickle-expels.md) | An interrupted `pickle.loads` expels its worker | fixed |
@@ -105,7 +105,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [98](bug-098-cancelled-hand-over-leaks.md) | A cancelled call with another worker's handle leaks the value | fixed |
 | [99](bug-099-room-after-a-fork-or-a-close.md) | A freed value's memory stayed after a fork during `put_async`, or a `close` during `fetch_async` | fixed |
 | [100](bug-100-mpi-gather-leak.md) | One bad part of an MPI `gather` leaked the later parts | fixed |
-| [101](bug-101-reused-unpickler.md) | An interrupted `Unpickler` makes its earlier loads' tickets again | **partly open** |
+| [101](bug-101-reused-unpickler.md) | An interrupted `Unpickler` makes its earlier loads' tickets again | fixed |
 | [102](bug-102-late-answers.md) | With a long `--expel-after`, a fetch that timed out kept its room for minutes | fixed |
 | [103](bug-103-large-put-starved.md) | A large put raised `StoreFull` while smaller puts, backups and fetches took the room | fixed |
 | [104](bug-104-put-behind-a-long-fetch.md) | On a spilling host, a put raised `StoreFull` while one large fetch arrived | fixed |

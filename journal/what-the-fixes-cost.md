@@ -22,6 +22,8 @@ No run had an error, and all passed the memory gate. We have not found which fix
 
 An earlier series, on a6d06c5, which lacks most of the second readers' mends, had a p99 of 112, 89 and 97 ms against 44, 70 and 35.
 
+A thread is traced from a plain pickle's first handle to the end of that load, so Python code that runs meanwhile is slower ([34](bug-034-interrupted-calls.md)). That was not measured.
+
 ## Calls that now wait or raise
 
 | call | when | bug |

@@ -3,11 +3,15 @@
 import asyncio
 import contextlib
 import ctypes
+import functools
+import gc
 import io
 import multiprocessing
 import os
 import pickle
+import pickletools
 import signal
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -263,7 +267,6 @@ def test_closing_with_asyncio_does_not_take_back_what_a_kept_unpickler_gave(a, b
     await_empty(a)
 
 
-@pytest.mark.xfail(strict=True, raises=moorings.HandleExpired, reason="bug 34")
 def test_a_kept_unpickler_that_is_interrupted_in_another_object_has_spent_nothing(a, b):
     with a.put(VALUE) as handle:
         data = pickle.dumps(Hook(handle))
@@ -275,6 +278,82 @@ def test_a_kept_unpickler_that_is_interrupted_in_another_object_has_spent_nothin
     with contextlib.suppress(AssertionError):
         await_empty(a)
     pickle.loads(data)
+
+
+UNPICKLERS = {
+    "kept": lambda data: pickle.Unpickler(io.BytesIO(data)).load,
+    "in Python": lambda data: pickle._Unpickler(io.BytesIO(data)).load,
+    "optimized": lambda data: functools.partial(pickle.loads, pickletools.optimize(data)),
+}
+
+
+@pytest.mark.parametrize("kind", UNPICKLERS)
+def test_any_unpickler_spends_its_tickets_as_it_returns_and_not_before(a, b, kind):
+    with a.put(VALUE) as handle:
+        data, tracer = pickle.dumps(Hook(handle)), sys.gettrace()
+    interrupted, second = UNPICKLERS[kind](data), UNPICKLERS[kind](data)
+    Hook.actions.append(drop_and_signal)
+    with pytest.raises(Stop):
+        interrupted()
+    b.stats()
+    time.sleep(SETTLE_SECONDS)
+    assert second().handle.fetch() == VALUE
+    assert sys.gettrace() is tracer
+    b.close()
+    await_empty(a)
+
+
+class Signal:
+    """As it is unpickled, it sends a signal, and runs nothing that would look for one."""
+
+    def __reduce__(self):
+        return os.system, (f"kill -USR1 {os.getpid()}",)
+
+
+@pytest.mark.parametrize("is_kept", [False, True], ids=["loads", "kept"])
+def test_a_signal_after_a_pickles_last_handle_spends_nothing(a, b, is_kept):
+    with a.put(VALUE) as handle:
+        data = pickle.dumps([handle, Signal()])
+    unpickler = pickle.Unpickler(io.BytesIO(data))
+    with pytest.raises(Stop):
+        unpickler.load() if is_kept else pickle.loads(data)
+    del unpickler
+    gc.collect()
+    time.sleep(SETTLE_SECONDS)
+    signal.signal(signal.SIGUSR1, signal.SIG_IGN)
+    assert pickle.loads(data)[0].fetch() == VALUE
+    await_empty(a)
+
+
+def test_a_debugger_sees_the_same_of_a_load_with_a_handle_as_of_one_without(a, b):
+    def load(data):
+        unpickler = pickle.Unpickler(io.BytesIO(data))
+        with contextlib.suppress(Stop):
+            unpickler.load()
+        return sys.gettrace()
+
+    def events_of(data, action):
+        def trace(frame, event, _):
+            if frame.f_code.co_filename == __file__:
+                events.append((event, frame.f_lineno))
+            return trace
+
+        events = []
+        Hook.actions.append(action)
+        sys.settrace(trace)
+        try:
+            assert load(data) is trace
+        finally:
+            sys.settrace(None)
+        return events
+
+    with a.put(VALUE) as handle:
+        data = pickle.dumps(Hook(handle))
+    for action in signal_now, id:
+        time.sleep(SETTLE_SECONDS)
+        assert events_of(data, action) == events_of(pickle.dumps(Hook()), action)
+    b.close()
+    await_empty(a)
 
 
 class Redeemer:
@@ -334,8 +413,6 @@ def test_a_ticket_that_a_bodys_code_has_loaded_is_spent(a, b, by):
     await_empty(a)
 
 
-@pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 101")
 def test_an_unpickler_in_a_loop_takes_back_only_the_load_that_failed(cluster, a, b):
     file = io.BytesIO()
     pickler = pickle.Pickler(file)

@@ -6,7 +6,6 @@ import io
 import itertools
 import pickle
 import sys
-import threading
 import weakref
 from collections.abc import Iterable, Iterator
 from contextvars import ContextVar, copy_context
@@ -231,25 +230,6 @@ def load_inner_handle(value_id: str, index: int, ticket: bytes, address: str) ->
         if handles and index < len(handles) and handles[at].id == value_id:
             return copy.copy(handles[at])
     return Unpickling()(ticket, address)
-
-
-def calling_line() -> tuple[int, int, int]:
-    """The thread, the code and the instruction that have called the unpickler which is at work."""
-    frame = sys._getframe().f_back
-    while frame and frame.f_globals.get("__name__") == "pickle":
-        frame = frame.f_back
-    return threading.get_ident(), *((id(frame.f_code), frame.f_lasti) if frame else (0, 0))
-
-
-def is_running(line: tuple[int, int, int]) -> bool:
-    thread, code, instruction = line
-    is_own = thread == threading.get_ident()
-    frame: FrameType | None = (
-        sys._getframe(0).f_back if is_own else sys._current_frames().get(thread)
-    )
-    while frame and (id(frame.f_code), frame.f_lasti) != (code, instruction):
-        frame = frame.f_back
-    return frame is not None
 
 
 def passes_through_handler(traceback: TracebackType | None) -> bool:

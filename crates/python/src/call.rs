@@ -9,10 +9,7 @@ use moorings_client::{self as client, Progress, Task, Wait};
 use pyo3::{IntoPyObjectExt, prelude::*};
 use send_wrapper::SendWrapper;
 
-use crate::{
-    errors::{duration, raise, raise_after},
-    unpickling,
-};
+use crate::errors::{duration, raise, raise_after};
 
 /// Makes a task's result into Python's.
 type Ending = Box<dyn FnOnce(Python) -> PyResult<Py<PyAny>>>;
@@ -53,7 +50,6 @@ impl Call {
 impl Call {
     /// The most seconds until the next resumption, or else `None` and the result.
     fn resume(&mut self, py: Python) -> PyResult<(Option<f64>, Py<PyAny>)> {
-        unpickling::keep_finished(py)?;
         match self.0.as_mut().expect("a closed call is not resumed").task.resume() {
             Progress::Paused(longest) => Ok((Some(longest.as_secs_f64()), py.None())),
             Progress::Done(ending) => Ok((None, ending(py)?)),

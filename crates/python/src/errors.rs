@@ -3,10 +3,15 @@
 use std::{cell::Cell, time::Duration};
 
 use moorings_client::{Error, ErrorKind, Result, Wait};
-use pyo3::{exceptions::PyKeyboardInterrupt, import_exception, prelude::*};
+use pyo3::{
+    exceptions::{PyException, PyKeyboardInterrupt},
+    import_exception,
+    prelude::*,
+    types::PyTraceback,
+};
 use rustix::{process::getpid, thread::gettid};
 
-use crate::{exit, unpickling};
+use crate::exit;
 
 macro_rules! import_exceptions {
     ($($name:ident)*) => {
@@ -62,7 +67,6 @@ pub fn blocking<T: Send>(
 ) -> PyResult<T> {
     let timeout = duration(timeout_seconds)?;
     exit::guard_this_thread();
-    unpickling::keep_finished(py)?;
     let (result, has_run_out, interruption) = py.detach(|| {
         let interruption = Cell::new(None);
         let interrupted = || {
@@ -84,11 +88,24 @@ pub fn blocking<T: Send>(
 
 /// Whether a signal's handler raised this, and not the code that was running then.
 pub fn is_from_signal(py: Python, error: &PyErr) -> bool {
+    error.is_instance_of::<PyKeyboardInterrupt>(py)
+        || passes_through_handler(py, error.traceback(py))
+}
+
+/// Whether a signal or a wait has stopped a call, so that the program may try again.
+pub fn is_interruption(py: Python, error: &PyErr, traceback: Option<Bound<PyTraceback>>) -> bool {
+    error.is_instance_of::<Unavailable>(py)
+        || error.is_instance_of::<Timeout>(py)
+        || !error.is_instance_of::<PyException>(py)
+        || passes_through_handler(py, traceback)
+}
+
+fn passes_through_handler(py: Python, traceback: Option<Bound<PyTraceback>>) -> bool {
     let ask = || {
         let pickling = py.import("moorings._pickling")?;
-        pickling.call_method1("passes_through_handler", (error.traceback(py),))?.is_truthy()
+        pickling.call_method1("passes_through_handler", (traceback,))?.is_truthy()
     };
-    error.is_instance_of::<PyKeyboardInterrupt>(py) || ask().unwrap_or(true)
+    ask().unwrap_or(true)
 }
 
 /// `Unavailable` is a `Timeout` too, if the caller's time has run out.

@@ -10,7 +10,7 @@ use std::{
 use moorings_client::{Wait, Worker};
 use pyo3::Python;
 
-use crate::{body, forks, lock, unpickling};
+use crate::{body, forks, lock};
 
 static OPEN_WORKERS: Mutex<Vec<Worker>> = Mutex::new(Vec::new());
 
@@ -36,7 +36,6 @@ pub fn close_workers_after_the_interpreter() {
 }
 
 extern "C" fn close_all() {
-    unpickling::keep_all();
     let wait = Wait::at_most(Worker::CLOSE_PATIENCE);
     for worker in lock(&OPEN_WORKERS).iter() {
         let _ = worker.close(wait);

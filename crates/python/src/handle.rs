@@ -14,7 +14,6 @@ use crate::{
     errors::{HandleDropped, Refused, blocking, raise},
     exit,
     forks::Found,
-    unpickling,
 };
 
 /// Keeps one value alive until it is dropped.
@@ -178,9 +177,8 @@ impl Handle {
 
     /// Lets go of the value. Doing so again does nothing.
     #[pyo3(name = "drop")]
-    fn release(&self, py: Python) -> PyResult<()> {
+    fn release(&self) {
         self.0.release();
-        unpickling::keep_finished(py)
     }
 
     fn __enter__(this: Bound<Self>) -> Bound<Self> {
@@ -188,8 +186,9 @@ impl Handle {
     }
 
     #[pyo3(signature = (*exception))]
-    fn __exit__(&self, exception: &Bound<PyTuple>) -> PyResult<()> {
-        self.release(exception.py())
+    fn __exit__(&self, exception: &Bound<PyTuple>) {
+        let _ = exception;
+        self.release();
     }
 
     fn __copy__(&self) -> PyResult<Self> {

@@ -8,7 +8,7 @@
 //! | `worker`, `handle`, `message`, `buffers` | the classes that a program uses, and fetched bytes |
 //! | `aio`, `call` | the same calls for asyncio, and the `Bell` that wakes its event loop |
 //! | `body`, `plain`, `classes` | a message's body as bytes: common types directly, and the rest by pickle |
-//! | `unpickling` | loading the handles in a plain pickle |
+//! | `unpickling`, `caller` | loading the handles in a plain pickle, and seeing how that ends |
 //! | `hand_over` | using the handle of another worker in this process |
 //! | `errors`, `exit` | waiting without the GIL, exceptions, and closing workers at exit |
 //! | `forks` | forking beside other threads |
@@ -18,6 +18,7 @@ mod aio;
 mod body;
 mod buffers;
 mod call;
+mod caller;
 mod classes;
 mod errors;
 mod exit;
@@ -64,6 +65,7 @@ mod _native {
     fn init(module: &Bound<PyModule>) -> PyResult<()> {
         exit::close_workers_after_the_interpreter();
         errors::find_classes(module.py());
+        caller::find_classes(module.py());
         forks::watch(module.py())?;
         module.add("VERSION", env!("CARGO_PKG_VERSION"))
     }

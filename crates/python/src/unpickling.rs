@@ -1,50 +1,73 @@
 //! Loading the handles in a plain pickle.
 //!
-//! Each is a ticket of its own, and if one load fails, a retry needs the earlier ones too. So none is
-//! final until the whole pickle has been read. Nothing tells a handle of that. But an unpickler
-//! remembers each object that it has made, and `pickle.loads` frees them all as it ends. An
-//! `Unpickler` that is kept has finished once the line that called it is seen not to be running.
+//! Each is a ticket of its own, and if the unpickling is interrupted, a retry needs them all. So none
+//! is final until the call of the unpickler is seen to have ended, and not by an interruption.
+//!
+//! Nothing tells a handle of that, but there are two ways to see it, and the first counts. An unpickler
+//! remembers each object that it has made, and `pickle.loads` frees them all as it ends. And the frame
+//! that called the unpickler [goes on](crate::caller). Loads whose end is not seen are taken back.
 
-use std::sync::{
-    Mutex,
-    atomic::{AtomicU64, Ordering::Relaxed},
+use std::{
+    ffi::{c_int, c_void},
+    sync::{Arc, Mutex},
 };
 
 use moorings_client::{Loaded, Receipt, ticket_cluster};
 use pyo3::{
+    ffi,
     prelude::*,
     types::{PyBytes, PyTuple, PyType},
 };
 
 use crate::{
     body,
-    errors::{HandleExpired, Timeout, Unavailable, blocking, is_from_signal, raise},
+    caller::{Caller, Line, Waiter},
+    errors::{HandleExpired, blocking, is_interruption, raise},
     exit, lock,
     worker::Worker,
 };
 
-static UNSETTLED: Mutex<Vec<Loads>> = Mutex::new(Vec::new());
-
-/// Those that one line has made through one [`Unpickling`], and that are not yet final.
+/// Those that one call of an unpickler has made.
 struct Loads {
-    unpickling: u64,
-    /// As `moorings._pickling.calling_line` gives it.
     line: Line,
-    receipts: Vec<Receipt>,
+    /// Absent once they are settled.
+    receipts: Mutex<Option<Vec<Receipt>>>,
 }
 
-type Line = (u64, u64, i64);
+impl Loads {
+    fn settle(&self, is_kept: bool) {
+        let receipts = lock(&self.receipts).take();
+        if is_kept {
+            body::keep_all(receipts.into_iter().flatten());
+        }
+    }
+
+    /// The handles of a worker that has ended are void, and the pickle must not be returned with them.
+    fn check(&self) -> PyResult<()> {
+        lock(&self.receipts).iter().flatten().last().map_or(Ok(()), Receipt::check).map_err(raise)
+    }
+}
+
+impl Waiter for Loads {
+    fn is_waiting(&self) -> bool {
+        lock(&self.receipts).is_some()
+    }
+
+    fn on_end(&self, is_interrupted: bool) {
+        self.settle(!is_interrupted);
+    }
+}
 
 /// What a pickled handle calls. It is pickled as a new one, which all of one pickle's handles share.
 #[pyclass(frozen, module = "moorings._native")]
-pub struct Unpickling(u64);
+#[derive(Default)]
+pub struct Unpickling(Mutex<Option<Arc<Loads>>>);
 
 #[pymethods]
 impl Unpickling {
     #[new]
     fn new() -> Self {
-        static NEXT: AtomicU64 = AtomicU64::new(0);
-        Self(NEXT.fetch_add(1, Relaxed))
+        Self::default()
     }
 
     fn __reduce__<'py>(&self, py: Python<'py>) -> (Bound<'py, PyType>, Bound<'py, PyTuple>) {
@@ -52,96 +75,83 @@ impl Unpickling {
     }
 
     /// A spawned child knows of no node but its parent's, at `makers_address`.
+    #[allow(unsafe_code)]
     fn __call__<'py>(
-        &self,
+        this: &Bound<'py, Self>,
         ticket: &Bound<'py, PyBytes>,
         makers_address: &Bound<'py, PyAny>,
     ) -> PyResult<Bound<'py, PyAny>> {
-        self.load(ticket, makers_address).inspect_err(|error| {
+        exit::guard_this_thread();
+        // SAFETY: the object is alive, and this thread has the GIL.
+        let is_remembered = unsafe { ffi::Py_REFCNT(this.as_ptr()) } > 1;
+        let loads = this.get().loads_of(&Caller::find(this.py())?)?;
+        // As after `pickletools.optimize`. It is then freed at once, which is no sign of the end.
+        *lock(&this.get().0) = is_remembered.then(|| loads.clone());
+        load(&loads, ticket, makers_address).inspect_err(|error| {
             // No retry could get past a ticket that has expired.
-            let is_final = error.is_instance_of::<HandleExpired>(ticket.py());
-            settle(|loads| loads.unpickling == self.0, is_final);
+            loads.settle(error.is_instance_of::<HandleExpired>(this.py()));
         })
     }
 }
 
 impl Unpickling {
-    fn load<'py>(
-        &self,
-        ticket: &Bound<'py, PyBytes>,
-        makers_address: &Bound<'py, PyAny>,
-    ) -> PyResult<Bound<'py, PyAny>> {
-        let (py, data) = (ticket.py(), ticket.as_bytes());
-        keep_finished(py)?;
-        self.check_earlier_loads()?;
-        let line = py.import("moorings._pickling")?.call_method0("calling_line")?.extract()?;
-        let cluster = ticket_cluster(data).map_err(raise)?.to_string();
-        let workers = py.import("moorings._worker")?;
-        let worker = workers.call_method1("_worker_in", (cluster, makers_address))?;
-        let worker = &worker.cast::<Worker>()?.get().worker;
-        let Loaded { payload, handles, receipt } =
-            blocking(py, None, |wait| worker.begin_load(data, false, wait))?;
-        let handle = body::decode(py, payload, &body::into_python(py, handles)?)?;
-        py.check_signals()?;
-        let mut unsettled = lock(&UNSETTLED);
-        match unsettled.iter_mut().find(|loads| (loads.unpickling, loads.line) == (self.0, line)) {
-            Some(loads) => loads.receipts.push(receipt),
-            None => unsettled.push(Loads { unpickling: self.0, line, receipts: vec![receipt] }),
+    fn loads_of(&self, caller: &Caller) -> PyResult<Arc<Loads>> {
+        let (line, latest) = (caller.line()?, lock(&self.0).clone());
+        if let Some(loads) = latest.filter(|loads| loads.line == line && loads.is_waiting()) {
+            return Ok(loads);
         }
-        Ok(handle)
+        let loads = Arc::new(Loads { line, receipts: Mutex::new(Some(Vec::new())) });
+        caller.watch(loads.clone())?;
+        Ok(loads)
     }
+}
 
-    /// The handles of a worker that has ended are void, and the pickle must not be returned with them.
-    fn check_earlier_loads(&self) -> PyResult<()> {
-        let unsettled = lock(&UNSETTLED);
-        let own = unsettled.iter().filter(|loads| loads.unpickling == self.0);
-        own.filter_map(|loads| loads.receipts.last()).try_for_each(Receipt::check).map_err(raise)
-    }
+fn load<'py>(
+    loads: &Loads,
+    ticket: &Bound<'py, PyBytes>,
+    makers_address: &Bound<'py, PyAny>,
+) -> PyResult<Bound<'py, PyAny>> {
+    let (py, data) = (ticket.py(), ticket.as_bytes());
+    loads.check()?;
+    let cluster = ticket_cluster(data).map_err(raise)?.to_string();
+    let workers = py.import("moorings._worker")?;
+    let worker = workers.call_method1("_worker_in", (cluster, makers_address))?;
+    let worker = &worker.cast::<Worker>()?.get().worker;
+    let Loaded { payload, handles, receipt } =
+        blocking(py, None, |wait| worker.begin_load(data, false, wait))?;
+    let handle = body::decode(py, payload, &body::into_python(py, handles)?)?;
+    py.check_signals()?;
+    lock(&loads.receipts).get_or_insert_default().push(receipt);
+    Ok(handle)
 }
 
 impl Drop for Unpickling {
-    /// If a signal or a wait has stopped `pickle.loads` in some other object, its exception is on its
-    /// way now, and the program may try again.
+    /// If its unpickler is freed within the call, that has ended, and any exception is on its way now.
     fn drop(&mut self) {
-        let is_interrupted = Python::try_attach(|py| {
-            let error = PyErr::take(py)?;
-            let is_interrupted = error.is_instance_of::<Unavailable>(py)
-                || error.is_instance_of::<Timeout>(py)
-                || is_from_signal(py, &error);
-            error.restore(py);
-            Some(is_interrupted)
+        let Some(loads) = lock(&self.0).take().filter(|loads| loads.is_waiting()) else { return };
+        Python::try_attach(|py| {
+            let error = PyErr::take(py);
+            let line = Caller::find(py).and_then(|caller| caller.line());
+            if line.is_ok_and(|line| line == loads.line) {
+                loads.on_end(match &error {
+                    Some(error) => is_interruption(py, error, error.traceback(py)),
+                    // An unpickler that is written in C does not look for signals.
+                    None => py.check_signals().map_err(raise_on_return).is_err(),
+                });
+            }
+            error.into_iter().for_each(|error| error.restore(py));
         });
-        let receipts = take(|loads| loads.unpickling == self.0);
-        if is_interrupted != Some(Some(true)) {
-            body::keep_all(receipts);
-        }
     }
 }
 
-/// Makes final the loads of every pickle that is no longer being read.
-pub fn keep_finished(py: Python) -> PyResult<()> {
-    exit::guard_this_thread();
-    let all: Vec<_> = lock(&UNSETTLED).iter().map(|loads| (loads.unpickling, loads.line)).collect();
-    for (unpickling, line) in all {
-        if !py.import("moorings._pickling")?.call_method1("is_running", (line,))?.is_truthy()? {
-            settle(|loads| (loads.unpickling, loads.line) == (unpickling, line), true);
-        }
+/// Has the main thread raise this when it would next have looked for a signal.
+#[allow(unsafe_code)]
+fn raise_on_return(error: PyErr) {
+    extern "C" fn restore(error: *mut c_void) -> c_int {
+        // SAFETY: Python calls this once, with the GIL, and with the pointer from below.
+        unsafe { Box::from_raw(error.cast::<PyErr>()).restore(Python::assume_attached()) };
+        -1
     }
-    Ok(())
-}
-
-/// For when the interpreter has ended.
-pub fn keep_all() {
-    settle(|_| true, true);
-}
-
-fn settle(test: impl Fn(&Loads) -> bool, is_kept: bool) {
-    let receipts = take(test);
-    if is_kept {
-        receipts.into_iter().for_each(|receipt| _ = receipt.keep());
-    }
-}
-
-fn take(test: impl Fn(&Loads) -> bool) -> Vec<Receipt> {
-    lock(&UNSETTLED).extract_if(.., |loads| test(loads)).flat_map(|loads| loads.receipts).collect()
+    // SAFETY: it may be called at any time.
+    unsafe { ffi::Py_AddPendingCall(Some(restore), Box::into_raw(Box::new(error)).cast()) };
 }

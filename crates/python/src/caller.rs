@@ -1,0 +1,173 @@
+//! Seeing how the call of an unpickler ends, from inside it.
+//!
+//! Only a trace function is told of that: the next event in the calling frame is either the call's
+//! exception or the instruction after it. So the thread is traced until then. A debugger or a coverage
+//! tool that was tracing it is passed every event meanwhile, and is put back afterwards.
+//!
+//! None of this is Python, so no signal's handler runs in the middle of it.
+
+use std::{
+    mem,
+    sync::{Arc, Mutex, Weak},
+};
+
+use pyo3::prelude::*;
+
+use crate::{errors::is_interruption, forks::Found, lock};
+
+/// Wants to know how a call ends. It is dropped untold if a debugger takes the frame over meanwhile.
+pub trait Waiter: Send + Sync {
+    fn is_waiting(&self) -> bool;
+    fn on_end(&self, is_interrupted: bool);
+}
+
+/// A frame's address, and the instruction that it is at.
+pub type Line = Option<(usize, i64)>;
+
+/// The frame that has called the unpickler which is at work, if Python has.
+pub struct Caller<'py>(Option<Bound<'py, PyAny>>);
+
+impl<'py> Caller<'py> {
+    pub fn find(py: Python<'py>) -> PyResult<Self> {
+        let Ok(mut frame) = sys(py)?.call_method0("_getframe") else {
+            return Ok(Self(None));
+        };
+        while !frame.is_none() {
+            let module = frame.getattr("f_globals")?.get_item("__name__");
+            if !matches!(
+                module.as_ref().map(|name| name.extract()),
+                Ok(Ok("pickle" | "moorings._pickling"))
+            ) {
+                return Ok(Self(Some(frame)));
+            }
+            frame = frame.getattr("f_back")?;
+        }
+        Ok(Self(None))
+    }
+
+    pub fn line(&self) -> PyResult<Line> {
+        let Some(frame) = &self.0 else { return Ok(None) };
+        Ok(Some((frame.as_ptr().addr(), frame.getattr("f_lasti")?.extract()?)))
+    }
+
+    pub fn watch(&self, waiter: Arc<dyn Waiter>) -> PyResult<()> {
+        let Some(frame) = &self.0 else { return Ok(()) };
+        let (py, local) = (frame.py(), frame.getattr("f_trace")?);
+        if let Ok(watch) = local.cast::<Watch>() {
+            let mut waiters = lock(&watch.get().waiters);
+            waiters.pop_if(|last| !last.is_waiting());
+            waiters.push(waiter);
+            return Ok(());
+        }
+        let global = sys(py)?.call_method0("gettrace")?;
+        let tracer = global.cast::<Tracer>().ok().map(Bound::get);
+        let in_use = tracer.and_then(|tracer| tracer.in_use.upgrade()).unwrap_or_default();
+        let previous = tracer.map_or(&global, |tracer| tracer.previous.bind(py));
+        let watch = Watch {
+            is_heard: !previous.is_none() && !local.is_none(),
+            previous: local.unbind(),
+            had_opcodes: frame.getattr("f_trace_opcodes")?.is_truthy()?,
+            waiters: Mutex::new(vec![waiter]),
+            in_use: Mutex::new(Some(in_use.clone())),
+        };
+        let tracer =
+            Tracer { previous: previous.clone().unbind(), in_use: Arc::downgrade(&in_use) };
+        // Python 3.12 looks at these as tracing starts.
+        frame.setattr("f_trace", watch)?;
+        frame.setattr("f_trace_opcodes", true)?;
+        sys(py)?.call_method1("settrace", (tracer,)).map(drop)
+    }
+}
+
+/// The thread's trace function, for as long as any of its frames is watched.
+#[pyclass(frozen, module = "moorings._native")]
+struct Tracer {
+    previous: Py<PyAny>,
+    in_use: Weak<()>,
+}
+
+#[pymethods]
+impl Tracer {
+    /// It owns `this`, since Python keeps no reference to a trace function that is replaced as it runs.
+    fn __call__<'py>(
+        this: Bound<'py, Self>,
+        frame: &Bound<'py, PyAny>,
+        event: &Bound<'py, PyAny>,
+        argument: &Bound<'py, PyAny>,
+    ) -> PyResult<Option<Bound<'py, PyAny>>> {
+        let (py, previous) = (this.py(), this.get().previous.bind(this.py()));
+        let mut local = None;
+        if !previous.is_none() {
+            local = Some(previous.call1((frame, event, argument))?);
+            // One that is written in C puts itself back when it is called.
+            if sys(py)?.call_method0("gettrace")?.is(previous) {
+                sys(py)?.call_method1("settrace", (&this,))?;
+            }
+        }
+        if this.get().in_use.strong_count() == 0 {
+            stop_tracing_if_unused(py)?;
+        }
+        Ok(local)
+    }
+}
+
+fn stop_tracing_if_unused(py: Python) -> PyResult<()> {
+    if let Ok(tracer) = sys(py)?.call_method0("gettrace")?.cast::<Tracer>()
+        && tracer.get().in_use.strong_count() == 0
+    {
+        sys(py)?.call_method1("settrace", (&tracer.get().previous,))?;
+    }
+    Ok(())
+}
+
+/// A frame's trace function, for one event.
+#[pyclass(frozen, module = "moorings._native")]
+struct Watch {
+    previous: Py<PyAny>,
+    /// Whether that would have been called.
+    is_heard: bool,
+    had_opcodes: bool,
+    waiters: Mutex<Vec<Arc<dyn Waiter>>>,
+    in_use: Mutex<Option<Arc<()>>>,
+}
+
+#[pymethods]
+impl Watch {
+    fn __call__<'py>(
+        this: Bound<'py, Self>,
+        frame: &Bound<'py, PyAny>,
+        event: &str,
+        argument: &Bound<'py, PyAny>,
+    ) -> PyResult<Option<Bound<'py, PyAny>>> {
+        let (py, watch) = (frame.py(), this.get());
+        let waiters = mem::take(&mut *lock(&watch.waiters));
+        lock(&watch.in_use).take();
+        frame.setattr("f_trace_opcodes", watch.had_opcodes)?;
+        frame.setattr("f_trace", &watch.previous)?;
+        stop_tracing_if_unused(py)?;
+        let is_interrupted = event == "exception"
+            && waiters.iter().any(|waiter| waiter.is_waiting())
+            && is_interrupted(argument)?;
+        waiters.iter().for_each(|waiter| waiter.on_end(is_interrupted));
+        let is_wanted = watch.is_heard && (event != "opcode" || watch.had_opcodes);
+        is_wanted.then(|| watch.previous.bind(py).call1((frame, event, argument))).transpose()
+    }
+}
+
+fn is_interrupted(exception: &Bound<PyAny>) -> PyResult<bool> {
+    let (_, error, traceback): (Bound<PyAny>, _, Bound<PyAny>) = exception.extract()?;
+    // Looking at the variables of a frame that still runs would keep their present values alive.
+    let below = traceback.getattr("tb_next").ok().and_then(|below| below.cast_into().ok());
+    Ok(is_interruption(exception.py(), &PyErr::from_value(error), below))
+}
+
+/// At import, since a fork must not find PyO3 making one: see `forks.rs`.
+pub fn find_classes(py: Python) {
+    py.get_type::<Tracer>();
+    py.get_type::<Watch>();
+}
+
+fn sys(py: Python<'_>) -> PyResult<&Bound<'_, PyModule>> {
+    static SYS: Found<PyModule> = Found::new();
+    SYS.by(py, || py.import("sys"))
+}

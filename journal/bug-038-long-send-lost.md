@@ -4,12 +4,14 @@
 
 **Cause.** A message that is longer than the ring is written in pieces. If the time ran out meanwhile, `send` returned and left the rest in the process's own memory.
 
-**Fix.** `send` returns only when the last byte is in the ring. That byte says whether the message is withdrawn, so a send that times out, is interrupted or is cancelled sets it and raises, and the node ignores the frame. The heartbeat thread leaves a long message to its sender.
+**Fix.** A message is sent by one write that fits in the ring, and only its sender makes that. One with over 1,024 handles is first staged: the node keeps it, and does nothing with it. The sender then looks for a signal,
+checks that its handles are as they were, and releases it. A send that times out, is interrupted or is cancelled has the node forget it.
 
-**Cost.** Such a send now raises `Timeout` if the node does not take it in time, and 100 ms of grace. `Request::Send` has one more byte.
+An earlier fix called the message off by its last byte. But another thread's request could push that byte out, so a send that raised had been sent.
 
-**Test.** `test_a_send_of_thousands_of_handles_that_raises_has_sent_nothing` in `tests/test_interruptions.py`.
+**Cost.** Such a send now raises `Timeout` if the node does not take it in time, and 100 ms of grace. It raises `HandleDropped` if another thread drops one of its handles while it waits. It goes through its handles twice, and takes one more request.
+`Request::Send` has one more field, and `Request::Release` is new.
 
-**Still open.** Another thread's request pushes the message out ahead of itself. If that completes it just as its sender is interrupted, it is sent and the signal is raised as the call returns. A retry then sends it twice. `test_a_long_send_that_raises_has_sent_nothing_though_another_call_came_behind_it` is expected to fail.
+**Test.** `test_a_send_of_thousands_of_handles_that_raises_has_sent_nothing` and the two after it in `tests/test_interruptions.py`.
 
-**Attacked.** A second reader saw both tests fail on the old code, and forced the case above with a handler that makes a call before it raises.
+**Attacked.** A second reader saw the tests of the earlier fix fail on the old code, and broke that fix with a handler that makes a call before it raises.

@@ -42,7 +42,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [35](bug-035-failed-load-spends-ticket.md) | An open ticket is spent by a load that never returned | **partly open** |
 | [36](bug-036-small-fetch-expels.md) | Fetching a small value on a full host expelled the worker | fixed |
 | [37](bug-037-interrupted-unpickle-expels.md) | An interrupted `pickle.loads` expels its worker | fixed |
-| [38](bug-038-long-send-lost.md) | `send` returns, the process exits, and the message never comes | **partly open** |
+| [38](bug-038-long-send-lost.md) | `send` returns, the process exits, and the message never comes | fixed |
 | [39](bug-039-imported-class-rewritten.md) | One `recv` rewrote an imported class | fixed |
 | [40](bug-040-class-of-the-same-name.md) | `Row(lon=-30, lat=60)` arrived with `lat=-30` | **partly open** |
 | [41](bug-041-mask-ignored-through-a-handle.md) | `np.mean(handle)` included the land | fixed |

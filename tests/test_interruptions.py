@@ -534,7 +534,6 @@ def test_a_send_of_thousands_of_handles_that_raises_has_sent_nothing(cluster, a,
     await_empty(a)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 38")
 def test_a_long_send_that_raises_has_sent_nothing_though_another_call_came_behind_it(cluster, a, b):
     def handler(*_):
         os.kill(cluster.nodes[0].pid, signal.SIGCONT)
@@ -548,6 +547,41 @@ def test_a_long_send_that_raises_has_sent_nothing_though_another_call_came_behin
         a.send(b, [handle] * 5500)
     a.send(b, "after")
     assert [b.recv(timeout=10).body for _ in range(2)] == ["before", "after"]
+
+
+@pytest.mark.parametrize("change", ["nothing", "carried", "dropped"])
+def test_a_long_send_goes_by_what_its_handles_are_as_it_ends(start, connect, change):
+    cluster = start(2)
+    a, b = map(connect, cluster.nodes)
+
+    def handler(*_):
+        os.kill(cluster.nodes[0].pid, signal.SIGCONT)
+        a.send(b, "meanwhile")
+        if change == "carried":
+            assert handle.fetch() == b"small" and handle.carried
+        elif change == "dropped":
+            handle.drop()
+
+    signal.signal(signal.SIGUSR1, handler)
+    a.send(b, "before")
+    outcome = pytest.raises if change == "dropped" else lambda _: contextlib.nullcontext()
+    with b.put(b"small") as small:
+        b.send(a, small)
+    with (
+        a.recv(timeout=10).body as handle,
+        paused(cluster.nodes[0].pid),
+        outcome(moorings.HandleDropped),
+    ):
+        threading.Timer(1, os.kill, (os.getpid(), signal.SIGUSR1)).start()
+        a.send(b, "so that the ring is half full" * 1000, tag="filler")
+        a.send(b, [handle] * 5000)
+    a.send(b, "after")
+    b.recv(tag="filler", timeout=10)
+    assert [b.recv(timeout=10).body for _ in range(2)] == ["before", "meanwhile"]
+    if change != "dropped":
+        assert b.recv(timeout=10).body[-1].fetch() == b"small"
+    assert b.recv(timeout=10).body == "after"
+    await_empty(a)
 
 
 def test_a_call_that_is_given_up_as_it_borrows_another_workers_handle_leaks_nothing(cluster, a, b):

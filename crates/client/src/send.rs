@@ -3,18 +3,21 @@
 //! On the wire a body is an [`Envelope`], the graph of any nests, the labels of the caller's
 //! handles, and the caller's bytes. The handles are the caller's, and then those in the nests.
 //! If the body is too long, all but the envelope is a value, whose handle comes last.
+//!
+//! Invariant: a message is sent by one write that fits in the ring, made by its sender. One with too many
+//! handles for that is first staged at the node, and that write only releases it.
 
 use std::mem;
 
 use moorings_ipc::{Call, MAX_INLINE_BODY, Request};
-use moorings_types::{Handles, WorkerId};
+use moorings_types::{CallId, Handles, WorkerId};
 
 use crate::{
     Error, ErrorKind, Handle, Result, Tag, To, Wait, Worker,
     envelope::Envelope,
     handle::{labels_of, pack_nests},
     nest::Packed,
-    session::{Outbox, Position, Step},
+    session::{Outbox, Session, Step},
 };
 
 /// This many handles and the longest inline body are sure to fit in the ring together.
@@ -29,14 +32,54 @@ struct Parcel<'a> {
     nests: &'a Packed,
 }
 
+impl Parcel<'_> {
+    fn is_long(&self) -> bool {
+        self.handles.len() + self.nests.held.len() > MAX_HANDLES_AT_ONCE
+    }
+}
+
+/// The long message that one send has staged, if any. The node forgets it when this is dropped.
+struct Stage<'a> {
+    session: &'a Session,
+    staged: Option<(CallId, Message)>,
+}
+
+/// The receiver, the handles and the body.
+type Message = (WorkerId, Handles, Vec<u8>);
+
+impl Stage<'_> {
+    /// Stages it again if it has changed, as when another thread has made a handle into a carried one.
+    fn offer(&mut self, outbox: &mut Outbox, message: Message) -> Result<Offer> {
+        if let Some((staged, _)) = self.staged.take_if(|(_, staged)| *staged != message) {
+            outbox.push(&Request::Release { staged, is_sent: false }, true)?;
+        }
+        let Some((staged, _)) = self.staged else {
+            let (id, (to, handles, body)) = (self.session.new_call_id(), message.clone());
+            outbox.push(&Request::Send { to, handles, body: &body, staged_as: Some(id) }, true)?;
+            self.staged = Some((id, message));
+            return Ok(Offer::Staged);
+        };
+        if !outbox.offer(&Request::Release { staged, is_sent: true })? {
+            return Ok(Offer::NoRoom);
+        }
+        self.staged = None;
+        Ok(Offer::Sent)
+    }
+}
+
+impl Drop for Stage<'_> {
+    fn drop(&mut self) {
+        if let Some((staged, _)) = self.staged {
+            self.session.tell(&Request::Release { staged, is_sent: false }, true);
+        }
+    }
+}
+
 /// What became of a message that was offered to the ring.
 enum Offer {
     Sent,
-    /// It is too long to be in the ring all at once.
-    Started {
-        end: Position,
-        last_unflushed: Option<u64>,
-    },
+    /// It is to be offered again.
+    Staged,
     NoRoom,
     MustWrap,
 }
@@ -73,7 +116,9 @@ impl Worker {
         let mut to = self.resolve(addressee, wait)?;
         let parcel = Parcel { tag, body, handles, nests: &pack_nests(handles.iter().copied())? };
         let (mut wrapper, mut has_waited) = (None, false);
-        let offer = session.wait_for("the receiver to catch up", wait, || {
+        let mut stage = Stage { session, staged: None };
+        let patience = if parcel.is_long() { wait.with_grace() } else { wait };
+        session.wait_for("the receiver to catch up", patience, || {
             if mem::replace(&mut has_waited, true) && self.may_be_stale(addressee) {
                 to = self.resolve(addressee, wait)?;
             }
@@ -92,51 +137,13 @@ impl Worker {
                     return Ok(Step::Await(session.shared.notice_signal()));
                 }
                 wait.check_interrupted("the receiver to catch up")?;
-                match self.offer(to, parcel, wrapper.as_ref())? {
+                match self.offer(to, parcel, wrapper.as_ref(), &mut stage)? {
                     Offer::NoRoom => return Ok(Step::Await(session.shared.room_signal())),
                     Offer::MustWrap => wrapper = Some(self.wrap_body(parcel, wait)?),
-                    offer => return Ok(Step::Ready(offer)),
+                    Offer::Staged => {}
+                    Offer::Sent => return Ok(Step::Ready(())),
                 }
             }
-        })?;
-        match offer {
-            Offer::Started { end, last_unflushed } => {
-                self.finish_sending(to, end, last_unflushed, wait)
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// Writes the rest of a long message into the ring, where it outlives this process, or else
-    /// withdraws it.
-    fn finish_sending(
-        &self,
-        to: WorkerId,
-        end: Position,
-        last_unflushed: Option<u64>,
-        wait: Wait,
-    ) -> Result<()> {
-        const WHAT: &str = "the node to take a message";
-        let session = self.session();
-        let written = session.wait_for(WHAT, wait.with_grace(), || {
-            wait.check_interrupted(WHAT)?;
-            session.request(|outbox| {
-                outbox.drain();
-                Ok(match outbox.has_written(end) {
-                    true => Step::Ready(()),
-                    false => Step::Await(session.shared.room_signal()),
-                })
-            })
-        });
-        session.with_outbox(|outbox| {
-            if !outbox.withdraw_long_message(end) {
-                return if outbox.was_cut_off() { session.check() } else { Ok(()) };
-            }
-            // The next message must say the sender's name, if this one was to.
-            if last_unflushed.is_none() {
-                outbox.unflushed.remove(&to);
-            }
-            written
         })
     }
 
@@ -165,27 +172,40 @@ impl Worker {
         match ready {
             Some(to) if session.has_lease() && is_simple => {
                 let parcel = Parcel { tag, body, handles, nests: &Packed::default() };
-                Ok(matches!(self.offer(to, parcel, None)?, Offer::Sent))
+                let stage = &mut Stage { session, staged: None };
+                Ok(matches!(self.offer(to, parcel, None, stage)?, Offer::Sent))
             }
             _ => Ok(false),
         }
     }
 
-    fn offer(&self, to: WorkerId, parcel: Parcel, wrapper: Option<&Handle>) -> Result<Offer> {
+    fn offer(
+        &self,
+        to: WorkerId,
+        parcel: Parcel,
+        wrapper: Option<&Handle>,
+        stage: &mut Stage,
+    ) -> Result<Offer> {
         self.session().request(|outbox| {
+            if !outbox.drain() {
+                return Ok(Offer::NoRoom);
+            }
             let mut bytes = mem::take(&mut outbox.spare_body);
             bytes.clear();
+            // A staged message must not depend on what other threads send meanwhile.
+            let must_say_name = parcel.is_long() || !outbox.unflushed.contains_key(&to);
             let envelope = Envelope {
                 is_wrapped: wrapper.is_some(),
                 has_nests: !parcel.nests.held.is_empty(),
                 tag: parcel.tag,
-                name: self.name().zip(Some(self.session().welcome.claim)).filter(|_| {
-                    !outbox.unflushed.contains_key(&to) && !self.session().is_replaced()
-                }),
+                name: self
+                    .name()
+                    .zip(Some(self.session().welcome.claim))
+                    .filter(|_| must_say_name && !self.session().is_replaced()),
             };
             envelope.write(&mut bytes);
             let offer = if wrapper.is_some() || encode_inline(parcel, &mut bytes) {
-                offer_encoded(outbox, to, &bytes, parcel, wrapper)
+                offer_encoded(outbox, to, &bytes, parcel, wrapper, stage)
             } else {
                 Ok(Offer::MustWrap)
             };
@@ -253,6 +273,7 @@ fn offer_encoded(
     body: &[u8],
     parcel: Parcel,
     wrapper: Option<&Handle>,
+    stage: &mut Stage,
 ) -> Result<Offer> {
     let mut held = Handles::new();
     for handle in parcel.handles {
@@ -263,13 +284,16 @@ fn offer_encoded(
     if let Some(wrapper) = wrapper {
         held.push(wrapper.held()?);
     }
-    if !outbox.offer(&Request::Send { to, handles: held, body, is_withdrawn: false })? {
-        return Ok(Offer::NoRoom);
+    let offer = if parcel.is_long() {
+        stage.offer(outbox, (to, held, body.to_vec()))?
+    } else if outbox.offer(&Request::Send { to, handles: held, body, staged_as: None })? {
+        Offer::Sent
+    } else {
+        Offer::NoRoom
+    };
+    if matches!(offer, Offer::Sent) {
+        outbox.messages += 1;
+        outbox.unflushed.insert(to, outbox.messages);
     }
-    outbox.messages += 1;
-    let last_unflushed = outbox.unflushed.insert(to, outbox.messages);
-    Ok(match outbox.is_empty() {
-        true => Offer::Sent,
-        false => Offer::Started { end: outbox.begin_long_message(), last_unflushed },
-    })
+    Ok(offer)
 }

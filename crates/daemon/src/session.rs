@@ -14,6 +14,7 @@ use std::{
 };
 
 use moorings_ipc::{Delivery, Notice, Pin, frame};
+use moorings_protocol::{CallId, Handles, WorkerId};
 use moorings_shm::{Blob, Fence, NodeSession, PinIds, PinTable, Wake, socket, store::Prefix};
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
@@ -32,6 +33,13 @@ pub enum PinUse {
     Array,
     /// The library copies a value into it, and nothing that it reads there matters once it is expelled.
     Put { waited_for_room: Duration },
+}
+
+/// A message that its sender has yet to release.
+pub struct Staged {
+    pub to: WorkerId,
+    pub handles: Handles,
+    pub body: Vec<u8>,
 }
 
 /// An offset and a length. The offset alone would confuse every empty blob with the store's first.
@@ -63,6 +71,7 @@ pub struct Session {
     writing: FxHashMap<Place, watch::Sender<Prefix>>,
     /// Absent once the worker has written garbage, and while its requests are being served.
     pub requests: Option<frame::Reader>,
+    pub staged: FxHashMap<CallId, Staged>,
     is_member: bool,
     pin_ids: PinIds,
     socket: UnixStream,
@@ -119,6 +128,7 @@ impl Session {
             fences: FxHashMap::default(),
             writing: FxHashMap::default(),
             requests: Some(frame::Reader::default()),
+            staged: FxHashMap::default(),
             is_member: true,
             pin_ids: PinIds::default(),
             socket,
@@ -310,7 +320,7 @@ impl Session {
 
     pub fn end_membership(&mut self) {
         self.is_member = false;
-        (self.deliveries, self.carried) = Default::default();
+        (self.deliveries, self.carried, self.staged) = Default::default();
         (self.carried_bytes, self.mailbox_full) = (0, false);
     }
 }

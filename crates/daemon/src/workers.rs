@@ -10,7 +10,7 @@ use std::{
 };
 
 use moorings_ipc::{Delivery, Notice, Pin, frame};
-use moorings_protocol::{ClusterId, Flaw, Misuse, Node, Settings, Silence, Time, WorkerId};
+use moorings_protocol::{CallId, ClusterId, Flaw, Misuse, Node, Settings, Silence, Time, WorkerId};
 use moorings_shm::{Blob, NodeSession, Wake, store::Prefix};
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
@@ -19,7 +19,7 @@ use tracing::warn;
 use crate::{
     heirs::Heirs,
     poller::{Poller, Source},
-    session::{PinUse, Session},
+    session::{PinUse, Session, Staged},
     waker::Waker,
 };
 
@@ -318,6 +318,10 @@ impl Workers {
         sums: Vec<u64>,
     ) -> Result<(), Misuse> {
         self.member(worker).and_then(|session| session.note_written(pin, len, sums)).ok_or(Misuse)
+    }
+
+    pub fn staged(&mut self, worker: WorkerId) -> Result<&mut FxHashMap<CallId, Staged>, Misuse> {
+        self.member(worker).map(|session| &mut session.staged).ok_or(Misuse)
     }
 
     pub fn allow_in_clear(&mut self, worker: WorkerId, pin: u64) -> Result<(), Misuse> {

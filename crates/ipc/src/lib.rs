@@ -137,8 +137,9 @@ pub enum Request<'a> {
         handles: Handles,
         #[serde(with = "serde_bytes")]
         body: &'a [u8],
-        /// The last byte of its frame, so that a message which is written in pieces can be called off.
-        is_withdrawn: bool,
+        /// The node only keeps such a message, until [`Request::Release`]. Its handles are not yet
+        /// looked at. So one that is written in pieces can be called off, whoever writes the last.
+        staged_as: Option<CallId>,
     },
     Drop(Handle),
     /// Makes one more handle like this one.
@@ -175,6 +176,11 @@ pub enum Request<'a> {
     Settle {
         load: CallId,
         is_kept: bool,
+    },
+    /// Sends a staged message now, or forgets it.
+    Release {
+        staged: CallId,
+        is_sent: bool,
     },
 }
 

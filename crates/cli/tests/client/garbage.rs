@@ -255,12 +255,9 @@ fn in_a_request_that_names_the_handle_of_another_worker() {
         let (id, handles) = (TicketId { maker: vandal.id, serial: 1 }, vec![handle]);
         let call = |call| Request::Call(CallId(1), call);
         let request = match random.u8(..7) {
-            0 => Request::Send {
-                to: vandal.id,
-                handles: handles.into(),
-                body: b"",
-                is_withdrawn: false,
-            },
+            0 => {
+                Request::Send { to: vandal.id, handles: handles.into(), body: b"", staged_as: None }
+            }
             1 => Request::Drop(handle),
             2 => Request::Duplicate(handle),
             3 => Request::Carry(handle),

@@ -135,7 +135,7 @@ impl Vandal {
         let request = match random.u8(..24) {
             _ if self.handles.is_empty() && !seldom(random) => self.call(random, others),
             0..4 => Request::Send {
-                is_withdrawn: false,
+                staged_as: None,
                 to: self.worker(random),
                 handles: self.some_handles(random, others).into(),
                 body: &body[..random.usize(..40)],

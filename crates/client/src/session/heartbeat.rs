@@ -64,13 +64,12 @@ fn is_finished(session: &Session) -> bool {
 
 /// Moves queued requests into the ring, and says whether that was all of them.
 fn drain(session: &Session) -> bool {
-    let drain = |outbox: &mut Outbox| !outbox.needs_draining() || outbox.drain();
-    if session.is_disconnected() || session.with_outbox(drain) {
+    if session.is_disconnected() || session.with_outbox(Outbox::drain) {
         return true;
     }
     let room = session.shared.room_signal();
     let key = room.listen();
-    let done = session.with_outbox(drain);
+    let done = session.with_outbox(Outbox::drain);
     if !done {
         room.wait(key, ROOM_PATIENCE.min(session.welcome.heartbeat));
     }

@@ -42,7 +42,7 @@ pub(crate) use self::{
     call::{Pending, Undo},
     inbox::Inbox,
     notices::Completion,
-    outbox::{Outbox, Position},
+    outbox::Outbox,
     peers::Peers,
     peers::Rank,
 };
@@ -140,9 +140,9 @@ impl Session {
     /// Whatever `write` leaves waiting for room is the heartbeat thread's to finish.
     pub fn with_outbox<T>(&self, write: impl FnOnce(&mut Outbox) -> T) -> T {
         let mut outbox = lock(&self.outbox);
-        let was_drained = !outbox.needs_draining();
+        let was_drained = outbox.is_empty();
         let result = write(&mut outbox);
-        if was_drained && outbox.needs_draining() {
+        if was_drained && !outbox.is_empty() {
             self.connection.nudge();
         }
         result

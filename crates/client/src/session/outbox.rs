@@ -8,9 +8,6 @@ use rustc_hash::FxHashMap;
 use super::pins::LARGE_BYTES;
 use crate::{Result, error::refused, nest::Nests};
 
-/// A place in the stream of all that the worker writes.
-pub(crate) type Position = u64;
-
 /// A handle's state is read and changed only under this object's lock. That is what keeps one
 /// thread's send or fetch from reaching the node after another thread's drop.
 pub(crate) struct Outbox {
@@ -18,10 +15,6 @@ pub(crate) struct Outbox {
     /// Encoded requests. Those from `sent` on did not fit in the ring.
     queue: Vec<u8>,
     sent: usize,
-    /// How many bytes have ever gone into the ring.
-    written: Position,
-    /// Where the latest message ends that was too long for the ring, while its sender is waiting.
-    long_message: Option<Position>,
     /// Counts messages, and remembers the last to each receiver that no flush has confirmed.
     pub messages: u64,
     pub unflushed: FxHashMap<WorkerId, u64>,
@@ -38,8 +31,6 @@ impl Outbox {
             outlet,
             queue: Vec::new(),
             sent: 0,
-            written: 0,
-            long_message: None,
             messages: 0,
             unflushed: FxHashMap::default(),
             spare_body: Vec::new(),
@@ -71,47 +62,18 @@ impl Outbox {
     }
 
     /// Takes the request only if it goes straight into the ring, where it survives this process.
-    /// One that is too long for that is taken once nothing else is queued.
     pub fn offer(&mut self, request: &Request) -> Result<bool> {
         if !self.drain() {
             return Ok(false);
         }
         let len = self.encode(request)?;
-        if len <= RING_BYTES && len > self.outlet.room().unwrap_or(0) {
+        if len > self.outlet.room().unwrap_or(0) {
             self.queue.clear();
             self.outlet.hurry();
             return Ok(false);
         }
         self.write(true);
         Ok(true)
-    }
-
-    /// The message that was just offered is only partly in the ring. Gives its end.
-    pub fn begin_long_message(&mut self) -> Position {
-        *self.long_message.insert(self.end())
-    }
-
-    pub fn has_written(&self, position: Position) -> bool {
-        self.written >= position
-    }
-
-    /// Makes the node ignore the message that ends there, and says whether that was in time.
-    pub fn withdraw_long_message(&mut self, end: Position) -> bool {
-        if self.has_written(end) {
-            return false;
-        }
-        let last_byte = self.sent + (end - self.written) as usize - 1;
-        (self.queue[last_byte], self.long_message) = (true.into(), None);
-        true
-    }
-
-    /// Whether anything is queued but a long message, which only its sender should complete.
-    pub fn needs_draining(&self) -> bool {
-        !self.is_empty() && self.long_message != Some(self.end())
-    }
-
-    fn end(&self) -> Position {
-        self.written + (self.queue.len() - self.sent) as u64
     }
 
     pub fn is_empty(&self) -> bool {
@@ -141,7 +103,6 @@ impl Outbox {
         // An overwritten ring takes nothing more. The heartbeat thread notices, and gives up.
         let len = self.outlet.write(&self.queue[self.sent..], urgent).unwrap_or(0);
         self.sent += len;
-        self.written += len as u64;
         if self.sent == self.queue.len() {
             self.sent = 0;
             self.queue.clear();

@@ -5,7 +5,7 @@ use moorings_protocol::{Body, Misuse, RUN, WorkerId};
 use smallvec::SmallVec;
 
 use super::{Dispatcher, steps::Step};
-use crate::pacing::Share;
+use crate::{pacing::Share, session::Staged};
 
 impl Dispatcher {
     pub(super) fn on_worker_socket(&mut self, worker: WorkerId) {
@@ -81,10 +81,20 @@ impl Dispatcher {
             (Request::NextMark, _) => self.workers.advance_mark(worker)?,
             (_, None) => {}
             _ if !self.workers.is_member(worker) => {}
-            (Request::Send { is_withdrawn: true, .. }, _) => {}
-            (Request::Send { to, handles, body, .. }, Some(node)) => {
+            (Request::Send { to, handles, body, staged_as: None }, Some(node)) => {
                 self.workers.tally.handoffs += handles.len() as u64;
                 node.send(worker, to, handles, Body::from(body))?;
+            }
+            (Request::Send { to, handles, body, staged_as: Some(id) }, _) => {
+                self.workers.staged(worker)?.insert(id, Staged { to, handles, body: body.into() });
+            }
+            (Request::Release { staged, is_sent }, _) => {
+                let Staged { to, handles, body } =
+                    self.workers.staged(worker)?.remove(&staged).ok_or(Misuse)?;
+                if is_sent {
+                    let send = Request::Send { to, handles, body: &body, staged_as: None };
+                    self.on_request(worker, send)?;
+                }
             }
             (Request::Written { pin, len, sums }, _) => {
                 self.workers.note_written(worker, pin, len, sums)?

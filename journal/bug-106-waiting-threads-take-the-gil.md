@@ -4,12 +4,11 @@
 
 **Cause.** Every waiting or copying thread took the GIL each 100 ms to look for signals, which only the main thread can have.
 
-**Fix.** Only the main thread looks, and no thread does in the middle of a copy.
+**Fix.** Only the main thread looks, and no thread does in the middle of a copy. That left a put on the main thread that waits for room, and one of `moorings.aio` whose loop is held up. So the node's deadline for a put
+no longer runs until the worker has written its last byte.
 
-**Cost.** Ctrl-C during a put's copy is answered when the copy has ended.
+**Cost.** Ctrl-C during a put's copy is answered when the copy has ended. A put that can't be saved raises `NotSaved` later, by the time that its copy took. A worker that is held up keeps its put's room on both hosts meanwhile.
 
-**Test.** `test_a_threads_call_goes_on_while_another_thread_holds_the_gil` in `tests/test_interruptions.py`.
+**Test.** `test_a_threads_call_goes_on_while_another_thread_holds_the_gil` and the two after it in `tests/test_interruptions.py`.
 
-**Still open.** A large put on the main thread that has to wait for room still looks. If another thread then holds the GIL for longer than the node's deadline for the put, it raises `NotSaved`. `test_a_put_that_waited_for_room_is_saved_though_another_thread_held_the_gil` is expected to fail.
-
-**Attacked.** A second reader forced the case above, and tried no fix. The node could start the put's deadline at its first bytes.
+**Attacked.** A second reader forced the case of the put that waits for room.

@@ -626,7 +626,6 @@ def test_a_threads_call_goes_on_while_another_thread_holds_the_gil(start, connec
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=moorings.NotSaved, reason="bug 106")
 def test_a_put_that_waited_for_room_is_saved_though_another_thread_held_the_gil(start, connect):
     """Another process makes the room, and the node gives the put 18 s from then."""
     cluster = start(2, memory="32MiB", expel_after=2)
@@ -647,3 +646,16 @@ def test_a_put_that_waited_for_room_is_saved_though_another_thread_held_the_gil(
 
         threading.Timer(1, hold_the_gil).start()
         worker.put(bytes(8 << 20))
+
+
+@pytest.mark.slow
+def test_a_put_is_saved_though_its_event_loop_was_held_up_in_the_middle(start, connect):
+    worker = moorings.aio.Worker(connect(start(2, expel_after=2).nodes[0]))
+
+    async def put():
+        saving = asyncio.create_task(worker.put(bytes(8 << 20)))
+        await asyncio.sleep(0)
+        time.sleep(21)
+        assert (await saving).fetch() == bytes(8 << 20)
+
+    asyncio.run(put())

@@ -242,7 +242,7 @@ fn copy_in_pieces(
         // A thread that can't be started just leaves more for the others.
         let start = |_| thread::Builder::new().spawn_scoped(scope, || copy(&mut || Ok(()))).ok();
         let others: Vec<_> = (1..threads_for(len)).filter_map(start).collect();
-        // Asking may take long, as for Python's lock, while the node's deadline for the put runs.
+        // Asking may take long, as for Python's lock, while the backup waits for the bytes.
         let mut timer = wait.with_grace().without_interruptions().start();
         copy(&mut || {
             timer.next_sleep("a value to be copied")?;

@@ -156,6 +156,13 @@ impl CallHandler<'_> {
     /// Takes a call as far as it can go, if it waits on this node rather than on the protocol.
     pub fn advance(&mut self, key: CallKey) {
         let view = self.view_number();
+        // A put's time is for the cluster to save it in, and does not run while its worker has yet to write.
+        if let Some(Waiting::Saving { blob, .. }) = self.calls.waiting(key)
+            && self.workers.progress_with(key.0, blob).is_some()
+            && let Some(saving) = self.calls.close(key)
+        {
+            self.wait(key, saving);
+        }
         match self.calls.waiting(key) {
             Some(&mut Waiting::Room { len, since, purpose, .. }) => {
                 self.find_room(RoomRequest { call: key, len, since }, purpose)

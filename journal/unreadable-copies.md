@@ -12,7 +12,7 @@ Without an answer, a fetch waits for ever, and a newcomer never has everything, 
 | **The owner asks its followers, and keeps a record without bytes** | Chosen. Five messages. The others were only reasoned about. |
 
 [The protocol](../docs/protocol.md#a-copy-that-cant-be-read) has the rules. The one trick is that a follower which answers "me too" throws away
-whatever is in flight and pulls only from the owner. Its answer then can't go stale while the owner still lacks the value, so one round is enough.
+whatever is in flight and pulls only from the owner. Its answer then can't go stale in that epoch while the owner still lacks the value. Several followers are asked twice, since one may have left the epoch ([bug 271](bug-271-mended-copy-given-up.md)).
 
 ## What the simulator found
 
@@ -35,9 +35,8 @@ Only with `--damage` does the simulated driver report a source that lacks a valu
 
 ## What is left
 
-- Nothing reads a spilled copy in the background, so damage stays hidden until it is needed. A keeper can be replaced in that time by one whose copy is bad.
-- A value is called lost on the followers' word, in one epoch. With three copies, all three bad in turn, and two take-overs within that round, a copy that was mended in between could be given up. No seed has shown it.
-- The model checks have no damage. Only the simulator and the tests on real processes do.
+- Nothing reads a spilled copy in the background, so damage stays hidden until it is needed. But a newcomer confirms no old copy on its disk ([bug 270](bug-270-newcomers-old-spilled-copy.md)).
+- The model checks have no damage. Only the simulator, `crates/protocol/tests/unreadable.rs` and the tests on real processes do.
 
 ## Twenty seconds for room
 

@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 
 import moorings
-from faults import Saved, fill
+from faults import Saved, fill, keepers, paused
 from moorings_check import disk
 from support import (
     MB,
@@ -166,6 +166,27 @@ def test_a_damaged_copy_is_mended_from_the_other(spilling, connect, directory, d
     cluster.nodes[1 - damaged].kill()
     for value in values:
         value.check()
+
+
+@pytest.mark.parametrize("copies", [2, 3])
+def test_a_newcomers_old_spilled_copy_does_not_replace_the_last_good_one(
+    spilling, connect, directory, copies
+):
+    cluster = spilling(copies + 1, copies=copies)
+    workers = {node: connect(node) for node in cluster.nodes}
+    value = Saved.put(putter := workers[cluster.nodes[0]], 2 * MB)
+    before = _, *_, former = keepers(value.handle, cluster)
+    (good,) = set(cluster.nodes) - set(before)
+    # Its worker's handle makes the former keeper leave the copy on its disk.
+    value = value.hand(putter, workers[former])
+    push_to_disk(*workers.values())
+    with paused(former.pid):
+        eventually(lambda: good in keepers(value.handle, cluster), 20)
+    eventually(lambda: workers[former].stats()["view"] == putter.stats()["view"])
+    for node in before:
+        assert disk.damage(node.pid, directory)
+    command("drain", node=good)
+    value.check()
 
 
 @pytest.mark.parametrize("copies", [1, 2])

@@ -463,6 +463,11 @@ impl Copies {
         self.spills.as_ref()
     }
 
+    /// For a new membership, which has the copies of the last.
+    pub fn declare_files(&self, node: &mut Node) {
+        self.spills().into_iter().flat_map(Spills::values).for_each(|value| node.spilled(value));
+    }
+
     pub fn is_only_on_disk(&self, value: ValueId) -> bool {
         self.spills().is_some_and(|spills| spills.file(value).is_some())
             && !self.blobs.contains_key(&value)
@@ -500,7 +505,9 @@ impl Copies {
             (DiskEvent::Written { value, outcome }, node) => {
                 let Some(spilled) = spills.on_written(value, outcome, now) else { return };
                 self.transport.set_spilled(value, Some(spilled));
-                if node.is_some_and(|node| idle_blob(&self.blobs, value, node).is_some()) {
+                let Some(node) = node else { return };
+                node.spilled(value);
+                if idle_blob(&self.blobs, value, node).is_some() {
                     self.leave_memory(value);
                 }
             }

@@ -144,6 +144,11 @@ impl Spills {
         self.files.get(&value).map(|(spilled, _)| spilled)
     }
 
+    /// Those that have files.
+    pub fn values(&self) -> impl Iterator<Item = ValueId> {
+        self.files.keys().copied()
+    }
+
     /// How much should leave memory for the sake of the next puts.
     pub fn headroom_missing(&self, Usage { used, capacity, .. }: Usage, now: Time) -> u64 {
         let headroom = capacity / HEADROOM_SHARE;

@@ -9,6 +9,7 @@
 //!
 //! A repair keeps a fetched copy only within the host's capacity. The room beyond that is for fetches,
 //! and a kept copy would never leave it. But one that a worker carries, or may be about to, can't go.
+//! Nor does a repair keep an old copy that is on the disk, since that may have gone bad unseen.
 //!
 //! Once this node has called a value lost, it fetches it for no listed handle, whatever bytes are here.
 
@@ -50,6 +51,8 @@ struct LocalCopy {
     bytes: Bytes,
     /// The driver gave it room as a repair, and so has found that it fits.
     fits: bool,
+    /// The driver has written these bytes to its disk.
+    is_spilled: bool,
     keeping: Keeping,
     carriers: Entries,
     fetches: BTreeSet<CallKey>,
@@ -120,7 +123,10 @@ impl Copies {
 
     /// Leads to [`Signal::Arrived`].
     pub fn keep(&mut self, cx: &mut Context, handle: Handle, purpose: Purpose) {
-        self.copy_of(handle);
+        let copy = self.copy_of(handle);
+        if purpose == Purpose::Repair && copy.is_spilled && copy.bytes == Bytes::Here {
+            self.start_over(cx, handle.value);
+        }
         self.set_keeping(handle.value, Keeping::Awaited(purpose));
         cx.signal(Signal::Review(handle.value));
     }
@@ -219,6 +225,7 @@ impl Copies {
 
     fn set_bytes(&mut self, value: ValueId, bytes: Bytes) {
         let copy = self.copies.get_mut(&value).expect("the caller has seen it");
+        copy.is_spilled = false;
         self.enclosed_bytes += bytes.enclosed().unwrap_or(0);
         self.enclosed_bytes -= replace(&mut copy.bytes, bytes).enclosed().unwrap_or(0);
     }
@@ -276,6 +283,10 @@ impl Copies {
             cx.emit(Event::Discard(value));
             self.seek(cx, value);
         }
+    }
+
+    pub fn spilled(&mut self, value: ValueId) {
+        self.copies.get_mut(&value).into_iter().for_each(|copy| copy.is_spilled = true);
     }
 
     /// The driver has lost the bytes. Whatever reasons there are for having them now call for a pull.

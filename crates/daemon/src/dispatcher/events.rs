@@ -118,6 +118,7 @@ impl Dispatcher {
         if old.is_none() {
             info!("joined cluster {} as {me}", view.cluster);
             self.transport.set_identity(Some((view.cluster, me)));
+            self.host.node_mut().into_iter().for_each(|node| self.copies.declare_files(node));
         }
         self.transport.set_view(view.number);
         self.address_book.note(&self.host);

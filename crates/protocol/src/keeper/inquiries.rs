@@ -1,10 +1,12 @@
 //! An owner's search, in one epoch, for a readable copy of each value that it can't read itself.
 //!
 //! It asks every follower. One that lacks the value says so, and from then on pulls it only from the
-//! owner. So its answer stays true for as long as the owner lacks the value too.
+//! owner. So its answer stays true for as long as the owner lacks the value too, and the follower is in
+//! this epoch. In a later one it may be mended from another that has yet to answer. So if there are
+//! several, all are asked twice: the second answers show that the first were all true at once.
 //!
-//! Invariant: a value is called lost only once everyone that the view names has given that answer
-//! since the owner last had the value. An absent keeper gives none, and may return with it.
+//! Invariant: a value is called lost only if, at one moment, nobody that the view names had it. An
+//! absent keeper gives no answer, and may return with it.
 
 use std::collections::BTreeMap;
 
@@ -22,6 +24,8 @@ struct Inquiry {
     round: u64,
     /// Those that may still have it.
     awaited: Vec<NodeId>,
+    /// Those to ask once more when all have answered.
+    again: Vec<NodeId>,
 }
 
 impl Inquiries {
@@ -30,10 +34,8 @@ impl Inquiries {
         let followers = cx.view().groups[&value.group()].followers();
         let is_asked = |node: &NodeId| cx.is_member(*node) || !cx.has(Flaw::LoseWhileAbsent);
         let awaited: Vec<NodeId> = followers.filter(is_asked).collect();
-        self.last_round += 1;
-        self.open.insert(value, Inquiry { round: self.last_round, awaited: awaited.clone() });
-        awaited.into_iter().for_each(|follower| self.ask(cx, value, follower));
-        self.close_if_answered(value)
+        let again = if awaited.len() > 1 { awaited.clone() } else { Vec::new() };
+        self.begin_round(cx, value, awaited, again)
     }
 
     /// A follower finds its own damage only when it reads its copy, so it may need asking again.
@@ -44,11 +46,17 @@ impl Inquiries {
     }
 
     /// Returns whether the value is now lost.
-    pub fn on_missing_too(&mut self, from: NodeId, value: ValueId, round: u64) -> bool {
+    pub fn on_missing_too(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        value: ValueId,
+        round: u64,
+    ) -> bool {
         if let Some(inquiry) = self.open.get_mut(&value).filter(|inquiry| inquiry.round == round) {
             inquiry.awaited.retain(|node| *node != from);
         }
-        self.close_if_answered(value)
+        self.go_on_if_answered(cx, value)
     }
 
     /// The value has been mended or freed.
@@ -60,9 +68,26 @@ impl Inquiries {
         self.open.len()
     }
 
-    fn close_if_answered(&mut self, value: ValueId) -> bool {
-        self.open.get(&value).is_some_and(|inquiry| inquiry.awaited.is_empty())
-            && self.open.remove(&value).is_some()
+    fn begin_round(
+        &mut self,
+        cx: &mut Context,
+        value: ValueId,
+        awaited: Vec<NodeId>,
+        again: Vec<NodeId>,
+    ) -> bool {
+        self.last_round += 1;
+        self.open
+            .insert(value, Inquiry { round: self.last_round, awaited: awaited.clone(), again });
+        awaited.into_iter().for_each(|follower| self.ask(cx, value, follower));
+        self.go_on_if_answered(cx, value)
+    }
+
+    fn go_on_if_answered(&mut self, cx: &mut Context, value: ValueId) -> bool {
+        if self.open.get(&value).is_none_or(|inquiry| !inquiry.awaited.is_empty()) {
+            return false;
+        }
+        let Inquiry { again, .. } = self.open.remove(&value).expect("it has just been seen");
+        again.is_empty() || self.begin_round(cx, value, again, Vec::new())
     }
 }
 
@@ -78,8 +103,8 @@ mod tests {
         inquiries.close(value);
         assert!(!inquiries.open(&mut cx, value));
         assert_eq!(cx.sent_to(B), [1, 2].map(|round| Message::Missing { value, round }));
-        assert!(!inquiries.on_missing_too(B, value, 1));
-        assert!(inquiries.on_missing_too(B, value, 2));
+        assert!(!inquiries.on_missing_too(&mut cx, B, value, 1));
+        assert!(inquiries.on_missing_too(&mut cx, B, value, 2));
     }
 
     #[test]
@@ -88,6 +113,6 @@ mod tests {
         cx.change([Change::Expel(B)]);
         cx.step(Step::Recruit(Some(C)));
         assert!(!inquiries.open(&mut cx, value));
-        assert!(!inquiries.on_missing_too(C, value, 1));
+        assert!(!inquiries.on_missing_too(&mut cx, C, value, 1));
     }
 }

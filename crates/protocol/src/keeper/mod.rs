@@ -62,6 +62,8 @@ struct Replica {
     epoch: u64,
     values: Table<ValueId, Stored>,
     role: Role,
+    /// In that epoch. Otherwise it is the newcomer.
+    is_keeper: bool,
     /// When to forget that a member had no room for the group. One that the group names is here
     /// until it confirms an inventory, since it says so only once. A newcomer starts each epoch afresh.
     full_until: BTreeMap<NodeId, Time>,
@@ -226,6 +228,13 @@ impl Keeper {
         };
         let replica = self.replicas.get_mut(&id).expect("the caller has made it");
         (replica.epoch, replica.role) = (group.epoch, role);
+        let was_keeper =
+            std::mem::replace(&mut replica.is_keeper, group.keepers.contains(&cx.me()));
+        if was_keeper && !replica.is_keeper {
+            // It has skipped the view that replaced it, so its copies are no better than spares.
+            let held = replica.values.values_mut().filter(|stored| stored.bytes == Bytes::Here);
+            held.for_each(|stored| stored.bytes = Bytes::Awaited);
+        }
         replica.full_until.retain(|node, until| {
             let is_recent = cx.now() < *until && group.newcomer != Some(*node);
             cx.is_member(*node) && (is_recent || group.keepers.contains(node))
@@ -554,7 +563,7 @@ impl Keeper {
                 self.on_ask(cx, from, token, op, &handles);
             }
             (Role::Owner(owner), Message::MissingToo { value, round }) => {
-                let is_lost = owner.inquiries.on_missing_too(from, value, round);
+                let is_lost = owner.inquiries.on_missing_too(cx, from, value, round);
                 if let Some(&Stored { size, .. }) = replica.values.get(&value).filter(|_| is_lost) {
                     self.lose(cx, Handle { value, size, carried: false });
                 }

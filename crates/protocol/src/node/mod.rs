@@ -176,6 +176,11 @@ impl Node {
         self.route_signals();
     }
 
+    /// The driver has written its copy to a disk, where it can go bad unseen. Say so in each membership.
+    pub fn spilled(&mut self, value: ValueId) {
+        self.copies.spilled(value);
+    }
+
     /// The driver has had to throw away its copy, which it could not read back. That must not be
     /// the bytes of an open put, or of a value that can be carried.
     pub fn unreadable(&mut self, value: ValueId) {

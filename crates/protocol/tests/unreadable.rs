@@ -1,0 +1,197 @@
+//! Copies that can't be read, step by step. The model has no disks, so these drive bare nodes.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+use moorings_model::profile;
+use moorings_protocol::{
+    CallId, Change, ClusterId, Event, Group, Handle, Health, Message, Node, NodeId, Outcome,
+    Settings, Step, Store, ValueId, View,
+};
+
+const O: NodeId = NodeId(1);
+
+/// Node 1 has put some values, all in one group.
+struct Nodes {
+    all: BTreeMap<NodeId, Node>,
+    view: Arc<View>,
+    links: BTreeMap<(NodeId, NodeId), VecDeque<(u64, Message)>>,
+    pulls: BTreeMap<(NodeId, ValueId), Vec<NodeId>>,
+    /// The copies that no pull gets, though their hosts don't know why.
+    stuck: BTreeSet<(NodeId, ValueId)>,
+    handles: Vec<Handle>,
+}
+
+impl Nodes {
+    fn new(count: usize, copies: usize, values: usize) -> Self {
+        let settings = Settings { copies, ..Settings::default() };
+        let joins = (1..=count).map(|n| Change::Join(profile(n)));
+        let view = Arc::new(View::empty(ClusterId(1), &settings).after(joins));
+        let node = |id: &NodeId| (*id, Node::new(*id, &view, settings.clone(), Store::default()));
+        let (links, pulls, stuck, handles) = Default::default();
+        let all = view.members.keys().map(node).collect();
+        let mut k = Self { all, view, links, pulls, stuck, handles };
+        k.settle();
+        let worker = k.node(O).add_worker();
+        let mut all_handles = Vec::new();
+        while k.handles.len() < values {
+            k.node(O).put(worker, CallId(0), 1 << 20).unwrap();
+            k.settle();
+            all_handles.extend(k.handles.pop());
+            let group = all_handles[0].value.group();
+            k.handles = all_handles.iter().copied().filter(|h| h.value.group() == group).collect();
+        }
+        k
+    }
+
+    fn node(&mut self, id: NodeId) -> &mut Node {
+        self.all.get_mut(&id).unwrap()
+    }
+
+    fn group(&self) -> &Group {
+        self.view.group_of(self.handles[0].value).unwrap()
+    }
+
+    /// No node has heard of it yet.
+    fn step(&mut self, step: Step) {
+        let (group, epoch) = (self.handles[0].value.group(), self.group().epoch);
+        self.change(Change::Step { group, epoch, step });
+    }
+
+    fn change(&mut self, change: Change) {
+        self.view = Arc::new(self.view.after([change]));
+        self.all.retain(|node, _| self.view.members.contains_key(node));
+    }
+
+    fn install(&mut self, id: NodeId) {
+        let view = self.view.clone();
+        if self.node(id).view().number < view.number {
+            self.node(id).install(view);
+        }
+    }
+
+    fn take_events(&mut self) {
+        for (&id, node) in &mut self.all {
+            while let Some(event) = node.poll_event() {
+                match event {
+                    Event::Send { to, view, message } => {
+                        self.links.entry((id, to)).or_default().push_back((view, message));
+                    }
+                    Event::Pull { value, sources, .. } => {
+                        self.pulls.insert((id, value), sources);
+                    }
+                    Event::Discard(value) => _ = self.pulls.remove(&(id, value)),
+                    Event::Done { result: Ok(Outcome::Handle(h)), .. } => self.handles.push(h),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    /// Returns whether there was anything.
+    fn deliver(&mut self, from: NodeId, to: NodeId) -> bool {
+        self.take_events();
+        let messages = self.links.remove(&(from, to));
+        for (view, message) in messages.iter().flatten().cloned() {
+            self.node(to).receive(from, view, message).unwrap();
+        }
+        messages.is_some()
+    }
+
+    /// Returns whether anything came.
+    fn pull(&mut self, id: NodeId) -> bool {
+        self.take_events();
+        let has = |source: &NodeId, value| {
+            self.all.get(source).is_some_and(|node| node.has_copy(value))
+                && !self.stuck.contains(&(*source, value))
+        };
+        let came = self.pulls.iter().filter(|&(&(puller, value), sources)| {
+            puller == id && sources.iter().any(|source| has(source, value))
+        });
+        let came: Vec<ValueId> = came.map(|((_, value), _)| *value).collect();
+        for &value in &came {
+            self.pulls.remove(&(id, value));
+            self.node(id).pulled(value);
+        }
+        !came.is_empty()
+    }
+
+    fn settle(&mut self) {
+        let ids: Vec<NodeId> = self.all.keys().copied().collect();
+        ids.iter().for_each(|id| self.install(*id));
+        let mut is_busy = true;
+        while std::mem::take(&mut is_busy) {
+            for &id in &ids {
+                ids.iter().for_each(|from| is_busy |= self.deliver(*from, id));
+                is_busy |= self.pull(id);
+            }
+        }
+    }
+
+    /// Takes each step that the group's owner asks for.
+    fn repair(&mut self) {
+        loop {
+            self.settle();
+            let id = self.handles[0].value.group();
+            let changes = self.all[&self.group().owner.unwrap()].wanted_changes(&Health::default());
+            let is_ours = |c: &Change| matches!(c, Change::Step { group, .. } if *group == id);
+            let Some(change) = changes.into_iter().find(is_ours) else { return };
+            self.change(change);
+        }
+    }
+
+    fn hosts_with(&self, value: ValueId) -> usize {
+        self.all.values().filter(|node| node.has_copy(value)).count()
+    }
+}
+
+#[test]
+fn a_copy_that_was_mended_between_two_answers_is_not_given_up() {
+    let mut k = Nodes::new(3, 3, 1);
+    let (v, b, c) = (k.handles[0].value, k.group().keepers[1], k.group().keepers[2]);
+    [O, b].into_iter().for_each(|keeper| k.node(keeper).unreadable(v));
+    k.deliver(O, b);
+    k.deliver(b, O);
+    k.step(Step::TakeOver(b));
+    k.install(b);
+    assert!(k.pull(b));
+    k.node(c).unreadable(v);
+    k.deliver(O, c);
+    k.deliver(c, O);
+    k.step(Step::TakeOver(O));
+    k.repair();
+    assert_eq!(k.hosts_with(v), 3);
+}
+
+#[test]
+fn a_value_that_none_of_three_keepers_can_read_is_lost() {
+    let mut k = Nodes::new(3, 3, 1);
+    let v = k.handles[0].value;
+    k.all.values_mut().for_each(|node| node.unreadable(v));
+    k.settle();
+    assert_eq!(k.pulls.len(), 0, "nobody still looks for it");
+}
+
+#[test]
+fn a_keeper_that_is_named_again_as_the_newcomer_confirms_no_copy_on_its_disk() {
+    let mut k = Nodes::new(3, 2, 1);
+    let (v, b) = (k.handles[0].value, k.group().keepers[1]);
+    let c = *k.all.keys().find(|node| !k.group().names(**node)).unwrap();
+    k.node(b).spilled(v);
+    // It sleeps through its replacement.
+    let asleep = k.all.remove(&b).unwrap();
+    k.step(Step::Recruit(Some(c)));
+    k.settle();
+    k.step(Step::Promote { replacing: Some(b) });
+    k.all.insert(b, asleep);
+    k.stuck.extend([(O, v), (c, v)]);
+    k.change(Change::Drain(c));
+    k.step(Step::Recruit(Some(b)));
+    k.repair();
+    assert_eq!(k.group().keepers, [O, c]);
+    k.stuck.clear();
+    k.repair();
+    assert_eq!(k.group().keepers, [O, b]);
+}

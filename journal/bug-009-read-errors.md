@@ -9,13 +9,20 @@ That alone would leave a copy on a bad block unmended. So `daemon/mends.rs` pull
 
 A block is taken for bad, and its copy for damaged, once it has failed for `expel_after` while the disk works. That is shown at each failure, by writing a new block, reading it back, and then failing once more.
 
-**Cost.** A last copy on a bad block raises `ValueLost` only after `expel_after`, and its group's repair waits as long. A fault that lasts that long, and strikes some blocks but not new ones, is taken for damage. A mend takes the room of one value.
+**Cost.** A last copy on a bad block raises `ValueLost` only after `expel_after`. A fault that lasts that long, and strikes some blocks but not new ones, is taken for damage. A mend takes the room of one value.
 
 **Test.** `test_errors_from_every_disk_delay_a_fetch_and_lose_nothing`. `test_a_copy_that_never_reads_again_is_mended_from_the_other` passed before too, and guards the mending.
 
-`test_a_last_copy_that_never_reads_keeps_no_other_value_from_its_backup[one block]` is for the bad block, and `test_a_long_outage_of_the_whole_disk_is_not_taken_for_a_bad_block` fails without the trial.
+`test_a_last_copy_that_never_reads_keeps_no_other_value_from_its_backup` is for the bad block, and `test_a_long_outage_of_the_whole_disk_is_not_taken_for_a_bad_block` fails without the trial.
 
-**Still open.** If the disk of a group's last keeper fails every read for good, or is full and so can't take the trial, nothing shows that its copies are lost. Fetches raise `Unavailable`, and the group's repair waits until those values are dropped, as it does for a hung disk.
-So the group's other values, even those in memory, have one keeper meanwhile. Mending that needs a newcomer that may be promoted while it lacks a value, which we did not try. The test is the case `[every block]`, which is expected to fail.
+**When the whole disk of a last keeper fails.** Then nothing shows that its copies are lost, and they may yet be read. At first the group's repair waited for them, as it did for a hung disk, so even the values in memory had one keeper.
+Now a pull that gets nothing for 2 s gives its turn to the rest of its group, and the newcomer says that it `Lacks` that value. It keeps the record, as of an unreadable copy, and goes on pulling.
+A newcomer that lacks a value may take a free place, but replaces nobody. A keeper that lacks one is replaced if it is full or slow. `status` counts just those values as short of a backup. If the last copy's host dies, they alone are lost.
+A follower that finds a copy damaged says the same. Before, a newcomer that found one while it filled still replaced a keeper.
+
+That adds a message. Finding each unreadable value takes up to a second, and the group's backup counts only after the last. A long pull that is quiet for 2 s may start again, and then has twice as long.
+If the other keeper is absent and not dead, there is no free place. It may have the only good copy, so it keeps its own, and ticket calls wait until it is back or said to be dead.
+
+The tests are `test_nor_does_a_last_keepers_whole_disk`, and four in `crates/protocol/tests/unreadable.rs`. The first [replaces](test-changes.md) the expected failure.
 
 **Attacked.** A second reader put a last copy on one bad block. The first fix kept it for ever, so that no other value of its group got a backup again. The rule for bad blocks mends that, and its test failed without it.

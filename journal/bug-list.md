@@ -13,7 +13,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [6](bug-006-failed-expel-strikes-later.md) | An `expel --dead` that had failed was carried out later, on hosts that were back | **partly open** |
 | [7](bug-007-cut-off-host-calls-others-dead.md) | A cut-off host offered `expel --dead` for healthy hosts, and did not refuse it | fixed |
 | [8](bug-008-no-threads.md) | At the limit on threads, one put aborted each backup that it tried | fixed |
-| [9](bug-009-read-errors.md) | One second of read errors destroyed sound spilled copies | **partly open** |
+| [9](bug-009-read-errors.md) | One second of read errors destroyed sound spilled copies | fixed |
 | [10](bug-010-cut-from-the-launcher.md) | A cut from `moorings run` ended every node | fixed |
 | [11](bug-011-carried-value-in-flight.md) | A small value was lost on its way, though its owner and its backup lived | fixed |
 | [12](bug-012-expulsion-undoes-a-drain.md) | An expulsion undid a drain | fixed |

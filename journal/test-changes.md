@@ -563,3 +563,9 @@ A second reader finds the suite as strict: both demands are still made, and the 
 
 One of the newest tests of bugs 34, 35 and 137 failed once on busy cores, in a run that was cut off before it said which. About 150 runs by the same reader did not show it again,
 nor did 48 runs of twelve of those cases, eight at a time on two cores. Its cause is not known.
+
+## A failed disk is no proof of loss
+
+The case `[every block]` of `test_a_last_copy_that_never_reads_keeps_no_other_value_from_its_backup` was the expected failure of [bug 9](bug-009-read-errors.md). It shared the demand of `[one block]` that the unreadable value raise `ValueLost` while its host lives.
+That would be wrong: the disk may come back, as `test_a_long_outage_of_the_whole_disk_is_not_taken_for_a_bad_block` shows. `test_nor_does_a_last_keepers_whole_disk` replaces the case. It gives the backup the same 15 s, with three unreadable values in place of one, and a hung disk too.
+It demands `Unavailable` meanwhile, `ValueLost` once that host is dead, and every value if the disk recovers first. The case `[one block]` is as it was.

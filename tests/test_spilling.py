@@ -272,18 +272,7 @@ def test_a_copy_that_never_reads_again_is_mended_from_the_other(on_faulty_disks,
     value.check()
 
 
-@pytest.mark.parametrize(
-    "fault",
-    [
-        "one block",
-        pytest.param(
-            "every block", marks=[pytest.mark.slow, pytest.mark.xfail(strict=True, reason="bug 9")]
-        ),
-    ],
-)
-def test_a_last_copy_that_never_reads_keeps_no_other_value_from_its_backup(
-    tmp_path, directory, fault
-):
+def test_a_last_copy_that_never_reads_keeps_no_other_value_from_its_backup(tmp_path, directory):
     with contextlib.ExitStack() as stack:
         hosts = (
             start_on_faulty_disk(stack, tmp_path, directory, index, "--expel-after=4")
@@ -294,7 +283,7 @@ def test_a_last_copy_that_never_reads_keeps_no_other_value_from_its_backup(
         doomed = a.put(noise(2 * MB))
         push_to_disk(a)
         sound = Saved.put(a, MB)
-        faulty.is_bad_block = lambda offset: offset == 0 or fault == "every block"
+        faulty.is_bad_block = lambda offset: offset == 0
         c, _, _ = next(hosts)
         sound = sound.hand(a, c)
 
@@ -306,6 +295,40 @@ def test_a_last_copy_that_never_reads_keeps_no_other_value_from_its_backup(
             doomed.fetch(timeout=10)
         first.kill()
         sound.check()
+
+
+@pytest.mark.parametrize("fault", ["fails", "hangs"])
+@pytest.mark.parametrize("end", ["dies", "recovers"])
+def test_nor_does_a_last_keepers_whole_disk(tmp_path, directory, fault, end):
+    with contextlib.ExitStack() as stack:
+        hosts = (start_on_faulty_disk(stack, tmp_path, directory, index) for index in range(3))
+        (a, faulty, first), (b, _, second) = next(hosts), next(hosts)
+        eventually(lambda: len(a.stats()["hosts"]) == 2)
+        # They are more than a repair pulls at once.
+        spilled = [Saved.put(a, 2 * MB) for _ in range(3)]
+        push_to_disk(a)
+        sound = Saved.put(a, MB)
+        faulty.fails_reads = lambda: fault == "fails"
+        faulty.delay_s = lambda: inf if fault == "hangs" else 0
+        c, _, _ = next(hosts)
+        sound, *spilled = (value.hand(a, c) for value in [sound, *spilled])
+
+        ids = [worker.id.split("-")[1].split(".")[0].replace("w", "n") for worker in (a, b)]
+        second.kill()
+        command("expel", ids[1], "--dead", "--node", str(tmp_path / "0"))
+        eventually(lambda: c.stats().items() >= {"values": 4, "under_replicated": 3}.items(), 15)
+        with pytest.raises(moorings.Unavailable):
+            spilled[0].check(timeout=1)
+        if end == "recovers":
+            faulty.fails_reads, faulty.delay_s = lambda: False, lambda: 0
+            eventually(lambda: c.stats()["under_replicated"] == 0, 20)
+        first.kill()
+        command("expel", ids[0], "--dead", "--node", str(tmp_path / "2"))
+        sound.check()
+        for value in spilled:
+            is_lost = end == "dies"
+            with pytest.raises(moorings.ValueLost) if is_lost else contextlib.nullcontext():
+                value.check()
 
 
 def test_a_long_outage_of_the_whole_disk_is_not_taken_for_a_bad_block(tmp_path, directory):

@@ -35,6 +35,9 @@ const SHORT_PULL: Duration = Duration::from_millis(50);
 /// A shorter one arrives all at once.
 const LEAST_REPORTED_BYTES: u64 = 64 << 10;
 
+/// A repair goes on without a value that has given no bytes for this long.
+const STALLED_PULL: Duration = Duration::from_secs(2);
+
 /// How many of the largest copies are remembered.
 const LARGEST: usize = 3;
 
@@ -338,10 +341,14 @@ impl Copies {
         Some(excess.filter(|excess| *excess > 0).unwrap_or(bytes))
     }
 
-    /// Stops the repairs that hold up others, and reports those for which no room can be made.
+    /// Stops the repairs that hold up others. Reports those that get nothing, or can be given no room.
     pub fn review_repairs(&mut self, now: Time, host: &mut Host) {
         let pull_of = |value| self.wanted.get(&value).and_then(|wanted| wanted.pull.as_ref());
         let quiet_for = |value| pull_of(value).map_or(Duration::ZERO, Pull::quiet_for);
+        // A fetch may have taken a repair's pull out of its queue.
+        for &value in self.pulls.values().filter(|value| quiet_for(**value) >= STALLED_PULL) {
+            host.node_mut().into_iter().for_each(|node| node.stalled(value));
+        }
         for value in self.repairs.take_stalled(quiet_for) {
             if let Some(pull) = self.wanted.get_mut(&value).and_then(|wanted| wanted.pull.take()) {
                 self.pulls.remove(&pull.id());

@@ -3,6 +3,7 @@
 //! Repairs go a few at a time, so that they leave the network to the real work. Those that have the
 //! same sources share a queue, so a silent host holds up only the repairs that need it. In a queue
 //! they go group by group, since only a whole one is of use, and a group that stalls goes to the back.
+//! So does a value within its group, since its source may be unable to read it, and able to read the rest.
 //!
 //! One that finds no room is tried again in every turn, so that it never has to be lucky. Groups that
 //! share out too little room would all leave together, for the same next host. So one is left to finish.
@@ -38,6 +39,8 @@ const FIRST_PATIENCE: Duration = Duration::from_secs(2);
 pub struct Repairs {
     queues: FxHashMap<Vec<NodeId>, Queue>,
     bytes_without_room: u64,
+    /// How long each that has given way to the rest of its group may next be quiet.
+    patience: FxHashMap<ValueId, Duration>,
     /// Since when some repair has found no room at every try.
     refused_since: Option<Time>,
     /// Whether one has started since room was last made, which shows that it is worth making more.
@@ -136,6 +139,7 @@ impl Repairs {
 
     /// Returns whether it was running.
     pub fn forget(&mut self, value: ValueId, size: u64, sources: &[NodeId]) -> bool {
+        self.patience.remove(&value);
         let Some(queue) = self.queues.get_mut(sources) else { return false };
         let mut backlogs = queue.backlogs.iter_mut();
         if backlogs.any(|backlog| backlog.without_room.remove(&(size, value))) {
@@ -226,7 +230,7 @@ impl Repairs {
         backlogs.filter(|backlog| !backlog.without_room.is_empty())
     }
 
-    /// Takes their turns from the pulls that keep another group waiting. The caller must stop them.
+    /// Takes their turns from the pulls that keep others waiting. The caller must stop them.
     pub fn take_stalled(&mut self, quiet_for: impl Fn(ValueId) -> Duration) -> Vec<ValueId> {
         let mut stalled = Vec::new();
         for queue in self.queues.values_mut().filter(|queue| !has_a_turn(&queue.running)) {
@@ -240,6 +244,17 @@ impl Repairs {
                 if !stopped.is_empty() {
                     stalled.extend(stopped.iter().map(|(_, value)| *value));
                     queue.send_to_the_back(group, stopped, patience);
+                }
+            }
+            for backlog in queue.backlogs.iter_mut().filter(|backlog| !backlog.due.is_empty()) {
+                let patience = |value| self.patience.get(&value).copied().unwrap_or(FIRST_PATIENCE);
+                let is_stalled = |&mut (_, value): &mut (u64, ValueId)| {
+                    value.group() == backlog.group && quiet_for(value) >= patience(value)
+                };
+                for (size, value) in queue.running.extract_if(.., is_stalled).collect::<Vec<_>>() {
+                    *self.patience.entry(value).or_insert(FIRST_PATIENCE) *= 2;
+                    backlog.due.push_back((size, value));
+                    stalled.push(value);
                 }
             }
         }

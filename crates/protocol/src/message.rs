@@ -64,7 +64,7 @@ pub enum Message {
     ListUpdate(ListUpdate),
 
     /// Owner to follower, first in each epoch: keep exactly this. Answered by `Synced` once the
-    /// `values` and the last page of tickets are there. Each of the `puts` is answered as a `Keep` is.
+    /// `values`, but for any that it `Lacks`, and the last page of tickets are there. Each of the `puts` is answered as a `Keep` is.
     Inventory {
         group: GroupId,
         values: Vec<Handle>,
@@ -82,6 +82,8 @@ pub enum Message {
     },
     Synced(GroupId),
     NoRoomForInventory(GroupId),
+    /// The follower has this value's record, and can't get or read its bytes for now. Undone by `Kept`.
+    Lacks(ValueId),
     /// Owner to follower: pull this new value, and keep it. Answered by `Kept`.
     Keep(Handle),
     Kept(ValueId),
@@ -158,6 +160,7 @@ impl Message {
             | Self::Mirrored(group) => Some(*group),
             Self::Keep(Handle { value, .. })
             | Self::Kept(value)
+            | Self::Lacks(value)
             | Self::NextTickets((value, _))
             | Self::Tickets { after: (value, _), .. }
             | Self::Free(value)

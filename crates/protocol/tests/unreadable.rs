@@ -195,3 +195,69 @@ fn a_keeper_that_is_named_again_as_the_newcomer_confirms_no_copy_on_its_disk() {
     k.repair();
     assert_eq!(k.group().keepers, [O, b]);
 }
+
+/// The backup has died, and the owner's disk won't give the first of two values. Gives the newcomer,
+/// which has given up waiting for that one.
+fn stall_a_repair(k: &mut Nodes) -> NodeId {
+    let v = k.handles[0].value;
+    k.stuck.insert((O, v));
+    k.change(Change::Dead(k.group().keepers[1]));
+    k.repair();
+    let newcomer = k.group().newcomer.unwrap();
+    k.node(newcomer).stalled(v);
+    k.repair();
+    assert_eq!(k.group().keepers, [O, newcomer]);
+    newcomer
+}
+
+#[test]
+fn a_value_that_the_last_keeper_cannot_give_is_short_of_a_copy_alone_and_until_it_can() {
+    let mut k = Nodes::new(4, 2, 2);
+    stall_a_repair(&mut k);
+    let is_short = |k: &Nodes| {
+        [0, 1].map(|n| k.all[&O].listing(k.handles[n].value, &[]).unwrap().under_replicated)
+    };
+    assert_eq!(is_short(&k), [true, false]);
+    k.stuck.clear();
+    k.settle();
+    assert_eq!((is_short(&k), k.hosts_with(k.handles[0].value)), ([false, false], 2));
+}
+
+#[test]
+fn a_newcomer_that_lacks_a_value_replaces_nobody() {
+    let mut k = Nodes::new(4, 2, 2);
+    let (backup, v) = (stall_a_repair(&mut k), k.handles[0].value);
+    k.change(Change::Drain(O));
+    k.repair();
+    let newcomer = k.group().newcomer.unwrap();
+    k.node(newcomer).stalled(v);
+    k.repair();
+    assert_eq!(k.group().keepers, [O, backup]);
+    k.stuck.clear();
+    k.repair();
+    assert_eq!(k.group().keepers, [backup, newcomer]);
+}
+
+#[test]
+fn nor_does_one_that_finds_a_copy_damaged_while_it_fills() {
+    let mut k = Nodes::new(3, 2, 2);
+    let ([v, last], b) = ([0, 1].map(|n| k.handles[n].value), k.group().keepers[1]);
+    k.stuck.extend([(O, last), (b, last)]);
+    k.change(Change::Drain(b));
+    k.repair();
+    k.stuck = [(O, v), (b, v)].into();
+    k.node(k.group().newcomer.unwrap()).unreadable(v);
+    k.repair();
+    assert_eq!(k.group().keepers, [O, b]);
+}
+
+#[test]
+fn a_keeper_that_lacks_a_value_and_has_no_room_for_it_is_replaced() {
+    let mut k = Nodes::new(4, 2, 2);
+    let (full, v) = (stall_a_repair(&mut k), k.handles[0].value);
+    k.stuck.clear();
+    k.pulls.remove(&(full, v));
+    k.node(full).no_room(v);
+    k.repair();
+    assert!(!k.group().names(full) && k.hosts_with(v) == 2);
+}

@@ -101,6 +101,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::NoRoomForInventory(group),
         Message::Keep(handle(n)),
         Message::Kept(value(n)),
+        Message::Lacks(value(n)),
         Message::NoRoom(value(n)),
         Message::FoundRoom(value(n)),
         Message::Missing { value: value(n), round: n },

@@ -1,6 +1,7 @@
 //! Replication as a backup or a newcomer sees it, in one epoch: what it has yet to confirm.
 //!
 //! Invariant: it confirms only bytes that are here, and only to the owner that asked in this epoch.
+//! Before it confirms an inventory, it has named each value of it that it lacks.
 
 use std::collections::BTreeSet;
 
@@ -15,6 +16,9 @@ pub(super) struct Follower {
     awaits_tickets: bool,
     /// The values of puts whose bytes are on their way.
     puts: BTreeSet<ValueId>,
+    /// Those that it has said it lacks.
+    lacked: BTreeSet<ValueId>,
+    has_said_no_room: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -23,7 +27,6 @@ enum Progress {
     /// These of the inventory's values are not here yet. Empty only while tickets are awaited.
     Filling {
         missing: BTreeSet<ValueId>,
-        has_said_no_room: bool,
     },
     Synced,
 }
@@ -36,6 +39,8 @@ impl Follower {
             progress: Progress::AwaitingInventory,
             awaits_tickets: false,
             puts: BTreeSet::new(),
+            lacked: BTreeSet::new(),
+            has_said_no_room: false,
         }
     }
 
@@ -44,7 +49,7 @@ impl Follower {
         if cx.has(Flaw::ConfirmWithoutBytes) {
             missing.clear();
         }
-        self.progress = Progress::Filling { missing, has_said_no_room: false };
+        self.progress = Progress::Filling { missing };
         self.confirm_if_filled(cx);
     }
 
@@ -66,7 +71,7 @@ impl Follower {
     }
 
     pub fn on_arrived(&mut self, cx: &mut Context, value: ValueId) {
-        if self.puts.contains(&value) {
+        if self.puts.contains(&value) || self.lacked.contains(&value) {
             cx.tell(self.owner, Message::Kept(value));
         }
         self.stop_awaiting(cx, value);
@@ -75,35 +80,63 @@ impl Follower {
     /// The value has arrived, or has been freed.
     pub fn stop_awaiting(&mut self, cx: &mut Context, value: ValueId) {
         self.puts.remove(&value);
-        if let Progress::Filling { missing, .. } = &mut self.progress {
-            missing.remove(&value);
-            self.confirm_if_filled(cx);
+        let was_lacked = self.lacked.remove(&value);
+        match self.progress {
+            // The owner may have it down as full.
+            Progress::Synced if was_lacked && self.lacked.is_empty() => self.confirm(cx),
+            _ => self.stop_missing(cx, value),
         }
+    }
+
+    /// The inventory no longer waits for this value, which is still being pulled.
+    pub fn on_lacking(&mut self, cx: &mut Context, value: ValueId) {
+        if self.progress != Progress::AwaitingInventory && self.lacked.insert(value) {
+            cx.tell(self.owner, Message::Lacks(value));
+            self.stop_missing(cx, value);
+        }
+    }
+
+    /// Whether the inventory waits for this value.
+    pub fn is_missing(&self, value: ValueId) -> bool {
+        matches!(&self.progress, Progress::Filling { missing } if missing.contains(&value))
     }
 
     /// Tells the owner of each put that finds no room, and once of an inventory that does not.
     pub fn on_no_room(&mut self, cx: &mut Context, value: ValueId) {
         if self.puts.contains(&value) {
             cx.tell(self.owner, Message::NoRoom(value));
-        } else if let Progress::Filling { missing, has_said_no_room } = &mut self.progress
-            && missing.contains(&value)
-            && !std::mem::replace(has_said_no_room, true)
+        } else if (self.is_missing(value) || self.lacked.contains(&value))
+            && !std::mem::replace(&mut self.has_said_no_room, true)
         {
             cx.tell(self.owner, Message::NoRoomForInventory(self.group));
         }
     }
 
     pub fn len(&self) -> usize {
-        self.puts.len() + usize::from(matches!(self.progress, Progress::Filling { .. }))
+        self.puts.len()
+            + self.lacked.len()
+            + usize::from(matches!(self.progress, Progress::Filling { .. }))
+    }
+
+    fn stop_missing(&mut self, cx: &mut Context, value: ValueId) {
+        if let Progress::Filling { missing } = &mut self.progress {
+            missing.remove(&value);
+            self.confirm_if_filled(cx);
+        }
     }
 
     fn confirm_if_filled(&mut self, cx: &mut Context) {
-        if matches!(&self.progress, Progress::Filling { missing, .. } if missing.is_empty())
+        if matches!(&self.progress, Progress::Filling { missing } if missing.is_empty())
             && !self.awaits_tickets
         {
-            self.progress = Progress::Synced;
-            cx.tell(self.owner, Message::Synced(self.group));
+            self.confirm(cx);
         }
+    }
+
+    fn confirm(&mut self, cx: &mut Context) {
+        self.progress = Progress::Synced;
+        self.has_said_no_room &= !self.lacked.is_empty();
+        cx.tell(self.owner, Message::Synced(self.group));
     }
 }
 

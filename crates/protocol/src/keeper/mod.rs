@@ -11,7 +11,8 @@
 //! Invariants:
 //!
 //! - A keeper has every saved value that has not been freed, and every open ticket that has not ended.
-//!   It may have more, until it owns the group and frees them, or an inventory overrides them.
+//!   It may have more, until it owns the group and frees them, or an inventory overrides them. It has
+//!   only the record of one that it can't read, or that nobody could give it.
 //! - An owner has the bytes of every value that it knows of, unless its copy became unreadable. Such a
 //!   value is held, freed and handed to the next owner like any other.
 //! - Only an owner frees, and only a value that no list, open ticket or put holds.
@@ -77,10 +78,10 @@ struct Stored {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Bytes {
-    /// They have never been here, so this node has confirmed nothing about the value.
+    /// They are yet to come, so this node has confirmed nothing about the value.
     Awaited,
     Here,
-    /// They were here, and are being pulled again.
+    /// They were here, or their repair has stalled. The record counts, and they are being pulled.
     Unreadable,
     /// No keeper can read them.
     Lost,
@@ -191,6 +192,7 @@ impl Keeper {
                     is_empty: replica.values.is_empty(),
                     has_saved_values: replica.values.len() > owner.unsaved_puts(),
                     is_newcomer_ready: owner.is_newcomer_ready(),
+                    lacking: owner.lacking().collect(),
                     has_unreadable_values: owner.inquiries.len() > 0,
                     full: full.map(|(node, until)| (*node, age(until))).collect(),
                 };
@@ -405,6 +407,14 @@ impl Keeper {
         }
     }
 
+    /// A value that no source will give must not keep the rest of its group from counting.
+    pub fn on_stalled(&mut self, cx: &mut Context, value: ValueId) {
+        if let Some(follower) = self.follower(value.group()).filter(|f| f.is_missing(value)) {
+            follower.on_lacking(cx, value);
+            self.stored(value).expect("the inventory named it").bytes = Bytes::Unreadable;
+        }
+    }
+
     pub fn on_no_room(&mut self, cx: &mut Context, value: ValueId) {
         self.follower(value.group())
             .into_iter()
@@ -426,8 +436,11 @@ impl Keeper {
         self.on_tickets(cx, group, None, tickets);
         lost.iter().for_each(|handle| self.lose(cx, *handle));
         let missing = values.iter().filter(|handle| !self.keep(cx, **handle, Purpose::Repair));
-        let missing = missing.map(|handle| handle.value).collect();
-        self.follower(group).expect("only a follower gets an inventory").on_inventory(cx, missing);
+        let missing: BTreeSet<ValueId> = missing.map(|handle| handle.value).collect();
+        let lacked = Vec::from_iter(missing.iter().copied().filter(|v| self.is_unreadable(*v)));
+        let follower = self.follower(group).expect("only a follower gets an inventory");
+        follower.on_inventory(cx, missing);
+        lacked.into_iter().for_each(|value| follower.on_lacking(cx, value));
         puts.iter().for_each(|handle| self.on_keep(cx, *handle));
     }
 
@@ -486,6 +499,7 @@ impl Keeper {
         if let Some(stored) = self.stored(value).filter(|stored| stored.bytes == Bytes::Here) {
             stored.bytes = Bytes::Unreadable;
             let handle = Handle { value, size: stored.size, carried: false };
+            self.follower(value.group()).into_iter().for_each(|f| f.on_lacking(cx, value));
             self.mend(cx, handle);
         }
     }
@@ -547,8 +561,16 @@ impl Keeper {
         match (&mut replica.role, message) {
             (Role::Owner(owner), Message::Kept(value)) => owner.on_kept(cx, from, value),
             (Role::Owner(owner), Message::Synced(_)) => {
-                replica.full_until.remove(&from);
+                if owner.lacking().all(|node| node != from) {
+                    replica.full_until.remove(&from);
+                }
                 owner.on_synced(cx, from);
+            }
+            // A `Free` or a `Lose` may have crossed it.
+            (Role::Owner(owner), Message::Lacks(value))
+                if replica.values.get(&value).is_some_and(|stored| stored.bytes != Bytes::Lost) =>
+            {
+                owner.on_lacks(from, value);
             }
             (Role::Owner(_), Message::NextTickets(after)) => {
                 let page = self.tickets.page(cx, group, Some(after));
@@ -646,6 +668,12 @@ impl Keeper {
     pub fn is_unreadable(&self, value: ValueId) -> bool {
         let stored = self.replicas.get(&value.group()).and_then(|r| r.values.get(&value));
         stored.is_some_and(|stored| matches!(stored.bytes, Bytes::Unreadable | Bytes::Lost))
+    }
+
+    /// Only the owner knows.
+    pub fn is_lacked_by_a_backup(&self, value: ValueId) -> bool {
+        let role = self.replicas.get(&value.group()).map(|replica| &replica.role);
+        matches!(role, Some(Role::Owner(owner)) if owner.is_lacked_by_a_backup(value))
     }
 
     /// The values of a group that are or were here, in no order.

@@ -29,11 +29,13 @@ pub(super) struct Owner {
     losses_to_tell: BTreeSet<(NodeId, ValueId)>,
 }
 
-#[derive(Clone, Copy, Debug, Hash)]
+#[derive(Clone, Debug, Hash)]
 struct Follower {
     node: NodeId,
     is_keeper: bool,
     has_inventory: bool,
+    /// The values that it has only the records of.
+    lacks: BTreeSet<ValueId>,
     mirrors_confirmed: u64,
 }
 
@@ -60,6 +62,7 @@ impl Owner {
             node,
             is_keeper: group.keepers.contains(&node),
             has_inventory: false,
+            lacks: BTreeSet::new(),
             mirrors_confirmed: 0,
         });
         let mut owner = Self {
@@ -94,11 +97,13 @@ impl Owner {
     pub fn free(&mut self, cx: &mut Context, value: ValueId) {
         self.tell_followers(cx, &Message::Free(value));
         self.inquiries.close(value);
+        self.followers.iter_mut().for_each(|follower| _ = follower.lacks.remove(&value));
     }
 
     /// Any later answer waits until the followers know, so that it binds the next owner too.
     pub fn lose(&mut self, cx: &mut Context, handle: Handle) {
         self.tell_followers(cx, &Message::Lose(handle));
+        self.followers.iter_mut().for_each(|follower| _ = follower.lacks.remove(&handle.value));
         self.mirror(cx, TicketOp::Prepare, Vec::new());
     }
 
@@ -157,7 +162,14 @@ impl Owner {
         tickets
     }
 
+    pub fn on_lacks(&mut self, from: NodeId, value: ValueId) {
+        let follower = self.followers.iter_mut().filter(|follower| follower.node == from);
+        follower.for_each(|follower| _ = follower.lacks.insert(value));
+    }
+
     pub fn on_kept(&mut self, cx: &mut Context, from: NodeId, value: ValueId) {
+        let follower = self.followers.iter_mut().filter(|follower| follower.node == from);
+        follower.for_each(|follower| _ = follower.lacks.remove(&value));
         if let Some(awaited) = self.puts.get_mut(&value) {
             awaited.retain(|node| *node != from);
             self.end_put_if_saved(cx, value);
@@ -180,10 +192,19 @@ impl Owner {
         self.release_answers(cx);
     }
 
-    /// Whether there is a newcomer that has everything. It has the inventory, and nothing since was
-    /// confirmed to anyone without it.
+    /// Whether there is a newcomer that has everything, but for what it has said it lacks. It has the
+    /// inventory, and nothing since was confirmed to anyone without it.
     pub fn is_newcomer_ready(&self) -> bool {
         self.followers.iter().any(|follower| !follower.is_keeper && follower.has_inventory)
+    }
+
+    /// The followers that lack the bytes of some value.
+    pub fn lacking(&self) -> impl Iterator<Item = NodeId> {
+        self.followers.iter().filter(|follower| !follower.lacks.is_empty()).map(|f| f.node)
+    }
+
+    pub fn is_lacked_by_a_backup(&self, value: ValueId) -> bool {
+        self.followers.iter().any(|follower| follower.is_keeper && follower.lacks.contains(&value))
     }
 
     pub fn is_saving(&self, value: ValueId) -> bool {
@@ -211,6 +232,7 @@ impl Owner {
             + self.answers.values().map(Vec::len).sum::<usize>()
             + self.inquiries.len()
             + self.unconfirmed.len()
+            + self.followers.iter().map(|follower| follower.lacks.len()).sum::<usize>()
     }
 
     fn await_put(&mut self, cx: &mut Context, value: ValueId) {

@@ -3,7 +3,8 @@
 //! A keeper is *fit* if it is a member, is not being drained, is heard from, and has room for its
 //! inventory. A group that is short of fit keepers gets a newcomer, which replaces an unfit one once
 //! it has everything. So a false alarm costs only copying. A backup is replaced in the same way if
-//! all the keepers are in one rack, and a member of another can take its place.
+//! all the keepers are in one rack, and a member of another can take its place. A newcomer that
+//! can't get some values may take a place that is free, so that the others have their copy.
 //!
 //! Invariant: no step leaves a group with fewer keepers. One that may be alive loses its place only to
 //! a replacement that has everything, however long ticket calls must wait for that.
@@ -25,11 +26,19 @@ pub(super) struct Situation {
     pub is_empty: bool,
     pub has_saved_values: bool,
     pub is_newcomer_ready: bool,
+    /// The followers that have only the records of some values, though they may be ready.
+    pub lacking: Vec<NodeId>,
     /// It can't read some value, so any other keeper may have the only good copy.
     pub has_unreadable_values: bool,
     /// The members that lately had no room for it, and the keepers that still have none, with the time
     /// since each said so.
     pub full: BTreeMap<NodeId, Duration>,
+}
+
+impl Situation {
+    fn has_everything(&self, newcomer: Option<NodeId>) -> bool {
+        self.is_newcomer_ready && newcomer.is_some_and(|node| !self.lacking.contains(&node))
+    }
 }
 
 pub(super) struct Repair<'a> {
@@ -69,7 +78,8 @@ impl<'a> Repair<'a> {
         }
 
         let newcomer = group.newcomer.filter(|node| self.is_fit(*node));
-        if newcomer.is_some() && (situation.is_newcomer_ready || self.cx.has(Flaw::PromoteEarly)) {
+        let is_whole = situation.has_everything(newcomer);
+        if newcomer.is_some() && (is_whole || self.cx.has(Flaw::PromoteEarly)) {
             let replacing =
                 self.least_fit(group, situation).filter(|_| group.keepers.len() >= view.copies);
             // The newcomer may have confirmed a copy that it had not read, and that is damaged too.
@@ -82,7 +92,10 @@ impl<'a> Repair<'a> {
             return Some(Step::Drop(unfit));
         }
         if let Some(newcomer) = newcomer.filter(|node| !situation.full.contains_key(node)) {
-            return self.faster_than(newcomer, group, situation).map(|n| Step::Recruit(Some(n)));
+            let faster = self.faster_than(newcomer, group, situation);
+            let may_be_added = situation.is_newcomer_ready && group.keepers.len() < view.copies;
+            let promotion = may_be_added.then_some(Step::Promote { replacing: None });
+            return faster.map(|node| Step::Recruit(Some(node))).or(promotion);
         }
         if let Some(candidate) = self.candidate(group, situation) {
             return Some(Step::Recruit(Some(candidate)));
@@ -118,7 +131,8 @@ impl<'a> Repair<'a> {
         let elsewhere = view.members.keys().copied().filter(is_elsewhere);
         let useful: Vec<_> = elsewhere.filter(|node| !situation.full.contains_key(node)).collect();
         if group.newcomer.is_some_and(|node| useful.contains(&node)) {
-            let is_safe = situation.is_newcomer_ready && !situation.has_unreadable_values;
+            let is_safe =
+                situation.has_everything(group.newcomer) && !situation.has_unreadable_values;
             return is_safe.then_some(Step::Promote { replacing: backup });
         }
         let next = match useful.is_empty() {
@@ -140,9 +154,13 @@ impl<'a> Repair<'a> {
     }
 
     /// A keeper can lack a value that an earlier owner freed. Answers wait until it has that again.
+    /// One that is slow may itself be why its repair has stalled.
     fn fit_keepers(&self, group: &Group, situation: &Situation) -> Vec<NodeId> {
-        let is_fit = |keeper: &NodeId| self.is_fit(*keeper) && !situation.full.contains_key(keeper);
-        group.keepers.iter().copied().filter(is_fit).collect()
+        let is_behind =
+            |keeper| situation.lacking.contains(keeper) && self.cx.slow().contains(keeper);
+        let is_fit =
+            |keeper: &&NodeId| self.is_fit(**keeper) && !situation.full.contains_key(keeper);
+        group.keepers.iter().filter(is_fit).filter(|keeper| !is_behind(*keeper)).copied().collect()
     }
 
     /// An absent keeper goes first, then one that is unheard, then one that is full or being drained.

@@ -211,7 +211,9 @@ impl Node {
         let (view, is_saved) = (self.view(), !self.keeper.is_saving(value));
         let counts = |&node: &NodeId| !missing.contains(&Missing { node, is_silent: true });
         let copies = self.members_keeping(&view.groups[&value.group()]).filter(counts).count();
-        is_saved && (copies < view.copies || self.keeper.is_unreadable(value))
+        let is_lacked =
+            self.keeper.is_unreadable(value) || self.keeper.is_lacked_by_a_backup(value);
+        is_saved && (copies < view.copies || is_lacked)
     }
 
     fn entries(&self) -> usize {

@@ -196,6 +196,12 @@ impl Node {
         self.route_signals();
     }
 
+    /// A pull has had no bytes for some seconds. The driver goes on trying.
+    pub fn stalled(&mut self, value: ValueId) {
+        self.keeper.on_stalled(&mut self.cx, value);
+        self.route_signals();
+    }
+
     /// The driver has no room yet for a value that this node is to keep.
     pub fn no_room(&mut self, value: ValueId) {
         self.keeper.on_no_room(&mut self.cx, value);

@@ -38,9 +38,10 @@ The fix had a hole: taking back the load of an addressed ticket revived one that
 `test_a_load_that_is_taken_back_does_not_revive_an_addressed_ticket` failed before. The model and the simulator settle such a load at once; neither takes back one that has been answered.
 The audit's replaced checks are stricter than the old ones, and `may_linger` with `relying_on` demands the fix. The model's `rest.rs` excused any exited loader while a keeper was away. It now excuses only one that had no answer.
 
-**Also open: a late free.** A load that is being taken back holds its values until every keeper has confirmed that. If one has been expelled and no member can replace it, they stay although another load has spent the ticket
-and nobody holds them. They go when that keeper returns. This breaks promise 5, and seed 2680 of `--ambush` fails by it. No fix has been tried. Letting go sooner is safe only if the ticket can't open again, which the owner would have to say.
-`a_load_that_is_taken_back_lets_go_while_a_keeper_is_absent`, in `crates/protocol/tests/traps/returns.rs`, is expected to fail.
+**A late free, since mended.** A load that is being taken back holds its values until every keeper has confirmed that. If one had been expelled and no member could replace it, they stayed although another load had spent the ticket
+and nobody held them. Seed 2680 of `--ambush` failed by it. The hold is only for the ticket's sake, so the owner now answers at once if the ticket has ended, or as soon as it does. An end is final, and whoever began it repeats it to any later owner.
+No format has changed. The tests are `a_load_that_is_taken_back_lets_go_while_a_keeper_is_absent` and `..._holds_on_until_its_ticket_ends`, in `crates/protocol/tests/traps/returns.rs`.
+The model's `rest.rs` now excuses that wait for an absent keeper only while an owner has the ticket open.
 
 **The striking out, attacked.** Another reader killed the loader's node after a cancel or another load, half a second after its own load, and together with either keeper, and paused it until its lease ran out. All seven cases held.
 So did the simulator's seeds for 32 cores, and 180 s of `moorings check` with three deaths and a paused host. The replaced checks are as strict, but for bug 96.

@@ -39,7 +39,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [32](bug-032-closed-descriptors.md) | A child that closed its descriptors read another value's bytes | fixed |
 | [33](bug-033-fork-at-the-nodes-limit.md) | A fork beside a node with no descriptors left expelled the worker, and spoiled the child's array | fixed |
 | [34](bug-034-interrupted-calls.md) | Ctrl-C loses a message, frees a ticket's values, or leaves a holder | fixed |
-| [35](bug-035-failed-load-spends-ticket.md) | An open ticket is spent by a load that never returned | **partly open** |
+| [35](bug-035-failed-load-spends-ticket.md) | An open ticket is spent by a load that never returned | fixed |
 | [36](bug-036-small-fetch-expels.md) | Fetching a small value on a full host expelled the worker | fixed |
 | [37](bug-037-interrupted-unpickle-expels.md) | An interrupted `pickle.loads` expels its worker | fixed |
 | [38](bug-038-long-send-lost.md) | `send` returns, the process exits, and the message never comes | fixed |

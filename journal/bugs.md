@@ -661,7 +661,7 @@ We took it that one keeper was cut off, and that the other's answer missed its 2
 
 **A join that overtook a revocation.** Seed 4102 was the oracle's mistake, as [bug 59](bug-059-stranded-worker-keeps-its-handles.md) explains.
 
-**A late free, still open.** Seed 2680 of `--ambush` still fails, so it is not yet among the failed seeds. [Bug 35](bug-035-failed-load-spends-ticket.md) has the cause.
+**A late free.** Seed 2680 of `--ambush` found it, and it is mended. [Bug 35](bug-035-failed-load-spends-ticket.md) has the cause.
 
 ## Two failures that we could not repeat
 

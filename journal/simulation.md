@@ -260,4 +260,4 @@ Each row begins at `--first 3000000`, which makes 20,500 runs. They were made on
 | `--laggards` | 500 | none | none |
 
 Seed 3000927 opened [twins of a short group](bug-014-sizing-rule.md) again and again, which is mended.
-Outside the campaign, **seed 2680 of `--ambush` still fails**, by [a late free](bug-035-failed-load-spends-ticket.md).
+Outside the campaign, seed 2680 of `--ambush` failed by [a late free](bug-035-failed-load-spends-ticket.md), since mended.

@@ -52,7 +52,7 @@ pub(crate) enum Goal {
     /// The second round. The first has decided the result.
     Spend,
     /// To take back a spending that no program has had the good of. It holds the values meanwhile,
-    /// even if the worker goes.
+    /// even if the worker goes, unless their owners say that the ticket has ended.
     Reopen,
     CancelOpen,
     Confirm(Arc<Edition>),

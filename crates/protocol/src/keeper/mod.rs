@@ -353,18 +353,24 @@ impl Keeper {
             TicketOp::EndInGroup(id) => (TicketOp::End(id), self.tickets.values_of(id, group)),
             _ => (TicketOp::Prepare, Vec::new()),
         };
+        let has_ended = matches!(op, TicketOp::Reopen(id, _) if !self.tickets.has_any(id, &values));
         let Some(owner) = self.owner(group) else { return };
         let answer = Message::Answer { token, are_there };
+        if has_ended {
+            return cx.tell(asker, answer);
+        }
         if is_yes {
             return owner.answer_yes(cx, asker, answer);
         }
         // Even a plain no waits for the followers: one may have taken over, and still have the value.
         owner.mirror(cx, op.clone(), values.clone());
-        let saved = match op {
-            TicketOp::Save(id, Term::Open(_)) => Some((id, values.clone())),
-            _ => None,
-        };
-        owner.answer_saving(cx, asker, answer, saved);
+        match op {
+            TicketOp::Save(id, Term::Open(_)) => {
+                owner.answer_saving(cx, asker, answer, Some((id, values.clone())))
+            }
+            TicketOp::Reopen(id, _) => owner.answer_reopening(cx, asker, token, id),
+            _ => owner.answer(cx, asker, answer),
+        }
         self.apply(cx, &op, &values);
     }
 

@@ -107,6 +107,11 @@ impl OpenTickets {
         }
     }
 
+    /// Whether any of these has an entry for the ticket, spent or not.
+    pub fn has_any(&self, id: TicketId, values: &[ValueId]) -> bool {
+        values.iter().any(|value| self.entries.contains_key(&(*value, id)))
+    }
+
     pub fn holds(&self, value: ValueId) -> bool {
         self.of(value).next().is_some()
     }

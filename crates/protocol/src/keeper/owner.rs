@@ -2,7 +2,8 @@
 //!
 //! Invariant: nothing is called saved, and no answer leaves, until everyone that the view names has
 //! confirmed it. That includes an absent keeper, which confirms nothing. So whichever keeper owns
-//! the group next, however late, agrees with all that was said.
+//! the group next, however late, agrees with all that was said. Only a load that is taken back is
+//! answered sooner, once its ticket has ended: that answer promises nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,6 +28,8 @@ pub(super) struct Owner {
     answers: BTreeMap<u64, Vec<Answer>>,
     /// Those of them that call a value lost.
     losses_to_tell: BTreeSet<(NodeId, ValueId)>,
+    /// Those that say a load has been taken back: each ticket, who asked, and the token.
+    reopenings: BTreeSet<(TicketId, NodeId, u64)>,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -46,6 +49,8 @@ struct Answer {
     message: Message,
     /// The open ticket that it confirms, if it does.
     saved: Option<TicketId>,
+    /// Its place among the reopenings, if it has one.
+    reopening: Option<(TicketId, NodeId, u64)>,
 }
 
 impl Owner {
@@ -74,6 +79,7 @@ impl Owner {
             mirrors_sent: 0,
             answers: BTreeMap::new(),
             losses_to_tell: BTreeSet::new(),
+            reopenings: BTreeSet::new(),
         };
         owner.tell_followers(
             cx,
@@ -118,6 +124,12 @@ impl Owner {
     pub fn mirror(&mut self, cx: &mut Context, op: TicketOp, values: Vec<ValueId>) {
         if let TicketOp::End(id) = &op {
             self.unconfirmed.remove(id);
+            let askers = (*id, NodeId(0), 0)..=(*id, NodeId(u32::MAX), u64::MAX);
+            while let Some(&key @ (_, asker, token)) = self.reopenings.range(askers.clone()).next()
+            {
+                self.reopenings.remove(&key);
+                cx.tell(asker, Message::Answer { token, are_there: true });
+            }
         }
         self.mirrors_sent += 1;
         self.tell_followers(cx, &Message::Mirror { group: self.group, op, values });
@@ -140,15 +152,26 @@ impl Owner {
             self.unconfirmed.insert(id, (asker, values));
             id
         });
-        let mirrors_needed = if cx.has(Flaw::TicketWithoutBackup) { 0 } else { self.mirrors_sent };
-        self.answers.entry(mirrors_needed).or_default().push(Answer { asker, message, saved });
-        self.release_answers(cx);
+        self.queue(cx, Answer { asker, message, saved, reopening: None });
+    }
+
+    /// The asker holds the ticket's values until this answer, lest a later owner take them for spent.
+    /// So it goes at once if the ticket ends first.
+    pub fn answer_reopening(&mut self, cx: &mut Context, asker: NodeId, token: u64, id: TicketId) {
+        let (message, key) = (Message::Answer { token, are_there: true }, (id, asker, token));
+        self.reopenings.insert(key);
+        self.queue(cx, Answer { asker, message, saved: None, reopening: Some(key) });
     }
 
     /// Says that some values are here. That changes nothing, so it waits only for the inventory: a
     /// keeper that has not had it may have obeyed an earlier owner's `Free`.
     pub fn answer_yes(&mut self, cx: &mut Context, asker: NodeId, message: Message) {
-        self.answers.entry(0).or_default().push(Answer { asker, message, saved: None });
+        self.answers.entry(0).or_default().push(Answer {
+            asker,
+            message,
+            saved: None,
+            reopening: None,
+        });
         self.release_answers(cx);
     }
 
@@ -235,6 +258,12 @@ impl Owner {
             + self.followers.iter().map(|follower| follower.lacks.len()).sum::<usize>()
     }
 
+    fn queue(&mut self, cx: &mut Context, answer: Answer) {
+        let mirrors_needed = if cx.has(Flaw::TicketWithoutBackup) { 0 } else { self.mirrors_sent };
+        self.answers.entry(mirrors_needed).or_default().push(answer);
+        self.release_answers(cx);
+    }
+
     fn await_put(&mut self, cx: &mut Context, value: ValueId) {
         let is_awaited = |follower: &&Follower| follower.is_keeper || !cx.has(Flaw::IgnoreNewcomer);
         self.puts.insert(value, self.followers.iter().filter(is_awaited).map(|f| f.node).collect());
@@ -262,7 +291,10 @@ impl Owner {
             awaited.map(|follower| follower.mirrors_confirmed).min().unwrap_or(u64::MAX);
         if self.is_informed() || cx.has(Flaw::AnswerBeforeInventory) {
             while let Some(due) = self.answers.first_entry().filter(|due| *due.key() <= confirmed) {
-                for Answer { asker, message, saved } in due.remove() {
+                for Answer { asker, message, saved, reopening } in due.remove() {
+                    if reopening.is_some_and(|key| !self.reopenings.remove(&key)) {
+                        continue;
+                    }
                     saved.and_then(|id| self.unconfirmed.remove(&id));
                     if let Message::Lost(value) = message {
                         self.losses_to_tell.remove(&(asker, value));

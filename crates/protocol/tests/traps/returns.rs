@@ -163,10 +163,38 @@ fn a_load_that_is_taken_back_lets_go_when_an_absent_keeper_returns() {
     assert_eq!(k.copies(v), []);
 }
 
-/// The fix of bug 35 frees late here.
 #[test]
-#[should_panic(expected = "nobody holds it, and it is kept")]
 fn a_load_that_is_taken_back_lets_go_while_a_keeper_is_absent() {
     let (k, _, v) = take_back_a_load_beside_an_absent_keeper();
     assert_eq!(k.copies(v), [], "nobody holds it, and it is kept");
+}
+
+#[test]
+fn a_load_that_is_taken_back_holds_on_until_its_ticket_ends() {
+    for ends in [false, true] {
+        let mut k = Cluster::lean(3, &[[1, 2, 3]], Settings::default());
+        let [o, b, a] = k.workers();
+        let (v, ticket) = only_in_ticket(&mut k, o);
+        k.begin(a, Op::Load(ticket.clone()));
+        while k.node(o.node).open_tickets(&[]).next().is_some() {
+            k.settle_only(|step| !matches!(step, Step::Deliver(from, _) if *from == a.node));
+            k.deliver(a, o);
+        }
+        k.deliver(o, b);
+        k.begin(a, Op::Exit);
+        k.expel(b);
+        k.settle_without(b);
+        assert!(!k.node(a.node).local_holds(v.value).is_empty(), "b has not heard");
+        if ends {
+            k.step(Step::Sweep(ticket.id));
+            k.settle_without(b);
+            assert_eq!(k.copies(v), []);
+        } else {
+            let back = come_back(&mut k, b);
+            k.settle();
+            k.expel(o);
+            k.settle_without(o);
+            assert!(k.copies(v).contains(&back.node), "its ticket holds it");
+        }
+    }
 }

@@ -83,10 +83,12 @@ impl Cluster {
                 _ => return Err(format!("{worker} waits for ever in {op:?}")),
             }
         }
-        // A load whose worker has gone waits for the same, while its node takes it back.
+        // A load whose worker has gone waits for the same, while its node takes it back. But it waits for
+        // no absent keeper once the ticket has ended.
         for facts in self.oracle.tickets.values().filter(|facts| self.is_being_reopened(facts)) {
             let ticket = &facts.ticket;
-            if self.has_value_down(ticket, self.view()) || self.awaits_absent_keeper(ticket) {
+            let is_awaited = self.awaits_absent_keeper(ticket) && self.is_shown(ticket.id);
+            if self.has_value_down(ticket, self.view()) || is_awaited {
                 held.extend(&ticket.handles);
             }
         }

@@ -13,8 +13,10 @@ The top bit of a body's first byte is that mark, so what a node says to its work
 
 `test_so_is_a_message_whose_carried_values_outgrow_the_store` is for carried values.
 
-**Still open.** An addressed ticket whose carried values outgrow its addressee's store still waits for room for ever, and holds back its maker's later messages to that worker. That takes over 64,000 carried values for each gigabyte of store.
-`test_a_ticket_whose_carried_values_outgrow_the_store_holds_up_no_mail` shows it, and is expected to fail. Pages that values share may be partly empty, so a message that outgrows the store by only a few pages would wait too.
+**Tickets.** An addressed ticket whose carried values outgrew its addressee's store waited in the same way, and held back its maker's later messages to that worker. The addressee's node now answers `TooLong`, which is a new message.
+The maker's node withdraws the ticket from all its addressees, and `dumps` raises `StoreFull`. The tests are `test_a_ticket_whose_carried_values_outgrow_the_store_holds_up_no_mail` and `test_such_a_ticket_is_refused_and_its_other_addressees_hold_nothing`.
+
+Pages that values share may be partly empty, so a parcel that outgrows the store by only a few pages might still wait. No test has shown that.
 
 **Attacked.** A second reader sent 200 carried values of 16 KiB to a store of 2 MiB, with a short body and a long one. Both hung, and are mended. The ticket was found in the same way.
 A third reader tried 17 sizes around the limit. Short values were counted at their length, though they take up to twice that (and at least 64 bytes), so 1,000 of 2,049 bytes still hung. They now count for their slots: `test_short_carried_values_count_for_the_room_that_they_take` failed before.

@@ -92,7 +92,6 @@ def test_short_carried_values_count_for_the_room_that_they_take(start, connect, 
     assert len(receiver.recv(timeout=10).body) == len(fitting)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 75")
 def test_a_ticket_whose_carried_values_outgrow_the_store_holds_up_no_mail(start, connect):
     cluster = start(1, memory=64 * MB, copies=1)
     sender, receiver = connect(cluster.nodes[0]), connect(cluster.add_node(memory=2 * MB))
@@ -100,6 +99,20 @@ def test_a_ticket_whose_carried_values_outgrow_the_store_holds_up_no_mail(start,
         sender.dumps(carried_values(sender, 200), to=[receiver.id], timeout=2)
     sender.send(receiver, "after")
     assert receiver.recv(timeout=3).body == "after"
+
+
+def test_such_a_ticket_is_refused_and_its_other_addressees_hold_nothing(start, connect):
+    cluster = start(2, memory=64 * MB, copies=1)
+    maker, roomy = map(connect, cluster.nodes)
+    small = connect(cluster.add_node(memory=2 * MB))
+    handles = carried_values(maker, 200)
+    with pytest.raises(moorings.StoreFull, match="more than an addressee's whole store"):
+        maker.dumps(handles, to=[roomy.id, small.id], timeout=10)
+    fitting = maker.dumps(handles[:100], to=[small.id], timeout=10)
+    assert np.array_equal(small.loads(fitting, timeout=10)[99].fetch(), noise(16 << 10, 99))
+    for handle in handles:
+        handle.drop()
+    await_empty(maker)
 
 
 def test_a_later_fetch_does_not_take_the_room_that_a_body_waits_for(start, connect):

@@ -24,6 +24,11 @@ pub fn explain(reason: Reason, waiting: &Waiting) -> Failure {
              `moorings ls`, or give the nodes more --memory, or a --spill-directory on a disk \
              that is neither full nor slow",
         ),
+        (Reason::TooLong, _) => (
+            Kind::StoreFull,
+            "the small values that this ticket carries are more than an addressee's whole store, so it \
+             was not made; pass them in parts, or give that node more --memory",
+        ),
         (Reason::Draining, _) => (
             Kind::NotSaved,
             "this host is being drained and takes no new values; put from another host, or restart \

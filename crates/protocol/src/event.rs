@@ -108,6 +108,8 @@ pub enum Reason {
     NoBackup,
     /// The put was abandoned while its backups had no room.
     BackupFull,
+    /// An addressee's store could never take the values that the ticket carries. It is withdrawn.
+    TooLong,
     /// This host is being drained, so it owns nothing new.
     Draining,
     Abandoned,

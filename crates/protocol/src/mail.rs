@@ -228,6 +228,13 @@ impl Mail {
         }
     }
 
+    /// One addressee has refused a ticket. Gives every share, to be withdrawn.
+    pub fn on_too_long(&mut self, cx: &mut Context, key: CallKey) -> Vec<Share> {
+        let Some(receipts) = self.awaiting_receipts.remove(&key) else { return Vec::new() };
+        cx.finish(key, Err(Reason::TooLong));
+        receipts.shares
+    }
+
     /// Only a flush can be stopped. A ticket's parcels take effect anyway.
     pub fn abandon(&mut self, cx: &mut Context, key: CallKey) {
         if self.awaiting_receipts.get(&key).is_some_and(Receipts::is_flush) {

@@ -26,6 +26,11 @@ pub enum Message {
         sender: u32,
         call: CallId,
     },
+    /// In place of that receipt: the store could never take the values that the ticket carries.
+    TooLong {
+        sender: u32,
+        call: CallId,
+    },
     /// The answer to a parcel's `Withdraw`.
     Withdrawn {
         receiver: u32,

@@ -80,6 +80,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         parcel(Content::Withdraw(ticket)),
         Message::Enclosure { value: value(n), bytes: n.to_le_bytes()[..].into() },
         Message::Receipt { sender: small, call },
+        Message::TooLong { sender: small, call },
         Message::Withdrawn { receiver: small, ticket },
         Message::Bounced { sender: small, receiver: 1 },
         Message::Congested { receiver: small, congested: true },

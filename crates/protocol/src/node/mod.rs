@@ -270,6 +270,11 @@ impl Node {
             Message::Parcel(parcel) => self.route_parcel(from, parcel),
             Message::Enclosure { value, bytes } => self.mail.on_enclosure(from, value, bytes),
             Message::Receipt { sender, call } => self.mail.on_receipt(cx, (sender, call), from),
+            Message::TooLong { sender, call } => {
+                for share in self.mail.on_too_long(cx, (sender, call)) {
+                    self.withdrawals.withdraw(cx, sender, share);
+                }
+            }
             Message::Withdrawn { receiver, ticket } => {
                 self.withdrawals.on_withdrawn((there(receiver), ticket))
             }
@@ -310,24 +315,32 @@ impl Node {
         }
     }
 
-    /// A message that this host's store could never take would hold back all that follows it. It goes
-    /// on without its handles, of which a long body is one, and is marked.
-    fn strip_if_too_long(&mut self, from: NodeId, parcel: &mut Parcel) {
-        if let Content::Body(body) = &mut parcel.content
-            && self.copies.could_never_take(&parcel.handles, self.cx.settings().store_bytes)
-        {
-            body.mark_as_stripped();
+    /// A parcel that this host's store could never take would hold back all that follows it. So it loses
+    /// its handles, of which a long body is one. Returns whether it has.
+    fn strip_if_too_long(&mut self, from: NodeId, parcel: &mut Parcel) -> bool {
+        let is_too_long =
+            self.copies.could_never_take(&parcel.handles, self.cx.settings().store_bytes);
+        if is_too_long {
             for handle in std::mem::take(&mut parcel.handles) {
                 let handoff = self.holdings.receive_handoff(from);
                 self.holdings.cover(&self.cx, handoff, handle.size);
             }
         }
+        is_too_long
     }
 
     fn route_parcel(&mut self, from: NodeId, mut parcel: Parcel) {
-        self.strip_if_too_long(from, &mut parcel);
         let has_receiver = self.mail.has_worker(parcel.receiver);
         let mut enclosed = self.mail.take_enclosed(from);
+        if has_receiver && self.strip_if_too_long(from, &mut parcel) {
+            match &mut parcel.content {
+                Content::Body(body) => body.mark_as_stripped(),
+                &mut Content::Ticket { call, .. } => {
+                    return self.cx.tell(from, Message::TooLong { sender: parcel.sender, call });
+                }
+                _ => {}
+            }
+        }
         for &handle in &parcel.handles {
             let handoff = self.holdings.receive_handoff(from);
             if !has_receiver {

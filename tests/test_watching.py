@@ -216,6 +216,21 @@ def test_what_only_a_published_name_holds_is_counted_when_unavailable_or_lost(cl
     eventually(lambda: seen() == [(False, []), (False, [])])
 
 
+def test_status_says_when_open_tickets_may_hold_more_than_it_counts(cluster, connect):
+    def seen():
+        groups = json.loads(command("status", "--json", node=node).stdout)["unavailable_groups"]
+        return groups > 0, "more may be unavailable" in command("status", node=node).stdout
+
+    node, doomed = cluster.nodes[0], [cluster.add_node(), cluster.nodes[1]]
+    writer = connect(doomed[0])
+    tries = (writer.put(noise(MB)) for _ in range(20))
+    writer.dumps(next(handle for handle in tries if keepers(handle, cluster) == doomed))
+    assert seen() == (False, False)
+    for keeper in doomed:
+        keeper.kill()
+    assert seen() == (True, True)
+
+
 @pytest.mark.xfail(strict=True, reason="bug 54")
 def test_what_only_an_open_ticket_holds_is_counted_when_unavailable(cluster, connect):
     node, doomed = cluster.nodes[0], [cluster.add_node(), cluster.nodes[1]]

@@ -109,6 +109,14 @@ pub fn status(target: &Target) -> Result<()> {
             "{under_replicated} values short of a backup, {unavailable} unavailable, {lost} lost, \
              {expelled} workers expelled"
         )?;
+        if status.unavailable_groups > 0 {
+            writeln!(
+                out,
+                "more may be unavailable: {} groups have no keeper that answers, and nobody else knows \
+                 what open tickets hold in them",
+                status.unavailable_groups
+            )?;
+        }
         if status.unavailable_names + status.lost_names > 0 {
             writeln!(
                 out,

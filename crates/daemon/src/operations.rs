@@ -265,6 +265,8 @@ impl<'a> Cluster<'a> {
             Some(Repair { group: id.0, from, to })
         });
         let hosts = hosts.collect();
+        let is_unavailable =
+            |id: &&_| Reach::of(**id, view, &surveyed.missing) == Some(Reach::Unavailable);
         let status = Status {
             cluster: view.cluster.to_string(),
             view: view.number,
@@ -273,6 +275,7 @@ impl<'a> Cluster<'a> {
             counts,
             undescribed: surveyed.undescribed.count(),
             unavailable: surveyed.unavailable.count(),
+            unavailable_groups: view.groups.keys().filter(is_unavailable).count() as u64,
             lost: surveyed.lost.count(),
             unavailable_names: surveyed.unavailable.names.len() as u64,
             lost_names: surveyed.lost.names.len() as u64,

@@ -18,6 +18,9 @@ pub struct Status {
     pub undescribed: u64,
     /// Values that are held, and whose keepers are all silent or absent. Each is counted once.
     pub unavailable: u64,
+    /// Groups whose keepers are all silent or absent. What only open tickets, or workers on such hosts,
+    /// hold in them is not counted.
+    pub unavailable_groups: u64,
     /// Values that are held, and whose keepers have all died.
     pub lost: u64,
     /// The published names that hold such values. Those counts are then only the least that there can be.

@@ -18,7 +18,6 @@ put, message, ticket and published name.
 **Attacked.** A second reader defined `Row` again *between* the put and the fetch, and got `lat=-30`. Dataclasses with slots and enumerations were misread too. The name now goes with the
 fields or members, and the receiver's class is used only if it has the same: `test_a_value_keeps_its_meaning_when_its_class_is_defined_again`. What goes by name alone, as a script's
 top-level classes do, is read as plain pickle reads it.
-A third reader found that members were compared by `repr`, so an enumeration with a set or an `object()` among its values arrived as a second class, and was equal to nothing. Addresses and the order
-of sets are now left out: `test_an_enumeration_is_known_again_though_its_values_print_differently`.
-
-**Still open.** A value of the user's own class whose `repr` differs between processes in some other way still does that. The case `[Own()]` of that test is expected to fail.
+A third reader found that members were compared by `repr`, so an enumeration with a set or an `object()` among its values arrived as a second class, and was equal to nothing. `repr` also hid differences,
+as in the middle of a long array. Values are now compared by a digest of what their pickles would carry, less the order of sets and dicts: `test_an_enumeration_is_known_again_though_its_values_print_differently`
+and the test after it. A member whose *contents* differ between two processes, as when it records a process's id, can't be told from one that was defined again, and arrives in a class of its own with the sender's contents.

@@ -44,7 +44,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [37](bug-037-interrupted-unpickle-expels.md) | An interrupted `pickle.loads` expels its worker | fixed |
 | [38](bug-038-long-send-lost.md) | `send` returns, the process exits, and the message never comes | fixed |
 | [39](bug-039-imported-class-rewritten.md) | One `recv` rewrote an imported class | fixed |
-| [40](bug-040-class-of-the-same-name.md) | `Row(lon=-30, lat=60)` arrived with `lat=-30` | **partly open** |
+| [40](bug-040-class-of-the-same-name.md) | `Row(lon=-30, lat=60)` arrived with `lat=-30` | fixed |
 | [41](bug-041-mask-ignored-through-a-handle.md) | `np.mean(handle)` included the land | fixed |
 | [42](bug-042-mask-of-some-fields.md) | Some fields of a masked table came back with another mask | fixed |
 | [43](bug-043-interior-transposed.md) | The interior of a Fortran array reached Fortran transposed, on some hosts | fixed |

@@ -245,8 +245,7 @@ def test_a_value_keeps_its_meaning_when_its_class_is_defined_again(cluster, defi
 
 
 @pytest.mark.parametrize(
-    "value",
-    ["object()", pytest.param("Own()", marks=pytest.mark.xfail(strict=True, reason="bug 40"))],
+    "value", ["object()", "Own()", "Own(names=set('abcdefgh'))", "Own().in_a_ring()", "lambda: 1,"]
 )
 def test_an_enumeration_is_known_again_though_its_values_print_differently(
     cluster, monkeypatch, value
@@ -255,6 +254,13 @@ def test_an_enumeration_is_known_again_though_its_values_print_differently(
         import enum, os, sys, moorings
 
         class Own:
+            def __init__(self, **parts):
+                vars(self).update(parts)
+
+            def in_a_ring(self):
+                self.next = Own(next=self)
+                return self
+
             def __repr__(self):
                 return f"made by {os.getpid()}"
 
@@ -274,6 +280,29 @@ def test_an_enumeration_is_known_again_though_its_values_print_differently(
         monkeypatch.setenv("PYTHONHASHSEED", seed)
         with script(program, cluster.nodes[0].address, seed, value) as child:
             assert child.wait(60) == 0
+
+
+@pytest.mark.parametrize("value", ["Own(cells)", "np.where(np.arange(5000) == 2500, cells, 0),"])
+def test_nor_is_it_taken_for_another_whose_values_only_print_alike(cluster, value):
+    program = f"""
+        import enum, sys, moorings, numpy as np
+
+        class Own:
+            def __init__(self, cells):
+                self.cells = cells
+
+        def define(cells):
+            return enum.Enum("Grid", dict(FINE=({value})))
+
+        Grid = define(10)
+        handle = moorings.connect(sys.argv[1]).put((Grid.FINE.name, Grid, lambda: None))
+        Grid = define(20)
+        name, old, _ = handle.fetch()
+        found = old[name].value
+        assert (found.cells if isinstance(found, Own) else found[0][2500]) == 10
+    """
+    with script(program, cluster.nodes[0].address) as child:
+        assert child.wait(60) == 0
 
 
 def test_lambdas_and_local_classes_go_by_every_route_with_their_handles(a, b):

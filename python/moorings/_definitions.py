@@ -9,19 +9,21 @@ Two rules are added to cloudpickle's.
   methods and attributes when its instances came home.
 """
 
+import copyreg
 import enum
-import re
+import hashlib
 import sys
 import threading
+import types
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any, TypeAlias
 
 import cloudpickle
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID
 
 from . import _pickling
-from ._native import Collector
+from ._native import Collector, Handle
 
 Name: TypeAlias = tuple[str, str, list[Any]] | None
 """A class's module, qualified name and `positions`, if the sender finds that very class by them."""
@@ -59,13 +61,41 @@ def positions(cls: type) -> list[Any]:
     return list(getattr(cls, "__dataclass_fields__", ())) if hasattr(cls, "__slots__") else []
 
 
-def outline(value: Any) -> Any:
-    """Like `repr`, less what differs between processes: addresses, and the order of a set."""
-    if isinstance(value, set | frozenset):
-        return sorted(str(outline(item)) for item in value)
-    if isinstance(value, tuple | list | dict):
-        return tuple(map(outline, value.items() if isinstance(value, dict) else value))
-    return re.sub(r" at 0x[0-9a-f]+>", ">", repr(value))
+def outline(value: Any, within: tuple[int, ...] = ()) -> str:
+    """A digest of what a pickle would carry, less the order of a set or a dict.
+
+    `repr` would not do. It can hide a difference, and show one where there is none.
+    """
+    if id(value) in within:
+        return str(within.index(id(value)))
+    within += (id(value),)
+    if type(value) in (type(None), bool, int, float, complex, str, bytes, bytearray):
+        parts = [ascii(value)]
+    elif isinstance(value, type | types.FunctionType | types.ModuleType):
+        parts = [getattr(value, "__qualname__", value.__name__)]
+    elif isinstance(value, enum.Enum):
+        parts = [str(value._name_ or value._value_)]
+    elif isinstance(value, Handle):
+        parts = [value.id]
+    elif isinstance(value, set | frozenset):
+        parts = sorted(outline(item, within) for item in value)
+    elif type(value) in (dict, types.MappingProxyType):
+        parts = sorted(outline(item, within) for item in value.items())
+    else:
+        items = value if type(value) in (tuple, list) else pickled_parts(value)
+        parts = [outline(item, within) for item in items]
+    return hashlib.sha256(repr((type(value).__qualname__, parts)).encode()).hexdigest()
+
+
+def pickled_parts(value: Any) -> list[Any]:
+    reduce: Any = copyreg.dispatch_table.get(type(value))
+    try:
+        reduced = reduce(value) if reduce else value.__reduce_ex__(4)
+    except Exception:
+        return []
+    if isinstance(reduced, str):
+        return [reduced]
+    return [list(part) if isinstance(part, Iterator) else part for part in reduced]
 
 
 def own_class(name: Name) -> type | None:

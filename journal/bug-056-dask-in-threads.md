@@ -4,13 +4,11 @@
 
 **Cause.** Connections within a process pickle nothing, so both ends had one `Handle` object.
 
-**Fix.** Whatever crosses such a connection and contains a handle is copied, with new handles. Arrays are not copied.
+**Fix.** Whatever crosses such a connection and contains a handle is copied, with new handles. Arrays are not copied. Nor is a closure, or an object that can't be pickled, since a copy would
+part it from whatever its lock guards. A handle in one of those has two owners, and nothing says which of them calls `drop`. So that does nothing, and the handle lasts until neither refers to it.
 
-**Cost.** In threads, each argument and result is searched for handles.
+**Cost.** In threads, each argument and result is searched for handles. A handle with two owners keeps its value until it is collected.
 
-**Test.** `test_in_threads_dropping_ones_own_handle_leaves_dasks` in `tests/test_dask.py`.
+**Test.** The three `test_in_threads_…` in `tests/test_dask.py`.
 
-**Still open.** A result that is an object of your own class, and can't be pickled or copied, is one object at both ends, and so are the handles in it. Dropping one makes the next
-task raise `HandleDropped`. To copy the object would part it from whatever its lock guards. That is `test_in_threads_a_handle_beside_a_lock_is_dasks_own_too[an object]`, which is expected to fail.
-
-**Attacked.** A second reader returned `(lock, handle)`. The search stopped at the lock, so the handle was shared. It now passes over what can't be pickled, which is that test's other case.
+**Attacked.** A second reader returned `(lock, handle)`. The search stopped at the lock, so the handle was shared. It now passes over what can't be pickled.

@@ -9,6 +9,7 @@ import threading
 import time
 import uuid
 from dataclasses import dataclass
+from queue import Queue
 
 import dask
 import numpy as np
@@ -428,10 +429,7 @@ def test_in_threads_dropping_ones_own_handle_leaves_dasks(a):
         assert type(client.submit(check_and_drop, make(3), retries=1).exception()) is OSError
 
 
-@pytest.mark.parametrize(
-    "holder",
-    ["a tuple", pytest.param("an object", marks=pytest.mark.xfail(strict=True, reason="bug 56"))],
-)
+@pytest.mark.parametrize("holder", ["a tuple", "an object"])
 def test_in_threads_a_handle_beside_a_lock_is_dasks_own_too(a, holder):
     def make_with_lock():
         pair = threading.Lock(), make(1)
@@ -448,3 +446,29 @@ def test_in_threads_a_handle_beside_a_lock_is_dasks_own_too(a, holder):
         made = client.submit(make_with_lock)
         handle_in(made.result(SECONDS)).drop()
         assert client.submit(check, made).result(SECONDS)
+
+
+@pytest.mark.parametrize("holder", ["a queue", "a closure", "an object that refuses pickling"])
+def test_in_threads_a_handle_that_both_ends_have_lasts_until_neither_does(a, holder):
+    class Refusing(Opaque):
+        def __getstate__(self):
+            raise TypeError("it stays here")
+
+    def make_holder():
+        handle, queue = make(1), Queue()
+        queue.put(handle)
+        return {"a queue": queue, "a closure": lambda: handle}.get(holder, Refusing(handle))
+
+    def handle_in(result):
+        if holder == "a queue":
+            return result.queue[0]
+        return result() if holder == "a closure" else result.handle
+
+    with Client(processes=False, n_workers=1, dashboard_address=":0") as client:
+        moorings.dask.attach(client)
+        made = client.submit(make_holder)
+        with handle_in(made.result(SECONDS)):
+            pass
+        assert client.submit(lambda result: is_right(handle_in(result), 1), made).result(SECONDS)
+        del made
+        eventually(lambda: gc.collect() >= 0 and a.stats()["values"] == 0)

@@ -5,7 +5,7 @@ use std::hash::BuildHasher;
 use moorings_client::{self as client, Axis, Fetched, Slab};
 use pyo3::{
     prelude::*,
-    types::{PyDict, PyModule, PyTuple},
+    types::{PyDict, PyModule, PySet, PyTuple},
 };
 use rustc_hash::FxBuildHasher;
 
@@ -177,18 +177,21 @@ impl Handle {
 
     /// Lets go of the value. Doing so again does nothing.
     #[pyo3(name = "drop")]
-    fn release(&self) {
-        self.0.release();
+    fn release(this: &Bound<Self>) -> PyResult<()> {
+        let shared = shared_handles(this.py())?;
+        if shared.is_empty() || !shared.contains(this.as_ptr().addr())? {
+            this.get().0.release();
+        }
+        Ok(())
     }
 
     fn __enter__(this: Bound<Self>) -> Bound<Self> {
         this
     }
 
-    #[pyo3(signature = (*exception))]
-    fn __exit__(&self, exception: &Bound<PyTuple>) {
-        let _ = exception;
-        self.release();
+    #[pyo3(signature = (*_exception))]
+    fn __exit__(this: &Bound<Self>, _exception: &Bound<PyTuple>) -> PyResult<()> {
+        Self::release(this)
     }
 
     fn __copy__(&self) -> PyResult<Self> {
@@ -265,4 +268,11 @@ fn values(py: Python<'_>) -> PyResult<&Bound<'_, PyModule>> {
     static VALUES: Found<PyModule> = Found::new();
     exit::guard_this_thread();
     VALUES.by(py, || py.import("moorings._values"))
+}
+
+/// The `id` of each handle that has two owners, and so is dropped only by garbage collection.
+#[pyfunction]
+pub fn shared_handles(py: Python<'_>) -> PyResult<Bound<'_, PySet>> {
+    static SHARED: Found<PySet> = Found::new();
+    SHARED.by(py, || PySet::empty(py)).cloned()
 }

@@ -53,7 +53,7 @@ mod _native {
         buffers::{Buffer, Draft},
         call::Call,
         default_address, describe_array, describe_pickle,
-        handle::Handle,
+        handle::{Handle, shared_handles},
         message::Message,
         read_description, status,
         tls::Tls,

@@ -1,17 +1,21 @@
 """Dask in threads pickles nothing, so both ends of a connection would have one `Handle` object.
 
-Here the receiver gets handles of its own, as it would from a pickle.
+Here the receiver gets handles of its own, as it would from a pickle. A handle inside something that
+can't be copied stays one object. Neither end can drop it, and it lasts until neither refers to it.
 """
 
 from __future__ import annotations
 
 import copy
+import weakref
+from types import FunctionType
 from typing import Any
 
 from distributed.comm.inproc import InProc
 from distributed.protocol.serialize import Serialize, ToPickle
 
 from .. import Error, Handle
+from .._native import shared_handles
 from ._pickles import Anchor, LostHandle, Search, load
 
 _plain_write = InProc.write
@@ -36,11 +40,17 @@ def with_own_handles(part: Any) -> Any:
     shared: list[Any] = []
     if not (found := Search(part.data)).is_complete:
         found = SearchAround(part.data, shared)
-    if not found.handles:
+    if not found.handles and not shared:
         return part
+    own = {id(handle): another(handle) for handle in found.handles}
     stand_ins: dict[int, Any] = {id(each): each for each in found.arrays + shared}
-    stand_ins |= {id(handle): another(handle) for handle in found.handles}
-    return type(part)(copied(part.data, stand_ins))
+    data = copied(part.data, stand_ins | own) if own else part.data
+    new = set(map(id, own.values()))
+    for handle in SearchThrough(data).handles:
+        if id(handle) not in new and id(handle) not in shared_handles():
+            shared_handles().add(id(handle))
+            weakref.finalize(handle, shared_handles().discard, id(handle))
+    return type(part)(data) if own else part
 
 
 class SearchAround(Search):
@@ -55,6 +65,21 @@ class SearchAround(Search):
             return super().reducer_override(value)
         self.shared.append(value)
         return tuple, ()
+
+
+class SearchThrough(Search):
+    """Looks at the attributes of objects that can't be pickled."""
+
+    def reducer_override(self, value: Any) -> Any:
+        try:
+            reduced = super().reducer_override(value)
+            if reduced is not NotImplemented or isinstance(value, type | FunctionType):
+                return reduced
+            reduce = self.dispatch_table.get(type(value))
+            reduced = reduce(value) if reduce else value.__reduce_ex__(5)
+        except Exception:
+            return tuple, (), object.__getstate__(value)
+        return (tuple, ()) if isinstance(reduced, str) else reduced
 
 
 def copied(value: Any, stand_ins: dict[int, Any]) -> Any:

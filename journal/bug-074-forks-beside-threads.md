@@ -7,13 +7,12 @@
 
 **Fix.** The extension's cells are now filled in one step under the GIL (`python/forks.rs`), and the classes of exceptions are found at import. `os.fork` waits, without the GIL, for any
 thread of ours that is entering the interpreter, and none begins to until it is over. The C tables are used only while forks are postponed.
+A fork beside threads first imports all that a call might, NumPy included, and so waits for a thread that is importing any of it (`python/moorings/_forks.py`).
 
 **Cost.** A C call takes one more lock. No future completes during a fork, so a hook that runs before one must not wait for a future.
+The first fork beside threads imports NumPy, and `import moorings` imports `logging`. Other modules are the program's own affair, as with plain pickle: those of the classes that it fetches too.
 
 **Test.** `tests/test_forks_beside_threads.py`. The first two force their moments. The C one forks 100 times beside two busy threads.
 
-**Still open.** A fork while another thread is in the middle of an `import` can leave that module locked in the child, as in any Python program. That includes the import of NumPy by a
-first fetch, in a program that has not imported it itself.
-
-**Attacked.** A second reader forced that case, in `test_a_fork_while_another_threads_first_fetch_imports_numpy`, which is expected to fail. Importing NumPy first avoids it.
+**Attacked.** A second reader forked while another thread's first fetch was importing NumPy, and the child hung: `test_a_fork_while_another_threads_first_fetch_imports_numpy`.
 The random forks of [bug 94's attack](bug-094-a-killed-nodes-memory.md), beside a thread that awaited futures, never hung.

@@ -78,8 +78,8 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [71](bug-071-long-inventories.md) | After a short pause, a long inventory aborted each keeper in turn | fixed |
 | [72](bug-072-unread-log.md) | An unread standard error froze the node until it was expelled | fixed |
 | [73](bug-073-abort-at-exit.md) | A program that ends normally dies of SIGABRT | fixed |
-| [74](bug-074-forks-beside-threads.md) | A child that was forked beside other threads hung | **partly open** |
 | [75](bug-075-body-larger-than-the-store.md) | A body that was larger than its receiver's store stopped all its mail, with no error | fixed |
+| [74](bug-074-forks-beside-threads.md) | A child that was forked beside other threads hung | fixed |
 | [76](bug-076-long-messages-deadlock.md) | Long messages to a full host deadlocked | fixed |
 | [77](bug-077-long-frame-on-a-slow-link.md) | A message that needed over 2 s to cross was started again for ever | fixed |
 | [78](bug-078-path-that-loses-large-packets.md) | A path that lost only large packets stopped messages for good | fixed |

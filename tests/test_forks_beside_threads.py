@@ -40,7 +40,6 @@ def test_a_fork_while_another_thread_makes_the_first_call(cluster, module, call)
         assert parent.communicate(timeout=60)[0] == "0\n"
 
 
-@pytest.mark.xfail(strict=True, reason="bug 74")
 def test_a_fork_while_another_threads_first_fetch_imports_numpy(cluster, a):
     program = """
         import os, signal, sys, threading, moorings

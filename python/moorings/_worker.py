@@ -8,7 +8,7 @@ import sys
 import threading
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple, NoReturn, Self, TypeAlias
 
-from . import _native, _pickling, _values
+from . import _forks, _native, _pickling, _values
 from ._native import Handle
 from .errors import Refused, Unavailable
 
@@ -33,7 +33,7 @@ def _after_fork() -> None:
     _lock = threading.RLock()
 
 
-os.register_at_fork(after_in_child=_after_fork)
+os.register_at_fork(before=_forks.finish_importing, after_in_child=_after_fork)
 
 
 def _site() -> str:

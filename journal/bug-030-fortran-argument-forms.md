@@ -23,8 +23,12 @@ timed. The module now needs `CFI_address`, which is part of Fortran 2018; Flang 
 **Test.** `tests/test_fortran_forms.py` puts 28 forms directly, by an associate name, by a pointer and through
 three kinds of dummy, and compares each with NumPy.
 
-**Still open.** An empty section whose last range ends two before it starts, `a(:, 3:1)` or `handles(3:1)`, is refused, though the guide takes any array. It was not taken before
+**Given up.** An empty section whose last range ends two before it starts, `a(:, 3:1)` or `handles(3:1)`, is refused, though the guide takes any array. It was not taken before
 this fix either. Nothing wrong is saved. That is `test_every_empty_section_can_be_put`, which is expected to fail.
+
+The module can't tell it from an assumed-size array, which must be refused. A C function printed the descriptors that gfortran 12 passes for `a(:, 3:1)` of an `a(6, 5)` and for a `b(6, *)`. They were the same in
+every word: offset -7, span 8, strides 1 and 6, bounds `1:6` and `1:-1`. A dummy of fixed rank would have the compiler refuse the second. But beside the one of any rank it is an ambiguous
+interface, and in its place it no longer takes a caller's own `x(..)`, which works today. Both were tried.
 
 **Attacked.** A second reader ran the table of forms at `-O0 -fcheck=all`, `-O3 -march=native -flto` and `-Ofast -frepack-arrays`, and all held. A `bind(c)` dummy was tried for the empty
 section, but its bounds and size are still those of an assumed-size array.

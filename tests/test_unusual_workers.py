@@ -1,6 +1,7 @@
 """Workers whose memory the kernel has registered, or whose clocks and heartbeats are unusual."""
 
 import ctypes
+import ctypes.util
 import mmap
 import os
 import struct
@@ -12,7 +13,8 @@ import pytest
 
 import moorings
 from faults import paused
-from support import MB, eventually, script
+from support import MB, eventually, leave_out, script
+from toolchain import C_FLAGS, PROGRAMS, need
 
 IO_URING_SETUP, IO_URING_ENTER, IO_URING_REGISTER = 425, 426, 427
 READ_FIXED, OFFSET_OF_ENTRIES = 4, 0x10000000
@@ -120,6 +122,39 @@ def test_beside_io_uring_a_seal_needs_no_room_or_memory_for_a_second_copy(start)
     """
     with script(program, start(1, memory=256 * MB, copies=1).nodes[0].address) as child:
         assert child.wait(60) == 0
+
+
+@pytest.mark.parametrize(
+    "array, change",
+    [
+        ("worker.put(np.ones(1 << 20)).fetch()", "del array"),
+        ("worker.put(np.ones(10)).fetch()", "del array"),
+        ("worker.create(1 << 20).array", "del array"),
+        ("(draft := worker.create(1 << 20)).array", "draft.seal()"),
+    ],
+)
+def test_ucx_hears_when_an_address_stops_meaning_its_pages(cluster, tmp_path, array, change):
+    """Or MPI would use an old registration for the next array there, and send the old pages."""
+    need("cc")
+    if not (ucs := ctypes.util.find_library("ucs")):
+        leave_out("needs UCX, which comes with Open MPI: see the packages in .ci/run")
+    listener = tmp_path / "unmapped.so"
+    words = ["cc", *C_FLAGS, "-shared", "-fPIC", PROGRAMS / "unmapped.c", "-o", listener]
+    subprocess.run(words, check=True)
+    program = f"""
+        import ctypes, sys, numpy as np, moorings
+        ctypes.CDLL("{ucs}", ctypes.RTLD_GLOBAL)
+        cache = ctypes.CDLL("{listener}")
+        assert cache.listen_to_ucx() == 0
+        worker = moorings.connect(sys.argv[1])
+        array = {array}
+        cache.remember(ctypes.c_void_p(array.ctypes.data))
+        assert cache.is_remembered()
+        {change}
+        print(cache.is_remembered())
+    """
+    with script(program, cluster.nodes[0].address) as child:
+        assert child.communicate(timeout=60)[0] == "0\n"
 
 
 def test_a_late_answer_is_let_go_of_in_time_however_long_expulsion_takes(start, connect):

@@ -169,8 +169,10 @@ impl<P> Stretch<P> {
         is_inside.then_some(Self { pin, arena, offset, len: len as usize })
     }
 
-    fn truncate(self, len: u64) -> Option<Self> {
-        (len <= self.len as u64).then_some(Self { len: len as usize, ..self })
+    /// Says whether it had that many bytes.
+    fn truncate(&mut self, len: u64) -> bool {
+        self.len = self.len.min(len as usize);
+        self.len as u64 == len
     }
 }
 
@@ -179,8 +181,16 @@ pub struct Readable<P>(Stretch<P>);
 
 impl<P> Readable<P> {
     /// Hides all but the first `len` bytes. `None` if there are fewer.
-    pub fn truncate(self, len: u64) -> Option<Self> {
-        self.0.truncate(len).map(Self)
+    pub fn truncate(mut self, len: u64) -> Option<Self> {
+        self.0.truncate(len).then_some(self)
+    }
+}
+
+impl<P> Drop for Readable<P> {
+    fn drop(&mut self) {
+        let Stretch { arena, offset, len, .. } = &self.0;
+        // SAFETY: the arena's mapping is shared.
+        unsafe { arena.mapping.forget_pages(*offset as usize..*offset as usize + len) };
     }
 }
 
@@ -203,8 +213,8 @@ impl<P> Writable<P> {
     }
 
     /// Gives up all but the first `len` bytes. `None` if there are fewer.
-    pub fn truncate(self, len: u64) -> Option<Self> {
-        self.0.truncate(len).map(Self)
+    pub fn truncate(mut self, len: u64) -> Option<Self> {
+        self.0.truncate(len).then_some(self)
     }
 
     /// All of it. The pin stays in reach, so that a writer can tell the node how far it has come.

@@ -1,11 +1,14 @@
 //! Owned mappings, most of them of shared files.
+//!
+//! MPI libraries keep RDMA registrations by address, and end them by hooks in libc. So whatever takes pages
+//! from behind a program's addresses goes through libc, and not through rustix, which passes it by.
 
 use std::{
     ffi::c_void,
     io,
     marker::PhantomData,
     ops::{Deref, Range},
-    os::fd::{AsFd, BorrowedFd, OwnedFd},
+    os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
     ptr,
     sync::{
         Arc,
@@ -199,17 +202,36 @@ impl Mapping {
     ) -> io::Result<()> {
         assert!(pages.start <= pages.end && pages.end <= self.len);
         let start = self.start.wrapping_byte_add(pages.start);
-        let flags = MapFlags::PRIVATE | MapFlags::FIXED | MapFlags::NORESERVE;
+        let flags = libc::MAP_PRIVATE | libc::MAP_FIXED | libc::MAP_NORESERVE;
+        let (prot, fd) = (libc::PROT_READ | libc::PROT_WRITE, file.as_raw_fd());
         // SAFETY: the range is ours, and the caller vouches for its bytes.
-        unsafe { mm::mmap(start, pages.len(), READ_WRITE, flags, file, offset) }?;
+        if unsafe { libc::mmap(start, pages.len(), prot, flags, fd, offset as _) }
+            == libc::MAP_FAILED
+        {
+            return Err(io::Error::last_os_error());
+        }
         Ok(())
+    }
+
+    /// Says that the file may soon have other pages behind these bytes.
+    ///
+    /// # Safety
+    /// The mapping is a shared one.
+    pub unsafe fn forget_pages(&self, bytes: Range<usize>) {
+        assert!(bytes.start <= bytes.end && bytes.end <= self.len);
+        if !bytes.is_empty() {
+            let page = rustix::param::page_size();
+            let (start, end) = (bytes.start - bytes.start % page, bytes.end.next_multiple_of(page));
+            // SAFETY: the range is ours, and in a shared mapping this advice changes no contents.
+            unsafe { libc::madvise(self.start.byte_add(start), end - start, libc::MADV_DONTNEED) };
+        }
     }
 }
 
 impl Drop for Mapping {
     fn drop(&mut self) {
         // SAFETY: the range is ours, and every borrow of it has ended.
-        let _ = unsafe { mm::munmap(self.start, self.len) };
+        unsafe { libc::munmap(self.start, self.len) };
     }
 }
 

@@ -128,3 +128,4 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [270](bug-270-newcomers-old-spilled-copy.md) | A newcomer's old, damaged copy replaced the last good one | fixed |
 | [271](bug-271-mended-copy-given-up.md) | With three copies, a value was called lost though one had been mended | fixed |
 | [260](bug-260-rdma-registrations-outlive-their-pages.md) | An RDMA registration could outlive its pages | fixed |
+| [261](bug-261-fork-at-the-limit-on-mappings.md) | A fork at the limit on mappings aborted its parent | fixed |

@@ -336,6 +336,40 @@ def test_a_childs_copy_of_an_unsealed_draft_is_its_own(node):
         assert process.communicate(timeout=30)[0] == "[1.]\n[2.]\n"
 
 
+@pytest.mark.parametrize("spare", [0, 1, 3])
+def test_a_fork_at_the_limit_on_mappings_harms_neither_side(node, spare):
+    if int(Path("/proc/sys/vm/max_map_count").read_text()) > 1 << 21:
+        pytest.skip("needs a limit on mappings that can be reached")
+    source = f"""
+        import ctypes
+
+        small = worker.put(np.arange(1000))
+        arrays = [small.fetch() for _ in range(20_000)]
+        libc, pages, count = ctypes.CDLL(None), (ctypes.c_long * (1 << 21))(), 0
+        libc.mmap.restype = ctypes.c_long
+        while (page := libc.mmap(None, 1, count % 2, 0x22, -1, 0)) != -1:
+            pages[count], count = page, count + 1
+
+        def unmap(first, end):
+            for index in range(count - end, count - first):
+                libc.munmap(ctypes.c_long(pages[index]), 1)
+
+        unmap(0, {spare})
+        child = os.fork()
+        unmap({spare}, 1000)
+        if child == 0:
+            show_when_asked()
+            os._exit(0)
+        del array, handle
+        others = [worker.put(np.full(1 << 20, 8)) for _ in range(3)]
+        print("forked")
+        os.wait()
+    """
+    with program(node, source) as process:
+        assert process.stdout.readline() == "forked\n"
+        assert ask(process) == "[7]"
+
+
 def test_a_worker_leaves_alone_the_files_that_take_its_descriptors_numbers(node, tmp_path):
     source = f"""
         handle = worker.put(bytes(100_000))

@@ -6,7 +6,7 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, Once, PoisonError, Weak},
 };
 
-use crate::Anchor;
+use crate::{Anchor, mapping::Headroom};
 
 pub trait Watcher: Send + Sync {
     /// Runs in the parent. These anchors last at least until the child has them.
@@ -23,6 +23,13 @@ type Watchers = Vec<Weak<dyn Watcher>>;
 type Prepared = (Arc<dyn Watcher>, Vec<Arc<Anchor>>);
 
 static WATCHERS: Mutex<Watchers> = Mutex::new(Vec::new());
+
+/// Given up for each fork, whose handlers must allocate and can't fail. Locked only after `WATCHERS`.
+static HEADROOM: Mutex<Headroom> = Mutex::new(Headroom::NONE);
+
+fn headroom() -> MutexGuard<'static, Headroom> {
+    HEADROOM.lock().unwrap_or_else(PoisonError::into_inner)
+}
 
 struct Forking {
     registered: MutexGuard<'static, Watchers>,
@@ -50,6 +57,7 @@ pub fn postpone() -> Postponement {
 pub fn watched<T: Watcher + 'static>(make: impl FnOnce() -> io::Result<T>) -> io::Result<Arc<T>> {
     let Postponement(mut registered) = postpone();
     let watcher = Arc::new(make()?);
+    let _ = headroom().fill();
     if registered.len() == registered.capacity() {
         registered.retain(|watcher| watcher.strong_count() > 0);
     }
@@ -59,6 +67,7 @@ pub fn watched<T: Watcher + 'static>(make: impl FnOnce() -> io::Result<T>) -> io
 
 extern "C" fn before() {
     let registered = WATCHERS.lock().unwrap_or_else(PoisonError::into_inner);
+    *headroom() = Headroom::NONE;
     let prepare = |watcher: Arc<dyn Watcher>| {
         let for_child = watcher.before_fork();
         (watcher, for_child)
@@ -68,7 +77,13 @@ extern "C" fn before() {
 }
 
 extern "C" fn in_parent() {
-    let _ = FORKING.try_with(RefCell::take);
+    let Ok(Some(Forking { registered, watchers })) = FORKING.try_with(RefCell::take) else {
+        return;
+    };
+    let _ = headroom().fill();
+    // The last reference to a watcher may be here, and its end may postpone forks.
+    drop(registered);
+    drop(watchers);
 }
 
 extern "C" fn in_child() {

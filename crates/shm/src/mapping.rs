@@ -235,6 +235,29 @@ impl Drop for Mapping {
     }
 }
 
+/// Places kept under the kernel's limit on a process's mappings. At that limit the heap can't grow, and
+/// an allocation that fails ends the process.
+pub(crate) struct Headroom([Option<Mapping>; Self::PLACES]);
+
+impl Headroom {
+    /// Enough for all the large allocations that are live at once in preparing for a fork.
+    const PLACES: usize = 8;
+
+    pub const NONE: Self = Self([const { None }; Self::PLACES]);
+
+    /// Takes as many of its places as it can.
+    pub fn fill(&mut self) -> io::Result<()> {
+        for place in self.0.iter_mut().filter(|place| place.is_none()) {
+            let (len, prot) = (rustix::param::page_size(), ProtFlags::empty());
+            // SAFETY: the kernel picks an unused address. It never joins shared mappings such as this.
+            let start =
+                unsafe { mm::mmap_anonymous(ptr::null_mut(), len, prot, MapFlags::SHARED) }?;
+            *place = Some(Mapping { start, len });
+        }
+        Ok(())
+    }
+}
+
 /// Keeps an opening of a file, and so its locks, for as long as this process keeps its memory. It is
 /// a mapping, which unlike a descriptor no program closes in passing.
 ///
@@ -242,11 +265,15 @@ impl Drop for Mapping {
 pub struct Anchor(Mapping);
 
 impl Anchor {
+    /// It fails rather than take the last of the places that a fork needs.
     pub(crate) fn new(file: BorrowedFd) -> io::Result<Arc<Self>> {
+        let mut left_over = Headroom::NONE;
+        left_over.fill()?;
         let (len, prot) = (rustix::param::page_size(), ProtFlags::READ);
         // SAFETY: the kernel picks an unused address, so no existing memory is affected.
         let start = unsafe { mm::mmap(ptr::null_mut(), len, prot, MapFlags::SHARED, file, 0) }?;
         let mapping = Mapping { start, len };
+        drop(left_over);
         // SAFETY: the range is ours, and this advice changes no contents.
         unsafe { mm::madvise(start, len, Advice::LinuxDontFork) }?;
         Ok(Arc::new(Self(mapping)))

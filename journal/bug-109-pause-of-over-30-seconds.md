@@ -6,13 +6,21 @@
 
 **Fix.** Both happen eight times a second, and the limit is 29.75 s. So a worker is expelled between 29.6 s and 30 s after it stops.
 
-**Still open.** A host that is silent together with its workers is still expelled between 30 s and 33 s. Its line depends on leases, each of which costs a write to the registry, and to put
-it between 29 s and 30 s would take about four times as many. That was not tried. Nor can the host expel itself when it wakes, since its clock can't tell a pause from the suspension of a whole job.
-`a_host_survives_no_pause_of_over_30_seconds`, in `crates/protocol/tests/hosts/membership.rs`, is expected to fail.
+A host that was paused with its workers also survived up to 33 s, since its peers time a pause by its lease, and so only to within a second or two. Its own clock times it well, but can't tell it from the
+suspension of the whole job. Now both are used. Peers mark a lease as *missed* when it has stood still for 26.5 s. A node that wakes from a pause of 30 s and finds that mark ends its own membership, and any other renews over it (`pauses.rs`).
+The lease that its workers had has run out by then, so no handle works in between.
+
+**Given up.** A host that is cut off, and not paused, may still survive 30 to 33 s. Nobody can time a cut: it shows only in the requests that it fails. Say that a host renews at 0 s, fails at 1 s and from then
+until 29.9 s, and gets through at 30.2 s. That is all that anyone sees of a cut from 0.95 s to 29.95 s, which must be survived, and of one from 0.05 s to 30.15 s, which must not. More requests would narrow that only
+on a network that refuses them. Where packets are dropped, a request waits for its timeout, or for TCP to send it again, which takes seconds. So the error stays on the side of the living host.
+For the same reason, peers expel a host that stays silent up to 3 s late.
+`a_host_survives_no_cut_of_over_30_seconds`, in `crates/protocol/tests/hosts/membership.rs`, is expected to fail.
 
 **Cost.** An idle worker wakes eight times a second and not twice, and an idle node eight times more. A pause of 29 s has 0.6 s to spare, where it had 1 s.
+The registry has a new kind of lease, and one more write for a host that is silent for 26.5 s. A job that is suspended for over 30 s loses a host that stops or resumes more than 26.5 s apart from the rest, where that was 30.5 s.
 
 **Test.** `a_worker_survives_a_pause_of_29_and_a_half_seconds_and_none_of_30`, in `crates/protocol/tests/hosts/membership.rs`, tries each phase of the beats and looks. It fails with the old limit.
+`a_host_survives_no_pause_of_over_30_seconds` is beside it, and `test_a_host_that_is_stopped_alone_survives_no_pause_of_over_the_limit` has real processes. Both fail without the mark.
 
 **Attacked.** A second reader stopped 30 workers for 29.0 s to 30.2 s, on four cores that had twelve busy loops and a test run besides. All up to 29.76 s survived, and all from 29.80 s were expelled.
 The runs of `moorings check` with pauses of 29 s and 33 s, of workers and of hosts, were clean.

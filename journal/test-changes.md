@@ -569,3 +569,8 @@ nor did 48 runs of twelve of those cases, eight at a time on two cores. Its caus
 The case `[every block]` of `test_a_last_copy_that_never_reads_keeps_no_other_value_from_its_backup` was the expected failure of [bug 9](bug-009-read-errors.md). It shared the demand of `[one block]` that the unreadable value raise `ValueLost` while its host lives.
 That would be wrong: the disk may come back, as `test_a_long_outage_of_the_whole_disk_is_not_taken_for_a_bad_block` shows. `test_nor_does_a_last_keepers_whole_disk` replaces the case. It gives the backup the same 15 s, with three unreadable values in place of one, and a hung disk too.
 It demands `Unavailable` meanwhile, `ValueLost` once that host is dead, and every value if the disk recovers first. The case `[one block]` is as it was.
+
+## A host that ends its own membership (bug 109)
+
+The simulator's oracle took it for a fault if a node ended its membership before its lease was marked or revoked. It now allows that within 10 s of the end of an unbroken pause of `expel_after`,
+which it knows from the faults that it caused. Promise 4 demands that expulsion.

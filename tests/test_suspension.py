@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+import moorings
 from faults import paused
 from support import MB, eventually, script
 
@@ -139,3 +140,16 @@ def test_workers_that_are_suspended_alone_are_expelled(start, connect):
         time.sleep(1)
         failures = ast.literal_eval(failures_of(job))
     assert len(failures) >= 10 and all(text.startswith("Expelled") for text in failures)
+
+
+def test_a_host_that_is_stopped_alone_survives_no_pause_of_over_the_limit(start, connect):
+    """Its peers would go by its lease, and wait a little longer."""
+    limit = 9
+    nodes = start(7, expel_after=limit).nodes
+    stopped = nodes[4:]
+    handles = [connect(node).put(bytes(100_000)) for node in stopped]
+    with paused(*(node.pid for node in stopped)):
+        time.sleep(limit)
+    for handle in handles:
+        with pytest.raises(moorings.Expelled):
+            handle.fetch(timeout=20)

@@ -49,6 +49,7 @@ mod mail;
 mod membership;
 mod message;
 mod node;
+mod pauses;
 mod placement;
 mod probes;
 pub mod published;

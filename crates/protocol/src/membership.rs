@@ -8,6 +8,7 @@
 //! The same goes for a read that is older than one of its [`Witnesses`] has seen.
 
 use std::{
+    cmp::Ordering,
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
@@ -16,13 +17,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Change, ClusterId, Flaw, Health, NodeId, Profile, Settings, Silence, Time, View,
+    pauses::Pauses,
     rejoin::Rejoin,
     succession::{Succession, Vigil},
     witnesses::{Acquaintances, Testimony, Witnesses},
 };
 
-/// A member's lease only ever grows, in this order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+/// A member's lease only ever grows: it is renewed or missed with ever higher counts, and then revoked,
+/// and then expelled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Lease {
     Renewed(u64),
     /// Written over a stranded node's count. The node can never renew again, but may still be answering
@@ -31,16 +34,45 @@ pub enum Lease {
     Revoked(u64),
     /// Written over a lease that had stood still. Its node can never renew again.
     Expelled,
+    /// Written over a count that has stood still for nearly long enough. Its node may still renew,
+    /// unless it knows that it has been paused for too long: see [`Pauses`].
+    Missed(u64),
+}
+
+impl Ord for Lease {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let rank = |lease: &Self| match *lease {
+            Self::Renewed(count) => (0, count, false),
+            Self::Missed(count) => (0, count, true),
+            Self::Revoked(count) => (1, count, false),
+            Self::Expelled => (2, 0, false),
+        };
+        rank(self).cmp(&rank(other))
+    }
+}
+
+impl PartialOrd for Lease {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl Lease {
     /// How often a node with this lease, or with none, has renewed.
     pub(crate) fn count(lease: Option<&Self>) -> u64 {
-        if let Some(Self::Renewed(count) | Self::Revoked(count)) = lease { *count } else { 0 }
+        match lease {
+            Some(Self::Renewed(count) | Self::Missed(count) | Self::Revoked(count)) => *count,
+            Some(Self::Expelled) | None => 0,
+        }
     }
 
     pub fn can_be_renewed(self) -> bool {
-        matches!(self, Self::Renewed(_))
+        matches!(self, Self::Renewed(_) | Self::Missed(_))
+    }
+
+    /// The same lease, once another node has missed its next renewal.
+    pub fn missed(self) -> Self {
+        if let Self::Renewed(count) = self { Self::Missed(count) } else { self }
     }
 }
 
@@ -196,6 +228,7 @@ pub(crate) struct Membership {
     /// As of the last view that had this host as a member. An expulsion does not end a drain.
     is_draining: bool,
     pub witnesses: Witnesses,
+    pub pauses: Pauses,
     /// From the last read that was believed, with this node's own renewal since.
     leases: BTreeMap<NodeId, Lease>,
     /// The last renewal known to have been written.
@@ -222,6 +255,7 @@ impl Membership {
         Self {
             settings: settings.clone(),
             witnesses: Witnesses::new(settings, &profile),
+            pauses: Pauses::new(settings),
             profile,
             view: Arc::new(View::empty(cluster, settings)),
             traced: None,
@@ -482,7 +516,9 @@ impl Membership {
             .find(|(_, member)| member.profile.token == self.profile.token)
             .map(|(node, _)| *node);
         let lease = me.and_then(|me| self.leases.get(&me).copied());
-        let Some(me) = me.filter(|_| lease.is_none_or(Lease::can_be_renewed)) else {
+        let has_overslept = matches!(lease, Some(Lease::Missed(_))) && self.pauses.has_overslept();
+        let may_renew = lease.is_none_or(Lease::can_be_renewed) && !has_overslept;
+        let Some(me) = me.filter(|_| may_renew) else {
             if let Some(vigil) = &mut self.vigil {
                 vigil.observe(now, &self.profile, &self.view, &self.leases);
             }
@@ -577,7 +613,7 @@ impl Membership {
         }
     }
 
-    /// Plans to mark the leases of those that are overdue, and to revoke those of the stranded.
+    /// Plans to mark the leases of those that are overdue or nearly so, and to revoke those of the stranded.
     pub fn judge_others(
         &mut self,
         now: Time,
@@ -603,6 +639,8 @@ impl Membership {
         }
 
         let overdue = self.silence.overdue().map(|node| (node, Some(Lease::Expelled)));
+        let missed = (self.silence.nearly_overdue())
+            .map(|node| (node, self.leases.get(&node).copied().map(Lease::missed)));
         // One node is enough to clear away the leases of those that have gone.
         let tidies = self.view.members.keys().next() == Some(&me);
         let may_count_on = |node: &NodeId| {
@@ -610,7 +648,7 @@ impl Membership {
         };
         let stale = (self.leases.keys())
             .filter(|node| tidies && self.view.has_expelled(**node) && !may_count_on(node));
-        for (node, to) in overdue.chain(stale.map(|node| (*node, None))) {
+        for (node, to) in overdue.chain(missed).chain(stale.map(|node| (*node, None))) {
             let from = self.leases.get(&node).copied();
             if from != to {
                 self.planned.push_back(RegistryRequest::SwapLease { node, from, to });

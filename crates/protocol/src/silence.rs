@@ -58,6 +58,13 @@ impl<K: Copy + Ord> Silence<K> {
         self.watched.iter().filter(|(_, seen)| seen.1 >= self.limit).map(|(key, _)| *key)
     }
 
+    /// Those that will be within a few beats. One that has been silent for `expel_after` is among them
+    /// or overdue, however the looks fall.
+    pub(crate) fn nearly_overdue(&self) -> impl Iterator<Item = K> {
+        let nearly = self.limit - self.beat * 4..self.limit;
+        self.watched.iter().filter(move |(_, seen)| nearly.contains(&seen.1)).map(|(key, _)| *key)
+    }
+
     /// Those that have missed several beats, and for how long.
     pub fn silent(&self) -> impl Iterator<Item = (K, Duration)> {
         (self.watched.iter().map(|(key, seen)| (*key, seen.1)))

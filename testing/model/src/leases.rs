@@ -190,7 +190,7 @@ impl Leases {
                 let silent = TICK * client.silent_ticks.into();
                 return Err(format!("{node} is expelled after {silent:?} of a working registry"));
             }
-            Lease::Expelled => {}
+            Lease::Expelled | Lease::Missed(_) => {}
         }
         Ok(reply)
     }
@@ -202,7 +202,9 @@ impl Leases {
             client.station.request
             && reply == RegistryReply::Swapped(true)
         {
-            if client.confirmed > if let Some(Lease::Renewed(from)) = from { from } else { 0 } {
+            if client.confirmed
+                > if let Some(Lease::Renewed(from) | Lease::Missed(from)) = from { from } else { 0 }
+            {
                 return Err(format!("host {index} renews on a registry that has gone back"));
             }
             client.confirmed = count;

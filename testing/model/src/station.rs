@@ -120,6 +120,7 @@ impl Station {
     pub fn tick(&mut self, now: Time) {
         self.now = now;
         self.take_events();
+        self.host.note_running(now);
         self.host.tick(now);
         self.take_events();
         self.request = self.request.take().or_else(|| self.host.poll_registry());

@@ -3,6 +3,7 @@
 use std::{io, mem::replace, sync::mpsc, time::Duration};
 
 use moorings_protocol::{Change, Node, NodeId, RegistryReply, Testimony};
+use moorings_shm::boottime;
 use moorings_transport::{self as transport, Consulted};
 use tracing::warn;
 
@@ -136,6 +137,7 @@ impl Dispatcher {
 
     fn on_registry_reply(&mut self, reply: RegistryReply) {
         let stalled = self.host.stall();
+        self.host.note_running(boottime());
         self.host.handle_registry(reply);
         registry::log_stall(stalled, self.host.stall());
         self.address_book.note(&self.host);

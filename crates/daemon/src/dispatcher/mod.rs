@@ -252,6 +252,7 @@ impl Dispatcher {
 
     fn tick(&mut self) {
         self.now = awake_time();
+        self.host.note_running(boottime());
         self.step(Step::Tick);
     }
 

@@ -29,7 +29,8 @@ impl Comeback {
         let mut noted = self.0.lock().expect("a panic ends the node");
         noted.take_if(|(at, _)| *at < since);
         let (_, first) = noted.get_or_insert_with(|| (since, leases.clone()));
-        let is_still = |node, lease: &Lease| leases.get(node).is_some_and(|now| now <= lease);
+        let is_still =
+            |node, lease: &Lease| leases.get(node).is_some_and(|now| *now <= lease.missed());
         Ok(first.iter().any(|(node, lease)| lease.can_be_renewed() && is_still(node, lease)))
     }
 }

@@ -1,5 +1,7 @@
 //! Leases, expulsion, a registry that fails or goes back, restarts and drains.
 
+use moorings_protocol::Lease;
+
 use super::*;
 
 #[test]
@@ -26,9 +28,7 @@ fn a_pause_of_33_seconds_is_expulsion_and_the_host_returns_as_a_new_member() {
     }
 }
 
-/// Bug 109 is open for a host that is silent together with its workers.
 #[test]
-#[should_panic(expected = "a pause of over 30 s is survived")]
 fn a_host_survives_no_pause_of_over_30_seconds() {
     for offset in (0..40).map(|steps| STEP * steps) {
         let mut hosts = Hosts::new(3);
@@ -36,6 +36,55 @@ fn a_host_survives_no_pause_of_over_30_seconds() {
         hosts.pause_for([1], seconds(30) + STEP * 8);
         hosts.run(seconds(5));
         assert_eq!(hosts.all[1].expulsions, 1, "a pause of over 30 s is survived");
+    }
+}
+
+#[test]
+fn a_host_survives_a_pause_of_over_29_seconds_and_is_out_from_the_first_instant_after_30() {
+    for count in [2, 5] {
+        for offset in (0..20).map(|steps| STEP * 2 * steps) {
+            // A longer one may be judged by its lease, which can be a second old when it begins.
+            for (pause, expulsions) in [(seconds(29) + STEP * 16, 0), (seconds(30), 1)] {
+                let mut hosts = Hosts::new(count);
+                hosts.run(offset);
+                hosts.all[0].host.catch_up();
+                hosts.run(offset / 2);
+                hosts.pause_for([1], pause);
+                hosts.run_watching(seconds(5), |hosts| {
+                    assert!(expulsions == 0 || hosts.all[1].id() != Some(node(1)));
+                });
+                assert_eq!(hosts.all[1].expulsions, expulsions, "{pause:?}, {offset:?}");
+                assert!(hosts.members().len() == count && hosts.has_lease(1));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_long_suspension_of_every_host_does_not_count_against_one_that_is_missed_later() {
+    let mut hosts = Hosts::new(3);
+    hosts.pause_for(0..3, seconds(300));
+    hosts.cut_from_registry.insert(1);
+    hosts.run(seconds(26));
+    assert!(matches!(hosts.store.leases[&node(1)], Lease::Missed(_)));
+    hosts.cut_from_registry.clear();
+    hosts.run(seconds(5));
+    assert_eq!(hosts.members(), [1, 2, 3]);
+}
+
+/// What is left of bug 109: only requests that fail show a cut, and so not when it began or ended.
+#[test]
+#[should_panic(expected = "a cut of over 30 s is survived")]
+fn a_host_survives_no_cut_of_over_30_seconds() {
+    for offset in (0..40).map(|steps| STEP * steps) {
+        let mut hosts = Hosts::new(3);
+        hosts.run(offset);
+        hosts.cut_from_registry.insert(1);
+        (0..3).for_each(|peer| hosts.cut(1, peer));
+        hosts.run(seconds(30) + STEP * 8);
+        (hosts.cut_from_registry, hosts.stalled) = Default::default();
+        hosts.run(seconds(5));
+        assert_eq!(hosts.all[1].expulsions, 1, "a cut of over 30 s is survived");
     }
 }
 

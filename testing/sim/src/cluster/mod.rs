@@ -317,6 +317,15 @@ impl Cluster {
         self.process(machine).drafts.retain(|(writer, _), _| *writer != worker);
     }
 
+    /// A real node reads its clock many times a second, so it knows when a pause began.
+    pub fn pause(&mut self, machine: usize, until: Time) {
+        let Machine { process, paused_until, .. } = &mut self.machines[machine];
+        if let Some(process) = process.as_mut().filter(|_| *paused_until <= self.now) {
+            process.host.note_running(self.now + process.clock_ahead);
+        }
+        *paused_until = until.max(*paused_until);
+    }
+
     pub fn pause_worker(&mut self, machine: usize, worker: WorkerId, until: Time) {
         self.process(machine).hearts.entry(worker).and_modify(|heart| heart.stopped_until = until);
     }
@@ -407,6 +416,7 @@ impl Cluster {
     fn tick(&mut self, machine: usize) {
         let now = self.now;
         let process = self.process(machine);
+        process.host.note_running(now + process.clock_ahead);
         process.host.tick(now + process.clock_ahead);
         self.take_events(machine);
     }

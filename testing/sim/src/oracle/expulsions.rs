@@ -13,6 +13,9 @@ const FATAL: Duration = Duration::from_secs(33);
 /// After an outage of the registry, a node has at least this long to renew.
 const GRACE: Duration = Duration::from_secs(9);
 
+/// How long a host has after a pause to find that it was missed.
+const WAKING: Duration = Duration::from_secs(10);
+
 /// A link may take this long to connect again when a fault has ended.
 const RECONNECTED_WITHIN: Duration = Duration::from_secs(4);
 
@@ -130,6 +133,25 @@ impl Oracle {
     pub(super) fn note_revoked_that_have_ended(&mut self, cluster: &Cluster) {
         let running = |node| cluster.node(cluster.registry.machine_of(node)).map(Node::id);
         self.lost.extend(self.revoked.iter().filter(|node| running(**node) != Some(**node)));
+    }
+
+    /// A host may end its own membership just after an unbroken pause of `expel_after`.
+    pub(super) fn note_overslept_that_have_ended(&mut self, cluster: &Cluster) {
+        for &node in cluster.registry.view.members.keys() {
+            let machine = cluster.registry.machine_of(node);
+            if cluster.node(machine).map(Node::id) == Some(node) {
+                continue;
+            }
+            let mut unbroken = Time::ZERO..Time::ZERO;
+            for (_, pause) in self.pauses.iter().filter(|(paused, _)| *paused == machine) {
+                let start = if pause.start > unbroken.end { pause.start } else { unbroken.start };
+                unbroken = start..unbroken.end.max(pause.end);
+                let is_too_long = start + cluster.settings.expel_after <= unbroken.end;
+                let has_just_ended = (unbroken.end..=unbroken.end + WAKING).contains(&cluster.now);
+                let was_member = self.joined_at.get(&node).is_some_and(|at| *at < unbroken.end);
+                self.lost.extend((is_too_long && has_just_ended && was_member).then_some(node));
+            }
+        }
     }
 
     pub(super) fn check_members(&mut self, cluster: &Cluster, before: &View) -> Verdict {

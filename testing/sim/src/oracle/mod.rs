@@ -134,6 +134,7 @@ pub struct Oracle {
 impl Oracle {
     pub fn observe(&mut self, cluster: &Cluster, notice: Notice) -> Verdict {
         self.note_revoked_that_have_ended(cluster);
+        self.note_overslept_that_have_ended(cluster);
         self.note_settlements(cluster);
         match notice {
             Notice::ForWorker(Event::Deliver { receiver, sender, handles, body }, _) => {

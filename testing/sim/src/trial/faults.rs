@@ -222,8 +222,7 @@ impl Trial {
     }
 
     pub(super) fn pause(&mut self, machine: usize, until: Time) {
-        let paused_until = &mut self.cluster.machines[machine].paused_until;
-        *paused_until = until.max(*paused_until);
+        self.cluster.pause(machine, until);
         self.oracle.pauses.push((machine, self.cluster.now..until));
         self.note_trouble(Some(machine), until, true);
     }

@@ -6,7 +6,7 @@
 
 **Fix.** Nodes and workers go by a remembered name only under a lease of one second (`name_lease.rs`). It runs from the start of the node's last look at a registry
 that has not gone back. If that is half a second old, the node calls the roll: it gives every member something to acknowledge. Each announces its own workers' claims
-on the same link, so when all have answered, and none knows of a later view, the lease runs from the call. Once a member has gone, only a look at the registry renews it, since that member may have had a claim to announce.
+on the same link, before their `connect` returns, so when all have answered, and none knows of a later view, the lease runs from the call. Once a member has gone, only a look at the registry renews it, since that member may have had a claim to announce.
 It is written to a worker's session only after every notice is.
 Past it, a call by name asks the node, which answers only under a lease that lasts beyond the question. That covers `send`, `recv(sender=name)`, `watch` and a ticket's `to`.
 
@@ -15,6 +15,7 @@ even a dead one, which can't be expelled then. That narrows promise P78, by whic
 With only the registry out it goes on, and calls by id never wait for this. A node that remembers a name reads the registry 2.5 more times a second
 and wakes as often. Without the registry it sends each member two messages a second, and with a `--window` above half a second their answers come late, so calls by name may pause.
 A call that must have its name confirmed may overrun its `timeout` by a further 0.1 s.
+A named `connect` waits for one more turn of its node's loop.
 A call by name reads the clock once more, which was not measured. The session's shared memory has a new field.
 
 **Test.** In `tests/test_restarting.py`, `test_a_sender_whose_node_is_paused_follows_a_take_over` and `test_a_sender_that_is_cut_off_from_all_news_of_a_take_over_waits_for_it`
@@ -25,6 +26,8 @@ In 90 s of cuts, a paused node and a lost registry under load, none of 952 messa
 went on to the old holder. And `send(name, timeout=0)` raised `Timeout` just after all nodes had been suspended, as it had not before; it now gives the node 0.1 s, which a loaded host can still miss.
 `test_a_take_over_is_not_missed_because_its_host_was_expelled_before_it_could_tell` and `test_a_send_that_may_not_wait_gives_its_node_a_moment_to_confirm_a_name` failed before these mends.
 No `send` or `recv` by name with `timeout=0` failed in 332 rounds on one core shared with 24 busy loops, or in 5 s with etcd killed, under the usual window or one of 1.9 s on an otherwise idle cluster.
-Only read, and not forced: an acknowledgement can overtake a claim that is still in its node's inbox, if that holds more than one turn's work. Senders then switch late by as long as the claim waited there.
 
 A third reader read these two mends, ran their tests on busy cores, and made no new attack.
+
+An acknowledgement could still overtake a claim that waited in its node's inbox, behind more than one turn's work, since `connect` did not wait for that. Senders then switched late by as long as it waited.
+`test_a_roll_call_does_not_overtake_a_claim_that_waits_in_its_nodes_inbox` forces that by slowing the node's loop alone. Its message went to the old holder a second after the take-over, and now does not.

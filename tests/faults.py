@@ -1,7 +1,9 @@
 """Pauses, traffic that checks itself, and an etcd whose members can be lost."""
 
 import collections
+import concurrent.futures
 import contextlib
+import ctypes
 import json
 import os
 import signal
@@ -101,6 +103,41 @@ def paused(*pids):
         for pid in pids:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def loop_slowed(pid):
+    """Stops a node's main thread alone. The function that this gives lets it go on, slowly."""
+    seize, interrupt, to_next_system_call, detach, any_thread = 0x4206, 0x4207, 24, 17, 1 << 30
+    libc = ctypes.CDLL(None, use_errno=True)
+    is_stopped, may_go_on, is_over = (threading.Event() for _ in range(3))
+
+    def ptrace(request):
+        if libc.ptrace(*map(ctypes.c_long, (request, pid, 0, 0))):
+            raise OSError(ctypes.get_errno(), "ptrace")
+
+    def trace():
+        try:
+            ptrace(seize)
+            ptrace(interrupt)
+            os.waitpid(pid, any_thread)
+        finally:
+            is_stopped.set()
+        may_go_on.wait()
+        while not is_over.wait(0.002):
+            ptrace(to_next_system_call)
+            os.waitpid(pid, any_thread)
+        ptrace(detach)
+
+    with concurrent.futures.ThreadPoolExecutor(1) as pool:
+        tracing = pool.submit(trace)
+        try:
+            is_stopped.wait()
+            yield may_go_on.set
+        finally:
+            is_over.set()
+            may_go_on.set()
+            tracing.result()
 
 
 class Traffic:

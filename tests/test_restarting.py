@@ -11,7 +11,7 @@ import time
 import pytest
 
 import moorings
-from faults import Etcd, paused
+from faults import Etcd, loop_slowed, paused
 from network import Hosts, isolated, shell
 from support import MB, command, eventually, script, takes
 from toolchain import PROGRAMS
@@ -361,6 +361,33 @@ def test_a_take_over_is_not_missed_because_its_host_was_expelled_before_it_could
         time.sleep(1)
         with pytest.raises((moorings.Timeout, moorings.Unavailable)):
             sender.send("member", "not for the old one", timeout=2)
+
+
+@isolated
+def test_a_roll_call_does_not_overtake_a_claim_that_waits_in_its_nodes_inbox(tmp_path):
+    hosts = Hosts(tmp_path, count=2, flags=["--window=0"])
+    sender, busy = hosts.workers[0], hosts.workers[1].address
+    old = moorings.connect(sender.address, name="member")
+    assert eventually(lambda: reaches(sender, "member", old))
+    on_its_host = f"nsenter --target {hosts.nodes[0].pid} --mount"
+    shell(f"{on_its_host} mount -t tmpfs none {tmp_path}")
+    shell(f"{on_its_host} touch {tmp_path}/registry")  # Every read of it now fails.
+    with concurrent.futures.ThreadPoolExecutor(100) as pool:
+        with loop_slowed(hosts.nodes[1].pid) as go_on:
+            taking = pool.submit(moorings.connect, busy, name="member", replace=True, timeout=60)
+            time.sleep(0.3)
+            # These reach the inbox after that worker, and before its claim.
+            others = [pool.submit(moorings.connect, busy, timeout=60) for _ in range(60)]
+            time.sleep(0.5)
+            go_on()
+            new = taking.result()
+            time.sleep(1)
+            with contextlib.suppress(moorings.Timeout, moorings.Unavailable):
+                sender.send("member", "not for the old one", timeout=3)
+        for other in others:
+            other.result().close()
+    sender.send(old.id, "last")
+    assert old.recv(timeout=20).body == "last" and new.name == "member"
 
 
 def test_a_send_that_may_not_wait_gives_its_node_a_moment_to_confirm_a_name(

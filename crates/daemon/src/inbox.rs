@@ -35,8 +35,9 @@ pub enum Input {
         name: Option<String>,
         reply: mpsc::Sender<Attached>,
     },
-    /// The registry has given the name to this worker, and taken it from that one.
-    Claimed(String, WorkerId, Option<WorkerId>),
+    /// The registry has given the name to this worker, and taken it from that one. The reply comes once
+    /// that is on every link, ahead of whatever this node acknowledges from then on.
+    Claimed(String, WorkerId, Option<WorkerId>, mpsc::Sender<()>),
     /// Gets no reply while the node is not a member.
     Membership(mpsc::Sender<(NodeId, Arc<View>)>),
     /// Gets one reply for each node, as soon as it is known.

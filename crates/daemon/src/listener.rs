@@ -205,6 +205,8 @@ impl Porter {
         replace: bool,
     ) -> Result<u64, Failure> {
         let (began, mut from, mut has_taken) = (awake_time(), None, false);
+        let announce =
+            |from| self.inbox.ask(|reply| Input::Claimed(name.into(), worker, from, reply));
         let failure = loop {
             // This runs between the read and the swap, so the client was still waiting when that
             // holder had the name. A swap that gets no answer may have been made, so it is noted.
@@ -231,7 +233,7 @@ impl Porter {
             match numbered {
                 Ok(_) if socket::has_hung_up(client) => break refused("the client has hung up"),
                 Ok(Ok(number)) => {
-                    self.inbox.send(Input::Claimed(name.into(), worker, from));
+                    announce(from);
                     return Ok(number);
                 }
                 Ok(Err(holder)) if awake_time() - began > NAME_FREED_WITHIN => {
@@ -252,7 +254,7 @@ impl Porter {
         let is_given_back =
             names::swap(&self.records, name, Some(worker), from.filter(|_| replace));
         if has_taken && !is_given_back.is_ok_and(|is_done| is_done) {
-            self.inbox.send(Input::Claimed(name.into(), worker, from));
+            announce(from);
         }
         Err(failure)
     }

@@ -1,7 +1,7 @@
 //! For how long this node and its workers may go by the names that they remember.
 //!
 //! Invariant: every claim that had returned by `checked` has been acted on. A look at the registry
-//! shows that. So does hearing from every member, since each announces its own workers' claims.
+//! shows that. So does hearing from every member, since each announces a claim before it returns.
 //! Times are by the host's clock, since others can claim a name while this node is suspended.
 
 use std::time::Duration;

@@ -53,11 +53,12 @@ impl Dispatcher {
                 let node = self.host.node_mut();
                 _ = reply.send(node.map_or(Ok(None), |n| self.workers.attach(socket, name, n)));
             }
-            Input::Claimed(name, worker, from) => {
+            Input::Claimed(name, worker, from, reply) => {
                 self.workers.confirm_name(worker);
                 if let Some(node) = self.host.node_mut().filter(|node| node.id() == worker.node) {
                     self.names.announce_claim((name, worker, from), node);
                 }
+                _ = reply.send(());
             }
             Input::Membership(reply) => {
                 self.host.node().inspect(|node| _ = reply.send((node.id(), node.view().clone())));

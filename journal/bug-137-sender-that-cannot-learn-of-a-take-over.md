@@ -31,3 +31,6 @@ A third reader read these two mends, ran their tests on busy cores, and made no 
 
 An acknowledgement could still overtake a claim that waited in its node's inbox, behind more than one turn's work, since `connect` did not wait for that. Senders then switched late by as long as it waited.
 `test_a_roll_call_does_not_overtake_a_claim_that_waits_in_its_nodes_inbox` forces that by slowing the node's loop alone. Its message went to the old holder a second after the take-over, and now does not.
+
+A member that had yet to read of the caller's joining answered its roll call too, although it announces its claims only to members that it knows. Its answer now counts only once it names a view that has the caller,
+and every frame names its sender's view. `a_member_that_does_not_know_of_the_caller_does_not_answer_its_roll_call`, in `crates/protocol/tests/hosts/links.rs`, fails without that.

@@ -73,6 +73,8 @@ pub struct Host {
     deaths: Deaths,
     change_requests: ChangeRequests,
     node: Option<Node>,
+    /// The number of the first view that it had.
+    first_view: u64,
     /// What the last membership kept, until the next begins.
     store: Store,
     reach: Reach,
@@ -107,6 +109,7 @@ impl Host {
             deaths: Deaths::default(),
             change_requests: ChangeRequests::default(),
             node: None,
+            first_view: 0,
             store: Store::default(),
             reach: Reach::default(),
             probes: Probes::default(),
@@ -176,19 +179,22 @@ impl Host {
     pub fn call_roll(&mut self) -> Option<RollCall> {
         let (me, view) = self.node.as_ref().map(|node| (node.id(), node.view().clone()))?;
         let call = |&peer| {
-            self.transmit(peer, 0, Some(Message::Doubts(self.reach.doubts().clone())));
+            self.tell_host(peer, Message::Doubts(self.reach.doubts().clone()));
             (peer, self.links[&peer].sent())
         };
         Some(RollCall(view.members.keys().filter(|peer| **peer != me).map(call).collect()))
     }
 
-    /// Whether this node has handled all that any member had sent it before the roll was called.
+    /// Whether this node has handled all that any member had sent it before the roll was called, and each
+    /// knew of this node, and so has told it all that it tells every member.
     /// Absent if the members have changed since, so that it must be called again.
     pub fn has_heard_all(&self, RollCall(called): &RollCall) -> Option<bool> {
         let node = self.node.as_ref()?;
         let peers = node.view().members.keys().filter(|peer| **peer != node.id());
         let has_answered = |(peer, sent): &(NodeId, u64)| {
-            self.links.get(peer).is_some_and(|link| link.has_answered(*sent, node.view().number))
+            self.links
+                .get(peer)
+                .is_some_and(|link| link.has_answered(*sent, self.first_view..=node.view().number))
         };
         peers.eq(called.iter().map(|(peer, _)| peer)).then(|| called.iter().all(has_answered))
     }
@@ -484,7 +490,16 @@ impl Host {
     }
 
     fn acknowledge(&mut self, peer: NodeId) {
-        self.transmit(peer, self.node.as_ref().map_or(0, |node| node.view().number), None);
+        self.transmit(peer, self.view_number(), None);
+    }
+
+    /// Such a message waits for no view. But it may stand in for an acknowledgement, so it names one too.
+    fn tell_host(&mut self, peer: NodeId, message: Message) {
+        self.transmit(peer, self.view_number(), Some(message));
+    }
+
+    fn view_number(&self) -> u64 {
+        self.node.as_ref().map_or(0, |node| node.view().number)
     }
 
     fn transmit(&mut self, to: NodeId, view: u64, message: Option<Message>) {
@@ -528,7 +543,7 @@ impl Host {
             .iter_mut()
             .find_map(|(peer, link)| link.begin_to_ask_for_view().then_some(*peer));
         if let Some(peer) = ahead {
-            self.transmit(peer, 0, Some(Message::AskView));
+            self.tell_host(peer, Message::AskView);
         }
     }
 
@@ -550,7 +565,7 @@ impl Host {
             ))
         );
         match is_for_host.then(|| link.incoming.pop_back()).flatten() {
-            Some((_, Message::AskView)) => self.transmit(from, 0, Some(Message::View(own.clone()))),
+            Some((_, Message::AskView)) => self.tell_host(from, Message::View(own.clone())),
             // Only the registry can tell a node that it has been expelled.
             Some((_, Message::View(view)))
                 if was_asked
@@ -611,7 +626,7 @@ impl Host {
         }
         if *self.reach.doubts() != old_doubts {
             for peer in view.members.keys().filter(|peer| **peer != me) {
-                self.transmit(*peer, 0, Some(Message::Doubts(self.reach.doubts().clone())));
+                self.tell_host(*peer, Message::Doubts(self.reach.doubts().clone()));
             }
         }
         let doubted = self.reach.doubted_by_peers();
@@ -626,7 +641,7 @@ impl Host {
     fn probe(&mut self, peer: NodeId) {
         let is_peer = |node: &Node| node.id() != peer && node.view().members.contains_key(&peer);
         if self.node.as_ref().is_some_and(is_peer) && !self.awaits_acknowledgement(peer) {
-            self.transmit(peer, 0, Some(Message::Doubts(self.reach.doubts().clone())));
+            self.tell_host(peer, Message::Doubts(self.reach.doubts().clone()));
         }
     }
 
@@ -664,6 +679,7 @@ impl Host {
             self.written_to.retain(|peer| !view.has_expelled(*peer));
         }
         let node = self.node.get_or_insert_with(|| {
+            self.first_view = view.number;
             Node::new(me, view, self.settings.clone(), std::mem::take(&mut self.store))
         });
         self.reopening.install(self.now, me, node.view(), view);
@@ -682,7 +698,7 @@ impl Host {
         };
         let before = node.view().clone();
         for joiner in view.members.keys().filter(|node| !before.members.contains_key(node)) {
-            self.transmit(*joiner, 0, Some(Message::Doubts(self.reach.doubts().clone())));
+            self.tell_host(*joiner, Message::Doubts(self.reach.doubts().clone()));
         }
     }
 
@@ -691,7 +707,7 @@ impl Host {
         let Some(node) = &self.node else { return };
         let (me, view) = (node.id(), node.view().clone());
         for peer in view.members.keys().filter(|peer| **peer != me) {
-            self.transmit(*peer, 0, Some(Message::Stalled));
+            self.tell_host(*peer, Message::Stalled);
         }
     }
 
@@ -761,14 +777,14 @@ impl Host {
         let first = view.members.keys().copied().find(|node| !self.reach.doubts().contains(node));
         if let Some(request) = self.change_requests.send(self.now, view, changes) {
             match first.filter(|first| *first != me) {
-                Some(first) => self.transmit(first, 0, Some(Message::ChangeRequest(request))),
+                Some(first) => self.tell_host(first, Message::ChangeRequest(request)),
                 None => self.change_requests.receive(self.now, me, request),
             }
         }
         for node in
             self.change_requests.settle(self.now, view).into_iter().filter(|node| *node != me)
         {
-            self.transmit(node, 0, Some(Message::Settled));
+            self.tell_host(node, Message::Settled);
         }
         let others = self.change_requests.gathered(self.now);
         changes.retain(|change| !others.contains(change));

@@ -6,7 +6,7 @@
 //! A throttled worker stops for all its receivers. So a link may keep far more while its peer does not
 //! answer, and gives that allowance up only as fast as it drains.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::RangeInclusive};
 
 use crate::{
     Flaw, Message, Settings,
@@ -179,9 +179,9 @@ impl Link {
     }
 
     /// Whether the peer has acknowledged so many messages, all that came before that has been handled,
-    /// and it knows of no later view, which could have more members.
-    pub fn has_answered(&self, sent: u64, view: u64) -> bool {
-        self.acknowledged >= sent && self.incoming.is_empty() && self.peers_view <= view
+    /// and its view is one of these.
+    pub fn has_answered(&self, sent: u64, views: RangeInclusive<u64>) -> bool {
+        self.acknowledged >= sent && self.incoming.is_empty() && views.contains(&self.peers_view)
     }
 
     pub fn acknowledged(&self) -> u64 {

@@ -7,14 +7,19 @@
 **Fix.** They now revoke its lease, so that it can't renew. When the host reads that, it stops its workers and only then writes the view that expels it. If it never does, it is expelled when its lease has run out.
 An operator's `expel` still does not wait, as its page says.
 
+A stranded host that then lost the registry was judged by its lease alone, so if all healed within 30 s of that it was never expelled, after up to 60 s of silence. Once it has been seen to renew for 4 s
+while stranded, its lease is now revoked at 30 s all the same.
+
 **Cost.** The registry has a new kind of lease. A stranded host is expelled up to a second later, or up to 30 s later if it loses the registry just then.
 
-**Test.** `a_stranded_member_is_expelled_only_when_it_has_stopped_answering_its_workers`, in `crates/protocol/tests/hosts/membership.rs`, fails without the fix.
+**Test.** `a_stranded_member_is_expelled_only_when_it_has_stopped_answering_its_workers`, in `crates/protocol/tests/hosts/membership.rs`, fails without the fix, and so does `a_stranded_member_is_not_saved_by_losing_the_registry_too`.
 The simulator no longer excuses the expulsion of a stranded node that may still answer, and catches the flaw `ExpelUnderLease`.
 
-**Still open.** A stranded host that loses the registry too, before it has read that its lease is revoked, is expelled 30 s after its last renewal, so up to 60 s after it was stranded. Its handles never work after its
-expulsion, but that comes late. It did before this fix too, if the registry was lost before the 30 s were up. Nobody can tell such a host to stop, and it can't tell that it is the one at fault.
-`a_stranded_member_that_then_loses_the_registry_is_expelled_on_time`, in `crates/protocol/tests/hosts/membership.rs`, is expected to fail.
+**Given up.** A stranded host that loses the registry too, before it has read that its lease is revoked, is expelled 30 s after its last renewal, so up to 60 s after it was stranded. Its handles never work after its
+expulsion, but that comes late. Take a host that is stranded at 0 s. In one history it alone loses the registry at 28 s, and in another the registry goes down for all at 28 s. It sees the same in both, whatever its peers
+wrote before. In the second, nobody may be expelled and its fetches must go on until 58 s (P78). So they go on in the first too, and an expulsion at 30 s would be this very bug: handles that work after `watch` has said that their worker is gone.
+A shorter lease for a stranded host would only trade this lateness for a break of P78.
+`a_stranded_member_that_then_loses_the_registry_is_expelled_on_time`, in `crates/protocol/tests/hosts/membership.rs`, is expected to fail. `a_stranded_member_keeps_its_lease_through_an_outage_of_the_registry` is the second history.
 
 **Attacked.** A second reader ran the `stranded` episode of `moorings check`, and fresh seeds with `--steady`. No handle worked after an expulsion. The oracle is stricter than it was.
 It was too strict in seed 4102 of `--steady --ambush --plots --losses --actions 1000`. Two members of three had not heard the third for 30 s, and their revocation landed 47 ms after a fourth had joined.

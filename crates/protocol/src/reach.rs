@@ -51,7 +51,7 @@ pub(crate) struct Reach {
     doubts: BTreeSet<NodeId>,
     /// The doubts of each peer that has any.
     peers_doubts: BTreeMap<NodeId, BTreeSet<NodeId>>,
-    /// For each doubted peer: how long it has renewed its lease while everyone doubted it.
+    /// For each doubted peer: how long everyone has doubted it, though it went on renewing its lease.
     stranded_for: BTreeMap<NodeId, Duration>,
     health: Health,
 }
@@ -121,12 +121,13 @@ impl Reach {
         };
         let silent = unheard.iter().filter(is_agreed).copied().collect();
 
-        // One whose lease has stopped may be only paused, and is judged by its lease. And without the
-        // registry, nothing shows that the members which agree still live, or are still a majority.
+        // One whose lease stopped when it fell silent may be only paused, and is judged by its lease. And
+        // without the registry, nothing shows that the members which agree still live, or are a majority.
         let is_stranded = |node: &&NodeId| {
             let answering = view.members.len() - self.doubts.len();
-            let is_renewing = *are_current && !lapsed.contains(node);
-            is_renewing && is_most(answering) && 1 + doubters(node) >= answering
+            let has_renewed = !lapsed.contains(node)
+                || self.stranded_for.get(node).is_some_and(|time| *time >= settings.beat() * 4);
+            *are_current && has_renewed && is_most(answering) && 1 + doubters(node) >= answering
         };
         let mut stranded: BTreeSet<_> = self.doubts.iter().filter(is_stranded).copied().collect();
         self.stranded_for.retain(|node, _| self.doubts.contains(node));

@@ -336,6 +336,29 @@ fn a_stranded_member_that_then_loses_the_registry_is_expelled_on_time() {
     assert_eq!(hosts.members(), [1, 3], "it is still a member");
 }
 
+/// The host can't tell this from the last, and so must answer its workers for as long there too.
+#[test]
+fn a_stranded_member_keeps_its_lease_through_an_outage_of_the_registry() {
+    let mut hosts = strand(3);
+    hosts.run(seconds(28));
+    hosts.registry_is_down = true;
+    hosts.run(seconds(28));
+    assert!(hosts.has_lease(1));
+}
+
+#[test]
+fn a_stranded_member_is_not_saved_by_losing_the_registry_too() {
+    for loses_registry_after in [8, 15, 28] {
+        let mut hosts = strand(3);
+        hosts.run(seconds(loses_registry_after));
+        hosts.cut_from_registry.insert(1);
+        hosts.run(seconds(33 - loses_registry_after));
+        (hosts.cut_from_registry, hosts.stalled) = Default::default();
+        hosts.run(seconds(2));
+        assert_eq!(hosts.members(), [1, 3, 4], "{loses_registry_after}");
+    }
+}
+
 #[test]
 fn a_stranded_member_is_expelled_only_when_it_has_stopped_answering_its_workers() {
     for loses_registry_after in (0..24).map(|steps| seconds(28) + STEP * 8 * steps) {

@@ -8,15 +8,21 @@
 (`shm/pin_table.rs`). It starts a janitor (`shm/janitor.rs`), which waits for two proofs of its end: their socket has closed, and the node's own mark has gone with its memory.
 The janitor then frees every page that no row covers whose marks are still held, and again as marks go, and ends with the last. If the table ever overflowed, it frees nothing.
 
+A worker that outlives its node does the same each second, in case the janitor was killed too. First it clears its own rows that cover none of its arrays, so what it lets go of comes back though another is paused.
+It clears none that a child could be using: one with an earlier mark, or with its present one. The marks are locks on the table's own file, so a worker needs no further descriptor.
+
 **Cost.** One more process for each node, called `janitor`, which outlives it for as long as any process has its arrays. It ignores the signals that stop a node. Each pin takes
 a row of 32 bytes, in a sparse file of 1 GiB.
 
 **Test.** `test_a_killed_nodes_memory_comes_back_with_no_worker_running` in `tests/test_inherited_arrays.py`, for a paused worker and for an orphaned child. It looks during the pause,
 and checks their arrays afterwards. `test_freeing_a_dead_nodes_memory_spares_everyones_arrays` now meets the janitor too.
+`test_all_but_arrays_comes_back_from_a_killed_node_beside_a_paused_worker` and the two after it cover the workers' part. Without the rule about children, two of their cases fail.
 
-**Still open.** The table stands still at the node's death. So while one worker is paused, what another had pinned then stays until it has let go of all of it, and so do
-the paused one's unfinished calls. If the janitor is killed with its node, as when a whole control group is, things are as they were.
-`test_all_but_arrays_comes_back_from_a_killed_node_beside_a_paused_worker` shows both, and is expected to fail. Neither gives a wrong answer.
+**Given up.** If the janitor is killed with its node, and every worker is paused or has left only forked children, all the memory stays until one runs or all have ended. The kernel frees a file
+only with its last mapping, so some running process must free the parts, and there is none of ours. Any further janitor could be killed in the same way. That is
+`test_it_comes_back_though_the_janitor_is_killed_and_every_worker_is_paused`, which is expected to fail. It gives no wrong answer.
+
+What a paused worker had pinned stays too, and that includes the room of its unfinished calls: the table does not say which pins have become arrays.
 
 **Checks replaced.** `test_a_killed_launcher_leaves_nothing_despite_its_forks_and_a_stopped_node` counted four processes. It now counts the three janitors too, and demands that they also go.
 

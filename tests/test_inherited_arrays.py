@@ -425,7 +425,6 @@ def test_a_worker_that_takes_anothers_descriptors_numbers_is_unharmed(node, firs
         assert ask(process) == "[7]"
 
 
-@pytest.mark.xfail(strict=True, reason="bug 94")
 @pytest.mark.parametrize("janitor", ["runs", "is killed too"])
 def test_all_but_arrays_comes_back_from_a_killed_node_beside_a_paused_worker(node, other, janitor):
     handles = [other.put(bytes(size)) for size in (100_000, 40 * MB)]
@@ -437,5 +436,71 @@ def test_all_but_arrays_comes_back_from_a_killed_node_beside_a_paused_worker(nod
                 psutil.Process(node.pid).children()[0].kill()
             node.kill()
             del arrays[1:]
+            time.sleep(3 * SETTLE_SECONDS)
+            assert os.fstat(pages.fileno()).st_blocks * 512 <= 20 * MB
+
+
+@pytest.mark.parametrize("fork", ["before the death", "unheard", "after the death"])
+def test_a_worker_that_frees_a_dead_nodes_memory_spares_children_and_paused_workers(node, fork):
+    source = f"""
+        kept, spare = (worker.put(np.full(size, 5)).fetch() for size in (10, 2 << 20))
+        if {fork == "after the death"}:
+            print()
+            await_end(worker)
+        del spare
+        time.sleep({2 * SETTLE_SECONDS})
+        if {fork == "unheard"}:
+            os.kill({node.pid}, {signal.SIGSTOP})
+            time.sleep({SETTLE_SECONDS})
+        if os.fork() == 0:
+            del kept
+            show_when_asked()
+        if {fork != "after the death"}:
+            print()
+            await_end(worker)
+        del array
+        time.sleep({2 * SETTLE_SECONDS})
+        print(np.unique(kept))
+        os.wait()
+    """
+    sleeper = "print(); show_when_asked()"
+    with arena_of(node) as pages, program(node, sleeper) as other, program(node, source) as parent:
+        other.stdout.readline()
+        parent.stdout.readline()
+        with paused(other.pid):
+            psutil.Process(node.pid).children()[0].kill()
+            node.kill()
+            assert parent.stdout.readline() == "[5]\n"
+            eventually(lambda: os.fstat(pages.fileno()).st_blocks * 512 <= 20 * MB)
+        assert ask(parent) == ask(other) == "[7]"
+
+
+def test_a_worker_whose_last_array_goes_frees_it_with_no_janitor_beside_a_paused_worker(node):
+    source = (
+        "large = worker.put(bytes(40 << 20)).fetch(); print(); input(); del array, large; input()"
+    )
+    with (
+        arena_of(node) as pages,
+        program(node, "print(); show_when_asked()") as other,
+        program(node, source) as process,
+    ):
+        other.stdout.readline()
+        process.stdout.readline()
+        with paused(other.pid):
+            psutil.Process(node.pid).children()[0].kill()
+            node.kill()
+            print(file=process.stdin, flush=True)
+            eventually(lambda: os.fstat(pages.fileno()).st_blocks * 512 <= 20 * MB)
+        assert ask(other) == "[7]"
+
+
+@pytest.mark.xfail(strict=True, reason="bug 94")
+def test_it_comes_back_though_the_janitor_is_killed_and_every_worker_is_paused(node):
+    source = "large = worker.put(bytes(40 << 20)); print(); input()"
+    with arena_of(node) as pages, program(node, source) as process:
+        process.stdout.readline()
+        with paused(process.pid):
+            psutil.Process(node.pid).children()[0].kill()
+            node.kill()
             time.sleep(3 * SETTLE_SECONDS)
             assert os.fstat(pages.fileno()).st_blocks * 512 <= 20 * MB

@@ -49,9 +49,10 @@ pub struct Heirs {
 
 impl Heirs {
     pub fn new() -> io::Result<Self> {
+        let pins = PinTable::new()?;
         Ok(Self {
-            marks: Marks::new()?,
-            pins: PinTable::new()?,
+            marks: Marks::new(pins.clone()),
+            pins,
             lots: VecDeque::new(),
             next_look: Time::ZERO,
         })

@@ -71,6 +71,7 @@ use crate::{
     Anchor,
     arena_lock::ArenaLock,
     descriptors::Opened,
+    janitor::Leftovers,
     mapping::{Mapping, READ_WRITE},
     uncached,
 };
@@ -119,6 +120,18 @@ impl Arena {
     /// They must cover every [`Readable`], [`Writable`] and [`Window`] that this has or will have.
     pub unsafe fn keep_only(&self, stretches: Vec<Range<u64>>) -> io::Result<()> {
         self.lock.as_ref().map_or(Ok(()), |lock| lock.shrink_to(stretches))
+    }
+
+    /// The same by the node's table of pins, which a paused worker does not hold up.
+    ///
+    /// # Safety
+    /// As for [`Self::keep_only`]. They must have been listed along with the leftovers, with no fork between.
+    pub unsafe fn free_unpinned(
+        &self,
+        leftovers: &Leftovers,
+        stretches: &[Range<u64>],
+    ) -> io::Result<()> {
+        leftovers.free(self.file.fd()?, stretches)
     }
 
     /// Just before a fork: keeps these stretches from [`Self::keep_only`], in any process, for as

@@ -1,6 +1,6 @@
 //! How a node tells whether some process can still read a worker's arrays.
 //!
-//! A *mark* is a lock on one byte of a file that is kept for the purpose. Only an [`Anchor`] holds it,
+//! A *mark* is a lock on one byte of the file that has the table of pins. Only an [`Anchor`] holds it,
 //! so it lasts exactly as long as the memory of the processes that have it, whatever they do with
 //! their descriptors. The node needs no descriptor for it either.
 //!
@@ -15,28 +15,25 @@ use std::{
     sync::Arc,
 };
 
-use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
-
 use crate::{
     arena_lock::lock,
     descriptors::{Access, Opened},
+    janitor::Leftovers,
     mapping::Anchor,
+    pin_table::PinTable,
 };
 
 const MARKS_FOR_A_WORKER: u64 = 1 << 32;
 
 /// The node's side.
 pub struct Marks {
-    file: OwnedFd,
+    file: PinTable,
     next: u64,
 }
 
 impl Marks {
-    pub fn new() -> io::Result<Self> {
-        let file = memfd_create("moorings-marks", MemfdFlags::CLOEXEC)?;
-        // What an anchor maps. Locks may lie beyond the end.
-        ftruncate(&file, crate::page_bytes() as u64)?;
-        Ok(Self { file, next: 0 })
+    pub fn new(file: PinTable) -> Self {
+        Self { file, next: 0 }
     }
 
     /// What a new worker needs for its [`Mark`], and the numbers that are its alone.
@@ -47,13 +44,7 @@ impl Marks {
     }
 
     pub fn is_any_held(&self, numbers: &Range<u64>) -> bool {
-        is_any_held(self.as_fd(), numbers)
-    }
-}
-
-impl AsFd for Marks {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.file.as_fd()
+        is_any_held(self.file.as_fd(), numbers)
     }
 }
 
@@ -91,6 +82,12 @@ impl Mark {
 
     pub fn is_passed_on(&self) -> bool {
         self.is_passed_on
+    }
+
+    /// For a worker whose node may be dead.
+    pub fn leftovers(&self) -> io::Result<Leftovers> {
+        let table = Opened::anew(self.file.fd()?, Access::ReadWrite)?;
+        Ok(Leftovers { table, numbers: self.numbers.clone(), is_passed_on: self.is_passed_on })
     }
 
     /// Leaves this mark to the children, and takes the next.

@@ -1,11 +1,11 @@
-//! Every stretch that a node has lent, and to whom, in memory that its janitor reads once it is dead.
+//! Every stretch that a node has lent, and to whom, in memory that is read once it is dead.
 //!
 //! Invariant: a stretch is in the table from before any worker hears of it until no process can use it.
 //! The node may be killed between any two writes, so a row counts only while its end is set, which is
-//! written last and cleared first.
+//! written last and cleared first. After its death, a worker may clear those of its rows that it has done with.
 
 use std::{
-    io,
+    io, mem,
     ops::Range,
     os::fd::{AsFd, BorrowedFd, OwnedFd},
     sync::{
@@ -17,12 +17,12 @@ use std::{
     },
 };
 
-use rustix::{
-    fs::{FallocateFlags, fallocate},
-    mm::ProtFlags,
-};
+use rustix::fs::{FallocateFlags, fallocate};
 
-use crate::mapping::{Shareable, Shared};
+use crate::{
+    mapping::{READ_WRITE, Shareable, Shared},
+    marks::is_any_held,
+};
 
 /// The lowest are used first, and the pages of the rest cost nothing.
 const ROWS: usize = if cfg!(test) { 2 } else { 1 << 25 };
@@ -33,6 +33,8 @@ const ROWS_KEPT: usize = 4096;
 #[cfg_attr(test, derive(Default))]
 #[repr(C)]
 struct Layout {
+    /// One more than the number of a mark that the node has for as long as it lives. 0 if it has none.
+    after_nodes_mark: AtomicU64,
     /// How many rows may be in use. Over `ROWS`, some stretch has found none.
     extent: AtomicU64,
     /// The first mark and the end of the marks, and then the same of the stretch.
@@ -70,6 +72,11 @@ impl PinTable {
         Ok(Self(Arc::new(Table { shared, file, free_rows: Mutex::default() })))
     }
 
+    /// The node must never give it up.
+    pub(crate) fn set_nodes_mark(&self, number: u64) {
+        self.0.shared.after_nodes_mark.store(number + 1, Release);
+    }
+
     pub fn record(&self, marks: &Range<u64>, stretch: Range<u64>) -> Row {
         let Table { shared, free_rows, .. } = &*self.0;
         let mut free_rows = free_rows.lock().expect("this does not panic");
@@ -97,18 +104,37 @@ impl Drop for Row {
             *free_rows = Vec::new();
             shared.extent.store(0, Release);
             let mode = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-            let _ = fallocate(file, mode, 0, size_of::<Layout>() as u64);
+            let _ = fallocate(
+                file,
+                mode,
+                mem::offset_of!(Layout, rows) as u64,
+                size_of::<Layout>() as u64,
+            );
         }
     }
 }
 
-/// All that a dead node had lent. It fails if the table does not have it all.
-pub(crate) fn read(file: BorrowedFd) -> io::Result<Vec<Lent>> {
-    let shared = Shared::<Layout>::open(file, ProtFlags::READ)?;
+/// All that a dead node had lent, less the rows that are now cleared because `is_spare` says so.
+///
+/// `None` if the node may be alive. It fails if the table does not have it all.
+pub(crate) fn read(
+    file: BorrowedFd,
+    mut is_spare: impl FnMut(&Lent) -> bool,
+) -> io::Result<Option<Vec<Lent>>> {
+    let shared = Shared::<Layout>::open(file, READ_WRITE)?;
+    let after = shared.after_nodes_mark.load(Acquire);
+    if after == 0 || is_any_held(file, &(after - 1..after)) {
+        return Ok(None);
+    }
     let rows = shared.rows.get(..shared.extent.load(Acquire) as usize);
-    let lent = rows.ok_or(io::ErrorKind::QuotaExceeded)?.iter().map(|row| {
+    let mut all = Vec::new();
+    for row in rows.ok_or(io::ErrorKind::QuotaExceeded)? {
         let [first_mark, marks_end, start, end] = row.each_ref().map(|cell| cell.load(Acquire));
-        Lent { marks: first_mark..marks_end, stretch: start..end }
-    });
-    Ok(lent.filter(|lent| !lent.stretch.is_empty()).collect())
+        match (Lent { marks: first_mark..marks_end, stretch: start..end }) {
+            lent if lent.stretch.is_empty() => {}
+            lent if is_spare(&lent) => row[3].store(0, Release),
+            lent => all.push(lent),
+        }
+    }
+    Ok(Some(all))
 }

@@ -37,7 +37,7 @@ fn run(session: &Session) {
         if session.is_disconnected() {
             // Again and again, since other workers let go in their own time.
             let began = Instant::now();
-            session.free_around_buffers();
+            session.free_around_buffers(None);
             thread::sleep(FREEING_INTERVAL.max(began.elapsed() * 10));
         } else if session.connection.wait(sleep) || session.with_outbox(|out| out.is_corrupt()) {
             // After its welcome, a node writes nothing to the socket.
@@ -45,13 +45,15 @@ fn run(session: &Session) {
             session.disconnect();
         }
     }
+    // Letting go frees what nobody has locked, and a dying node's lock can outlast its socket.
+    if dead_nodes_arena.is_some() {
+        session.connection.close();
+        thread::sleep(FREEING_INTERVAL);
+        session.free_around_buffers(dead_nodes_arena.as_ref());
+    }
     session.pins().give_up_mark();
     session.connection.close();
     session.disconnect();
-    // Letting go frees what nobody has locked, and a dying node's lock can outlast its socket.
-    if dead_nodes_arena.is_some() {
-        thread::sleep(FREEING_INTERVAL);
-    }
 }
 
 /// The node keeps buffers pinned only while the socket is open, so it outlasts the worker.

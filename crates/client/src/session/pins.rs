@@ -145,14 +145,19 @@ impl Session {
     }
 
     /// A dead node frees nothing, so its workers free all but their buffers. No more can be made.
-    pub(super) fn free_around_buffers(&self) {
+    pub(super) fn free_around_buffers(&self, arena: Option<&Arc<Arena>>) {
         let mut pins = self.pins();
         pins.close();
-        let Some(arena) = pins.arena() else { return };
-        let stretches = pins.live.values().map(stretch_of).collect();
+        let Some(arena) = arena.cloned().or_else(|| pins.arena()) else { return };
+        let stretches: Vec<_> = pins.live.values().map(stretch_of).collect();
+        let leftovers = pins.mark.as_ref().and_then(|mark| mark.leftovers().ok());
         drop(pins);
         // SAFETY: every stretch has a loan among these, and no more are made once the pins are closed.
-        let _ = unsafe { arena.keep_only(stretches) };
+        // A fork passes the mark on under the same lock.
+        unsafe {
+            let _ = leftovers.map(|leftovers| arena.free_unpinned(&leftovers, &stretches));
+            let _ = arena.keep_only(stretches);
+        }
     }
 
     /// Just before a fork. It can't fail, and waits for nothing: the requests are queued ahead of any

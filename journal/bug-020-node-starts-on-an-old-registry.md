@@ -12,17 +12,21 @@ shown that their nodes have ended.
 
 The file also has the last view's number and the count of the node's renewals. A successor that finds less in the registry waits for every host in the file, silent or not.
 
-**Still open.** A host that is new, has lost the file, or whose last node ended before the writes that were lost, joins if it can reach no witness, since it can't tell that from hosts that are gone.
-Until one answers it may say `NotFound`. If they stay silent until they are expelled, and the views have not forked, nobody stalls, and only a restore brings the names back. On an empty registry
-a host without the file founds a cluster. The only cure that we know is to let nobody join while any member is silent, which the promises forbid.
-`test_a_node_that_restarts_on_it_waits_though_all_who_know_better_are_silent[is new]` shows it.
+A host that is new, or has lost the file, joins if it can reach no witness, since it can't tell them from hosts that are gone. But it calls no name unknown or free until [a hearing](bug-025-short-rollback.md) is conclusive.
+None is while a member has been silent since before all who answer joined. Expelling it does not help for published names, since its groups are then down.
+
+**Given up.** On an *empty* registry, a host without the file founds a cluster, in which nothing is published. It has an empty registry, an empty disk and no address to ask, exactly as the first host of a new cluster has,
+which must found one. `test_a_new_host_on_an_emptied_registry_calls_no_name_unknown` shows it. The running nodes stall, and lose nothing.
+
+**What remains.** On an old registry such a host still expels the silent ones in the end, as it must if they are dead. Their workers' names are then free.
+It may also give out again the id of a node or a group that only the silent ones know. An id or a ticket that a program brings from them is then misread, as after [any fork](bug-021-view-of-another-history.md).
 
 **Cost.** A join takes a handshake with each member and one more read. A silent member adds 1 s, or 3 s if most are silent. A node that starts on an old registry waits for the restore.
 A stall of one node now spreads to all. There is a new kind of connection, a new message, and the file `SOCKET.members`, which is written at each renewal. If a whole cluster starts again on an old or empty registry while one of its hosts is silent, the rest wait for it, or until the file is deleted.
 
-**Test.** The first four tests of `tests/test_old_registry.py`, and `crates/protocol/tests/hosts/old_registry.rs`, which tries every choice of restarted and paused hosts among four. The simulator's nodes consult each other too, but its registry never goes back.
+**Test.** The tests of `tests/test_old_registry.py` in which a node restarts or a host is new, and `crates/protocol/tests/hosts/old_registry.rs`, which tries every choice of restarted and paused hosts among four. The simulator's nodes consult each other too, but its registry never goes back.
 
-**Checks replaced.** None, but `start_and_pause` in `hosts/replacements.rs` now serves reads until the host asks to join, which takes two.
+**Checks replaced.** The case `is new` is replaced, as [the list of changes](test-changes.md) says. `start_and_pause` in `hosts/replacements.rs` now serves reads until the host asks to join, which takes two.
 
 **Attacked.** A second reader restarted a node on an old registry while all the others were paused. It joined at once, and that is mended as above. Sixty nodes on an etcd of three were started at once,
 and restarted whole three times, with no false stall, though on four cores their links timed out so often that `status` did too. Twenty were also restarted while each member of etcd was paused in turn. The change to `start_and_pause` was only read.

@@ -5,15 +5,12 @@
 **Cause.** Only the body's keepers know that an edition was confirmed. Without them, the rest of its ticket looked like a leak.
 
 **Fix.** While some group has no keeper among the hosts that answer, a restore discards nothing. If the registry had lost anything, it also notes that the names are unsettled
-(`publications/mending.rs`), and no name then counts as unknown. The sweep restores the names again once such a group is back or lost.
+(`publications/mending.rs`), and no name then counts as unknown. The sweep restores the names again once such a group is back or lost. Meanwhile a lookup gives only an edition whose
+publish began after that group fell silent. Any other may have a successor there.
 
-**Still open.** If a publish was confirmed, and its body's keepers and the registry were all lost in the moment before the edition before it was ended, a lookup gives that older
-edition until they are back. The only cure that we know is to make every restored name `Unavailable` while any group is unheard, and we have not tried it.
-`a_restore_that_cannot_hear_a_newer_edition_does_not_serve_the_older` in `crates/protocol/tests/old_records.rs` shows it.
-
-**Cost.** While the names are unsettled, `published`, `unpublish` and a `lookup` of an unknown name raise `Unavailable`. Always, the first two take one more read of the registry, and the last two more.
+**Cost.** While the names are unsettled, `published`, `unpublish` and a `lookup` of any name that has not been published since raise `Unavailable`. Always, each takes one more read of the registry.
 The registry has a new key. Calls about names wait while a member is marked for expulsion and the view has yet to show it.
 
-**Test.** `test_a_name_whose_keepers_miss_the_restore_is_unavailable_until_they_return` in `tests/test_old_registry.py`. The model of published names has no absent keepers.
+**Test.** `test_a_name_whose_keepers_miss_the_restore_is_unavailable_until_they_return` and `test_a_restore_that_cannot_hear_a_newer_edition_does_not_serve_the_older` in `tests/test_old_registry.py`. The model of published names has no absent keepers.
 
 **Attacked.** A second reader read the fix, ran its tests under load, and added the test of what is still open.

@@ -2,17 +2,24 @@
 
 **How it showed.** etcd lost its last few writes. No node stalled, and a name that had been confirmed was `NotFound`.
 
-**Cause.** Only the view and the leases show that the registry has gone back, and a lease moves once a second.
+**Cause.** Only the view and the leases showed that the registry had gone back, and a lease moves once a second. When a publish was made to renew its lease, only its own node knew of that.
 
-**Fix.** The publisher's node renews its lease between the commit and the confirmation, and reads the record after both. So it stalls if the commit is lost. It then tells the other
-nodes, which consult it and stall too. After a failure of etcd, no node takes a name for unknown until every node has renewed its lease, or 8 s have passed.
-A plain wait of 2 s was tried first, and the second test below failed with it once, on a loaded machine.
+**Fix.** Two rules, both by a **hearing** (`daemon/src/hearings`), in which a node puts a question to every member over the links.
 
-**Still open.** If the publisher's node dies or is cut off along with those writes, or a writer undoes them without any failure of etcd, a lookup can say `NotFound` until the nodes stall or someone restores.
-No running node has then seen anything that the registry lacks, except the keepers, whom a lookup does not ask. `test_losing_the_moment_of_a_publish_and_its_node_makes_no_name_unknown` shows it.
+- Before a `publish`, `unpublish` or named `connect` returns, its node renews its lease, and tells the members the count. It waits for a majority, or for all that answer. A registry that loses the change then stalls them too.
+- Before a call first reads a record, its node asks which confirmed editions of the name the members keep. The record must account for them all. The name counts as unknown only if no running node could know
+  better: at most one member is silent, and every group has a keeper that was heard. A node whose process has ended knows nothing.
 
-**Cost.** A publish takes one more round of membership: two reads and a write, which concurrent publishes share. `NotFound`, `published` and `unpublish` wait about a second after a failure of etcd, or 8 s if a member is silent.
+A publish over a lost record waits too, since a restore would take the lost edition for the newer. The wait of 1 to 8 s after each failure of etcd is gone.
 
-**Test.** `test_losing_only_the_moment_of_a_publish_stalls_every_node` and `test_a_lookup_that_waits_out_a_power_cut_of_etcd_gets_no_wrong_answer` in `tests/test_old_registry.py`.
+**What remains.** If the registry loses an edition, and every node that kept it or heard of it is silent or dead, a lookup gives the one before it, provided that its keepers answer and it is not yet freed.
+That takes a rollback and the loss of a majority, or of all that answered the publisher. To those that are left it looks like a sound registry, on which they must serve the name.
+
+**Cost.** A `lookup` and `published` take one round trip to every member, and a change two, with a round of membership: two reads and a write. Each reads the leases once more. With two members silent, each hearing waits up to about 2 s,
+until they are known to be. `NotFound`, `published` and an `unpublish` of an unknown name raise `Unavailable` while two members are silent, or all keepers of any group are silent or absent, until they are back or known to be dead.
+Links have a new message, and the call for a lookup a new field.
+
+**Test.** In `tests/test_old_registry.py`, those that start with `test_losing`, `test_a_name_that_only_its_keepers_know_of_is_not_published_over` and `test_a_lookup_that_waits_out_a_power_cut_of_etcd_gets_no_wrong_answer`.
+`test_one_silent_host_holds_up_no_answer_about_a_name` bounds the cost. Neither the simulator nor the model has hearings.
 
 **Attacked.** A second reader read the fix, ran its tests under load, and added the test of what is still open.

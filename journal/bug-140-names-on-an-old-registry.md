@@ -6,13 +6,16 @@ name of a live worker, and `connect` gave that name to a second one. Both kept i
 **Cause.** Workers' names were read and claimed without asking whether the registry had gone back.
 
 **Fix.** As for published names, a read counts only if the node is not stalled, and its lease, read afterwards, is as high as it has seen.
-A claim checks that between its read and its swap.
+A claim checks that between its read and its swap. A name is called free, or its worker gone, only after [a hearing](bug-025-short-rollback.md) of the members. Each says whether a worker of its own has the name,
+and which workers of other nodes have claimed it. Half must be heard, and so must any node that is said to have such a worker. A claim is put to the members before it is made, and renews its node's lease, as a publish does.
 
-**Still open.** A claim renews no lease, so a rollback that loses the claim and no lease goes unnoticed, and a second worker can then take the name.
-`test_losing_only_the_moment_of_a_claim_frees_no_name` shows it. Renewing before a claim is answered, as a publish does, should narrow that, and has not been tried.
+**What remains.** Two hosts that are cut off from each other each count as half. If the registry loses just the moment of a claim on one, the other can give the name out again before the first stalls.
+Needing more would stop every named `connect` whenever one host of two is silent.
 
 **Cost.** One more read of the registry for each claim, and for each lookup of a name that the node does not remember. During a stall they wait or raise `Unavailable`.
+A named `connect` takes two round trips to the members and a round of membership. While most members are silent, one without `replace` raises `Unavailable`, and so does a call to a name that nobody has.
+A worker keeps its name, against a `connect` without `replace`, if its successor's node died before announcing the take-over.
 
-**Test.** `test_a_workers_name_is_neither_unknown_nor_free_until_the_restore` in `tests/test_old_registry.py`.
+**Test.** `test_a_workers_name_is_neither_unknown_nor_free_until_the_restore` in `tests/test_old_registry.py`. `test_losing_only_the_moment_of_a_claim_frees_no_name` and `test_a_lost_claim_frees_no_name_though_its_host_is_silent` are there too.
 
 **Attacked.** A second reader read the fix, ran its tests under load, and added the test of what is still open.

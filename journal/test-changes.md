@@ -574,3 +574,11 @@ It demands `Unavailable` meanwhile, `ValueLost` once that host is dead, and ever
 
 The simulator's oracle took it for a fault if a node ended its membership before its lease was marked or revoked. It now allows that within 10 s of the end of an unbroken pause of `expel_after`,
 which it knows from the faults that it caused. Promise 4 demands that expulsion.
+
+## Two expected failures of bugs 20 and 22
+
+`test_a_node_that_restarts_on_it_waits_though_all_who_know_better_are_silent[is new]` demanded that a new host does not join while the members are silent. They may be dead, and then it must. The wrong answers are what matters, so
+`test_a_new_host_calls_no_name_unknown_while_all_who_know_better_are_silent` has the same faults, lets it join, and demands `Unavailable` of all five calls that could give one. The case `remembers` is as it was.
+
+`a_restore_that_cannot_hear_a_newer_edition_does_not_serve_the_older` demanded that the restored *record* lacks the older edition. That edition must stay, since it may be the newest, and it is the lookup that refuses it.
+The test of that name in `tests/test_old_registry.py` demands the same of real nodes, and that the edition is served once the hosts are back.

@@ -31,8 +31,10 @@ A thread is traced from a plain pickle's first handle to the end of that load, s
 | Ticket calls and `lookup` wait | A keeper is absent, and no member has room to replace it, as in a cluster of two. That lasts until it is back or known to be dead. | [1](bug-001-dropped-keeper.md) |
 | `dumps` and `pickle.dumps` raise `NotSaved` | A cluster with backups is down to one host. | [1](bug-001-dropped-keeper.md) |
 | `workers()` waits, or raises `Timeout` | Any member is silent, until it answers or is expelled. | [53](bug-053-workers-leaves-out-a-host.md) |
-| `published`, `unpublish` and a `lookup` of an unknown name wait, or raise `Unavailable` | For 1 to 8 s after a failure of etcd, and while keepers that missed a restore are away. | [22](bug-022-restore-without-the-keepers.md), [25](bug-025-short-rollback.md) |
-| Finding or claiming a worker's name waits, or raises `Unavailable` | The cluster is stalled. | [140](bug-140-names-on-an-old-registry.md) |
+| `published`, and `unpublish` or `lookup` of an unknown name, wait or raise `Unavailable` | Two members are silent, or all keepers of some group are silent or absent, and their nodes are not known to have ended. | [20](bug-020-node-starts-on-an-old-registry.md), [25](bug-025-short-rollback.md) |
+| So does a `lookup` of a name from before a restore | Keepers that missed the restore are away. | [22](bug-022-restore-without-the-keepers.md) |
+| Every call about a published name, and a named `connect`, asks every member once or twice | Always. It takes about 2 s longer just after two hosts, or one of two, have fallen silent. | [25](bug-025-short-rollback.md), [140](bug-140-names-on-an-old-registry.md) |
+| Finding or claiming a worker's name waits, or raises `Unavailable` | The cluster is stalled. For a name that nobody has, also while most members are silent. | [140](bug-140-names-on-an-old-registry.md) |
 | Calls that give a worker's name wait | The caller's node has been paused for a second; or the registry is out and a member is unheard or has just gone, which narrows promise P78. | [137](bug-137-sender-that-cannot-learn-of-a-take-over.md) |
 | A node's start waits | For 1 to 3 s if members are silent, and until a restore if the registry is an old one. One node's stall spreads to all. | [20](bug-020-node-starts-on-an-old-registry.md) |
 | `moorings drain` waits | Its host has messages for a silent receiver. | [11](bug-011-carried-value-in-flight.md) |

@@ -88,12 +88,8 @@ def test_a_node_founds_no_cluster_while_its_last_one_is_silent_but_does_once_it_
             joined.result(30)
 
 
-@pytest.mark.parametrize(
-    "host",
-    ["remembers", pytest.param("is new", marks=pytest.mark.xfail(strict=True, reason="bug 20"))],
-)
 def test_a_node_that_restarts_on_it_waits_though_all_who_know_better_are_silent(
-    start, connect, disk, host
+    start, connect, disk
 ):
     *others, node = start(3, registry=disk.url).nodes
     worker = connect(others[0])
@@ -104,7 +100,7 @@ def test_a_node_that_restarts_on_it_waits_though_all_who_know_better_are_silent(
     eventually(lambda: renewals_noted(node) >= renewed)
     with contextlib.ExitStack() as pause:
         pause.enter_context(paused(*(other.pid for other in others)))
-        node.kill() if host == "remembers" else kill_and_forget(node)
+        node.kill()
         go_back(disk, backup)
         with restarting(node) as joined:
             eventually(lambda: joined.done() or stalls(node), 20)
@@ -113,6 +109,74 @@ def test_a_node_that_restarts_on_it_waits_though_all_who_know_better_are_silent(
             restore(others[0], without=[gone])
             joined.result(30)
     assert connect(node).lookup("checkpoint", timeout=10) == "day 7"
+
+
+def assert_calls_no_name_unknown(worker, published=None, named=None):
+    """Every call that could give a negative answer raises `Unavailable`."""
+    with ThreadPoolExecutor(5) as pool:
+        calls = []
+        if published:
+            calls.append(pool.submit(worker.lookup, published))
+            calls.append(pool.submit(worker.unpublish, published, timeout=2))
+            calls.append(pool.submit(worker.published, timeout=2))
+        if named:
+            calls.append(pool.submit(worker.send, named, None, timeout=2))
+            calls.append(pool.submit(moorings.connect, worker.address, name=named))
+    errors = [call.exception() for call in calls]
+    assert all(isinstance(error, moorings.Unavailable) for error in errors), errors
+
+
+@pytest.mark.parametrize("hosts", [2, 3])
+def test_a_new_host_calls_no_name_unknown_while_all_who_know_better_are_silent(
+    start, connect, disk, hosts
+):
+    *others, node = start(hosts, registry=disk.url).nodes
+    backup = disk.read()
+    connect(others[0], "member").publish("checkpoint", "day 7")
+    with paused(*(other.pid for other in others)):
+        kill_and_forget(node)
+        go_back(disk, backup)
+        node.restart()
+        assert_calls_no_name_unknown(connect(node), "checkpoint", "member")
+
+
+def test_a_new_host_that_expels_all_who_know_better_calls_no_name_unknown(start, connect, disk):
+    *others, node = start(3, registry=disk.url).nodes
+    backup, silent = disk.read(), [other.id for other in others]
+    connect(others[0]).publish("checkpoint", "day 7")
+    with paused(*(other.pid for other in others)):
+        kill_and_forget(node)
+        go_back(disk, backup)
+        node.restart()
+        for other in silent:
+            command("expel", other, node=node)
+        worker = connect(node)
+        with pytest.raises(moorings.Unavailable, match="hosts that don't answer"):
+            worker.published(timeout=2)
+        for other in others:
+            other.kill()
+        assert worker.published(timeout=10) == []
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 20")
+def test_a_new_host_on_an_emptied_registry_calls_no_name_unknown(start, connect, disk):
+    home, node = start(2, registry=disk.url).nodes
+    connect(home).publish("checkpoint", "day 7")
+    kill_and_forget(node)
+    disk.empty()
+    node.restart()
+    with pytest.raises(moorings.Unavailable):
+        connect(node).published(timeout=2)
+
+
+def test_one_silent_host_holds_up_no_answer_about_a_name(start, connect):
+    home, _, silent = start(3).nodes
+    worker = connect(home)
+    with paused(silent.pid):
+        with pytest.raises(moorings.NotFound):
+            worker.lookup("checkpoint")
+        assert worker.published() == [] and not worker.unpublish("checkpoint")
+        assert connect(home, "member").name == "member"
 
 
 @pytest.mark.parametrize("damage", ["old", "empty"])
@@ -243,6 +307,26 @@ def test_a_name_whose_keepers_miss_the_restore_is_unavailable_until_they_return(
     assert reader.published(timeout=10) == ["checkpoint", "other"]
 
 
+def test_a_restore_that_cannot_hear_a_newer_edition_does_not_serve_the_older(start, connect, disk):
+    """Those that answer can't tell that the hosts which are away have published nothing newer."""
+    cluster = start(5, registry=disk.url)
+    connect(cluster.nodes[0]).publish("checkpoint", "day 6")
+    (body,) = listed(cluster.nodes[0])
+    away = [node for node in cluster.nodes if node.id not in (body["owner"], *body["backups"])]
+    home = next(node for node in cluster.nodes if node not in away)
+    reader, maker, consumer = map(connect, [home, *away[:2]])
+    eventually(lambda: set(keepers(maker.put(bytes(MB), to=consumer), cluster)) <= set(away))
+    with paused(*(node.pid for node in away)):
+        disk.empty()
+        eventually(lambda: stalls(home))
+        restore(home, without=[node.id for node in away])
+        reader.publish("other", 1, timeout=20)
+        assert reader.lookup("other") == 1
+        with pytest.raises(moorings.Unavailable, match="hosts were away"):
+            reader.lookup("checkpoint")
+    assert reader.lookup("checkpoint", timeout=30) == "day 6"
+
+
 @pytest.mark.parametrize("successor", ["stays", "has left"])
 def test_a_replaced_worker_does_not_get_its_name_back(start, connect, disk, successor):
     first, second, third = start(3, registry=disk.url).nodes
@@ -316,26 +400,66 @@ def test_losing_only_the_moment_of_a_publish_stalls_every_node(start, connect, d
     assert reader.lookup("checkpoint", timeout=10) == "day 30"
 
 
-@pytest.mark.xfail(strict=True, raises=moorings.NotFound, reason="bug 25")
 def test_losing_the_moment_of_a_publish_and_its_node_makes_no_name_unknown(start, connect, disk):
     home, node, _ = start(3, registry=disk.url).nodes
-    reader = connect(home)
+    reader, gone = connect(home), node.id
     with moorings.connect(node.address) as publisher:
         publisher.publish("checkpoint", "day 30")
     node.kill()
     # Its last renewal makes no difference, unless another node happened to read it.
     disk.write({"published/checkpoint": None})
-    with contextlib.suppress(moorings.Unavailable):
-        reader.lookup("checkpoint", timeout=2)
+    assert_calls_no_name_unknown(reader, "checkpoint")
+    restore(home, without=[gone])
+    assert reader.lookup("checkpoint", timeout=20) == "day 30"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 140")
 def test_losing_only_the_moment_of_a_claim_frees_no_name(start, connect, disk):
     first, second = start(2, registry=disk.url).nodes
     connect(first, "member")
     disk.write({"names/member": None})
     with pytest.raises((moorings.Refused, moorings.Unavailable, moorings.Timeout)):
         moorings.connect(second.address, name="member", timeout=5).close()
+
+
+def test_a_name_that_only_its_keepers_know_of_is_not_published_over(start, connect, disk):
+    """A restore would take the lost edition for the newer one."""
+    home, *_ = start(2, registry=disk.url).nodes
+    worker = connect(home)
+    for day in range(3):
+        worker.publish("checkpoint", day)
+    disk.write({"published/checkpoint": None})
+    with pytest.raises(moorings.Unavailable, match="restore"):
+        worker.publish("checkpoint", 3, timeout=1)
+    restore(home)
+    assert worker.lookup("checkpoint") == 2
+
+
+def test_a_lost_claim_frees_no_name_though_its_host_is_silent(start, connect, disk):
+    home, _, node = start(3, registry=disk.url).nodes
+    worker = connect(home)
+    connect(node, "member")
+    with paused(node.pid):
+        disk.write({"names/member": None})
+        assert_calls_no_name_unknown(worker, named="member")
+
+
+@pytest.mark.parametrize("change", ["publish", "unpublish", "take-over"])
+def test_losing_the_moment_of_a_change_and_its_node_stalls_the_rest(start, connect, disk, change):
+    *others, node = start(3, registry=disk.url).nodes
+    connect(others[0], "member").publish("checkpoint", "day 6")
+    worker, lease = connect(node), f"leases/{node.id}"
+    backup = disk.read()
+    if change == "publish":
+        worker.publish("checkpoint", "day 7")
+    elif change == "unpublish":
+        worker.unpublish("checkpoint")
+    else:
+        worker = moorings.connect(node.address, name="member", replace=True)
+    with paused(*(other.pid for other in others)):
+        node.kill()
+        disk.write({key: backup[key] for key in (lease, "published/checkpoint", "names/member")})
+    worker.close()
+    eventually(lambda: all(stalls(other) for other in others))
 
 
 def test_a_lookup_that_waits_out_a_power_cut_of_etcd_gets_no_wrong_answer(start, connect, tmp_path):

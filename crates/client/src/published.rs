@@ -96,9 +96,12 @@ impl Worker {
         check_published_name(name)?;
         let (mut timer, mut pause, mut failed) = (wait.start(), FIRST_RETRY, None);
         let (wait, mut first_outrun) = (wait.without_deadline(), None::<Instant>);
+        let mut is_unknown = false;
         loop {
             let outrun_for = first_outrun.map_or(Duration::ZERO, |at| at.elapsed());
-            let why_not = match self.current_edition(name, outrun_for, wait) {
+            let current = self.current_edition(name, outrun_for, is_unknown, wait);
+            is_unknown = matches!(current, Ok(None));
+            let why_not = match current {
                 // A failure counts only if the name has not been replaced meanwhile.
                 Ok(Some(edition)) => match failed.take() {
                     Some((same, error)) if same == edition => return Err(unreadable(name, error)),
@@ -153,9 +156,12 @@ impl Worker {
         &self,
         name: &str,
         outrun_for: Duration,
+        is_watching: bool,
         wait: Wait,
     ) -> Result<Option<Edition>> {
-        match self.ask(PublishedCall::LookUp { name: name.into(), outrun_for }, wait)? {
+        match self
+            .ask(PublishedCall::LookUp { name: name.into(), outrun_for, is_watching }, wait)?
+        {
             Outcome::Published(edition) => Ok(edition),
             _ => Err(nonsense("the node's answer about a name")),
         }
@@ -199,7 +205,12 @@ impl Worker {
         let load = self.session().start(|| Ok(Call::Load { ticket, required: 0, ttl: None }))?;
         let mut load = load.or_undo(Undo::Drop(handles.into()));
         while !load.is_answered_within(LOOK_AGAIN_AFTER, WHAT, wait)? {
-            match self.current_edition(name, Duration::ZERO, wait.for_at_most(LOOK_AGAIN_AFTER)) {
+            match self.current_edition(
+                name,
+                Duration::ZERO,
+                true,
+                wait.for_at_most(LOOK_AGAIN_AFTER),
+            ) {
                 Ok(current) if current != Some(edition) => {
                     return Err(Error::new(ErrorKind::HandleExpired, "it has been replaced"));
                 }

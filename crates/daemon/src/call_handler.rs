@@ -14,6 +14,7 @@ use crate::{
     calls::{CallKey, Calls, NextPut, ROOM_WAIT, Waiting},
     copies::Copies,
     failures,
+    hearings::Heard,
     names::Names,
     peers,
     publications::{Means, Publications},
@@ -278,8 +279,15 @@ impl CallHandler<'_> {
             return;
         }
         let answer = answer.map(|holder| holder.filter(|holder| !self.is_gone(holder.worker)));
-        let callers =
-            self.calls.note_name(&name, matches!(answer, Ok(None) | Err(Error::Invalid(_))));
+        let callers = self.calls.callers_of(&name);
+        let is_unrecorded = matches!(answer, Ok(None) | Err(Error::Invalid(_)));
+        for &key in &callers {
+            match self.calls.waiting(key) {
+                Some(Waiting::Name { is_unused, .. }) if !is_unrecorded => *is_unused = false,
+                Some(Waiting::Name { is_unused: false, .. }) => self.names.hear(&name),
+                _ => {}
+            }
+        }
         match answer.unwrap_or(None) {
             Some(holder) if !self.knows_node(holder.worker.node) => {
                 self.host.catch_up();
@@ -289,14 +297,24 @@ impl CallHandler<'_> {
                 self.names.found(name, holder);
                 callers.into_iter().for_each(|key| self.advance(key));
             }
-            None => {
-                self.names.not_found(&name, self.now);
-                for key in callers {
-                    if let Some(Waiting::Name { is_unused: true, is_patient: false, .. }) =
-                        self.calls.waiting(key)
-                    {
-                        self.abandon(key);
-                    }
+            None => self.names.not_found(&name, self.now),
+        }
+    }
+
+    /// The registry knew of no worker with this name, and the members have been heard since `began`.
+    pub fn on_name_heard(&mut self, name: &str, began: Duration, heard: &Heard) {
+        self.names.on_heard(name);
+        if !heard.is_conclusive || heard.holder.is_some() {
+            return;
+        }
+        for key in self.calls.callers_of(name) {
+            if let Some(Waiting::Name { is_unused, is_patient, asked, .. }) =
+                self.calls.waiting(key)
+                && *asked <= began
+            {
+                *is_unused = true;
+                if !*is_patient {
+                    self.abandon(key);
                 }
             }
         }

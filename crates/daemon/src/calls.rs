@@ -29,7 +29,7 @@ const FIRST_TURN: Duration = Duration::from_secs(1);
 pub type CallKey = (WorkerId, CallId);
 
 pub enum Waiting {
-    /// `is_unused` once the registry has said that no live worker has the name.
+    /// `is_unused` once the registry and the members have said that no live worker has the name.
     Name {
         name: String,
         is_unused: bool,
@@ -266,15 +266,12 @@ impl Calls {
         }
     }
 
-    /// Notes the registry's latest word on a name, and gives the calls that wait for it.
-    pub fn note_name(&mut self, name: &str, is_now_unused: bool) -> Vec<CallKey> {
+    /// The calls that wait for this name.
+    pub fn callers_of(&self, name: &str) -> Vec<CallKey> {
         let mut callers = Vec::new();
-        for (&worker, calls) in &mut self.by_worker {
-            for (&id, call) in &mut calls.by_id {
-                if let Waiting::Name { name: wanted, is_unused, .. } = &mut call.waiting
-                    && wanted == name
-                {
-                    *is_unused = is_now_unused;
+        for (&worker, calls) in &self.by_worker {
+            for (&id, call) in &calls.by_id {
+                if matches!(&call.waiting, Waiting::Name { name: wanted, .. } if wanted == name) {
                     callers.push((worker, id));
                 }
             }

@@ -66,7 +66,8 @@ pub fn explain(reason: Reason, waiting: &Waiting) -> Failure {
         ),
         (_, Waiting::Name { is_unused: false, .. }) => (
             Kind::Unavailable,
-            "the registry did not say in time who has that name; try again, or send to the id",
+            "the registry and the other hosts did not say in time who has that name; try again, or \
+             send to the id",
         ),
         (_, Waiting::Name { name, .. }) => {
             let message = format!(

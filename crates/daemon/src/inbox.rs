@@ -12,7 +12,12 @@ use moorings_ipc::{Failure, Outcome};
 use moorings_protocol::{Change, NodeId, Objection, RegistryReply, SentMail, View, WorkerId};
 
 use crate::{
-    poller::Source, publications::Finding, spills::DiskEvent, survey::Question, workers::Attached,
+    hearings::{Asker, Subject},
+    poller::Source,
+    publications::Finding,
+    spills::DiskEvent,
+    survey::Question,
+    workers::Attached,
 };
 
 pub enum Input {
@@ -28,6 +33,10 @@ pub enum Input {
     Published(u64, Result<Finding, String>),
     /// Gets no reply while the node is not a member.
     Unpublish(String, mpsc::Sender<Result<Outcome, Failure>>),
+    /// Gets no reply while the node is not a member.
+    Hear(Subject, Asker),
+    /// Gives the count of a renewal of the lease that was sent from now on, once it is written.
+    Renew(mpsc::Sender<u64>),
     RoomFreed,
     Disk(DiskEvent),
     Attach {

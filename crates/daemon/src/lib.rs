@@ -16,6 +16,7 @@ mod copies;
 mod daemon;
 mod dispatcher;
 mod failures;
+mod hearings;
 mod heirs;
 mod inbox;
 mod links;

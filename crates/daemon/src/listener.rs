@@ -13,7 +13,7 @@ use std::{
         },
     },
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, mpsc},
     thread,
     time::Duration,
 };
@@ -29,6 +29,7 @@ use tracing::warn;
 use crate::{
     Config,
     failures::{not_a_member, refused},
+    hearings::{Asker, Heard, Subject},
     inbox::{Inbox, Input},
     names, operations,
     registry::Records,
@@ -46,6 +47,8 @@ const ADMIT_WITHIN: Duration = Duration::from_secs(10);
 
 /// A name's last holder may have only just died, and its node not noticed yet.
 const NAME_FREED_WITHIN: Duration = Duration::from_secs(1);
+
+const UNHEARD: &str = "a host that may know who has the name does not answer";
 
 pub struct Listener {
     path: PathBuf,
@@ -207,16 +210,29 @@ impl Porter {
         let (began, mut from, mut has_taken) = (awake_time(), None, false);
         let announce =
             |from| self.inbox.ask(|reply| Input::Claimed(name.into(), worker, from, reply));
+        // Whoever has the name by its own node's word. The registry may have lost that.
+        let mut rival = None;
         let failure = loop {
             // This runs between the read and the swap, so the client was still waiting when that
             // holder had the name. A swap that gets no answer may have been made, so it is noted.
             let mut is_current = Ok(());
             let may_take_from = |holder: Option<WorkerId>| {
                 is_current = self.records.check_is_current();
-                let may_take = is_current.is_ok()
-                    && (replace
-                        || holder
-                            .is_none_or(|holder| !operations::may_be_alive(&self.inbox, holder)))
+                let is_alive = |holder| operations::may_be_alive(&self.inbox, holder);
+                if is_current.is_err() || !replace && holder.is_some_and(is_alive) {
+                    rival = None;
+                    return false;
+                }
+                let heard = self.hear(Subject::Worker {
+                    name: name.into(),
+                    besides: holder,
+                    claimant: Some(worker),
+                });
+                rival = heard.holder;
+                if !replace && !heard.is_conclusive && rival.is_none() {
+                    is_current = Err(registry::Error::Unavailable(UNHEARD.into()));
+                }
+                let may_take = (replace || is_current.is_ok() && rival.is_none())
                     && !socket::has_hung_up(client);
                 from = if may_take { holder } else { from };
                 may_take
@@ -225,14 +241,18 @@ impl Porter {
             let numbered = match is_current.and(claimed) {
                 Ok(None) => {
                     has_taken = true;
-                    names::number_claim(&self.records, name, worker).map(Ok)
+                    self.make_known(name, from, began + ADMIT_WITHIN)
+                        .and_then(|()| names::number_claim(&self.records, name, worker).map(Ok))
                 }
-                Ok(Some(holder)) => Ok(Err(holder)),
+                Ok(Some(holder)) => Ok(Err(rival.unwrap_or(holder))),
                 Err(error) => Err(error),
             };
             match numbered {
                 Ok(_) if socket::has_hung_up(client) => break refused("the client has hung up"),
                 Ok(Ok(number)) => {
+                    if rival.is_some() {
+                        announce(rival);
+                    }
                     announce(from);
                     return Ok(number);
                 }
@@ -257,6 +277,26 @@ impl Porter {
             announce(from);
         }
         Err(failure)
+    }
+
+    fn hear(&self, subject: Subject) -> Heard {
+        self.inbox.ask(|reply| Input::Hear(subject, Asker::Thread(reply))).unwrap_or_default()
+    }
+
+    /// Sees to it that the registry can't go back to before a claim without stalling the members.
+    fn make_known(
+        &self,
+        name: &str,
+        from: Option<WorkerId>,
+        by: Duration,
+    ) -> Result<(), registry::Error> {
+        let (reply, renewed) = mpsc::channel();
+        self.inbox.send(Input::Renew(reply));
+        let count = renewed.recv_timeout(by.saturating_sub(awake_time()).max(NAME_FREED_WITHIN));
+        let unavailable = |why: &str| registry::Error::Unavailable(why.into());
+        self.hear(Subject::Renewals(count.map_err(|_| unavailable("no lease was renewed"))?));
+        let is_undone = from.is_some() && names::holder(&self.records, name)? == from;
+        if is_undone { Err(unavailable("the claim was undone")) } else { Ok(()) }
     }
 
     fn welcome(&self, stream: &UnixStream, newcomer: Newcomer, claim: u64) -> io::Result<()> {

@@ -24,6 +24,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tracing::warn;
 
 use crate::{
+    hearings::{Asker, Subject},
     inbox::{Inbox, Input},
     name_lease::NameLease,
     registry::Records,
@@ -227,7 +228,10 @@ struct Lookup {
 pub struct Names {
     pub lease: NameLease,
     records: Records,
+    inbox: Inbox,
     jobs: mpsc::Sender<Job>,
+    /// The names about which the members are being heard.
+    in_hearing: FxHashSet<String>,
     known: FxHashMap<String, Holder>,
     lookups: FxHashMap<String, Lookup>,
     /// The name that each worker here has claimed, and from whom, for nodes that have yet to join.
@@ -244,7 +248,7 @@ impl Names {
         let (jobs, pending) = mpsc::channel();
         let reader = Reader {
             records: records.clone(),
-            inbox,
+            inbox: inbox.clone(),
             told: <_>::default(),
             seen: 0,
             last_forgery: None,
@@ -253,7 +257,9 @@ impl Names {
         Ok(Self {
             lease: NameLease::default(),
             records,
+            inbox,
             jobs,
+            in_hearing: FxHashSet::default(),
             known: FxHashMap::default(),
             lookups: FxHashMap::default(),
             claims: FxHashMap::default(),
@@ -283,6 +289,7 @@ impl Names {
     /// A node that was expelled has missed who went meanwhile.
     pub fn forget_all(&mut self) {
         self.known.clear();
+        self.in_hearing.clear();
         self.lookups.values_mut().for_each(|lookup| lookup.is_overtaken = lookup.due.is_none());
         self.claims.clear();
         self.watched.clear();
@@ -367,6 +374,18 @@ impl Names {
     pub fn found(&mut self, name: String, holder: Holder) {
         self.lookups.remove(&name);
         self.known.insert(name, holder);
+    }
+
+    /// Asks the members whether a worker has this name, although the registry knows of none.
+    pub fn hear(&mut self, name: &str) {
+        if self.in_hearing.insert(name.into()) {
+            let subject = Subject::Worker { name: name.into(), besides: None, claimant: None };
+            self.inbox.send(Input::Hear(subject, Asker::Calls(name.into(), boottime())));
+        }
+    }
+
+    pub fn on_heard(&mut self, name: &str) {
+        self.in_hearing.remove(name);
     }
 
     pub fn not_found(&mut self, name: &str, now: Time) {

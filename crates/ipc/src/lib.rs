@@ -247,7 +247,8 @@ pub enum PublishedCall {
     /// connected with. The worker must hold the handles until it has the answer, or abandons the call.
     Change { name: String, handles: Vec<Handle>, required: usize, own_name: Option<String> },
     /// Gives `Published`. `outrun_for` is how long replacements have kept this lookup from finishing.
-    LookUp { name: String, outrun_for: Duration },
+    /// `is_watching` if it has had an answer, and asks only whether that has changed.
+    LookUp { name: String, outrun_for: Duration, is_watching: bool },
     /// Gives `Names`.
     List { prefix: String },
 }

@@ -10,8 +10,8 @@ use std::{
 };
 
 use crate::{
-    Acquaintances, Change, ClusterId, Event, Flaw, Health, LinkError, Message, Mismatch, Node,
-    NodeId, Profile, RegistryReply, RegistryRequest, Seen, Settings, Stall, Store, Testimony,
+    Acquaintances, Change, ClusterId, Event, Flaw, Health, Lease, LinkError, Message, Mismatch,
+    Node, NodeId, Profile, RegistryReply, RegistryRequest, Seen, Settings, Stall, Store, Testimony,
     TicketId, Time, ValueId, View,
     change_requests::ChangeRequests,
     context::QUEUE_KEPT,
@@ -44,6 +44,8 @@ pub enum HostEvent {
     /// The driver asks whoever listens at each address what it has [seen](Host::seen), and always
     /// tells [`Host::on_testimony`] what came of it.
     Consult(Vec<String>),
+    /// What that node's driver gave to [`Host::send_aside`].
+    Aside(NodeId, Vec<u8>),
     /// The host has stopped for good, with the same effect.
     Mismatch(Mismatch),
 }
@@ -268,6 +270,29 @@ impl Host {
 
     pub fn renewals(&self) -> u64 {
         self.membership.renewals()
+    }
+
+    /// A peer has renewed its lease so often. The registry can't lose that without stalling this host too.
+    pub fn note_renewals(&mut self, peer: NodeId, count: u64) {
+        self.membership.note_renewals(peer, count);
+    }
+
+    /// What peers have said of their leases, which the registry must show at least.
+    pub fn told_leases(&self) -> &BTreeMap<NodeId, Lease> {
+        self.membership.told()
+    }
+
+    /// The members that have shown no sign of life since before this host joined. They may know that
+    /// the registry on which it joined is an old one.
+    pub fn strangers(&self) -> Vec<NodeId> {
+        self.membership.strangers().collect()
+    }
+
+    /// Sends bytes to a peer's driver. They wait for no view.
+    pub fn send_aside(&mut self, to: NodeId, bytes: Vec<u8>) {
+        if self.node.as_ref().is_some_and(|node| node.id() != to && !node.view().has_expelled(to)) {
+            self.transmit(to, 0, Some(Message::Aside(bytes)));
+        }
     }
 
     /// Like [`Node::no_room`]. It may be said for hours, so it does not count as activity.
@@ -562,6 +587,7 @@ impl Host {
                     | Message::ChangeRequest(_)
                     | Message::Settled
                     | Message::Stalled
+                    | Message::Aside(_)
             ))
         );
         match is_for_host.then(|| link.incoming.pop_back()).flatten() {
@@ -578,6 +604,9 @@ impl Host {
             Some((_, Message::ChangeRequest(changes))) => {
                 self.change_requests.receive(self.now, from, changes);
                 self.look_out_for_change_requests();
+            }
+            Some((_, Message::Aside(bytes))) => {
+                self.events.push_back(HostEvent::Aside(from, bytes))
             }
             Some((_, Message::Settled)) => self.membership.hurry(),
             Some((_, Message::Stalled)) => {

@@ -229,8 +229,12 @@ pub(crate) struct Membership {
     is_draining: bool,
     pub witnesses: Witnesses,
     pub pauses: Pauses,
+    /// The members that were silent when this node joined and have not renewed since, with their counts.
+    strangers: BTreeMap<NodeId, u64>,
     /// From the last read that was believed, with this node's own renewal since.
     leases: BTreeMap<NodeId, Lease>,
+    /// What peers have said of their own leases. It binds the reads that begin afterwards.
+    told: BTreeMap<NodeId, Lease>,
     /// The last renewal known to have been written.
     renewals: u64,
     /// The last renewal asked for. None is asked for twice, since one that had no answer may yet land.
@@ -265,6 +269,8 @@ impl Membership {
             vigil: None,
             is_draining: false,
             leases: BTreeMap::new(),
+            strangers: BTreeMap::new(),
+            told: BTreeMap::new(),
             renewals: 0,
             attempted: 0,
             doubt: None,
@@ -309,12 +315,33 @@ impl Membership {
         self.renewals
     }
 
+    pub fn note_renewals(&mut self, peer: NodeId, count: u64) {
+        self.told.insert(peer, Lease::Renewed(count));
+    }
+
+    pub fn strangers(&self) -> impl Iterator<Item = NodeId> {
+        self.strangers.keys().copied()
+    }
+
+    pub fn told(&self) -> &BTreeMap<NodeId, Lease> {
+        &self.told
+    }
+
+    /// The least that a read which begins now must show.
+    fn least_leases(&self) -> BTreeMap<NodeId, Lease> {
+        let mut leases = self.leases.clone();
+        for (&node, &told) in self.told.iter().filter(|(node, _)| !self.view.has_expelled(**node)) {
+            leases.entry(node).and_modify(|lease| *lease = told.max(*lease)).or_insert(told);
+        }
+        leases
+    }
+
     pub fn stall(&self) -> Option<Stall> {
         self.stall
     }
 
     pub fn seen(&self) -> Seen {
-        let leases = self.leases.clone().into_iter().chain(self.awaited_lease()).collect();
+        let leases = self.least_leases().into_iter().chain(self.awaited_lease()).collect();
         Seen {
             store: self.profile.store,
             view: self.view.clone(),
@@ -376,6 +403,8 @@ impl Membership {
             self.round_began = now;
             self.next_round = now + self.settings.renew_every();
             self.witnesses.begin_read();
+            self.told.retain(|node, _| !self.view.has_expelled(*node));
+            self.leases = self.least_leases();
             Some(RegistryRequest::Read)
         });
         self.in_flight.clone()
@@ -576,6 +605,10 @@ impl Membership {
         if self.witnesses.await_former(now, &self.view, &self.leases) {
             self.stall = self.witnesses.has_waited_long(now).then_some(Stall::BehindPredecessor);
         } else if have_spoken && self.vigil.as_ref().is_none_or(Vigil::is_over) {
+            let members = self.view.members.iter();
+            let silent = members.filter(|(_, it)| self.witnesses.is_silent(&it.profile.address));
+            self.strangers =
+                silent.map(|(id, _)| (*id, Lease::count(self.leases.get(id)))).collect();
             let drain = self.is_draining.then(|| Change::Drain(self.view.next_joiner()));
             self.propose([Change::Join(self.profile.clone())].into_iter().chain(drain).collect());
         }
@@ -601,6 +634,9 @@ impl Membership {
     }
 
     fn watch_leases(&mut self, now: Time, me: NodeId) {
+        self.strangers.retain(|node, count| {
+            !self.view.has_expelled(*node) && Lease::count(self.leases.get(node)) <= *count
+        });
         let counter = |node: &NodeId| (*node, Lease::count(self.leases.get(node)));
         let peers = self.view.members.keys().filter(|node| **node != me).map(counter);
         self.silence.observe(now, peers.clone());

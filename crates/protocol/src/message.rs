@@ -152,6 +152,8 @@ pub enum Message {
     Settled,
     /// The sender has stopped believing the registry, so the receiver should consult it.
     Stalled,
+    /// For the driver, which alone knows what it means.
+    Aside(Vec<u8>),
 }
 
 impl Message {

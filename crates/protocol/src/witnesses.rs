@@ -208,6 +208,11 @@ impl Witnesses {
         former.iter().for_each(|address| self.consult(now, address));
     }
 
+    /// Whether this address was consulted, and gave no sign either of life or of an end.
+    pub fn is_silent(&self, address: &str) -> bool {
+        self.by_address.get(address).is_some_and(|w| w.standing.is_none() && w.fresh.is_none())
+    }
+
     pub fn has_waited_long(&self, now: Time) -> bool {
         self.vetting_since.is_some_and(|since| since + self.beat * 4 <= now)
     }

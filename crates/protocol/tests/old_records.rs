@@ -2,8 +2,8 @@
 
 use moorings_model::Station;
 use moorings_protocol::{
-    CallId, Event, GroupId, Handle, NODE_ITSELF, NodeId, Outcome, Settings, TicketId, WorkerId,
-    published::{Action, KeepersTask, Kept, Label, Proposal, Record, Reply, Transaction},
+    CallId, Event, Handle, NODE_ITSELF, NodeId, Outcome, Settings, TicketId, WorkerId,
+    published::{Action, KeepersTask, Proposal, Record, Reply, Transaction},
 };
 
 const ID: TicketId =
@@ -65,16 +65,4 @@ fn a_publisher_that_gives_up_does_not_undo_what_it_has_confirmed() {
     let (mut publish, _, mut intent) = confirmed();
     publish.abandon();
     while step(&mut publish, &mut intent).is_some() {}
-}
-
-/// Bug 22 is still open. The keepers of the newer edition's body are away, and the older one was about to be ended.
-#[test]
-#[should_panic(expected = "the older edition is served")]
-fn a_restore_that_cannot_hear_a_newer_edition_does_not_serve_the_older() {
-    let older = confirmed().1.current().unwrap().clone();
-    let label = Label { name: "checkpoint".into(), confirmed: Some(older.clone()) };
-    let kept = [Kept { ticket: older.ticket.clone(), label }];
-    let view = Station::joined(1, &Settings::default()).1.view.unwrap();
-    let restored = Record::default().restored(&kept, &view, &[GroupId(99)].into());
-    assert!(restored.current() != Some(&older), "the older edition is served");
 }

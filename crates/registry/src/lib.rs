@@ -14,7 +14,6 @@ mod served;
 use std::fmt;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Instant;
 
 pub use sealed::Sealed;
 
@@ -61,11 +60,6 @@ trait Backend: fmt::Debug + Send + Sync {
     /// The first entries of the list, or the next after this name, and whether there are more.
     fn page(&self, folder: &str, _after: Option<&str>) -> Result<Page, Error> {
         Ok((self.list(folder)?, false))
-    }
-
-    /// When it first answered after its latest failure, if it is of a kind that can restart.
-    fn back_since(&self) -> Option<Instant> {
-        None
     }
 
     /// What keeps these keys apart from others in the same place.

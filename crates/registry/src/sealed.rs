@@ -7,8 +7,6 @@
 //! A seal hides nothing, and does not show that a record is the latest. Callers must notice an old
 //! one that has been put back, as nodes do by the numbers in views and leases.
 
-use std::time::Instant;
-
 use aws_lc_rs::hmac;
 
 use crate::{Error, Key, Registry, check_word};
@@ -86,11 +84,6 @@ impl Sealed {
                 None => return Ok(()),
             }
         }
-    }
-
-    /// When the registry first answered after its latest failure, in which it may have restarted.
-    pub fn back_since(&self) -> Option<Instant> {
-        self.registry.0.back_since()
     }
 
     /// A forgery equals no `expected`, so it stays until `moorings restore` removes it.

@@ -143,7 +143,7 @@ impl Station {
         while let Some(event) = self.host.poll_event() {
             match event {
                 HostEvent::Node(event) => self.events.push(event),
-                HostEvent::View(_) => {}
+                HostEvent::View(_) | HostEvent::Aside(..) => {}
                 HostEvent::LeaseUntil(until) => self.lease_until = until,
                 HostEvent::Expelled => {
                     (self.lease_until, self.expulsions) = (Time::ZERO, self.expulsions + 1);

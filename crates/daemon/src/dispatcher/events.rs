@@ -3,7 +3,7 @@
 use std::{io, sync::Arc};
 
 use moorings_ipc::{Delivery, Notice};
-use moorings_protocol::{Event, HostEvent, NODE_ITSELF, NodeId, Outcome, View, WorkerId};
+use moorings_protocol::{Event, HostEvent, NODE_ITSELF, Node, NodeId, Outcome, View, WorkerId};
 use moorings_transport::Peer;
 use tracing::{info, warn};
 
@@ -41,6 +41,9 @@ impl Dispatcher {
             }
             HostEvent::Consult(addresses) => {
                 addresses.into_iter().for_each(|address| self.transport.consult(address));
+            }
+            HostEvent::Aside(from, bytes) => {
+                self.hearings.on_aside(from, &bytes, &mut self.host, &self.workers);
             }
             HostEvent::Mismatch(mismatch) => self.fail(mismatch),
         }
@@ -94,7 +97,15 @@ impl Dispatcher {
             }
             Event::Gone(worker) => self.on_gone(worker),
             Event::Claimed { name, worker, from } => {
-                from.inspect(|&from| self.workers.unname(from));
+                if let Some(from) = from {
+                    self.workers.unname(from);
+                    self.hearings.forget(from);
+                }
+                let is_remote =
+                    |node: &Node| node.id() != worker.node && !self.names.is_gone(worker, node);
+                if self.host.node().is_some_and(is_remote) {
+                    self.hearings.on_claimed(&name, worker);
+                }
                 self.on_name_changed(&name, Some(worker));
             }
         }
@@ -107,6 +118,7 @@ impl Dispatcher {
     }
 
     fn on_gone(&mut self, worker: WorkerId) {
+        self.hearings.forget(worker);
         for watcher in self.names.on_gone(worker) {
             self.workers.notify(watcher, &Notice::Gone(worker));
         }
@@ -130,6 +142,7 @@ impl Dispatcher {
             }
             self.transport.warm(peer);
         }
+        self.hearings.on_view(&view);
         let old_members = old.iter().flat_map(|old| old.members.keys().copied());
         for node in old_members.filter(|node| view.has_expelled(*node)) {
             info!("{node} has left or been expelled");
@@ -150,6 +163,8 @@ impl Dispatcher {
         self.copies.stop_pulling();
         self.names.forget_all();
         self.publications.forget_all();
+        self.hearings.forget_all();
+        self.renewing.clear();
         self.workers.expel_all();
         self.calls.close_all();
     }

@@ -10,6 +10,7 @@ use tracing::warn;
 use super::{Dispatcher, steps::Step};
 use crate::{
     asking::ANSWER_WITHIN,
+    hearings::Asker,
     inbox::{Answer, Input},
     pacing::Share,
     peers, registry, report,
@@ -44,6 +45,13 @@ impl Dispatcher {
             Input::Unpublish(name, reply) => {
                 self.publish(|names, means| names.unpublish(name, reply, means));
             }
+            Input::Hear(subject, asker) => {
+                self.hearings.begin((subject, asker), &mut self.host, &self.workers, self.now);
+            }
+            Input::Renew(reply) if self.view.is_some() => {
+                self.renewing.push((self.host.renew_lease(), reply));
+            }
+            Input::Renew(_) => {}
             Input::RoomFreed => self.next_chores = self.now,
             Input::Disk(event) => {
                 self.copies.on_disk_event(event, &mut self.host, self.now);
@@ -99,6 +107,9 @@ impl Dispatcher {
                 answer.send(postcard::to_stdvec(&self.host.seen()).expect("a view is plain data"));
             }
             transport::Event::Consulted { address, outcome } => {
+                if let Some(view) = &self.view {
+                    self.hearings.on_consulted(&address, &outcome, view);
+                }
                 let testimony = match outcome {
                     Consulted::Answer(bytes) => {
                         postcard::from_bytes(&bytes).map_or(Testimony::Silent, Testimony::Seen)
@@ -144,6 +155,10 @@ impl Dispatcher {
         self.address_book.note(&self.host);
         self.names.on_registry_reply(&self.host);
         self.publish(|names, means| names.on_registry_reply(means));
+        let renewals = self.host.renewals();
+        for (_, reply) in self.renewing.extract_if(.., |(count, _)| *count <= renewals) {
+            _ = reply.send(renewals);
+        }
         let silent: Vec<NodeId> = self.host.silent_peers().map(|(node, _)| node).collect();
         let Some(node) = self.host.node() else { return };
         let advice = report::advice_when_outnumbered(silent.len(), node.view().members.len());
@@ -155,6 +170,16 @@ impl Dispatcher {
         }
         if !replace(&mut self.is_outnumbered, advice.is_some()) {
             advice.inspect(|advice| warn!("{advice}"));
+        }
+    }
+
+    pub(super) fn conclude_hearings(&mut self) {
+        for (asker, heard) in self.hearings.conclude(&self.host, self.now) {
+            match asker {
+                Asker::Job(job) => self.publish(|names, means| names.on_heard(job, heard, means)),
+                Asker::Calls(name, by) => self.call_handler().on_name_heard(&name, by, &heard),
+                Asker::Thread(reply) => _ = reply.send(heard),
+            }
         }
     }
 

@@ -29,6 +29,7 @@ use crate::{
     calls::Calls,
     copies::Copies,
     failures,
+    hearings::Hearings,
     heirs::Heirs,
     inbox::Input,
     links::Links,
@@ -64,6 +65,9 @@ pub struct Dispatcher {
     copies: Copies,
     names: Names,
     publications: Publications,
+    hearings: Hearings,
+    /// The threads that await a renewal of the lease, each with its count.
+    renewing: Vec<(u64, mpsc::Sender<u64>)>,
     questions: Questions,
     steering: Steering,
     /// The view that everything outside the protocol has been brought up to.
@@ -105,6 +109,8 @@ impl Dispatcher {
             workers: Workers::new(&config.settings, config.memory_bytes, poller)?,
             calls: Calls::new(config.settings.expel_after),
             steering: Steering::new(transport.clone()),
+            hearings: Hearings::new(transport.clone()),
+            renewing: Vec::new(),
             view: None,
             now: awake_time(),
             behind_at_read: Duration::ZERO,
@@ -157,6 +163,7 @@ impl Dispatcher {
             || self.copies.has_backups()
             || !self.calls.is_empty()
             || self.publications.is_waiting()
+            || self.hearings.is_waiting()
             || self.workers.have_a_full_mailbox();
         let chores = if is_waiting { self.next_chores } else { self.workers.next_look() };
         let repairs = self.copies.has_repairs().then(|| self.next_chores + REPAIR_INTERVAL);
@@ -190,6 +197,9 @@ impl Dispatcher {
             self.after_release = Rest::after(|| self.step(Step::ReleaseDeparted));
         }
         self.answer_questions();
+        if self.hearings.is_waiting() {
+            self.step(Step::ConcludeHearings);
+        }
         self.make_room();
         if self.next_chores.min(self.workers.next_look()).max(self.after_chores.until) <= self.now {
             self.after_chores = Rest::after(|| self.do_chores());

@@ -29,6 +29,7 @@ pub(super) enum Step<'a> {
     ReviewPulls,
     StartRepairs,
     TendPublications,
+    ConcludeHearings,
     TendNameLease,
     Steer,
     Evict(ValueId),
@@ -85,6 +86,7 @@ impl Dispatcher {
             }
             Step::StartRepairs => self.copies.start_repairs(now, host),
             Step::TendPublications => self.publish(|names, means| names.do_chores(means)),
+            Step::ConcludeHearings => self.conclude_hearings(),
             Step::TendNameLease => self.names.lease.tend(host, boottime()),
             Step::Steer => self.steering.advise(host),
             Step::Evict(value) => host.node_mut().into_iter().for_each(|node| node.evict(value)),

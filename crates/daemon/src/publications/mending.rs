@@ -3,13 +3,14 @@
 //! Invariants:
 //!
 //! - A restore that can't hear some group leaves the names **unsettled**: that group may keep a name, or
-//!   a newer edition, of which nobody else knows. The first sweep that can hear it settles them.
+//!   a newer edition, of which nobody else knows. So only what was published after it fell silent is
+//!   served. The first sweep that can hear it settles them.
 //! - The sweep ends no orphan's ticket until its keepers have said that it was never confirmed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use moorings_protocol::{
-    GroupId, Node, NodeId, TicketId, View,
+    Group, GroupId, Node, NodeId, TicketId, View,
     published::{Edition, Kept, Label, PublishedTicket, Record},
 };
 use serde::{Deserialize, Serialize};
@@ -58,7 +59,10 @@ impl Page {
     }
 }
 
-pub fn unsettled(records: &Records) -> Result<BTreeSet<GroupId>> {
+/// Each group that a restore could not hear, with the first view in which it confirmed nothing.
+type Unsettled = BTreeMap<GroupId, u64>;
+
+pub fn unsettled(records: &Records) -> Result<Unsettled> {
     Ok(registry::get(records.of_this_cluster(), UNSETTLED)?.unwrap_or_default())
 }
 
@@ -75,9 +79,10 @@ pub fn restore(
     let removed = ours.remove_forgery(UNSETTLED)? + ours.remove_forgeries_in_pages(FOLDER)?;
     let groups = view.groups.iter();
     let unheard = groups.filter(|(_, group)| group.keepers.iter().all(|k| !asked.contains(k)));
-    let unheard: BTreeSet<GroupId> = unheard.map(|(id, _)| *id).collect();
+    let since = |group: &Group| group.owner.map_or(group.owner_since, |_| view.number + 1);
+    let unheard_since: Unsettled = unheard.map(|(id, it)| (*id, since(it))).collect();
+    let unheard: BTreeSet<GroupId> = unheard_since.keys().copied().collect();
     let doubted = unsettled(records)?;
-    let still_doubted = if is_sound { &unheard & &doubted } else { unheard.clone() };
 
     // A record is removed only after its tickets have ended. So one that is absent between two
     // sightings of a ticket was lost, and not unpublished.
@@ -93,26 +98,42 @@ pub fn restore(
         }
     }
 
-    let mut written = 0;
-    for (name, (found, tickets)) in names {
-        let restored = found.restored(&tickets, view, &unheard);
+    let restore = |(name, (found, tickets)): (String, (Record, Vec<Kept>))| {
+        (name, found.restored(&tickets, view, &unheard), found)
+    };
+    let mut changes = Vec::from_iter(names.into_iter().map(restore));
+    changes.retain(|(_, restored, found)| restored != found);
+    let has_lost_a_name = doubted.is_empty()
+        && changes.iter().any(|(_, restored, found)| restored.current() != found.current());
+
+    // The doubt goes first, since the nodes need not be stalled.
+    let mut widened = doubted.clone();
+    widened.extend(unheard_since.into_iter().filter(|_| !is_sound || has_lost_a_name));
+    let mut written = swap_unsettled(records, &doubted, &widened)?;
+    let mut is_mended = true;
+    for (name, restored, found) in changes {
         // Only a node that finds the registry sound can have changed it since.
-        written +=
-            usize::from(restored != found && stored::swap(records, &name, &found, &restored)?);
+        let is_done = stored::swap(records, &name, &found, &restored)?;
+        written += usize::from(is_done);
+        is_mended &= is_done || restored.current() == found.current();
     }
-    if doubted != still_doubted {
-        let [from, to] = [doubted, still_doubted].map(|set| Some(set).filter(|s| !s.is_empty()));
-        if !registry::swap(ours, UNSETTLED, from, to)? {
-            return Err("another restore is under way; try again".into());
-        }
-        written += 1;
+    let mut rest = widened.clone();
+    rest.retain(|group, _| unheard.contains(group) || !is_mended);
+    Ok((written + swap_unsettled(records, &widened, &rest)?, removed))
+}
+
+/// Says how many records it wrote.
+fn swap_unsettled(records: &Records, from: &Unsettled, to: &Unsettled) -> Result<usize> {
+    let [from, to] = [from, to].map(|groups| Some(groups).filter(|groups| !groups.is_empty()));
+    if from != to && !registry::swap(records.of_this_cluster(), UNSETTLED, from, to)? {
+        return Err("another restore is under way; try again".into());
     }
-    Ok((written, removed))
+    Ok(usize::from(from != to))
 }
 
 /// Settles the names if that is now possible, and finds what there is to sweep.
 pub fn prepare_sweep(records: &Records, inbox: &Inbox, view: &View) -> Result<Vec<Unfinished>> {
-    if unsettled(records)?.iter().any(|group| !view.is_down(*group)) {
+    if unsettled(records)?.keys().any(|group| !view.is_down(*group)) {
         // If some member is silent, the next sweep tries again.
         _ = restore(records, inbox, view, view.members.keys().copied().collect(), true);
     }

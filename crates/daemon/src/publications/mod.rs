@@ -1,10 +1,9 @@
 //! Carries out calls about published names, and sweeps up after nodes that could not finish theirs.
 //!
-//! Invariant: each job awaits exactly one reply, from the registry's threads or from the protocol, or else
-//! awaits a renewal of the lease, or is put off in [`Lingering`].
+//! Invariant: each job awaits exactly one reply, from the registry's threads, the protocol or a hearing,
+//! or else awaits a renewal of the lease, or is put off in [`Lingering`].
 //! A transaction runs to its end whatever becomes of its caller, unless this node's membership ends first.
 
-mod comeback;
 mod lingering;
 mod mending;
 mod stored;
@@ -12,7 +11,7 @@ mod stored;
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
-    sync::mpsc,
+    sync::{Arc, mpsc},
     time::Duration,
 };
 
@@ -33,6 +32,7 @@ pub use self::{
 use crate::{
     calls::{CallKey, TIME_TO_RECOVER},
     failures,
+    hearings::{Asker, Heard, Subject},
     inbox::{Inbox, Input},
     registry::Records,
     survey,
@@ -54,7 +54,8 @@ pub struct Publications {
     lingering: Lingering,
     jobs: BTreeMap<u64, Job>,
     /// Jobs that have committed, each after the renewal that it awaits. Only a lease shows that the
-    /// registry has gone back, so one must be written between a commit and its confirmation.
+    /// registry has gone back, so one is written, and told to the members, between a commit and its
+    /// confirmation.
     awaiting_renewal: BTreeSet<(u64, u64)>,
     last_job: u64,
     next_sweep: Time,
@@ -68,11 +69,26 @@ struct Job {
     caller: Option<(Caller, Time)>,
     /// What the registry said, if it failed the latest time.
     trouble: Option<String>,
+    /// What the members keep of its names. Its first read of the registry must account for that.
+    heard: Option<Arc<Heard>>,
+    hearing: Hearing,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Hearing {
+    /// The members are to be heard before the next read, since there has been none or it failed.
+    Due,
+    Done,
+    /// They are being told of the renewal that followed the commit.
+    Telling,
+    Told,
 }
 
 enum Work {
     Change(String, Box<Transaction>),
     LookUp(String),
+    /// A lookup that has had an answer, and so needs no hearing.
+    Watch(String),
     List(String),
     Sweep,
 }
@@ -121,7 +137,7 @@ impl Publications {
                 let work = self.change(name, Proposal { handles, required, by_name }, worker);
                 (work, self.settings.expel_after + TIME_TO_RECOVER)
             }
-            PublishedCall::LookUp { name, outrun_for } => {
+            PublishedCall::LookUp { name, outrun_for, is_watching } => {
                 check_published_name(&name).map_err(|_| Misuse)?;
                 if self.lingering.is_worth_asking(&name, outrun_for, means.now) {
                     let members = means.host.node().ok_or(Misuse)?.view().members.keys();
@@ -129,7 +145,7 @@ impl Publications {
                     let question = survey::Question::Linger(name.clone(), outrun_for);
                     self.inbox.send(Input::Ask { nodes, question, reply });
                 }
-                (Work::LookUp(name), REGISTRY_WAIT)
+                (if is_watching { Work::Watch(name) } else { Work::LookUp(name) }, REGISTRY_WAIT)
             }
             PublishedCall::List { prefix } => (Work::List(prefix), REGISTRY_WAIT),
         };
@@ -182,8 +198,29 @@ impl Publications {
     pub fn on_registry_reply(&mut self, means: &mut Means) {
         let later = self.awaiting_renewal.split_off(&(means.host.renewals() + 1, 0));
         for (_, number) in std::mem::replace(&mut self.awaiting_renewal, later) {
-            self.ask_next(number, means);
+            self.jobs.entry(number).and_modify(|job| job.hearing = Hearing::Telling);
+            let subject = Subject::Renewals(means.host.renewals());
+            self.inbox.send(Input::Hear(subject, Asker::Job(number)));
         }
+    }
+
+    pub fn on_heard(&mut self, number: u64, mut heard: Heard, means: &mut Means) {
+        let Some(job) = self.jobs.get_mut(&number) else { return };
+        if job.hearing == Hearing::Telling {
+            job.hearing = Hearing::Told;
+            job.answer_if_decided(means);
+            return self.go_on(number, means);
+        }
+        // What was not kept then has been published during this call, so it may be left out. Or else
+        // names that come and go could fail every read.
+        if let Some(earlier) = job.heard.as_ref().filter(|earlier| earlier.is_conclusive) {
+            match heard.is_conclusive {
+                true => heard.editions.retain(|edition| earlier.editions.contains(edition)),
+                false => heard = Heard::clone(earlier),
+            }
+        }
+        (job.heard, job.hearing) = (Some(Arc::new(heard)), Hearing::Done);
+        self.ask_next(number, means);
     }
 
     pub fn on_keepers(&mut self, call: CallId, result: Result<(), Reason>, means: &mut Means) {
@@ -193,16 +230,16 @@ impl Publications {
     pub fn on_finding(&mut self, number: u64, finding: Result<Finding, String>, means: &mut Means) {
         let Some(job) = self.jobs.get_mut(&number) else { return };
         job.trouble = finding.as_ref().err().cloned();
+        if finding.is_err() && job.hearing == Hearing::Done {
+            job.hearing = Hearing::Due;
+        }
         match (&mut job.work, finding) {
-            (Work::Change(name, transaction), finding) => {
+            (Work::Change(_, transaction), finding) => {
                 transaction.on_reply(match finding {
                     Ok(Finding::Reply(reply)) => reply,
                     _ => Reply::Failed,
                 });
-                if let Some(verdict) = transaction.verdict() {
-                    let answer = verdict.map_err(|failure| failures::not_published(name, failure));
-                    job.answer(answer.map(Outcome::WasPublished), means);
-                }
+                job.answer_if_decided(means);
             }
             (_, Ok(Finding::Outcome(outcome))) => job.answer(Ok(outcome), means),
             (_, Ok(Finding::Unfinished(records))) => self.sweep(records, means),
@@ -220,26 +257,33 @@ impl Publications {
 
     fn begin(&mut self, work: Work, caller: Option<(Caller, Time)>, means: &mut Means) {
         self.last_job += 1;
-        if let (Work::Sweep, Some(node)) = (&work, means.host.node()) {
+        let job = Job { work, caller, trouble: None, heard: None, hearing: Hearing::Due };
+        if let (Work::Sweep, Some(node)) = (&job.work, means.host.node()) {
             self.readers.ask(self.last_job, Question::Unfinished(node.view().clone()), means.host);
-            self.jobs.insert(self.last_job, Job { work, caller, trouble: None });
+            self.jobs.insert(self.last_job, job);
         } else {
-            self.jobs.insert(self.last_job, Job { work, caller, trouble: None });
+            self.jobs.insert(self.last_job, job);
             self.advance(self.last_job, means);
         }
     }
 
     fn advance(&mut self, number: u64, means: &mut Means) {
-        if let Some(Work::Change(name, transaction)) = self.jobs.get(&number).map(|job| &job.work) {
-            if transaction.is_about_to_confirm() {
-                self.awaiting_renewal.insert((means.host.renew_lease(), number));
-                return;
-            }
-            if transaction.is_about_to_end_a_ticket()
-                && self.lingering.put_off(number, name, means.now)
-            {
-                return;
-            }
+        let Some(job) = self.jobs.get(&number) else { return };
+        if job.has_untold_removal()
+            || matches!(&job.work, Work::Change(_, change) if change.is_about_to_confirm())
+        {
+            self.awaiting_renewal.insert((means.host.renew_lease(), number));
+        } else {
+            self.go_on(number, means);
+        }
+    }
+
+    fn go_on(&mut self, number: u64, means: &mut Means) {
+        if let Some(Work::Change(name, transaction)) = self.jobs.get(&number).map(|job| &job.work)
+            && transaction.is_about_to_end_a_ticket()
+            && self.lingering.put_off(number, name, means.now)
+        {
+            return;
         }
         self.ask_next(number, means);
     }
@@ -249,19 +293,27 @@ impl Publications {
         let (Some(job), Some(node)) = (self.jobs.get(&number), means.host.node_mut()) else {
             return;
         };
+        if let Some(subject) = job.subject_to_hear() {
+            return self.inbox.send(Input::Hear(subject, Asker::Job(number)));
+        }
+        let heard = || job.heard.clone().expect("the members are heard first");
         let question = match (&job.work, &job.caller) {
             (Work::Change(name, transaction), _) => match transaction.action(node.view().number) {
                 Some(Action::Keepers(task)) => return node.ask_keepers(CallId(number), name, task),
-                Some(Action::Read) if transaction.is_about_to_unpublish() => {
-                    Some(Question::ReadToUnpublish(name.clone()))
+                Some(Action::Read) if transaction.is_about_to_begin() => {
+                    Some(match transaction.publishes_nothing() {
+                        true => Question::ReadToUnpublish(name.clone(), heard()),
+                        false => Question::ReadToPublish(name.clone(), heard()),
+                    })
                 }
                 Some(Action::Read) => Some(Question::Read(name.clone())),
                 Some(Action::Swap { from, to }) => Some(Question::Swap(name.clone(), from, to)),
                 Some(Action::CheckName(name, worker)) => Some(Question::HasName(name, worker)),
                 None => None,
             },
-            (Work::LookUp(name), Some(_)) => Some(Question::LookUp(name.clone())),
-            (Work::List(prefix), Some(_)) => Some(Question::List(prefix.clone())),
+            (Work::LookUp(name), Some(_)) => Some(Question::LookUp(name.clone(), Some(heard()))),
+            (Work::Watch(name), Some(_)) => Some(Question::LookUp(name.clone(), None)),
+            (Work::List(prefix), Some(_)) => Some(Question::List(prefix.clone(), heard())),
             _ => None,
         };
         match question {
@@ -310,6 +362,36 @@ impl Publications {
 }
 
 impl Job {
+    fn subject_to_hear(&self) -> Option<Subject> {
+        match &self.work {
+            _ if self.hearing != Hearing::Due => None,
+            Work::Change(name, change) => {
+                change.is_about_to_begin().then(|| Subject::Published(name.clone()))
+            }
+            _ if self.caller.is_none() => None,
+            Work::LookUp(name) => Some(Subject::Published(name.clone())),
+            Work::List(prefix) => Some(Subject::AllPublished(prefix.clone())),
+            Work::Watch(_) | Work::Sweep => None,
+        }
+    }
+
+    /// An `unpublish` confirms no edition, but must not be undone unnoticed either.
+    fn has_untold_removal(&self) -> bool {
+        let Work::Change(_, change) = &self.work else { return false };
+        change.publishes_nothing()
+            && change.verdict() == Some(Ok(true))
+            && self.hearing != Hearing::Told
+    }
+
+    fn answer_if_decided(&mut self, means: &mut Means) {
+        if let Work::Change(name, transaction) = &self.work
+            && let Some(verdict) = transaction.verdict().filter(|_| !self.has_untold_removal())
+        {
+            let answer = verdict.map_err(|failure| failures::not_published(name, failure));
+            self.answer(answer.map(Outcome::WasPublished), means);
+        }
+    }
+
     fn answer(&mut self, answer: Answer, means: &mut Means) {
         match self.caller.take() {
             Some((Caller::Worker((worker, id)), _)) => {

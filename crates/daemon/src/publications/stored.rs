@@ -4,9 +4,12 @@
 //!
 //! Invariant: nothing that is read counts unless this node's lease, read after it, is as high as the
 //! node has seen. So a registry that was emptied gives no answer, and never says that a name is unknown.
-//! Nor does one that was restored without some keepers, until they have been heard: see [`super::mending`].
+//! A call's first read must also account for what the members have just said that they keep, and it
+//! finds a name unknown only if that hearing was conclusive. See [`crate::hearings`], and [`super::mending`]
+//! for a registry that was restored without some keepers.
 
 use std::{
+    collections::BTreeMap,
     io,
     sync::{Arc, Mutex, mpsc},
     thread,
@@ -19,8 +22,9 @@ use moorings_protocol::{
     published::{Edition, Record, Reply},
 };
 
-use super::{comeback::Comeback, mending};
+use super::mending;
 use crate::{
+    hearings::Heard,
     inbox::{Inbox, Input},
     names,
     registry::{self, Records, Result},
@@ -39,18 +43,22 @@ const BEHIND: &str = "the registry has lost what it held; run `moorings restore`
 const UNSETTLED: &str = "the registry was restored while some hosts were away, and only they may know \
     of a name; bring back the absent keepers that `moorings status` lists, or `moorings expel --dead` them";
 
+const UNHEARD: &str = "only hosts that don't answer may know of a name; wait for the silent hosts that \
+    `moorings status` lists, bring back its absent keepers, or `moorings expel --dead` them";
+
 pub type Named = Vec<(String, Record)>;
 
 pub type Unfinished = (String, Record, Vec<TicketId>);
 
 pub enum Question {
     Read(String),
+    ReadToPublish(String, Arc<Heard>),
     /// A name that was unpublished while the names are unsettled might come back.
-    ReadToUnpublish(String),
+    ReadToUnpublish(String, Arc<Heard>),
     Swap(String, Record, Record),
     HasName(String, WorkerId),
-    LookUp(String),
-    List(String),
+    LookUp(String, Option<Arc<Heard>>),
+    List(String, Arc<Heard>),
     Unfinished(Arc<View>),
 }
 
@@ -61,8 +69,9 @@ pub enum Finding {
     Unfinished(Vec<Unfinished>),
 }
 
-/// A job's number, its question, and the lease that must be there. A stalled node has none.
-type Asked = (u64, Question, Option<(NodeId, Option<Lease>)>);
+/// A job's number, its question, the lease that must be there, of which a stalled node has none, and
+/// what peers have said of theirs.
+type Asked = (u64, Question, Option<(NodeId, Option<Lease>)>, BTreeMap<NodeId, Lease>);
 
 pub struct Readers(mpsc::Sender<Asked>);
 
@@ -70,19 +79,17 @@ impl Readers {
     pub fn start(records: Records, inbox: Inbox) -> io::Result<Self> {
         let (questions, pending) = mpsc::channel::<Asked>();
         let pending = Arc::new(Mutex::new(pending));
-        let comeback = Arc::new(Comeback::default());
         for _ in 0..THREADS {
-            let comeback = comeback.clone();
             let (pending, records, inbox) = (pending.clone(), records.clone(), inbox.clone());
             let next = move || pending.lock().expect("a panic ends the node").recv().ok();
             thread::Builder::new().name("published".into()).spawn(move || {
-                while let Some((job, question, lease)) = next() {
+                while let Some((job, question, lease, told)) = next() {
                     let reader = lease.map(|(me, lease)| Reader {
                         records: &records,
                         inbox: &inbox,
-                        comeback: &comeback,
                         me,
                         lease,
+                        told,
                     });
                     let finding = reader.map_or(Err(BEHIND.into()), |r| r.answer(question));
                     if finding.is_err() {
@@ -105,16 +112,16 @@ impl Readers {
         };
         let node = host.node().filter(|n| host.stall().is_none() && !is_due_to_change(n.view()));
         let lease = node.map(|node| (node.id(), leases.get(&node.id()).copied()));
-        _ = self.0.send((job, question, lease));
+        _ = self.0.send((job, question, lease, host.told_leases().clone()));
     }
 }
 
 struct Reader<'a> {
     records: &'a Records,
     inbox: &'a Inbox,
-    comeback: &'a Comeback,
     me: NodeId,
     lease: Option<Lease>,
+    told: BTreeMap<NodeId, Lease>,
 }
 
 impl Reader<'_> {
@@ -130,16 +137,27 @@ impl Reader<'_> {
                 }));
             }
             Question::Read(name) => Finding::Reply(Reply::Record(get(self.records, &name)?)),
-            Question::ReadToUnpublish(name) => {
+            Question::ReadToPublish(name, heard) => {
+                let record = get(self.records, &name)?;
+                self.check_against(&heard, |_| Some(&record))?;
+                Finding::Reply(Reply::Record(record))
+            }
+            Question::ReadToUnpublish(name, heard) => {
                 self.check_settled()?;
-                return self.answer(Question::Read(name));
+                let record = get(self.records, &name)?;
+                self.check_against(&heard, |_| Some(&record))?;
+                if record.current().is_none() && !heard.is_conclusive {
+                    return Err(UNHEARD.into());
+                }
+                Finding::Reply(Reply::Record(record))
             }
             // The commit follows at once, and fails by itself if the registry has gone back.
             Question::HasName(name, worker) if self.has_name(&name, worker)? => {
                 return Ok(Finding::Reply(Reply::HasName(true)));
             }
             Question::HasName(..) => Finding::Reply(Reply::HasName(false)),
-            Question::LookUp(name) => {
+            Question::LookUp(name, heard) => {
+                let unsettled = mending::unsettled(self.records)?;
                 let read = || self.fenced(&name, get(self.records, &name)?);
                 let mut record = read()?;
                 if record.current().is_none() {
@@ -147,13 +165,27 @@ impl Reader<'_> {
                     self.check_settled()?;
                     record = read()?;
                 }
+                if let Some(heard) = heard {
+                    self.check_against(&heard, |_| Some(&record))?;
+                    if record.current().is_none() && !heard.is_conclusive {
+                        return Err(UNHEARD.into());
+                    }
+                }
+                let may_be_outdone = |it: &Edition| !unsettled.values().all(|at| it.is_since(*at));
+                if record.current().is_some_and(may_be_outdone) {
+                    return Err(UNSETTLED.into());
+                }
                 let found = record.current().map(|edition| (edition.ticket.id, edition.body));
                 Finding::Outcome(Outcome::Published(found))
             }
-            Question::List(prefix) => {
+            Question::List(prefix, heard) => {
                 self.check_settled()?;
-                let mut names = Vec::new();
-                for (name, record) in list(self.records)? {
+                if !heard.is_conclusive {
+                    return Err(UNHEARD.into());
+                }
+                let (all, mut names) = (BTreeMap::from_iter(list(self.records)?), Vec::new());
+                self.check_against(&heard, |name| all.get(name))?;
+                for (name, record) in all {
                     if name.starts_with(&prefix) && self.fenced(&name, record)?.current().is_some()
                     {
                         names.push(name);
@@ -178,15 +210,25 @@ impl Reader<'_> {
         }
     }
 
+    /// Fails if the members know of something that these records, which have just been read, lack.
+    fn check_against<'r>(
+        &self,
+        heard: &Heard,
+        record_of: impl Fn(&str) -> Option<&'r Record>,
+    ) -> Result<()> {
+        let mut is_whole = (heard.editions.iter())
+            .all(|seen| record_of(&seen.name).is_some_and(|record| record.accounts_for(seen)));
+        if is_whole && !self.told.is_empty() {
+            // A lease that is gone has been cleared away after an expulsion.
+            let leases = registry::read_leases(self.records.of_this_cluster())?;
+            is_whole = leases.iter().all(|(node, lease)| Some(lease) >= self.told.get(node));
+        }
+        if is_whole { Ok(()) } else { Err(BEHIND.into()) }
+    }
+
     /// Whether a name that has no record can be taken not to exist.
     fn check_settled(&self) -> Result<()> {
-        if !mending::unsettled(self.records)?.is_empty() {
-            Err(UNSETTLED.into())
-        } else if self.comeback.is_in_doubt(self.records)? {
-            Err("the registry has only just come back".into())
-        } else {
-            Ok(())
-        }
+        if !mending::unsettled(self.records)?.is_empty() { Err(UNSETTLED.into()) } else { Ok(()) }
     }
 
     fn has_name(&self, name: &str, worker: WorkerId) -> Result<bool> {

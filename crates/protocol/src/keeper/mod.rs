@@ -25,6 +25,7 @@ mod open_tickets;
 mod owner;
 mod repair;
 
+use std::ops::Bound;
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -42,7 +43,7 @@ use crate::{
     Change, EntryKey, Flaw, Group, GroupId, Handle, Health, Holder, ListUpdate, Message, NodeId,
     Purpose, Table, Term, TicketId, TicketOp, TicketPage, Time, ValueId,
     context::{Context, Signal},
-    published::Label,
+    published::{Label, Sighting},
     ticket_calls::Withdrawal,
     withdrawals::Share,
 };
@@ -705,6 +706,15 @@ impl Keeper {
 
     pub fn label(&self, value: ValueId, id: TicketId) -> Option<&Label> {
         self.tickets.label(value, id)
+    }
+
+    pub fn sightings(
+        &self,
+        name: &str,
+        after: Option<Sighting>,
+    ) -> impl Iterator<Item = &Sighting> {
+        let first = Sighting { name: name.into(), ticket: open_tickets::FIRST_TICKET, revision: 0 };
+        self.tickets.sightings(after.map_or(Bound::Included(first), Bound::Excluded))
     }
 
     pub fn open_tickets(&self, now: Time) -> impl Iterator<Item = (ValueId, TicketId, Duration)> {

@@ -8,7 +8,8 @@
 //! spent entry holds nothing. It goes when the loader's node ends it, or with its value. If that
 //! node is expelled first, nobody can tell whether the load returned, so its mark is struck out.
 //!
-//! Invariants: `expiries` has exactly the entries that have a time limit. Every mark is a member's, so
+//! Invariants: `expiries` has exactly the entries that have a time limit, and `sightings` those that are confirmed.
+//! Every mark is a member's, so
 //! keepers that have the same view agree, in whatever order they heard of the mark and the expulsion.
 
 use std::{
@@ -23,7 +24,7 @@ use crate::{
     context::Context,
     deadline::Deadline,
     message::Load,
-    published::{Edition, Label},
+    published::{Edition, Label, Sighting},
 };
 
 pub(crate) const FIRST_TICKET: TicketId =
@@ -33,6 +34,7 @@ pub(crate) const FIRST_TICKET: TicketId =
 pub(super) struct OpenTickets {
     entries: BTreeMap<EntryKey, Entry>,
     expiries: BTreeSet<(Time, ValueId, TicketId)>,
+    sightings: BTreeSet<Sighting>,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -57,6 +59,7 @@ impl OpenTickets {
             }
         };
         let deadline = Deadline::after(ttl, now);
+        self.sightings.extend(label.as_ref().and_then(|label| label.sighting()));
         self.entries.insert((value, id), Entry { since, deadline, label, spent_by });
         self.expiries.extend(deadline.time().map(|at| (at, value, id)));
     }
@@ -64,7 +67,9 @@ impl OpenTickets {
     pub fn confirm(&mut self, edition: &Edition) {
         let entry = self.entries.get_mut(&(edition.body.value, edition.ticket.id));
         if let Some(label) = entry.and_then(|entry| entry.label.as_mut()) {
+            label.sighting().inspect(|old| _ = self.sightings.remove(old));
             Arc::make_mut(label).confirmed = Some(edition.clone());
+            self.sightings.extend(label.sighting());
         }
     }
 
@@ -84,8 +89,9 @@ impl OpenTickets {
     }
 
     pub fn end(&mut self, value: ValueId, id: TicketId) {
-        if let Some(at) = self.entries.remove(&(value, id)).and_then(|entry| entry.deadline.time())
-        {
+        let Some(entry) = self.entries.remove(&(value, id)) else { return };
+        entry.label.and_then(|label| label.sighting()).inspect(|it| _ = self.sightings.remove(it));
+        if let Some(at) = entry.deadline.time() {
             assert!(self.expiries.remove(&(at, value, id)), "{id} had a time limit and no expiry");
         }
     }
@@ -147,6 +153,10 @@ impl OpenTickets {
     /// Absent unless the ticket is a published one.
     pub fn label(&self, value: ValueId, id: TicketId) -> Option<&Label> {
         self.entries.get(&(value, id))?.label.as_deref()
+    }
+
+    pub fn sightings(&self, start: Bound<Sighting>) -> impl Iterator<Item = &Sighting> {
+        self.sightings.range((start, Bound::Unbounded))
     }
 
     /// Every unspent entry with its age, in the order of their values.

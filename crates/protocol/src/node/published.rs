@@ -8,7 +8,7 @@ use std::sync::Arc;
 use super::Node;
 use crate::{
     CallId, Handle, Misuse, Reason, Term, Ticket, TicketId, TicketKind, ValueId, WorkerId,
-    published::{KeepersTask, Label},
+    published::{KeepersTask, Label, Sighting},
     ticket_calls::Goal,
 };
 
@@ -62,6 +62,15 @@ impl Node {
     /// The name that this ticket keeps the value for, if it is a published one that is kept here.
     pub fn published_name(&self, value: ValueId, ticket: TicketId) -> Option<&str> {
         self.keeper.label(value, ticket).map(|label| &*label.name)
+    }
+
+    /// The confirmed editions in this node's store, in order, from this name on or else after that one.
+    pub fn sightings(
+        &self,
+        name: &str,
+        after: Option<Sighting>,
+    ) -> impl Iterator<Item = &Sighting> {
+        self.keeper.sightings(name, after)
     }
 
     /// Each value of each published ticket in this node's store.

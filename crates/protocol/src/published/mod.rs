@@ -7,5 +7,5 @@
 mod record;
 mod transaction;
 
-pub use record::{Edition, Kept, Label, PublishedTicket, Record};
+pub use record::{Edition, Kept, Label, PublishedTicket, Record, Sighting};
 pub use transaction::{Action, Failure, KeepersTask, Proposal, Reply, Transaction};

@@ -43,6 +43,28 @@ pub struct Edition {
     revision: u64,
 }
 
+impl Edition {
+    /// Whether its publish began in that view or later.
+    pub fn is_since(&self, view: u64) -> bool {
+        self.revision >= first_revision(view)
+    }
+}
+
+/// A confirmed edition that a keeper of its body has.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Sighting {
+    pub name: String,
+    pub(crate) ticket: TicketId,
+    pub(crate) revision: u64,
+}
+
+impl Label {
+    pub fn sighting(&self) -> Option<Sighting> {
+        let Edition { ticket, revision, .. } = self.confirmed.as_ref()?;
+        Some(Sighting { name: self.name.clone(), ticket: ticket.id, revision: *revision })
+    }
+}
+
 /// What a keeper knows of the name that a ticket is for.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Label {
@@ -91,6 +113,16 @@ impl Record {
     /// have lost their names. One of them may have checked its name, and been paused before its commit.
     pub fn current(&self) -> Option<&Edition> {
         self.current.as_ref()
+    }
+
+    /// Whether the record has this edition, or has got past it. If not, either the registry has lost it,
+    /// or it has been ended since it was seen.
+    pub fn accounts_for(&self, seen: &Sighting) -> bool {
+        let is_discarded = |(id, attempt): (&TicketId, &Attempt)| {
+            *id != seen.ticket && attempt.discard().is_some_and(|ticket| ticket.id == seen.ticket)
+        };
+        self.current().is_some_and(|current| current.revision >= seen.revision)
+            || self.attempts.iter().any(is_discarded)
     }
 
     pub fn named_intents(&self) -> impl Iterator<Item = (TicketId, &str, WorkerId)> {

@@ -138,9 +138,14 @@ impl Transaction {
         self.verdict
     }
 
-    /// Whether it is an `unpublish` that has yet to begin.
-    pub fn is_about_to_unpublish(&self) -> bool {
-        self.proposal.handles.is_empty() && self.stage == (Stage::Intend { may_turn_up: false })
+    /// Whether it has yet to write anything.
+    pub fn is_about_to_begin(&self) -> bool {
+        self.stage == (Stage::Intend { may_turn_up: false })
+    }
+
+    /// Also true of a sweep.
+    pub fn publishes_nothing(&self) -> bool {
+        self.proposal.handles.is_empty()
     }
 
     /// The driver first renews its lease.

@@ -32,15 +32,6 @@ pub(super) struct Members {
     preferred: Mutex<(usize, Option<Connection>)>,
     /// The first key of each range that held too much when it was last read, and when to try again.
     overfull: Mutex<BTreeMap<Vec<u8>, Instant>>,
-    contact: Mutex<Contact>,
-}
-
-#[derive(Debug, Default)]
-enum Contact {
-    #[default]
-    Unbroken,
-    Broken,
-    BackSince(std::time::Instant),
 }
 
 pub(super) struct Answer {
@@ -51,20 +42,8 @@ pub(super) struct Answer {
 
 impl Members {
     pub fn new(location: Location, tls: Option<Arc<ClientConfig>>) -> Members {
-        let (preferred, overfull, contact) = Default::default();
-        Members { location, tls, preferred, overfull, contact }
-    }
-
-    pub fn back_since(&self) -> Option<std::time::Instant> {
-        match *self.contact() {
-            Contact::Unbroken => None,
-            Contact::Broken => Some(std::time::Instant::now()),
-            Contact::BackSince(since) => Some(since),
-        }
-    }
-
-    fn contact(&self) -> MutexGuard<'_, Contact> {
-        self.contact.lock().unwrap_or_else(PoisonError::into_inner)
+        let (preferred, overfull) = Default::default();
+        Members { location, tls, preferred, overfull }
     }
 
     fn overfull(&self) -> MutexGuard<'_, BTreeMap<Vec<u8>, Instant>> {
@@ -106,10 +85,6 @@ impl Members {
                         Ok(answer) => {
                             *self.preferred() = (answer.member, Some(answer.connection.clone()));
                             self.overfull().remove(&range.key);
-                            let mut contact = self.contact();
-                            if matches!(*contact, Contact::Broken) {
-                                *contact = Contact::BackSince(std::time::Instant::now());
-                            }
                             return Ok(answer);
                         }
                         // Every member would say the same.
@@ -121,7 +96,6 @@ impl Members {
                             return Err(Error::Unavailable(self.explain(member, &failure)));
                         }
                         Err((member, failure)) => {
-                            *self.contact() = Contact::Broken;
                             failures.insert(member, failure);
                         }
                     },
@@ -132,7 +106,6 @@ impl Members {
                 }
             }
         }
-        *self.contact() = Contact::Broken;
         let mut reasons: Vec<_> =
             failures.iter().map(|(&member, why)| self.explain(member, why)).collect();
         if was_overfull {

@@ -7,7 +7,6 @@ mod messages;
 
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
-use std::time::Instant;
 
 use tokio::runtime::{self, Runtime};
 
@@ -124,10 +123,6 @@ impl Backend for Etcd {
     fn swap(&self, key: Key, expected: Option<&[u8]>, new: Option<&[u8]>) -> Result<bool, Error> {
         let (expected, new) = (expected.map(<[u8]>::to_vec), new.map(<[u8]>::to_vec));
         self.wait(self.members.clone().swap(self.full_key(key), expected, new))
-    }
-
-    fn back_since(&self) -> Option<Instant> {
-        self.members.back_since()
     }
 
     fn prefix(&self) -> &str {

@@ -468,6 +468,7 @@ impl Cluster {
                 }
                 HostEvent::Seek(_, members) => self.seek(machine, members),
                 HostEvent::Consult(addresses) => self.consult(machine, addresses),
+                HostEvent::Aside(..) => unreachable!("the simulator sends none"),
                 HostEvent::Mismatch(why) => self.notices.push_back(Notice::Stopped(why)),
             }
         }

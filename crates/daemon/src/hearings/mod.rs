@@ -1,0 +1,249 @@
+//! Hearings: putting a question about a name to every member, over the links.
+//!
+//! A registry that has gone back looks sound to whoever never saw what it lost. So before a node
+//! answers from the registry it hears the members, and before it confirms a change it has them note
+//! how far the registry has got. [`tally`] says when enough have been heard.
+//!
+//! Invariant: every word is given after its hearing began, and a hearing ends once, unless this node's
+//! membership ends first. It never waits for a member that the protocol takes for silent.
+
+mod tally;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, mpsc},
+    time::Duration,
+};
+
+use moorings_protocol::{Host, NodeId, Seen, Time, View, WorkerId, published::Sighting};
+use moorings_transport::{Consulted, Transport};
+use serde::{Deserialize, Serialize};
+
+pub use self::tally::Heard;
+use self::tally::{Tally, Word};
+use crate::workers::Workers;
+
+/// Members that are well have answered by then. The rest are tried, in case their nodes have ended.
+const CONSULT_AFTER: Duration = Duration::from_millis(100);
+
+const EDITIONS_PER_WORD: usize = 512;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Subject {
+    /// Which confirmed editions of this published name are kept.
+    Published(String),
+    /// The same, of all that start so.
+    AllPublished(String),
+    /// Which worker has this name, besides the one that the registry gives it to. The members also
+    /// note that the claimant may have it from now on.
+    Worker { name: String, besides: Option<WorkerId>, claimant: Option<WorkerId> },
+    /// The members note that the asker has renewed its lease so often.
+    Renewals(u64),
+}
+
+pub enum Asker {
+    /// A job of `Publications`.
+    Job(u64),
+    /// The calls for this worker's name that were made by then, by the host's clock.
+    Calls(String, Duration),
+    Thread(mpsc::Sender<Heard>),
+}
+
+#[derive(Serialize, Deserialize)]
+enum Aside {
+    Ask { hearing: u64, subject: Subject, after: Option<Sighting> },
+    Answer { hearing: u64, word: Word },
+}
+
+struct Hearing {
+    subject: Subject,
+    asker: Asker,
+    tally: Tally,
+    consult_at: Option<Time>,
+}
+
+pub struct Hearings {
+    transport: Arc<Transport>,
+    open: BTreeMap<u64, Hearing>,
+    last: u64,
+    /// The name that each worker of another node has, or may have.
+    hearsay: BTreeMap<WorkerId, String>,
+    /// Members and absent keepers whose processes have been found to have ended, since the last view.
+    ended: BTreeSet<NodeId>,
+    consulting: BTreeSet<NodeId>,
+}
+
+impl Hearings {
+    pub fn new(transport: Arc<Transport>) -> Self {
+        let (open, last, hearsay, ended, consulting) = Default::default();
+        Self { transport, open, last, hearsay, ended, consulting }
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        !self.open.is_empty()
+    }
+
+    pub fn begin(
+        &mut self,
+        (mut subject, asker): (Subject, Asker),
+        host: &mut Host,
+        workers: &Workers,
+        now: Time,
+    ) {
+        let Some(node) = host.node() else { return };
+        if let Subject::Worker { claimant, .. } = &mut subject {
+            // The members have heard that it has gone, and would never forget it.
+            claimant.take_if(|worker| !node.has_worker(*worker));
+        }
+        let (me, mut tally) = (node.id(), Tally::new(node.view().clone()));
+        let mut after = None;
+        loop {
+            after = tally.count(me, self.word(&subject, after, host, workers));
+            if after.is_none() {
+                break;
+            }
+        }
+        self.last += 1;
+        // A question is put again and again, so it would fill the link to a silent member.
+        let is_news = matches!(subject, Subject::Renewals(_));
+        let ask = Aside::Ask { hearing: self.last, subject: subject.clone(), after: None };
+        for member in tally.unheard().collect::<Vec<_>>() {
+            if is_news || !host.health().unheard.contains(&member) {
+                send(host, member, &ask);
+            } else {
+                tally.give_up_on(member);
+            }
+        }
+        let consult_at = Some(now + CONSULT_AFTER);
+        self.open.insert(self.last, Hearing { subject, asker, tally, consult_at });
+    }
+
+    pub fn on_aside(&mut self, from: NodeId, bytes: &[u8], host: &mut Host, workers: &Workers) {
+        self.ended.remove(&from);
+        match postcard::from_bytes(bytes) {
+            Ok(Aside::Ask { hearing, subject, after }) => {
+                match &subject {
+                    Subject::Worker { name, claimant: Some(worker), .. } => {
+                        self.hearsay.insert(*worker, name.clone());
+                    }
+                    Subject::Renewals(count) => host.note_renewals(from, *count),
+                    _ => {}
+                }
+                let word = self.word(&subject, after, host, workers);
+                send(host, from, &Aside::Answer { hearing, word });
+            }
+            Ok(Aside::Answer { hearing, word }) => {
+                if host.node().is_some_and(|node| node.view().number < word.view) {
+                    host.catch_up();
+                }
+                let Some(Hearing { subject, tally, .. }) = self.open.get_mut(&hearing) else {
+                    return;
+                };
+                if let after @ Some(_) = tally.count(from, word) {
+                    send(host, from, &Aside::Ask { hearing, subject: subject.clone(), after });
+                }
+            }
+            Err(_) => {}
+        }
+    }
+
+    /// The hearings that are over.
+    pub fn conclude(&mut self, host: &Host, now: Time) -> Vec<(Asker, Heard)> {
+        let Some(node) = host.node() else { return Vec::new() };
+        let is_out = |member| {
+            host.health().unheard.contains(&member)
+                || self.ended.contains(&member)
+                || node.view().has_expelled(member)
+        };
+        let (mut over, mut missed) = (Vec::new(), BTreeSet::new());
+        for (&number, Hearing { subject, tally, consult_at, .. }) in &mut self.open {
+            let is_conclusive = tally.is_conclusive(subject, &self.ended);
+            let is_over = is_conclusive && tally.has_majority() || tally.awaited().all(is_out);
+            if is_over && !is_conclusive || consult_at.take_if(|at| *at <= now).is_some() {
+                missed.extend(tally.unheard().chain(node.view().absent.keys().copied()));
+            }
+            over.extend(is_over.then_some((number, is_conclusive)));
+        }
+        for other in &missed - &self.ended {
+            if let Some(profile) = node.view().profile_of(other)
+                && self.consulting.insert(other)
+            {
+                self.transport.consult(profile.address.clone());
+            }
+        }
+        let end = |(number, is_conclusive)| {
+            let hearing = self.open.remove(&number).expect("it was there a moment ago");
+            (hearing.asker, hearing.tally.into_heard(is_conclusive))
+        };
+        over.into_iter().map(end).collect()
+    }
+
+    pub fn on_consulted(&mut self, address: &str, outcome: &Consulted, view: &View) {
+        let is_there = |node: &NodeId| view.profile_of(*node).is_none_or(|p| p.address == address);
+        for node in Vec::from_iter(self.consulting.iter().copied().filter(is_there)) {
+            self.consulting.remove(&node);
+            let has_ended = match outcome {
+                Consulted::Nobody => true,
+                Consulted::Answer(bytes) => postcard::from_bytes::<Seen>(bytes)
+                    .is_ok_and(|seen| view.profile_of(node).is_some_and(|p| p.store != seen.store)),
+                Consulted::Silent => false,
+            };
+            self.ended.extend(has_ended.then_some(node));
+        }
+    }
+
+    pub fn on_view(&mut self, view: &View) {
+        self.ended.clear();
+        self.hearsay.retain(|worker, _| !view.has_expelled(worker.node));
+    }
+
+    /// Another node's worker has taken this name.
+    pub fn on_claimed(&mut self, name: &str, worker: WorkerId) {
+        self.hearsay.insert(worker, name.into());
+    }
+
+    /// The worker has gone, or has lost its name.
+    pub fn forget(&mut self, worker: WorkerId) {
+        self.hearsay.remove(&worker);
+    }
+
+    /// This node's membership has ended.
+    pub fn forget_all(&mut self) {
+        *self = Self { last: self.last, ..Self::new(self.transport.clone()) };
+    }
+
+    fn word(
+        &self,
+        subject: &Subject,
+        after: Option<Sighting>,
+        host: &Host,
+        workers: &Workers,
+    ) -> Word {
+        let node = host.node().expect("only a member asks, or is asked");
+        let strangers = host.strangers();
+        let mut word = Word { view: node.view().number, strangers, ..Word::default() };
+        match subject {
+            Subject::Published(start) | Subject::AllPublished(start) => {
+                let is_wanted = |it: &&Sighting| match subject {
+                    Subject::Published(name) => it.name == *name,
+                    _ => it.name.starts_with(start),
+                };
+                let mut kept = node.sightings(start, after).take_while(is_wanted);
+                word.editions = kept.by_ref().take(EDITIONS_PER_WORD).cloned().collect();
+                word.has_more = kept.next().is_some();
+            }
+            Subject::Worker { name, besides, .. } => {
+                let own = workers.members().filter(|(_, own, _)| *own == Some(name));
+                let others = self.hearsay.iter().filter(|(_, said)| *said == name);
+                word.workers = own.map(|it| it.0).chain(others.map(|it| *it.0)).collect();
+                word.workers.retain(|worker| Some(*worker) != *besides);
+            }
+            Subject::Renewals(_) => {}
+        }
+        word
+    }
+}
+
+fn send(host: &mut Host, to: NodeId, aside: &Aside) {
+    host.send_aside(to, postcard::to_stdvec(aside).expect("an aside is plain data"));
+}

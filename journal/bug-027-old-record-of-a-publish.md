@@ -9,10 +9,14 @@ does not believe that such an edition was made void.
 
 A sweep that found the publish committed, and a publisher that has had it confirmed, stop short if a later read shows it as not committed.
 
-**What remains.** A record that is deleted between the confirmation and the publisher's next read makes the publish fail, and its object is freed. The publisher is told that the outcome is unknown.
+Nor does a publisher that has seen its commit end its ticket because the record is gone. That could lose both objects, if a sweep had ended the older one meanwhile. It is told that the outcome is unknown, and a restore
+settles it. So is one whose body's keepers were all expelled before they confirmed it, since no restore would bring that edition back.
+
+**What remains.** A publisher whose commit got no answer, and who then finds no trace of it, ends its ticket, as it must after a restore. Both objects are lost if the commit had landed, a sweep had finished it, and someone then deleted that one record.
+A rollback does not do that, since it stalls the nodes.
 
 **Cost.** What a dead node's publish left is freed only once the owners of all its groups answer.
 
-**Test.** `test_a_record_that_shows_a_finished_publish_as_under_way_frees_nothing` in `tests/test_old_registry.py`, and the first two of `crates/protocol/tests/old_records.rs`.
+**Test.** `test_a_record_that_shows_a_finished_publish_as_under_way_frees_nothing` in `tests/test_old_registry.py`, and `crates/protocol/tests/old_records.rs`.
 
 **Attacked.** A second reader put the old record back between the sweep's check and its next read, and under a publisher that then gave up. Both freed the object, and both are mended.

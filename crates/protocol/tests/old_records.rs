@@ -2,8 +2,8 @@
 
 use moorings_model::Station;
 use moorings_protocol::{
-    CallId, Event, Handle, NODE_ITSELF, NodeId, Outcome, Settings, TicketId, WorkerId,
-    published::{Action, KeepersTask, Proposal, Record, Reply, Transaction},
+    CallId, Event, Handle, NODE_ITSELF, NodeId, Outcome, Reason, Settings, TicketId, WorkerId,
+    published::{Action, Failure, KeepersTask, Proposal, Record, Reply, Transaction},
 };
 
 const ID: TicketId =
@@ -65,4 +65,24 @@ fn a_publisher_that_gives_up_does_not_undo_what_it_has_confirmed() {
     let (mut publish, _, mut intent) = confirmed();
     publish.abandon();
     while step(&mut publish, &mut intent).is_some() {}
+}
+
+#[test]
+fn a_publisher_that_finds_its_record_deleted_frees_nothing() {
+    let (mut publish, ..) = confirmed();
+    while step(&mut publish, &mut Record::default()).is_some() {}
+    assert_eq!(publish.verdict(), Some(Err(Failure::Unknown)));
+}
+
+#[test]
+fn a_publish_that_no_keeper_has_confirmed_is_not_called_a_success() {
+    let proposal = Proposal { handles: vec![body()], ..Proposal::default() };
+    let mut publish = Transaction::new(ID, proposal, &Settings::default());
+    let mut record = Record::default();
+    while !publish.is_about_to_confirm() {
+        step(&mut publish, &mut record);
+    }
+    publish.on_reply(Reply::Keepers(Err(Reason::Down)));
+    while step(&mut publish, &mut record).is_some() {}
+    assert_eq!(publish.verdict(), Some(Err(Failure::Unknown)));
 }

@@ -29,6 +29,8 @@ pub struct Transaction {
     verdict: Option<Result<bool, Failure>>,
     /// The keepers have been told of the commit, or may have been.
     is_past_undoing: bool,
+    /// A record has shown its commit.
+    has_committed: bool,
     settings: Settings,
 }
 
@@ -118,6 +120,7 @@ impl Transaction {
             failure: None,
             verdict: None,
             is_past_undoing: false,
+            has_committed: false,
             settings,
         }
     }
@@ -195,6 +198,7 @@ impl Transaction {
     pub fn on_reply(&mut self, reply: Reply) {
         match (reply, &mut self.stage) {
             (Reply::Record(record), _) => {
+                self.has_committed |= record.committed().any(|id| id == self.id);
                 self.stage = self.stage_for(&record);
                 self.record = Some(record);
             }
@@ -211,7 +215,11 @@ impl Transaction {
                 self.failure.get_or_insert(Failure::NotSaved(reason));
             }
             // A body whose group is down can't be confirmed, and must not hold up the discard.
-            (Reply::Keepers(_), Stage::Confirm(_)) => {
+            (Reply::Keepers(outcome), Stage::Confirm(edition)) => {
+                if outcome.is_err() && edition.ticket.id == self.id {
+                    // No restore would bring it back.
+                    self.verdict.get_or_insert(Err(Failure::Unknown));
+                }
                 (self.stage, self.is_past_undoing) = (Stage::Confirmed, true);
             }
             (Reply::Keepers(_), _) => {
@@ -257,7 +265,7 @@ impl Transaction {
             (None, _) => {
                 self.verdict.get_or_insert(Err(Failure::Unknown));
                 self.ticket()
-                    .filter(|_| !record.has_replaced(self.id))
+                    .filter(|_| !self.has_committed && !record.has_replaced(self.id))
                     .map_or(Stage::Done, Stage::End)
             }
             (Some(Intent { ticket: Some(_), .. }), Stage::Intend { .. } | Stage::Save) => {

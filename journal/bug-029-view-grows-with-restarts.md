@@ -4,14 +4,11 @@
 
 **Cause.** The view listed every group that had ever been lost, one by one.
 
-**Fix.** It keeps runs of ids (`group_set.rs`), of two or three bytes each.
+**Fix.** It keeps runs of ids (`group_set.rs`), of two or three bytes each. Of the gaps between them that hold only retired groups, it keeps the latest 64, and fills the rest. So there is a run for each of those, and at most one more for each group in use.
 
-**Still open.** The view still grows, by a run for each stretch of lost groups between ones that were retired. In the script that first showed it, 24 restarts of 12 hosts took it from 2.2 KB
-to 5.6 KB, of which 2 KB are the digests of [bug 21](bug-021-view-of-another-history.md), and are bounded. We have not measured it at 60 hosts.
-`restarting_every_host_again_and_again_adds_nothing_in_the_end` shows it.
+**Cost.** The view has a new format. A ticket that has ended, and whose values were in a group that was retired that long ago, gives `ValueLost` in place of `HandleExpired`, at its load or its fetch. `moorings why` calls such a value lost.
+No view of a bounded size can tell the two apart for ever.
 
-**Cost.** The view has a new format.
-
-**Test.** `restarting_every_host_adds_little_to_the_view` in `crates/protocol/tests/views.rs`.
+**Test.** `restarting_every_host_adds_little_to_the_view`, `restarting_every_host_again_and_again_adds_nothing_in_the_end` and `a_group_in_use_is_not_called_lost_however_many_are_lost_around_it` in `crates/protocol/tests/views.rs`.
 
 **Attacked.** A second reader read the fix, and added the test of what is still open.

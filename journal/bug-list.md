@@ -33,7 +33,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [26](bug-026-restore-brings-names-back.md) | A restore of a sound registry brought back names that had been unpublished | fixed |
 | [27](bug-027-old-record-of-a-publish.md) | One old record that was put back freed a published object | fixed |
 | [28](bug-028-too-many-names.md) | Past 16 MiB of names, the sweep and restore stopped | fixed |
-| [29](bug-029-view-grows-with-restarts.md) | The view outgrew etcd after many restarts | **partly open** |
+| [29](bug-029-view-grows-with-restarts.md) | The view outgrew etcd after many restarts | fixed |
 | [30](bug-030-fortran-argument-forms.md) | Fortran saved other elements than it was given | **partly open** |
 | [31](bug-031-print-into-the-store.md) | A forked child's `print` overwrote another worker's value | fixed |
 | [32](bug-032-closed-descriptors.md) | A child that closed its descriptors read another value's bytes | fixed |

@@ -29,6 +29,19 @@ impl GroupSet {
         self.0.splice(touched, [run]);
     }
 
+    /// Joins runs across the gaps that `may_fill` allows, except for the last `kept` of those.
+    pub(crate) fn fill_early_gaps(
+        &mut self,
+        kept: usize,
+        may_fill: impl Fn(Range<GroupId>) -> bool,
+    ) {
+        let gap = |at: usize| GroupId(self.0[at - 1].end)..GroupId(self.0[at].start);
+        let early = (1..self.0.len()).rev().filter(|at| may_fill(gap(*at))).skip(kept);
+        for at in early.collect::<Vec<_>>() {
+            self.0[at - 1].end = self.0.remove(at).end;
+        }
+    }
+
     pub fn len(&self) -> usize {
         self.0.iter().map(Range::len).sum()
     }

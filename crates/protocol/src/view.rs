@@ -16,6 +16,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ClusterId, GroupId, GroupSet, NodeId, Settings, ValueId, lineage::Lineage, placement};
 
+/// How many stretches of retired groups a view tells apart from the lost ones around them.
+const GAPS_KEPT: usize = 64;
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct View {
     pub cluster: ClusterId,
@@ -31,6 +34,7 @@ pub struct View {
     pub absent: BTreeMap<NodeId, Profile>,
     pub groups: BTreeMap<GroupId, Group>,
     /// Groups whose keepers all died. Any other that is gone was retired, because it was empty.
+    /// In the end this also takes in those that were retired long ago, between ones that were lost.
     pub lost: GroupSet,
     next_node: u32,
     next_group: u32,
@@ -261,8 +265,20 @@ impl View {
             let groups = placement::groups_for_a_join(&next, joined);
             groups.into_iter().for_each(|keepers| next.open(keepers, None));
         }
+        next.shorten_lost(self);
         next.assert_invariants();
         next
+    }
+
+    /// Nobody holds a value of a group that has been retired, so calling it lost changes only which error
+    /// a dead ticket gives.
+    fn shorten_lost(&mut self, before: &View) {
+        if self.lost != before.lost {
+            let members = before.members.values().chain(self.members.values());
+            let mut in_use = BTreeSet::from_iter(members.map(|member| member.unlisted_group));
+            in_use.extend(before.groups.keys().chain(self.groups.keys()));
+            self.lost.fill_early_gaps(GAPS_KEPT, |gap| in_use.range(gap).next().is_none());
+        }
     }
 
     fn apply(&mut self, change: Change) {

@@ -349,9 +349,25 @@ fn restarting_every_host_adds_little_to_the_view() {
     assert!(bytes < 50 * 2 * HOSTS, "the lost groups take {bytes} bytes");
 }
 
-/// Bug 29 is still open.
 #[test]
-#[should_panic(expected = "the view keeps growing")]
+fn a_group_in_use_is_not_called_lost_however_many_are_lost_around_it() {
+    let join = |view: View, host, store| {
+        view.after([Change::Join(Profile { address: profile(host).address, ..profile(store) })])
+    };
+    let mut view = View::empty(ClusterId(1), &Settings { copies: 1, ..Settings::default() });
+    for round in 1..200 {
+        view = join(view, 0, round);
+        if round % 50 == 3 {
+            view = join(view, round, 1000 + round);
+        }
+        let unlisted = view.members.values().map(|member| &member.unlisted_group);
+        assert!(view.groups.keys().chain(unlisted).all(|id| !view.lost.contains(id)));
+    }
+    let bytes = postcard::to_stdvec(&view.lost).unwrap().len();
+    assert!(!view.lost.is_empty() && bytes < 160, "the lost groups take {bytes} bytes");
+}
+
+#[test]
 fn restarting_every_host_again_and_again_adds_nothing_in_the_end() {
     let bytes =
         |rounds| postcard::to_stdvec(&after_restarts_of_every_host(3, rounds).lost).unwrap().len();

@@ -17,3 +17,4 @@ long `--expel-after` does not slow them.
 
 **Attacked.** A second reader ran the four scripts that first showed it again, on shared cores, and set repairs against each other, which found [bug 170](bug-170-repairs-move-in-a-herd.md).
 The simulator's driver is now as the daemon is, and excuses less. The audit's `repair_may_run` and the check's allowance under `delay` are as they were: a tighter time needs measuring at full load.
+One record of the light run `spill-deaths` was judged again with no time for copying, so that each repair was due in 5 s and not in up to 29 s. It still held. That is too little to change the judge by.

@@ -17,6 +17,7 @@ That takes a rollback and the loss of a majority, or of all that answered the pu
 
 **Cost.** A `lookup` and `published` take one round trip to every member, and a change two, with a round of membership: two reads and a write. Each reads the leases once more. With two members silent, each hearing waits up to about 2 s,
 until they are known to be. `NotFound`, `published` and an `unpublish` of an unknown name raise `Unavailable` while two members are silent, or all keepers of any group are silent or absent, until they are back or known to be dead.
+The judge of `moorings check` does not know this cause yet: with `--published` and `isolate-two` it calls those waits unexplained, and finds all else held.
 Links have a new message, and the call for a lookup a new field.
 
 **Test.** In `tests/test_old_registry.py`, those that start with `test_losing`, `test_a_name_that_only_its_keepers_know_of_is_not_published_over` and `test_a_lookup_that_waits_out_a_power_cut_of_etcd_gets_no_wrong_answer`.

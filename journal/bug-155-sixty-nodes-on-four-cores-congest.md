@@ -4,9 +4,27 @@
 and `status` timed out. No answer was wrong. The bug is older than this round's fixes: `f7ed91f` does it too.
 
 **Cause.** A peer that is slow to answer has its path doubted, and the search then probes it through up to 24 thirds, with two handshakes for each.
-When all are slow for want of processor time, every node does that for every peer, which keeps them slow. That comes from the code and the runs below, not from a profile.
+When all are slow for want of processor time, every node does that for every peer, which keeps them slow. A count showed about 1,500 probes through thirds a second, long after the last node was up.
 
-**A fix that was undone.** In `path.rs`, if a node had twelve searches under way, and a peer's host had accepted the direct probe but its node had yet to answer, that peer
+**Fix.** A node notes how long its handshakes take (`congestion.rs`). While the last with at least eight peers, and with most that it has met in 4 s, took 0.1 s or more, all its searches together may probe four times a second.
+A search that is refused a probe ends, and the next doubt begins another. Only handshakes that succeed count, so a cut holds nothing back, however many peers it hides.
+
+With all sixty on two cores from the start, and the file registry:
+
+| | seconds from the last node's start until all were quiet | processor seconds | links that stalled |
+| --- | --- | --- | --- |
+| before | over 20, 19, 11 | 54, 60, 50 | 699, 1,011, 668 |
+| with the fix | 2, 2, 2, 2 | 21, 25, 26, 23 | 5, 68, 111, 10 |
+
+Making refused searches wait for their turn did not help: they all went on together as soon as the node had recovered.
+
+**Cost.** A detour is found later, by seconds or more, while a host is congested and for up to 4 s afterwards. So it is where a handshake with most peers always takes 0.1 s, if eight were just made.
+A cluster of up to eight hosts is not affected.
+
+**Test.** `test_sixty_nodes_come_to_rest_once_they_have_restarted_together_on_two_cores` fails without the fix. `congestion.rs` has a test of when it applies.
+With 18 of a host's 19 direct paths dropping packets, its slowest message took 1.6 to 1.7 s in three runs.
+
+**An earlier fix, which was undone.** In `path.rs`, if a node had twelve searches under way, and a peer's host had accepted the direct probe but its node had yet to answer, that peer
 got a second more and only two thirds were tried.
 
 Each entry is one restart of all sixty. Cores were counted from 3 s to 5 s after the last node was up, and `status` was then run.
@@ -18,9 +36,9 @@ Each entry is one restart of all sixty. Cores were counted from 3 s to 5 s after
 | with it | 0.3, 0.3, 0.4 | 0.0, 0.0, 0.0 | 90, 0, 275 |
 | with it, again | 2.9, 0.3, 2.9 | 6.8, 0.0, 2.6 | 4,589, 4, 3,826 |
 
-**Still open.** Even with it, two of those six restarts were congested when measured, though `status` answered. What feeds that is not known. A stalled link still dials again after 2 s, and each join
-begins every search anew. `test_sixty_nodes_that_restart_together_on_two_cores_do_not_keep_each_other_busy` is expected to fail. Its mark is not strict, since that depends on how the cores are shared: it failed in one of its first two runs, which had the fix.
+**Still open.** The restart itself needs over 10,000 handshakes, which are not rationed, and about 20 processor seconds. On two cores some links wait more than 2 s for theirs, and count as stalled.
+`test_sixty_nodes_that_restart_together_on_two_cores_do_not_keep_each_other_busy` allows fewer than 60, and is expected to fail. Its mark is not strict, since that depends on how the cores are shared.
 
-**Attacked.** A second reader put a proxy before every node, and had it accept connections but pass nothing between one host and 13 of 15, 13 of 27 or 18 of 19 others. That host then sent to each of them.
+**Attacked.** That was the earlier fix. A second reader put a proxy before every node, and had it accept connections but pass nothing between one host and 13 of 15, 13 of 27 or 18 of 19 others. That host then sent to each of them.
 With the fix, the slowest message took 3.2 to 3.6 s in four runs of four, where 3 s is promised. Without it, the slowest of four runs took 1.7 s.
 The fix broke a promise and cured this bug only in part, so it was undone, with its test. That attack is not among the tests.

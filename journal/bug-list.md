@@ -119,7 +119,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [137](bug-137-sender-that-cannot-learn-of-a-take-over.md) | A sender that can't learn of a take-over still reached the old holder | fixed |
 | [140](bug-140-names-on-an-old-registry.md) | On an emptied registry a live worker's name was "gone", and was given to another | fixed |
 | [150](bug-150-reused-descriptor-numbers.md) | A worker whose descriptors were closed harmed whatever took their numbers | fixed |
-| [155](bug-155-sixty-nodes-on-four-cores-congest.md) | Sixty nodes that were restarted together on four cores kept each other busy | **open** |
+| [155](bug-155-sixty-nodes-on-four-cores-congest.md) | Sixty nodes that were restarted together on four cores kept each other busy | **partly open** |
 | [165](bug-165-enclosures-fill-a-full-node.md) | Small values that were sent to a full host took its node far past `--memory` | fixed |
 | [166](bug-166-enclosure-takes-a-pulls-room.md) | A value that was sent twice to a full host stopped its first sender's mail for good | fixed |
 | [170](bug-170-repairs-move-in-a-herd.md) | Repairs that each had room kept choosing the same host | fixed |

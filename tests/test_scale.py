@@ -196,7 +196,7 @@ def test_a_value_over_four_gigabytes(start, connect):
 
 @pytest.mark.xfail(strict=False, reason="bug 155")
 def test_sixty_nodes_that_restart_together_on_two_cores_do_not_keep_each_other_busy(start):
-    """How the cores are shared decides it, so now and then it passes."""
+    """How the cores are shared decides it, so it often passes."""
     nodes, cores = start(60, memory="16MiB").nodes, os.sched_getaffinity(0)
     for node in nodes:
         node.kill()
@@ -211,3 +211,23 @@ def test_sixty_nodes_that_restart_together_on_two_cores_do_not_keep_each_other_b
         list(pool.map(restart, nodes))
     time.sleep(10)
     assert sum(node.log.read_text().count("had stalled") for node in nodes) < len(nodes)
+
+
+def test_sixty_nodes_come_to_rest_once_they_have_restarted_together_on_two_cores(start):
+    nodes, cores = start(60, memory="16MiB").nodes, os.sched_getaffinity(0)
+    for node in nodes:
+        node.kill()
+
+    def restart(node):
+        os.sched_setaffinity(0, sorted(cores)[:2])  # Of this thread, and so of the node.
+        node.restart()
+
+    def processor_seconds():
+        return sum(sum(psutil.Process(node.pid).cpu_times()[:2]) for node in nodes)
+
+    with ThreadPoolExecutor(len(nodes)) as pool:
+        list(pool.map(restart, nodes))
+    time.sleep(4)
+    to_restart = processor_seconds()
+    time.sleep(6)
+    assert processor_seconds() - to_restart < to_restart / 6

@@ -203,19 +203,19 @@ pub async fn dial_through(
         is_forwarded,
         encrypts_values: shared.encrypts_values,
     };
+    let directly = async |to: &Peer, purpose| {
+        let began = Instant::now();
+        let socket = socket::connect(shared, &to.address).await?;
+        let session = greet(shared, socket, greeting(to.node, purpose, false)).await?;
+        lock(&membership.congestion).note_handshake(to.node, began, Instant::now());
+        Ok::<_, Failure>(session)
+    };
     let handshake = async {
-        let socket = match through {
-            None => socket::connect(shared, &peer.address).await?,
-            Some(third) => {
-                let third = membership.introduced(third).ok_or(Failure::WrongNode)?;
-                let socket = socket::connect(shared, &third.address).await?;
-                let is_link = matches!(purpose, Purpose::Link);
-                let greeting =
-                    greeting(third.node, Purpose::Forward { to: peer.node, is_link }, false);
-                greet(shared, socket, greeting).await?.into_socket()
-            }
-        };
-        greet(shared, socket, greeting(peer.node, purpose, through.is_some())).await
+        let Some(third) = through else { return directly(peer, purpose).await };
+        let third = membership.introduced(third).ok_or(Failure::WrongNode)?;
+        let is_link = matches!(purpose, Purpose::Link);
+        let session = directly(&third, Purpose::Forward { to: peer.node, is_link }).await?;
+        greet(shared, session.into_socket(), greeting(peer.node, purpose, true)).await
     };
     unless_late(TIME_LIMIT, handshake).await.unwrap_or(Err(Failure::TimedOut))
 }

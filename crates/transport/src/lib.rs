@@ -14,6 +14,7 @@
 mod accept;
 mod ahead;
 mod channel;
+mod congestion;
 mod forward;
 mod handshake;
 mod line;

@@ -2,7 +2,7 @@
 //!
 //! Whoever has waited long for the peer *doubts* the path. That starts a search, in which a probe is
 //! a whole handshake with the peer. So a peer that is dead, paused or busy fails on every path alike,
-//! and nothing changes.
+//! and nothing changes. While most peers are slow, searches are [rationed](crate::congestion).
 //!
 //! Invariant: a path is left only for one that has just answered. A detour is left for the direct
 //! path as soon as that does, and any other path only if it failed both before and after the new one.
@@ -27,6 +27,7 @@ use crate::{
     Event, Peer, Shared,
     channel::Channel,
     handshake::{self, Failure, Purpose},
+    lock,
     peers::Membership,
     socket::{STALL_LIMIT, within},
 };
@@ -225,6 +226,9 @@ impl Pathfinder {
 
     /// Says whether any path answered.
     async fn search(&self, thirds: usize) -> bool {
+        if !self.may_probe() {
+            return false;
+        }
         let present = self.path.through();
         let (mut staying, mut leaving) =
             (pin!(self.probe(present)), pin!(self.find_better(present, thirds)));
@@ -260,6 +264,7 @@ impl Pathfinder {
                 Some(answer) = probes.next() => if let Some(found) = answer { return Some(found) },
                 _ = turns.tick(), if has_more => {
                     let next = self.most_promising(&tried).filter(|_| tried.len() <= thirds);
+                    let next = next.filter(|_| self.may_probe());
                     has_more = next.is_some();
                     tried.extend(next);
                     probes.extend(next.map(async |through| {
@@ -284,6 +289,11 @@ impl Pathfinder {
                 (detours.iter().all(|(_, used)| *used != third), order.hash_one(third))
             })
         })
+    }
+
+    /// If not, the search ends. It would be out of date by its turn, and the next doubt begins another.
+    fn may_probe(&self) -> bool {
+        lock(&self.membership.congestion).admits_probe(Instant::now().into_std())
     }
 
     async fn probe(&self, through: Through) -> bool {

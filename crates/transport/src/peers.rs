@@ -19,6 +19,7 @@ use crate::{
     Peer, Shared,
     ahead::Ahead,
     channel::{Channel, Cover},
+    congestion::Congestion,
     handshake::{self, Purpose},
     lock,
     pace::paces::Paces,
@@ -59,6 +60,7 @@ pub struct Membership {
     pub cluster: ClusterId,
     pub me: NodeId,
     pub paces: Mutex<Paces>,
+    pub congestion: Mutex<Congestion>,
     /// So that peers take turns at being compared with a suspect.
     pub references_taken: AtomicUsize,
     /// Changes whenever a member is introduced.
@@ -69,8 +71,8 @@ pub struct Membership {
 
 impl Membership {
     pub fn new(cluster: ClusterId, me: NodeId) -> Self {
-        let (paces, references_taken, joins, ended, pools) = Default::default();
-        Self { cluster, me, paces, references_taken, joins, ended, pools }
+        let (paces, congestion, references_taken, joins, ended, pools) = Default::default();
+        Self { cluster, me, paces, congestion, references_taken, joins, ended, pools }
     }
 
     pub fn pool(&self, node: NodeId) -> Arc<Pool> {
@@ -124,6 +126,7 @@ impl Membership {
 
     pub fn forget(&self, node: NodeId) {
         lock(&self.paces).forget(node);
+        lock(&self.congestion).forget(node);
         if let Some(pool) = lock(&self.pools).remove(&node) {
             pool.closed.cancel();
         }

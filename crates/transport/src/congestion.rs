@@ -1,0 +1,75 @@
+//! Whether this node's searches for other paths are themselves what makes its peers slow.
+//!
+//! A search costs dozens of handshakes. If processors are short, every peer is slow, so every node
+//! searches for every peer, and that keeps them short.
+//!
+//! Invariant: only handshakes that succeeded count. A cut has none that are slow, so however many peers
+//! it hides, it holds no search back.
+
+use std::{
+    collections::HashMap,
+    time::{Duration, Instant},
+};
+
+use moorings_types::NodeId;
+
+/// A handshake with a peer that is near and has time for it takes a few milliseconds.
+const SLOW: Duration = Duration::from_millis(100);
+/// Longer than a handshake may take, or all that are under way could outlast the news of the last.
+const REMEMBERED_FOR: Duration = Duration::from_secs(4);
+/// A few slow peers say something of themselves, and not of the cluster.
+const FEWEST_SLOW_PEERS: usize = 8;
+/// For all of a congested node's searches together.
+const BETWEEN_PROBES: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub struct Congestion {
+    /// When the last handshake with each peer ended, and whether it was slow.
+    handshakes: HashMap<NodeId, (Instant, bool)>,
+    last_probe: Option<Instant>,
+}
+
+impl Congestion {
+    /// For one that went straight to that peer, and succeeded.
+    pub fn note_handshake(&mut self, peer: NodeId, began: Instant, now: Instant) {
+        self.handshakes.insert(peer, (now, now - began >= SLOW));
+    }
+
+    /// Whether a search may try a path now.
+    pub fn admits_probe(&mut self, now: Instant) -> bool {
+        self.handshakes.retain(|_, (at, _)| now - *at < REMEMBERED_FOR);
+        let slow = self.handshakes.values().filter(|(_, was_slow)| *was_slow).count();
+        let is_congested = slow >= FEWEST_SLOW_PEERS && slow * 2 > self.handshakes.len();
+        let admits = !is_congested || self.last_probe.is_none_or(|at| now - at >= BETWEEN_PROBES);
+        self.last_probe = if admits { Some(now) } else { self.last_probe };
+        admits
+    }
+
+    pub fn forget(&mut self, peer: NodeId) {
+        self.handshakes.remove(&peer);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many of a thousand probes are admitted in a second, that long after these handshakes.
+    fn admitted(slow: u32, prompt: u32, after: Duration) -> usize {
+        let (mut congestion, began) = (Congestion::default(), Instant::now());
+        let ended = began + SLOW * 3;
+        for peer in 0..slow + prompt {
+            congestion.note_handshake(NodeId(peer), if peer < slow { began } else { ended }, ended);
+        }
+        let moments = (0..1000).map(|ms| ended + after + Duration::from_millis(ms));
+        moments.filter(|now| congestion.admits_probe(*now)).count()
+    }
+
+    #[test]
+    fn searches_are_held_back_only_while_many_and_most_handshakes_are_slow() {
+        assert_eq!(admitted(40, 19, Duration::ZERO), 4);
+        assert_eq!(admitted(40, 19, REMEMBERED_FOR), 1000);
+        assert_eq!(admitted(19, 40, Duration::ZERO), 1000);
+        assert_eq!(admitted(7, 0, Duration::ZERO), 1000);
+    }
+}

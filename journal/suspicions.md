@@ -15,3 +15,11 @@ There was no RDMA card on which to see a stale page sent.
 ## A fork at the limit on mappings aborted its parent once
 
 True: [bug 261](bug-261-fork-at-the-limit-on-mappings.md). It happened every time with 20,000 arrays and no mapping to spare, because the heap can't grow there.
+
+## `expel --dead` may never ask an absent host whether it lives
+
+True: questions went only to members. It was mended with [bug 7](bug-007-cut-off-host-calls-others-dead.md), and the host's address is now dialled. `test_an_absent_host_that_answers_cannot_be_called_dead` shows it on real processes.
+
+## Closing a worker in the middle of ticket calls left a few open tickets
+
+True of `dumps`, and not of `loads`: [bug 180](bug-180-closed-in-dumps.md), which is mended. `test_a_worker_that_is_closed_in_dumps_leaves_no_ticket_but_those_it_gave` shows it.

@@ -18,7 +18,11 @@ The two commits ran in turn, three times each. Each cell has the three runs, in 
 | node memory for each handle, bytes | 93, 92, 92 | 99, 100, 103 |
 
 So the median p99 is 2.6 times what it was, and every run fell 1 to 3% short of the rate, where one did before. Plain sockets slowed nearly as much, which suggests that the machine is fuller.
-No run had an error, and all passed the memory gate. We have not found which fixes cost that, nor why the slowest exchange takes seconds.
+No run had an error, and all passed the memory gate. We have not found which fixes cost that.
+
+The slowest exchanges are very likely the benchmark's own queue, and no stall. An exchange is timed from when it was due, and the busiest owner has 16 ms for each of its puts, [which it can miss](separate-machines.md).
+It then starts its exchanges late, and the rate falls short, as it did here. These runs' records were not kept, so we made that happen with 6 nodes and 30 workers on two cores, at `--puts` 500 and 800.
+The slowest exchanges took 4.30 and 10.23 s, and the busiest owner had started them up to 4.29 and 10.21 s late. No timed handoff or fetch took over 0.14 s.
 
 An earlier series, on a6d06c5, which lacks most of the second readers' mends, had a p99 of 112, 89 and 97 ms against 44, 70 and 35.
 
@@ -52,6 +56,7 @@ A thread is traced from a plain pickle's first handle to the end of that load, s
 - A minority that has the registry now expels a silent majority after 30 s, where both used to wait ([108](bug-108-most-hosts-dead.md)). That gives up promise P79 as it was worded, for P4.
 - A pause of 29 s has 0.6 s to spare, where it had 1 s ([109](bug-109-pause-of-over-30-seconds.md)).
 - If a node dies just after a load has returned, the ticket may be open again until it is cancelled. That is the price of never freeing its values early ([35](bug-035-failed-load-spends-ticket.md)).
+- A host whose handshakes are mostly slow finds a detour later ([155](bug-155-sixty-nodes-on-four-cores-congest.md)).
 - Repairs get room before puts ([2](bug-002-starved-repairs.md)), and the guide asks for more memory ([14](bug-014-sizing-rule.md)).
 - A repair copies a value again if the newcomer has it on its disk already ([270](bug-270-newcomers-old-spilled-copy.md)), and may restart a pull that is quiet for 2 s ([9](bug-009-read-errors.md)).
 - An idle cluster is no longer silent: nodes probe each other once a second ([5](bug-005-silence-in-an-idle-cluster.md)), and workers beat eight times a second ([109](bug-109-pause-of-over-30-seconds.md)).

@@ -1,9 +1,13 @@
 """Whoever holds a container holds every value that can be reached from it."""
 
+import base64
+import bz2
 import concurrent.futures
 import contextvars
 import copy
+import gzip
 import json
+import lzma
 import pickle
 import signal
 import time
@@ -332,6 +336,63 @@ def test_an_inner_pickle_can_be_loaded_late(start, connect, is_carried):
         lazy.load()
 
 
+CODECS = {
+    "none": (bytes, bytes),
+    "zlib": (zlib.compress, zlib.decompress),
+    "gzip": (gzip.compress, gzip.decompress),
+    "bz2": (bz2.compress, bz2.decompress),
+    "lzma": (lzma.compress, lzma.decompress),
+    "text": (
+        lambda data: base64.b64encode(zlib.compress(data)).decode(),
+        lambda text: zlib.decompress(base64.b64decode(text)),
+    ),
+    "array": (lambda data: np.frombuffer(zlib.compress(data), "u1"), zlib.decompress),
+    "its own": (lambda data: data[::-1], lambda data: data[::-1]),
+}
+
+
+class Encoded:
+    def __init__(self, codec, sst):
+        self.codec, self.sst = codec, sst
+
+    def __getstate__(self):
+        return self.codec, CODECS[self.codec][0](pickle.dumps(self.sst))
+
+    def __setstate__(self, state):
+        self.sst = pickle.loads(CODECS[state[0]][1](state[1]))
+
+
+@pytest.mark.parametrize(
+    "codec",
+    [
+        *list(CODECS)[:-1],
+        pytest.param(
+            "its own",
+            marks=[
+                pytest.mark.slow,
+                pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 58"),
+            ],
+        ),
+    ],
+)
+def test_an_inner_pickle_that_is_never_loaded_ends_with_its_container(a, codec):
+    with a.put(b"tide") as handle:
+        a.put([Compressed(Encoded(codec, handle)), Encoded(codec, handle), lambda: 1]).drop()
+    await_empty(a)
+
+
+def test_an_inner_pickle_that_cannot_be_seen_ends_with_a_container_that_was_loaded(a):
+    with a.put(b"tide") as handle:
+        container = a.put([Encoded("its own", handle), lambda: 1])
+        with pytest.raises(TypeError):
+            a.put([Encoded("its own", handle), (n for n in ())])
+    with container:
+        for _ in range(2):
+            time.sleep(SETTLE_SECONDS)
+            assert container.fetch()[0].sst.fetch() == b"tide"
+    await_empty(a)
+
+
 class Interrupted:
     def __init__(self, interrupt):
         self.interrupt = interrupt
@@ -341,11 +402,7 @@ class Interrupted:
 
 
 @pytest.mark.parametrize(
-    "by",
-    [
-        *("signal", "__del__", "weakref.finalize", "a later callback"),
-        pytest.param("__getstate__", marks=pytest.mark.xfail(strict=True, reason="bug 58")),
-    ],
+    "by", ["signal", "__del__", "weakref.finalize", "a later callback", "__getstate__"]
 )
 def test_a_pickle_that_is_no_part_of_a_put_keeps_its_own_ticket(a, by):
     handle, pickles, contexts = a.put(b"tide"), [], []
@@ -374,6 +431,8 @@ def test_a_pickle_that_is_no_part_of_a_put_keeps_its_own_ticket(a, by):
     handle.drop()
     time.sleep(SETTLE_SECONDS)
     assert pickle.loads(pickles[0]).fetch() == b"tide"
+    contexts.clear()
+    await_empty(a)
 
 
 @pytest.mark.parametrize("is_masked", [False, True], ids=["plain", "masked"])

@@ -7,20 +7,21 @@ import itertools
 import pickle
 import sys
 import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from contextvars import ContextVar, copy_context
 from types import FrameType, TracebackType
 from typing import Any
 
 from . import _notebook
+from ._inner import InnerHandles
 from ._native import Collector, Handle, Unpickling
 from .errors import Refused
 
 # An object may pickle its own state, in `__getstate__`. The handles in such an inner pickle go
-# beside the outer one too, as a ticket would be spent by the first load. These are the lists of
+# beside the outer one too, as a ticket would be spent by the first load. These are the
 # handles for the outer pickle that is being written, and for the one that is being read. They
 # are set in a copy of the context, so that not even Ctrl-C can leave them set.
-_writing: ContextVar[list[Handle] | None] = ContextVar("writing", default=None)
+_writing: ContextVar[InnerHandles | None] = ContextVar("writing", default=None)
 _reading: ContextVar[list[Handle] | None] = ContextVar("reading", default=None)
 
 LOAD_HANDLE = Unpickling()
@@ -142,9 +143,15 @@ def dump(
     value: object, buffers: list[pickle.PickleBuffer] | None = None
 ) -> tuple[bytes, list[Handle]]:
     """Given a list, it keeps arrays out of band and adds them to that."""
-    inner: list[Handle] = []
-    data, handles = copy_context().run(_dump, value, buffers, inner)
-    return data, handles + inner[::-1]
+    inner = InnerHandles()
+    try:
+        data, handles = copy_context().run(_dump, value, buffers, inner)
+        if inner.all:
+            inner.withdraw_those_in([data, *(buffer.raw() for buffer in buffers or ())])
+    except BaseException:
+        inner.withdraw_all()
+        raise
+    return data, handles + [handle.saved for handle in reversed(inner.all)]
 
 
 def dump_message(body: object) -> tuple[bytes, list[Handle]]:
@@ -153,7 +160,7 @@ def dump_message(body: object) -> tuple[bytes, list[Handle]]:
 
 
 def _dump(
-    value: object, buffers: list[pickle.PickleBuffer] | None, inner: list[Handle] | None
+    value: object, buffers: list[pickle.PickleBuffer] | None, inner: InnerHandles | None
 ) -> tuple[bytes, list[Handle]]:
     _writing.set(inner)
     file, collector = io.BytesIO(), Collector()
@@ -177,6 +184,8 @@ def dump_with_definitions(
 ) -> tuple[bytes, list[Handle]]:
     from . import _definitions
 
+    if inner := _writing.get():
+        inner.begin_again()
     file, collector = io.BytesIO(), Collector()
     found: list[pickle.PickleBuffer] = []
     pickler = _definitions.Pickler(file, None if buffers is None else found.append, collector)
@@ -206,9 +215,9 @@ def instead_of_ticket(handle: Handle) -> Any:
         return tuple, (("moorings.Handle", handle.id),)
     if (inner := _writing.get()) is None or not _is_for_outer_pickle():
         return None
-    ticket, address, held = handle._cancelled_ticket()
-    inner.append(held)
-    return load_inner_handle, (held.id, len(inner) - 1, ticket, address)
+    index = inner.add(handle)
+    _, saved, ticket, address, mark = inner.all[index]
+    return load_inner_handle, (saved.id, index, ticket, address, mark)
 
 
 def _is_for_outer_pickle() -> bool:
@@ -221,14 +230,19 @@ def _is_for_outer_pickle() -> bool:
     return frame is not None
 
 
-def load_inner_handle(value_id: str, index: int, ticket: bytes, address: str) -> Any:
+def load_inner_handle(value_id: str, index: int, ticket: bytes, address: str, _mark: str) -> Any:
     """What a handle in an inner pickle calls. These handles come last, and in reverse.
 
     After the outer pickle has been read, the ticket serves for as long as the value is held.
     """
-    for handles, at in (_reading.get(), -1 - index), (_writing.get(), index):
-        if handles and index < len(handles) and handles[at].id == value_id:
-            return copy.copy(handles[at])
+    read, written = _reading.get() or [], _writing.get()
+    candidates = [read[-1 - index]] if index < len(read) else []
+    if written and index < len(written.all):
+        candidates.append(written.all[index].saved)
+    for handle in candidates:
+        if handle.id == value_id:
+            handle._withdraw(ticket)
+            return copy.copy(handle)
     return Unpickling()(ticket, address)
 
 
@@ -249,18 +263,6 @@ def _is_handler(frame: FrameType) -> bool:
         type(number) is int and interrupted is frame.f_back
         for number, interrupted in itertools.pairwise(arguments)
     )
-
-
-def strings_in(data: bytes) -> Iterator[bytes]:
-    """The byte strings in a pickle, for as far as it is one. Nothing in it is run."""
-    import pickletools
-
-    with contextlib.suppress(ValueError, OverflowError):
-        for _, argument, _ in pickletools.genops(data):
-            if isinstance(argument, bytes):
-                yield argument
-            elif isinstance(argument, str):  # as bytes are written before protocol 3
-                yield argument.encode("latin-1", "ignore")
 
 
 def load(data: bytes | memoryview, handles: list[Handle], buffers: Iterable[Any] = ()) -> Any:

@@ -202,10 +202,9 @@ impl Handle {
         self.__copy__()
     }
 
-    /// A ticket that holds nothing, its node's address, and a handle that keeps it good to load.
-    ///
-    /// That is a new handle, since a ticket saves a carried value anew.
-    fn _cancelled_ticket<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyTuple>> {
+    /// A new handle that is not carried, as a ticket saves such a value anew; then an open ticket of that
+    /// handle, and its node's address.
+    fn _saved_with_ticket<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyTuple>> {
         let (py, worker) = (this.py(), this.get().0.worker());
         let terms = client::Terms { reusable: true, ..client::Terms::default() };
         let ticket = crate::worker::dumps(worker, this, terms, None)?;
@@ -214,7 +213,14 @@ impl Handle {
         worker.withdraw(data);
         let client::Loaded { mut handles, receipt, .. } = loaded?;
         receipt.keep().map_err(raise)?;
-        (ticket, worker.address().as_os_str(), handles.pop().map(Self)).into_pyobject(py)
+        let saved = Bound::new(py, Self(handles.remove(0)))?;
+        let ticket = crate::worker::dumps(worker, &saved, client::Terms::default(), None)?;
+        (saved, ticket, worker.address().as_os_str()).into_pyobject(py)
+    }
+
+    /// Cancels a ticket through this handle's worker, without waiting.
+    fn _withdraw(&self, ticket: &[u8]) {
+        self.0.worker().withdraw(ticket);
     }
 
     fn __reduce__<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyTuple>> {

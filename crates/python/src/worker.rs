@@ -416,7 +416,7 @@ pub fn tickets_in(data: &Bound<PyAny>) -> PyResult<Vec<Vec<u8>>> {
         return Ok(vec![whole]);
     }
     let mut tickets = Vec::new();
-    let strings = data.py().import("moorings._pickling")?.call_method1("strings_in", (&whole,))?;
+    let strings = data.py().import("moorings._inner")?.call_method1("strings_in", (&whole,))?;
     for string in strings.try_iter()? {
         let string = string?;
         let bytes: &[u8] = string.extract()?;

@@ -123,7 +123,7 @@ def test_a_maker_that_is_expelled_in_dumps_still_gets_a_ticket_that_was_made(sta
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 96")
 @pytest.mark.parametrize("kind", ["addressed", "open"])
 def test_a_ticket_is_ended_if_its_makers_node_dies_in_dumps(start, connect, kind):
-    """The call is never resumed, so it does not hear that the ticket was made."""
+    """The call is never resumed, as if its process had died with the node."""
     scene = Scene(start, connect)
     maker, to = connect(scene.home), [scene.reader] if kind == "addressed" else None
     scene.hand_to(maker.id)
@@ -136,6 +136,31 @@ def test_a_ticket_is_ended_if_its_makers_node_dies_in_dumps(start, connect, kind
     scene.home.kill()
     with contextlib.closing(call):
         await_empty(scene.reader)
+
+
+@pytest.mark.parametrize("kind", ["addressed", "open"])
+@pytest.mark.parametrize("when", ["in dumps", "after it has raised"])
+def test_a_process_that_outlives_its_node_ends_a_ticket_that_it_never_got(
+    start, connect, kind, when
+):
+    scene = Scene(start, connect)
+    maker, to = connect(scene.home), [scene.reader] if kind == "addressed" else None
+    scene.hand_to(maker.id)
+    maker.send(scene.reader, "so that the call has nobody to look up")
+    call = moorings.aio.Worker(maker)._dumps(maker.recv().body, to, False, None, None)
+    with paused(scene.backup.pid):
+        call.resume()
+        time.sleep(0.5)
+        pause(scene.home.pid)
+    scene.await_ticket()
+    if when == "after it has raised":
+        call.close()
+    scene.home.kill()
+    if when == "in dumps":
+        eventually(lambda: not maker.alive)
+        with contextlib.closing(call), pytest.raises(moorings.Expelled):
+            call.resume()
+    await_empty(scene.reader)
 
 
 @pytest.mark.parametrize("kind", ["addressed", "open"])

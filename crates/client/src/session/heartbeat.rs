@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use super::{Outbox, Session};
+use super::{Outbox, Session, lock, orphans};
 
 /// How long it may wait for room in the ring before it looks at the socket again.
 const ROOM_PATIENCE: Duration = Duration::from_millis(50);
@@ -33,6 +33,7 @@ fn run(session: &Session) {
             drop(session.notices());
             session.leave_mark_to_children();
         }
+        tend_withdrawals(session);
         let sleep = if drain(session) { session.welcome.heartbeat } else { Duration::ZERO };
         if session.is_disconnected() {
             // Again and again, since other workers let go in their own time.
@@ -45,6 +46,7 @@ fn run(session: &Session) {
             session.disconnect();
         }
     }
+    tend_withdrawals(session);
     // Letting go frees what nobody has locked, and a dying node's lock can outlast its socket.
     if dead_nodes_arena.is_some() {
         session.connection.close();
@@ -54,6 +56,14 @@ fn run(session: &Session) {
     session.pins().give_up_mark();
     session.connection.close();
     session.disconnect();
+}
+
+fn tend_withdrawals(session: &Session) {
+    if session.ended().is_some() {
+        lock(&session.notices).pass_on_withdrawals(session);
+    } else if session.has_lease() {
+        orphans::take(session.welcome.cluster).into_iter().for_each(|t| session.withdraw(t));
+    }
 }
 
 /// The node keeps buffers pinned only while the socket is open, so it outlasts the worker.

@@ -11,6 +11,7 @@ mod call;
 mod heartbeat;
 mod inbox;
 mod notices;
+mod orphans;
 mod outbox;
 mod peers;
 mod pins;

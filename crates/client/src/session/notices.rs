@@ -4,10 +4,10 @@ use std::{collections::VecDeque, sync::atomic::Ordering::Relaxed};
 
 use moorings_ipc::{Call, Notice, Outcome, Request, frame};
 use moorings_shm::Inlet;
-use moorings_types::{CallId, WorkerId};
+use moorings_types::{CallId, Ticket, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Peers, Session, Undo};
+use super::{End, Peers, Session, Undo, orphans};
 use crate::Result;
 
 pub(crate) type Completion = Box<dyn FnOnce(Result<Outcome>) + Send>;
@@ -20,6 +20,8 @@ pub(crate) struct Notices {
     /// Unanswered calls that their callers should give up on.
     pub overdue: FxHashSet<CallId>,
     abandoned: FxHashMap<CallId, Undo>,
+    /// The tickets whose withdrawal the node has yet to answer.
+    withdrawing: FxHashMap<CallId, Ticket>,
     /// Calls that nobody waits for, before and after their answers.
     pub in_background: FxHashMap<CallId, Completion>,
     pub completed: VecDeque<(Completion, Result<Outcome>)>,
@@ -36,6 +38,7 @@ impl Notices {
             answers: FxHashMap::default(),
             overdue: FxHashSet::default(),
             abandoned: FxHashMap::default(),
+            withdrawing: FxHashMap::default(),
             in_background: FxHashMap::default(),
             completed: VecDeque::new(),
             watches: FxHashMap::default(),
@@ -83,6 +86,7 @@ impl Notices {
 
     fn note_answer(&mut self, call: CallId, answer: Result<Outcome>, session: &Session) {
         self.overdue.remove(&call);
+        self.withdrawing.remove(&call);
         // Noted here rather than by the caller, so that it can't overtake the peer's going.
         if let Ok(Outcome::Worker(peer)) = answer {
             self.peers.live.insert(peer.worker);
@@ -119,9 +123,19 @@ impl Notices {
             Undo::Drop(handles) => session.drop_all(&handles),
             Undo::Cancel(ticket) => {
                 let id = session.new_call_id();
-                session.tell(&Request::Call(id, Call::Cancel(ticket)), true);
+                session.tell(&Request::Call(id, Call::Cancel(ticket.clone())), true);
                 self.abandoned.insert(id, Undo::Nothing);
+                self.withdrawing.insert(id, ticket);
+                self.pass_on_withdrawals(session);
             }
+        }
+    }
+
+    /// Leaves them to this process's other workers, if the node may never make them.
+    pub(super) fn pass_on_withdrawals(&mut self, session: &Session) {
+        if matches!(session.ended(), Some(End::Expelled | End::Disconnected)) {
+            let tickets = self.withdrawing.drain().map(|(_, ticket)| ticket);
+            tickets.for_each(|ticket| orphans::add(session.welcome.cluster, ticket));
         }
     }
 }

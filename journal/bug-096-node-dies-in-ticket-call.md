@@ -7,23 +7,20 @@
 **Fix.** In part. An owner that still owes its answer to a `Save` when the asker is expelled ends that ticket in its group. No worker can have the bytes, since the call needed that answer, and the group has had no other owner since.
 
 And a process that outlives its node knows that it never got the ticket. A withdrawal that the node had not answered passes to another of its workers in that cluster, or to the next that it connects. That covers
-addressed tickets too, and a node that dies just after `dumps` has raised.
+addressed tickets too, and a node that dies just after `dumps` has raised. A load that has returned withdraws its open ticket in the same way.
 
-**Cost.** The process keeps such a ticket in memory until it has a worker again.
+**Cost.** Each load of an open ticket sends one more cancel, which nobody waits for. The process keeps such a ticket in memory until it has a worker again.
 
-**Test.** `an_owner_ends_a_ticket_that_it_never_confirmed_to_a_node_that_has_gone` in the protocol's traps, and `test_a_process_that_outlives_its_node_ends_a_ticket_that_it_never_got` in `tests/test_unfinished_tickets.py`.
+**Test.** `an_owner_ends_a_ticket_that_it_never_confirmed_to_a_node_that_has_gone` in the protocol's traps, and `test_a_process_that_outlives_its_node_ends_a_ticket_that_it_never_got` and `test_a_load_that_returned_has_spent_its_ticket_though_its_node_never_said_so` in `tests/test_unfinished_tickets.py`.
 
 **Given up.** What is left are two pairs of histories. In each, every survivor has seen the same, and they need opposite answers.
 
 - A host dies, with its worker, just after the keepers have confirmed a ticket. Either `dumps` had not returned, and the ticket should end; or it had, and the bytes are in a file, so it must stay.
   One more round does not help: whatever the last message is that `dumps` waits for, its sender can't know whether it arrived. So the ticket stays, at each owner that had answered and each addressee's node that had taken it.
-  It does so too if the process lives, but never has a worker again. `test_a_ticket_is_ended_if_its_makers_node_dies_in_dumps` is expected to fail.
-- A node dies before the keepers hear that a load is final. Either the load had returned, and the ticket should end; or it had not, and a retry [needs its values](bug-035-failed-load-spends-ticket.md). Telling the keepers before it returns only moves
-  the doubt to the early side. So the ticket is open again. `test_a_load_that_returned_has_spent_its_ticket_though_its_node_never_said_so` is expected to fail.
+  `test_a_ticket_is_ended_if_its_makers_node_dies_in_dumps` is expected to fail.
+- A host dies, with its worker, before the keepers hear that a load is final. Either the load had returned, and the ticket should end; or it had not, and a retry [needs its values](bug-035-failed-load-spends-ticket.md). Telling the keepers before it returns only moves
+  the doubt to the early side. So the ticket is open again. `test_a_load_that_returned_has_spent_its_ticket_though_its_whole_host_died` is expected to fail.
 
-Both take the late side. A `ttl` bounds it, and `moorings cancel` ends it.
-
-**Still open.** A process that outlives its node could pass on its last loads as it does its withdrawals. Its node does not tell it when the keepers have heard of one, so it does not know which. That was not tried.
-Nor does it pass on a ticket whose `dumps` the node itself failed, and then died before it had withdrawn it.
+Both take the late side, as does a process that lives on but never has a worker again. A `ttl` bounds it, and `moorings cancel` ends it.
 
 **Attacked.** A second reader read the fix, and made the expected failure strict, for open and addressed tickets: the call is held up until `ls` shows the ticket, and then its node is killed.

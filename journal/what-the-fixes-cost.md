@@ -55,8 +55,8 @@ A thread is traced from a plain pickle's first handle to the end of that load, s
 
 - A minority that has the registry now expels a silent majority after 30 s, where both used to wait ([108](bug-108-most-hosts-dead.md)). That gives up promise P79 as it was worded, for P4.
 - A pause of 29 s has 0.6 s to spare, where it had 1 s ([109](bug-109-pause-of-over-30-seconds.md)).
-- If a node dies just after a load has returned, the ticket may be open again until it is cancelled. That is the price of never freeing its values early ([35](bug-035-failed-load-spends-ticket.md)).
 - A host whose handshakes are mostly slow finds a detour later ([155](bug-155-sixty-nodes-on-four-cores-congest.md)).
+- If a node and its worker's process die just after a load has returned, the ticket may be open again until it is cancelled. That is the price of never freeing its values early ([35](bug-035-failed-load-spends-ticket.md)).
 - A handle that `__getstate__` pickles, and then throws away or encodes in a way of its own, holds its value until that pickle is first loaded. That is the price of never freeing it early ([58](bug-058-handle-in-an-inner-pickle.md)).
 - Repairs get room before puts ([2](bug-002-starved-repairs.md)), and the guide asks for more memory ([14](bug-014-sizing-rule.md)).
 - A repair copies a value again if the newcomer has it on its disk already ([270](bug-270-newcomers-old-spilled-copy.md)), and may restart a pull that is quiet for 2 s ([9](bug-009-read-errors.md)).

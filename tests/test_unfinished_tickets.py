@@ -271,13 +271,36 @@ def test_a_load_that_returned_has_spent_its_ticket_once_its_expelled_node_is_bac
     await_empty(scene.reader)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 96")
 def test_a_load_that_returned_has_spent_its_ticket_though_its_node_never_said_so(start, connect):
     """To every other host, this is the same as a node that dies before its load returns."""
     scene = Scene(start, connect)
     with scene.saved.handle as handle:
         ticket = scene.writer.dumps([handle, Pauser(scene.home.pid)])
     connect(scene.home).loads(ticket)
+    scene.home.kill()
+    await_empty(scene.reader)
+
+
+class PauserAnywhere(Killer):
+    """The same as `Pauser`, for a process that can't import this module."""
+
+    def __reduce__(self):
+        return exec, (f"import os, time; os.kill({self.pid}, {signal.SIGSTOP:d}); time.sleep(0.5)",)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 96")
+def test_a_load_that_returned_has_spent_its_ticket_though_its_whole_host_died(start, connect):
+    scene = Scene(start, connect)
+    with scene.saved.handle as handle:
+        ticket = scene.writer.dumps([handle, PauserAnywhere(scene.home.pid)])
+    code = """
+        import sys, moorings
+        print(len(moorings.connect(sys.argv[1]).loads(bytes.fromhex(sys.argv[2]))))
+        input()
+    """
+    with script(code, scene.home.address, ticket.hex()) as loader:
+        int(loader.stdout.readline())
+        loader.kill()
     scene.home.kill()
     await_empty(scene.reader)
 

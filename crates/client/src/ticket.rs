@@ -39,26 +39,34 @@ pub struct Loaded<'a> {
 }
 
 /// A load that is not yet final. If this is dropped, or its worker ends, the ticket is as it was.
-pub struct Receipt(Option<(Worker, CallId)>);
+#[derive(Default)]
+pub struct Receipt {
+    load: Option<(Worker, CallId)>,
+    open_ticket: Option<Ticket>,
+}
 
 impl Receipt {
     /// Makes the load final, unless the worker has ended.
     pub fn keep(mut self) -> Result<()> {
-        self.settle(true)
+        let spent = self.load.clone().zip(self.open_ticket.take());
+        self.settle(true)?;
+        // Its node ends it too, but may die first. A withdrawal is seen through by this process.
+        spent.into_iter().for_each(|((worker, _), ticket)| worker.session().withdraw(ticket));
+        Ok(())
     }
 
     /// Fails if the worker has ended, which took the load back.
     pub fn check(&self) -> Result<()> {
-        self.0.as_ref().map_or(Ok(()), |(worker, _)| worker.check())
+        self.load.as_ref().map_or(Ok(()), |(worker, _)| worker.check())
     }
 
     /// Whether that worker made the load.
     pub fn is_of(&self, worker: &Worker) -> bool {
-        self.0.as_ref().is_some_and(|(loader, _)| loader == worker)
+        self.load.as_ref().is_some_and(|(loader, _)| loader == worker)
     }
 
     fn settle(&mut self, is_kept: bool) -> Result<()> {
-        let Some((worker, load)) = self.0.take() else { return Ok(()) };
+        let Some((worker, load)) = self.load.take() else { return Ok(()) };
         worker.session().request(|outbox| {
             outbox.push(&Request::Settle { load, is_kept }, true)?;
             if outbox.was_cut_off() { worker.check() } else { Ok(()) }
@@ -193,12 +201,13 @@ impl Worker {
             let (ticket, worker) = (envelope.id(), self.id());
             return Err(bad(format!("ticket {ticket} is not for {worker}; name it in dumps")));
         }
-        let (held, mut receipt) = (envelope.ticket.handles.clone(), Receipt(None));
+        let (held, mut receipt) = (envelope.ticket.handles.clone(), Receipt::default());
         if !held.is_empty() {
             let Envelope { ticket, ttl, .. } = envelope;
+            receipt.open_ticket = (ticket.kind == TicketKind::Open).then(|| ticket.clone());
             let required = if fails_if_lost { envelope.outer } else { 0 };
             let load = self.session().start(|| Ok(Call::Load { ticket, required, ttl }))?;
-            receipt.0 = Some((self.clone(), load.id()));
+            receipt.load = Some((self.clone(), load.id()));
             load.or_undo(Undo::Drop(held.clone())).finish("a ticket to be loaded", wait)?;
         }
         let (handles, _) = match envelope.outer < held.len() {

@@ -73,7 +73,13 @@ impl Session {
         self.request(|outbox| Ok(outbox.unfinished_tickets.insert(ticket.id, ticket.clone())))?;
         let making = self.start(|| Ok(Call::MakeTicket { ticket: ticket.clone(), required, ttl }));
         let made = making.and_then(|making| {
-            making.or_undo(Undo::Cancel(ticket.clone())).finish("a ticket to be saved", wait)
+            let mut making = making.or_undo(Undo::Cancel(ticket.clone()));
+            let made = making.await_outcome("a ticket to be saved", wait);
+            // A node that has failed the call withdraws the ticket too, but may die first.
+            if made.is_err() && making.state == State::Answered {
+                self.withdraw(ticket.clone());
+            }
+            made
         });
         match self.request(|outbox| Ok(outbox.unfinished_tickets.remove(&ticket.id))) {
             Err(closed) if self.ended() == Some(End::Closed) => Err(closed),
@@ -81,7 +87,7 @@ impl Session {
         }
     }
 
-    /// Cancels a ticket that no program was given, without waiting.
+    /// Cancels a ticket that no program was given, or that has been loaded, without waiting.
     pub fn withdraw(&self, ticket: Ticket) {
         if !self.is_inherited() {
             self.notices().undo(Undo::Cancel(ticket), self);

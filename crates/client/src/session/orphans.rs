@@ -1,6 +1,7 @@
-//! Tickets that no program was given, and whose maker lost its node before it could withdraw them.
+//! Tickets that a worker was to end when it lost its node: those that it had made and no program was
+//! given, and those that it had loaded.
 //!
-//! No other host can tell such a ticket from one whose bytes were sent on. This process can, so it
+//! No other host can tell such a ticket from one that is still to be loaded. This process can, so it
 //! has another of its workers in that cluster cancel it: one that it has, or the next that it connects.
 
 use std::sync::{

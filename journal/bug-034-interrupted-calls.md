@@ -13,7 +13,7 @@ object spent the tickets. Now the first handle gives the calling frame a trace f
 That also mends [bug 101](bug-101-reused-unpickler.md), and two relatives: a pickle that `pickletools.optimize` had shortened spent its ticket at once, and so did a signal that came after the last handle with no Python left to run.
 
 **Cost.** From a plain pickle's first handle to the end of that call, the thread is traced, so Python code in it runs more slowly. A debugger or a coverage tool still gets every event. One that takes the frame over meanwhile
-can leave the tickets open. This has run only on Python 3.11. A message with handles whose body has a class or is a pickle costs a duplicate and a drop for each handle. The form of a pickled handle has changed.
+can leave the tickets open. The tests have run only on Python 3.11. A script of a few lines showed that 3.12 and 3.13 give the same events. A message with handles whose body has a class or is a pickle costs a duplicate and a drop for each handle. The form of a pickled handle has changed.
 
 **Test.** `tests/test_interruptions.py`: the tests of `recv`, `recv_many`, loads, `dumps` and `connect`. For kept unpicklers, `test_a_kept_unpickler_that_is_interrupted_in_another_object_has_spent_nothing` and the three after it.
 

@@ -1,9 +1,10 @@
 //! Old records of a published name that are put back at the worst moment.
 
-use moorings_model::Station;
+use moorings_model::{Station, profile};
 use moorings_protocol::{
-    CallId, Event, Handle, NODE_ITSELF, NodeId, Outcome, Reason, Settings, TicketId, WorkerId,
-    published::{Action, Failure, KeepersTask, Proposal, Record, Reply, Transaction},
+    CallId, Change, ClusterId, Event, GroupId, Handle, NODE_ITSELF, NodeId, Outcome, Reason,
+    Settings, TicketId, ValueId, View, WorkerId,
+    published::{Action, Failure, KeepersTask, Kept, Label, Proposal, Record, Reply, Transaction},
 };
 
 const ID: TicketId =
@@ -85,4 +86,37 @@ fn a_publish_that_no_keeper_has_confirmed_is_not_called_a_success() {
     publish.on_reply(Reply::Keepers(Err(Reason::Down)));
     while step(&mut publish, &mut record).is_some() {}
     assert_eq!(publish.verdict(), Some(Err(Failure::Unknown)));
+}
+
+/// Publishes a body in this group, or else unpublishes, to the end. Gives what the keepers then have.
+fn change(record: &mut Record, serial: u64, group: Option<GroupId>) -> Vec<Kept> {
+    let body = |group| Handle { value: ValueId::new(group, 1), size: 1, carried: false };
+    let proposal = Proposal { handles: Vec::from_iter(group.map(body)), ..Proposal::default() };
+    let mut change = Transaction::new(TicketId { serial, ..ID }, proposal, &Settings::default());
+    while change.action(1).is_some() {
+        match change.is_about_to_end_a_ticket() {
+            true => change.on_reply(Reply::Keepers(Ok(()))),
+            false => _ = step(&mut change, record),
+        }
+    }
+    let label = Label { name: String::new(), confirmed: record.current().cloned() };
+    Vec::from_iter(record.current().map(|it| Kept { ticket: it.ticket.clone(), label }))
+}
+
+#[test]
+fn a_restore_prefers_a_name_that_was_published_anew_to_its_lost_edition_in_a_backup() {
+    let view = View::empty(ClusterId(1), &Settings { copies: 1, ..Settings::default() });
+    let view = view.after([0, 1].map(|number| Change::Join(profile(number))));
+    let view = view.after([1, 2].map(|node| Change::Open(vec![NodeId(node)])));
+    let group_of =
+        |node| view.groups.iter().find(|it| it.1.keepers == [NodeId(node)]).map(|it| *it.0);
+    let mut record = Record::default();
+    (1..4).for_each(|serial| _ = change(&mut record, serial, group_of(1)));
+    let backup = record.clone();
+    change(&mut record, 4, None);
+    let kept = change(&mut record, 5, group_of(2));
+
+    let restored = backup.restored(&kept, &view.after([Change::Dead(NodeId(1))]), &[].into());
+    assert!(restored.current().is_some() && !restored.has_attempts());
+    assert_eq!(restored.current(), record.current());
 }

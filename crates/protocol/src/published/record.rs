@@ -191,10 +191,16 @@ impl Record {
         let successor = newest.filter(|edition| !is_discard(edition.ticket.id));
         let still_stands = |edition: &&Edition| {
             let group = edition.body.value.group();
+            // A record that is removed counts again from its view's first revision. So revisions can't
+            // show that an edition is the older, if it is of the same view and unknown to this record.
+            let may_be_later = |other: &Edition| {
+                view_of(other.revision) == view_of(edition.revision)
+                    && !self.mentions(other.ticket.id)
+            };
             let may_be_kept = kept.contains_key(&edition.ticket.id)
                 || unheard.contains(&group)
                 || !view.knows_group(group)
-                || view.lost.contains(&group);
+                || view.lost.contains(&group) && !successor.is_some_and(may_be_later);
             may_be_kept
                 && newest.is_none_or(|newest| newest.revision <= self.revision)
                 && successor.is_none_or(|successor| successor.revision <= edition.revision)
@@ -276,4 +282,8 @@ impl Record {
 /// takes a new view, so counting on from the view's number keeps that edition the older one.
 fn first_revision(view: u64) -> u64 {
     view << 32
+}
+
+fn view_of(revision: u64) -> u64 {
+    revision >> 32
 }

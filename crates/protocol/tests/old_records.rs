@@ -120,3 +120,20 @@ fn a_restore_prefers_a_name_that_was_published_anew_to_its_lost_edition_in_a_bac
     assert!(restored.current().is_some() && !restored.has_attempts());
     assert_eq!(restored.current(), record.current());
 }
+
+#[test]
+fn the_old_edition_stays_until_a_sweep_has_had_the_new_one_confirmed() {
+    let mut record = Record::default();
+    change(&mut record, 7, Some(GroupId(1)));
+    let proposal = Proposal { handles: vec![body()], ..Proposal::default() };
+    let mut transaction = Transaction::new(ID, proposal, &Settings::default());
+    for _ in ["the publisher", "a sweep"] {
+        while !transaction.is_about_to_confirm() {
+            step(&mut transaction, &mut record).unwrap();
+        }
+        transaction.on_reply(Reply::Keepers(Err(Reason::Down)));
+        while step(&mut transaction, &mut record).is_some() {}
+        assert!(record.committed().eq([ID]));
+        transaction = Transaction::sweep(ID, &record, &Settings::default());
+    }
+}

@@ -214,12 +214,12 @@ impl Transaction {
             (Reply::Keepers(Err(reason)), Stage::Save) => {
                 self.failure.get_or_insert(Failure::NotSaved(reason));
             }
-            // A body whose group is down can't be confirmed, and must not hold up the discard.
-            (Reply::Keepers(outcome), Stage::Confirm(edition)) => {
-                if outcome.is_err() && edition.ticket.id == self.id {
-                    // No restore would bring it back.
-                    self.verdict.get_or_insert(Err(Failure::Unknown));
-                }
+            // No restore would bring the edition back, so the older one stays. A sweep tries again.
+            (Reply::Keepers(Err(_)), Stage::Confirm(_)) => {
+                self.verdict.get_or_insert(Err(Failure::Unknown));
+                self.stage = Stage::Done;
+            }
+            (Reply::Keepers(Ok(())), Stage::Confirm(_)) => {
                 (self.stage, self.is_past_undoing) = (Stage::Confirmed, true);
             }
             (Reply::Keepers(_), _) => {

@@ -125,6 +125,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [170](bug-170-repairs-move-in-a-herd.md) | Repairs that each had room kept choosing the same host | fixed |
 | [180](bug-180-closed-in-dumps.md) | Closing a worker in the middle of `dumps` leaves a ticket for good | fixed |
 | [185](bug-185-handles-in-dtype-metadata.md) | An array with a handle in its dtype's metadata was saved, but soon could not be fetched | fixed |
+| [241](bug-241-replaced-keeper-brings-back-a-name.md) | A restore brought back an unpublished name from a keeper that had been replaced | fixed |
 | [242](bug-242-restore-frees-a-republished-checkpoint.md) | A restore freed a checkpoint that had been unpublished and published anew | fixed |
 | [250](bug-250-old-edition-ends-before-the-new-is-confirmed.md) | A sweep freed the old edition though the new one was never confirmed | fixed |
 | [270](bug-270-newcomers-old-spilled-copy.md) | A newcomer's old, damaged copy replaced the last good one | fixed |

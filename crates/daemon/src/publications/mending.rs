@@ -32,6 +32,7 @@ const PAGE_BYTES: usize = 256 << 10;
 /// Some of the published tickets in one node's store.
 #[derive(Serialize, Deserialize)]
 pub struct Page {
+    view: u64,
     tickets: Vec<Kept>,
     next: Option<TicketId>,
 }
@@ -46,16 +47,30 @@ impl Page {
                 *best = label;
             }
         }
-        let (mut tickets, mut bytes) = (Vec::new(), 0);
+        let (view, mut tickets, mut bytes) = (node.view().number, Vec::new(), 0);
         for (id, (groups, label)) in all {
             if bytes >= PAGE_BYTES {
-                return Self { tickets, next: Some(id) };
+                return Self { view, tickets, next: Some(id) };
             }
             let kept = Kept { ticket: PublishedTicket { id, groups }, label: label.clone() };
             bytes += serde_json::to_vec(&kept).expect("a ticket is plain data").len();
             tickets.push(kept);
         }
-        Self { tickets, next: None }
+        Self { view, tickets, next: None }
+    }
+
+    /// Leaves out the groups in which a later view has replaced this node, since their tickets end without it.
+    fn vouched_for(mut self, node: NodeId, view: &View) -> Vec<Kept> {
+        let is_believed = |id: &GroupId| {
+            self.view >= view.number
+                || view.groups.get(id).is_some_and(|group| group.keepers.contains(&node))
+        };
+        for Kept { ticket, label } in &mut self.tickets {
+            ticket.groups.retain(is_believed);
+            label.confirmed.take_if(|edition| !is_believed(&edition.body.value.group()));
+        }
+        self.tickets.retain(|kept| !kept.ticket.groups.is_empty());
+        self.tickets
     }
 }
 
@@ -87,11 +102,11 @@ pub fn restore(
     // A record is removed only after its tickets have ended. So one that is absent between two
     // sightings of a ticket was lost, and not unpublished.
     let early: BTreeSet<_> =
-        ask_keepers(inbox, &asked)?.iter().map(|kept| kept.ticket.id).collect();
+        ask_keepers(inbox, view, &asked)?.iter().map(|kept| kept.ticket.id).collect();
     let found = stored::list(records)?.into_iter();
     let mut names: BTreeMap<String, (Record, Vec<Kept>)> =
         found.map(|(name, record)| (name, (record, Vec::new()))).collect();
-    for kept in ask_keepers(inbox, &asked)? {
+    for kept in ask_keepers(inbox, view, &asked)? {
         let (record, tickets) = names.entry(kept.label.name.clone()).or_default();
         if !record.is_absent() || early.contains(&kept.ticket.id) {
             tickets.push(kept);
@@ -171,7 +186,7 @@ impl Confirmations<'_> {
         let is_gone = |id| self.view.knows_group(id) && !self.view.groups.contains_key(&id);
         for id in ticket.groups.iter().filter(|id| !is_gone(**id)) {
             let owner = self.view.groups.get(id).and_then(|group| group.owner).ok_or("no owner")?;
-            let ask = || ask_keepers(self.inbox, &[owner].into()).ok();
+            let ask = || ask_keepers(self.inbox, self.view, &[owner].into()).ok();
             let kept =
                 self.by_owner.entry(owner).or_insert_with(ask).as_ref().ok_or("no answer")?;
             let found = kept.iter().find(|kept| kept.ticket.id == ticket.id);
@@ -184,15 +199,16 @@ impl Confirmations<'_> {
 }
 
 /// Every published ticket that these nodes keep.
-fn ask_keepers(inbox: &Inbox, nodes: &BTreeSet<NodeId>) -> Result<Vec<Kept>> {
+fn ask_keepers(inbox: &Inbox, view: &View, nodes: &BTreeSet<NodeId>) -> Result<Vec<Kept>> {
     let ask = |nodes, from| asking::ask::<Page>(inbox, nodes, Question::Published(from)).given;
     let (mut first_pages, mut all) = (ask(nodes.iter().copied().collect(), None), Vec::new());
     for &node in nodes {
         let mut answer = first_pages.remove(&node);
         loop {
             let page = answer.ok_or(format!("{node} has stopped answering; try again"))?;
-            all.extend(page.tickets);
-            let Some(next) = page.next else { break };
+            let next = page.next;
+            all.extend(page.vouched_for(node, view));
+            let Some(next) = next else { break };
             answer = ask(vec![node], Some(next)).remove(&node);
         }
     }

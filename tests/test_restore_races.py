@@ -1,0 +1,94 @@
+"""A restore undoes nothing that was done before it or beside it, and a replaced worker stays so."""
+
+import contextlib
+import socket
+import threading
+
+import pytest
+
+import moorings
+from faults import paused
+from support import eventually
+from test_old_registry import listed, restore
+from test_registry_tampering import Intruder
+
+pytestmark = pytest.mark.slow
+
+
+class Gate:
+    """A way to etcd on which one request can be held up."""
+
+    def __init__(self, disk):
+        self.disk, self.awaited = disk, []
+        self.reached, self.opened = threading.Event(), threading.Event()
+        self.listener = socket.create_server(("127.0.0.1", 0))
+        self.url = f"etcd://127.0.0.1:{self.listener.getsockname()[1]}{disk.prefix}"
+        threading.Thread(target=self.serve, daemon=True).start()
+
+    def add_node(self, cluster):
+        cluster.registry = self.url
+        return cluster.add_node()
+
+    @contextlib.contextmanager
+    def holding(self, *keys):
+        """Lets requests with these keys pass in this order, and holds up the last."""
+        self.awaited = [key.encode() for key in keys]
+        try:
+            yield self.reached
+        finally:
+            self.opened.set()
+
+    def serve(self):
+        with contextlib.suppress(OSError):
+            while True:
+                near = self.listener.accept()[0]
+                far = socket.create_connection(tuple(self.disk.etcd.split(":")))
+                for ends in (near, far, True), (far, near, False):
+                    threading.Thread(target=self.carry, args=ends, daemon=True).start()
+
+    def carry(self, source, sink, has_requests):
+        with contextlib.suppress(OSError), source:
+            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+            while data := source.recv(1 << 16):
+                if has_requests and any(key in data for key in self.awaited[:1]):
+                    del self.awaited[:1]
+                    if not self.awaited:
+                        self.reached.set()
+                        self.opened.wait()
+                sink.sendall(data)
+            sink.shutdown(socket.SHUT_RDWR)
+
+
+@pytest.fixture
+def disk(etcd):
+    return Intruder(etcd)
+
+
+@pytest.fixture
+def gate(disk):
+    gate = Gate(disk)
+    with gate.listener:
+        yield gate
+        gate.listener.shutdown(socket.SHUT_RDWR)
+
+
+def take_over(node):
+    return moorings.connect(node.address, name="member", replace=True)
+
+
+def test_a_keeper_that_was_replaced_in_its_sleep_brings_back_no_name(start, connect, disk):
+    cluster = start(3, registry=disk.url)
+    home = cluster.nodes[0]
+    worker = connect(home)
+    worker.publish("state", 1)
+    (body,) = listed(home)
+    slow = next(n for n in cluster.nodes[1:] if n.id in (body["owner"], *body["backups"]))
+    with paused(slow.pid):
+        # The end of the ticket then waits for a view that the registry loses.
+        cluster.add_node()
+        eventually(lambda: len(worker.stats()["hosts"]) == 4)
+        assert worker.unpublish("state", timeout=20)
+        eventually(lambda: "published/state" not in disk.read(), 20)
+        disk.empty()
+    restore(home)
+    assert worker.published(timeout=20) == []

@@ -3,12 +3,13 @@
 import contextlib
 import socket
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import moorings
 from faults import paused
-from support import eventually
+from support import command, eventually
 from test_old_registry import listed, restore
 from test_registry_tampering import Intruder
 
@@ -74,6 +75,27 @@ def gate(disk):
 
 def take_over(node):
     return moorings.connect(node.address, name="member", replace=True)
+
+
+def test_a_restore_that_was_held_up_writes_nothing_after_a_later_one(start, connect, disk, gate):
+    cluster = start(2, registry=disk.url)
+    home, key = cluster.nodes[0], "published/state"
+    slow, worker = gate.add_node(cluster), connect(home)
+    worker.publish("state", 1)
+    # The intent, the commit and the removal of the note.
+    eventually(
+        lambda: disk.call("range", key=(disk.prefix + key).encode())["kvs"][0]["version"] == "3"
+    )
+    disk.write({key: None})
+    # A swap reads its key first, so this holds up the write itself.
+    with ThreadPoolExecutor() as pool, gate.holding(key, key) as reached:
+        first = pool.submit(command, "restore", node=slow, check=False)
+        assert reached.wait(20)
+        restore(home)
+        assert worker.unpublish("state")
+        eventually(lambda: key not in disk.read())
+    assert worker.published(timeout=10) == []
+    assert first.result().returncode != 0
 
 
 def test_a_keeper_that_was_replaced_in_its_sleep_brings_back_no_name(start, connect, disk):

@@ -571,6 +571,7 @@ impl<'a> Cluster<'a> {
             return Err(refused(format!("{} is this host; ask one that is to stay", self.me)));
         }
         let nodes = self.view.members.keys().copied().filter(|node| !without.contains(node));
+        let records = &records.for_a_restore().map_err(|error| refused(error.to_string()))?;
         Plan::new(self.ask(nodes.collect(), Question::Recollect), &without)
             .and_then(|plan| plan.carry_out(records, self.inbox))
             .map_err(|error| refused(error.to_string()))

@@ -32,6 +32,8 @@ use crate::{
 pub const VIEW: &str = "view";
 pub const LEASES: &str = "leases";
 const ANNALS: &str = "annals";
+/// The key of the token of the latest restore that wrote anything.
+const RESTORE: &str = "restore";
 
 const WRONG_SECRET: &str = "the registry's view was made with another secret or by Moorings 0.1, \
     or is forged; give every node the same --secret-file, or use an empty registry";
@@ -71,6 +73,13 @@ impl Records {
         self.this_cluster
             .get()
             .expect("only a member has a lease or workers, and it has read a view")
+    }
+
+    /// For a restore, before it asks anybody anything. It writes no more once a later one has written.
+    pub fn for_a_restore(&self) -> std::result::Result<Self, registry::Error> {
+        let root = self.root.in_turn(RESTORE)?;
+        let this_cluster = Arc::new(self.of_this_cluster().beside(&root).into());
+        Ok(Self { root, this_cluster, standing: self.standing.clone() })
     }
 
     pub fn note_standing(&self, host: &Host) {

@@ -24,7 +24,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use crate::{Backend, Error, Key};
+use crate::{Backend, Condition, Error, Key};
 
 const VALUE: &str = "value";
 /// Keeps keys apart from folders, and makes "", "." and ".." ordinary names.
@@ -85,9 +85,22 @@ impl Directory {
         Ok(found)
     }
 
-    fn try_swap(&self, key: Key, expected: Option<&[u8]>, new: Option<&[u8]>) -> io::Result<bool> {
+    fn try_swap(
+        &self,
+        condition: Option<Condition>,
+        key: Key,
+        expected: Option<&[u8]>,
+        new: Option<&[u8]>,
+    ) -> io::Result<bool> {
         let dir = self.key_dir(key);
+        let holds = || {
+            let Some(Condition { key, value }) = condition else { return Ok(true) };
+            Ok(read_value(&self.key_dir(key))?.as_deref() == Some(value))
+        };
         for attempt in 0..MAX_ATTEMPTS {
+            if !holds()? {
+                return Ok(false);
+            }
             // A swap that would change nothing is only a read, and disturbs no other writer.
             let current = read_value(&dir)?;
             if current.as_deref() != expected || expected == new {
@@ -100,7 +113,7 @@ impl Directory {
                 }
                 ensure_dir(&dir)?;
             }
-            if let Some(true) = if_found(propose_and_commit(&dir, expected, new))? {
+            if let Some(true) = if_found(propose_and_commit(&dir, expected, new, holds))? {
                 return Ok(true);
             }
             let limit_micros = MAX_BACKOFF_MICROS.min(FIRST_BACKOFF_MICROS << attempt.min(16));
@@ -124,12 +137,28 @@ impl Backend for Directory {
     }
 
     fn swap(&self, key: Key, expected: Option<&[u8]>, new: Option<&[u8]>) -> Result<bool, Error> {
-        self.try_swap(key, expected, new).map_err(|error| self.unavailable(error))
+        self.try_swap(None, key, expected, new).map_err(|error| self.unavailable(error))
+    }
+
+    /// The condition is checked in step 3, so nobody has changed this key since it last held.
+    fn swap_while(
+        &self,
+        condition: Condition,
+        key: Key,
+        expected: Option<&[u8]>,
+        new: Option<&[u8]>,
+    ) -> Result<bool, Error> {
+        self.try_swap(Some(condition), key, expected, new).map_err(|error| self.unavailable(error))
     }
 }
 
 /// The four steps, once. Says whether it committed. `NotFound` means that a rival got in the way.
-fn propose_and_commit(dir: &Path, expected: Option<&[u8]>, new: Option<&[u8]>) -> io::Result<bool> {
+fn propose_and_commit(
+    dir: &Path,
+    expected: Option<&[u8]>,
+    new: Option<&[u8]>,
+    condition_holds: impl Fn() -> io::Result<bool>,
+) -> io::Result<bool> {
     let proposal = Proposal::make(dir, new)?;
     for entry in fs::read_dir(dir)? {
         let entry = entry?;
@@ -137,7 +166,7 @@ fn propose_and_commit(dir: &Path, expected: Option<&[u8]>, new: Option<&[u8]>) -
             remove_proposal(&entry.path())?;
         }
     }
-    if read_value(dir)?.as_deref() != expected {
+    if read_value(dir)?.as_deref() != expected || !condition_holds()? {
         return Ok(false);
     }
     match new {

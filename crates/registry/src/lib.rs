@@ -10,6 +10,7 @@ mod etcd;
 mod file;
 mod sealed;
 mod served;
+mod turn;
 
 use std::fmt;
 use std::path::PathBuf;
@@ -44,6 +45,9 @@ pub enum Error {
         "the registry's record {0:?} is forged, or another cluster's; `moorings restore` removes it"
     )]
     Forged(String),
+    /// See [`Registry::in_turn`].
+    #[error("another restore has written to the registry since this one began; try again")]
+    Overtaken,
 }
 
 /// A way to the registry. Clones share their connections.
@@ -56,6 +60,18 @@ trait Backend: fmt::Debug + Send + Sync {
     fn get(&self, key: Key) -> Result<Option<Vec<u8>>, Error>;
     fn list(&self, folder: &str) -> Result<Vec<(String, Vec<u8>)>, Error>;
     fn swap(&self, key: Key, expected: Option<&[u8]>, new: Option<&[u8]>) -> Result<bool, Error>;
+
+    /// A swap that also needs another key to have a value. The two steps of this one are for a registry
+    /// that is never restored.
+    fn swap_while(
+        &self,
+        condition: Condition,
+        key: Key,
+        expected: Option<&[u8]>,
+        new: Option<&[u8]>,
+    ) -> Result<bool, Error> {
+        Ok(condition.holds_in(self)? && self.swap(key, expected, new)?)
+    }
 
     /// The first entries of the list, or the next after this name, and whether there are more.
     fn page(&self, folder: &str, _after: Option<&str>) -> Result<Page, Error> {
@@ -124,6 +140,18 @@ impl Registry {
 struct Key<'a> {
     folder: Option<&'a str>,
     name: &'a str,
+}
+
+#[derive(Clone, Copy)]
+struct Condition<'a> {
+    key: Key<'a>,
+    value: &'a [u8],
+}
+
+impl Condition<'_> {
+    fn holds_in(&self, backend: &(impl Backend + ?Sized)) -> Result<bool, Error> {
+        Ok(backend.get(self.key)?.as_deref() == Some(self.value))
+    }
 }
 
 impl Key<'_> {

@@ -36,6 +36,16 @@ impl Sealed {
         Self { registry: self.registry.clone(), sealer }
     }
 
+    /// See [`Registry::in_turn`]. The token has no seal, since a forged one can only end a turn.
+    pub fn in_turn(&self, key: &'static str) -> Result<Self, Error> {
+        Ok(Self { registry: self.registry.in_turn(key)?, sealer: self.sealer.clone() })
+    }
+
+    /// This one's seals, in the other's turn.
+    pub fn beside(&self, other: &Self) -> Self {
+        Self { registry: other.registry.clone(), sealer: self.sealer.clone() }
+    }
+
     pub fn get(&self, key: &str) -> Result<Option<Vec<u8>>, Error> {
         self.registry.get(key)?.map(|record| self.verify(key, &record)).transpose()
     }

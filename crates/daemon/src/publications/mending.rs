@@ -150,7 +150,13 @@ fn swap_unsettled(records: &Records, from: &Unsettled, to: &Unsettled) -> Result
 pub fn prepare_sweep(records: &Records, inbox: &Inbox, view: &View) -> Result<Vec<Unfinished>> {
     if unsettled(records)?.keys().any(|group| !view.is_down(*group)) {
         // If some member is silent, the next sweep tries again.
-        _ = restore(records, inbox, view, view.members.keys().copied().collect(), true);
+        _ = restore(
+            &records.for_a_restore()?,
+            inbox,
+            view,
+            view.members.keys().copied().collect(),
+            true,
+        );
     }
     let mut confirmations = Confirmations { inbox, view, by_owner: BTreeMap::new() };
     let mut unfinished = Vec::new();

@@ -140,8 +140,10 @@ impl Members {
         Ok(Answer { member, connection, response })
     }
 
+    /// `condition` is another key, and the value that it must have.
     pub async fn swap(
         self: Arc<Self>,
+        condition: Option<(Vec<u8>, Vec<u8>)>,
         key: Vec<u8>,
         expected: Option<Vec<u8>>,
         new: Option<Vec<u8>>,
@@ -153,7 +155,7 @@ impl Members {
             return Ok(current == expected);
         }
         // Never sent twice: a second try could find the first one's value, and report a loss.
-        let txn = Txn::swap(key, expected.as_deref(), new.as_deref());
+        let txn = Txn::swap(condition, key, expected.as_deref(), new.as_deref());
         let deadline = deadline.max(Instant::now() + MIN_WRITE_TIMEOUT);
         let response = timeout_at(deadline, answer.connection.call(&txn))
             .await

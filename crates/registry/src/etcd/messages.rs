@@ -50,21 +50,21 @@ pub(super) struct KeyValue {
 
 #[derive(Clone, Message)]
 pub(super) struct Txn {
-    #[prost(message, required, tag = 1)]
-    compare: Equals,
+    #[prost(message, repeated, tag = 1)]
+    compare: Vec<Equals>,
     #[prost(message, required, tag = 2)]
     success: Operation,
 }
 
 impl Txn {
-    pub(super) fn swap(key: Vec<u8>, expected: Option<&[u8]>, new: Option<&[u8]>) -> Txn {
-        // An absent key has version 0, and equals no value, not even the empty one.
-        let compare = Equals {
-            target: if expected.is_some() { Equals::VALUE } else { Equals::VERSION },
-            key: key.clone(),
-            version: expected.is_none().then_some(0),
-            value: expected.map(<[u8]>::to_vec),
-        };
+    pub(super) fn swap(
+        condition: Option<(Vec<u8>, Vec<u8>)>,
+        key: Vec<u8>,
+        expected: Option<&[u8]>,
+        new: Option<&[u8]>,
+    ) -> Txn {
+        let mut compare = vec![Equals::new(key.clone(), expected)];
+        compare.extend(condition.map(|(key, value)| Equals::new(key, Some(&value))));
         let success = match new {
             Some(value) => {
                 Operation { put: Some(Put { key, value: value.to_vec() }), delete: None }
@@ -95,6 +95,16 @@ struct Equals {
 impl Equals {
     const VERSION: i32 = 0;
     const VALUE: i32 = 3;
+
+    fn new(key: Vec<u8>, expected: Option<&[u8]>) -> Equals {
+        // An absent key has version 0, and equals no value, not even the empty one.
+        Equals {
+            target: if expected.is_some() { Equals::VALUE } else { Equals::VERSION },
+            key,
+            version: expected.is_none().then_some(0),
+            value: expected.map(<[u8]>::to_vec),
+        }
+    }
 }
 
 #[derive(Clone, Message)]

@@ -13,7 +13,7 @@ use tokio::runtime::{self, Runtime};
 pub(crate) use self::location::Location;
 use self::members::Members;
 use self::messages::{KeyValue, Range, RangeResponse};
-use crate::{Backend, Error, Key, Page, Tls};
+use crate::{Backend, Condition, Error, Key, Page, Tls};
 
 /// A page has this many keys, or a sixteenth as many whenever that is too much for one answer.
 const MOST_PAGE_KEYS: i64 = 4096;
@@ -122,7 +122,19 @@ impl Backend for Etcd {
 
     fn swap(&self, key: Key, expected: Option<&[u8]>, new: Option<&[u8]>) -> Result<bool, Error> {
         let (expected, new) = (expected.map(<[u8]>::to_vec), new.map(<[u8]>::to_vec));
-        self.wait(self.members.clone().swap(self.full_key(key), expected, new))
+        self.wait(self.members.clone().swap(None, self.full_key(key), expected, new))
+    }
+
+    fn swap_while(
+        &self,
+        condition: Condition,
+        key: Key,
+        expected: Option<&[u8]>,
+        new: Option<&[u8]>,
+    ) -> Result<bool, Error> {
+        let condition = Some((self.full_key(condition.key), condition.value.to_vec()));
+        let (expected, new) = (expected.map(<[u8]>::to_vec), new.map(<[u8]>::to_vec));
+        self.wait(self.members.clone().swap(condition, self.full_key(key), expected, new))
     }
 
     fn prefix(&self) -> &str {

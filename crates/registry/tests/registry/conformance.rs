@@ -19,6 +19,19 @@ pub fn swap_compares_values(url: &str) {
     }
 }
 
+pub fn a_turn_ends_when_another_writes(url: &str) {
+    let registry = Registry::open(url, None).unwrap();
+    let [first, idle] = [(); 2].map(|()| registry.in_turn("turn").unwrap());
+    assert_eq!(registry.get("turn").unwrap(), None);
+    assert!(first.swap("names/a", None, Some(b"a")).unwrap());
+    assert!(!first.swap("names/a", None, Some(b"b")).unwrap());
+    assert!(registry.in_turn("turn").unwrap().swap("names/a", Some(b"a"), None).unwrap());
+    for late in [first, idle] {
+        assert!(matches!(late.swap("names/a", None, Some(b"a")), Err(Error::Overtaken)));
+    }
+    assert_eq!(registry.get("names/a").unwrap(), None);
+}
+
 pub fn odd_names_stay_apart(url: &str) {
     let registry = Registry::open(url, None).unwrap();
     let short = ["", ".", "..", "../view", "/", "a", "A", "a/", "a/b", "a//b", "a%2Fb", "a.key"];

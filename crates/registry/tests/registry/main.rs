@@ -26,6 +26,7 @@ macro_rules! on_both_backends {
 
 on_both_backends!(
     conformance::swap_compares_values,
+    conformance::a_turn_ends_when_another_writes,
     conformance::odd_names_stay_apart,
     conformance::large_values_and_folders_come_back_whole,
     conformance::list_misses_no_key_that_is_being_rewritten,

@@ -127,8 +127,10 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [185](bug-185-handles-in-dtype-metadata.md) | An array with a handle in its dtype's metadata was saved, but soon could not be fetched | fixed |
 | [241](bug-241-replaced-keeper-brings-back-a-name.md) | A restore brought back an unpublished name from a keeper that had been replaced | fixed |
 | [242](bug-242-restore-frees-a-republished-checkpoint.md) | A restore freed a checkpoint that had been unpublished and published anew | fixed |
+| [246](bug-246-lost-moment-of-an-unpublish.md) | A rollback of just an `unpublish` brought the name back, and nobody stalled | fixed |
 | [249](bug-249-paused-restore-goes-on.md) | A restore that was paused went on with its old plan | fixed |
 | [250](bug-250-old-edition-ends-before-the-new-is-confirmed.md) | A sweep freed the old edition though the new one was never confirmed | fixed |
+| [251](bug-251-lookup-straddles-a-restore.md) | A lookup that straddled a restore called a name unknown | fixed |
 | [270](bug-270-newcomers-old-spilled-copy.md) | A newcomer's old, damaged copy replaced the last good one | fixed |
 | [271](bug-271-mended-copy-given-up.md) | With three copies, a value was called lost though one had been mended | fixed |
 | [260](bug-260-rdma-registrations-outlive-their-pages.md) | An RDMA registration could outlive its pages | fixed |

@@ -10,7 +10,7 @@ import pytest
 import moorings
 from faults import paused
 from support import command, eventually
-from test_old_registry import listed, restore
+from test_old_registry import listed, restore, stalls
 from test_registry_tampering import Intruder
 
 pytestmark = pytest.mark.slow
@@ -114,3 +114,36 @@ def test_a_keeper_that_was_replaced_in_its_sleep_brings_back_no_name(start, conn
         disk.empty()
     restore(home)
     assert worker.published(timeout=20) == []
+
+
+def test_losing_only_the_moment_of_an_unpublish_brings_back_no_name(start, connect, disk):
+    home, _ = start(2, registry=disk.url).nodes
+    worker, lease = connect(home), f"leases/{home.id}"
+    worker.publish("state", 1)
+    eventually(
+        lambda: (
+            disk.call("range", key=f"{disk.prefix}published/state".encode())["kvs"][0]["version"]
+            == "3"
+        )
+    )
+    backup = disk.read()
+    assert worker.unpublish("state")
+    eventually(lambda: "published/state" not in disk.read())
+    disk.write({key: backup[key] for key in (lease, "published/state")})
+    eventually(lambda: stalls(home))
+    restore(home)
+    assert worker.published(timeout=20) == []
+
+
+def test_a_lookup_that_straddles_a_restore_does_not_call_a_name_unknown(start, connect, disk, gate):
+    cluster = start(2, registry=disk.url)
+    home, key = cluster.nodes[0], "published/state"
+    reader = connect(gate.add_node(cluster))
+    connect(home).publish("state", 1)
+    with ThreadPoolExecutor() as pool, gate.holding(key, key, "leases/") as reached:
+        disk.empty()
+        found = pool.submit(reader.lookup, "state")
+        # A node that has stalled already reads nothing.
+        reached.wait(1)
+        restore(home)
+    assert isinstance(found.exception(), moorings.Unavailable) or found.result() == 1

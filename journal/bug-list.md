@@ -125,12 +125,19 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [170](bug-170-repairs-move-in-a-herd.md) | Repairs that each had room kept choosing the same host | fixed |
 | [180](bug-180-closed-in-dumps.md) | Closing a worker in the middle of `dumps` leaves a ticket for good | fixed |
 | [185](bug-185-handles-in-dtype-metadata.md) | An array with a handle in its dtype's metadata was saved, but soon could not be fetched | fixed |
+| [201](bug-201-replaced-worker-is-never-told.md) | A replaced worker was never told, if its successor's node went first | fixed |
+| [240](bug-240-restore-after-a-pause-unfences-a-worker.md) | A restore gave a name back to a worker that was replaced while its host was paused | fixed |
 | [241](bug-241-replaced-keeper-brings-back-a-name.md) | A restore brought back an unpublished name from a keeper that had been replaced | fixed |
 | [242](bug-242-restore-frees-a-republished-checkpoint.md) | A restore freed a checkpoint that had been unpublished and published anew | fixed |
+| [244](bug-244-restore-names-a-waiting-connect.md) | A restore gave a live worker's name to a `connect` that was waiting for it | fixed |
+| [245](bug-245-claim-numbers-need-the-clock.md) | After a clock step and a restore, `recv` kept to a replaced sender | fixed |
 | [246](bug-246-lost-moment-of-an-unpublish.md) | A rollback of just an `unpublish` brought the name back, and nobody stalled | fixed |
+| [248](bug-248-sound-restore-unfences-a-worker.md) | A restore of a sound registry gave a name back to a worker that was replaced while it ran | fixed |
 | [249](bug-249-paused-restore-goes-on.md) | A restore that was paused went on with its old plan | fixed |
 | [250](bug-250-old-edition-ends-before-the-new-is-confirmed.md) | A sweep freed the old edition though the new one was never confirmed | fixed |
 | [251](bug-251-lookup-straddles-a-restore.md) | A lookup that straddled a restore called a name unknown | fixed |
+| [252](bug-252-expelled-publisher-is-refused.md) | An expelled publisher was told that its name had been taken | fixed |
+| [253](bug-253-left-out-host-keeps-a-name.md) | A restore left a name with a worker of the host that it left out | fixed |
 | [270](bug-270-newcomers-old-spilled-copy.md) | A newcomer's old, damaged copy replaced the last good one | fixed |
 | [271](bug-271-mended-copy-given-up.md) | With three copies, a value was called lost though one had been mended | fixed |
 | [260](bug-260-rdma-registrations-outlive-their-pages.md) | An RDMA registration could outlive its pages | fixed |

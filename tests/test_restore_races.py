@@ -10,8 +10,8 @@ import pytest
 import moorings
 from faults import paused
 from support import command, eventually
-from test_old_registry import listed, restore, stalls
-from test_registry_tampering import Intruder
+from test_old_registry import go_back, listed, restore, stalls
+from test_registry_tampering import SEAL_BYTES, Intruder
 
 pytestmark = pytest.mark.slow
 
@@ -75,6 +75,94 @@ def gate(disk):
 
 def take_over(node):
     return moorings.connect(node.address, name="member", replace=True)
+
+
+def test_a_worker_that_is_replaced_during_a_restore_stays_replaced(start, connect, disk, gate):
+    cluster = start(2, registry=disk.url)
+    first, second = cluster.nodes
+    slow, old = gate.add_node(cluster), connect(first, "member")
+    with ThreadPoolExecutor() as pool, gate.holding("unsettled") as reached:
+        pool.submit(command, "restore", node=slow, check=False)
+        assert reached.wait(20)
+        with take_over(second) as new:
+            new.publish("state", "the successor's")
+        eventually(lambda: "names/member" not in disk.read())
+    assert "names/member" not in disk.read()
+    with pytest.raises(moorings.Refused):
+        old.publish("state", "stale")
+
+
+def test_a_replaced_worker_cannot_publish_though_its_record_comes_back(start, connect, disk):
+    first, second = start(2, registry=disk.url).nodes
+    old, backup = connect(first, "member"), disk.read()
+    with take_over(second):
+        eventually(lambda: old.name is None)
+        disk.write({"names/member": backup["names/member"]})
+        with pytest.raises(moorings.Refused):
+            old.publish("state", "stale")
+
+
+@pytest.mark.parametrize("successor", ["stays", "has left"])
+def test_a_worker_that_was_replaced_while_its_host_slept_stays_replaced(
+    start, connect, disk, successor
+):
+    cluster = start(3, registry=disk.url)
+    slow, home, _ = sorted(cluster.nodes, key=lambda node: int(node.id[1:]))
+    old, reader = connect(slow, "member"), connect(home)
+    with contextlib.ExitStack() as stack:
+        with paused(slow.pid):
+            # The announcement then waits for a view that the registry loses.
+            cluster.add_node()
+            eventually(lambda: len(reader.stats()["hosts"]) == 4)
+            new = stack.enter_context(take_over(home))
+            if successor == "has left":
+                new.close()
+            disk.empty()
+        restore(home)
+        if successor == "stays":
+            assert disk.read()["names/member"][:-SEAL_BYTES].decode() in new.id
+            new.publish("state", "the successor's", timeout=20)
+        else:
+            assert "names/member" not in disk.read()
+        with pytest.raises(moorings.Refused):
+            old.publish("state", "stale", timeout=20)
+
+
+def test_a_worker_learns_that_it_was_replaced_though_its_successors_node_has_gone(start, connect):
+    cluster = start(3)
+    slow, home, node = cluster.nodes
+    old, bystander, reader = connect(slow, "member"), connect(slow, "other"), connect(home)
+    with paused(slow.pid):
+        # The announcement then waits for a view, and the next one has expelled its sender.
+        cluster.add_node()
+        eventually(lambda: len(reader.stats()["hosts"]) == 4)
+        with take_over(node):
+            node.restart()
+    eventually(lambda: old.name is None)
+    assert bystander.name == "other"
+
+
+def test_a_restore_gives_no_name_to_a_connect_that_is_waiting_for_it(start, connect, disk):
+    nodes = sorted(start(2, registry=disk.url).nodes, key=lambda node: int(node.id[1:]))
+    holder = connect(nodes[1], "member")
+    disk.empty()
+    eventually(lambda: all(stalls(node) for node in nodes))
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(connect, nodes[0], "member")
+        eventually(lambda: waiting.done() or holder.stats()["workers"] == 2)
+        restore(nodes[1])
+    assert isinstance(waiting.exception(), (moorings.Refused, moorings.Unavailable))
+    holder.publish("state", "the holder's", timeout=20)
+
+
+def test_a_restore_needs_no_clock_to_keep_the_numbers_of_claims_rising(start, connect, disk):
+    home, _, node = start(3, registry=disk.url).nodes
+    connect(node, "member")
+    gone, before = node.id, int(disk.read()["claims"][:-SEAL_BYTES])
+    node.kill()
+    disk.empty()
+    restore(home, without=[gone])
+    assert int(disk.read()["claims"][:-SEAL_BYTES]) >= before
 
 
 def test_a_restore_that_was_held_up_writes_nothing_after_a_later_one(start, connect, disk, gate):
@@ -147,3 +235,30 @@ def test_a_lookup_that_straddles_a_restore_does_not_call_a_name_unknown(start, c
         reached.wait(1)
         restore(home)
     assert isinstance(found.exception(), moorings.Unavailable) or found.result() == 1
+
+
+def test_a_host_that_is_left_out_of_a_restore_keeps_no_name(start, connect, disk):
+    home, _, node = start(3, registry=disk.url).nodes
+    with moorings.connect(node.address, name="member"):
+        backup, gone = disk.read(), node.id
+    eventually(lambda: "names/member" not in disk.read())
+    holder = connect(home, "member")
+    node.kill()
+    go_back(disk, backup)
+    restore(home, without=[gone])
+    holder.publish("state", 1, timeout=20)
+
+
+def test_an_expelled_publisher_is_not_told_that_its_name_was_taken(start, connect, disk, gate):
+    cluster = start(2, registry=disk.url)
+    slow = gate.add_node(cluster)
+    worker, lease = connect(slow, "member"), f"leases/{slow.id}"
+    with ThreadPoolExecutor() as pool, gate.holding("names/member") as reached:
+        publishing = pool.submit(worker.publish, "state", 1)
+        assert reached.wait(20)
+        backup = disk.read()
+        command("expel", slow.id, node=cluster.nodes[0])
+        eventually(lambda: "names/member" not in disk.read())
+        # The lease is cleared away a moment later, which this puts off.
+        disk.write({lease: backup[lease]})
+    assert isinstance(publishing.exception(), moorings.Expelled)

@@ -27,6 +27,8 @@ pub enum Input {
     Name(String, Result<Option<moorings_ipc::Holder>, moorings_registry::Error>),
     /// The registry no longer names the holder that was last reported.
     NameChanged(Option<WorkerId>, String),
+    /// The registry no longer gives this worker, which is of this host, its name.
+    NameLost(WorkerId),
     /// Every such change up to this time, by the host's clock, has been reported.
     NamesChecked(Duration),
     /// What the registry has said to a job of `Publications`.

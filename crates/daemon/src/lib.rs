@@ -29,6 +29,7 @@ mod names;
 mod operations;
 mod out_of_reach;
 mod pacing;
+mod past_claims;
 mod peers;
 mod poller;
 mod precedence;

@@ -254,6 +254,8 @@ impl Porter {
                         announce(rival);
                     }
                     announce(from);
+                    let replaced = from.into_iter().chain(rival).collect();
+                    self.hear(Subject::Claim { number, replaced });
                     return Ok(number);
                 }
                 Ok(Err(holder)) if awake_time() - began > NAME_FREED_WITHIN => {

@@ -5,6 +5,9 @@
 //! Since a cut can hold that up, each also raises a number in the registry, which nodes keep an eye on.
 //! A node that hears of neither soon stops going by what it remembers: see [`crate::name_lease`].
 //! Nothing is looked up in a registry that has gone back, and nothing is claimed there but by a restore.
+//!
+//! An announcement can go with its sender. So a node checks its own workers' names in the registry
+//! whenever a member goes, or it hears of another claim of one.
 
 use std::{
     collections::VecDeque,
@@ -27,13 +30,16 @@ use crate::{
     hearings::{Asker, Subject},
     inbox::{Inbox, Input},
     name_lease::NameLease,
-    registry::Records,
+    registry::{self, Records},
 };
 
 pub const FOLDER: &str = "names";
 
 /// The key of the latest claim's number.
 const LAST_CLAIM: &str = "claims";
+
+/// A restored number passes those that were lost before any member had heard of them.
+const LEAP: u64 = 1 << 16;
 
 /// Senders must switch to a name's new holder within a second.
 const LOOK_FOR_CLAIMS_EVERY: Duration = Duration::from_millis(400);
@@ -48,6 +54,11 @@ const SLOWEST_RETRY: Duration = Duration::from_millis(250);
 
 pub fn holder(records: &Records, name: &str) -> Result<Option<WorkerId>, Error> {
     Ok(records.of_this_cluster().get(&format!("{FOLDER}/{name}"))?.and_then(|bytes| parse(&bytes)))
+}
+
+pub fn holders(records: &Records) -> Result<FxHashMap<String, WorkerId>, Error> {
+    let found = records.of_this_cluster().list(FOLDER)?.into_iter();
+    Ok(found.filter_map(|(name, bytes)| Some((name, parse(&bytes)?))).collect())
 }
 
 /// Gives the worker that keeps the name, if it may not be taken from that one. If it may not be
@@ -96,12 +107,30 @@ pub fn raise_claim_number(records: &Records) -> Result<u64, Error> {
     // The clock keeps the numbers rising when the registry has been emptied or has gone back.
     let now = UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64);
     let next = now.max(last.unwrap_or(0) + 1);
-    let [from, to] = [last, Some(next)].map(|number| number.map(|n| n.to_string().into_bytes()));
-    Ok(match records.of_this_cluster().swap(LAST_CLAIM, from.as_deref(), to.as_deref())? {
+    Ok(match swap_claim_number(records, last, next)? {
         true => next,
         // Another claim has raised it just now, which serves as well.
         false => last_claim(records)?.unwrap_or(next),
     })
+}
+
+/// Sees to it that later claims get higher numbers than this, whatever the clocks say. Says how many
+/// records it wrote.
+pub fn restore_claim_number(records: &Records, highest: u64) -> Result<usize, Error> {
+    loop {
+        let last = last_claim(records)?;
+        if last.unwrap_or(0) >= highest {
+            return Ok(0);
+        }
+        if swap_claim_number(records, last, highest + LEAP)? {
+            return Ok(1);
+        }
+    }
+}
+
+fn swap_claim_number(records: &Records, from: Option<u64>, to: u64) -> Result<bool, Error> {
+    let [from, to] = [from, Some(to)].map(|number| number.map(|n| n.to_string().into_bytes()));
+    records.of_this_cluster().swap(LAST_CLAIM, from.as_deref(), to.as_deref())
 }
 
 /// A forged number is removed, since the next claim makes it good.
@@ -131,6 +160,7 @@ enum Job {
     LookUp(String),
     Release(String, WorkerId),
     ReleaseAllOn(NodeId),
+    Doubt(Vec<(String, WorkerId)>),
 }
 
 /// The thread that goes to the registry for [`Names`].
@@ -141,6 +171,8 @@ struct Reader {
     told: FxHashMap<String, WorkerId>,
     /// The number of the last claim that those have been checked against.
     seen: u64,
+    /// This host's workers that may have lost their names.
+    doubted: FxHashMap<WorkerId, String>,
     last_forgery: Option<String>,
 }
 
@@ -156,11 +188,15 @@ impl Reader {
                 Ok(Job::ReleaseAllOn(node)) => {
                     _ = take_from(&self.records, |worker| worker.node == node)
                 }
+                Ok(Job::Doubt(names)) => {
+                    self.doubted.extend(names.into_iter().map(|(name, worker)| (worker, name)))
+                }
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
             }
             if next_look <= Instant::now() {
                 _ = self.check_names();
+                _ = self.settle_doubts();
                 next_look = Instant::now() + LOOK_FOR_CLAIMS_EVERY;
             }
         }
@@ -197,17 +233,29 @@ impl Reader {
         Ok(())
     }
 
+    fn settle_doubts(&mut self) -> registry::Result<()> {
+        let Some(me) = self.doubted.keys().next().map(|worker| worker.node) else { return Ok(()) };
+        // Before too, since a restore makes the lease good again.
+        self.records.check_is_current()?;
+        let holders = holders(&self.records)?;
+        self.records.check_is_member(me)?;
+        self.records.check_is_current()?;
+        let lost = self.doubted.drain().filter(|(own, name)| holders.get(name) != Some(own));
+        lost.for_each(|(worker, _)| self.inbox.send(Input::NameLost(worker)));
+        Ok(())
+    }
+
     /// A number that has fallen shows only that the registry is an old one.
     fn look_for_claims(&mut self) -> Result<(), Error> {
         let Some(last) = last_claim(&self.records)?.filter(|last| *last > self.seen) else {
             return Ok(());
         };
-        let holders: FxHashMap<_, _> = match self.records.of_this_cluster().list(FOLDER) {
+        let holders = match holders(&self.records) {
             // Every name is then read again by itself.
             Err(Error::Forged(_)) => FxHashMap::default(),
-            listed => listed?.into_iter().collect(),
+            listed => listed?,
         };
-        let holder_of = |name: &String| holders.get(name).and_then(|bytes| parse(bytes));
+        let holder_of = |name: &String| holders.get(name).copied();
         for (name, _) in self.told.extract_if(|name, told| holder_of(name) != Some(*told)) {
             self.inbox.send(Input::NameChanged(holder_of(&name), name));
         }
@@ -251,6 +299,7 @@ impl Names {
             inbox: inbox.clone(),
             told: <_>::default(),
             seen: 0,
+            doubted: <_>::default(),
             last_forgery: None,
         };
         thread::Builder::new().name("names".into()).spawn(move || reader.run(&pending))?;
@@ -283,6 +332,13 @@ impl Names {
         self.claims.remove(&worker);
         if let Some(name) = name {
             _ = self.jobs.send(Job::Release(name, worker));
+        }
+    }
+
+    /// Leads to an [`Input::NameLost`] for each of these workers that the registry no longer names.
+    pub fn doubt(&self, own: Vec<(String, WorkerId)>) {
+        if !own.is_empty() {
+            _ = self.jobs.send(Job::Doubt(own));
         }
     }
 

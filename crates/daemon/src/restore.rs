@@ -10,10 +10,14 @@ use moorings_protocol::{Lease, NodeId, Profile, Seen, View, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    asking,
     inbox::Inbox,
-    names, operations, publications,
+    names, operations,
+    past_claims::PastClaims,
+    publications,
     registry::{self, LEASES, Records, Result, VIEW},
     report::Restored,
+    survey::Question,
     workers::Workers,
 };
 
@@ -25,12 +29,18 @@ pub struct Recollection {
     names: Vec<(String, WorkerId)>,
     /// An old registry may still give a name to one of these.
     nameless: Vec<WorkerId>,
+    past_claims: PastClaims,
 }
 
 impl Recollection {
-    pub fn new(seen: &Seen, workers: &Workers) -> Self {
+    pub fn new(seen: &Seen, workers: &Workers, past_claims: &PastClaims) -> Self {
         let seen = postcard::to_stdvec(seen).expect("a view is plain data");
-        Self { seen, names: workers.names(), nameless: workers.nameless() }
+        Self {
+            seen,
+            names: workers.names(),
+            nameless: workers.nameless(),
+            past_claims: past_claims.clone(),
+        }
     }
 }
 
@@ -38,7 +48,6 @@ impl Recollection {
 pub struct Plan {
     newest: Seen,
     names: Vec<(String, WorkerId)>,
-    nameless: BTreeSet<WorkerId>,
     /// Members that the operator says are gone.
     left_out: Vec<NodeId>,
 }
@@ -47,13 +56,11 @@ impl Plan {
     /// Takes the answers of all the members that this host knows, apart from `without`.
     pub fn new(answers: Vec<(NodeId, Option<Recollection>)>, without: &[NodeId]) -> Result<Self> {
         let (mut seen, mut silent, mut names) = (BTreeMap::new(), Vec::new(), Vec::new());
-        let mut nameless = BTreeSet::new();
         for (node, answer) in answers {
             match answer {
                 Some(answer) => {
                     seen.insert(node, postcard::from_bytes::<Seen>(&answer.seen)?);
                     names.extend(answer.names);
-                    nameless.extend(answer.nameless);
                 }
                 None => silent.push(node),
             }
@@ -74,7 +81,7 @@ impl Plan {
         }
         names.retain(|(_, worker)| members.contains_key(&worker.node));
         let left_out = without.iter().copied().filter(|node| members.contains_key(node)).collect();
-        Ok(Self { newest, names, nameless, left_out })
+        Ok(Self { newest, names, left_out })
     }
 
     /// The order matters. No view may be proposed that keeps a host that was left out, and no node
@@ -111,26 +118,16 @@ impl Plan {
             && self.newest.fault_in(found.as_ref(), &registry::read_leases(ours)?).is_none();
         let later = found.as_ref().filter(|_| has_gone_on && !self.newest.is_disputed);
         let asked = newest.members.keys().copied().filter(|node| !self.left_out.contains(node));
+        let asked = BTreeSet::from_iter(asked);
         let (mut written, forged) = publications::restore(
             records,
             inbox,
             later.unwrap_or(newest),
-            asked.collect(),
+            asked.clone(),
             is_sound,
         )?;
         removed += forged;
-        let stale = names::take_from(records, |worker| self.nameless.contains(&worker))?;
-        if stale > 0 {
-            names::raise_claim_number(records)?;
-        }
-        written += stale;
-        for (name, worker) in &self.names {
-            if names::holder(records, name)? != Some(*worker) {
-                let is_free =
-                    |holder: Option<_>| holder.is_none_or(|h| !operations::may_be_alive(inbox, h));
-                written += usize::from(names::claim(records, name, *worker, is_free)?.is_none());
-            }
-        }
+        written += self.write_names(records, inbox, &asked)?;
         for &node in &self.left_out {
             written += raise_lease(records, node, Lease::Expelled)?;
         }
@@ -141,6 +138,61 @@ impl Plan {
             written += raise_lease(records, node, lease)?;
         }
         Ok(Restored { view: self.newest.view.number, written, removed })
+    }
+
+    /// A worker gets its name back only if it had it both before and after the records were read, and no
+    /// member knows that it was replaced. Its record was then lost, and not taken over or given up.
+    fn write_names(
+        &self,
+        records: &Records,
+        inbox: &Inbox,
+        asked: &BTreeSet<NodeId>,
+    ) -> Result<usize> {
+        let found = names::holders(records)?;
+        // A successor that had gone by now is one that the members have heard of, if it ever ran.
+        let rivals =
+            self.names.iter().filter_map(|(name, own)| found.get(name).filter(|it| *it != own));
+        let is_gone = |it: &&WorkerId| {
+            self.left_out.contains(&it.node)
+                || self.newest.view.has_expelled(it.node)
+                || !operations::may_be_alive(inbox, **it)
+        };
+        let gone = BTreeSet::from_iter(rivals.filter(is_gone));
+        let nodes = asked.iter().copied().collect();
+        let answers = asking::ask::<Recollection>(inbox, nodes, Question::Recollect).given;
+        if let Some(node) = asked.iter().find(|node| !answers.contains_key(node)) {
+            return Err(format!("{node} has stopped answering; try again").into());
+        }
+        let (mut named, mut nameless, mut highest) = (BTreeSet::new(), BTreeSet::new(), 0);
+        for answer in answers.into_values() {
+            named.extend(answer.names.into_iter().map(|(_, worker)| worker));
+            nameless.extend(answer.nameless.into_iter().chain(answer.past_claims.replaced()));
+            highest = answer.past_claims.highest_number().max(highest);
+        }
+
+        let mut holders = found.clone();
+        holders.retain(|_, worker| !nameless.contains(worker));
+        for (name, worker) in &self.names {
+            let is_free = holders.get(name).is_none_or(|other| gone.contains(other));
+            if is_free && named.contains(worker) && !nameless.contains(worker) {
+                holders.insert(name.clone(), *worker);
+            }
+        }
+        let (mut written, mut has_taken_any) =
+            (names::restore_claim_number(records, highest)?, false);
+        for name in BTreeSet::from_iter(found.keys().chain(holders.keys())) {
+            let [from, to] = [&found, &holders].map(|names| names.get(name).copied());
+            if from != to && names::swap(records, name, from, to)? {
+                written += 1;
+                has_taken_any |= from.is_some();
+            } else if from != to && to.is_some() && names::holder(records, name)?.is_none() {
+                return Err(format!("the name {name:?} changed meanwhile; try again").into());
+            }
+        }
+        if has_taken_any {
+            names::raise_claim_number(records)?;
+        }
+        Ok(written)
     }
 
     /// Whether the members that only this other history has are all on hosts that were left out.

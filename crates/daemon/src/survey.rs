@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     copies::Copies,
+    past_claims::PastClaims,
     publications::Page,
     report::{
         Counts, HolderKind, Holding, HostStatus, Inventory, Member, PAGE, SilentWorker, Ticket,
@@ -82,7 +83,7 @@ pub struct Cancellation {
 pub fn answer(
     question: &Question,
     host: &mut Host,
-    workers: &Workers,
+    (workers, past_claims): (&Workers, &PastClaims),
     copies: &Copies,
     transport: &Transport,
     now: Time,
@@ -110,7 +111,9 @@ pub fn answer(
         }
         Question::Linger(..) => return None,
         Question::Published(from) => serde_json::to_vec(&Page::of(node, from)),
-        Question::Recollect => serde_json::to_vec(&Recollection::new(&host.seen(), workers)),
+        Question::Recollect => {
+            serde_json::to_vec(&Recollection::new(&host.seen(), workers, past_claims))
+        }
     }
     .ok()
 }

@@ -133,9 +133,9 @@ impl Workers {
         self.sessions.get(&worker).filter(|session| !session.is_claiming)?.name.clone()
     }
 
+    /// Not those that are still being claimed, which may be another's.
     pub fn names(&self) -> Vec<(String, WorkerId)> {
-        let members = self.sessions.iter().filter(|(_, session)| session.is_member());
-        members.filter_map(|(worker, session)| Some((session.name.clone()?, *worker))).collect()
+        self.members().filter_map(|(worker, name, _)| Some((name?.into(), worker))).collect()
     }
 
     /// The members that have been replaced, or never had a name. None of them will ever have one.

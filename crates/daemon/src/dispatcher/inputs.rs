@@ -38,6 +38,7 @@ impl Dispatcher {
             Input::Registry(reply) => self.on_registry_reply(reply),
             Input::Name(name, holder) => self.call_handler().on_name(name, holder),
             Input::NameChanged(holder, name) => self.on_name_changed(&name, holder),
+            Input::NameLost(worker) => self.workers.unname(worker),
             Input::NamesChecked(at) => self.names.lease.renew(at),
             Input::Published(job, finding) => {
                 self.publish(|names, means| names.on_finding(job, finding, means));
@@ -222,8 +223,8 @@ impl Dispatcher {
         if let Question::Linger(name, time) = question {
             self.publications.linger(name, *time, self.now);
         }
-        let Self { host, workers, copies, transport, now, .. } = self;
-        survey::answer(question, host, workers, copies, transport, *now)
+        let Self { host, workers, hearings, copies, transport, now, .. } = self;
+        survey::answer(question, host, (workers, &hearings.past_claims), copies, transport, *now)
     }
 
     fn begin_to_stop(&mut self) {

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::tally::Heard;
 use self::tally::{Tally, Word};
-use crate::workers::Workers;
+use crate::{past_claims::PastClaims, workers::Workers};
 
 /// Members that are well have answered by then. The rest are tried, in case their nodes have ended.
 const CONSULT_AFTER: Duration = Duration::from_millis(100);
@@ -39,6 +39,8 @@ pub enum Subject {
     Worker { name: String, besides: Option<WorkerId>, claimant: Option<WorkerId> },
     /// The members note that the asker has renewed its lease so often.
     Renewals(u64),
+    /// The members note that a claim with this number is final, and who has lost the name by it.
+    Claim { number: u64, replaced: Vec<WorkerId> },
 }
 
 pub enum Asker {
@@ -63,6 +65,7 @@ struct Hearing {
 }
 
 pub struct Hearings {
+    pub past_claims: PastClaims,
     transport: Arc<Transport>,
     open: BTreeMap<u64, Hearing>,
     last: u64,
@@ -75,8 +78,8 @@ pub struct Hearings {
 
 impl Hearings {
     pub fn new(transport: Arc<Transport>) -> Self {
-        let (open, last, hearsay, ended, consulting) = Default::default();
-        Self { transport, open, last, hearsay, ended, consulting }
+        let (past_claims, open, last, hearsay, ended, consulting) = Default::default();
+        Self { past_claims, transport, open, last, hearsay, ended, consulting }
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -95,6 +98,9 @@ impl Hearings {
             // The members have heard that it has gone, and would never forget it.
             claimant.take_if(|worker| !node.has_worker(*worker));
         }
+        if let Subject::Claim { number, replaced } = &subject {
+            self.past_claims.note(*number, replaced);
+        }
         let (me, mut tally) = (node.id(), Tally::new(node.view().clone()));
         let mut after = None;
         loop {
@@ -105,7 +111,7 @@ impl Hearings {
         }
         self.last += 1;
         // A question is put again and again, so it would fill the link to a silent member.
-        let is_news = matches!(subject, Subject::Renewals(_));
+        let is_news = matches!(subject, Subject::Renewals(_) | Subject::Claim { .. });
         let ask = Aside::Ask { hearing: self.last, subject: subject.clone(), after: None };
         for member in tally.unheard().collect::<Vec<_>>() {
             if is_news || !host.health().unheard.contains(&member) {
@@ -127,6 +133,7 @@ impl Hearings {
                         self.hearsay.insert(*worker, name.clone());
                     }
                     Subject::Renewals(count) => host.note_renewals(from, *count),
+                    Subject::Claim { number, replaced } => self.past_claims.note(*number, replaced),
                     _ => {}
                 }
                 let word = self.word(&subject, after, host, workers);
@@ -209,7 +216,8 @@ impl Hearings {
 
     /// This node's membership has ended.
     pub fn forget_all(&mut self) {
-        *self = Self { last: self.last, ..Self::new(self.transport.clone()) };
+        let past_claims = std::mem::take(&mut self.past_claims);
+        *self = Self { past_claims, last: self.last, ..Self::new(self.transport.clone()) };
     }
 
     fn word(
@@ -238,7 +246,7 @@ impl Hearings {
                 word.workers = own.map(|it| it.0).chain(others.map(|it| *it.0)).collect();
                 word.workers.retain(|worker| Some(*worker) != *besides);
             }
-            Subject::Renewals(_) => {}
+            Subject::Renewals(_) | Subject::Claim { .. } => {}
         }
         word
     }

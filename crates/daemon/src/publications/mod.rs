@@ -18,7 +18,7 @@ use std::{
 use moorings_ipc::{Failure, MAX_NAME_BYTES, Notice, Outcome, PublishedCall, check_published_name};
 use moorings_protocol::{
     CallId, Host, Misuse, NODE_ITSELF, Reason, Settings, TicketId, Time, WorkerId,
-    published::{Action, Proposal, Reply, Transaction},
+    published::{self, Action, Proposal, Reply, Transaction},
 };
 
 use self::{
@@ -132,6 +132,12 @@ impl Publications {
                 means.host.node().ok_or(Misuse)?.check_publishable(worker, &handles)?;
                 if own_name.as_ref().is_some_and(|name| name.len() > MAX_NAME_BYTES) {
                     return Err(Misuse);
+                }
+                if own_name.is_some() && means.workers.name_of(worker).is_none() {
+                    // It has been replaced, whatever the registry may come to say.
+                    let failure = failures::not_published(&name, published::Failure::Fenced);
+                    means.workers.notify(worker, &Notice::Done(key.1, Err(failure)));
+                    return Ok(());
                 }
                 let by_name = own_name.map(|name| (name, worker));
                 let work = self.change(name, Proposal { handles, required, by_name }, worker);

@@ -136,7 +136,13 @@ impl Reader<'_> {
                     Reply::Conflict
                 }));
             }
-            Question::Read(name) => Finding::Reply(Reply::Record(get(self.records, &name)?)),
+            Question::Read(name) => {
+                let record = get(self.records, &name)?;
+                if record.has_void_attempt_of(self.me) {
+                    self.records.check_is_member(self.me)?;
+                }
+                Finding::Reply(Reply::Record(record))
+            }
             Question::ReadToPublish(name, heard) => {
                 let record = get(self.records, &name)?;
                 self.check_against(&heard, |_| Some(&record))?;
@@ -155,7 +161,10 @@ impl Reader<'_> {
             Question::HasName(name, worker) if self.has_name(&name, worker)? => {
                 return Ok(Finding::Reply(Reply::HasName(true)));
             }
-            Question::HasName(..) => Finding::Reply(Reply::HasName(false)),
+            Question::HasName(..) => {
+                self.records.check_is_member(self.me)?;
+                Finding::Reply(Reply::HasName(false))
+            }
             Question::LookUp(name, heard) => {
                 let unsettled = mending::unsettled(self.records)?;
                 let read = || self.fenced(&name, get(self.records, &name)?);

@@ -143,6 +143,12 @@ impl Record {
         attempts.filter(|(_, a)| matches!(a, Attempt::Committed { .. })).map(|(id, _)| *id)
     }
 
+    pub fn has_void_attempt_of(&self, node: NodeId) -> bool {
+        self.attempts
+            .iter()
+            .any(|(id, it)| id.maker.node == node && matches!(it, Attempt::Void { .. }))
+    }
+
     /// With this intent made void.
     pub fn voiding(&self, id: TicketId) -> Self {
         let Some(Attempt::Intent { ticket, .. }) = self.attempt(id) else {

@@ -1,0 +1,14 @@
+# Bug 201: a replaced worker was never told, if its successor's node went first
+
+**How it showed.** A worker was replaced while its node was paused, and the successor's node was restarted. The old worker kept its name for good, and a later restore let it overwrite the checkpoint.
+
+**Found by.** A tester of the core.
+
+**Cause.** Only the announcement of a claim told the old worker, and it was dropped with its expelled sender.
+
+**Fix.** A node checks its own workers' names in the registry whenever a member goes, or it hears of another claim of one. It tries until it has read a sound registry, and tells each worker that is not named there.
+A restore no longer needs that node to know ([bug 240](bug-240-restore-after-a-pause-unfences-a-worker.md)).
+
+**Cost.** When a member goes, each node with a named worker reads the names and the view once. A `connect` with `replace` that gives up at that very moment may still cost the old worker its name.
+
+**Test.** `test_a_worker_learns_that_it_was_replaced_though_its_successors_node_has_gone` in `tests/test_restore_races.py`.

@@ -8,7 +8,8 @@
 
 **Fix.** An edition that is lost gives way to a confirmed one of the same view that the record knows nothing of. Any other edition of a removed record has been ended, and never stood.
 
-**What remains.** If the name was not published again, it comes back and raises `ValueLost`. Nobody who is left can tell that from a checkpoint that was lost with its keepers.
+**Still open.** If the name was not published again, it comes back, and raises `ValueLost` until it is unpublished again. No node remembers an `unpublish`, so the restore sees
+just what it would of a checkpoint that was lost with its keepers. `a_restore_brings_back_no_unpublished_name_whose_keepers_have_died` shows it. Having the members remember each `unpublish` has not been tried.
 
 **Cost.** None.
 

@@ -128,7 +128,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [201](bug-201-replaced-worker-is-never-told.md) | A replaced worker was never told, if its successor's node went first | fixed |
 | [240](bug-240-restore-after-a-pause-unfences-a-worker.md) | A restore gave a name back to a worker that was replaced while its host was paused | fixed |
 | [241](bug-241-replaced-keeper-brings-back-a-name.md) | A restore brought back an unpublished name from a keeper that had been replaced | fixed |
-| [242](bug-242-restore-frees-a-republished-checkpoint.md) | A restore freed a checkpoint that had been unpublished and published anew | fixed |
+| [242](bug-242-restore-frees-a-republished-checkpoint.md) | A restore freed a checkpoint that had been unpublished and published anew | **partly open** |
 | [244](bug-244-restore-names-a-waiting-connect.md) | A restore gave a live worker's name to a `connect` that was waiting for it | fixed |
 | [245](bug-245-claim-numbers-need-the-clock.md) | After a clock step and a restore, `recv` kept to a replaced sender | fixed |
 | [246](bug-246-lost-moment-of-an-unpublish.md) | A rollback of just an `unpublish` brought the name back, and nobody stalled | fixed |

@@ -103,8 +103,9 @@ fn change(record: &mut Record, serial: u64, group: Option<GroupId>) -> Vec<Kept>
     Vec::from_iter(record.current().map(|it| Kept { ticket: it.ticket.clone(), label }))
 }
 
-#[test]
-fn a_restore_prefers_a_name_that_was_published_anew_to_its_lost_edition_in_a_backup() {
+/// A name is unpublished after a backup, and perhaps published anew. The keeper of its old object dies.
+/// Gives the record, and what a restore makes of the backup.
+fn restore_after_an_unpublish(is_published_anew: bool) -> (Record, Record) {
     let view = View::empty(ClusterId(1), &Settings { copies: 1, ..Settings::default() });
     let view = view.after([0, 1].map(|number| Change::Join(profile(number))));
     let view = view.after([1, 2].map(|node| Change::Open(vec![NodeId(node)])));
@@ -114,9 +115,21 @@ fn a_restore_prefers_a_name_that_was_published_anew_to_its_lost_edition_in_a_bac
     (1..4).for_each(|serial| _ = change(&mut record, serial, group_of(1)));
     let backup = record.clone();
     change(&mut record, 4, None);
-    let kept = change(&mut record, 5, group_of(2));
+    let kept = if is_published_anew { change(&mut record, 5, group_of(2)) } else { Vec::new() };
+    (record, backup.restored(&kept, &view.after([Change::Dead(NodeId(1))]), &[].into()))
+}
 
-    let restored = backup.restored(&kept, &view.after([Change::Dead(NodeId(1))]), &[].into());
+/// What is left of bug 242.
+#[test]
+#[should_panic(expected = "the name is back")]
+fn a_restore_brings_back_no_unpublished_name_whose_keepers_have_died() {
+    let (_, restored) = restore_after_an_unpublish(false);
+    assert!(restored.current().is_none(), "the name is back");
+}
+
+#[test]
+fn a_restore_prefers_a_name_that_was_published_anew_to_its_lost_edition_in_a_backup() {
+    let (record, restored) = restore_after_an_unpublish(true);
     assert!(restored.current().is_some() && !restored.has_attempts());
     assert_eq!(restored.current(), record.current());
 }

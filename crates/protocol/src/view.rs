@@ -5,7 +5,8 @@
 //! - A group's owner is a member and one of its keepers. It has one whenever a keeper is a member.
 //! - A node becomes a keeper only when the group is made, or by [`Step::Promote`].
 //! - A keeper that is expelled keeps its place, and has it again when the same store returns.
-//! - A group's epoch moves whenever anyone that it names comes, goes or changes role.
+//! - A group's epoch moves whenever anyone that it names comes, goes or changes role, and whenever it
+//!   can take puts again.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -286,10 +287,8 @@ impl View {
             Change::Join(profile) => self.join(profile),
             Change::Expel(node) => self.expel(node),
             Change::Dead(node) => self.strike(node),
-            Change::Drain(node) | Change::Undrain(node) => {
-                let draining = change == Change::Drain(node);
-                self.members.entry(node).and_modify(|member| member.draining = draining);
-            }
+            Change::Drain(node) => _ = self.members.entry(node).and_modify(|m| m.draining = true),
+            Change::Undrain(node) => self.undrain(node),
             Change::Open(keepers) => self.open(keepers, None),
             Change::OpenAimed(keepers) => self.open(keepers.clone(), keepers.get(1).copied()),
             Change::Step { group, epoch, step } => {
@@ -337,6 +336,14 @@ impl View {
     fn strike(&mut self, node: NodeId) {
         self.expel(node);
         self.edit_groups_naming(node, |group| group.keepers.retain(|keeper| *keeper != node));
+    }
+
+    /// The node may have asked to retire its empty groups, which can now take puts again.
+    fn undrain(&mut self, node: NodeId) {
+        self.members.entry(node).and_modify(|member| member.draining = false);
+        for id in self.open_groups_of(node).map(|(id, _)| id).collect::<Vec<_>>() {
+            self.edit_group(id, |_| ());
+        }
     }
 
     fn open(&mut self, keepers: Vec<NodeId>, aim: Option<NodeId>) {

@@ -10,6 +10,7 @@ mod newcomers;
 mod old_registry;
 mod replacements;
 mod silent_backups;
+mod undone_drains;
 mod unreachable_owner;
 
 use std::{

@@ -564,6 +564,14 @@ A second reader finds the suite as strict: both demands are still made, and the 
 One of the newest tests of bugs 34, 35 and 137 failed once on busy cores, in a run that was cut off before it said which. About 150 runs by the same reader did not show it again,
 nor did 48 runs of twelve of those cases, eight at a time on two cores. Its cause is not known.
 
+## Two copies are not three (bug 243)
+
+`a_put_with_three_copies_goes_round_the_third_of_three_hosts_long_before_it_is_expelled` and `a_put_with_three_copies_goes_on_with_two_hosts_however_often_the_third_is_expelled` demanded that a put return with two copies of three, which breaks a promise.
+The first one's successor makes the same demand of four hosts, in the same 4 s, and has three wait. The second one's demands `NoBackup` with two hosts, and three copies after each of the same twenty returns.
+
+The oracles of the simulator and the model checks asked for two copies of a saved value, and now ask for `copies`. They allow `NoBackup` for a put when fewer hosts than `copies` are staying, where it was fewer than two.
+Under a steady fault, the simulator likewise lets a put wait when fewer hosts than `copies` are fit. With one or two copies every demand is as it was.
+
 ## A failed disk is no proof of loss
 
 The case `[every block]` of `test_a_last_copy_that_never_reads_keeps_no_other_value_from_its_backup` was the expected failure of [bug 9](bug-009-read-errors.md). It shared the demand of `[one block]` that the unreadable value raise `ValueLost` while its host lives.

@@ -34,6 +34,7 @@ A thread is traced from a plain pickle's first handle to the end of that load, s
 | --- | --- | --- |
 | Ticket calls and `lookup` wait | A keeper is absent, and no member has room to replace it, as in a cluster of two. That lasts until it is back or known to be dead. | [1](bug-001-dropped-keeper.md) |
 | `dumps` and `pickle.dumps` raise `NotSaved` | A cluster with backups is down to one host. | [1](bug-001-dropped-keeper.md) |
+| A put waits, or raises `NotSaved` | `--copies` is 3 or more, and fewer hosts than that answer. | [243](bug-243-three-copies-confirmed-with-two.md) |
 | `workers()` waits, or raises `Timeout` | Any member is silent, until it answers or is expelled. | [53](bug-053-workers-leaves-out-a-host.md) |
 | `published`, and `unpublish` or `lookup` of an unknown name, wait or raise `Unavailable` | Two members are silent, or all keepers of some group are silent or absent, and their nodes are not known to have ended. | [20](bug-020-node-starts-on-an-old-registry.md), [25](bug-025-short-rollback.md) |
 | So does a `lookup` of a name from before a restore | Keepers that missed the restore are away. | [22](bug-022-restore-without-the-keepers.md) |

@@ -62,6 +62,8 @@ def main() -> None:
         with LocalCluster(**settings) as cluster, announcing_deaths(cluster, say):
             if settings["hosts"] == 1 and settings["copies"] != 1:
                 say("puts will need a second host, or --no-backups")
+            elif settings["hosts"] < (settings["copies"] or 0):
+                say(f"puts will need {settings['copies']} hosts, or fewer --copies")
             print(describe(cluster, as_json), flush=True)
             while True:
                 signal.pause()

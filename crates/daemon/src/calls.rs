@@ -43,7 +43,7 @@ pub enum Waiting {
         after: u64,
         call: Call,
     },
-    /// A put or an open ticket, which this view has no second host for.
+    /// A put or an open ticket, which this view has too few hosts for.
     Backup {
         after: u64,
         call: Call,

@@ -15,8 +15,8 @@ pub fn explain(reason: Reason, waiting: &Waiting) -> Failure {
     let (kind, message) = match (reason, waiting) {
         (Reason::NoBackup, _) | (_, Waiting::Backup { .. }) => (
             Kind::NotSaved,
-            "there is no second host to keep a backup; start another node, or start the cluster \
-             with --copies 1 if one copy will do",
+            "there is no second host to keep a backup, or fewer hosts than --copies; start another \
+             node, or start the cluster with fewer copies (--copies 1 if one copy will do)",
         ),
         (Reason::BackupFull, _) => (
             Kind::StoreFull,

@@ -104,7 +104,7 @@ pub enum Outcome {
 /// Why a call failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Reason {
-    /// There is no second host. An open ticket that is refused so has left no trace.
+    /// There are too few hosts for the copies. An open ticket that is refused so has left no trace.
     NoBackup,
     /// The put was abandoned while its backups had no room.
     BackupFull,

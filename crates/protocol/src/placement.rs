@@ -79,12 +79,12 @@ impl<'a> Placement<'a> {
     pub fn group(&mut self, owner: NodeId, most: usize) -> Option<Vec<NodeId>> {
         let is_wanted = self.load.contains_key(&owner) && self.open_groups(owner).len() < most;
         let keepers = is_wanted.then(|| self.fill(vec![owner]))?;
-        // A put waits for all of a group's keepers, so one with more of them is no substitute.
+        // One with too few keepers saves nothing, so it is no substitute.
         let repeats = |open: &Vec<NodeId>| {
             open.len() == keepers.len() && keepers.iter().all(|keeper| open.contains(keeper))
         };
-        let is_useful = keepers.len() >= self.view.copies_to_save()
-            && !self.open_groups(owner).iter().any(repeats);
+        let is_useful =
+            keepers.len() >= self.view.copies && !self.open_groups(owner).iter().any(repeats);
         is_useful.then(|| self.note_group(keepers))
     }
 
@@ -97,7 +97,7 @@ impl<'a> Placement<'a> {
         {
             keepers.push(next);
         }
-        Some(keepers)
+        (keepers.len() >= self.view.copies).then_some(keepers)
     }
 
     /// Backups that the owner does not use yet come first, since they are what a put goes round to.
@@ -159,7 +159,7 @@ pub(crate) fn groups_for_a_join(view: &View, joiner: NodeId) -> Vec<Vec<NodeId>>
     needy.sort_unstable();
     for (_, owner) in needy.into_iter().take(GROUPS_PER_NODE) {
         let keepers = placement.fill(vec![owner, joiner]);
-        groups.push(placement.note_group(keepers));
+        groups.extend((keepers.len() >= view.copies).then(|| placement.note_group(keepers)));
     }
     groups
 }

@@ -231,11 +231,6 @@ impl View {
         self.members.get(&node).is_some_and(|member| !member.draining)
     }
 
-    /// How many keepers must have a value for it to count as saved.
-    pub fn copies_to_save(&self) -> usize {
-        self.copies.min(2)
-    }
-
     /// The groups that this node can put values in.
     pub fn open_groups_of(&self, node: NodeId) -> impl Iterator<Item = (GroupId, &Group)> {
         let groups = self.groups.iter().map(|(id, group)| (*id, group));

@@ -289,7 +289,7 @@ proptest! {
                 prop_assert_eq!(stores(&new, group).len(), group.keepers.len());
                 let Some(before) = old.groups.get(id) else {
                     prop_assert!(!old.knows_group(*id) && group.is_open);
-                    prop_assert!(group.keepers.len() >= new.copies_to_save());
+                    prop_assert!(group.keepers.len() >= new.copies);
                     continue;
                 };
                 // Only a promotion adds a keeper, and only that or a death removes one.

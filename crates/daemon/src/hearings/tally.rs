@@ -98,7 +98,7 @@ impl Tally {
         match subject {
             // Two that are unheard may have a group in a view that the registry has lost.
             Subject::Published(_) | Subject::AllPublished(_) => {
-                (self.unheard.len() < self.view.copies_to_save() || silent().next().is_none())
+                (self.unheard.len() < self.view.copies.min(2) || silent().next().is_none())
                     && is_current()
                     && self.view.groups.values().all(is_covered)
             }

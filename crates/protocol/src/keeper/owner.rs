@@ -273,7 +273,7 @@ impl Owner {
     /// With too few keepers it waits for the epoch in which the newcomer is one.
     fn end_put_if_saved(&mut self, cx: &mut Context, value: ValueId) {
         let keepers = 1 + self.followers.iter().filter(|follower| follower.is_keeper).count();
-        let is_saved = self.puts[&value].is_empty() && keepers >= cx.view().copies_to_save();
+        let is_saved = self.puts[&value].is_empty() && keepers >= cx.view().copies;
         if is_saved || cx.has(Flaw::SavedWithoutBackup) {
             cx.signal(Signal::Saved(value));
         }

@@ -171,7 +171,7 @@ impl Node {
     /// Whether this host alone would keep the ticket. A value that is down or lost has its own error.
     fn lacks_a_backup_for(&self, ticket: &Ticket) -> bool {
         let view = self.view();
-        view.members.len() < view.copies_to_save()
+        view.members.len() < view.copies.min(2)
             && ticket.handles.iter().any(|handle| view.owner_of(handle.value).is_some())
             && !ticket.handles.iter().any(|handle| view.is_down(handle.value.group()))
     }

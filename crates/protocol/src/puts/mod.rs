@@ -85,13 +85,13 @@ impl Put {
         } else if !view.is_staying(cx.me()) {
             Some(Reason::Draining)
         } else {
-            (staying.count() < view.copies_to_save()).then_some(Reason::NoBackup)
+            (staying.count() < view.copies).then_some(Reason::NoBackup)
         }
     }
 }
 
 fn can_save(cx: &Context, group: &Group) -> bool {
-    group.keepers.len() >= cx.view().copies_to_save()
+    group.keepers.len() >= cx.view().copies
         && group.keepers.iter().all(|keeper| cx.is_member(*keeper))
 }
 

@@ -18,11 +18,19 @@ fn a_put_whose_every_backup_is_silent_gets_another_long_before_they_are_expelled
 }
 
 #[test]
-fn a_put_with_three_copies_goes_round_the_third_of_three_hosts_long_before_it_is_expelled() {
-    let mut hosts = Hosts::with(3, &Settings { copies: 3, ..Settings::default() });
-    assert!(hosts.view().groups.values().all(|group| group.keepers.len() == 3));
-    hosts.paused.insert(2);
-    hosts.all[0].node_mut().put(worker(0), CallId(0), 1000).unwrap();
-    hosts.run(seconds(4));
-    assert!(matches!(hosts.take_result(0), Some(Ok(_))));
+fn a_put_with_three_copies_goes_round_a_silent_host_only_if_there_is_a_fourth() {
+    for count in [3, 4] {
+        let mut hosts = Hosts::with(count, &Settings { copies: 3, ..Settings::default() });
+        assert!(hosts.view().groups.values().all(|group| group.keepers.len() == 3));
+        hosts.paused.insert(2);
+        hosts.all[0].node_mut().put(worker(0), CallId(0), 1000).unwrap();
+        hosts.run(seconds(4));
+        if count == 3 {
+            assert_eq!(hosts.take_result(0), None);
+            hosts.paused.clear();
+            hosts.run(seconds(1));
+        }
+        let Some(Ok(Outcome::Handle(handle))) = hosts.take_result(0) else { panic!("not saved") };
+        assert_eq!((0..count).filter(|index| hosts.has_copy(*index, handle.value)).count(), 3);
+    }
 }

@@ -84,18 +84,18 @@ fn a_put_whose_group_is_taken_over_is_saved_in_another() {
 }
 
 #[test]
-fn a_put_with_three_copies_goes_on_with_two_hosts_however_often_the_third_is_expelled() {
+fn a_put_with_three_copies_is_refused_with_two_hosts_and_works_whenever_the_third_is_back() {
     let mut k = Cluster::new(3, Settings { copies: 3, ..Settings::default() });
     let [o, b, mut c] = k.workers();
     for _ in 0..20 {
         k.expel(c);
         k.settle();
+        assert_eq!(call_and_rest(&mut k, o, Op::Put(Vec::new())), Err(Reason::NoBackup));
+        c = bring_back(&mut k, c);
         let Ok(Outcome::Handle(v)) = call_and_rest(&mut k, o, Op::Put(Vec::new())) else {
             panic!()
         };
-        assert_eq!(k.copies(v), [o.node, b.node]);
-        c = bring_back(&mut k, c);
-        assert_eq!(k.copies(v).len(), 3);
+        assert_eq!(k.copies(v), [o.node, b.node, c.node]);
         k.assert_last_holder(o, v);
     }
 }

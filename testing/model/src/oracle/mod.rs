@@ -229,7 +229,7 @@ impl Cluster {
     ) -> Result<(), Violation> {
         let (view, value) = (self.node(worker.node).view(), handle.value);
         let keepers = view.group_of(value).map_or(0, |group| group.keepers.len());
-        ensure(handle.carried || keepers >= view.copies.min(2), || {
+        ensure(handle.carried || keepers >= view.copies, || {
             format!("{value} is called saved in a group of {keepers}")
         })?;
         self.oracle.edit(|oracle| {
@@ -266,7 +266,7 @@ impl Cluster {
             // Its holds have ended, so what it held may have been freed.
             (_, Reason::ValueLost | Reason::Expired) if !self.is_member(worker.node) => true,
             (_, Reason::Behind) => view.number < self.view().number,
-            (_, Reason::NoBackup) if op.is_put() => staying() < view.copies.min(2),
+            (_, Reason::NoBackup) if op.is_put() => staying() < view.copies,
             (_, Reason::Draining) if op.is_put() => view.members[&worker.node].draining,
             (Op::MakeTicket(ticket, _), Reason::NoBackup) => {
                 ticket.kind == TicketKind::Open && view.members.len() < view.copies.min(2)

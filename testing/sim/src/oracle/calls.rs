@@ -129,8 +129,8 @@ impl Oracle {
                     && handle == Handle { size, carried, ..handle };
                 ensure!(right, RightBytes, "{worker} put {size} bytes, and got {handle:?}");
                 let hosts = self.values[&handle.value].ever_stored_on.count_ones() as usize;
-                let enough = carried || hosts >= cluster.settings.copies.min(2);
-                ensure!(enough, Saved, "{worker} was told that {handle:?} is saved, on one host");
+                let enough = carried || hosts >= cluster.settings.copies;
+                ensure!(enough, Saved, "{worker} was told that {handle:?} is saved, too soon");
                 return Ok(vec![handle]);
             }
             (Goal::Fetch, Outcome::Fetched(value)) => {
@@ -264,9 +264,9 @@ impl Oracle {
         };
         match (&call.goal, why) {
             (Goal::Put { .. }, Reason::NoBackup) => {
-                let mut members = node.view().members.keys();
-                cluster.settings.copies > 1
-                    && members.all(|member| *member == worker.node || self.drained.contains(member))
+                let others = node.view().members.keys().filter(|member| **member != worker.node);
+                let backups = others.filter(|member| !self.drained.contains(member));
+                1 + backups.count() < cluster.settings.copies
             }
             (&Goal::MakeTicket(index), Reason::NoBackup) => {
                 self.is_open(index) && cluster.settings.copies > 1 && node.view().members.len() == 1

@@ -192,7 +192,7 @@ impl Trial {
         for (id, worker) in self.oracle.workers.iter().filter(|(_, w)| w.machine != victim) {
             for call in worker.calls.values().filter(|call| now > call.began + limit) {
                 let may_wait = match call.goal {
-                    Goal::Put { .. } => !view.is_staying(id.node),
+                    Goal::Put { .. } => !view.is_staying(id.node) || fit < copies,
                     Goal::Fetch => !is_replaceable,
                     Goal::MakeTicket(index) | Goal::Cancel(index) => {
                         !is_replaceable || !self.oracle.is_open(index)

@@ -10,8 +10,7 @@ replaces another history, with its leases and names, if `--without` names every 
 A view that is further ahead is traced back through the annals: one entry in the registry for every 128 views, with that view's digests, filed under its own. A node that can't
 trace it stalls, so no store is wiped on the strength of ids alone.
 
-**Cost.** The view has a new format, and is up to 2 KB longer. The registry gains 2 KB for every 128 views, for good. A restore does not bring lost annals back, so a node that was away from over 128 views before such a loss
-may stall until it is restarted, which gives up its copies.
+**Cost.** The view has a new format, and is up to 2 KB longer. The registry gains 2 KB for every 128 views, for good. A restore [brings lost annals back](bug-247-annals-lost-with-the-registry.md).
 
 **Test.** `test_nodes_that_went_on_from_an_old_view_wipe_nothing_and_can_be_left_out` in `tests/test_old_registry.py`, and `a_later_view_of_another_history_is_not_obeyed_though_no_id_gives_it_away`.
 For the annals, `a_host_that_sleeps_far_into_another_history_wipes_nothing` and `test_a_node_that_sleeps_through_hundreds_of_views_follows_only_its_own_history`.

@@ -140,6 +140,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [253](bug-253-left-out-host-keeps-a-name.md) | A restore left a name with a worker of the host that it left out | fixed |
 | [200](bug-200-late-retirement.md) | After a drain was undone, a late step wiped a group that had new values | fixed |
 | [243](bug-243-three-copies-confirmed-with-two.md) | With `--copies 3`, a put returned with two copies | fixed |
+| [247](bug-247-annals-lost-with-the-registry.md) | Keepers that were away through 300 views and a restore could never return | fixed |
 | [270](bug-270-newcomers-old-spilled-copy.md) | A newcomer's old, damaged copy replaced the last good one | fixed |
 | [271](bug-271-mended-copy-given-up.md) | With three copies, a value was called lost though one had been mended | fixed |
 | [260](bug-260-rdma-registrations-outlive-their-pages.md) | An RDMA registration could outlive its pages | fixed |

@@ -271,6 +271,35 @@ def test_a_node_that_sleeps_through_hundreds_of_views_follows_only_its_own_histo
         eventually(lambda: len(observer.stats()["hosts"]) == 3, 30)
 
 
+def test_keepers_that_sleep_through_hundreds_of_views_and_a_restore_return(start, connect, disk):
+    nodes = start(4, registry=disk.url).nodes
+    with moorings.connect(nodes[0].address) as worker:
+        worker.publish("checkpoint", "day 7")
+    (body,) = listed(nodes[0])
+    away = [node for node in nodes if node.id in (body["owner"], *body["backups"])]
+    home, busy = (node for node in nodes if node not in away)
+    gone = [node.id for node in away]
+    with paused(*(node.pid for node in away)):
+        for node in gone:
+            command("expel", node, node=home)
+        goal = connect(home).stats()["view"] + 300
+        while json.loads(command("status", "--json", node=home).stdout)["view"] < goal:
+            for _ in range(5):
+                kill_and_forget(busy)
+                busy.restart()
+        # No member is left that saw those views go by.
+        kill_and_forget(home)
+        home.restart()
+        reader = connect(home)
+        eventually(lambda: busy.id in reader.stats()["hosts"])
+        before = stalls(home)
+        go_back(disk, {})
+        eventually(lambda: stalls(home) > before)
+        eventually(lambda: command("restore", node=home, check=False).returncode == 0, 30)
+    eventually(lambda: len(reader.stats()["hosts"]) == 4, 30)
+    assert reader.lookup("checkpoint", timeout=20) == "day 7"
+
+
 @pytest.mark.parametrize("how", ["expelled", "left out"])
 def test_a_name_whose_keepers_miss_the_restore_is_unavailable_until_they_return(
     start, connect, disk, how

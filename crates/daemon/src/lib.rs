@@ -9,6 +9,7 @@
 
 mod acquaintances;
 mod allocator;
+mod annals;
 mod asking;
 mod call_handler;
 mod calls;

@@ -322,6 +322,10 @@ impl Names {
         self.records.note_standing(host);
     }
 
+    pub fn records(&self) -> &Records {
+        &self.records
+    }
+
     pub fn remembers_any(&self) -> bool {
         !self.known.is_empty()
     }

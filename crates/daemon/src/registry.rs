@@ -17,7 +17,7 @@ use std::{
 };
 
 use moorings_protocol::{
-    ClusterId, Digest, Host, Lease, NodeId, RegistryReply, RegistryRequest, Stall, View,
+    ClusterId, Host, Lease, NodeId, RegistryReply, RegistryRequest, Stall, View,
 };
 use moorings_registry::{self as registry, Sealed};
 use moorings_transport::VERSION;
@@ -26,12 +26,12 @@ use tracing::{info, warn};
 
 use crate::{
     Config,
+    annals::{self, Annals},
     inbox::{Inbox, Input},
 };
 
 pub const VIEW: &str = "view";
 pub const LEASES: &str = "leases";
-const ANNALS: &str = "annals";
 /// The key of the token of the latest restore that wrote anything.
 const RESTORE: &str = "restore";
 
@@ -54,6 +54,7 @@ pub struct Records {
     /// Set by the first view that this process reads. The protocol stalls on a view of any other.
     this_cluster: Arc<OnceLock<Sealed>>,
     standing: Arc<Mutex<Option<Standing>>>,
+    pub annals_in_doubt: annals::Doubt,
 }
 
 /// A member that is not stalled, and its lease as it last saw it.
@@ -65,6 +66,7 @@ impl Records {
             root: Sealed::new(config.registry.clone(), &config.secret),
             this_cluster: Arc::default(),
             standing: Arc::default(),
+            annals_in_doubt: annals::Doubt::default(),
         }
     }
 
@@ -79,7 +81,7 @@ impl Records {
     pub fn for_a_restore(&self) -> std::result::Result<Self, registry::Error> {
         let root = self.root.in_turn(RESTORE)?;
         let this_cluster = Arc::new(self.of_this_cluster().beside(&root).into());
-        Ok(Self { root, this_cluster, standing: self.standing.clone() })
+        Ok(Self { root, this_cluster, ..self.clone() })
     }
 
     pub fn note_standing(&self, host: &Host) {
@@ -115,7 +117,7 @@ impl Records {
     }
 
     pub fn traces_back(&self, view: &View, to: &View) -> Result<bool> {
-        view.traces_back_to(to, |digest| get(&self.of(view.cluster), &annals_key(digest)))
+        view.traces_back_to(to, |digest| annals::read(&self.of(view.cluster), digest))
     }
 
     fn of(&self, cluster: ClusterId) -> Sealed {
@@ -125,10 +127,6 @@ impl Records {
 
 pub fn lease_key(node: NodeId) -> String {
     format!("{LEASES}/{node}")
-}
-
-fn annals_key(digest: Digest) -> String {
-    format!("{ANNALS}/{:016x}", u64::from_le_bytes(digest))
 }
 
 pub fn read_leases(sealed: &Sealed) -> Result<BTreeMap<NodeId, Lease>> {
@@ -166,7 +164,9 @@ fn decode_view(bytes: &[u8]) -> Result<View> {
 /// Each request gets one reply in the inbox, in order, unless this node turns out unable to join.
 pub fn start(records: Records, inbox: Inbox) -> io::Result<mpsc::Sender<RegistryRequest>> {
     let (requests, pending) = mpsc::channel();
-    let (mut executor, mut health) = (Executor { records, last_view: None }, Health::default());
+    let annals = Annals::new(records.annals_in_doubt.clone());
+    let mut executor = Executor { records, last_view: None, annals };
+    let mut health = Health::default();
     thread::Builder::new().name("registry".into()).spawn(move || {
         for request in pending {
             let is_read = matches!(request, RegistryRequest::Read | RegistryRequest::Trace { .. });
@@ -235,6 +235,7 @@ struct Executor {
     /// The view is read every beat and seldom changes, so it is decoded only when it has.
     /// It is never cleared, so it also shows whether a view has ever been read.
     last_view: Option<(Vec<u8>, Arc<View>)>,
+    annals: Annals,
 }
 
 impl Executor {
@@ -247,8 +248,7 @@ impl Executor {
             }
             RegistryRequest::SwapView { from, to } => {
                 if let Some((digest, lineage)) = from.as_ref().and_then(|v| v.entry_for_annals()) {
-                    // If there is one already, it is the same.
-                    swap(self.records.of_this_cluster(), &annals_key(digest), None, Some(lineage))?;
+                    annals::file(self.records.of_this_cluster(), digest, &lineage)?;
                 }
                 self.records.swap_view(from.as_deref(), &to).map(RegistryReply::Swapped)
             }
@@ -263,7 +263,10 @@ impl Executor {
         if let Some(view) = &view {
             let cluster = self.records.of(view.cluster);
             leases = read_leases(&cluster)?;
-            self.records.this_cluster.get_or_init(|| cluster);
+            let ours = self.records.this_cluster.get_or_init(|| cluster);
+            let may_write = self.records.standing.lock().expect("a panic ends the node").is_some();
+            // The lease does not depend on it, and the next beat tries again.
+            _ = self.annals.keep_up(ours, may_write);
         }
         Ok(RegistryReply::Read { view, leases })
     }
@@ -272,6 +275,7 @@ impl Executor {
         let Some(bytes) = self.records.root.get(VIEW)? else { return Ok(None) };
         if self.last_view.as_ref().is_none_or(|(last, _)| *last != bytes) {
             let view = Arc::new(decode_view(&bytes)?);
+            self.annals.note_view(&view);
             self.last_view = Some((bytes, view));
         }
         Ok(self.last_view.as_ref().map(|(_, view)| view.clone()))

@@ -36,6 +36,12 @@ impl Lineage {
         Some(self.ancestor(before_parent)? == digest(view))
     }
 
+    /// For the lineage of the view with this number: its ancestors that have entries in the annals.
+    pub fn filed_before(&self, number: u64) -> impl Iterator<Item = (u64, Digest)> {
+        let ancestors = (1..number).rev().zip(self.0.iter().copied());
+        ancestors.filter(|(number, _)| number.is_multiple_of(FILED_EVERY))
+    }
+
     fn ancestor(&self, before_parent: u64) -> Option<Digest> {
         self.0.get(usize::try_from(before_parent).ok()?).copied()
     }
@@ -45,6 +51,11 @@ impl View {
     /// What must be in the annals before a view that follows this one is written.
     pub fn entry_for_annals(&self) -> Option<(Digest, Lineage)> {
         self.number.is_multiple_of(FILED_EVERY).then(|| (digest(self), self.lineage.clone()))
+    }
+
+    /// See [`Lineage::filed_before`].
+    pub fn filed_ancestors(&self) -> impl Iterator<Item = (u64, Digest)> {
+        self.lineage.filed_before(self.number)
     }
 
     /// Like [`Self::descends_from`], however far back. False too if the annals lack an entry.

@@ -139,7 +139,8 @@ pub enum Stall {
     OtherHistory,
     #[error(
         "the registry's view is far ahead, and can't be traced back to this node's (if the rest of \
-         the cluster is well, restart this node, which gives up its copies)"
+         the cluster is well, restore there; failing that, restart this node, which gives up its \
+         copies)"
     )]
     Untraced,
     /// A later view might follow from either, so only an operator can end this one.

@@ -223,6 +223,9 @@ impl Dispatcher {
         if let Question::Linger(name, time) = question {
             self.publications.linger(name, *time, self.now);
         }
+        if matches!(question, Question::Recollect) {
+            self.names.records().annals_in_doubt.raise();
+        }
         let Self { host, workers, hearings, copies, transport, now, .. } = self;
         survey::answer(question, host, (workers, &hearings.past_claims), copies, transport, *now)
     }

@@ -139,6 +139,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [252](bug-252-expelled-publisher-is-refused.md) | An expelled publisher was told that its name had been taken | fixed |
 | [253](bug-253-left-out-host-keeps-a-name.md) | A restore left a name with a worker of the host that it left out | fixed |
 | [200](bug-200-late-retirement.md) | After a drain was undone, a late step wiped a group that had new values | fixed |
+| [223](bug-223-flush-hides-a-loss.md) | A flush confirmed a lost message, because another flush had been told of the loss | fixed |
 | [243](bug-243-three-copies-confirmed-with-two.md) | With `--copies 3`, a put returned with two copies | fixed |
 | [247](bug-247-annals-lost-with-the-registry.md) | Keepers that were away through 300 views and a restore could never return | fixed |
 | [270](bug-270-newcomers-old-spilled-copy.md) | A newcomer's old, damaged copy replaced the last good one | fixed |

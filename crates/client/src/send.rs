@@ -193,7 +193,7 @@ impl Worker {
             let mut bytes = mem::take(&mut outbox.spare_body);
             bytes.clear();
             // A staged message must not depend on what other threads send meanwhile.
-            let must_say_name = parcel.is_long() || !outbox.unflushed.contains_key(&to);
+            let must_say_name = parcel.is_long() || !outbox.unflushed.has(to);
             let envelope = Envelope {
                 is_wrapped: wrapper.is_some(),
                 has_nests: !parcel.nests.held.is_empty(),
@@ -222,26 +222,34 @@ impl Worker {
     /// Returns once everything sent so far has reached its receiver's host.
     pub fn flush(&self, wait: Wait) -> Result<()> {
         let session = self.session();
-        let (receivers, messages): (Vec<_>, _) = session
-            .request(|outbox| Ok((outbox.unflushed.keys().copied().collect(), outbox.messages)))?;
+        let (flush, receivers) = session.request(|outbox| Ok(outbox.unflushed.begin_flush()))?;
+        let mut flushed = Ok(());
         if !receivers.is_empty() {
-            let flushed =
-                session.call(Call::Flush(receivers), "messages to reach their hosts", wait);
-            if flushed.as_ref().is_err_and(|error| error.kind == ErrorKind::PeerGone) {
-                // A loss is told once. The next flush still has to ask after those who are left.
-                let peers = &mut session.notices().peers;
-                peers.bounced = None;
-                session.with_outbox(|outbox| {
-                    outbox.unflushed.retain(|to, last| *last > messages || peers.live.contains(to));
-                });
-            }
-            flushed?;
-            session.with_outbox(|outbox| outbox.unflushed.retain(|_, last| *last > messages));
+            let call = Call::Flush(receivers);
+            flushed = session.call(call, "messages to reach their hosts", wait).map(drop);
         }
-        let Some(missed) = session.notices().peers.bounced.take() else { return Ok(()) };
+        if flushed.as_ref().is_err_and(|error| error.kind != ErrorKind::PeerGone) {
+            return flushed;
+        }
+        let missed = {
+            let peers = &mut session.notices().peers;
+            session.with_outbox(|Outbox { unflushed, .. }| {
+                unflushed.note_lost(&mem::take(&mut peers.bounced));
+                match flushed {
+                    Ok(()) => unflushed.confirm(flush),
+                    // The next flush still has to ask after those who are left.
+                    Err(_) => unflushed.give_up(flush, |to| !peers.live.contains(&to)),
+                }
+                unflushed.take_losses(flush)
+            })
+        };
+        if flushed.is_err() || missed.is_empty() {
+            return flushed;
+        }
+        let missed = Vec::from_iter(missed.into_iter().map(|to| session.qualify(to).to_string()));
         let message = format!(
             "worker {} left or was expelled before a message reached it; send that to another",
-            session.qualify(missed)
+            missed.join(" and worker ")
         );
         Err(Error::new(ErrorKind::PeerGone, message))
     }
@@ -292,8 +300,7 @@ fn offer_encoded(
         Offer::NoRoom
     };
     if matches!(offer, Offer::Sent) {
-        outbox.messages += 1;
-        outbox.unflushed.insert(to, outbox.messages);
+        outbox.unflushed.note_sent(to);
     }
     Ok(offer)
 }

@@ -16,6 +16,7 @@ mod outbox;
 mod peers;
 mod pins;
 mod spin;
+mod unflushed;
 
 use std::{
     io, mem,

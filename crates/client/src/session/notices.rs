@@ -69,7 +69,7 @@ impl Notices {
             Notice::Resume(peer) => _ = self.peers.throttled.remove(&peer),
             Notice::Gone(peer) => self.note_gone(peer, session),
             Notice::Bounced(peer) => {
-                self.peers.bounced = Some(peer);
+                self.peers.bounced.insert(peer);
                 self.note_gone(peer, session);
             }
             Notice::NameInDoubt(peer) => self.peers.doubt_name_of(peer),

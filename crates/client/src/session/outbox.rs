@@ -2,10 +2,10 @@
 
 use moorings_ipc::{MAX_FRAME, Request, frame};
 use moorings_shm::{Outlet, RING_BYTES};
-use moorings_types::{Handle, Ticket, TicketId, WorkerId};
+use moorings_types::{Handle, Ticket, TicketId};
 use rustc_hash::FxHashMap;
 
-use super::pins::LARGE_BYTES;
+use super::{pins::LARGE_BYTES, unflushed::Unflushed};
 use crate::{Result, error::refused, nest::Nests};
 
 /// A handle's state is read and changed only under this object's lock. That is what keeps one
@@ -15,9 +15,7 @@ pub(crate) struct Outbox {
     /// Encoded requests. Those from `sent` on did not fit in the ring.
     queue: Vec<u8>,
     sent: usize,
-    /// Counts messages, and remembers the last to each receiver that no flush has confirmed.
-    pub messages: u64,
-    pub unflushed: FxHashMap<WorkerId, u64>,
+    pub unflushed: Unflushed,
     /// Reused by each send, so that it allocates nothing.
     pub spare_body: Vec<u8>,
     pub nests: Nests,
@@ -31,8 +29,7 @@ impl Outbox {
             outlet,
             queue: Vec::new(),
             sent: 0,
-            messages: 0,
-            unflushed: FxHashMap::default(),
+            unflushed: Unflushed::default(),
             spare_body: Vec::new(),
             nests: Nests::default(),
             unfinished_tickets: FxHashMap::default(),

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a text is known only for a live peer, and the node will say when either ceases to be so.
 
-use std::time::Instant;
+use std::{collections::BTreeSet, time::Instant};
 
 use moorings_ipc::Holder;
 use moorings_types::WorkerId;
@@ -25,8 +25,8 @@ pub(crate) struct Peers {
     /// When a put may next look for a consumer that it does not know.
     pub next_look: Option<Instant>,
     pub throttled: FxHashSet<WorkerId>,
-    /// A receiver that a message has missed since the last flush.
-    pub bounced: Option<WorkerId>,
+    /// The receivers that a message has missed since the last flush.
+    pub bounced: BTreeSet<WorkerId>,
 }
 
 /// The latest worker that is known to have had a name. Its messages may outlive it.

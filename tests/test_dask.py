@@ -15,7 +15,16 @@ import dask
 import numpy as np
 import pytest
 from dask.tokenize import tokenize
-from distributed import Client, Event, Nanny, Scheduler, SpecCluster, fire_and_forget, wait
+from distributed import (
+    Client,
+    Event,
+    Nanny,
+    Scheduler,
+    SpecCluster,
+    fire_and_forget,
+    get_client,
+    wait,
+)
 
 import moorings
 import moorings.dask
@@ -410,6 +419,41 @@ def test_a_published_dataset_holds_its_handles_for_every_reader(client, a):
     client.publish_dataset(make(5), name="sst", override=True)
     client.unpublish_dataset("sst")
     client.unpublish_dataset("both")
+
+
+def in_an_array(*seeds):
+    return np.array([make(seed) for seed in seeds], object)
+
+
+def test_a_dataset_holds_a_result_that_a_task_published(client, a):
+    def checkpoint(state):
+        get_client().publish_dataset(state=state)
+
+    made = [client.submit(make, 1), client.submit(in_an_array, 2, 3)]
+    client.submit(checkpoint, made).result(SECONDS)
+    del made
+    eventually(lambda: not client.cluster.scheduler.tasks)
+    time.sleep(SETTLE_SECONDS)
+    one, others = client.get_dataset("state")
+    assert all(map(is_right, [one, *others], [1, 2, 3]))
+    client.unpublish_dataset("state")
+
+
+def test_an_array_of_handles_holds_them_as_a_list_does(client, a):
+    client.publish_dataset(tiles=in_an_array(1, 2))
+    for _ in range(2):
+        time.sleep(SETTLE_SECONDS)
+        assert all(map(is_right, client.get_dataset("tiles"), [1, 2]))
+    client.unpublish_dataset("tiles")
+    for tiles in client.run(in_an_array, 3, 4).values():
+        assert all(map(is_right, tiles, [3, 4]))
+    scattered = client.scatter(in_an_array(5), broadcast=True)
+    assert is_right(scattered.result(SECONDS)[0], 5)
+
+
+def test_a_scatter_that_fails_leaves_nothing(client, a):
+    with make(1) as one, make(2) as two, pytest.raises(KeyError):
+        client.scatter([one, np.array([two], object)], workers=["tcp://127.0.0.1:1"])
 
 
 def test_in_threads_dropping_ones_own_handle_leaves_dasks(a):

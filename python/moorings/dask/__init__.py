@@ -133,6 +133,8 @@ class OnScheduler(SchedulerPlugin):
         self.scheduler = scheduler
         self.publish = scheduler.handlers["publish_put"]
         scheduler.handlers["publish_put"] = self.hold_and_publish
+        self.scatter = scheduler.handlers["scatter"]
+        scheduler.handlers["scatter"] = self.scatter_or_let_go
         # `connect` would make it the newest worker of what is often the user's own process.
         self.mailbox = Worker(address, None, None)
         threading.Thread(target=self.listen, name="moorings-dask", daemon=True).start()
@@ -142,9 +144,10 @@ class OnScheduler(SchedulerPlugin):
     async def hold_and_publish(self, *, data: Any, **others: Any) -> Any:
         """The scheduler keeps a dataset as a pickle, and its handles go when that does."""
         for dataset in data:
-            tickets = _pickles.tickets_in(getattr(dataset, "header", {}))
-            dataset.moorings_handles = list(map(_pickles.load, tickets))
+            dataset.moorings_handles = _pickles.load_handles_in(dataset)
         try:
+            for dataset in data:
+                _pickles.refuse_lost(dataset.moorings_handles)
             return await self.publish(data=data, **others)
         except Exception:
             # The scheduler's log keeps the traceback, and with it the datasets that were refused.
@@ -152,6 +155,15 @@ class OnScheduler(SchedulerPlugin):
             for dataset in data:
                 if id(dataset) not in kept:
                     dataset.moorings_handles.clear()
+            raise
+
+    async def scatter_or_let_go(self, *, data: Any, **others: Any) -> Any:
+        """Data that reaches no worker has a ticket that nobody else would spend."""
+        try:
+            return await self.scatter(data=data, **others)
+        except Exception:
+            for item in data.values():
+                _pickles.load_handles_in(item)
             raise
 
     def add_worker(self, scheduler: Any, worker: str) -> None:
@@ -186,4 +198,5 @@ class OnScheduler(SchedulerPlugin):
 
     async def close(self) -> None:
         self.scheduler.handlers["publish_put"] = self.publish
+        self.scheduler.handlers["scatter"] = self.scatter
         self.mailbox.close()

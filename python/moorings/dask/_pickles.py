@@ -9,6 +9,7 @@ from __future__ import annotations
 import contextlib
 import copyreg
 import operator
+import pickle
 import threading
 import weakref
 from collections.abc import Iterator
@@ -18,8 +19,8 @@ import cloudpickle
 import numpy
 from dask._expr import Expr
 from dask.tokenize import normalize_token
-from distributed.protocol import register_serialization_family
-from distributed.protocol.serialize import pickle_dumps, pickle_loads
+from distributed.protocol import dask_deserialize, register_serialization_family
+from distributed.protocol.serialize import dask_dumps, dask_loads, pickle_dumps, pickle_loads
 
 from .. import Error, Handle, Worker, current_worker
 from .._pickling import pickling_module
@@ -28,8 +29,8 @@ from .._pickling import pickling_module
 _sending = threading.local()
 
 
-# The key, in the header of what `serialize` gives, of its open ticket.
-TICKET = "moorings-ticket"
+# The key, in the header of a serialized value, of tickets that between them give all its handles.
+TICKETS = "moorings-tickets"
 
 # Dask's own worker for each node that it has been given, the latest last.
 _own_workers: dict[str, Worker | None] = {}
@@ -51,6 +52,7 @@ def install(address: str) -> None:
     copyreg.pickle(Handle, reduce)
     normalize_token.register(Handle, token)
     register_serialization_family("pickle", serialize, pickle_loads)
+    register_serialization_family("dask", serialize_by_type, dask_loads)
 
 
 class Anchor:
@@ -131,37 +133,77 @@ def load(ticket: bytes) -> Any:
 
 
 def serialize(value: object, context: Any = None) -> Any:
-    """Dask's own, plus one open ticket where nothing else holds the handles on their way.
+    """Dask's "pickle" family, with an open ticket that loading spends."""
+
+    def with_ticket(ticket: bytes, _serialized: Any) -> Any:
+        # The ticket comes first, so it is spent even if the rest can't be unpickled.
+        pair = Call(load, ticket), value
+        return pickle_dumps(Call(operator.getitem, pair, 1), context)
+
+    return held_on_the_way(pickle_dumps, with_ticket, value, context)
+
+
+def serialize_by_type(value: object, context: Any = None) -> Any:
+    """The same for the "dask" family, which has arrays of objects among others."""
+
+    def with_ticket(ticket: bytes, serialized: Any) -> Any:
+        header, frames = serialized
+        wrapped = {"sub-header": (ticket, header), "type-serialized": pickle.dumps(Ticketed)}
+        return header | wrapped, frames
+
+    return held_on_the_way(dask_dumps, with_ticket, value, context)
+
+
+class Ticketed:
+    """What the "dask" family takes a value with a ticket for. To name it is to import this."""
+
+
+@dask_deserialize.register(Ticketed)
+def load_ticketed(header: tuple[bytes, Any], frames: Any) -> Any:
+    ticket, inner = header
+    _held_meanwhile = load(ticket)
+    return dask_loads(inner, frames)
+
+
+def held_on_the_way(dumps: Any, with_ticket: Any, value: object, context: Any) -> Any:
+    """What `dumps` gives, plus one open ticket where nothing else holds the handles on their way.
 
     That is so of a submitted graph, scattered data and what `Client.run` returns. Dask may pickle
     these several times over, but it comes here once for each, and loads the outcome once.
     """
     is_graph = isinstance(value, Expr)
     # With no connection as its context, anything else is a result that is being spilled.
-    if context is None and not is_graph:
-        return pickle_dumps(value)
-    outer = getattr(_sending, "anchors", None)
+    is_spilled = context is None and not is_graph
+    if is_spilled or getattr(_sending, "anchors", None) is not None:
+        return dumps(value, context)
     anchors: dict[str, Anchor] = {}
     _sending.anchors = anchors
     try:
-        serialized = pickle_dumps(value, context)
+        header, frames = dumps(value, context)
+        tickets = [each.ticket for each in anchors.values() if each.results and not is_graph]
         if unheld := [each.handle for each in anchors.values() if is_graph or not each.results]:
-            # The ticket comes first, so it is spent even if the rest can't be unpickled.
-            ticket = own_worker().dumps(unheld)
-            pair = Call(load, ticket), value
-            header, frames = pickle_dumps(Call(operator.getitem, pair, 1), context)
-            serialized = header | {TICKET: ticket}, frames
-        return serialized
+            tickets.append(own_worker().dumps(unheld))
+            header, frames = with_ticket(tickets[-1], (header, frames))
+        return header | {TICKETS: tickets} if tickets else header, frames
     finally:
-        _sending.anchors = outer
+        _sending.anchors = None
 
 
 def tickets_in(header: dict[str, Any]) -> Iterator[bytes]:
     """Dask serializes the items of a short collection one by one."""
-    if TICKET in header:
-        yield header[TICKET]
+    yield from header.get(TICKETS, ())
     for inner in header.get("sub-headers", ()):
         yield from tickets_in(inner)
+
+
+def load_handles_in(serialized: object) -> list[Any]:
+    """For the scheduler, which does not unpickle data. This spends any open ticket."""
+    return list(map(load, tickets_in(getattr(serialized, "header", {}))))
+
+
+def refuse_lost(loaded: list[Any]) -> None:
+    if lost := next((each for each in loaded if isinstance(each, LostHandle)), None):
+        lost.fetch()
 
 
 class Call:

@@ -147,5 +147,6 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [220](bug-220-dask-dataset-of-a-result.md) | A Dask dataset did not hold another task's result | fixed |
 | [221](bug-221-dask-array-of-handles.md) | An array of handles held nothing on its way through Dask | fixed |
 | [233](bug-233-dask-failed-scatter.md) | A Dask `scatter` that failed left a ticket for good | fixed |
+| [230](bug-230-pool-results-die-with-another-worker.md) | Closing an unrelated worker freed a process pool's results | fixed |
 | [260](bug-260-rdma-registrations-outlive-their-pages.md) | An RDMA registration could outlive its pages | fixed |
 | [261](bug-261-fork-at-the-limit-on-mappings.md) | A fork at the limit on mappings aborted its parent | fixed |

@@ -112,3 +112,14 @@ def test_a_process_is_given_a_pickle_and_answers_on_a_queue(a, context):
     time.sleep(SETTLE_SECONDS)
     assert np.array_equal(queue.get(timeout=SECONDS).fetch(), ~noise(SIZE, 0))
     await_empty(a)
+
+
+@pytest.mark.parametrize("kind", ["pool", "executor"])
+def test_results_outlive_a_worker_that_was_open_while_they_came(cluster, a, kind):
+    context = multiprocessing.get_context("spawn")
+    with context.Pool(2) if kind == "pool" else ProcessPoolExecutor(2, context) as pool:
+        with moorings.connect(cluster.nodes[2].address):
+            results = list(pool.map(invert, arguments(a)))
+        check(results)
+        del results
+    await_empty(a)

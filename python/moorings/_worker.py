@@ -27,6 +27,11 @@ _workers: list[Worker] = []
 _latest_address: str | None = None
 _lock = threading.RLock()
 
+# Those that hold the results of process pools, by their nodes' addresses.
+_pools_workers: dict[str, Worker] = {}
+# Where `multiprocessing`, and `concurrent.futures` and joblib, read results.
+_POOL_READERS = "Pool._handle_results", "_ExecutorManagerThread.wait_result_broken_or_wakeup"
+
 
 def _after_fork() -> None:
     global _lock
@@ -302,7 +307,30 @@ def _current_worker(last_resort: str | None) -> Worker:
 
 
 def _worker_in(cluster: str, makers_address: str) -> Worker:
-    """Who loads a pickled handle: `current_worker()`, unless that is in another cluster."""
+    """Who loads a pickled handle.
+
+    A pool loads its results at moments that the program can't choose. So they go to a worker that
+    the program can't close.
+    """
+    worker = _programs_worker_in(cluster, makers_address)
+    if not _is_loading_a_pools_result():
+        return worker
+    with _lock:
+        own = _pools_workers.get(worker.address)
+        if not own or not own.alive:
+            own = _pools_workers[worker.address] = Worker(worker.address, None, None)
+        return own
+
+
+def _is_loading_a_pools_result() -> bool:
+    frame = sys._getframe().f_back
+    while frame and frame.f_code.co_qualname not in _POOL_READERS:
+        frame = frame.f_back
+    return frame is not None
+
+
+def _programs_worker_in(cluster: str, makers_address: str) -> Worker:
+    """`current_worker()`, unless that is in another cluster."""
 
     def is_member(worker: Worker) -> bool:
         return worker.alive and worker.id.startswith(f"{cluster}-")

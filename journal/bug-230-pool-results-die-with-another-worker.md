@@ -1,0 +1,13 @@
+# Bug 230: closing an unrelated worker freed a process pool's results
+
+**How it showed.** A program opened and closed a second worker while results arrived. Four of eight then raised `HandleDropped`.
+
+**Found by.** A tester of the clients.
+
+**Cause.** A pickled handle is loaded by the newest worker. A pool loads on a thread of its own, at moments that the program can't choose. It is bug 55 again.
+
+**Fix.** What `multiprocessing.Pool` and `ProcessPoolExecutor` read goes to a worker that the program can't close. They are known by the functions in which they read results.
+
+**Cost.** A process that gets handles from a pool has one more worker, until it exits. Closing the program's own worker no longer frees those results: dropping them does.
+
+**Test.** `test_results_outlive_a_worker_that_was_open_while_they_came` in `tests/test_pools.py`.

@@ -1,12 +1,13 @@
 """The C library, through tests/programs/peer.c."""
 
 import re
+import time
 
 import numpy as np
 import pytest
 
 import moorings
-from support import ROOT, await_empty, noise
+from support import ROOT, SETTLE_SECONDS, await_empty, noise
 from toolchain import PROGRAMS, cross_published_names, in_shared_memory, need
 
 DTYPES = "? f4 f8 i1 i2 i4 i8 u1 u2 u4 u8 c8 c16".split()
@@ -187,3 +188,14 @@ def test_fortran_and_python_repeat_the_headers_constants():
     unsigned = {"uint8", "uint16", "uint32", "uint64"}
     assert in_c.keys() - in_fortran.keys() == unsigned | {"c_order", "fortran_order"}
     assert f"\nID_BYTES = {in_c['id_bytes']}\n" in (ROOT / "python/moorings/mpi.py").read_text()
+
+
+def test_a_ticket_that_only_python_can_read_is_not_spent(tools, peer, cluster, a):
+    with a.put(noise(1 << 20, 1)) as handle:
+        ticket = a.dumps({"sst": handle})
+    with tools.start(peer, "unreadable", node=cluster.nodes[2]) as child:
+        a.send("peer", ticket)
+        assert child.wait(60) == 0
+    time.sleep(SETTLE_SECONDS)
+    assert_same(a.loads(ticket)["sst"].fetch(), noise(1 << 20, 1))
+    await_empty(a)

@@ -22,7 +22,8 @@ def python_ranks(count, scene, cluster):
 
 
 @pytest.mark.parametrize(
-    "scene", ["point_to_point", "collectives", "failures", "one_bad_part", "sender_leaves"]
+    "scene",
+    ["point_to_point", "collectives", "failures", "one_bad_part", "unreadable", "sender_leaves"],
 )
 def test_python_ranks(tools, cluster, a, scene):
     output = tools.run("mpirun", *python_ranks(4, scene, cluster))

@@ -10,7 +10,7 @@ module moorings
   public :: moorings_put, moorings_shape, moorings_fetch, moorings_unpin, moorings_drop
   public :: moorings_send, moorings_recv, moorings_flush
   public :: moorings_watch, moorings_is_gone, moorings_workers
-  public :: moorings_dumps, moorings_loads, moorings_cancel, moorings_refuse
+  public :: moorings_dumps, moorings_loads, moorings_decline, moorings_cancel, moorings_refuse
   public :: moorings_publish, moorings_lookup, moorings_unpublish, moorings_published
 
   include "moorings_c.inc"
@@ -271,6 +271,15 @@ contains
 
     call report(c_loads(worker, ticket, size(ticket, kind=c_size_t), seconds(timeout), lent), stat)
     call unpack_message(lent, message)
+  end subroutine
+
+  !> Spends a ticket as a load would, and reads nothing. Its other addressees can still load it.
+  subroutine moorings_decline(worker, ticket, timeout, stat)
+    type(moorings_worker), intent(in) :: worker
+    integer(c_int8_t), intent(in) :: ticket(:)
+    real(c_double), intent(in), optional :: timeout
+    integer, intent(out), optional :: stat
+    call report(c_decline(worker, ticket, size(ticket, kind=c_size_t), seconds(timeout)), stat)
   end subroutine
 
   !> Withdraws a ticket, so that it keeps nothing alive.

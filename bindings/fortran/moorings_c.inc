@@ -273,6 +273,14 @@ interface
     type(message_t), intent(out) :: message
   end function
 
+  integer(c_int) function c_decline(worker, data, nbytes, timeout) bind(c, name="moorings_decline")
+    import
+    type(moorings_worker), value :: worker
+    integer(c_int8_t), intent(in) :: data(*)
+    integer(c_size_t), value :: nbytes
+    real(c_double), value :: timeout
+  end function
+
   integer(c_int) function c_cancel(worker, data, nbytes, timeout) bind(c, name="moorings_cancel")
     import
     type(moorings_worker), value :: worker

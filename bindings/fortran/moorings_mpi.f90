@@ -79,7 +79,7 @@ contains
       call set_empty(message)
       if (present(stat)) stat = moorings_ok
     else
-      call moorings_loads(team%worker, ticket, message, stat=stat)
+      call load(team, ticket, message, stat)
       message%sender = trim(team%ids(found%MPI_SOURCE))
     end if
   end subroutine
@@ -108,8 +108,21 @@ contains
     end if
     if (team%rank /= root) allocate(ticket(nbytes))
     call MPI_Bcast(ticket, size(ticket), MPI_BYTE, root, team%comm)
-    call moorings_loads(team%worker, ticket, message, stat=stat)
+    call load(team, ticket, message, stat)
     message%sender = trim(team%ids(root))
+  end subroutine
+
+  !> Nobody else has the ticket, so this rank gives up its share of one that it can't read.
+  subroutine load(team, ticket, message, stat)
+    type(moorings_team), intent(in) :: team
+    integer(c_int8_t), intent(in) :: ticket(:)
+    type(moorings_message), intent(out) :: message
+    integer, intent(out), optional :: stat
+    integer :: ignored
+
+    call moorings_loads(team%worker, ticket, message, stat=stat)
+    if (.not. failed(stat)) return
+    if (stat == moorings_bad_message) call moorings_decline(team%worker, ticket, stat=ignored)
   end subroutine
 
   subroutine set_empty(message)

@@ -139,6 +139,7 @@ class Worker:
         """The values of all these handles, fetched in parallel."""
     def loads(self, data: _Bytes, *, timeout: float | None = None) -> Any:
         """The object that `dumps` packed, with handles that are this worker's own."""
+    def _decline(self, data: _Bytes) -> None: ...
     def cancel(self, data: _Bytes, *, timeout: float | None = None) -> None:
         """Withdraws a ticket that `dumps` made, so that it keeps nothing alive."""
     def publish(self, name: str, obj: object, *, timeout: float | None = None) -> None:

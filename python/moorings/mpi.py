@@ -9,6 +9,7 @@ until the first has loaded it. Here each message is a ticket addressed to all wh
 
 from __future__ import annotations
 
+import contextlib
 import os
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any, Self
@@ -19,7 +20,7 @@ from mpi4py import MPI
 from . import _values, _worker
 from ._native import Handle
 from ._worker import Worker
-from .errors import Refused
+from .errors import BadMessage, Error, Refused
 
 __all__ = ["Team", "connect"]
 
@@ -103,7 +104,7 @@ class Team:
         message = self.comm.Mprobe(source, tag, status)
         ticket = bytearray(status.Get_count(MPI.BYTE))
         message.Recv([ticket, MPI.BYTE], status)
-        return None if source == MPI.PROC_NULL else self.worker.loads(ticket)
+        return None if source == MPI.PROC_NULL else self._load(ticket)
 
     def sendrecv(
         self,
@@ -182,13 +183,22 @@ class Team:
             raise Refused("another rank could not send its part; see its error")
         return received
 
+    def _load(self, ticket: bytes | bytearray) -> Any:
+        """Nobody else has the ticket, so this rank gives up its share of one that it can't read."""
+        try:
+            return self.worker.loads(ticket)
+        except BadMessage:
+            with contextlib.suppress(Error):
+                self.worker._decline(ticket)
+            raise
+
     def _load_all(self, tickets: Sequence[bytes | bytearray]) -> list[Any]:
         """Raises the first failure only after the last load, since nobody else has the tickets."""
         received: list[Any] = []
         failures: list[Exception] = []
         for ticket in filter(None, tickets):
             try:
-                received.append(self.worker.loads(ticket))
+                received.append(self._load(ticket))
             except Exception as error:
                 failures.append(error)
         if failures:

@@ -114,6 +114,15 @@ static void tickets(void) {
     }
 }
 
+// Fails to load the ticket in a message.
+static void unreadable(void) {
+    moorings_message message, loaded;
+    OK(moorings_recv(worker, PATIENCE, &message));
+    FAILS(moorings_loads(worker, message.body.data, message.body.nbytes, PATIENCE, &loaded),
+          MOORINGS_BAD_MESSAGE, "only Python");
+    moorings_close(worker);
+}
+
 // Publishes what "from/python" means as "from/c" too, and then removes the first.
 static void republish(void) {
     moorings_message found;
@@ -288,6 +297,7 @@ int main(int count, char **words) {
     SCENE(types);
     SCENE(echo);
     SCENE(tickets);
+    SCENE(unreadable);
     SCENE(republish);
     SCENE(misuse);
     SCENE(orphan);

@@ -47,6 +47,8 @@ program ranks
 
   call moorings_mpi_bcast(team, 0, message, handle, stat=stat)
   if (stat /= merge(moorings_handle_dropped, moorings_refused, team%rank == 0)) error stop "stat"
+  call moorings_mpi_bcast(team, 2, message, stat=stat)
+  if (stat /= moorings_bad_message) error stop "a dict"
 
   call MPI_Barrier(MPI_COMM_WORLD)
   call MPI_Barrier(MPI_COMM_WORLD)

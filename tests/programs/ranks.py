@@ -88,6 +88,14 @@ def one_bad_part(team):
         team.allgather(Unloadable() if rank == 1 else team.put(field(rank)))
 
 
+def unreadable(team):
+    """What a rank can't read must not stay held."""
+    with pytest.raises(moorings.BadMessage):
+        team.sendrecv((team.put(field(rank)), Unloadable()), right, source=left)
+    with pytest.raises(moorings.BadMessage):
+        team.allgather((team.put(field(rank)), Unloadable()))
+
+
 def sender_leaves(team):
     """Nobody loads until the sender's worker has gone, and the last rank never does."""
     if rank == 0:
@@ -120,6 +128,10 @@ def mixed(team):
     check(team.recv(left, 6), left)
     with pytest.raises(moorings.Refused, match="could not send"):
         team.bcast(root=0)
+    # Fortran can't read a dict. It gives up its own share, and not that of the rank that is late.
+    if rank == 3:
+        time.sleep(SETTLE_SECONDS)
+    check(team.bcast({"sst": put(field(2))} if rank == 2 else None, 2)["sst"], 2)
 
 
 with moorings.mpi.connect(comm, node) as team:

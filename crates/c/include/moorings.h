@@ -55,7 +55,8 @@ typedef enum {
   MOORINGS_TIMEOUT = 10,
   // A wrong version, a name in use or a bad argument: trying again will not help.
   MOORINGS_REFUSED = 11,
-  // The body is an object that only Python can read. It is discarded, with its handles.
+  // The body is an object that only Python can read. A message is discarded, with its handles.
+  // A ticket stays in force.
   MOORINGS_BAD_MESSAGE = 12,
   // A bug in this library.
   MOORINGS_INTERNAL = 13,
@@ -243,12 +244,20 @@ moorings_status moorings_dumps(moorings_worker worker,
                                double timeout,
                                moorings_ticket *ticket);
 
-// The body of a ticket made in any language, with handles that are this worker's own.
+// The body of a ticket made in any language, with handles that are this worker's own. After
+// MOORINGS_BAD_MESSAGE the ticket is as it was.
 moorings_status moorings_loads(moorings_worker worker,
                                const void *data,
                                size_t nbytes,
                                double timeout,
                                moorings_message *message);
+
+// Spends a ticket as a load would, and reads nothing. Unlike a cancel, it leaves the ticket good for
+// the other workers that it is addressed to.
+moorings_status moorings_decline(moorings_worker worker,
+                                 const void *data,
+                                 size_t nbytes,
+                                 double timeout);
 
 // Withdraws a ticket, so that it keeps nothing alive.
 moorings_status moorings_cancel(moorings_worker worker,

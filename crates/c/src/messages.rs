@@ -171,7 +171,8 @@ pub unsafe extern "C" fn moorings_dumps(
     })
 }
 
-/// The body of a ticket made in any language, with handles that are this worker's own.
+/// The body of a ticket made in any language, with handles that are this worker's own. After
+/// MOORINGS_BAD_MESSAGE the ticket is as it was.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn moorings_loads(
     worker: moorings_worker,
@@ -185,8 +186,28 @@ pub unsafe extern "C" fn moorings_loads(
     answer(message, || {
         // SAFETY: the caller's promise.
         let data = unsafe { items(data.cast::<u8>(), nbytes, "data")? };
-        let (bytes, handles) = worker.get()?.loads(data, wait(timeout))?;
-        unpack(bytes.to_vec(), handles, "")
+        let loaded = worker.get()?.begin_load(data, true, wait(timeout))?;
+        if body::decode(loaded.payload).is_none() {
+            return Err(only_for_python("was not loaded"));
+        }
+        loaded.receipt.keep()?;
+        unpack(loaded.payload.to_vec(), loaded.handles, "")
+    })
+}
+
+/// Spends a ticket as a load would, and reads nothing. Unlike a cancel, it leaves the ticket good for
+/// the other workers that it is addressed to.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn moorings_decline(
+    worker: moorings_worker,
+    data: *const c_void,
+    nbytes: usize,
+    timeout: f64,
+) -> moorings_status {
+    guard(|| {
+        // SAFETY: the caller's promise.
+        let data = unsafe { items(data.cast::<u8>(), nbytes, "data")? };
+        Ok(worker.get()?.decline(data, wait(timeout))?)
     })
 }
 
@@ -246,6 +267,16 @@ pub(crate) fn unpack(
     unpack_tagged(encoded, handles, sender, None)
 }
 
+fn only_for_python(outcome: &str) -> Error {
+    Error {
+        status: moorings_status::MOORINGS_BAD_MESSAGE,
+        message: format!(
+            "a body that only Python can read {outcome}; \
+            send a handle, or a tuple of bytes and a list of handles"
+        ),
+    }
+}
+
 fn unpack_tagged(
     encoded: impl Deref<Target = [u8]> + Send + 'static,
     handles: Vec<Handle>,
@@ -255,12 +286,7 @@ fn unpack_tagged(
     // A short body lies within `encoded` itself, and must stay where it is when the pin takes that.
     let encoded = Box::new(encoded);
     let Some(bytes) = body::decode(&encoded) else {
-        return Err(Error {
-            status: moorings_status::MOORINGS_BAD_MESSAGE,
-            message: "a body that only Python can read was discarded; \
-                send a handle, or a tuple of bytes and a list of handles"
-                .into(),
-        });
+        return Err(only_for_python("was discarded"));
     };
     let handles: Vec<_> = handles.into_iter().map(moorings_handle::new).collect();
     let body = moorings_body {

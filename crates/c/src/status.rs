@@ -37,7 +37,8 @@ pub enum moorings_status {
     MOORINGS_TIMEOUT = 10,
     /// A wrong version, a name in use or a bad argument: trying again will not help.
     MOORINGS_REFUSED = 11,
-    /// The body is an object that only Python can read. It is discarded, with its handles.
+    /// The body is an object that only Python can read. A message is discarded, with its handles.
+    /// A ticket stays in force.
     MOORINGS_BAD_MESSAGE = 12,
     /// A bug in this library.
     MOORINGS_INTERNAL = 13,

@@ -217,6 +217,11 @@ impl Worker {
         Ok(Loaded { payload: envelope.payload, handles, receipt })
     }
 
+    /// Spends a ticket as a load would, for a worker that can't read it. Other addressees still can.
+    pub fn decline(&self, data: &[u8], wait: Wait) -> Result<()> {
+        self.begin_load(data, false, wait)?.receipt.keep()
+    }
+
     /// Cancels, without waiting, a ticket that could not be given to the program after all.
     pub fn withdraw(&self, data: &[u8]) {
         if let Ok(Envelope { ticket, .. }) = self.open_ticket(data)

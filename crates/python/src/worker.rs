@@ -236,6 +236,12 @@ impl Worker {
         body::open_ticket(py, payload, handles, receipt)
     }
 
+    /// Spends a ticket as a load would, and reads nothing.
+    fn _decline(&self, data: &Bound<PyAny>) -> PyResult<()> {
+        let (py, data) = (data.py(), Borrowed::new(data)?);
+        blocking(py, None, |wait| self.worker.decline(data.bytes(), wait))
+    }
+
     /// Withdraws a ticket that `dumps` made, so that it keeps nothing alive.
     ///
     /// Given a plain pickle, or the start of one, it withdraws every ticket in that.

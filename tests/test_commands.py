@@ -30,6 +30,11 @@ def test_ls_shows_each_value_and_the_line_that_put_it(cluster, a, b, flags):
     assert f"test_commands.py:{line}" in listing
 
 
+def test_a_script_whose_path_is_not_utf_8_can_put(cluster, a):
+    with eval(compile("a.put(b'one')", "oc\udce9an.py", "eval")):
+        assert "an.py:1" in command("ls", node=cluster.nodes[0]).stdout
+
+
 @pytest.mark.parametrize("flags", [[], ["--json"]], ids=["table", "json"])
 def test_why_names_each_holder_with_its_host_and_age(cluster, connect, a, flags):
     def why():

@@ -140,3 +140,34 @@ def test_a_failure_sets_stat_or_stops_the_program(tools, peer, cluster):
     assert "all as expected" in output, errors
     assert process.returncode != 0
     assert "moorings: this handle was dropped" in errors
+
+
+def test_a_program_may_have_static_locals_and_the_module_says_that_it_may_not(
+    tools, cluster, a, tmp_path
+):
+    source = tmp_path / "twice.f90"
+    source.write_text("""
+        use moorings
+        implicit none
+        type(moorings_worker) :: worker
+        type(moorings_handle) :: handle
+        integer :: i
+        call moorings_connect(worker)
+        do i = 1, 2
+          call moorings_put(worker, i, handle, to=["a"])
+          call moorings_send(worker, "a", handle, moorings_id(handle))
+        end do
+        call moorings_flush(worker)
+        end
+    """)
+    program = tools.compile_fortran(source, tmp_path, flags=["-fno-automatic", "-w"])
+    with tools.start(program, node=cluster.nodes[2], stderr=subprocess.PIPE) as process:
+        assert "without -fno-automatic" in process.communicate(timeout=60)[1]
+
+    tools.run("gfortran", "-c", *tools.pkg_config("--variable=fortran_module"), cwd=tmp_path)
+    words = "-fno-automatic", source, "moorings.o", *tools.pkg_config("--libs"), "-o", program
+    tools.run("gfortran", *words, cwd=tmp_path)
+    tools.run(program, node=cluster.nodes[2])
+    for number in 1, 2:
+        text, [handle] = a.recv(timeout=60).body
+        assert (text.decode(), handle.fetch()) == (handle.id, number)

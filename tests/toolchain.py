@@ -77,13 +77,13 @@ class Toolchain:
         self.run("cc", *C_FLAGS, source, *self.pkg_config("--cflags", "--libs"), "-o", program)
         return program
 
-    def compile_fortran(self, source, directory, mpi=False):
+    def compile_fortran(self, source, directory, mpi=False, flags=()):
         compiler = "mpifort" if mpi else "gfortran"
         need("gfortran", compiler)
         names = ["fortran_module", "fortran_mpi_module"] if mpi else ["fortran_module"]
         modules = [self.pkg_config(f"--variable={name}")[0] for name in names]
         program, libraries = directory / source.stem, self.pkg_config("--libs")
-        words = [compiler, *FORTRAN_FLAGS, *modules, source, *libraries, "-o", program]
+        words = [compiler, *FORTRAN_FLAGS, *flags, *modules, source, *libraries, "-o", program]
         self.run(*words, cwd=directory)
         return program
 

@@ -83,6 +83,7 @@ contains
     character(:, c_char), allocatable, target :: address_text, name_text
     type(c_ptr) :: address_start, name_start
 
+    call refuse_static_locals()
     call to_c(address, address_text, address_start)
     call to_c(name, name_text, name_start)
     if (present(replace)) then
@@ -659,6 +660,21 @@ contains
       message%handles(:) = handles
     end if
     call c_unpin(lent%pin)
+  end subroutine
+
+  !> With `-fno-automatic`, gfortran also loses the length of each text that a function returns. So
+  !> `stat` would be of no use: its message could not be read.
+  subroutine refuse_static_locals()
+    call allocate_a_local()
+    call allocate_a_local()
+  end subroutine
+
+  subroutine allocate_a_local()
+    integer, allocatable :: local
+
+    if (allocated(local)) error stop "moorings: compile its modules by themselves, without &
+      &-fno-automatic or -save; your own files may keep the flag"
+    allocate(local)
   end subroutine
 
   subroutine report(status, stat)

@@ -44,7 +44,8 @@ os.register_at_fork(before=_forks.finish_importing, after_in_child=_after_fork)
 def _site() -> str:
     """The line that called the caller, for `moorings ls` to show."""
     frame = sys._getframe(1).f_back
-    return f"{frame.f_code.co_filename}:{frame.f_lineno}" if frame else ""
+    site = f"{frame.f_code.co_filename}:{frame.f_lineno}" if frame else ""
+    return site if site.isascii() else site.encode(errors="backslashreplace").decode()
 
 
 class WorkerInfo(NamedTuple):

@@ -1,6 +1,7 @@
 """xarray's objects go in and come out whole, and their data is not copied."""
 
 import gc
+import itertools
 from pathlib import Path
 
 import numpy as np
@@ -195,3 +196,24 @@ def test_opening_moves_nothing_and_a_selection_moves_only_itself(tmp_path):
         model.send(analysis, stored[["v"]])
         del stored, lazy
         await_stats(model, values=1)
+
+
+def test_every_slice_selects_what_it_would_in_memory(a):
+    sst = xr.DataArray(np.arange(20.0).reshape(4, 5), dims=("lat", "lon"))
+    stored, bounds = store(a, sst), (None, -6, -2, 0, 1, 6)
+    slices = [slice(*each) for each in itertools.product(bounds, bounds, (1, -1, -2))]
+    for first, second in itertools.product([slice(None), slice(1, None), np.s_[2::-1]], slices):
+        for columns in slice(None), [3, 1]:
+            got, expected = (each[first][second, columns] for each in (stored, sst))
+            np.testing.assert_array_equal(got.values, expected.values, strict=True)
+
+
+def test_one_element_can_be_picked_after_a_transpose(a):
+    sst = xr.DataArray(np.arange(20.0).reshape(4, 5), dims=("lat", "lon"))
+    assert store(a, sst).T[3, -2] == sst.T[3, -2]
+
+
+def test_an_index_can_be_stored_by_itself(a):
+    lat = ocean().lat
+    for data in lat, xr.Dataset({"copy": lat.variable}):
+        xr.testing.assert_identical(store(a, data), data)

@@ -34,10 +34,12 @@ def store(
     to = to if to is None or isinstance(to, str | Worker) else list(to)
     lazy = data.copy(deep=False)
     for variable in _unindexed_variables(lazy):
+        if isinstance(variable, xarray.IndexVariable):
+            continue  # It has to be in memory, though it indexes nothing here.
         # One at a time, so that a dataset on disk need not fit in this process.
         if variable.load().ndim and type(variable.data) is numpy.ndarray:
             stored = StoredArray(worker.put(variable.data, to=to, timeout=timeout))
-            selectable: Any = indexing.LazilyIndexedArray(stored)
+            selectable: Any = Selection(stored)
             variable.data = indexing.CopyOnWriteArray(selectable)
     # What travels with it must not change with the original. Stored arrays are not copied.
     return lazy.copy(deep=True)
@@ -49,6 +51,42 @@ def _unindexed_variables(data: Any) -> Iterator[xarray.Variable]:
         data = data.coords
     for node in data.subtree if isinstance(data, xarray.DataTree) else [data]:
         yield from (each for name, each in node.variables.items() if name not in node.xindexes)
+
+
+class Selection(indexing.LazilyIndexedArray):
+    """xarray misreads a backward slice that selects nothing, so it is given a forward one."""
+
+    __slots__ = ()
+
+    def _updated_key(self, new_key: indexing.ExplicitIndexer) -> Any:
+        parts = indexing.expanded_indexer(new_key.tuple, self.ndim)
+        key = super()._updated_key(type(new_key)(_forward_if_empty(parts, self.shape)))
+        return type(key)(_forward_if_empty(key.tuple, self.array.shape))
+
+    def transpose(self, order: Any) -> Any:
+        return Points(self.array, self.key).transpose(order)
+
+    def _vindex_get(self, indexer: indexing.VectorizedIndexer) -> Any:
+        return Points(self.array, self.key).vindex[indexer]
+
+
+class Points(indexing.LazilyVectorizedIndexedArray):
+    """A selection by arrays of indices. xarray forgets to broadcast them to pick one element."""
+
+    __slots__ = ()
+
+    def __getitem__(self, indexer: indexing.ExplicitIndexer) -> Any:
+        if any(isinstance(part, slice) for part in indexer.tuple):
+            return super().__getitem__(indexer)
+        point = (numpy.broadcast_to(each, self.shape)[indexer.tuple] for each in self.key.tuple)
+        return Selection(self.array, indexing.BasicIndexer(tuple(point)))
+
+
+def _forward_if_empty(index: tuple[Any, ...], shape: Iterable[int]) -> tuple[Any, ...]:
+    return tuple(
+        slice(0, 0) if isinstance(part, slice) and not range(length)[part] else part
+        for part, length in zip(index, shape, strict=True)
+    )
 
 
 class StoredArray(BackendArray):

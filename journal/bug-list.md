@@ -152,5 +152,6 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [227](bug-227-mpi-bad-message-leaks.md) | An MPI message that could not be read kept its values | fixed |
 | [239](bug-239-two-needless-errors.md) | A path that is not UTF-8, or `-fno-automatic`, made puts fail | fixed |
 | [231](bug-231-xarray-backward-slices.md) | An empty backward slice of a stored xarray gave the whole axis | fixed |
+| [232](bug-232-pickled-arrays-change.md) | Arrays that are pickled lost their byte order or their hard mask | fixed |
 | [260](bug-260-rdma-registrations-outlive-their-pages.md) | An RDMA registration could outlive its pages | fixed |
 | [261](bug-261-fork-at-the-limit-on-mappings.md) | A fork at the limit on mappings aborted its parent | fixed |

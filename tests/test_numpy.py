@@ -127,3 +127,21 @@ def test_an_object_can_be_put_while_another_thread_is_importing_numpy(cluster):
     """
     with script(program, cluster.nodes[0].address) as child:
         assert child.stdout.readline() == "1/3\n"
+
+
+@pytest.mark.parametrize(
+    "array",
+    [
+        np.arange(4, dtype=">f4").view(np.recarray),
+        np.arange(8).astype(">M8[s]").view(np.recarray)[::2],
+        np.ma.array([1, 2, 3], object, mask=[0, 1, 0], hard_mask=True),
+        np.ma.array(np.arange(3, dtype=">f8").view(np.recarray), mask=[0, 1, 0], hard_mask=True),
+        np.ma.array(np.zeros(2, ">f4,O"), mask=[(0, 1), (1, 0)], hard_mask=True),
+    ],
+    ids=["subclass", "strided times", "objects", "masked subclass", "fields"],
+)
+def test_a_pickled_array_keeps_its_byte_order_and_its_hard_mask(a, array):
+    for got in a.put(array).fetch(), a.put([array]).fetch()[0]:
+        assert (type(got), got.dtype, got.tolist()) == (type(array), array.dtype, array.tolist())
+        if np.ma.isMaskedArray(array):
+            assert got.hardmask and got.fill_value == array.fill_value

@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import copyreg
 import io
 import itertools
 import pickle
@@ -114,10 +115,48 @@ def reduce_masked(value: Any) -> Any:
     return table.__reduce_ex__(5)
 
 
+def reduce_faithfully(value: Any) -> Any:
+    """For the arrays that are left to NumPy's pickle, which loses byte order and a hard mask."""
+    if not issubclass(type(value), array_type() or ()) or type(value) in copyreg.dispatch_table:
+        return NotImplemented
+    reduced = reduce_masked(value)
+    is_swapped = value.dtype.names is None and not value.dtype.isnative
+    is_hard = getattr(value, "_hardmask", False)
+    if not is_swapped and not is_hard:
+        return reduced
+    if reduced is NotImplemented:
+        reduced = value.__reduce_ex__(5)
+    return as_it_was, (Reduced(reduced), value.dtype if is_swapped else None, is_hard)
+
+
+class Reduced:
+    """Unpickles as the object that was reduced."""
+
+    def __init__(self, reduced: Any) -> None:
+        self.reduced = reduced
+
+    def __reduce__(self) -> Any:
+        return self.reduced
+
+
+def as_it_was(array: Any, swapped_dtype: Any, is_hard: bool) -> Any:
+    if not isinstance(array, array_type()):  # A subclass may unpickle as anything.
+        return array
+    if swapped_dtype is not None and array.dtype == swapped_dtype.newbyteorder():
+        native, array = array, array.astype(swapped_dtype)
+        for name, attribute in getattr(native, "__dict__", {}).items():
+            vars(array).setdefault(name, attribute)
+    if is_hard:
+        array._hardmask = True
+    return array
+
+
 def reduce_array(value: Any) -> Any:
     """Keeps masked and strided arrays, and times, out of band. NumPy would copy them."""
     if type(value) is not array_type():
-        return (masked, masked_parts(value)) if is_plainly_masked(value) else reduce_masked(value)
+        if is_plainly_masked(value):
+            return masked, masked_parts(value)
+        return reduce_faithfully(value)
     if value.dtype.hasobject:
         return NotImplemented
     if value.dtype.kind in "mM":

@@ -343,3 +343,116 @@ def test_connecting_to_nothing_beside_a_local_cluster_says_to_name_its_node(
     with pytest.raises(moorings.Unavailable, match=r"cluster\.nodes\[0\]\.address") as raised:
         moorings.connect()
     assert "moorings up" not in str(raised.value)
+
+
+def test_receiving_an_instance_does_not_change_what_an_older_one_computes(cluster, a):
+    program = """
+        import sys, moorings
+
+        worker = moorings.connect(sys.argv[1])
+        class Model:
+            def __call__(self):
+                return self.days, dt, bytes(depth.fetch())
+        class Child(Model):
+            pass
+
+        for Model.days, dt, name in (1, 60, b"a"), (2, 60, b"a"), (2, 600, b"a"), (2, 600, b"b"):
+            depth = worker.put(name)
+            worker.send("a", worker.put(Child()))
+        worker.flush()
+    """
+    with script(program, cluster.nodes[1].address):
+        handles = [a.recv(timeout=60).body for _ in range(4)]
+    expected = [(1, 60, b"a"), (2, 60, b"a"), (2, 600, b"a"), (2, 600, b"b")]
+    assert [model() for model in a.fetch_many(handles + handles[::-1])] == expected + expected[::-1]
+
+
+def test_a_class_that_has_not_changed_is_one_class_by_whatever_way_it_comes(cluster, a):
+    notebook = """
+        import abc, dataclasses, enum, sys, typing, numpy as np, moorings
+
+        worker = moorings.connect(sys.argv[1])
+        depth, grid, basins = worker.put(b"deep"), np.arange(9.0)[::2], {"north", "south", "west"}
+        class Tide(enum.Enum):
+            EBB = 1
+        class Row(typing.NamedTuple):
+            lat: float
+        @dataclasses.dataclass(frozen=True)
+        class Day(abc.ABC):
+            tide: Tide
+            row: Row = Row(60)
+            def size(self):
+                return len(depth.fetch()) + np.size(grid) + len(basins)
+        @dataclasses.dataclass(slots=True)
+        class Cell:
+            index: int = 0
+
+        worker.send("a", [Tide, Row, Day, Cell])
+        for to in "a", "relay", "a":
+            worker.send(to, [Tide.EBB, Row(0), Day(Tide.EBB), Cell()])
+        worker.flush()
+    """
+    relay = """
+        import sys, moorings
+
+        worker = moorings.connect(sys.argv[1], name="relay")
+        print("ready")
+        worker.send("a", worker.recv().body)
+        worker.flush()
+    """
+    with script(relay, cluster.nodes[2].address) as child:
+        child.stdout.readline()
+        with script(notebook, cluster.nodes[1].address):
+            classes, *bodies = (a.recv(timeout=60).body for _ in range(4))
+    classes[2].seen = True
+    for body in *bodies, a.put(bodies[0]).fetch():
+        assert list(map(type, body)) == classes
+        assert body[2].size() == 12
+
+
+def test_a_class_does_not_depend_on_a_worker_that_received_it_before(cluster, connect, a):
+    program = """
+        import sys, moorings
+
+        worker = moorings.connect(sys.argv[1])
+        depth = worker.put(b"deep")
+        class Model:
+            def depth(self):
+                return depth
+        worker.publish("model", Model())
+    """
+    with script(program, cluster.nodes[1].address) as child:
+        assert child.wait(60) == 0
+    with connect(cluster.nodes[2]) as other:
+        older = other.lookup("model"), a.lookup("model")
+    assert older[1].depth().fetch() == b"deep"
+    older[1].depth().drop()
+    assert a.lookup("model").depth().fetch() == b"deep"
+
+
+def test_a_definition_that_uses_a_worker_is_never_taken_for_a_later_one(cluster):
+    program = """
+        import pickle, sys, typing, pytest, moorings
+
+        worker = moorings.connect(sys.argv[1])
+        class Row(typing.NamedTuple):
+            lon: float
+            lat: float
+            def save(self):
+                return worker.put(self)
+        handle = Row(lon=-30, lat=60).save()
+        assert type(handle.fetch()) is Row and handle.fetch().lat == 60
+
+        class Row(typing.NamedTuple):
+            lat: float
+            lon: float
+        with pytest.raises(pickle.UnpicklingError, match="current_worker"):
+            handle.fetch()
+
+        def step():
+            return worker.id
+        with pytest.raises(TypeError, match="current_worker"):
+            worker.put(step)
+    """
+    with script(program, cluster.nodes[0].address) as child:
+        assert child.wait(60) == 0

@@ -1,17 +1,20 @@
 """Pickles that include the definitions of the functions and classes that can't be imported.
 
-Two rules are added to cloudpickle's.
+Three rules are added to cloudpickle's.
 
 - If the sender's main module has a class under its own name, and the receiver's has one under that
   name, the receiver's is used, just as with plain pickle. cloudpickle would give a forked worker a
   second class that fails `isinstance`. But it must take an instance's parts to mean the same.
 - A definition fills in only a class that was made for it. cloudpickle would overwrite a class's
   methods and attributes when its instances came home.
+- A class is filled in once. If the sender's attributes, or the globals that its methods use, have
+  changed since, that is another edition, and gets a class of its own.
 """
 
 import copyreg
 import enum
 import hashlib
+import pickle
 import sys
 import threading
 import types
@@ -20,7 +23,7 @@ from collections.abc import Callable, Iterator
 from typing import Any, TypeAlias
 
 import cloudpickle
-from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID
+from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_CLASS, _DYNAMIC_CLASS_TRACKER_BY_ID
 
 from . import _pickling
 from ._native import Collector, Handle
@@ -28,8 +31,10 @@ from ._native import Collector, Handle
 Name: TypeAlias = tuple[str, str, list[Any]] | None
 """A class's module, qualified name and `positions`, if the sender finds that very class by them."""
 
-# The classes that this process has made from others' definitions.
-_made_here: weakref.WeakSet[type] = weakref.WeakSet()
+# The classes that this process has made from others' definitions, with the handles in each.
+_made_here: weakref.WeakKeyDictionary[type, list[weakref.ref[Handle]]] = weakref.WeakKeyDictionary()
+_editions: weakref.WeakValueDictionary[tuple[Any, ...], type] = weakref.WeakValueDictionary()
+_unfilled: weakref.WeakSet[type] = weakref.WeakSet()
 _making = threading.RLock()
 
 
@@ -49,7 +54,56 @@ class Pickler(cloudpickle.Pickler):
         make, arguments, state, _, _, fill = reduced
         claimed = value.__module__, value.__qualname__, positions(value)
         name = claimed if own_class(claimed) is value else None
-        return own_or_new, (name, make, arguments), (name, fill, state), None, None, fill_if_new
+        try:
+            digest, handles = _pickling.rehearse(Digest().of, value)
+        except (pickle.PicklingError, TypeError) as error:
+            if name is None:
+                raise
+            return own_or_refuse, (name, str(error))
+        if value in _made_here:  # It may have been changed here, and must be known again.
+            _editions.setdefault(edition(digest, handles), value)
+        making = name, digest, handles, make, arguments
+        return own_or_new, making, (fill, state), None, None, fill_if_new
+
+
+class Digest(cloudpickle.Pickler):
+    """Tells the editions of a class apart. A copy in another process has the same digest."""
+
+    def __init__(self) -> None:
+        self.hash = hashlib.sha256()
+        self.handles: list[Handle] = []
+        super().__init__(types.SimpleNamespace(write=self.hash.update), 5)
+
+    def of(self, cls: type) -> tuple[bytes, list[Handle]]:
+        self.dump(cls)
+        return self.hash.digest(), self.handles
+
+    def persistent_id(self, value: Any) -> Any:
+        """For what pickle would write differently by its address, its order or its protection."""
+        if type(value) is str:
+            return b"s" + value.encode(errors="surrogatepass")
+        if type(value) is bytes:
+            return b"b" + hashlib.sha256(value).digest()
+        if type(value) is pickle.PickleBuffer:
+            return b"p" + hashlib.sha256(value.raw()).digest()
+        if type(value) in (set, frozenset) and set(map(type, value)) <= {str, bytes, int}:
+            return outline(value)
+        if type(value) is Handle:
+            self.handles.append(value)
+            return value.id.encode()
+        return None
+
+    def reducer_override(self, value: Any) -> Any:
+        if (reduced := _pickling.reduce_array(value)) is not NotImplemented:
+            return reduced
+        reduced = super().reducer_override(value)
+        if reduced is NotImplemented or len(reduced) < 6:
+            return reduced
+        # These two say only what the process has done before.
+        attributes, slots = reduced[2]
+        attributes.pop("__slotnames__", None)
+        slots.pop("_cloudpickle_submodules", None)
+        return reduced
 
 
 def positions(cls: type) -> list[Any]:
@@ -107,19 +161,51 @@ def own_class(name: Name) -> type | None:
     return found if isinstance(found, type) and positions(found) == name[2] else None
 
 
-def own_or_new(name: Name, make: Callable[..., type], arguments: Any) -> type:
-    if (cls := own_class(name)) is not None:
-        return cls
-    with _making:
-        # cloudpickle gives the same class again for a definition that it has met, by any route.
-        is_new = arguments[-2] not in _DYNAMIC_CLASS_TRACKER_BY_ID
-        cls = make(*arguments)
-        if is_new:
-            _made_here.add(cls)
+def own_or_refuse(name: tuple[str, str, list[Any]], reason: str) -> type:
+    if (cls := own_class(name)) is None:
+        raise pickle.UnpicklingError(
+            f"this process has no class {name[1]} with the same fields as the sender's, "
+            f"and that one could not be sent: {reason}"
+        )
     return cls
 
 
-def fill_if_new(cls: type, definition: tuple[Name, Callable[[type, Any], object], Any]) -> None:
-    name, fill, state = definition
-    if cls in _made_here and cls is not own_class(name):
-        fill(cls, state)
+def edition(digest: bytes, handles: list[Handle]) -> tuple[Any, ...]:
+    """A class can't serve two workers if its handles end with one of them."""
+    return digest, *(handle.holder for handle in handles)
+
+
+def has_dropped_handles(cls: type) -> bool:
+    return any(getattr(handle(), "dropped", False) for handle in _made_here[cls])
+
+
+def own_or_new(
+    name: Name, digest: bytes, handles: list[Handle], make: Callable[..., type], arguments: Any
+) -> type:
+    if (cls := own_class(name)) is not None:
+        return cls
+    *skeleton, tracking_id, extra = arguments
+    with _making:
+        # cloudpickle knows a class that was defined here, or that came by another route.
+        cls = _DYNAMIC_CLASS_TRACKER_BY_ID.get(tracking_id)
+        if cls is not None and cls not in _made_here:
+            return cls
+        cls = _editions.get(edition(digest, handles))
+        if cls is None or has_dropped_handles(cls):
+            cls = make(*skeleton, None, extra)
+            # Each mention of a handle is loaded as an object of its own.
+            mentions = filter(set(handles).__contains__, _pickling.handles_being_read())
+            _made_here[cls] = list(map(weakref.ref, mentions))
+            _unfilled.add(cls)
+            _DYNAMIC_CLASS_TRACKER_BY_CLASS[cls] = tracking_id
+            _DYNAMIC_CLASS_TRACKER_BY_ID.setdefault(tracking_id, cls)
+            _editions[edition(digest, handles)] = cls
+    return cls
+
+
+def fill_if_new(cls: type, definition: tuple[Callable[[type, Any], object], Any]) -> None:
+    fill, state = definition
+    with _making:
+        if cls in _unfilled:
+            fill(cls, state)
+            _unfilled.discard(cls)

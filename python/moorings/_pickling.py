@@ -213,8 +213,7 @@ def _dump(
     data = file.getvalue()
     # Pickle has only named what a notebook defines, and the receiver may not know that name.
     if b"__main__" in data and _notebook.is_interactive():
-        with contextlib.suppress(pickle.PicklingError, TypeError):
-            return dump_with_definitions(value, buffers)
+        return dump_with_definitions(value, buffers)
     return data, collector.take()
 
 
@@ -232,6 +231,20 @@ def dump_with_definitions(
     if buffers is not None:
         buffers[:] = found
     return file.getvalue(), collector.take()
+
+
+def rehearse(pickling: Any, value: object) -> Any:
+    """For a pickle that nobody will load. The inner pickles in it leave no ticket."""
+    context, inner = copy_context(), InnerHandles()
+    context.run(_writing.set, inner)
+    try:
+        return context.run(pickling, value)
+    finally:
+        inner.withdraw_all()
+
+
+def handles_being_read() -> list[Handle]:
+    return _reading.get() or []
 
 
 def pickling_module() -> str:

@@ -155,5 +155,6 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [232](bug-232-pickled-arrays-change.md) | Arrays that are pickled lost their byte order or their hard mask | fixed |
 | [229](bug-229-notebook-class-refilled.md) | Receiving an instance of a notebook's class changed what older ones computed | fixed |
 | [238](bug-238-notebook-class-that-uses-a-worker.md) | A notebook's class that used a worker was taken for a later one | fixed |
+| [275](bug-275-dask-scheduler-never-reconnects.md) | Dask's scheduler held no result once its node had restarted | fixed |
 | [260](bug-260-rdma-registrations-outlive-their-pages.md) | An RDMA registration could outlive its pages | fixed |
 | [261](bug-261-fork-at-the-limit-on-mappings.md) | A fork at the limit on mappings aborted its parent | fixed |

@@ -1,5 +1,6 @@
 """Handles in dask.distributed, with a process for each Dask worker, each on a node of its own."""
 
+import contextlib
 import copy
 import gc
 import os
@@ -43,7 +44,13 @@ def cluster(request, start):
 @pytest.fixture
 def client(cluster, a):
     """Once the test's futures and handles are gone, nothing may be stored, with Dask still up."""
+    with dask_on(cluster) as client:
+        yield client
+        await_empty(a)
 
+
+@contextlib.contextmanager
+def dask_on(cluster):
     def on(node):
         env = {"MOORINGS_NODE": node.address, "PYTHONPATH": os.path.dirname(__file__)}
         options = {"nthreads": 1, "host": "127.0.0.1", "env": env, "dashboard_address": None}
@@ -55,7 +62,6 @@ def client(cluster, a):
         client.wait_for_workers(2)
         moorings.dask.attach(client)
         yield client
-        await_empty(a)
 
 
 def make(seed):
@@ -278,6 +284,30 @@ def test_work_is_done_again_after_a_node_dies_and_its_worker_restarts(cluster, c
     cluster.nodes[1].restart()
     kill(client, "left")
     assert client.submit(is_right, future, 1, workers=["left"]).result(SECONDS)
+
+
+@pytest.mark.parametrize("made", ["before", "after", "by a new worker"])
+def test_the_scheduler_holds_results_again_after_its_node_restarts(cluster, connect, a, made):
+    def submit():
+        future = client.submit(lambda: (KillsItsSender(), make(1)), workers=["left"])
+        wait(future)
+        return future
+
+    with dask_on(cluster) as client:
+        plugin = client.cluster.scheduler.plugins["moorings"]
+        future, mailbox = submit() if made == "before" else None, plugin.mailbox.id
+        cluster.nodes[0].restart()
+        user = connect(cluster.nodes[0])
+        eventually(lambda: mailbox not in [each.id for each in user.workers()], SECONDS)
+        if made == "by a new worker":
+            eventually(lambda: plugin.mailbox.alive)
+            kill(client, "left")
+        future = future or submit()
+        key = future.key
+        eventually(lambda: any(each.holder != mailbox for each in plugin.results.get(key, ())))
+        assert is_right(future.result(SECONDS)[1], 1)
+        del future
+        await_empty(user)
 
 
 def test_a_tangle_of_tasks_is_right_through_kills(client, a):

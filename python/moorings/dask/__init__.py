@@ -22,7 +22,7 @@ from typing import Any
 from distributed import Client, SchedulerPlugin, WorkerPlugin
 from tornado.ioloop import PeriodicCallback
 
-from .. import Error, Handle, Worker, current_worker
+from .. import Error, Handle, PeerGone, Worker, current_worker
 from .._worker import _current_worker
 from . import _pickles, _threads
 from ._pickles import Anchor, LostHandle, own_worker
@@ -33,6 +33,9 @@ logger = logging.getLogger(__name__)
 
 TICK_MS = 1000
 IDLE_TICKS = 2
+RECONNECT_SECONDS = 1
+# A worker answers this request of Dask's by asking for the scheduler's mailbox.
+FIND_MAILBOX = "moorings_find_mailbox"
 
 
 def attach(client: Client) -> None:
@@ -79,6 +82,7 @@ class OnWorker(WorkerPlugin):
     def setup(self, worker: Any) -> None:
         install(_current_worker(self.address).address)
         self.worker = worker
+        worker.handlers[FIND_MAILBOX] = self.find_mailbox
         worker._deque_handler.emit = lambda record: worker.logs.append(without_frames(record))
         self.ticker = PeriodicCallback(self.tick, TICK_MS)
         self.ticker.start()
@@ -111,7 +115,21 @@ class OnWorker(WorkerPlugin):
                 anchors.append(anchor)
         if anchors:
             self.results[key] = anchors
-            own_worker().send(self.scheduler, (key, [anchor.handle for anchor in anchors]))
+            try:
+                self.tell_scheduler(key)
+            except PeerGone:
+                self.worker.loop.add_callback(self.find_mailbox)
+
+    def tell_scheduler(self, key: Any) -> None:
+        own_worker().send(self.scheduler, (key, [anchor.handle for anchor in self.results[key]]))
+
+    async def find_mailbox(self) -> None:
+        """The scheduler has a new one once its node has restarted, and holds nothing."""
+        mailbox = await self.worker.scheduler.moorings_mailbox()
+        if mailbox != self.scheduler:
+            self.scheduler = mailbox
+            for key in self.results:
+                self.tell_scheduler(key)
 
     def release(self, key: Any) -> None:
         for anchor in self.results.pop(key, ()):
@@ -137,6 +155,8 @@ class OnScheduler(SchedulerPlugin):
         scheduler.handlers["scatter"] = self.scatter_or_let_go
         # `connect` would make it the newest worker of what is often the user's own process.
         self.mailbox = Worker(address, None, None)
+        self.closed = threading.Event()
+        scheduler.handlers["moorings_mailbox"] = lambda: self.mailbox.id
         threading.Thread(target=self.listen, name="moorings-dask", daemon=True).start()
         for worker in scheduler.workers:
             self.add_worker(scheduler, worker)
@@ -171,12 +191,27 @@ class OnScheduler(SchedulerPlugin):
         scheduler.stream_comms[worker].recent_message_log = deque(maxlen=0)
 
     def listen(self) -> None:
-        while self.mailbox.alive:
+        while not self.closed.is_set():
+            if not self.mailbox.alive:
+                self.reconnect()
+                continue
             try:
                 self.scheduler.loop.add_callback(self.hold, *self.mailbox.recv().body)
             except Error as error:
                 if self.scheduler.status.name == "running":
                     logger.warning("Moorings: %s", error)
+        self.mailbox.close()
+
+    def reconnect(self) -> None:
+        try:
+            self.mailbox = Worker(self.mailbox.address, None, None)
+        except Error:
+            self.closed.wait(RECONNECT_SECONDS)
+        else:
+            self.scheduler.loop.add_callback(self.announce_mailbox)
+
+    async def announce_mailbox(self) -> None:
+        await self.scheduler.broadcast(msg={"op": FIND_MAILBOX}, on_error="ignore")
 
     def hold(self, key: Any, handles: list[Handle]) -> None:
         if self.is_needed(key):
@@ -199,4 +234,5 @@ class OnScheduler(SchedulerPlugin):
     async def close(self) -> None:
         self.scheduler.handlers["publish_put"] = self.publish
         self.scheduler.handlers["scatter"] = self.scatter
+        self.closed.set()
         self.mailbox.close()

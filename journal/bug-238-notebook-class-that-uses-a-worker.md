@@ -6,8 +6,8 @@
 
 **Cause.** If any definition could not be pickled, the whole body silently went by name, without the check of bug 40.
 
-**Fix.** Such a class goes by its name and its fields, and a receiver that has no match raises. Such a function is refused, as nothing could check it.
+**Fix.** Such a class goes by its name and its fields, and such a function by its name and a digest of its code and defaults. A receiver that has no match raises. Refusing such functions was tried first, and broke programs that only send to themselves.
 
-**Cost.** A notebook's function that uses a worker, a lock or a file can no longer be sent to a forked child by name.
+**Cost.** The sender pickles each named function of a notebook twice. A value with such a definition can't be fetched once its cell has been edited.
 
 **Test.** `test_a_definition_that_uses_a_worker_is_never_taken_for_a_later_one` in `tests/test_notebooks.py`.

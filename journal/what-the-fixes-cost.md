@@ -52,7 +52,7 @@ A thread is traced from a plain pickle's first handle to the end of that load, s
 | `seal` takes about as long as a `put`, and holds up an event loop while it moves the bytes | Always. It needs no more room or memory than before. | [61](bug-061-registered-buffers.md) |
 | `drop` does nothing, and the value stays until the handle is collected | With Dask in threads, the handle is inside an object that could not be copied. | [56](bug-056-dask-in-threads.md) |
 | `os.fork` imports NumPy first | The process has other threads or futures, and has not imported it. | [74](bug-074-forks-beside-threads.md) |
-| Sending a notebook's function raises | It uses a worker, a lock or a file. | [238](bug-238-notebook-class-that-uses-a-worker.md) |
+| Loading a notebook's function or class raises | It uses a worker, a lock or a file, and the receiver's differs. | [238](bug-238-notebook-class-that-uses-a-worker.md) |
 | A C call with a negative timeout other than -1 times out | Always. | [83](bug-083-negative-timeout-in-c.md) |
 
 ## Availability

@@ -451,8 +451,13 @@ def test_a_definition_that_uses_a_worker_is_never_taken_for_a_later_one(cluster)
 
         def step():
             return worker.id
-        with pytest.raises(TypeError, match="current_worker"):
-            worker.put(step)
+        handle = worker.put(step)
+        assert handle.fetch()() == worker.id
+
+        def step():
+            return worker.name
+        with pytest.raises(pickle.UnpicklingError, match="current_worker"):
+            handle.fetch()
     """
     with script(program, cluster.nodes[0].address) as child:
         assert child.wait(60) == 0

@@ -49,8 +49,10 @@ class Pickler(cloudpickle.Pickler):
         if (reduced := self.reduce_array(value)) is not NotImplemented:
             return reduced
         reduced = super().reducer_override(value)
-        if reduced is NotImplemented or not isinstance(value, type) or len(reduced) < 6:
+        if reduced is NotImplemented or len(reduced) < 6:
             return reduced
+        if not isinstance(value, type):
+            return function_by_name(value) or reduced
         make, arguments, state, _, _, fill = reduced
         claimed = value.__module__, value.__qualname__, positions(value)
         name = claimed if own_class(claimed) is value else None
@@ -74,8 +76,8 @@ class Digest(cloudpickle.Pickler):
         self.handles: list[Handle] = []
         super().__init__(types.SimpleNamespace(write=self.hash.update), 5)
 
-    def of(self, cls: type) -> tuple[bytes, list[Handle]]:
-        self.dump(cls)
+    def of(self, definition: object) -> tuple[bytes, list[Handle]]:
+        self.dump(definition)
         return self.hash.digest(), self.handles
 
     def persistent_id(self, value: Any) -> Any:
@@ -152,12 +154,42 @@ def pickled_parts(value: Any) -> list[Any]:
     return [list(part) if isinstance(part, Iterator) else part for part in reduced]
 
 
+def in_main(qualified_name: str) -> Any:
+    found: Any = sys.modules["__main__"]
+    for part in qualified_name.split("."):
+        found = getattr(found, part, None)
+    return found
+
+
+def function_by_name(function: Any) -> Any:
+    """How to reduce one of the main module's that can't be sent whole. Otherwise None."""
+    if in_main(function.__qualname__) is function:
+        try:
+            _pickling.rehearse(Digest().of, function)
+        except (pickle.PicklingError, TypeError) as error:
+            return own_function, (function.__qualname__, text_of(function), str(error))
+    return None
+
+
+def text_of(function: types.FunctionType) -> tuple[bytes, str]:
+    defaults = function.__defaults__, function.__kwdefaults__
+    return Digest().of(function.__code__)[0], outline(defaults)
+
+
+def own_function(name: str, text: tuple[bytes, str], reason: str) -> Any:
+    function = in_main(name)
+    if not isinstance(function, types.FunctionType) or text_of(function) != text:
+        raise pickle.UnpicklingError(
+            f"this process has no function {name} that is the same as the sender's, "
+            f"and that one could not be sent: {reason}"
+        )
+    return function
+
+
 def own_class(name: Name) -> type | None:
     if name is None or name[0] not in ("__main__", "__mp_main__"):
         return None
-    found: Any = sys.modules["__main__"]
-    for part in name[1].split("."):
-        found = getattr(found, part, None)
+    found = in_main(name[1])
     return found if isinstance(found, type) and positions(found) == name[2] else None
 
 

@@ -21,3 +21,7 @@ top-level classes do, is read as plain pickle reads it.
 A third reader found that members were compared by `repr`, so an enumeration with a set or an `object()` among its values arrived as a second class, and was equal to nothing. `repr` also hid differences,
 as in the middle of a long array. Values are now compared by a digest of what their pickles would carry, less the order of sets and dicts: `test_an_enumeration_is_known_again_though_its_values_print_differently`
 and the test after it. A member whose *contents* differ between two processes, as when it records a process's id, can't be told from one that was defined again, and arrives in a class of its own with the sender's contents.
+
+A tester found three faults in that digest, of which the first two were new. It followed every path between objects, so a `put` with a 6 by 6 mesh among the values had not returned after 20 s. It now visits each object once.
+It counted what one end had cached in a frozen dataclass, so `Grid.FINE` arrived unequal to `Grid.FINE`. Values that are equal and print alike now pass too. And it left out a named tuple's fields.
+The tests are `test_an_enumeration_whose_values_all_refer_to_each_other_is_sent_in_good_time` and the two after it. These mends have had no tester. A cache in a value that has no `==` of its own still counts as contents.

@@ -305,6 +305,75 @@ def test_nor_is_it_taken_for_another_whose_values_only_print_alike(cluster, valu
         assert child.wait(60) == 0
 
 
+def test_an_enumeration_whose_values_all_refer_to_each_other_is_sent_in_good_time(cluster):
+    program = """
+        import enum, signal, sys, moorings
+
+        class Port:
+            pass
+
+        def define(depth):
+            ports = [Port() for _ in range(30)]
+            for port in ports:
+                port.routes = ports[:]
+            ports[-1].depth = depth
+            return enum.Enum("Route", dict(HOME=ports[0]))
+
+        signal.alarm(20)
+        Route = define(10)
+        handle = moorings.connect(sys.argv[1]).put((Route, lambda: None))
+        Route = define(10)
+        assert handle.fetch()[0] is Route
+        Route = define(20)
+        assert handle.fetch()[0].HOME.value.routes[-1].depth == 10
+    """
+    with script(program, cluster.nodes[0].address) as child:
+        assert child.wait(60) == 0
+
+
+def test_what_one_end_has_cached_in_a_value_makes_no_second_enumeration(cluster):
+    program = """
+        import dataclasses, enum, sys, moorings
+
+        @dataclasses.dataclass(frozen=True)
+        class Mesh:
+            side: int
+
+            def cells(self):
+                return vars(self).setdefault("cached", self.side**2)
+
+        class Grid(enum.Enum):
+            FINE = DEFAULT = Mesh(100)
+            NESTED = Mesh(10), 2
+
+        with moorings.connect(sys.argv[1]) as worker:
+            if sys.argv[2] == "sender":
+                Grid.NESTED.value[0].cells()
+                worker.publish("job", (Grid.FINE, lambda: None))
+            else:
+                Grid.FINE.value.cells()
+                assert worker.lookup("job")[0] is Grid.FINE
+    """
+    for end in "sender", "receiver":
+        with script(program, cluster.nodes[0].address, end) as child:
+            assert child.wait(60) == 0
+
+
+def test_the_fields_of_an_enumerations_named_tuples_are_part_of_its_meaning(cluster):
+    program = """
+        import collections, enum, sys, moorings
+
+        Row = collections.namedtuple("Row", "lon lat")
+        Site = enum.Enum("Site", dict(HOME=Row(-30, 60)))
+        handle = moorings.connect(sys.argv[1]).put((Site.HOME, lambda: None))
+        Row = collections.namedtuple("Row", "lat lon")
+        Site = enum.Enum("Site", dict(HOME=Row(-30, 60)))
+        assert handle.fetch()[0].value.lat == 60
+    """
+    with script(program, cluster.nodes[0].address) as child:
+        assert child.wait(60) == 0
+
+
 def test_lambdas_and_local_classes_go_by_every_route_with_their_handles(a, b):
     Point = collections.namedtuple("Point", "x")
     handle = a.put(b"tide")

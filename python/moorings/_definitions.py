@@ -23,7 +23,11 @@ from collections.abc import Callable, Iterator
 from typing import Any, TypeAlias
 
 import cloudpickle
-from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_CLASS, _DYNAMIC_CLASS_TRACKER_BY_ID
+from cloudpickle.cloudpickle import (
+    _DYNAMIC_CLASS_TRACKER_BY_CLASS,
+    _DYNAMIC_CLASS_TRACKER_BY_ID,
+    _make_skeleton_enum,
+)
 
 from . import _pickling
 from ._native import Collector, Handle
@@ -117,30 +121,51 @@ def positions(cls: type) -> list[Any]:
     return list(getattr(cls, "__dataclass_fields__", ())) if hasattr(cls, "__slots__") else []
 
 
-def outline(value: Any, within: tuple[int, ...] = ()) -> str:
+def outline(value: Any) -> str:
     """A digest of what a pickle would carry, less the order of a set or a dict.
 
     `repr` would not do. It can hide a difference, and show one where there is none.
     """
-    if id(value) in within:
-        return str(within.index(id(value)))
-    within += (id(value),)
+    objects, places, digests, links = [value], {id(value): 0}, [], []
+    for each in objects:
+        label, parts, order = take_apart(each)
+        for part in parts:
+            if places.setdefault(id(part), len(objects)) == len(objects):
+                objects.append(part)
+        digests.append(digest_of(type(each).__qualname__, label))
+        links.append((order, [places[id(part)] for part in parts]))
+    # Objects may refer to each other. So each takes in its parts' digests, until that tells no more
+    # of them apart.
+    kinds = 0
+    while kinds < (kinds := len(set(digests))):
+        digests = [
+            digest_of(digest, order(digests[place] for place in parts))
+            for digest, (order, parts) in zip(digests, links, strict=True)
+        ]
+    return digest_of(digests[0], sorted(set(digests)))
+
+
+def digest_of(*parts: Any) -> str:
+    return hashlib.sha256(ascii(parts).encode()).hexdigest()
+
+
+def take_apart(value: Any) -> tuple[Any, list[Any], Callable[[Any], list[str]]]:
+    """What it says by itself, the objects that it refers to, and how those are put in order."""
     if type(value) in (type(None), bool, int, float, complex, str, bytes, bytearray):
-        parts = [ascii(value)]
-    elif isinstance(value, type | types.FunctionType | types.ModuleType):
-        parts = [getattr(value, "__qualname__", value.__name__)]
-    elif isinstance(value, enum.Enum):
-        parts = [str(value._name_ or value._value_)]
-    elif isinstance(value, Handle):
-        parts = [value.id]
-    elif isinstance(value, set | frozenset):
-        parts = sorted(outline(item, within) for item in value)
-    elif type(value) in (dict, types.MappingProxyType):
-        parts = sorted(outline(item, within) for item in value.items())
-    else:
-        items = value if type(value) in (tuple, list) else pickled_parts(value)
-        parts = [outline(item, within) for item in items]
-    return hashlib.sha256(repr((type(value).__qualname__, parts)).encode()).hexdigest()
+        return value, [], list
+    if isinstance(value, type) and not issubclass(value, enum.Enum):
+        return (value.__qualname__, positions(value)), [], list
+    if isinstance(value, type | types.FunctionType | types.ModuleType):
+        return getattr(value, "__qualname__", value.__name__), [], list
+    if isinstance(value, enum.Enum):
+        return str(value._name_ or value._value_), [], list
+    if isinstance(value, Handle):
+        return value.id, [], list
+    if isinstance(value, set | frozenset):
+        return None, list(value), sorted
+    if type(value) in (dict, types.MappingProxyType):
+        return None, list(value.items()), sorted
+    return None, list(value) if type(value) in (tuple, list) else pickled_parts(value), list
 
 
 def pickled_parts(value: Any) -> list[Any]:
@@ -186,11 +211,32 @@ def own_function(name: str, text: tuple[bytes, str], reason: str) -> Any:
     return function
 
 
-def own_class(name: Name) -> type | None:
+def own_class(name: Name, members: dict[str, Any] | None = None) -> type | None:
+    """`members` are the values of the sender's enumeration, if they are at hand."""
     if name is None or name[0] not in ("__main__", "__mp_main__"):
         return None
     found = in_main(name[1])
-    return found if isinstance(found, type) and positions(found) == name[2] else None
+    if not isinstance(found, type):
+        return None
+    own = positions(found)
+    if own != name[2] and members and issubclass(found, enum.Enum):
+        # One end may have cached something in a value.
+        theirs = dict(name[2])
+        alike = {
+            digest: theirs[key]
+            for key, digest in own
+            if key in members and are_alike(found[key]._value_, members[key])
+        }
+        own = [(key, alike.get(digest, digest)) for key, digest in own]
+    return found if own == name[2] else None
+
+
+def are_alike(one: Any, other: Any) -> bool:
+    """`==` alone would take 1 for 1.0, and a named tuple for one with other fields."""
+    try:
+        return type(one) is type(other) and (one == other) is True and repr(one) == repr(other)
+    except Exception:
+        return False
 
 
 def own_or_refuse(name: tuple[str, str, list[Any]], reason: str) -> type:
@@ -214,9 +260,10 @@ def has_dropped_handles(cls: type) -> bool:
 def own_or_new(
     name: Name, digest: bytes, handles: list[Handle], make: Callable[..., type], arguments: Any
 ) -> type:
-    if (cls := own_class(name)) is not None:
-        return cls
     *skeleton, tracking_id, extra = arguments
+    members = skeleton[3] if make is _make_skeleton_enum else None
+    if (cls := own_class(name, members)) is not None:
+        return cls
     with _making:
         # cloudpickle knows a class that was defined here, or that came by another route.
         cls = _DYNAMIC_CLASS_TRACKER_BY_ID.get(tracking_id)

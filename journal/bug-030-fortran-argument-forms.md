@@ -32,3 +32,4 @@ interface, and in its place it no longer takes a caller's own `x(..)`, which wor
 
 **Attacked.** A second reader ran the table of forms at `-O0 -fcheck=all`, `-O3 -march=native -flto` and `-Ofast -frepack-arrays`, and all held. A `bind(c)` dummy was tried for the empty
 section, but its bounds and size are still those of an assumed-size array.
+A tester printed the two descriptors again, with a program of its own. They were the same, and it sees no fix left to try.

@@ -17,3 +17,6 @@ RDMA and GPUs were not tried.
 **Attacked.** The first fix copied to new room only if the process seemed to have the means of registering pages. A second reader changed a sealed value through root's io_uring, whose descriptor only
 another process still had. The kernel does not say which pages are registered. The one exact test that was found, `F_SEAL_WRITE`, seals a whole file for good, and a store is one file whose pages are reused.
 To punch the pages out and write them back at `seal` would show a forked child zeros meanwhile.
+
+A tester sealed drafts of 14 sizes, from nothing to 33 MiB, in used room and beside other values, and compared them on both hosts. It forked 75 times during seals, locked a draft in memory, and killed the node during a seal.
+Every array was right, and the test of a draft of over 4 GiB passes. C and Fortran have no drafts. A draft was once described as shared memory that is sealed with no copy. That is no longer so to the letter, as the cost says.

@@ -16,3 +16,5 @@ The first fork beside threads imports NumPy, and `import moorings` imports `logg
 
 **Attacked.** A second reader forked while another thread's first fetch was importing NumPy, and the child hung: `test_a_fork_while_another_threads_first_fetch_imports_numpy`.
 The random forks of [bug 94's attack](bug-094-a-killed-nodes-memory.md), beside a thread that awaited futures, never hung.
+A tester forked beside a thread and then made most kinds of call, on twelve kinds of value. None imported anything more, and the fork's own imports added no hooks. A first fork with no descriptor to spare can't import:
+it prints that error and goes on, without the protection. The test takes 30 s, since the fork now waits for an import that the test holds up for that long. It passed four times of four.

@@ -60,7 +60,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [53](bug-053-workers-leaves-out-a-host.md) | `workers()` left out the live workers of a paused host | fixed |
 | [54](bug-054-a-lost-checkpoint-was-not-counted.md) | `status`, `ls` and the metrics did not count a lost or unavailable checkpoint | **partly open** |
 | [55](bug-055-dask-and-the-users-worker.md) | Closing a worker freed a queued Dask task's argument | fixed |
-| [56](bug-056-dask-in-threads.md) | With Dask in threads, dropping your handle dropped Dask's | fixed |
+| [56](bug-056-dask-in-threads.md) | With Dask in threads, dropping your handle dropped Dask's | **partly open** |
 | [57](bug-057-dask-datasets.md) | A Dask dataset's second reader got `HandleExpired` | fixed |
 | [58](bug-058-handle-in-an-inner-pickle.md) | A container did not hold a handle that `__getstate__` pickled | **partly open** |
 | [59](bug-059-stranded-worker-keeps-its-handles.md) | An expelled, stranded worker's handles worked for 29 s more | **partly open** |

@@ -590,3 +590,12 @@ which it knows from the faults that it caused. Promise 4 demands that expulsion.
 
 `a_restore_that_cannot_hear_a_newer_edition_does_not_serve_the_older` demanded that the restored *record* lacks the older edition. That edition must stay, since it may be the newest, and it is the lookup that refuses it.
 The test of that name in `tests/test_old_registry.py` demands the same of real nodes, and that the edition is served once the hosts are back.
+
+## Drafts and enumerations (bugs 61 and 40)
+
+Two tests of windows in `crates/shm/tests/fork.rs` now call `seal`, since nothing reaches the store before it: one in place of `detach`, which has gone, and one before it reads the store.
+`test_nor_can_one_whose_ring_only_another_process_has` lost two skips, which kept it to processes in which the first fix saw no registration.
+`test_an_enumeration_is_known_again_though_its_values_print_differently` gained three cases.
+
+A tester finds them as strict. Every assertion is as it was, and a child's write that reached its parent's window would still be sealed and seen. The second now runs in more places, and the third keeps both of its old cases.
+Those two fail on a build from before the fixes.

@@ -546,3 +546,14 @@ def test_in_threads_a_handle_that_both_ends_have_lasts_until_neither_does(a, hol
         assert client.submit(lambda result: is_right(handle_in(result), 1), made).result(SECONDS)
         del made
         eventually(lambda: gc.collect() >= 0 and a.stats()["values"] == 0)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 56", raises=pytest.fail.Exception)
+def test_in_threads_a_handle_that_both_ends_had_is_dropped_like_any_other(a):
+    with Client(processes=False, n_workers=1, dashboard_address=":0") as client:
+        moorings.dask.attach(client)
+        made = client.submit(lambda: Opaque((threading.Lock(), make(1))))
+        handle = made.result(SECONDS).handle[1]
+    handle.drop()
+    with pytest.raises(moorings.HandleDropped):
+        handle.fetch()

@@ -504,3 +504,45 @@ def test_it_comes_back_though_the_janitor_is_killed_and_every_worker_is_paused(n
             node.kill()
             time.sleep(3 * SETTLE_SECONDS)
             assert os.fstat(pages.fileno()).st_blocks * 512 <= 20 * MB
+
+
+@pytest.mark.xfail(strict=True, reason="bug 94")
+def test_the_room_of_a_paused_workers_unfinished_call_comes_back_from_a_killed_node(start):
+    node, backup = start(2, memory=64 * MB).nodes
+    source = "print(); input(); worker.put(bytes(40 << 20))"
+    with arena_of(node) as pages, program(node, source) as process:
+        process.stdout.readline()
+        with paused(backup.pid):
+            print(file=process.stdin, flush=True)
+            eventually(lambda: os.fstat(pages.fileno()).st_blocks * 512 >= 40 * MB)
+            with paused(process.pid):
+                node.kill()
+                time.sleep(3 * SETTLE_SECONDS)
+                assert os.fstat(pages.fileno()).st_blocks * 512 <= 20 * MB
+
+
+@pytest.mark.xfail(strict=True, reason="bug 94")
+def test_what_a_worker_lets_go_of_after_a_fork_comes_back_beside_a_paused_worker(node):
+    source = """
+        large = worker.put(bytes(40 << 20)).fetch()
+        print()
+        await_end(worker)
+        if os.fork() == 0:
+            os._exit(0)
+        os.wait()
+        del large
+        print()
+        input()
+    """
+    with (
+        arena_of(node) as pages,
+        program(node, "print(); input()") as other,
+        program(node, source) as process,
+    ):
+        other.stdout.readline()
+        process.stdout.readline()
+        with paused(other.pid):
+            node.kill()
+            process.stdout.readline()
+            time.sleep(3 * SETTLE_SECONDS)
+            assert os.fstat(pages.fileno()).st_blocks * 512 <= 20 * MB

@@ -16,7 +16,9 @@ The top bit of a body's first byte is that mark, so what a node says to its work
 **Tickets.** An addressed ticket whose carried values outgrew its addressee's store waited in the same way, and held back its maker's later messages to that worker. The addressee's node now answers `TooLong`, which is a new message.
 The maker's node withdraws the ticket from all its addressees, and `dumps` raises `StoreFull`. The tests are `test_a_ticket_whose_carried_values_outgrow_the_store_holds_up_no_mail` and `test_such_a_ticket_is_refused_and_its_other_addressees_hold_nothing`.
 
-Pages that values share may be partly empty, so a parcel that outgrows the store by only a few pages might still wait. No test has shown that.
+A parcel that outgrew the store by only a few pages still waited: [bug 282](bug-282-a-few-pages-too-large.md).
 
 **Attacked.** A second reader sent 200 carried values of 16 KiB to a store of 2 MiB, with a short body and a long one. Both hung, and are mended. The ticket was found in the same way.
 A third reader tried 17 sizes around the limit. Short values were counted at their length, though they take up to twice that (and at least 64 bytes), so 1,000 of 2,049 bytes still hung. They now count for their slots: `test_short_carried_values_count_for_the_room_that_they_take` failed before.
+A tester made tickets of 200 and 3,000 carried values for a small store on real nodes: with two addressees there, with either addressee's host paused, with a maker that timed out or closed, and with an addressee that had gone.
+Each `dumps` raised, nothing stayed held, and later mail arrived. Short values of mixed sizes gave bug 282.

@@ -92,6 +92,19 @@ def test_short_carried_values_count_for_the_room_that_they_take(start, connect, 
     assert len(receiver.recv(timeout=10).body) == len(fitting)
 
 
+def test_short_carried_values_of_different_sizes_count_for_a_page_each(start, connect):
+    cluster = start(1, memory=64 * MB, copies=1)
+    sender, receiver = connect(cluster.nodes[0]), connect(cluster.add_node(memory=2 * MB))
+    # A reader's overdraft ends at 640 pages. Before the last value come 638, and six part full.
+    sizes = [20, 100, 200, 400, 800, 1600, 8000] + [16_000] * 160
+    sender.fetch_many(handles := [sender.put(bytes(nbytes)) for nbytes in sizes])
+    sender.send(receiver, handles)
+    sender.send(receiver, handles[:-1])
+    with pytest.raises(moorings.StoreFull, match="larger than this host's whole store"):
+        receiver.recv(timeout=10)
+    assert len(receiver.recv(timeout=10).body) == len(handles) - 1
+
+
 def test_a_ticket_whose_carried_values_outgrow_the_store_holds_up_no_mail(start, connect):
     cluster = start(1, memory=64 * MB, copies=1)
     sender, receiver = connect(cluster.nodes[0]), connect(cluster.add_node(memory=2 * MB))

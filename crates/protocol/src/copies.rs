@@ -436,16 +436,26 @@ impl Copies {
             size @ 1..LEAST_PAGE_BYTES => size.next_power_of_two().max(LEAST_SLOT_BYTES),
             size => size.next_multiple_of(LEAST_PAGE_BYTES),
         };
+        // Slots of different sizes share no page.
+        let room_for_all = |handles: &mut dyn Iterator<Item = &Handle>| {
+            let mut totals = [0u64; LEAST_PAGE_BYTES.ilog2() as usize + 1];
+            for room in handles.map(room_for) {
+                let total = &mut totals[room.clamp(1, LEAST_PAGE_BYTES).ilog2() as usize];
+                *total = total.saturating_add(room);
+            }
+            let pages = totals.map(|total| total.div_ceil(LEAST_PAGE_BYTES));
+            pages.iter().sum::<u64>().saturating_mul(LEAST_PAGE_BYTES)
+        };
         let carried = || handles.iter().filter(|handle| handle.carried);
-        if carried().map(room_for).fold(0, u64::saturating_add) <= store_bytes {
+        if room_for_all(&mut carried()) <= store_bytes {
             return false;
         }
         let mut seen = BTreeSet::new();
         let distinct = Vec::from_iter(carried().filter(|handle| seen.insert(handle.value)));
         let Some(last) = distinct.iter().rfind(|h| !self.has(h.value)) else { return false };
-        let others = distinct.iter().filter(|h| h.value != last.value).map(|h| room_for(h));
+        let mut others = distinct.iter().copied().filter(|h| h.value != last.value);
         distinct.iter().any(|handle| handle.size > store_bytes)
-            || others.fold(0, u64::saturating_add) > store_bytes + store_bytes / 4
+            || room_for_all(&mut others) > store_bytes + store_bytes / 4
     }
 
     /// Absent unless the bytes are here.

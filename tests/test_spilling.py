@@ -331,6 +331,34 @@ def test_nor_does_a_last_keepers_whole_disk(tmp_path, directory, fault, end):
                 value.check()
 
 
+def test_status_counts_a_value_of_which_a_keeper_has_only_the_record(tmp_path, directory):
+    with contextlib.ExitStack() as stack:
+        hosts = (start_on_faulty_disk(stack, tmp_path, directory, index) for index in range(3))
+        (a, faulty, first), (b, _, second) = next(hosts), next(hosts)
+        eventually(lambda: len(a.stats()["hosts"]) == 2)
+        spilled = Saved.put(a, 2 * MB)
+        push_to_disk(a)
+        sound = Saved.put(a, MB)
+        faulty.fails_reads = lambda: True
+        c, _, _ = next(hosts)
+        sound, spilled = (value.hand(a, c) for value in [sound, spilled])
+        owner, third = id_of_node(a), ["--node", str(tmp_path / "2")]
+
+        def sees(**counts):
+            eventually(lambda: c.stats().items() >= counts.items(), 20)
+
+        second.kill()
+        command("expel", id_of_node(b), "--dead", *third)
+        sees(values=2, under_replicated=1, unavailable=0, lost=0)
+        first.kill()
+        sees(values=2, unavailable=1, lost=0)
+        command("expel", owner, "--dead", *third)
+        sees(unavailable=0, lost=1)
+        assert json.loads(command("ls", "--json", *third).stdout)["lost"] == [spilled.handle.id]
+        spilled.handle.drop()
+        sees(values=1, unavailable=0, lost=0)
+
+
 def test_a_long_outage_of_the_whole_disk_is_not_taken_for_a_bad_block(tmp_path, directory):
     with contextlib.ExitStack() as stack:
         flags = ["--copies=1", "--expel-after=4"]

@@ -93,7 +93,7 @@ pub fn may_be_alive(inbox: &Inbox, worker: WorkerId) -> bool {
 struct Surveyed<T> {
     findings: BTreeMap<NodeId, T>,
     missing: Vec<Missing>,
-    /// The values that somebody holds and nobody describes: with a keeper that is late, or else...
+    /// The values that somebody holds and no keeper that answers can give: with a keeper that is late, or else...
     undescribed: Held,
     /// ...with one that may return, or else with none.
     unavailable: Held,
@@ -192,8 +192,11 @@ impl<'a> Cluster<'a> {
                 let now = Instant::now();
                 if is_of_one_view || now > *give_up_at.get_or_insert(now + AGREE_WITHIN) {
                     let held = shares.values().flat_map(|share| &share.out_of_reach);
-                    let (lost, rest): (BTreeSet<_>, _) =
+                    let (mut lost, mut rest): (BTreeSet<_>, _) =
                         held.partition(|value| self.view.lost.contains(&value.group()));
+                    for &(value, is_lost) in shares.values().flat_map(|s| &s.without_bytes) {
+                        if is_lost { &mut lost } else { &mut rest }.insert(value);
+                    }
                     let (undescribed, unavailable) =
                         rest.into_iter().partition(|value| self.has_late_keeper(*value, &missing));
                     let findings = shares.into_iter().map(|(n, s)| (n, s.findings)).collect();

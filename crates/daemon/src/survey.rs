@@ -70,6 +70,8 @@ pub struct Share<T> {
     /// The values that are held on this node, and that nobody describes. Only for a status and an
     /// inventory's first page.
     pub out_of_reach: Vec<ValueId>,
+    /// Likewise those that it describes and no keeper that answers can give, each with whether it is lost.
+    pub without_bytes: Vec<(ValueId, bool)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -152,9 +154,11 @@ struct Survey<'a> {
 impl Survey<'_> {
     fn share(&self, topic: Topic, traffic: Traffic) -> serde_json::Result<Vec<u8>> {
         let (node, view) = (self.node, self.node.view().number);
-        let out_of_reach = match topic {
-            Topic::Status | Topic::Inventory { .. } => node.held_out_of_reach(self.missing),
-            _ => Vec::new(),
+        let (out_of_reach, without_bytes) = match topic {
+            Topic::Status | Topic::Inventory { .. } => {
+                (node.held_out_of_reach(self.missing), node.described_without_bytes(self.missing))
+            }
+            _ => Default::default(),
         };
         let findings = match topic {
             Topic::Status => serde_json::to_value(self.status(traffic)),
@@ -166,7 +170,7 @@ impl Survey<'_> {
             Topic::TicketsAfter(after) => serde_json::to_value(self.tickets_after(after)),
             Topic::Listing(value) => serde_json::to_value(self.describe(value, usize::MAX)),
         };
-        serde_json::to_vec(&Share { view, findings: findings?, out_of_reach })
+        serde_json::to_vec(&Share { view, findings: findings?, out_of_reach, without_bytes })
     }
 
     fn status(&self, traffic: Traffic) -> HostStatus {

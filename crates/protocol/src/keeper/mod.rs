@@ -677,10 +677,25 @@ impl Keeper {
         stored.is_some_and(|stored| matches!(stored.bytes, Bytes::Unreadable | Bytes::Lost))
     }
 
+    /// The values of a group that this node can't read, each with whether it is lost.
+    pub fn unreadable_in(&self, group: GroupId) -> impl Iterator<Item = (ValueId, bool)> {
+        let values =
+            self.replicas.get(&group).into_iter().flat_map(|replica| replica.values.iter());
+        values
+            .filter(|(_, stored)| matches!(stored.bytes, Bytes::Unreadable | Bytes::Lost))
+            .map(|(value, stored)| (*value, stored.bytes == Bytes::Lost))
+    }
+
     /// Only the owner knows.
     pub fn is_lacked_by_a_backup(&self, value: ValueId) -> bool {
         let role = self.replicas.get(&value.group()).map(|replica| &replica.role);
         matches!(role, Some(Role::Owner(owner)) if owner.is_lacked_by_a_backup(value))
+    }
+
+    /// The same of one follower.
+    pub fn is_lacked_by(&self, node: NodeId, value: ValueId) -> bool {
+        let role = self.replicas.get(&value.group()).map(|replica| &replica.role);
+        matches!(role, Some(Role::Owner(owner)) if owner.is_lacked_by(node, value))
     }
 
     /// The values of a group that are or were here, in no order.

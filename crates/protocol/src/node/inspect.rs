@@ -139,6 +139,21 @@ impl Node {
         self.holdings.held_where(|value| is_out(value.group()))
     }
 
+    /// The values that this node describes and no keeper that answers can give, each with whether it
+    /// is lost. Only an owner hears what the others lack.
+    pub fn described_without_bytes(&self, missing: &[Missing]) -> Vec<(ValueId, bool)> {
+        let groups = self.view().groups.iter().filter(|(id, _)| self.describes(**id, missing));
+        let without_bytes = groups.flat_map(|(id, group)| {
+            let is_lacked_by_all = move |value| {
+                let mut others = self.answering(group, missing).skip(1);
+                others.all(|keeper| self.keeper.is_lacked_by(keeper, value))
+            };
+            let unreadable = self.keeper.unreadable_in(*id);
+            unreadable.filter(move |&(value, is_lost)| is_lost || is_lacked_by_all(value))
+        });
+        without_bytes.collect()
+    }
+
     pub fn local_holds(&self, value: ValueId) -> Vec<LocalHold> {
         self.holdings.holders_of(value).chain(self.copies.carriers_of(value)).collect()
     }

@@ -21,7 +21,7 @@ A newcomer that lacks a value may take a free place, but replaces nobody. A keep
 A follower that finds a copy damaged says the same. Before, a newcomer that found one while it filled still replaced a keeper.
 
 That adds a message. Finding each unreadable value takes up to a second, and the group's backup counts only after the last. A long pull that is quiet for 2 s may start again, and then has twice as long.
-If the other keeper is absent and not dead, there is no free place. It may have the only good copy, so it keeps its own, and ticket calls wait until it is back or said to be dead.
+If the other keeper is absent and not dead, the newcomer [joins beside it](bug-280-failed-disk-beside-an-absent-keeper.md). It may have the only good copy, so it keeps its place, and ticket calls wait until it is back or said to be dead.
 
 The tests are `test_nor_does_a_last_keepers_whole_disk`, and four in `crates/protocol/tests/unreadable.rs`. The first [replaces](test-changes.md) the expected failure.
 

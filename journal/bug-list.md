@@ -144,6 +144,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [247](bug-247-annals-lost-with-the-registry.md) | Keepers that were away through 300 views and a restore could never return | fixed |
 | [270](bug-270-newcomers-old-spilled-copy.md) | A newcomer's old, damaged copy replaced the last good one | fixed |
 | [271](bug-271-mended-copy-given-up.md) | With three copies, a value was called lost though one had been mended | fixed |
+| [280](bug-280-failed-disk-beside-an-absent-keeper.md) | Beside an absent keeper, a failed disk still kept a group from its backup | fixed |
 | [281](bug-281-status-hides-a-value-without-bytes.md) | `status` counted no loss where a keeper had only a value's record | fixed |
 | [282](bug-282-a-few-pages-too-large.md) | A parcel that outgrew a store by a few pages stopped its sender's mail | fixed |
 | [220](bug-220-dask-dataset-of-a-result.md) | A Dask dataset did not hold another task's result | fixed |

@@ -578,6 +578,12 @@ The case `[every block]` of `test_a_last_copy_that_never_reads_keeps_no_other_va
 That would be wrong: the disk may come back, as `test_a_long_outage_of_the_whole_disk_is_not_taken_for_a_bad_block` shows. `test_nor_does_a_last_keepers_whole_disk` replaces the case. It gives the backup the same 15 s, with three unreadable values in place of one, and a hung disk too.
 It demands `Unavailable` meanwhile, `ValueLost` once that host is dead, and every value if the disk recovers first. The case `[one block]` is as it was.
 
+A tester checked this. The old demand contradicts that test, and the new one keeps the limit, the death of the owner and the check of the sound value. It is as strict.
+The same tester checked the excuse for a load that is taken back, in the model's `rest.rs` (bug 35). It only gained a condition, so it is stricter.
+
+A group may now have more keepers than `copies` ([bug 280](bug-280-failed-disk-beside-an-absent-keeper.md)), so the view no longer asserts otherwise. The simulator's `check_is_no_shorter` lets such a group fall to `copies`, and is as it was for any other.
+It still demands exactly `copies` at rest. Nobody else has checked that change.
+
 ## A host that ends its own membership (bug 109)
 
 The simulator's oracle took it for a fault if a node ended its membership before its lease was marked or revoked. It now allows that within 10 s of the end of an unbroken pause of `expel_after`,

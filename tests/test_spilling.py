@@ -359,6 +359,51 @@ def test_status_counts_a_value_of_which_a_keeper_has_only_the_record(tmp_path, d
         sees(values=1, unavailable=0, lost=0)
 
 
+def id_of_node(worker):
+    return worker.id.split("-")[1].split(".")[0].replace("w", "n")
+
+
+@pytest.mark.parametrize("end", ["dies", "recovers", "the other returns"])
+def test_nor_does_a_whole_disk_beside_an_absent_keeper(tmp_path, directory, end):
+    with contextlib.ExitStack() as stack:
+        hosts = (
+            start_on_faulty_disk(stack, tmp_path, directory, index, "--expel-after=4")
+            for index in range(3)
+        )
+        (a, faulty, first), (b, _, second) = next(hosts), next(hosts)
+        eventually(lambda: len(a.stats()["hosts"]) == 2)
+        spilled = Saved.put(a, 2 * MB)
+        push_to_disk(a)
+        sound = Saved.put(a, MB)
+        # A handle on the third host would keep a spare copy there.
+        ticket = a.dumps([sound.handle, spilled.handle])
+        faulty.fails_reads = lambda: True
+        c, _, _ = next(hosts)
+        ids, third = [id_of_node(a), id_of_node(b)], ["--node", str(tmp_path / "2")]
+
+        def backups():
+            values = json.loads(command("ls", "--json", *third).stdout)["values"]
+            return [len(value["backups"]) for value in values]
+
+        with paused(second.pid):
+            one_short = {"values": 2, "under_replicated": 1}
+            eventually(lambda: c.stats().items() >= one_short.items(), 30)
+            assert ids[1] in c.stats()["absent"]
+            if end != "the other returns":
+                second.kill()
+        if end != "dies":
+            faulty.fails_reads = lambda: end != "recovers"
+            whole = {"values": 2, "under_replicated": 0, "absent": {}}
+            eventually(lambda: c.stats().items() >= whole.items() and backups() == [1, 1], 30)
+        first.kill()
+        for id in ids if end == "dies" else ids[:1]:
+            command("expel", id, "--dead", *third)
+        handles = c.loads(ticket, timeout=20)
+        Saved(handles[0], sound.seed).check()
+        with pytest.raises(moorings.ValueLost) if end == "dies" else contextlib.nullcontext():
+            Saved(handles[1], spilled.seed).check()
+
+
 def test_a_long_outage_of_the_whole_disk_is_not_taken_for_a_bad_block(tmp_path, directory):
     with contextlib.ExitStack() as stack:
         flags = ["--copies=1", "--expel-after=4"]

@@ -130,7 +130,7 @@ pub enum Step {
     Recruit(Option<NodeId>),
     /// The newcomer has everything. It becomes a keeper, perhaps in place of another.
     Promote { replacing: Option<NodeId> },
-    /// A keeper goes with no replacement. Only a build with a [`Flaw`](crate::Flaw) asks for this.
+    /// A keeper goes from a group that has too many.
     Drop(NodeId),
     /// This keeper becomes the owner.
     TakeOver(NodeId),
@@ -419,7 +419,7 @@ impl View {
                     .newcomer
                     .is_none_or(|node| is_member(&node) && !group.keepers.contains(&node))
                 && group.keepers.iter().all(|k| is_member(k) || self.absent.contains_key(k))
-                && (1..=self.copies).contains(&group.keepers.len());
+                && !group.keepers.is_empty();
             assert!(is_sound, "view {} has a malformed {id:?}: {group:?}", self.number);
         }
     }

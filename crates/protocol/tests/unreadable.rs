@@ -261,3 +261,27 @@ fn a_keeper_that_lacks_a_value_and_has_no_room_for_it_is_replaced() {
     k.repair();
     assert!(!k.group().names(full) && k.hosts_with(v) == 2);
 }
+
+#[test]
+fn a_newcomer_that_lacks_a_value_joins_beside_an_absent_keeper_which_goes_once_it_has_it() {
+    let mut k = Nodes::new(4, 2, 2);
+    let (v, absent) = (k.handles[0].value, k.group().keepers[1]);
+    k.stuck.insert((O, v));
+    k.change(Change::Expel(absent));
+    k.repair();
+    let newcomer = k.group().newcomer.unwrap();
+    k.node(newcomer).stalled(v);
+    k.repair();
+    assert_eq!((&k.group().keepers[..], k.group().newcomer), (&[O, absent, newcomer][..], None));
+
+    // In a new epoch it has yet to say what it lacks.
+    k.step(Step::Recruit(None));
+    k.install(O);
+    let id = v.group();
+    let is_ours = |c: &Change| matches!(c, Change::Step { group, .. } if *group == id);
+    assert!(!k.node(O).wanted_changes(&Health::default()).iter().any(is_ours));
+
+    k.stuck.clear();
+    k.repair();
+    assert_eq!((&k.group().keepers[..], k.hosts_with(v)), (&[O, newcomer][..], 2));
+}

@@ -194,6 +194,7 @@ impl Keeper {
                     has_saved_values: replica.values.len() > owner.unsaved_puts(),
                     is_newcomer_ready: owner.is_newcomer_ready(),
                     lacking: owner.lacking().collect(),
+                    informed: owner.informed().collect(),
                     has_unreadable_values: owner.inquiries.len() > 0,
                     full: full.map(|(node, until)| (*node, age(until))).collect(),
                 };

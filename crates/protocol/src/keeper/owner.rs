@@ -221,6 +221,11 @@ impl Owner {
         self.followers.iter().any(|follower| !follower.is_keeper && follower.has_inventory)
     }
 
+    /// The followers that have confirmed the inventory.
+    pub fn informed(&self) -> impl Iterator<Item = NodeId> {
+        self.followers.iter().filter(|follower| follower.has_inventory).map(|f| f.node)
+    }
+
     /// The followers that lack the bytes of some value.
     pub fn lacking(&self) -> impl Iterator<Item = NodeId> {
         self.followers.iter().filter(|follower| !follower.lacks.is_empty()).map(|f| f.node)

@@ -4,9 +4,10 @@
 //! inventory. A group that is short of fit keepers gets a newcomer, which replaces an unfit one once
 //! it has everything. So a false alarm costs only copying. A backup is replaced in the same way if
 //! all the keepers are in one rack, and a member of another can take its place. A newcomer that
-//! can't get some values may take a place that is free, so that the others have their copy.
+//! can't get some values may take a place that is free, or join beside an absent keeper, so that the
+//! others have their copy. The group then has a keeper too many, until enough have everything.
 //!
-//! Invariant: no step leaves a group with fewer keepers. One that may be alive loses its place only to
+//! Invariant: no step leaves a group short of keepers. One that may be alive loses its place only to
 //! a replacement that has everything, however long ticket calls must wait for that.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -28,6 +29,8 @@ pub(super) struct Situation {
     pub is_newcomer_ready: bool,
     /// The followers that have only the records of some values, though they may be ready.
     pub lacking: Vec<NodeId>,
+    /// The followers that have confirmed this epoch's inventory.
+    pub informed: Vec<NodeId>,
     /// It can't read some value, so any other keeper may have the only good copy.
     pub has_unreadable_values: bool,
     /// The members that lately had no room for it, and the keepers that still have none, with the time
@@ -74,7 +77,8 @@ impl<'a> Repair<'a> {
             return Some(Step::Retire);
         }
         if self.fit_keepers(group, situation).len() >= view.copies {
-            return self.step_to_span_racks(group, situation);
+            let surplus = self.surplus_keeper(group, situation).map(Step::Drop);
+            return surplus.or_else(|| self.step_to_span_racks(group, situation));
         }
 
         let newcomer = group.newcomer.filter(|node| self.is_fit(*node));
@@ -93,7 +97,8 @@ impl<'a> Repair<'a> {
         }
         if let Some(newcomer) = newcomer.filter(|node| !situation.full.contains_key(node)) {
             let faster = self.faster_than(newcomer, group, situation);
-            let may_be_added = situation.is_newcomer_ready && group.keepers.len() < view.copies;
+            let present = group.keepers.iter().filter(|keeper| self.cx.is_member(**keeper));
+            let may_be_added = situation.is_newcomer_ready && present.count() < view.copies;
             let promotion = may_be_added.then_some(Step::Promote { replacing: None });
             return faster.map(|node| Step::Recruit(Some(node))).or(promotion);
         }
@@ -114,6 +119,22 @@ impl<'a> Repair<'a> {
         }
         let is_due = longest_full.is_some_and(|(_, age)| age >= TRY_FULL_EVERY);
         is_due.then_some(Step::Recruit(next))
+    }
+
+    /// One that can go, since enough fit keepers besides it have confirmed that they have everything.
+    fn surplus_keeper(&self, group: &Group, situation: &Situation) -> Option<NodeId> {
+        let (copies, me) = (self.cx.view().copies, self.cx.me());
+        if group.keepers.len() <= copies || situation.has_unreadable_values {
+            return None;
+        }
+        let last_backup = || group.keepers.iter().copied().rfind(|keeper| *keeper != me);
+        let surplus = self.least_fit(group, situation).or_else(last_backup)?;
+        let is_whole = |keeper: &NodeId| {
+            *keeper == me
+                || (situation.informed.contains(keeper) && !situation.lacking.contains(keeper))
+        };
+        let rest = self.fit_keepers(group, situation).into_iter().filter(|k| *k != surplus);
+        (rest.filter(is_whole).count() >= copies).then_some(surplus)
     }
 
     /// For a group that has enough fit keepers. It has a newcomer only while that is of use.

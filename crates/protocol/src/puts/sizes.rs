@@ -57,7 +57,9 @@ impl Sizes {
         let next = twins.values().filter_map(|t| t.iter().min_by_key(|(g, n)| (g.aim, *n)));
         let is_fit = |node| view.is_staying(node) && !health.unheard.contains(&node);
         // The twin of a short group would get another keeper at once, and so be no twin.
-        let is_whole = |group: &Group| group.keepers.len() >= view.copies.min(view.members.len());
+        let is_whole = |group: &Group| {
+            (view.copies.min(view.members.len())..=view.copies).contains(&group.keepers.len())
+        };
         next.filter(|(group, bytes)| {
             *bytes > limit / 2
                 && is_whole(group)

@@ -139,7 +139,8 @@ impl Oracle {
         old: &Group,
         new: &Group,
     ) -> Verdict {
-        let Some(fewer @ 1..) = old.keepers.len().checked_sub(new.keepers.len()) else {
+        let due = old.keepers.len().min(cluster.settings.copies);
+        let Some(fewer @ 1..) = due.checked_sub(new.keepers.len()) else {
             return Ok(());
         };
         let registry = &cluster.registry;

@@ -26,3 +26,5 @@ If the other keeper is absent and not dead, the newcomer [joins beside it](bug-2
 The tests are `test_nor_does_a_last_keepers_whole_disk`, and four in `crates/protocol/tests/unreadable.rs`. The first [replaces](test-changes.md) the expected failure.
 
 **Attacked.** A second reader put a last copy on one bad block. The first fix kept it for ever, so that no other value of its group got a backup again. The rule for bad blocks mends that, and its test failed without it.
+A tester of the rule for whole disks killed the other keeper without saying so, which gave [bug 280](bug-280-failed-disk-beside-an-absent-keeper.md), and looked at `status` when the last copy's host had gone, which gave [bug 281](bug-281-status-hides-a-value-without-bytes.md).
+With those mended, 28 rounds of failing and hanging disks, pauses and deaths on five real nodes lost nothing. Only read: a backup that lacks a value can't be drained until that value can be read or is dropped.

@@ -46,3 +46,6 @@ The model's `rest.rs` now excuses that wait for an absent keeper only while an o
 **The striking out, attacked.** Another reader killed the loader's node after a cancel or another load, half a second after its own load, and together with either keeper, and paused it until its lease ran out. All seven cases held.
 So did the simulator's seeds for 32 cores, and 180 s of `moorings check` with three deaths and a paused host. The replaced checks are as strict, but for bug 96.
 Only read: a node takes its workers' last requests just before it learns of its expulsion, and not after. A load that is settled in between leaves its ticket open, as if that node had died.
+
+**The late free, attacked.** A tester killed a loader while it unpickled, on two real nodes, with the other keeper paused and then expelled. After a cancel, a `ttl` or another load, the value went while that keeper was away.
+With none of those it stayed, and the ticket loaded when the keeper was back, also once the owner had died. Changes of owner during the answer were only read. Nothing was found.

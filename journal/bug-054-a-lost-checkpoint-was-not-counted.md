@@ -20,3 +20,5 @@ So `status` no longer lets 0 pass for "none". It has the new field `unavailable_
 Once such a group is lost, only `expel --dead` has said so, and the load raises `ValueLost`.
 
 **Attacked.** A second reader read the fix, ran its test under load, and wrote that test.
+A tester checked the argument for giving up, and agrees: two keepers that are cut off may end a ticket by themselves, so nobody else can have the count. No fix is left but a guess.
+The warning ends once the group is lost, which a restart of its keepers also causes. That was only read. The same tester found [bug 281](bug-281-status-hides-a-value-without-bytes.md), where the count could be known.

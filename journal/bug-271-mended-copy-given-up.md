@@ -12,3 +12,5 @@ The third's copy went bad, and it told the old owner, which called the value los
 **Cost.** One more round trip before `ValueLost`, with three copies or during a repair.
 
 **Test.** `a_copy_that_was_mended_between_two_answers_is_not_given_up`, in `crates/protocol/tests/unreadable.rs`.
+
+**Attacked.** A tester read the argument, and ran its test and the simulator with `--damage`. Nothing was found. The race was not forced on real processes.

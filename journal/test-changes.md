@@ -588,6 +588,7 @@ It still demands exactly `copies` at rest. Nobody else has checked that change.
 
 The simulator's oracle took it for a fault if a node ended its membership before its lease was marked or revoked. It now allows that within 10 s of the end of an unbroken pause of `expel_after`,
 which it knows from the faults that it caused. Promise 4 demands that expulsion.
+That took a node which was paused before it heard of its join for one that had ended, and then failed seed 228 of `--damage` for a sound group. It now applies only to a node that has run, so it excuses less. Nobody else has checked that change.
 
 ## Two expected failures of bugs 20 and 22
 

@@ -139,7 +139,9 @@ impl Oracle {
     pub(super) fn note_overslept_that_have_ended(&mut self, cluster: &Cluster) {
         for &node in cluster.registry.view.members.keys() {
             let machine = cluster.registry.machine_of(node);
-            if cluster.node(machine).map(Node::id) == Some(node) {
+            let is_running = cluster.node(machine).map(Node::id) == Some(node);
+            self.have_run.extend(is_running.then_some(node));
+            if is_running || !self.have_run.contains(&node) {
                 continue;
             }
             let mut unbroken = Time::ZERO..Time::ZERO;

@@ -111,6 +111,8 @@ pub struct Oracle {
     /// When each expelled node must stop answering its workers.
     must_stop_at: BTreeMap<NodeId, Time>,
     joined_at: BTreeMap<NodeId, Time>,
+    /// Those that have heard that they are members.
+    have_run: BTreeSet<NodeId>,
     renewed_at: BTreeMap<NodeId, Time>,
     values: FxHashMap<ValueId, values::Value>,
     /// The values that have a copy somewhere.

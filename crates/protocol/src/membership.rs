@@ -317,7 +317,9 @@ impl Membership {
     }
 
     pub fn note_renewals(&mut self, peer: NodeId, count: u64) {
-        self.told.insert(peer, Lease::Renewed(count));
+        // A peer's threads may tell of their renewals in any order.
+        let told = self.told.entry(peer).or_insert(Lease::Renewed(count));
+        *told = Lease::Renewed(count).max(*told);
     }
 
     pub fn strangers(&self) -> impl Iterator<Item = NodeId> {

@@ -1,6 +1,6 @@
 //! Nodes that start on a registry that has gone back, and views of another history.
 
-use moorings_protocol::RegistryRequest;
+use moorings_protocol::{Lease, RegistryRequest};
 
 use super::*;
 
@@ -152,4 +152,12 @@ fn whoever_restarts_or_sleeps_through_a_rollback_no_store_is_wiped_and_all_stall
         assert!(keepers.iter().all(|index| hosts.has_copy(*index, value)), "{case}");
         assert!(hosts.all.iter().all(|s| s.host.stall().is_some() && s.expulsions == 0), "{case}");
     }
+}
+
+#[test]
+fn a_late_word_of_an_earlier_renewal_does_not_undo_a_later_one() {
+    let mut hosts = Hosts::new(2);
+    let peer = hosts.all[1].id().unwrap();
+    [11, 10].into_iter().for_each(|count| hosts.all[0].host.note_renewals(peer, count));
+    assert_eq!(hosts.all[0].host.told_leases()[&peer], Lease::Renewed(11));
 }

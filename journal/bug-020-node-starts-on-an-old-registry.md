@@ -18,8 +18,10 @@ None is while a member has been silent since before all who answer joined. Expel
 **Given up.** On an *empty* registry, a host without the file founds a cluster, in which nothing is published. It has an empty registry, an empty disk and no address to ask, exactly as the first host of a new cluster has,
 which must found one. `test_a_new_host_on_an_emptied_registry_calls_no_name_unknown` shows it. The running nodes stall, and lose nothing.
 
-**What remains.** On an old registry such a host still expels the silent ones in the end, as it must if they are dead. Their workers' names are then free.
-It may also give out again the id of a node or a group that only the silent ones know. An id or a ticket that a program brings from them is then misread, as after [any fork](bug-021-view-of-another-history.md).
+**Still open.** On an old registry such a host still expels the silent ones in the end, as it must if they are dead. Their workers' names are then free. If they wake and find a fork, they stall, and their workers keep those names too.
+It may also give out again the id of a node or a group that only the silent ones know. A ticket that a program brings from them then gives `HandleExpired`, though it has not ended. The numbers of workers and values start at random, so those did not collide.
+`test_a_new_host_that_expels_a_silent_one_gives_no_name_out_twice` and `test_new_hosts_on_an_old_registry_misread_no_ticket` in `tests/test_unnoticed_rollbacks.py` show both.
+The first can't be told from a host that has died. For the second, a load could wait while some member has been silent since before all who answer joined. That has not been tried.
 
 **Cost.** A join takes a handshake with each member and one more read. A silent member adds 1 s, or 3 s if most are silent. A node that starts on an old registry waits for the restore.
 A stall of one node now spreads to all. There is a new kind of connection, a new message, and the file `SOCKET.members`, which is written at each renewal. If a whole cluster starts again on an old or empty registry while one of its hosts is silent, the rest wait for it, or until the file is deleted.
@@ -30,3 +32,4 @@ A stall of one node now spreads to all. There is a new kind of connection, a new
 
 **Attacked.** A second reader restarted a node on an old registry while all the others were paused. It joined at once, and that is mended as above. Sixty nodes on an etcd of three were started at once,
 and restarted whole three times, with no false stall, though on four cores their links timed out so often that `status` did too. Twenty were also restarted while each member of etcd was paused in turn. The change to `start_and_pause` was only read.
+A tester reran the first cases on real nodes, and showed what is still open. The tester agrees with what is given up: only a new step for operators, which founds a cluster, could tell the two starts apart.

@@ -13,4 +13,4 @@ The registry has a new key. Calls about names wait while a member is marked for 
 
 **Test.** `test_a_name_whose_keepers_miss_the_restore_is_unavailable_until_they_return` and `test_a_restore_that_cannot_hear_a_newer_edition_does_not_serve_the_older` in `tests/test_old_registry.py`. The model of published names has no absent keepers.
 
-**Attacked.** A second reader read the fix, ran its tests under load, and added the test of what is still open.
+**Attacked.** A second reader read the fix, and ran its tests under load. A tester reran the three first cases and the tests on real nodes, and read the rule for which editions are served. Nothing was found.

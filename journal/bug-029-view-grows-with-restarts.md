@@ -11,4 +11,4 @@ No view of a bounded size can tell the two apart for ever.
 
 **Test.** `restarting_every_host_adds_little_to_the_view`, `restarting_every_host_again_and_again_adds_nothing_in_the_end` and `a_group_in_use_is_not_called_lost_however_many_are_lost_around_it` in `crates/protocol/tests/views.rs`.
 
-**Attacked.** A second reader read the fix, and added the test of what is still open.
+**Attacked.** A second reader read the first fix. A tester reran the first case on real nodes, 24 restarts, and read the filling of gaps and the ticket calls and restore that use the list. Nothing was found. No real cluster was taken past 64 gaps.

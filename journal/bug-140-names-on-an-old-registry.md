@@ -9,8 +9,9 @@ name of a live worker, and `connect` gave that name to a second one. Both kept i
 A claim checks that between its read and its swap. A name is called free, or its worker gone, only after [a hearing](bug-025-short-rollback.md) of the members. Each says whether a worker of its own has the name,
 and which workers of other nodes have claimed it. Half must be heard, and so must any node that is said to have such a worker. A claim is put to the members before it is made, and renews its node's lease, as a publish does.
 
-**What remains.** Two hosts that are cut off from each other each count as half. If the registry loses just the moment of a claim on one, the other can give the name out again before the first stalls.
+**Still open.** Two hosts that are cut off from each other each count as half. If the registry loses just the moment of a claim on one, the other can give the name out again before the first stalls.
 Needing more would stop every named `connect` whenever one host of two is silent.
+`test_two_hosts_that_are_cut_off_from_each_other_give_a_name_out_once` in `tests/test_unnoticed_rollbacks.py` shows it. A tie-break, in which only the half with the oldest member counts, has not been tried.
 
 **Cost.** One more read of the registry for each claim, and for each lookup of a name that the node does not remember. During a stall they wait or raise `Unavailable`.
 A named `connect` takes two round trips to the members and a round of membership. While most members are silent, one without `replace` raises `Unavailable`, and so does a call to a name that nobody has.
@@ -18,4 +19,6 @@ A worker keeps its name, against a `connect` without `replace`, if its successor
 
 **Test.** `test_a_workers_name_is_neither_unknown_nor_free_until_the_restore` in `tests/test_old_registry.py`. `test_losing_only_the_moment_of_a_claim_frees_no_name` and `test_a_lost_claim_frees_no_name_though_its_host_is_silent` are there too.
 
-**Attacked.** A second reader read the fix, ran its tests under load, and added the test of what is still open.
+**Attacked.** A second reader read the fix, and ran its tests under load.
+A tester made 400 named connects at once on six real nodes, and none failed or took over 1.6 s. Of twelve that raced for one name, exactly one won in each of 8 rounds, and so of eight that raced with `replace`, in 30 rounds.
+Under [one fault at a time](bug-025-short-rollback.md) no connect failed. In a rolling restart, three sends to an unused name raised `Timeout` in place of `PeerGone`, with half a second allowed. The tester showed what is still open.

@@ -29,7 +29,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [22](bug-022-restore-without-the-keepers.md) | A restore freed a checkpoint whose body was on hosts that were away | fixed |
 | [23](bug-023-restore-and-replaced-workers.md) | A restore gave a name back to a worker that had been replaced | fixed |
 | [24](bug-024-restore-of-many-handles.md) | A restore never succeeded with many published handles | fixed |
-| [25](bug-025-short-rollback.md) | A rollback of under a second undid a publish, and nobody noticed | fixed |
+| [25](bug-025-short-rollback.md) | A rollback of under a second undid a publish, and nobody noticed | **partly open** |
 | [26](bug-026-restore-brings-names-back.md) | A restore of a sound registry brought back names that had been unpublished | fixed |
 | [27](bug-027-old-record-of-a-publish.md) | One old record that was put back freed a published object | fixed |
 | [28](bug-028-too-many-names.md) | Past 16 MiB of names, the sweep and restore stopped | fixed |
@@ -117,7 +117,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [110](bug-110-time-namespaces.md) | A worker in a time namespace connected, but could never put | fixed |
 | [111](bug-111-benchmarks-gate.md) | The benchmark's memory gate blamed the store for a late worker | fixed |
 | [137](bug-137-sender-that-cannot-learn-of-a-take-over.md) | A sender that can't learn of a take-over still reached the old holder | fixed |
-| [140](bug-140-names-on-an-old-registry.md) | On an emptied registry a live worker's name was "gone", and was given to another | fixed |
+| [140](bug-140-names-on-an-old-registry.md) | On an emptied registry a live worker's name was "gone", and was given to another | **partly open** |
 | [150](bug-150-reused-descriptor-numbers.md) | A worker whose descriptors were closed harmed whatever took their numbers | fixed |
 | [155](bug-155-sixty-nodes-on-four-cores-congest.md) | Sixty nodes that were restarted together on four cores kept each other busy | **partly open** |
 | [165](bug-165-enclosures-fill-a-full-node.md) | Small values that were sent to a full host took its node far past `--memory` | fixed |
@@ -161,3 +161,4 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [275](bug-275-dask-scheduler-never-reconnects.md) | Dask's scheduler held no result once its node had restarted | fixed |
 | [260](bug-260-rdma-registrations-outlive-their-pages.md) | An RDMA registration could outlive its pages | fixed |
 | [261](bug-261-fork-at-the-limit-on-mappings.md) | A fork at the limit on mappings aborted its parent | fixed |
+| [290](bug-290-two-silent-hosts-hold-up-names.md) | Two silent hosts hold up calls about names that they never kept | **open** |

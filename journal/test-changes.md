@@ -598,6 +598,9 @@ That took a node which was paused before it heard of its join for one that had e
 `a_restore_that_cannot_hear_a_newer_edition_does_not_serve_the_older` demanded that the restored *record* lacks the older edition. That edition must stay, since it may be the newest, and it is the lookup that refuses it.
 The test of that name in `tests/test_old_registry.py` demands the same of real nodes, and that the edition is served once the hosts are back.
 
+A tester finds the second as strict: it fails if the older edition is served, and now on real nodes. The first is not as strict by itself. A host that may not join can't vote, give out ids or misread a ticket, and the five calls cover none of that.
+So the tester added two expected failures, which [bug 20](bug-020-node-starts-on-an-old-registry.md) names. The old case also went on to a restore and a lookup on the new host, which the new one does not.
+
 ## Drafts and enumerations (bugs 61 and 40)
 
 Two tests of windows in `crates/shm/tests/fork.rs` now call `seal`, since nothing reaches the store before it: one in place of `detach`, which has gone, and one before it reads the store.

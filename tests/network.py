@@ -13,6 +13,8 @@ import threading
 import time
 from pathlib import Path
 
+import pytest
+
 import moorings
 from support import MB, MOORINGS, ROOT, eventually, leave_out
 from toolchain import need
@@ -46,6 +48,9 @@ def isolated(test):
         words += [sys.executable, "-m", "pytest", "-qs", f"--basetemp={arguments['tmp_path']}/t"]
         words.append(os.environ["PYTEST_CURRENT_TEST"].removesuffix(" (call)"))
         assert subprocess.run(words, cwd=ROOT, env=os.environ | {INSIDE: "1"}).returncode == 0
+        for mark in getattr(run, "pytestmark", ()):
+            if mark.name == "xfail":
+                pytest.xfail(mark.kwargs["reason"])
 
     return run
 

@@ -179,6 +179,14 @@ def test_one_silent_host_holds_up_no_answer_about_a_name(start, connect):
         assert connect(home, "member").name == "member"
 
 
+@pytest.mark.xfail(strict=True, raises=moorings.Unavailable, reason="bug 290")
+def test_two_silent_hosts_of_five_hold_up_no_list_of_names(start, connect):
+    home, *_, first, second = start(5).nodes
+    worker = connect(home)
+    with paused(first.pid, second.pid):
+        assert worker.published(timeout=5) == []
+
+
 @pytest.mark.parametrize("damage", ["old", "empty"])
 def test_a_whole_cluster_starts_again_on_it_unaided(start, connect, disk, damage):
     nodes = start(3, registry=disk.url).nodes

@@ -150,3 +150,22 @@ fn the_old_edition_stays_until_a_sweep_has_had_the_new_one_confirmed() {
         transaction = Transaction::sweep(ID, &record, &Settings::default());
     }
 }
+
+#[test]
+fn a_commit_that_got_no_answer_and_left_no_trace_is_ended_only_if_nobody_has_it_confirmed() {
+    let proposal = Proposal { handles: vec![body()], ..Proposal::default() };
+    let mut publish = Transaction::new(ID, proposal, &Settings::default());
+    let mut record = Record::default();
+    while !matches!(publish.action(1), Some(Action::Swap { to, .. }) if to.current().is_some()) {
+        step(&mut publish, &mut record);
+    }
+    publish.on_reply(Reply::Failed);
+    publish.on_reply(Reply::Record(Record::default()));
+    assert!(publish.is_about_to_end_a_possible_edition());
+
+    let mut unheard = publish.clone();
+    unheard.on_heard(None);
+    assert_eq!(unheard.action(1), None);
+    publish.on_heard(Some(&[].into()));
+    assert!(publish.is_about_to_end_a_ticket() && !publish.is_about_to_end_a_possible_edition());
+}

@@ -217,6 +217,12 @@ impl Publications {
             job.answer_if_decided(means);
             return self.go_on(number, means);
         }
+        if let Work::Change(_, change) = &mut job.work
+            && change.is_about_to_end_a_possible_edition()
+        {
+            change.on_heard(heard.is_conclusive.then_some(&heard.editions));
+            return self.ask_next(number, means);
+        }
         // What was not kept then has been published during this call, so it may be left out. Or else
         // names that come and go could fail every read.
         if let Some(earlier) = job.heard.as_ref().filter(|earlier| earlier.is_conclusive) {
@@ -370,6 +376,9 @@ impl Publications {
 impl Job {
     fn subject_to_hear(&self) -> Option<Subject> {
         match &self.work {
+            Work::Change(name, change) if change.is_about_to_end_a_possible_edition() => {
+                Some(Subject::Published(name.clone()))
+            }
             _ if self.hearing != Hearing::Due => None,
             Work::Change(name, change) => {
                 change.is_about_to_begin().then(|| Subject::Published(name.clone()))

@@ -10,8 +10,10 @@
 //! - Nothing is ended, and no publisher hears of success, until the keepers know the current edition.
 //! - A ticket that is known to have become current is ended by its successor alone, whatever is read later.
 
+use std::collections::BTreeSet;
+
 use super::{
-    Edition, PublishedTicket, Record,
+    Edition, PublishedTicket, Record, Sighting,
     record::Attempt::{self, Committed, Intent, Void},
 };
 use crate::{Flaw, Handle, Reason, Settings, TicketId, WorkerId};
@@ -31,6 +33,8 @@ pub struct Transaction {
     is_past_undoing: bool,
     /// A record has shown its commit.
     has_committed: bool,
+    /// A commit got no answer, so a sweep may have finished it.
+    may_have_committed: bool,
     settings: Settings,
 }
 
@@ -121,6 +125,7 @@ impl Transaction {
             verdict: None,
             is_past_undoing: false,
             has_committed: false,
+            may_have_committed: false,
             settings,
         }
     }
@@ -161,6 +166,21 @@ impl Transaction {
         matches!(self.stage, Stage::End(_)) && self.record.is_some()
     }
 
+    /// Its commit got no answer, and the record has no trace of it. The driver first hears the members.
+    pub fn is_about_to_end_a_possible_edition(&self) -> bool {
+        self.may_have_committed
+            && matches!(&self.stage, Stage::End(ticket) if ticket.id == self.id)
+            && self.record.as_ref().is_some_and(|record| record.attempt(self.id).is_none())
+    }
+
+    /// Takes all the confirmed editions of the name that are kept, if that could be known.
+    pub fn on_heard(&mut self, kept: Option<&BTreeSet<Sighting>>) {
+        match kept.is_some_and(|kept| kept.iter().all(|seen| seen.ticket != self.id)) {
+            true => self.may_have_committed = false,
+            false => self.stage = Stage::Done,
+        }
+    }
+
     /// Nobody waits any more, so no further commit is tried.
     pub fn abandon(&mut self) {
         self.failure.get_or_insert(Failure::Abandoned);
@@ -196,6 +216,7 @@ impl Transaction {
     }
 
     pub fn on_reply(&mut self, reply: Reply) {
+        self.may_have_committed |= reply == Reply::Failed && self.stage == Stage::Commit;
         match (reply, &mut self.stage) {
             (Reply::Record(record), _) => {
                 self.has_committed |= record.committed().any(|id| id == self.id);

@@ -1,0 +1,192 @@
+"""What can still go wrong when the registry loses something, and nobody who knows can be heard."""
+
+import contextlib
+import socket
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import moorings
+from faults import Etcd, Saved, paused
+from network import isolated, shell
+from support import MB, SETTLE_SECONDS, command, eventually
+from test_old_registry import go_back, kill_and_forget, listed, restore, stalls
+from test_registry_tampering import Intruder
+from toolchain import need
+
+pytestmark = pytest.mark.slow
+
+
+class WrongAnswer(Exception):
+    """Only this is expected, so that a test which fails for another reason is noticed."""
+
+
+def demand(is_right, answer):
+    if not is_right:
+        raise WrongAnswer(answer)
+
+
+@pytest.fixture
+def disk(etcd):
+    return Intruder(etcd)
+
+
+def settled(disk):
+    """A backup, with whatever a paused node had already asked for."""
+    time.sleep(SETTLE_SECONDS)
+    return disk.read()
+
+
+def cut_off(nodes, others):
+    ours, theirs = (", ".join(node.host for node in side) for side in (nodes, others))
+    need("nft")
+    shell(f"""
+        nft add table inet cut
+        nft add chain inet cut in '{{ type filter hook input priority 0; }}'
+        nft add rule inet cut in 'ip saddr {{ {ours} }} ip daddr {{ {theirs} }} drop'
+        nft add rule inet cut in 'ip saddr {{ {theirs} }} ip daddr {{ {ours} }} drop'
+    """)
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 25")
+@isolated
+def test_a_lookup_gives_no_older_edition_while_half_of_the_hosts_are_cut_off(
+    start, connect, tmp_path
+):
+    with Etcd(tmp_path / "etcd", 1) as etcd:
+        disk = Intruder(etcd.clients[0])
+        cluster = start(4, registry=disk.url)
+        connect(cluster.nodes[0]).publish("checkpoint", "day 6")
+        (body,) = listed(cluster.nodes[0])
+        old = [node for node in cluster.nodes if node.id in (body["owner"], *body["backups"])]
+        new = [node for node in cluster.nodes if node not in old]
+        reader, publisher = connect(old[0]), connect(new[0])
+        cut_off(old, new)
+        # They would read the publisher's lease within a second.
+        with paused(*(node.pid for node in old)):
+            backup = settled(disk)
+            publisher.publish("checkpoint", "day 7", timeout=20)
+            go_back(disk, backup)
+        with contextlib.suppress(moorings.Unavailable):
+            found = reader.lookup("checkpoint")
+            demand(found == "day 7", found)
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 140")
+@isolated
+def test_two_hosts_that_are_cut_off_from_each_other_give_a_name_out_once(start, connect, tmp_path):
+    with Etcd(tmp_path / "etcd", 1) as etcd:
+        disk = Intruder(etcd.clients[0])
+        first, second = start(2, registry=disk.url).nodes
+        cut_off([first], [second])
+        with paused(second.pid):
+            backup = settled(disk)
+            holder = connect(first, "member")
+            go_back(disk, backup)
+        with contextlib.suppress(moorings.Refused, moorings.Unavailable):
+            rival = connect(second, "member")
+            demand(not holder.alive, f"{holder} and {rival} both have the name")
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 20")
+def test_a_new_host_that_expels_a_silent_one_gives_no_name_out_twice(start, connect, disk):
+    home, node = start(2, registry=disk.url).nodes
+    backup = disk.read()
+    holder = connect(home, "member")
+    node.restart()
+    eventually(lambda: node.id in holder.stats()["hosts"])
+    with paused(home.pid):
+        kill_and_forget(node)
+        go_back(disk, backup)
+        node.restart()
+        command("expel", home.id, node=node)
+        try:
+            rival = connect(node, "member")
+        except (moorings.Refused, moorings.Unavailable):
+            return
+    eventually(lambda: stalls(home) or not holder.alive, 20)
+    demand(not holder.alive, f"{holder} and {rival} both have the name")
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 20")
+def test_new_hosts_on_an_old_registry_misread_no_ticket(start, connect, disk):
+    cluster = start(1, registry=disk.url)
+    backup = disk.read()
+    first = [cluster.add_node(), cluster.add_node()]
+    maker = connect(first[1])
+    saved = Saved.put(maker, MB)
+    ticket = maker.dumps(saved.handle)
+    with paused(*(node.pid for node in cluster.nodes)):
+        go_back(disk, backup)
+        second = [cluster.add_node(), cluster.add_node()]
+        other = connect(second[1])
+        try:
+            assert saved.matches(other.loads(ticket, timeout=20).fetch(timeout=3))
+        except moorings.Error as error:
+            demand(isinstance(error, moorings.Unavailable | moorings.Timeout), error)
+
+
+class Gate:
+    """Stands before etcd. From when `shuts_if` holds until it is opened, no answer gets through."""
+
+    def __init__(self, etcd):
+        self.etcd, self.shuts_if = etcd.split(":"), lambda: False
+        self.is_shut = threading.Event()
+        self.server = socket.create_server(("127.0.0.1", 0))
+        self.address = "{}:{}".format(*self.server.getsockname())
+        threading.Thread(target=self.serve, daemon=True).start()
+
+    def serve(self):
+        with contextlib.suppress(OSError):
+            while True:
+                near, far = self.server.accept()[0], socket.create_connection(self.etcd)
+                for ends in ((near, far, False), (far, near, True)):
+                    threading.Thread(target=self.relay, args=ends, daemon=True).start()
+
+    def relay(self, source, target, is_answer):
+        with source, contextlib.suppress(OSError):
+            while data := source.recv(MB):
+                if is_answer and self.shuts_if():
+                    self.is_shut.set()
+                if self.is_shut.is_set():
+                    break
+                target.sendall(data)
+            target.shutdown(socket.SHUT_RDWR)
+
+    def open(self):
+        self.shuts_if = lambda: False
+        self.is_shut.clear()
+
+    def close(self):
+        self.server.shutdown(socket.SHUT_RDWR)
+        self.server.close()
+
+
+def test_a_publisher_whose_commit_got_no_answer_frees_nothing_if_the_record_is_deleted(
+    start, connect, disk
+):
+    cluster = start(2, registry=disk.url)
+    home, key = cluster.nodes[0], f"{disk.prefix}published/checkpoint".encode()
+
+    def writes():
+        return int(disk.call("range", key=key).get("kvs", [{}])[0].get("version", 0))
+
+    reader = connect(home)
+    reader.publish("checkpoint", "day 6")
+    # The intent, the commit and the removal of the note.
+    eventually(lambda: writes() == 3)
+    with contextlib.closing(Gate(disk.etcd)) as gate, ThreadPoolExecutor() as pool:
+        cluster.registry = f"etcd://{gate.address}{disk.prefix}"
+        publisher = connect(cluster.add_node())
+        gate.shuts_if = lambda: writes() >= 5
+        publishing = pool.submit(publisher.publish, "checkpoint", "day 7")
+        eventually(lambda: writes() == 6, 20)
+        assert reader.lookup("checkpoint") == "day 7"
+        disk.write({"published/checkpoint": None})
+        gate.open()
+        assert isinstance(publishing.exception(30), moorings.Unavailable | None)
+        time.sleep(SETTLE_SECONDS)
+        restore(home)
+        assert reader.lookup("checkpoint", timeout=5) == "day 7"

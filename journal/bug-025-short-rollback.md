@@ -26,4 +26,5 @@ Links have a new message, and the call for a lookup a new field.
 
 **Attacked.** A second reader read the fix, and ran its tests under load.
 A tester ran about 12,000 calls about names on two to four real nodes, with one host paused until it was expelled, one killed, or all restarted in turn. No answer was wrong. On three or four hosts no call about a published name failed, or took over 2.4 s.
+Two runs of `moorings check --published` of 180 s, with kills, cuts, pauses and a registry outage, held.
 The tester showed what is still open, and bug 290. By reading, a late word of an earlier renewal could replace that of a later one. The tester mended that, and `a_late_word_of_an_earlier_renewal_does_not_undo_a_later_one` tests it.

@@ -1,7 +1,7 @@
 # Bug 290: two silent hosts hold up calls about names that they never kept
 
 **How it showed.** `moorings check --published 20 --faults isolate-two,lose-two` failed, with eight waits that no fault explained. All else held.
-With two of six hosts cut off, `published` and a `lookup` of an unknown name waited on the other four, and raised `Unavailable`. The registry was sound.
+With two of six hosts cut off, `published` and a `lookup` of an unknown name waited on the other four, and raised `Unavailable`. The registry was sound. With `--copies 1`, one silent host is enough.
 
 **Found by.** The developer of [bug 25](bug-025-short-rollback.md)'s fix, and then a tester of it.
 

@@ -159,6 +159,15 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [229](bug-229-notebook-class-refilled.md) | Receiving an instance of a notebook's class changed what older ones computed | fixed |
 | [238](bug-238-notebook-class-that-uses-a-worker.md) | A notebook's class that used a worker was taken for a later one | fixed |
 | [275](bug-275-dask-scheduler-never-reconnects.md) | Dask's scheduler held no result once its node had restarted | fixed |
+| [202](bug-202-signal-in-the-wrapper-of-dumps.md) | A signal in the wrapper of `dumps` left a ticket for good | fixed |
+| [224](bug-224-aio-recv-many-interrupted.md) | An interrupted asyncio `recv_many` lost the earlier messages of its batch | fixed |
+| [225](bug-225-handler-not-recognised.md) | A handler that changed its arguments made `recv` discard a message | fixed |
+| [226](bug-226-send-swallows-a-signal.md) | `send` swallowed the exception of a signal's handler | fixed |
+| [234](bug-234-signal-in-the-tail-of-recv.md) | A signal near the end of `recv` lost the message | fixed |
+| [235](bug-235-aio-sends-overtake.md) | An asyncio send by id overtook an earlier one by name | fixed |
+| [236](bug-236-ctrl-c-in-plain-pickle-loads.md) | A signal late in a plain `pickle.loads` spent its tickets | fixed |
+| [237](bug-237-signal-in-the-tail-of-send.md) | A signal near the end of `send` was raised though the message had gone | fixed |
+| [285](bug-285-recv-discards-a-body-that-waited.md) | `recv` discarded a message whose own code had waited in vain | fixed |
 | [260](bug-260-rdma-registrations-outlive-their-pages.md) | An RDMA registration could outlive its pages | fixed |
 | [261](bug-261-fork-at-the-limit-on-mappings.md) | A fork at the limit on mappings aborted its parent | fixed |
 | [290](bug-290-two-silent-hosts-hold-up-names.md) | Two silent hosts hold up calls about names that they never kept | **open** |

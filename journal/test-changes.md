@@ -609,3 +609,8 @@ Two tests of windows in `crates/shm/tests/fork.rs` now call `seal`, since nothin
 
 A tester finds them as strict. Every assertion is as it was, and a child's write that reached its parent's window would still be sealed and seen. The second now runs in more places, and the third keeps both of its old cases.
 Those two fail on a build from before the fixes.
+
+## The result of a native asyncio call (bug 224)
+
+`Call.resume` now says only whether the call has ended, and `Call.result` gives its result or its error. Two tests that drive a call by hand were changed to match, and demand the same:
+`test_a_call_that_is_given_up_as_it_borrows_another_workers_handle_leaks_nothing` and `test_a_process_that_outlives_its_node_ends_a_ticket_that_it_never_got`.

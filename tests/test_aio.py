@@ -5,6 +5,7 @@ import contextlib
 import functools
 import gc
 import inspect
+import itertools
 import random
 import time
 
@@ -308,3 +309,22 @@ async def test_a_name_means_one_whole_object_whatever_is_cancelled(a, b):
     with pytest.raises(moorings.NotFound):
         await reader.lookup("state")
     await_empty(a)
+
+
+@pytest.mark.parametrize("ways", list(itertools.permutations(["name", "id", "worker"], 2)), ids=str)
+@on_a_loop
+async def test_sends_keep_their_order_however_they_name_their_receiver(a, b, ways):
+    sender, (first, second) = aio.Worker(a), map({"name": "b", "id": b.id, "worker": b}.get, ways)
+    await sender.send(second, "so that the second need not wait")
+    await asyncio.gather(sender.send(first, bytes(MB)), sender.send(second, b"short"))
+    assert [len(b.recv(timeout=10).body) for _ in range(3)][1:] == [MB, 5]
+
+
+@on_a_loop
+async def test_a_send_that_waits_for_a_name_holds_up_none_to_another_worker(a, b):
+    sender = aio.Worker(a)
+    waiting = asyncio.create_task(sender.send("nobody", 1))
+    await asyncio.sleep(0)
+    await sender.send(b.id, 2, timeout=10)
+    assert b.recv(timeout=10).body == 2 and not waiting.done()
+    waiting.cancel()

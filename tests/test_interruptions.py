@@ -591,7 +591,7 @@ def test_a_call_that_is_given_up_as_it_borrows_another_workers_handle_leaks_noth
         with a.put(VALUE) as handle:
             call = moorings.aio.Worker(b)._fetch_many([handle], None)
             for _ in range(turns):
-                if call.resume()[0] is None:
+                if call.resume() is None:
                     break
                 await asyncio.sleep(0.1)
             call.close()

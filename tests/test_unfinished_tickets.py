@@ -158,8 +158,9 @@ def test_a_process_that_outlives_its_node_ends_a_ticket_that_it_never_got(
     scene.home.kill()
     if when == "in dumps":
         eventually(lambda: not maker.alive)
-        with contextlib.closing(call), pytest.raises(moorings.Expelled):
-            call.resume()
+        assert call.resume() is None
+        with pytest.raises(moorings.Expelled):
+            _ = call.result
     await_empty(scene.reader)
 
 

@@ -15,6 +15,7 @@ import types
 from typing import Any, NamedTuple
 
 from . import _notebook
+from ._signals import is_from_handler
 
 # The ways in which a class or an instance can change how it is taken apart.
 HOOKS = (
@@ -94,7 +95,9 @@ def plan_for(value: Any) -> Plan | None:
         if type(cls) not in (type, abc.ABCMeta):
             return None
         return _plan(cls, [], is_called=True) if cls in CALLED else _plan_for_instance(value)
-    except (pickle.PicklingError, TypeError, AttributeError):
+    except (pickle.PicklingError, TypeError, AttributeError) as error:
+        if is_from_handler(error):
+            raise
         return None  # Pickle will say what is wrong.
 
 

@@ -31,6 +31,7 @@ from cloudpickle.cloudpickle import (
 
 from . import _pickling
 from ._native import Collector, Handle
+from ._signals import is_from_handler
 
 Name: TypeAlias = tuple[str, str, list[Any]] | None
 """A class's module, qualified name and `positions`, if the sender finds that very class by them."""
@@ -63,7 +64,7 @@ class Pickler(cloudpickle.Pickler):
         try:
             digest, handles = _pickling.rehearse(Digest().of, value)
         except (pickle.PicklingError, TypeError) as error:
-            if name is None:
+            if name is None or is_from_handler(error):
                 raise
             return own_or_refuse, (name, str(error))
         if value in _made_here:  # It may have been changed here, and must be known again.
@@ -172,7 +173,9 @@ def pickled_parts(value: Any) -> list[Any]:
     reduce: Any = copyreg.dispatch_table.get(type(value))
     try:
         reduced = reduce(value) if reduce else value.__reduce_ex__(4)
-    except Exception:
+    except Exception as error:
+        if is_from_handler(error):
+            raise
         return []
     if isinstance(reduced, str):
         return [reduced]

@@ -2,15 +2,17 @@
 
 A native call pauses wherever the blocking one would sleep. It advances only within a step of the
 task that awaits it, so a cancellation comes either before it has taken anything or after its
-result has been returned.
+result has been returned. The same goes for a signal: see `_signals.py`.
 """
 
 from __future__ import annotations
 
 import asyncio
+from collections.abc import Callable
 from typing import Any, TypeVar
 
 from . import _native
+from ._signals import last_call
 from .errors import Refused
 
 Result = TypeVar("Result")
@@ -25,28 +27,42 @@ class Driver:
         self._running = 0
         self._paused: dict[_native.Call[Any], asyncio.Future[None]] = {}
 
-    async def run(self, call: _native.Call[Result]) -> Result:
+    async def run(
+        self, call: _native.Call[Result], before_each_step: Callable[[], None] | None = None
+    ) -> Result:
+        """Nothing looks for a signal between the call's last step and the return."""
         loop = asyncio.get_running_loop()
         if loop is not self._loop:
             self._move_to(loop)
         self._running += 1
         try:
-            while True:
-                seconds, result = call.resume()
-                if seconds is None:
-                    return result
-                woken = self._paused[call] = loop.create_future()
-                timer = loop.call_later(seconds, _wake, woken)
-                try:
-                    await woken
-                finally:
-                    timer.cancel()
-                    del self._paused[call]
-        finally:
-            self._running -= 1
+            try:
+                while True:
+                    if before_each_step:
+                        before_each_step()
+                    if (seconds := last_call(call.resume)) is None:
+                        break
+                    await self._pause(loop, call, seconds)
+            finally:
+                self._running -= 1
+                if not self._running and self._worker and not self._worker.alive:
+                    self._move_to(None)
+            return call.result
+        except BaseException:
             call.close()
-            if not self._running and self._worker and not self._worker.alive:
-                self._move_to(None)
+            raise
+
+    async def _pause(
+        self, loop: asyncio.AbstractEventLoop, call: _native.Call[Any], seconds: float
+    ) -> None:
+        woken = loop.create_future()
+        timer = loop.call_later(seconds, _wake, woken)
+        self._paused[call] = woken
+        try:
+            await woken
+        finally:
+            del self._paused[call]
+            timer.cancel()
 
     def _move_to(self, loop: asyncio.AbstractEventLoop | None) -> None:
         if self._running and self._loop and not self._loop.is_closed():

@@ -10,12 +10,12 @@ import sys
 import weakref
 from collections.abc import Iterable
 from contextvars import ContextVar, copy_context
-from types import FrameType, TracebackType
 from typing import Any
 
 from . import _notebook
 from ._inner import InnerHandles
 from ._native import Collector, Handle, Unpickling
+from ._signals import handlers_code, is_from_handler, is_handler
 from .errors import Refused
 
 # An object may pickle its own state, in `__getstate__`. The handles in such an inner pickle go
@@ -208,7 +208,9 @@ def _dump(
     Pickler.__init__(pickler, file, 5, buffer_callback=None if buffers is None else buffers.append)
     try:
         pickler.dump(value)
-    except (pickle.PicklingError, AttributeError, TypeError):
+    except (pickle.PicklingError, AttributeError, TypeError) as error:
+        if is_from_handler(error):
+            raise
         return dump_with_definitions(value, buffers)
     data = file.getvalue()
     # Pickle has only named what a notebook defines, and the receiver may not know that name.
@@ -274,9 +276,9 @@ def instead_of_ticket(handle: Handle) -> Any:
 
 def _is_for_outer_pickle() -> bool:
     """A signal's handler or a finalizer has only interrupted it, and a callback may outlast it."""
-    frame = sys._getframe().f_back
+    frame, codes = sys._getframe().f_back, [FINALIZE, *handlers_code()]
     while frame and frame.f_code is not _dump.__code__:
-        if frame.f_code is FINALIZE or frame.f_code.co_name == "__del__" or _is_handler(frame):
+        if frame.f_code.co_name == "__del__" or is_handler(frame, codes):
             return False
         frame = frame.f_back
     return frame is not None
@@ -296,25 +298,6 @@ def load_inner_handle(value_id: str, index: int, ticket: bytes, address: str, _m
             handle._withdraw(ticket)
             return copy.copy(handle)
     return Unpickling()(ticket, address)
-
-
-def passes_through_handler(traceback: TracebackType | None) -> bool:
-    while traceback and not _is_handler(traceback.tb_frame):
-        traceback = traceback.tb_next
-    return traceback is not None
-
-
-def _is_handler(frame: FrameType) -> bool:
-    """A signal's handler is told by its arguments: a number, and the frame that it interrupted."""
-    import inspect
-
-    names, rest_name, _, values = inspect.getargvalues(frame)
-    rest = values.get(rest_name or "")
-    arguments = [*map(values.get, names), *(rest if type(rest) is tuple else ())]
-    return frame.f_back is not None and any(
-        type(number) is int and interrupted is frame.f_back
-        for number, interrupted in itertools.pairwise(arguments)
-    )
 
 
 def load(data: bytes | memoryview, handles: list[Handle], buffers: Iterable[Any] = ()) -> Any:

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any, Literal, NamedTuple, NoReturn, Self, Type
 
 from . import _forks, _native, _pickling, _values
 from ._native import Handle
+from ._signals import last_call
 from .errors import Refused, Unavailable
 
 if TYPE_CHECKING:
@@ -147,7 +148,8 @@ class Worker(_native.Worker):
         does. A `reusable` ticket can be loaded any number of times, until this worker is gone.
         `cancel` ends a ticket sooner, and so does a deadline of `ttl` seconds.
         """
-        return self._dumps(obj, *_terms(to, reusable, ttl), timeout)
+        to, reusable, ttl = _terms(to, reusable, ttl)
+        return last_call(self._dumps, obj, to, reusable, ttl, timeout)
 
     def watch(self, worker: _Addressee, *, timeout: float | None = 0) -> Future[str]:
         """A future that gives that worker's id when it has left or been expelled.

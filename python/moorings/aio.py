@@ -14,13 +14,14 @@ import asyncio
 import contextlib
 import json
 import math
-from typing import TYPE_CHECKING, Any, Literal, NoReturn, Self
+from typing import TYPE_CHECKING, Any, Literal, NoReturn, Self, TypeAlias
 
 from . import _native, _values, _worker
 from ._driver import Driver
 from ._native import Handle, Message
+from ._signals import is_from_handler, last_call
 from ._worker import WorkerInfo, _as_list, _site
-from .errors import Refused, Timeout, Unavailable
+from .errors import PeerGone, Refused, Timeout, Unavailable
 
 if TYPE_CHECKING:
     import os
@@ -65,7 +66,8 @@ class Worker(_native.AsyncWorker):
         """The same worker, for threads."""
         self._run = Driver(blocking).run
         self._calls = 0
-        self._lines = _Lines()
+        # The sends that are waiting: those to names, and then those to ids.
+        self._lines: tuple[_Lines, _Lines] = {}, {}
 
     @property
     def id(self) -> str:
@@ -173,16 +175,60 @@ class Worker(_native.AsyncWorker):
         tag: str | int | None = None,
         timeout: float | None = None,
     ) -> None:
-        """Hands an object to a worker. Sends to one `to` go in the order in which they began."""
+        """Hands an object to a worker. Sends to one worker go in the order in which they began."""
         self._calls += 1
         is_turn_over, call = not self._calls % _CALLS_IN_A_TURN, None
-        if not (is_turn_over or to in self._lines or (call := self._send(to, body, tag, timeout))):
+        text = to.id if isinstance(to, _native.Worker | Worker) else to
+        if not isinstance(text, str):
+            raise TypeError(f"{to!r} is not a worker's id or name")
+        is_id = _native.is_id(text)
+        lines, others = self._lines[is_id], self._lines[not is_id]
+        is_behind = text in lines or bool(others)
+        if not (
+            is_turn_over or is_behind or (call := last_call(self._send, to, body, tag, timeout))
+        ):
             return
-        async with self._lines.turn(to, timeout) as left:
+        deadline = _native.awake_seconds() + (math.inf if timeout is None else timeout)
+        turn = _Turn(lines.get(text))
+        line = lines[text] = lines.get(text, {})
+        line[turn] = None
+        try:
+            if is_behind:
+                await self._await_earlier_sends(text, turn, deadline)
             if is_turn_over:
                 await asyncio.sleep(0)
-            if call := call or self._send(to, body, tag, left):
-                await self._run(call)
+            left = None if timeout is None else deadline - _native.awake_seconds()
+            turn.may_end_now()
+            if call := call or last_call(self._send, to, body, tag, left):
+                await self._run(call, turn.may_end_now)
+        except BaseException:
+            turn.may_end_now()
+            raise
+        finally:
+            # No calls here, as the message may have gone.
+            turn.has_ended = True
+            del line[turn]
+            if not line:
+                del lines[text]
+
+    async def _await_earlier_sends(self, text: str, turn: _Turn, deadline: float) -> None:
+        """A worker has one id and at most one name, which it has had from the start."""
+        is_id = _native.is_id(text)
+        others = {other: _last_in(line) for other, line in self._lines[not is_id].items()}
+        for other, last in others.items():
+            id, name = (text, other) if is_id else (other, text)
+            if await self._may_be_holder(id, name, deadline):
+                await _await_end(last, deadline)
+        await _await_end(turn.before, deadline)
+        turn.before = None
+
+    async def _may_be_holder(self, id: str, name: str, deadline: float) -> bool:
+        try:
+            return await self._run(self._is_holder(id, name, deadline - _native.awake_seconds()))
+        except (PeerGone, Refused, Timeout, Unavailable) as error:
+            if is_from_handler(error):
+                raise
+            return isinstance(error, Timeout | Unavailable)
 
     async def recv(
         self,
@@ -192,12 +238,7 @@ class Worker(_native.AsyncWorker):
         timeout: float | None = None,
     ) -> Message:
         """The oldest message, or the oldest with this `sender` and `tag`."""
-        self._calls += 1
-        if not self._calls % _CALLS_IN_A_TURN:
-            await asyncio.sleep(0)
-        return self._message_at_hand(sender, tag, False) or await self._run(
-            self._recv(sender, tag, timeout)
-        )
+        return await self._receive(None, sender, tag, timeout)
 
     async def recv_many(
         self,
@@ -210,10 +251,21 @@ class Worker(_native.AsyncWorker):
         """Waits for one message, and returns it with any that are already here, up to `max`."""
         if max < 1:
             raise Refused(f"ask for at least one message, not {max}")
-        messages = [await self.recv(sender=sender, tag=tag, timeout=timeout)]
-        while len(messages) < max and (message := self._message_at_hand(sender, tag, True)):
-            messages.append(message)
-        return messages
+        return await self._receive(max, sender, tag, timeout)
+
+    async def _receive(
+        self,
+        max: int | None,
+        sender: _Addressee | None,
+        tag: str | int | None,
+        timeout: float | None,
+    ) -> Any:
+        self._calls += 1
+        if not self._calls % _CALLS_IN_A_TURN:
+            await asyncio.sleep(0)
+        return last_call(self._at_hand, max, sender, tag) or await self._run(
+            self._recv(max, sender, tag, timeout)
+        )
 
     async def flush(self, *, timeout: float | None = None) -> None:
         """Returns once all that was sent has reached its receiver's host, or raises `PeerGone`."""
@@ -315,28 +367,47 @@ async def _timeout(seconds: float | None) -> AsyncIterator[None]:
             timer.cancel()
 
 
-class _Lines(dict[object, tuple[asyncio.Lock, int]]):
-    """For each receiver that a send is waiting for, a lock and the number of its users."""
+class _Turn:
+    """A send's place among those to the same name, or the same id."""
 
-    @contextlib.asynccontextmanager
-    async def turn(self, to: object, timeout: float | None) -> AsyncIterator[float | None]:
-        """Gives the time that is left."""
-        began, (lock, users) = _native.awake_seconds(), self.get(to) or (asyncio.Lock(), 0)
-        self[to] = lock, users + 1
-        try:
-            try:
-                async with _timeout(timeout if users else None):
-                    await lock.acquire()
-            except TimeoutError:
-                message = "timed out waiting for earlier sends to that worker; allow more time"
-                raise Timeout(message) from None
-            try:
-                yield None if timeout is None else timeout - (_native.awake_seconds() - began)
-            finally:
-                lock.release()
-        finally:
-            if users := self.pop(to)[1] - 1:
-                self[to] = lock, users
+    def __init__(self, line: dict[_Turn, None] | None) -> None:
+        self.before = _last_in(line) if line else None
+        """The one before it, until all those have ended."""
+        self.has_ended = False
+        self.stirred = asyncio.Event()
+
+    def may_end_now(self) -> None:
+        """Has those behind it look again. That is done beforehand, as no call may follow a send."""
+        self.stirred.set()
+        self.stirred.clear()
+
+
+_Lines: TypeAlias = dict[str, dict[_Turn, None]]
+
+
+def _last_in(line: dict[_Turn, None]) -> _Turn:
+    return next(reversed(line))
+
+
+async def _await_end(turn: _Turn | None, deadline: float) -> None:
+    """Of this turn, and of all before it."""
+    while turn and turn.has_ended:
+        turn = turn.before
+    if not turn:
+        return
+    try:
+        async with _timeout(None if deadline == math.inf else deadline - _native.awake_seconds()):
+            while turn:
+                if turn.has_ended:
+                    turn = turn.before
+                else:
+                    await turn.stirred.wait()
+    except TimeoutError as error:
+        if is_from_handler(error):
+            raise
+        raise Timeout(
+            "timed out waiting for earlier sends to that worker; allow more time"
+        ) from None
 
 
 class _Unfetched(Exception):

@@ -62,6 +62,13 @@ pub(crate) fn check_name(name: &str) -> Result<()> {
     }
 }
 
+impl To<'_> {
+    /// As against a name.
+    pub fn is_id(self) -> bool {
+        !matches!(self, To::Text(text) if parse_id(text).is_none())
+    }
+}
+
 /// The cluster and the worker, if `text` is an id rather than a name.
 pub(crate) fn parse_id(text: &str) -> Option<(u64, WorkerId)> {
     let (cluster, worker) = text.split_once('-').filter(|(cluster, _)| cluster.len() == 16)?;

@@ -56,6 +56,7 @@ pub use moorings_types::{Axis, ClusterId, Slab, WorkerId};
 pub use put::{Draft, Value};
 pub use recv::{Body, Message};
 pub use select::Select;
+pub use send::Sending;
 pub use task::{Progress, Task};
 pub use ticket::{Loaded, Receipt, Terms, ticket_cluster, ticket_id};
 pub use wait::Wait;

@@ -49,7 +49,7 @@ type Message = (WorkerId, Handles, Vec<u8>);
 
 impl Stage<'_> {
     /// Stages it again if it has changed, as when another thread has made a handle into a carried one.
-    fn offer(&mut self, outbox: &mut Outbox, message: Message) -> Result<Offer> {
+    fn offer(&mut self, outbox: &mut Outbox, message: Message, goal: Goal) -> Result<Offer> {
         if let Some((staged, _)) = self.staged.take_if(|(_, staged)| *staged != message) {
             outbox.push(&Request::Release { staged, is_sent: false }, true)?;
         }
@@ -59,11 +59,9 @@ impl Stage<'_> {
             self.staged = Some((id, message));
             return Ok(Offer::Staged);
         };
-        if !outbox.offer(&Request::Release { staged, is_sent: true })? {
-            return Ok(Offer::NoRoom);
-        }
-        self.staged = None;
-        Ok(Offer::Sent)
+        let offer = goal.offer(outbox, &Request::Release { staged, is_sent: true })?;
+        self.staged.take_if(|_| matches!(offer, Offer::Sent));
+        Ok(offer)
     }
 }
 
@@ -78,10 +76,99 @@ impl Drop for Stage<'_> {
 /// What became of a message that was offered to the ring.
 enum Offer {
     Sent,
+    /// It would have been sent.
+    Ready,
     /// It is to be offered again.
     Staged,
     NoRoom,
     MustWrap,
+}
+
+/// How far an offer goes.
+#[derive(Clone, Copy)]
+enum Goal {
+    Ready,
+    Sent,
+}
+
+impl Goal {
+    /// `request` is the one that sends the message.
+    fn offer(self, outbox: &mut Outbox, request: &Request) -> Result<Offer> {
+        Ok(match self {
+            Self::Ready if outbox.would_take(request)? => Offer::Ready,
+            Self::Sent if outbox.offer(request)? => Offer::Sent,
+            _ => Offer::NoRoom,
+        })
+    }
+}
+
+/// A send in two steps, for a caller who has something to do just before the message goes. If this is
+/// dropped sooner, nothing has been sent.
+pub struct Sending<'a> {
+    worker: &'a Worker,
+    addressee: To<'a>,
+    to: WorkerId,
+    /// As they were before `to` was found.
+    doubts: u64,
+    has_waited: bool,
+    tag: Option<&'a Tag>,
+    body: &'a [u8],
+    handles: &'a [&'a Handle],
+    nests: Packed,
+    wrapper: Option<Handle>,
+    stage: Stage<'a>,
+}
+
+impl Sending<'_> {
+    /// Does all but the write that sends it.
+    pub fn prepare(&mut self, wait: Wait) -> Result<()> {
+        self.reach(Goal::Ready, wait)
+    }
+
+    /// Never waits. `false` means that it has to be prepared again.
+    pub fn finish(&mut self) -> Result<bool> {
+        let Self { worker, tag, body, handles, ref nests, .. } = *self;
+        worker.session().check()?;
+        if worker.session().notices().peers.doubts() != self.doubts {
+            return Ok(false);
+        }
+        let (parcel, wrapper) = (Parcel { tag, body, handles, nests }, self.wrapper.as_ref());
+        let offer = worker.offer(self.to, parcel, wrapper, &mut self.stage, Goal::Sent)?;
+        Ok(matches!(offer, Offer::Sent))
+    }
+
+    fn reach(&mut self, goal: Goal, wait: Wait) -> Result<()> {
+        let Self { worker, addressee, tag, body, handles, ref nests, .. } = *self;
+        let (session, parcel) = (worker.session(), Parcel { tag, body, handles, nests });
+        let patience = if parcel.is_long() { wait.with_grace() } else { wait };
+        session.wait_for("the receiver to catch up", patience, || {
+            if mem::replace(&mut self.has_waited, true) && worker.may_be_stale(addressee) {
+                self.to = worker.resolve(addressee, wait)?;
+            }
+            loop {
+                session.check()?;
+                let (is_throttled, doubts_now) = {
+                    let peers = &session.notices().peers;
+                    (peers.throttled.contains(&self.to), peers.doubts())
+                };
+                // A receiver on a silent host never catches up, but its name may be taken over.
+                if mem::replace(&mut self.doubts, doubts_now) != doubts_now {
+                    self.to = worker.resolve(addressee, wait)?;
+                    continue;
+                }
+                if is_throttled {
+                    return Ok(Step::Await(session.shared.notice_signal()));
+                }
+                wait.check_interrupted("the receiver to catch up")?;
+                match worker.offer(self.to, parcel, self.wrapper.as_ref(), &mut self.stage, goal)? {
+                    Offer::NoRoom => return Ok(Step::Await(session.shared.room_signal())),
+                    Offer::MustWrap => self.wrapper = Some(worker.wrap_body(parcel, wait)?),
+                    Offer::Staged => {}
+                    Offer::Ready | Offer::Sent => return Ok(Step::Ready(())),
+                }
+            }
+        })
+    }
 }
 
 impl Worker {
@@ -107,43 +194,36 @@ impl Worker {
         handles: &[&Handle],
         wait: Wait,
     ) -> Result<()> {
-        let session = self.session();
         if self.try_send(addressee, tag, body, handles)? {
             return Ok(());
         }
+        self.begin_send(addressee, tag, body, handles, wait)?.reach(Goal::Sent, wait)
+    }
+
+    /// Finds the receiver, and sends nothing yet.
+    pub fn begin_send<'a>(
+        &'a self,
+        addressee: To<'a>,
+        tag: Option<&'a Tag>,
+        body: &'a [u8],
+        handles: &'a [&'a Handle],
+        wait: Wait,
+    ) -> Result<Sending<'a>> {
+        let session = self.session();
         self.admit(handles, wait)?;
-        let mut doubts = session.notices().peers.doubts();
-        let mut to = self.resolve(addressee, wait)?;
-        let parcel = Parcel { tag, body, handles, nests: &pack_nests(handles.iter().copied())? };
-        let (mut wrapper, mut has_waited) = (None, false);
-        let mut stage = Stage { session, staged: None };
-        let patience = if parcel.is_long() { wait.with_grace() } else { wait };
-        session.wait_for("the receiver to catch up", patience, || {
-            if mem::replace(&mut has_waited, true) && self.may_be_stale(addressee) {
-                to = self.resolve(addressee, wait)?;
-            }
-            loop {
-                session.check()?;
-                let (is_throttled, doubts_now) = {
-                    let peers = &session.notices().peers;
-                    (peers.throttled.contains(&to), peers.doubts())
-                };
-                // A receiver on a silent host never catches up, but its name may be taken over.
-                if mem::replace(&mut doubts, doubts_now) != doubts_now {
-                    to = self.resolve(addressee, wait)?;
-                    continue;
-                }
-                if is_throttled {
-                    return Ok(Step::Await(session.shared.notice_signal()));
-                }
-                wait.check_interrupted("the receiver to catch up")?;
-                match self.offer(to, parcel, wrapper.as_ref(), &mut stage)? {
-                    Offer::NoRoom => return Ok(Step::Await(session.shared.room_signal())),
-                    Offer::MustWrap => wrapper = Some(self.wrap_body(parcel, wait)?),
-                    Offer::Staged => {}
-                    Offer::Sent => return Ok(Step::Ready(())),
-                }
-            }
+        let doubts = session.notices().peers.doubts();
+        Ok(Sending {
+            worker: self,
+            addressee,
+            to: self.resolve(addressee, wait)?,
+            doubts,
+            has_waited: false,
+            tag,
+            body,
+            handles,
+            nests: pack_nests(handles.iter().copied())?,
+            wrapper: None,
+            stage: Stage { session, staged: None },
         })
     }
 
@@ -173,7 +253,7 @@ impl Worker {
             Some(to) if session.has_lease() && is_simple => {
                 let parcel = Parcel { tag, body, handles, nests: &Packed::default() };
                 let stage = &mut Stage { session, staged: None };
-                Ok(matches!(self.offer(to, parcel, None, stage)?, Offer::Sent))
+                Ok(matches!(self.offer(to, parcel, None, stage, Goal::Sent)?, Offer::Sent))
             }
             _ => Ok(false),
         }
@@ -185,6 +265,7 @@ impl Worker {
         parcel: Parcel,
         wrapper: Option<&Handle>,
         stage: &mut Stage,
+        goal: Goal,
     ) -> Result<Offer> {
         self.session().request(|outbox| {
             if !outbox.drain() {
@@ -205,7 +286,7 @@ impl Worker {
             };
             envelope.write(&mut bytes);
             let offer = if wrapper.is_some() || encode_inline(parcel, &mut bytes) {
-                offer_encoded(outbox, to, &bytes, parcel, wrapper, stage)
+                offer_encoded(outbox, to, &bytes, parcel, wrapper, stage, goal)
             } else {
                 Ok(Offer::MustWrap)
             };
@@ -282,6 +363,7 @@ fn offer_encoded(
     parcel: Parcel,
     wrapper: Option<&Handle>,
     stage: &mut Stage,
+    goal: Goal,
 ) -> Result<Offer> {
     let mut held = Handles::new();
     for handle in parcel.handles {
@@ -293,11 +375,9 @@ fn offer_encoded(
         held.push(wrapper.held()?);
     }
     let offer = if parcel.is_long() {
-        stage.offer(outbox, (to, held, body.to_vec()))?
-    } else if outbox.offer(&Request::Send { to, handles: held, body, staged_as: None })? {
-        Offer::Sent
+        stage.offer(outbox, (to, held, body.to_vec()), goal)?
     } else {
-        Offer::NoRoom
+        goal.offer(outbox, &Request::Send { to, handles: held, body, staged_as: None })?
     };
     if matches!(offer, Offer::Sent) {
         outbox.unflushed.note_sent(to);

@@ -9,15 +9,16 @@ use moorings_client::{self as client, Loaded, Select, Tag, Terms, To, Value, Wai
 use pyo3::prelude::*;
 
 use crate::{
-    body,
+    body::{self, unbind},
     buffers::{Borrowed, Buffer, Draft},
     call::Call,
     errors::{duration, raise},
     exit,
     hand_over::{with_own, with_own_in_task},
     handle::{Handle, slab},
-    message::{self, Message},
-    worker::{Packed, Worker, addressee, join, listed, tickets_in},
+    message::{self, Message, Taken},
+    tail,
+    worker::{Packed, Ticket, Worker, addressee, join, listed, tickets_in},
 };
 
 /// A worker that has connected, for `Worker` to be made of. Dropping it leaves.
@@ -77,10 +78,12 @@ impl AsyncWorker {
         let (py, worker, tag) = (body.py(), self.worker(), tag.map(message::tag).transpose()?);
         let (addressee, (bytes, handles)) = (addressee(to)?, body::encode_message(body)?);
         let try_send = |handles: &[&client::Handle]| {
+            tail::last_look(py)?;
             worker.try_send(addressee, tag.as_ref(), &bytes, handles).map_err(raise)
         };
         let are_own = handles.iter().all(|handle| handle.get().0.worker() == worker);
         if are_own && with_own(py, worker, &handles, None, try_send)? {
+            tail::after_return(py, (bytes, unbind(handles)));
             return Ok(None);
         }
         let to = text_of(to)?;
@@ -90,37 +93,45 @@ impl AsyncWorker {
         call.map(Some)
     }
 
-    /// A message that needs no waiting. With `keep_failure`, a bad one is left for a later call.
-    fn _message_at_hand(
+    /// Whether this is the id of whoever has the name now.
+    fn _is_holder(&self, id: String, name: String, timeout: Option<f64>) -> PyResult<Call> {
+        self.plain(timeout, move |worker, wait| {
+            Ok(worker.id_of(worker.present_holder(To::Text(&name), wait)?) == id)
+        })
+    }
+
+    /// What `_recv` would give, if that needs no waiting.
+    fn _at_hand(
         &self,
         py: Python,
+        max: Option<usize>,
         sender: Option<&Bound<PyAny>>,
         tag: Option<&Bound<PyAny>>,
-        keep_failure: bool,
-    ) -> PyResult<Option<Message>> {
+    ) -> PyResult<Option<Py<PyAny>>> {
         let (sender, tag) =
             (sender.map(addressee).transpose()?, tag.map(message::tag).transpose()?);
         let (worker, select) = (self.worker(), Select { sender, tag: tag.as_ref() });
-        if keep_failure {
-            return Message::open_another(py, worker, select);
-        }
-        let message = worker.try_recv(select).map_err(raise)?;
-        message.map(|message| Message::open(py, worker, message)).transpose()
+        let first = worker.try_recv(select).map_err(raise)?;
+        first.map(|first| open(py, worker, first, select, max)).transpose()
     }
 
+    /// One message, or with `max`, a list.
     fn _recv(
         &self,
+        max: Option<usize>,
         sender: Option<&Bound<PyAny>>,
         tag: Option<&Bound<PyAny>>,
         timeout: Option<f64>,
     ) -> PyResult<Call> {
-        let sender = sender.map(text_of).transpose()?;
-        let tag: Option<Tag> = tag.map(message::tag).transpose()?;
-        let run = move |worker: &client::Worker, wait: Wait| {
-            let select = Select { sender: sender.as_deref().map(To::Text), tag: tag.as_ref() };
-            worker.recv_selected(select, wait)
+        let (sender, tag) = (sender.map(text_of).transpose()?, tag.map(message::tag).transpose()?);
+        let wanted = Wanted { worker: self.worker().clone(), sender, tag };
+        let run = |wanted: &Wanted, wait: Wait| {
+            let first = wanted.worker.recv_selected(wanted.select(), wait)?;
+            Ok(Taken::new(&wanted.worker, first))
         };
-        Call::new(Some(self.worker()), timeout, self.worker().clone(), run, Message::open)
+        Call::new(Some(self.worker()), timeout, wanted, run, move |py, wanted, first| {
+            open(py, &wanted.worker, first.into_message(), wanted.select(), max)
+        })
     }
 
     fn _flush(&self, timeout: Option<f64>) -> PyResult<Call> {
@@ -195,9 +206,16 @@ impl AsyncWorker {
     ) -> PyResult<Call> {
         let (to, ttl) = (to.as_deref().map(texts_of).transpose()?, duration(ttl)?);
         let (bytes, handles) = body::encode(object)?;
-        self.with_handles(handles, timeout, move |worker, handles, wait| {
-            let to = to.as_deref().map(all);
-            worker.dumps(&bytes, handles, Terms { to: to.as_deref(), reusable, ttl }, wait)
+        let worker = self.worker().clone();
+        let run = move |handles: &Vec<Py<Handle>>, wait: Wait| {
+            with_own_in_task(&worker, handles, wait, |handles| {
+                let to = to.as_deref().map(all);
+                let terms = Terms { to: to.as_deref(), reusable, ttl };
+                Ok(Ticket::new(&worker, worker.dumps(&bytes, handles, terms, wait)?))
+            })
+        };
+        Call::new(Some(self.worker()), timeout, unbind(handles), run, |py, _, ticket| {
+            ticket.give(py).map(Bound::unbind)
         })
     }
 
@@ -209,7 +227,9 @@ impl AsyncWorker {
         };
         let worker = self.worker();
         Call::new(Some(worker), timeout, worker.clone(), run, |py, _, (bytes, handles, receipt)| {
-            body::open_ticket(py, &bytes, handles, receipt).map(Bound::unbind)
+            let object = body::open_ticket(py, &bytes, handles, receipt)?;
+            tail::after_return(py, bytes);
+            Ok(object.unbind())
         })
     }
 
@@ -298,8 +318,30 @@ impl AsyncWorker {
     }
 }
 
-fn unbind(handles: Vec<Bound<Handle>>) -> Vec<Py<Handle>> {
-    handles.into_iter().map(Bound::unbind).collect()
+/// What a `recv` waits for.
+struct Wanted {
+    worker: client::Worker,
+    sender: Option<String>,
+    tag: Option<Tag>,
+}
+
+impl Wanted {
+    fn select(&self) -> Select<'_> {
+        Select { sender: self.sender.as_deref().map(To::Text), tag: self.tag.as_ref() }
+    }
+}
+
+fn open(
+    py: Python,
+    receiver: &client::Worker,
+    first: client::Message,
+    select: Select,
+    max: Option<usize>,
+) -> PyResult<Py<PyAny>> {
+    match max {
+        None => Message::open(py, receiver, first).map(Py::into_any),
+        Some(max) => Message::open_many(py, receiver, first, select, max).map(Py::into_any),
+    }
 }
 
 fn text_of(worker: &Bound<PyAny>) -> PyResult<String> {

@@ -5,16 +5,16 @@
 use std::{cell::RefCell, mem, sync::Mutex};
 
 use moorings_client::{self as client, Receipt, plain::MARK as PLAIN};
-use pyo3::{exceptions::PyException, prelude::*, types::PyBytes};
+use pyo3::{prelude::*, types::PyBytes};
 use smallvec::SmallVec;
 
 use crate::{
     buffers::Borrowed,
-    errors::{BadMessage, is_from_signal, raise},
+    errors::{BadMessage, Handlers, is_interruption, raise},
     exit,
     forks::Found,
     handle::Handle,
-    plain,
+    plain, tail,
 };
 
 const PICKLE: u8 = PLAIN + 1;
@@ -55,6 +55,10 @@ pub fn into_python(
     handles.into_iter().map(|handle| Bound::new(py, Handle(handle))).collect()
 }
 
+pub fn unbind<'py>(handles: impl IntoIterator<Item = Bound<'py, Handle>>) -> Vec<Py<Handle>> {
+    handles.into_iter().map(Bound::unbind).collect()
+}
+
 /// Whether decoding it may run code that can be interrupted, or can drop its handles.
 pub fn runs_python(bytes: &[u8]) -> bool {
     !matches!(bytes, [PLAIN, rest @ ..] if !plain::has_classes(rest))
@@ -68,6 +72,7 @@ pub fn decode<'py>(
 ) -> PyResult<Bound<'py, PyAny>> {
     static LOAD: Found<PyAny> = Found::new();
     exit::guard_this_thread();
+    let handlers = if runs_python(bytes) { Handlers::now(py)? } else { Handlers::default() };
     let body = match bytes {
         [PLAIN, rest @ ..] => plain::decode(py, rest, handles),
         [PICKLE, rest @ ..] => LOAD
@@ -78,7 +83,7 @@ pub fn decode<'py>(
     body.map_err(|cause| {
         // They would otherwise last as long as the traceback of a class's own code.
         handles.iter().for_each(|handle| handle.get().0.release());
-        unpickling_failed(py, cause)
+        unpickling_failed(py, cause, &handlers)
     })
 }
 
@@ -91,7 +96,7 @@ pub fn open_ticket<'py>(
 ) -> PyResult<Bound<'py, PyAny>> {
     let (object, inner) = decode_undoably(py, payload, &into_python(py, handles)?);
     let object = object?;
-    py.check_signals()?;
+    tail::last_look(py)?;
     keep(receipt).map_err(raise)?;
     keep_all(inner);
     Ok(object)
@@ -114,6 +119,11 @@ pub fn decode_undoably<'py>(
     INNER_LOADS.with_borrow_mut(|bodies| bodies.push(Vec::new()));
     let body = decode(py, bytes, handles);
     (body, INNER_LOADS.with_borrow_mut(Vec::pop).unwrap_or_default())
+}
+
+/// Whether this thread is running the code of a body, whose call has yet to take its last look.
+pub fn is_being_decoded() -> bool {
+    INNER_LOADS.with_borrow(|bodies| !bodies.is_empty())
 }
 
 /// For a worker that a body's code closes, which would take back loads that have returned.
@@ -143,10 +153,9 @@ pub fn keep_all(receipts: impl IntoIterator<Item = Receipt>) {
     receipts.into_iter().for_each(|receipt| _ = keep(receipt));
 }
 
-fn unpickling_failed(py: Python, cause: PyErr) -> PyErr {
-    if !cause.is_instance_of::<PyException>(py)
-        || cause.is_instance_of::<BadMessage>(py)
-        || is_from_signal(py, &cause)
+fn unpickling_failed(py: Python, cause: PyErr, handlers: &Handlers) -> PyErr {
+    if cause.is_instance_of::<BadMessage>(py)
+        || is_interruption(py, &cause, cause.traceback(py), handlers)
     {
         return cause;
     }

@@ -1,7 +1,8 @@
 //! One of `moorings.aio`'s calls, which Python resumes until it has ended.
 //!
 //! Invariant: no Python code runs on a task's stack. Its Python arguments are taken apart before it
-//! starts and freed after it ends, and its result becomes a Python object outside it.
+//! starts and freed after it ends, and its result becomes a Python object outside it. A call that is closed
+//! before its result is taken has taken nothing.
 
 use std::{any::Any, rc::Rc};
 
@@ -20,6 +21,7 @@ pub struct Call(Option<SendWrapper<Open>>);
 
 struct Open {
     task: Task<Ending>,
+    ending: Option<Ending>,
     /// After `task`, so that they are dropped later.
     _arguments: Rc<dyn Any>,
 }
@@ -42,18 +44,28 @@ impl Call {
                 finish(py, &arguments, value)?.into_py_any(py)
             })
         });
-        Ok(Self(Some(SendWrapper::new(Open { task: task.map_err(raise)?, _arguments: kept }))))
+        let open = Open { task: task.map_err(raise)?, ending: None, _arguments: kept };
+        Ok(Self(Some(SendWrapper::new(open))))
     }
 }
 
 #[pymethods]
 impl Call {
-    /// The most seconds until the next resumption, or else `None` and the result.
-    fn resume(&mut self, py: Python) -> PyResult<(Option<f64>, Py<PyAny>)> {
-        match self.0.as_mut().expect("a closed call is not resumed").task.resume() {
-            Progress::Paused(longest) => Ok((Some(longest.as_secs_f64()), py.None())),
-            Progress::Done(ending) => Ok((None, ending(py)?)),
+    /// The most seconds until the next resumption, or `None` if it has ended.
+    fn resume(&mut self) -> Option<f64> {
+        let open = self.0.as_mut().expect("a closed call is not resumed");
+        match open.task.resume() {
+            Progress::Paused(longest) => return Some(longest.as_secs_f64()),
+            Progress::Done(ending) => open.ending = Some(ending),
         }
+        None
+    }
+
+    /// Closes a call that has ended. It is no method, as Python looks for signals after each of those.
+    #[getter]
+    fn result(&mut self, py: Python) -> PyResult<Py<PyAny>> {
+        let ending = self.0.take().and_then(|open| open.take().ending);
+        ending.expect("a result is taken once, after the call has ended")(py)
     }
 
     fn is_due(&mut self) -> bool {

@@ -13,11 +13,18 @@ use std::{
 
 use pyo3::prelude::*;
 
-use crate::{errors::is_interruption, forks::Found, lock};
+use crate::{
+    errors::{Handlers, is_interruption},
+    forks::Found,
+    lock,
+};
 
 /// Wants to know how a call ends. It is dropped untold if a debugger takes the frame over meanwhile.
 pub trait Waiter: Send + Sync {
     fn is_waiting(&self) -> bool;
+    /// Its unpickler has ended well, though the call that it was in may not have.
+    fn is_complete(&self) -> bool;
+    fn handlers(&self) -> &Handlers;
     fn on_end(&self, is_interrupted: bool);
 }
 
@@ -55,8 +62,11 @@ impl<'py> Caller<'py> {
         let (py, local) = (frame.py(), frame.getattr("f_trace")?);
         if let Ok(watch) = local.cast::<Watch>() {
             let mut waiters = lock(&watch.get().waiters);
-            waiters.pop_if(|last| !last.is_waiting());
+            // A caller that is written in C has gone on to its next pickle.
+            let earlier = waiters.pop_if(|last| !last.is_waiting() || last.is_complete());
             waiters.push(waiter);
+            drop(waiters);
+            earlier.inspect(|earlier| earlier.on_end(false));
             return Ok(());
         }
         let global = sys(py)?.call_method0("gettrace")?;
@@ -145,20 +155,21 @@ impl Watch {
         frame.setattr("f_trace_opcodes", watch.had_opcodes)?;
         frame.setattr("f_trace", &watch.previous)?;
         stop_tracing_if_unused(py)?;
-        let is_interrupted = event == "exception"
-            && waiters.iter().any(|waiter| waiter.is_waiting())
-            && is_interrupted(argument)?;
+        let is_interrupted = match waiters.iter().find(|waiter| waiter.is_waiting()) {
+            Some(first) if event == "exception" => is_interrupted(argument, first.handlers())?,
+            _ => false,
+        };
         waiters.iter().for_each(|waiter| waiter.on_end(is_interrupted));
         let is_wanted = watch.is_heard && (event != "opcode" || watch.had_opcodes);
         is_wanted.then(|| watch.previous.bind(py).call1((frame, event, argument))).transpose()
     }
 }
 
-fn is_interrupted(exception: &Bound<PyAny>) -> PyResult<bool> {
+fn is_interrupted(exception: &Bound<PyAny>, handlers: &Handlers) -> PyResult<bool> {
     let (_, error, traceback): (Bound<PyAny>, _, Bound<PyAny>) = exception.extract()?;
     // Looking at the variables of a frame that still runs would keep their present values alive.
     let below = traceback.getattr("tb_next").ok().and_then(|below| below.cast_into().ok());
-    Ok(is_interruption(exception.py(), &PyErr::from_value(error), below))
+    Ok(is_interruption(exception.py(), &PyErr::from_value(error), below, handlers))
 }
 
 /// At import, since a fork must not find PyO3 making one: see `forks.rs`.

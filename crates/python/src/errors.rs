@@ -7,11 +7,11 @@ use pyo3::{
     exceptions::{PyException, PyKeyboardInterrupt},
     import_exception,
     prelude::*,
-    types::PyTraceback,
+    types::{PyTraceback, PyTuple},
 };
 use rustix::{process::getpid, thread::gettid};
 
-use crate::exit;
+use crate::{exit, forks::Found};
 
 macro_rules! import_exceptions {
     ($($name:ident)*) => {
@@ -56,6 +56,11 @@ pub fn duration(seconds: Option<f64>) -> PyResult<Option<Duration>> {
     }
 }
 
+/// Only the main thread does.
+pub fn runs_handlers() -> bool {
+    gettid() == getpid()
+}
+
 /// Runs `call` without the GIL. Signal handlers run while it waits, and one that raises stops it.
 ///
 /// A signal may still be pending when it returns. A caller whose result must not be thrown away
@@ -75,7 +80,7 @@ pub fn blocking<T: Send>(
         };
         // No other thread runs handlers, so the others never wait for the GIL in the middle of a call.
         let wait = Wait::new(timeout);
-        let wait = if gettid() == getpid() { wait.unless(&interrupted) } else { wait };
+        let wait = if runs_handlers() { wait.unless(&interrupted) } else { wait };
         let result = call(wait);
         let has_run_out = result.is_err() && wait.has_run_out();
         (result, has_run_out, interruption.take())
@@ -86,24 +91,56 @@ pub fn blocking<T: Send>(
     }
 }
 
+/// The signals' handlers as they were at some moment, since one may remove itself before it raises.
+#[derive(Default)]
+pub struct Handlers(Vec<Py<PyAny>>);
+
+impl Handlers {
+    /// This runs no Python.
+    pub fn now(py: Python) -> PyResult<Self> {
+        static GET: Found<PyAny> = Found::new();
+        static NUMBERS: Found<PyTuple> = Found::new();
+        let get = GET.import(py, "_signal", "getsignal")?;
+        let mut handlers = Vec::new();
+        let all = || {
+            let end: i32 = py.import("_signal")?.getattr("NSIG")?.extract()?;
+            PyTuple::new(py, 1..end)
+        };
+        for number in NUMBERS.by(py, all)?.iter_borrowed() {
+            let handler = get.call1((number,))?;
+            handlers.extend(handler.is_callable().then(|| handler.unbind()));
+        }
+        Ok(Self(handlers))
+    }
+}
+
 /// Whether a signal's handler raised this, and not the code that was running then.
 pub fn is_from_signal(py: Python, error: &PyErr) -> bool {
     error.is_instance_of::<PyKeyboardInterrupt>(py)
-        || passes_through_handler(py, error.traceback(py))
+        || passes_through_handler(error.traceback(py), &Handlers::default())
 }
 
 /// Whether a signal or a wait has stopped a call, so that the program may try again.
-pub fn is_interruption(py: Python, error: &PyErr, traceback: Option<Bound<PyTraceback>>) -> bool {
-    error.is_instance_of::<Unavailable>(py)
-        || error.is_instance_of::<Timeout>(py)
+pub fn is_interruption(
+    py: Python,
+    error: &PyErr,
+    traceback: Option<Bound<PyTraceback>>,
+    earlier: &Handlers,
+) -> bool {
+    has_waited_in_vain(py, error)
         || !error.is_instance_of::<PyException>(py)
-        || passes_through_handler(py, traceback)
+        || passes_through_handler(traceback, earlier)
 }
 
-fn passes_through_handler(py: Python, traceback: Option<Bound<PyTraceback>>) -> bool {
+pub fn has_waited_in_vain(py: Python, error: &PyErr) -> bool {
+    error.is_instance_of::<Unavailable>(py) || error.is_instance_of::<Timeout>(py)
+}
+
+fn passes_through_handler(traceback: Option<Bound<PyTraceback>>, earlier: &Handlers) -> bool {
+    let Some(traceback) = traceback else { return false };
     let ask = || {
-        let pickling = py.import("moorings._pickling")?;
-        pickling.call_method1("passes_through_handler", (traceback,))?.is_truthy()
+        let signals = traceback.py().import("moorings._signals")?;
+        signals.call_method1("passes_through_handler", (&traceback, &earlier.0))?.is_truthy()
     };
     ask().unwrap_or(true)
 }

@@ -218,6 +218,13 @@ impl Handle {
         (saved, ticket, worker.address().as_os_str()).into_pyobject(py)
     }
 
+    /// An open ticket, and its node's address.
+    fn _ticket<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyTuple>> {
+        let worker = this.get().0.worker();
+        let ticket = crate::worker::dumps(worker, this, client::Terms::default(), None)?;
+        (ticket, worker.address().as_os_str()).into_pyobject(this.py())
+    }
+
     /// Cancels a ticket through this handle's worker, without waiting.
     fn _withdraw(&self, ticket: &[u8]) {
         self.0.worker().withdraw(ticket);
@@ -231,15 +238,13 @@ impl Handle {
                 this.get().id()
             )));
         }
-        let (py, worker) = (this.py(), this.get().0.worker());
+        let py = this.py();
         exit::guard_this_thread();
         let pickling = py.import("moorings._pickling")?;
         if let Some(reduced) = pickling.call_method1("instead_of_ticket", (this,))?.extract()? {
             return Ok(reduced);
         }
-        let load = pickling.getattr("LOAD_HANDLE")?;
-        let ticket = crate::worker::dumps(worker, this, client::Terms::default(), None)?;
-        (load, (ticket, worker.address().as_os_str())).into_pyobject(py)
+        (pickling.getattr("LOAD_HANDLE")?, Self::_ticket(this)?).into_pyobject(py)
     }
 
     fn __eq__(&self, other: &Self) -> bool {

@@ -11,6 +11,7 @@
 //! | `unpickling`, `caller` | loading the handles in a plain pickle, and seeing how that ends |
 //! | `hand_over` | using the handle of another worker in this process |
 //! | `errors`, `exit` | waiting without the GIL, exceptions, and closing workers at exit |
+//! | `tail` | ending a call so that a signal can't part the program from its result |
 //! | `forks` | forking beside other threads |
 //! | `tls` | the encrypted connections of `moorings run` |
 
@@ -27,6 +28,7 @@ mod hand_over;
 mod handle;
 mod message;
 mod plain;
+mod tail;
 mod tls;
 mod unpickling;
 mod worker;
@@ -54,6 +56,7 @@ mod _native {
         call::Call,
         default_address, describe_array, describe_pickle,
         handle::{Handle, shared_handles},
+        is_id,
         message::Message,
         read_description, status,
         tls::Tls,
@@ -81,6 +84,12 @@ fn awake_seconds() -> f64 {
 #[pyfunction]
 fn default_address() -> PathBuf {
     moorings_client::default_address()
+}
+
+/// Whether this is a worker's id, and so no name.
+#[pyfunction]
+fn is_id(text: &str) -> bool {
+    moorings_client::To::Text(text).is_id()
 }
 
 /// The cluster's status as JSON, without becoming a worker.

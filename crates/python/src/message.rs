@@ -7,12 +7,14 @@ use pyo3::{
     IntoPyObjectExt, PyTraverseError, PyVisit,
     exceptions::{PyOverflowError, PyTypeError},
     prelude::*,
-    types::{PyBool, PyString},
+    types::{PyBool, PyList, PyString},
 };
 
 use crate::{
     body,
-    errors::{BadMessage, Refused, raise},
+    errors::{BadMessage, Refused, has_waited_in_vain, is_from_signal, raise},
+    handle::Handle,
+    tail,
 };
 
 /// What one `send` sent.
@@ -28,89 +30,113 @@ pub struct Message {
 
 impl Message {
     /// Unless it raises `BadMessage`, a failure leaves the message to be received again.
-    pub fn open(py: Python, receiver: &client::Worker, message: client::Message) -> PyResult<Self> {
-        let (opening, body) = Opening::begin(py, receiver, message)?;
-        match py.check_signals() {
-            Ok(()) => Ok(opening.finish(body)),
-            Err(interruption) => Err(opening.put_back_after(interruption)),
+    pub fn open(
+        py: Python,
+        receiver: &client::Worker,
+        message: client::Message,
+    ) -> PyResult<Py<Self>> {
+        let (opening, message) = Opening::begin(py, receiver, message)?;
+        match tail::last_look(py) {
+            Ok(()) => Opening::finish(py, [opening]),
+            Err(interruption) => return Err(opening.put_back_after(interruption)),
         }
+        Ok(message.unbind())
     }
 
     /// The same for `first` and the matching messages that are at hand, up to `max` in all. It stops
-    /// short of a later one that is bad, which is for the next call that wants it to report.
+    /// short of a later one that can't be opened, which is for the next call that wants it to report.
     pub fn open_many(
         py: Python,
         receiver: &client::Worker,
         first: client::Message,
         select: Select,
         max: usize,
-    ) -> PyResult<Vec<Self>> {
-        let mut opened = vec![Opening::begin(py, receiver, first)?];
-        let mut open_the_rest = || {
-            while opened.len() < max
-                && let Some(next) = Opening::begin_another(py, receiver, select)?
+    ) -> PyResult<Py<PyList>> {
+        let (opening, first) = Opening::begin(py, receiver, first)?;
+        let mut openings = vec![opening];
+        let open_the_rest = || {
+            let messages = PyList::new(py, [first])?;
+            while openings.len() < max
+                && let Some((opening, next)) = Opening::begin_another(py, receiver, select)?
             {
-                opened.push(next);
+                openings.push(opening);
+                messages.append(next)?;
             }
-            py.check_signals()
+            tail::last_look(py).map(|()| messages.unbind())
         };
         match open_the_rest() {
-            Ok(()) => Ok(opened.into_iter().map(|(opening, body)| opening.finish(body)).collect()),
-            Err(error) => Err(opened.into_iter().fold(error, |e, (it, _)| it.put_back_after(e))),
+            Ok(messages) => {
+                Opening::finish(py, openings);
+                Ok(messages)
+            }
+            Err(error) => Err(openings.into_iter().fold(error, |e, it| it.put_back_after(e))),
         }
     }
+}
 
-    /// One more for a caller who has messages to return.
-    pub fn open_another(
-        py: Python,
-        receiver: &client::Worker,
-        select: Select,
-    ) -> PyResult<Option<Self>> {
-        Ok(Opening::begin_another(py, receiver, select)?
-            .map(|(opening, body)| opening.finish(body)))
+/// A message that is put back unless it is opened.
+pub struct Taken {
+    receiver: client::Worker,
+    message: Option<client::Message>,
+}
+
+impl Taken {
+    pub fn new(receiver: &client::Worker, message: client::Message) -> Self {
+        Self { receiver: receiver.clone(), message: Some(message) }
+    }
+
+    pub fn into_message(mut self) -> client::Message {
+        self.message.take().expect("only this and `drop` take it")
+    }
+}
+
+impl Drop for Taken {
+    fn drop(&mut self) {
+        self.message.take().map(|message| self.receiver.put_back(message));
     }
 }
 
 /// A message that has been taken, and can still be put back.
-struct Opening<'a, 'py> {
-    receiver: &'a client::Worker,
+struct Opening {
+    receiver: client::Worker,
     /// It keeps its handles if decoding runs the program's own code, which is given copies.
     message: client::Message,
-    given: body::Handles<'py>,
+    given: Vec<Py<Handle>>,
     /// Of the tickets that the program's own code has loaded. It will need them again if this is put back.
     loads: Vec<Receipt>,
 }
 
-/// With its body.
-type Opened<'a, 'py> = (Opening<'a, 'py>, Bound<'py, PyAny>);
+type Opened<'py> = (Opening, Bound<'py, Message>);
 
-impl<'a, 'py> Opening<'a, 'py> {
-    fn new(
-        py: Python<'py>,
-        receiver: &'a client::Worker,
-        mut message: client::Message,
-    ) -> PyResult<Self> {
+impl Opening {
+    fn new(py: Python, receiver: &client::Worker, mut message: client::Message) -> PyResult<Self> {
         let given = match !message.handles.is_empty() && body::runs_python(&message.body) {
             true => duplicates(&message.handles).map_err(raise)?,
             false => take(&mut message.handles),
         };
-        Ok(Self { receiver, message, given: body::into_python(py, given)?, loads: Vec::new() })
+        let given = body::unbind(body::into_python(py, given)?);
+        Ok(Self { receiver: receiver.clone(), message, given, loads: Vec::new() })
     }
 
-    fn decode(&mut self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+    fn decode<'py>(&mut self, py: Python<'py>) -> PyResult<Bound<'py, Message>> {
+        let given: body::Handles = self.given.iter().map(|it| it.bind(py).clone()).collect();
         let body;
-        (body, self.loads) = body::decode_undoably(py, &self.message.body, &self.given);
-        body
+        (body, self.loads) = body::decode_undoably(py, &self.message.body, &given);
+        let (sender, tag) = (self.message.sender, self.message.tag.clone());
+        Bound::new(
+            py,
+            Message { receiver: self.receiver.clone(), sender, tag, body: body?.unbind() },
+        )
     }
 
-    fn begin(
+    fn begin<'py>(
         py: Python<'py>,
-        receiver: &'a client::Worker,
+        receiver: &client::Worker,
         message: client::Message,
-    ) -> PyResult<Opened<'a, 'py>> {
+    ) -> PyResult<Opened<'py>> {
         let mut opening = Self::new(py, receiver, message)?;
         match opening.decode(py) {
-            Ok(body) => Ok((opening, body)),
+            Ok(message) => Ok((opening, message)),
             Err(error) if error.is_instance_of::<BadMessage>(py) => {
                 body::keep_all(opening.loads);
                 Err(error)
@@ -120,27 +146,27 @@ impl<'a, 'py> Opening<'a, 'py> {
     }
 
     /// Fails only if it is interrupted.
-    fn begin_another(
+    fn begin_another<'py>(
         py: Python<'py>,
-        receiver: &'a client::Worker,
+        receiver: &client::Worker,
         select: Select,
-    ) -> PyResult<Option<Opened<'a, 'py>>> {
+    ) -> PyResult<Option<Opened<'py>>> {
         let Some(message) = receiver.try_recv_more(select) else { return Ok(None) };
         // Only the worker's end makes this fail, and the next call says so.
         let Ok(mut opening) = Self::new(py, receiver, message) else { return Ok(None) };
         match opening.decode(py) {
-            Ok(body) => Ok(Some((opening, body))),
+            Ok(message) => Ok(Some((opening, message))),
             Err(error) => match opening.put_back_after(error) {
                 error if error.is_instance_of::<BadMessage>(py) => Ok(None),
+                error if has_waited_in_vain(py, &error) && !is_from_signal(py, &error) => Ok(None),
                 interruption => Err(interruption),
             },
         }
     }
 
-    fn finish(self, body: Bound<PyAny>) -> Message {
-        body::keep_all(self.loads);
-        let client::Message { sender, tag, .. } = self.message;
-        Message { receiver: self.receiver.clone(), sender, tag, body: body.unbind() }
+    fn finish(py: Python, mut openings: impl AsMut<[Self]> + Send + 'static) {
+        openings.as_mut().iter_mut().for_each(|opening| body::keep_all(take(&mut opening.loads)));
+        tail::after_return(py, openings);
     }
 
     /// Gives `error` back. The message of a worker that has ended is gone in any case.

@@ -3,13 +3,14 @@
 //! Each is a ticket of its own, and if the unpickling is interrupted, a retry needs them all. So none
 //! is final until the call of the unpickler is seen to have ended, and not by an interruption.
 //!
-//! Nothing tells a handle of that, but there are two ways to see it, and the first counts. An unpickler
-//! remembers each object that it has made, and `pickle.loads` frees them all as it ends. And the frame
-//! that called the unpickler [goes on](crate::caller). Loads whose end is not seen are taken back.
+//! Nothing tells a handle of that, but there are two ways to see it. An unpickler remembers each object
+//! that it has made, and `pickle.loads` frees them all as it ends. And the frame that called the
+//! unpickler [goes on](crate::caller), which is the last word, as a signal may come in between. Loads
+//! whose end is seen in neither way are taken back.
 
-use std::{
-    ffi::{c_int, c_void},
-    sync::{Arc, Mutex},
+use std::sync::{
+    Arc, Mutex,
+    atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use moorings_client::{Loaded, Receipt, ticket_cluster};
@@ -22,8 +23,9 @@ use pyo3::{
 use crate::{
     body,
     caller::{Caller, Line, Waiter},
-    errors::{HandleExpired, blocking, is_interruption, raise},
+    errors::{HandleExpired, Handlers, blocking, is_interruption, raise},
     exit, lock,
+    tail::raise_on_return,
     worker::Worker,
 };
 
@@ -32,6 +34,15 @@ struct Loads {
     line: Line,
     /// Absent once they are settled.
     receipts: Mutex<Option<Vec<Receipt>>>,
+    /// The unpickler has ended well, and its caller has yet to go on.
+    is_complete: AtomicBool,
+    handlers: Handlers,
+}
+
+impl Drop for Loads {
+    fn drop(&mut self) {
+        self.settle(self.is_complete());
+    }
 }
 
 impl Loads {
@@ -51,6 +62,14 @@ impl Loads {
 impl Waiter for Loads {
     fn is_waiting(&self) -> bool {
         lock(&self.receipts).is_some()
+    }
+
+    fn is_complete(&self) -> bool {
+        self.is_complete.load(Relaxed)
+    }
+
+    fn handlers(&self) -> &Handlers {
+        &self.handlers
     }
 
     fn on_end(&self, is_interrupted: bool) {
@@ -84,7 +103,7 @@ impl Unpickling {
         exit::guard_this_thread();
         // SAFETY: the object is alive, and this thread has the GIL.
         let is_remembered = unsafe { ffi::Py_REFCNT(this.as_ptr()) } > 1;
-        let loads = this.get().loads_of(&Caller::find(this.py())?)?;
+        let loads = this.get().loads_of(this.py(), &Caller::find(this.py())?)?;
         // As after `pickletools.optimize`. It is then freed at once, which is no sign of the end.
         *lock(&this.get().0) = is_remembered.then(|| loads.clone());
         load(&loads, ticket, makers_address).inspect_err(|error| {
@@ -95,12 +114,17 @@ impl Unpickling {
 }
 
 impl Unpickling {
-    fn loads_of(&self, caller: &Caller) -> PyResult<Arc<Loads>> {
+    fn loads_of(&self, py: Python, caller: &Caller) -> PyResult<Arc<Loads>> {
         let (line, latest) = (caller.line()?, lock(&self.0).clone());
         if let Some(loads) = latest.filter(|loads| loads.line == line && loads.is_waiting()) {
             return Ok(loads);
         }
-        let loads = Arc::new(Loads { line, receipts: Mutex::new(Some(Vec::new())) });
+        let loads = Arc::new(Loads {
+            line,
+            receipts: Mutex::new(Some(Vec::new())),
+            is_complete: AtomicBool::new(false),
+            handlers: Handlers::now(py)?,
+        });
         caller.watch(loads.clone())?;
         Ok(loads)
     }
@@ -133,25 +157,19 @@ impl Drop for Unpickling {
             let error = PyErr::take(py);
             let line = Caller::find(py).and_then(|caller| caller.line());
             if line.is_ok_and(|line| line == loads.line) {
-                loads.on_end(match &error {
-                    Some(error) => is_interruption(py, error, error.traceback(py)),
+                let is_interrupted = match &error {
+                    Some(error) => is_interruption(py, error, error.traceback(py), &loads.handlers),
                     // An unpickler that is written in C does not look for signals.
                     None => py.check_signals().map_err(raise_on_return).is_err(),
-                });
+                };
+                if is_interrupted || error.is_some() || body::is_being_decoded() {
+                    loads.on_end(is_interrupted);
+                } else {
+                    // It may have millions of objects still to let go of.
+                    loads.is_complete.store(true, Relaxed);
+                }
             }
             error.into_iter().for_each(|error| error.restore(py));
         });
     }
-}
-
-/// Has the main thread raise this when it would next have looked for a signal.
-#[allow(unsafe_code)]
-fn raise_on_return(error: PyErr) {
-    extern "C" fn restore(error: *mut c_void) -> c_int {
-        // SAFETY: Python calls this once, with the GIL, and with the pointer from below.
-        unsafe { Box::from_raw(error.cast::<PyErr>()).restore(Python::assume_attached()) };
-        -1
-    }
-    // SAFETY: it may be called at any time.
-    unsafe { ffi::Py_AddPendingCall(Some(restore), Box::into_raw(Box::new(error)).cast()) };
 }

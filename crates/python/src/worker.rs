@@ -9,18 +9,19 @@ use moorings_client::{self as client, Loaded, Select, Terms, To, Value};
 use pyo3::{
     exceptions::PyTypeError,
     prelude::*,
-    types::{PyBytes, PyString},
+    types::{PyBytes, PyList, PyString},
 };
 
 use crate::{
     aio::{AsyncWorker, Joined},
     body,
     buffers::{Borrowed, Draft},
-    errors::{PeerGone, Refused, blocking, duration, raise},
+    errors::{PeerGone, Refused, blocking, duration, raise, runs_handlers},
     exit,
     hand_over::with_own,
     handle::Handle,
     message::{self, Message},
+    tail,
 };
 
 #[pyclass(frozen, subclass, module = "moorings._native")]
@@ -94,12 +95,32 @@ impl Worker {
         let tag = tag.as_ref();
         let (bytes, handles) = body::encode_message(body)?;
         with_own(py, &self.worker, &handles, timeout, |handles| {
-            py.check_signals()?;
+            tail::last_look(py)?;
             if self.worker.try_send(to, tag, &bytes, handles).map_err(raise)? {
                 return Ok(());
             }
-            blocking(py, timeout, |wait| self.worker.send_tagged(to, tag, &bytes, handles, wait))
-        })
+            if !runs_handlers() {
+                // So it never needs the GIL in the middle.
+                return blocking(py, timeout, |wait| {
+                    self.worker.send_tagged(to, tag, &bytes, handles, wait)
+                });
+            }
+            let began = client::awake_time();
+            let left = || timeout.map(|all| all - (client::awake_time() - began).as_secs_f64());
+            let mut sending = blocking(py, timeout, |wait| {
+                let mut sending = self.worker.begin_send(to, tag, &bytes, handles, wait)?;
+                sending.prepare(wait).map(|()| sending)
+            })?;
+            loop {
+                tail::last_look(py)?;
+                if sending.finish().map_err(raise)? {
+                    return Ok(());
+                }
+                blocking(py, left(), |wait| sending.prepare(wait))?;
+            }
+        })?;
+        tail::after_return(py, (bytes, body::unbind(handles)));
+        Ok(())
     }
 
     /// The oldest message, or the oldest with this `sender` and `tag`. The rest stay, in order.
@@ -113,7 +134,7 @@ impl Worker {
         sender: Option<&Bound<PyAny>>,
         tag: Option<&Bound<PyAny>>,
         timeout: Option<f64>,
-    ) -> PyResult<Message> {
+    ) -> PyResult<Py<Message>> {
         let (sender, tag) =
             (sender.map(addressee).transpose()?, tag.map(message::tag).transpose()?);
         let message = self.next_message(py, Select { sender, tag: tag.as_ref() }, timeout)?;
@@ -129,7 +150,7 @@ impl Worker {
         sender: Option<&Bound<PyAny>>,
         tag: Option<&Bound<PyAny>>,
         timeout: Option<f64>,
-    ) -> PyResult<Vec<Message>> {
+    ) -> PyResult<Py<PyList>> {
         if max < 1 {
             return Err(Refused::new_err(format!("ask for at least one message, not {max}")));
         }
@@ -389,13 +410,39 @@ pub fn dumps<'py>(
     terms: Terms,
     timeout: Option<f64>,
 ) -> PyResult<Bound<'py, PyBytes>> {
-    let (py, (bytes, handles)) = (object.py(), body::encode(object)?);
-    let ticket = with_own(py, worker, &handles, timeout, |handles| {
-        blocking(py, timeout, |wait| worker.dumps(&bytes, handles, terms, wait))
-    })?;
-    let bytes = PyBytes::new(py, &ticket);
-    py.check_signals().inspect_err(|_| worker.withdraw(&ticket))?;
-    Ok(bytes)
+    let py = object.py();
+    let ticket = {
+        let (bytes, handles) = body::encode(object)?;
+        with_own(py, worker, &handles, timeout, |handles| {
+            let ticket = blocking(py, timeout, |wait| worker.dumps(&bytes, handles, terms, wait))?;
+            Ok(Ticket::new(worker, ticket))
+        })?
+    };
+    ticket.give(py)
+}
+
+/// One that is withdrawn unless the program is given it.
+pub struct Ticket {
+    maker: client::Worker,
+    bytes: Option<Vec<u8>>,
+}
+
+impl Ticket {
+    pub fn new(maker: &client::Worker, bytes: Vec<u8>) -> Self {
+        Self { maker: maker.clone(), bytes: Some(bytes) }
+    }
+
+    pub fn give(mut self, py: Python<'_>) -> PyResult<Bound<'_, PyBytes>> {
+        let bytes = PyBytes::new(py, &self.bytes.take().unwrap_or_default());
+        tail::last_look(py).inspect_err(|_| self.maker.withdraw(bytes.as_bytes()))?;
+        Ok(bytes)
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        self.bytes.iter().for_each(|bytes| self.maker.withdraw(bytes));
+    }
 }
 
 pub fn addressees<'a>(to: &'a [Bound<PyAny>]) -> PyResult<Vec<To<'a>>> {

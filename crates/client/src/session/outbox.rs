@@ -60,6 +60,23 @@ impl Outbox {
 
     /// Takes the request only if it goes straight into the ring, where it survives this process.
     pub fn offer(&mut self, request: &Request) -> Result<bool> {
+        let fits = self.queue_if_it_fits(request)?;
+        if fits {
+            self.write(true);
+        }
+        Ok(fits)
+    }
+
+    /// Whether [`Self::offer`] would write it now.
+    pub fn would_take(&mut self, request: &Request) -> Result<bool> {
+        let fits = self.queue_if_it_fits(request)?;
+        if fits {
+            self.queue.clear();
+        }
+        Ok(fits)
+    }
+
+    fn queue_if_it_fits(&mut self, request: &Request) -> Result<bool> {
         if !self.drain() {
             return Ok(false);
         }
@@ -69,7 +86,6 @@ impl Outbox {
             self.outlet.hurry();
             return Ok(false);
         }
-        self.write(true);
         Ok(true)
     }
 

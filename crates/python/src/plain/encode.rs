@@ -15,6 +15,7 @@ use super::{Items, MAX_DEPTH};
 use crate::{
     buffers::with_bytes_of,
     classes::{self, Form, Plan, Sendable},
+    errors::is_from_signal,
     forks::intern,
     handle::Handle,
 };
@@ -40,7 +41,12 @@ pub fn encode<'py>(
     };
     match encoder.object(body, 0) {
         Ok(()) => Ok(Some(encoder.handles)),
-        Err(Stop::Raised(error)) if !error.is_instance_of::<PyException>(body.py()) => Err(*error),
+        Err(Stop::Raised(error))
+            if !error.is_instance_of::<PyException>(body.py())
+                || is_from_signal(body.py(), &error) =>
+        {
+            Err(*error)
+        }
         // If something is wrong with the body, pickle will say so in its own words.
         Err(_) => Ok(None),
     }

@@ -1,0 +1,14 @@
+# Bug 224: an interrupted asyncio `recv_many` lost the earlier messages of its batch
+
+**How it showed.** A signal came while the fifth of eight messages was unpickled. The retry got the last four.
+
+**Found by.** A tester of the clients.
+
+**Cause.** The batch was gathered in Python, and each message was final by itself. Any other asyncio call could lose its result too, to a signal in the Python that ran after it.
+
+**Fix.** The batch is opened by the blocking call's code, which puts all back. And every asyncio call follows [the rule for the end of a call](bug-234-signal-in-the-tail-of-recv.md): its result is taken last of all, by reading an attribute.
+A call that is closed before that puts its message back, takes its load back, or withdraws its ticket.
+
+**Cost.** None that is known.
+
+**Test.** `test_an_interrupted_recv_many_on_a_loop_leaves_all_that_it_had_taken`, and the tests of a signal at any instant, in `tests/test_signals.py`.

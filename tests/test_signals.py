@@ -1,0 +1,360 @@
+"""A signal at any instant of a call either undoes it, or comes after the program has its result."""
+
+import _thread
+import asyncio
+import contextlib
+import copy
+import dataclasses
+import enum
+import functools
+import itertools
+import os
+import pickle
+import signal
+import sys
+import threading
+import time
+import weakref
+
+import pytest
+
+import moorings
+from moorings import aio
+from support import SETTLE_SECONDS, await_empty
+
+VALUE = b"x" * 100_000
+PACKAGE = os.path.dirname(moorings.__file__)
+
+actions = []
+tripwires = []
+
+
+class Stop(Exception):
+    pass
+
+
+def stop(*_):
+    raise Stop
+
+
+@pytest.fixture(autouse=True)
+def raising_handler():
+    previous = signal.signal(signal.SIGUSR1, stop)
+    yield
+    signal.signal(signal.SIGUSR1, previous)
+    actions.clear()
+    tripwires.clear()
+
+
+def signal_now(*_):
+    signal.raise_signal(signal.SIGUSR1)
+
+
+def signal_when_freed(thing):
+    """No Python runs then, so the signal waits for the next look."""
+    trip = functools.partial(next, map(_thread.interrupt_main, [signal.SIGUSR1]))
+    tripwires.append(weakref.ref(thing, trip))
+    return thing
+
+
+def act(argument):
+    if actions:
+        actions.pop(0)(argument)
+
+
+class Hook:
+    """Its unpickling does the next of the actions, if there is one, and keeps nothing."""
+
+    def __init__(self, argument=None):
+        self.argument = argument
+
+    def __reduce__(self):
+        return act, (self.argument,)
+
+
+def all_that_came(a, b):
+    a.send(b, "end")
+    return list(iter(lambda: b.recv(timeout=10).body, "end"))
+
+
+def await_mail(a, b):
+    a.send(b, None, tag="fence")
+    b.recv(tag="fence", timeout=10)
+
+
+def test_an_interrupted_recv_many_on_a_loop_leaves_all_that_it_had_taken(a, b):
+    with a.put(VALUE) as handle:
+        a.send(b, handle)
+    a.send(b, Hook())
+    await_mail(a, b)
+    actions.append(signal_now)
+    with pytest.raises(Stop):
+        asyncio.run(aio.Worker(b).recv_many(5))
+    first, _ = b.recv_many(5, timeout=10)
+    assert first.body.fetch() == VALUE
+
+
+def names_the_signal(number, frame):
+    number = signal.Signals(number)
+    raise Stop
+
+
+def deletes_its_arguments(number, frame):
+    del number, frame
+    raise Stop
+
+
+def removes_itself(number, frame):
+    del frame
+    signal.signal(number, signal.SIG_IGN)
+    raise Stop
+
+
+class Handler:
+    def __call__(self, *arguments):
+        del arguments
+        raise Stop
+
+
+HANDLERS = {
+    "names the signal": names_the_signal,
+    "deletes its arguments": deletes_its_arguments,
+    "removes itself": removes_itself,
+    "an object": Handler(),
+    "a partial method": functools.partial(Handler().__call__, 1),
+}
+
+
+@pytest.mark.parametrize("handler", HANDLERS)
+@pytest.mark.parametrize("call", ["recv", "pickle.loads"])
+def test_a_handler_is_known_whatever_it_does_to_its_arguments(a, b, call, handler):
+    signal.signal(signal.SIGUSR1, HANDLERS[handler])
+    with a.put(VALUE) as handle:
+        data = a.send(b, [handle, Hook()]) if call == "recv" else pickle.dumps([handle, Hook()])
+
+    def load():
+        return b.recv(timeout=10).body if call == "recv" else pickle.loads(data)
+
+    actions.append(signal_now)
+    with pytest.raises(Stop):
+        load()
+    time.sleep(SETTLE_SECONDS)
+    assert load()[0].fetch() == VALUE
+
+
+@pytest.mark.parametrize("is_many", [False, True], ids=["recv", "recv_many"])
+def test_a_signal_while_recv_tidies_up_does_not_lose_the_message(a, b, is_many):
+    with a.put(VALUE) as handle:
+        a.send(b, Hook(handle))
+    actions.append(signal_when_freed)
+    received = None
+    with pytest.raises(Stop):
+        received = b.recv_many(5, timeout=10) if is_many else b.recv(timeout=10)
+        time.sleep(0)
+    assert bool(received) + len(all_that_came(a, b)) == 1
+    await_empty(a)
+
+
+class Tripwire:
+    """Only its unpickler keeps the object that it makes, which signals as it is freed."""
+
+    def __reduce__(self):
+        return act, (set(),)
+
+
+def test_a_signal_while_pickle_loads_tidies_up_spends_nothing(a, b):
+    with a.put(VALUE) as handle:
+        data = pickle.dumps([Tripwire(), handle])
+    actions.append(signal_when_freed)
+    with pytest.raises(Stop):
+        pickle.loads(data)
+    time.sleep(SETTLE_SECONDS)
+    with pickle.loads(data)[1] as handle:
+        assert handle.fetch() == VALUE
+    await_empty(a)
+
+
+def test_a_loop_in_c_spends_the_pickles_that_it_has_loaded(a, b):
+    with a.put(VALUE) as handle:
+        pickles, loaded = [pickle.dumps(handle), pickle.dumps([handle, Hook()])], []
+    actions.append(signal_now)
+    with pytest.raises(Stop):
+        loaded.extend(map(pickle.loads, pickles))
+    loaded.pop().drop()
+    time.sleep(SETTLE_SECONDS)
+    with pickle.loads(pickles[1])[0] as handle:
+        assert handle.fetch() == VALUE
+    await_empty(a)
+
+
+class Lender(Hook):
+    """It is pickled with a handle that only the send has, which signals as it is freed."""
+
+    def __reduce__(self):
+        return act, (signal_when_freed(copy.copy(self.argument)),)
+
+
+@pytest.mark.parametrize("padding", [0, 100_000], ids=["short", "long"])
+def test_a_signal_while_send_tidies_up_is_not_raised_from_it(a, b, padding):
+    body, has_returned = [Lender(a.put(VALUE)), bytes(padding)], False
+    all_that_came(a, b)
+    with pytest.raises(Stop):
+        a.send(b, body)
+        has_returned = True
+        time.sleep(0)
+    assert len(all_that_came(a, b)) == has_returned
+
+
+def test_a_send_that_has_sent_does_not_wait_for_another_thread(a, b):
+    """That thread keeps the GIL for as long as it may, and signals once the message has come."""
+    receiver, has_returned = aio.Worker(b), False
+
+    def signal_on_arrival():
+        deadline = time.monotonic() + 20
+        while not receiver._at_hand(None, None, None) and time.monotonic() < deadline:
+            pass
+        _thread.interrupt_main(signal.SIGUSR1)
+
+    usual, busy = sys.getswitchinterval(), threading.Thread(target=signal_on_arrival)
+    sys.setswitchinterval(0.2)
+    try:
+        with pytest.raises(Stop):
+            busy.start()
+            a.send(b, "the first to that worker, so it waits")
+            has_returned = True
+            busy.join()
+    finally:
+        sys.setswitchinterval(usual)
+    assert has_returned
+
+
+@contextlib.contextmanager
+def signal_after_native_call(count):
+    """Signals once so many calls of native code have returned to Moorings. Python looks there."""
+    calls, signals = itertools.count(), []
+
+    def profile(frame, event, _):
+        is_ours = frame.f_code.co_filename.startswith(PACKAGE)
+        if event == "c_return" and is_ours and frame.f_code.co_name != "_on_bell":
+            if next(calls) == count:
+                signals.append(count)
+                signal_now()
+
+    sys.setprofile(profile)
+    try:
+        with contextlib.suppress(Stop):
+            yield signals
+    finally:
+        sys.setprofile(None)
+
+
+def results_at_each_instant(call):
+    """For each, a list of the result, which is empty if the call raised."""
+    for count in itertools.count():
+        results = []
+        with signal_after_native_call(count) as signals:
+            results.append(call())
+        yield results
+        if not signals:
+            return
+
+
+@pytest.mark.parametrize("is_async", [False, True], ids=["blocking", "asyncio"])
+def test_a_signal_at_any_instant_of_dumps_leaves_no_ticket(a, is_async):
+    def dumps():
+        return asyncio.run(aio.Worker(a).dumps(handle)) if is_async else a.dumps(handle)
+
+    with a.put(VALUE) as handle:
+        for tickets in results_at_each_instant(dumps):
+            for ticket in tickets:
+                a.cancel(ticket)
+    await_empty(a)
+
+
+def test_a_signal_at_any_instant_of_a_load_on_a_loop_spends_nothing(a, b):
+    def make_ticket():
+        with a.put(VALUE) as handle:
+            return a.dumps(handle)
+
+    def load():
+        return asyncio.run(aio.Worker(b).loads(ticket))
+
+    ticket = make_ticket()
+    for handles in results_at_each_instant(load):
+        time.sleep(0.05)
+        with handles[0] if handles else b.loads(ticket) as handle:
+            assert handle.fetch() == VALUE
+        ticket = make_ticket()
+    a.cancel(ticket)
+    await_empty(a)
+
+
+@pytest.mark.parametrize("padding", [0, 100_000], ids=["at once", "after a wait"])
+def test_a_signal_at_any_instant_of_a_send_on_a_loop_sends_nothing(a, b, padding):
+    all_that_came(a, b)
+    for sent in results_at_each_instant(lambda: asyncio.run(aio.Worker(a).send(b, bytes(padding)))):
+        assert len(all_that_came(a, b)) == len(sent)
+
+
+@pytest.mark.parametrize("padding", [0, 100_000], ids=["at once", "after a wait"])
+def test_a_signal_at_any_instant_of_a_recv_on_a_loop_takes_nothing(a, b, padding):
+    def post():
+        a.send(b, bytes(padding))
+        a.flush()
+
+    post()
+    for received in results_at_each_instant(lambda: asyncio.run(aio.Worker(b).recv(timeout=10))):
+        assert len(received) + len(all_that_came(a, b)) == 1
+        post()
+
+
+class Phase(enum.Enum):
+    RUN = 1
+
+
+@dataclasses.dataclass(frozen=True, slots=True)
+class Buoy:
+    depth: float
+
+
+class Pickled:
+    def __getstate__(self):
+        return {"depth": 1}
+
+
+@pytest.mark.parametrize("error", [Stop, TypeError])
+@pytest.mark.parametrize("body", [Phase.RUN, Buoy(1.0), Pickled()], ids=lambda b: type(b).__name__)
+def test_a_handlers_exception_is_not_taken_for_a_body_that_needs_another_way(a, b, body, error):
+    def handler(*_):
+        raise error("from the handler")
+
+    def profile(frame, event, _):
+        if event == "call" and frame.f_code.co_name.endswith(("getstate", "state__", "_ex__")):
+            sys.setprofile(None)
+            signal_now()
+
+    signal.signal(signal.SIGUSR1, handler)
+    a.send(b, body)
+    sys.setprofile(profile)
+    try:
+        with pytest.raises(error, match="from the handler"):
+            a.send(b, body)
+    finally:
+        sys.setprofile(None)
+    assert len(all_that_came(a, b)) == 1
+
+
+@pytest.mark.parametrize("error", [moorings.Unavailable, moorings.Timeout])
+def test_a_message_whose_own_code_waited_in_vain_can_be_received_again(a, b, error):
+    def give_up(_):
+        raise error("as a fetch would")
+
+    with a.put(VALUE) as handle:
+        a.send(b, "before")
+        a.send(b, [handle, Hook()])
+    await_mail(a, b)
+    actions.extend([give_up, give_up])
+    assert [message.body for message in b.recv_many(5)] == ["before"]
+    with pytest.raises(error):
+        b.recv()
+    assert b.recv(timeout=10).body[0].fetch() == VALUE

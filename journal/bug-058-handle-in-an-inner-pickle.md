@@ -10,18 +10,24 @@ outer one's handles, and is written as its value's id. A load finds it among tho
 so it keeps the ticket.
 
 At first such a handle had no ticket in force, so a pickle that `__getstate__` kept out of its state held nothing, and its value was freed early. Now it has an open ticket too, and a random mark.
-The ticket is withdrawn if the mark is found in the outer pickle, which is searched through the standard library's compression and base 64, or if the outer pickling fails. Otherwise it ends with its first load, from the container or not.
+The ticket is withdrawn if the mark is found in the outer pickle, which is searched through the standard library's compression and base 64. Otherwise it ends with its first load, from the container or not.
+The same goes for a pickling that fails or is thrown away, as the first is if the object needs cloudpickle: its pickler's memo is searched, and each try has tickets of its own.
 
 **Cost.** Each such handle takes two tickets, and each load of it sends a cancel that nobody waits for. One is an open ticket, so it needs a backup, even for an addressed `dumps`. A value that has such a handle is searched, and its compressed parts unpacked, until all are found.
 An inner pickle that is loaded after the outer one works any number of times, but only while the value is held, as it is by the container. Its form has changed.
 
 **Test.** `test_a_handle_in_an_inner_pickle_is_held_for_every_load` and `test_a_pickle_that_is_no_part_of_a_put_keeps_its_own_ticket` in `tests/test_nests.py`.
 
-**What remains.** A pickle that is found in the state is the container's, even if a copy went elsewhere. One that went elsewhere ends if the outer pickling fails. And if the object has to be pickled twice, as in a notebook, both tries share one ticket.
+`test_an_inner_pickle_that_is_kept_aside_holds_its_value_though_the_put` has a put that fails, and one that pickles twice.
+
+**Given up: an early free.** A pickle that is found in the state is the container's, even if a copy went elsewhere. Take one `__getstate__` that returns its pickle, and another that first writes it to a pipe. The handle is asked the same in both, and the outer pickle is the same.
+Once the container has gone unread, the first value should be freed and the second must stay. To take the late side would keep the values of every such container that nobody fetches, and of every such put that fails, for good. The copy raises `HandleExpired`, and never gives wrong data.
+The case `[has it too]` of that test is expected to fail.
 
 **Given up: a late free.** An inner pickle that is not found, and is never loaded, holds its value until `moorings cancel`. Take one `__getstate__` that returns its pickle encrypted, and another that writes it to a pipe and returns as many random bytes.
 Once the container has gone, the first value should be freed and the second must stay. The handle is asked the same in both, and the outer pickle looks the same. Nor can a pickle that was thrown away, as by a test of what can be pickled, be told from one that was sent.
 So all three take the late side. `test_an_inner_pickle_that_is_never_loaded_ends_with_its_container[its own]` is expected to fail.
+So is `test_an_inner_pickle_that_cannot_be_seen_ends_with_a_try_that_is_thrown_away`, as such a try is never loaded. A try that fails before it has met the pickle in the state can't see it either.
 
 **Attacked.** A second reader found two faults that the fix had brought. A pickle made by a signal's handler or a finalizer during a put, or later in a copy of its context, was taken for an
 inner one, and could never be loaded. Those get their own tickets again. And an object that unpickles its state on first use could not be read at all.

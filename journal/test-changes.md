@@ -614,3 +614,8 @@ Those two fail on a build from before the fixes.
 
 `Call.resume` now says only whether the call has ended, and `Call.result` gives its result or its error. Two tests that drive a call by hand were changed to match, and demand the same:
 `test_a_call_that_is_given_up_as_it_borrows_another_workers_handle_leaks_nothing` and `test_a_process_that_outlives_its_node_ends_a_ticket_that_it_never_got`.
+
+## Inner pickles in a try that is thrown away (bug 58)
+
+`test_an_inner_pickle_that_cannot_be_seen_ends_with_a_container_that_was_loaded` also demanded that an unseen ticket ends with a put that fails, or with a first try. That ticket can't be told from one that was kept aside, which was freed early.
+Those two demands are now an expected failure, `test_an_inner_pickle_that_cannot_be_seen_ends_with_a_try_that_is_thrown_away`. `test_an_inner_pickle_ends_with_a_put_that_fails` makes the first of them for every pickle that can be seen.

@@ -3,8 +3,10 @@
 import base64
 import bz2
 import concurrent.futures
+import contextlib
 import contextvars
 import copy
+import gc
 import gzip
 import json
 import lzma
@@ -383,13 +385,76 @@ def test_an_inner_pickle_that_is_never_loaded_ends_with_its_container(a, codec):
 
 def test_an_inner_pickle_that_cannot_be_seen_ends_with_a_container_that_was_loaded(a):
     with a.put(b"tide") as handle:
-        container = a.put([Encoded("its own", handle), lambda: 1])
-        with pytest.raises(TypeError):
-            a.put([Encoded("its own", handle), (n for n in ())])
+        container = a.put(Encoded("its own", handle))
     with container:
         for _ in range(2):
             time.sleep(SETTLE_SECONDS)
-            assert container.fetch()[0].sst.fetch() == b"tide"
+            assert container.fetch().sst.fetch() == b"tide"
+    await_empty(a)
+
+
+@pytest.mark.parametrize("codec", list(CODECS)[:-1])
+def test_an_inner_pickle_ends_with_a_put_that_fails(a, codec):
+    with a.put(b"tide") as handle, pytest.raises(TypeError):
+        a.put([Encoded(codec, handle), (n for n in ())])
+    await_empty(a)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 58")
+def test_an_inner_pickle_that_cannot_be_seen_ends_with_a_try_that_is_thrown_away(a):
+    with a.put(b"tide") as handle:
+        a.put([Encoded("its own", handle), lambda: 1]).fetch()
+        with pytest.raises(TypeError):
+            a.put([Encoded("its own", handle), (n for n in ())])
+    gc.collect()
+    await_empty(a)
+
+
+class Cached(Compressed):
+    state = None
+
+    def __getstate__(self):
+        self.state = self.state or super().__getstate__()
+        return self.state
+
+
+@pytest.mark.parametrize("kind", [Compressed, Cached])
+def test_a_message_that_is_pickled_twice_keeps_only_the_tickets_that_it_carries(a, b, kind):
+    with a.put(b"tide") as handle:
+        a.send(b, [kind(handle), lambda: 1])
+    time.sleep(SETTLE_SECONDS)
+    with b.recv(timeout=10).body[0].sst as handle:
+        assert handle.fetch() == b"tide"
+    await_empty(a)
+
+
+class Journalled:
+    """Keeps each pickle of its handle aside."""
+
+    def __init__(self, sst, is_in_state):
+        self.sst, self.is_in_state, self.pickles = sst, is_in_state, []
+
+    def __getstate__(self):
+        self.pickles.append(pickle.dumps(self.sst))
+        return {"sst": self.pickles[-1] if self.is_in_state else None}
+
+
+GIVEN_UP = pytest.mark.xfail(strict=True, raises=moorings.HandleExpired, reason="bug 58")
+
+
+@pytest.mark.parametrize(
+    "case", ["fails", "is pickled twice", pytest.param("has it too", marks=GIVEN_UP)]
+)
+def test_an_inner_pickle_that_is_kept_aside_holds_its_value_though_the_put(a, case):
+    rest = {"fails": (n for n in ()), "is pickled twice": lambda: 1}.get(case)
+    with a.put(b"tide") as handle, contextlib.suppress(TypeError):
+        journalled = Journalled(handle, is_in_state=case == "has it too")
+        a.put([journalled, rest]).drop()
+    for data in journalled.pickles:
+        time.sleep(SETTLE_SECONDS)
+        with pickle.loads(data) as handle:
+            assert handle.fetch() == b"tide"
     await_empty(a)
 
 

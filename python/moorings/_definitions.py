@@ -62,7 +62,7 @@ class Pickler(cloudpickle.Pickler):
         claimed = value.__module__, value.__qualname__, positions(value)
         name = claimed if own_class(claimed) is value else None
         try:
-            digest, handles = _pickling.rehearse(Digest().of, value)
+            digest, handles = Digest().of(value)
         except (pickle.PicklingError, TypeError) as error:
             if name is None or is_from_handler(error):
                 raise
@@ -79,14 +79,18 @@ class Digest(cloudpickle.Pickler):
     def __init__(self) -> None:
         self.hash = hashlib.sha256()
         self.handles: list[Handle] = []
+        self.strings: list[Any] = []
         super().__init__(types.SimpleNamespace(write=self.hash.update), 5)
 
     def of(self, definition: object) -> tuple[bytes, list[Handle]]:
+        _pickling.note_try(self.strings)
         self.dump(definition)
         return self.hash.digest(), self.handles
 
     def persistent_id(self, value: Any) -> Any:
         """For what pickle would write differently by its address, its order or its protection."""
+        if type(value) in (str, bytes, bytearray, pickle.PickleBuffer):
+            self.strings.append(value)
         if type(value) is str:
             return b"s" + value.encode(errors="surrogatepass")
         if type(value) is bytes:
@@ -193,8 +197,10 @@ def function_by_name(function: Any) -> Any:
     """How to reduce one of the main module's that can't be sent whole. Otherwise None."""
     if in_main(function.__qualname__) is function:
         try:
-            _pickling.rehearse(Digest().of, function)
+            Digest().of(function)
         except (pickle.PicklingError, TypeError) as error:
+            if is_from_handler(error):
+                raise
             return own_function, (function.__qualname__, text_of(function), str(error))
     return None
 

@@ -3,11 +3,13 @@
 Such an inner pickle usually goes into the object's state, and then the outer one must hold its
 handles for every load. But it may go anywhere, and then it needs a ticket as any plain pickle does.
 So each handle has both, and its ticket ends only when it is found in the outer pickle, or loaded.
+A pickling that fails, or is thrown away, ends only the tickets that are found in it.
 """
 
 import binascii
 import contextlib
 import importlib
+import itertools
 import os
 import re
 import zlib
@@ -18,13 +20,13 @@ from ._native import Handle
 
 # Text is written in the same way by every protocol.
 MARK = re.compile(rb"moorings-inner-[0-9a-f]{32}")
+TICKET = b"moor"
 BASE64 = re.compile(rb"[A-Za-z0-9+/=\n]{64}")
 PICKLE = b"\x80\x02", b"\x80\x03", b"\x80\x04", b"\x80\x05"
 ZLIB, GZIP, BZIP2, XZ = b"x", b"\x1f\x8b", b"BZh", b"\xfd7zXZ"
 
 
 class InnerHandle(NamedTuple):
-    given_id: str
     saved: Handle
     ticket: bytes
     address: str
@@ -34,40 +36,70 @@ class InnerHandle(NamedTuple):
 class InnerHandles:
     """Those of one outer pickle."""
 
-    def __init__(self) -> None:
+    def __init__(self, *, is_for_message: bool = False) -> None:
+        self.is_for_message = is_for_message
+        """A message is loaded once, so its inner pickles are plain ones, and are not in `all`."""
         self.all: list[InnerHandle] = []
-        self._unused: dict[str, list[int]] = {}
+        self.tries: list[Any] = []
+        """For each time that the object has been pickled, a memo or a list of what was written."""
+        self._tickets: dict[bytes, tuple[Handle, bytes]] = {}
 
     def add(self, handle: Handle) -> int:
         """Gives its place in `all`."""
-        if unused := self._unused.get(handle.id):
-            return unused.pop()
-        value_id, mark = handle.id, f"moorings-inner-{os.urandom(16).hex()}"
-        self.all.append(InnerHandle(value_id, *handle._saved_with_ticket(), mark))
+        mark = f"moorings-inner-{os.urandom(16).hex()}"
+        inner = InnerHandle(*handle._saved_with_ticket(), mark)
+        self._tickets[mark.encode()] = inner.saved, inner.ticket
+        self.all.append(inner)
         return len(self.all) - 1
 
-    def begin_again(self) -> None:
-        """The same object is pickled once more, and nobody would load the first try's tickets."""
-        self._unused = {}
-        for index, inner in reversed(list(enumerate(self.all))):
-            self._unused.setdefault(inner.given_id, []).append(index)
+    def add_plain(self, handle: Handle) -> tuple[bytes, str]:
+        """Gives a ticket, which is its own mark, and its node's address."""
+        ticket, address = handle._ticket()
+        self._tickets[ticket] = handle, ticket
+        return ticket, address
 
-    def withdraw_all(self) -> None:
-        for inner in self.all:
-            inner.saved._withdraw(inner.ticket)
+    def spare_those_in(self, data: bytes) -> None:
+        for mark in marks_in(data) if self._tickets else ():
+            self._tickets.pop(mark, None)
 
     def withdraw_those_in(self, parts: Iterable[Any]) -> None:
-        sought = {inner.mark.encode(): inner for inner in self.all}
-        for mark in (mark for part in parts for mark in marks_in(memoryview(part))):
-            if inner := sought.pop(mark, None):
-                inner.saved._withdraw(inner.ticket)
-            if not sought:
-                return
+        """And those in any of the tries."""
+        parts = itertools.chain(parts, *map(_strings_of, self.tries))
+        marks = (mark for part in parts for mark in marks_in(memoryview(part)))
+        while self._tickets and (mark := next(marks, None)):
+            if found := self._tickets.pop(mark, None):
+                found[0]._withdraw(found[1])
+
+    def end(self) -> None:
+        """A copy of the context may keep this object for long."""
+        self.tries.clear()
+        self._tickets.clear()
+
+
+def _strings_of(memo: Any) -> Iterator[Any]:
+    """A pickler that fails has not written all that it has met, but it remembers it."""
+    left, seen = [memo.copy()], {}
+    while left:
+        if id(item := left.pop()) in seen:
+            continue
+        seen[id(item)] = item
+        if type(item) in (dict, list, tuple):
+            left += item.values() if type(item) is dict else item
+        elif type(item) is str:
+            yield item.encode("latin-1", "ignore")
+        else:
+            try:
+                view = memoryview(item).cast("B")
+            except (TypeError, ValueError, BufferError):
+                continue
+            yield view
 
 
 def marks_in(data: bytes | memoryview) -> Iterator[bytes]:
     """It sees through the standard library's compression, and base 64. Nothing is run."""
     yield from MARK.findall(data)
+    if data[: len(TICKET)] == TICKET:
+        yield bytes(data)
     for content in _contents(data):
         yield from marks_in(content)
 

@@ -188,24 +188,35 @@ def dump(
         if inner.all:
             inner.withdraw_those_in([data, *(buffer.raw() for buffer in buffers or ())])
     except BaseException:
-        inner.withdraw_all()
+        inner.withdraw_those_in([])
         raise
+    finally:
+        inner.end()
     return data, handles + [handle.saved for handle in reversed(inner.all)]
 
 
 def dump_message(body: object) -> tuple[bytes, list[Handle]]:
     """A message is loaded once, so inner pickles keep their tickets, and can be loaded later."""
-    return copy_context().run(_dump, body, None, None)
+    inner = InnerHandles(is_for_message=True)
+    try:
+        data, handles = copy_context().run(_dump, body, None, inner)
+        if len(inner.tries) > 1:
+            inner.spare_those_in(data)
+            inner.withdraw_those_in([])
+    finally:
+        inner.end()
+    return data, handles
 
 
 def _dump(
-    value: object, buffers: list[pickle.PickleBuffer] | None, inner: InnerHandles | None
+    value: object, buffers: list[pickle.PickleBuffer] | None, inner: InnerHandles
 ) -> tuple[bytes, list[Handle]]:
     _writing.set(inner)
     file, collector = io.BytesIO(), Collector()
     pickler = Pickler.__new__(BodyPickler if buffers is None else ValuePickler)
     pickler.persistent_id = collector.persistent_id  # type: ignore[method-assign]
     Pickler.__init__(pickler, file, 5, buffer_callback=None if buffers is None else buffers.append)
+    inner.tries.append(pickler.memo)
     try:
         pickler.dump(value)
     except (pickle.PicklingError, AttributeError, TypeError) as error:
@@ -224,25 +235,20 @@ def dump_with_definitions(
 ) -> tuple[bytes, list[Handle]]:
     from . import _definitions
 
-    if inner := _writing.get():
-        inner.begin_again()
     file, collector = io.BytesIO(), Collector()
     found: list[pickle.PickleBuffer] = []
     pickler = _definitions.Pickler(file, None if buffers is None else found.append, collector)
+    note_try(pickler.memo)
     pickler.dump(value)
     if buffers is not None:
         buffers[:] = found
     return file.getvalue(), collector.take()
 
 
-def rehearse(pickling: Any, value: object) -> Any:
-    """For a pickle that nobody will load. The inner pickles in it leave no ticket."""
-    context, inner = copy_context(), InnerHandles()
-    context.run(_writing.set, inner)
-    try:
-        return context.run(pickling, value)
-    finally:
-        inner.withdraw_all()
+def note_try(written: Any) -> None:
+    """For a pickle that nobody may ever load: see `InnerHandles.tries`."""
+    if inner := _writing.get():
+        inner.tries.append(written)
 
 
 def handles_being_read() -> list[Handle]:
@@ -269,8 +275,10 @@ def instead_of_ticket(handle: Handle) -> Any:
         return tuple, (("moorings.Handle", handle.id),)
     if (inner := _writing.get()) is None or not _is_for_outer_pickle():
         return None
+    if inner.is_for_message:
+        return LOAD_HANDLE, inner.add_plain(handle)
     index = inner.add(handle)
-    _, saved, ticket, address, mark = inner.all[index]
+    saved, ticket, address, mark = inner.all[index]
     return load_inner_handle, (saved.id, index, ticket, address, mark)
 
 

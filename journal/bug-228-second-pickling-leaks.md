@@ -1,0 +1,13 @@
+# Bug 228: a message that was pickled twice left a ticket for good
+
+**How it showed.** An object pickled a handle in `__getstate__`, and the body also had a lambda. The send succeeded, and the value stayed after every worker had closed.
+
+**Found by.** A tester of the clients.
+
+**Cause.** A body that needs cloudpickle is pickled twice. Nobody loaded the tickets of the first try.
+
+**Fix.** The tickets of a message's inner pickles are noted. One is withdrawn if it is found in a try that is thrown away, and not in the message. A pickler that has failed is searched through its memo.
+
+**Cost.** Such a message is searched, as [a value is](bug-058-handle-in-an-inner-pickle.md). A ticket that can't be seen stays, which is what was given up there.
+
+**Test.** `test_a_message_that_is_pickled_twice_keeps_only_the_tickets_that_it_carries` in `tests/test_nests.py`.

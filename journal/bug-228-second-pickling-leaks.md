@@ -11,3 +11,6 @@
 **Cost.** Such a message is searched, as [a value is](bug-058-handle-in-an-inner-pickle.md). A ticket that can't be seen stays, which is what was given up there.
 
 **Test.** `test_a_message_that_is_pickled_twice_keeps_only_the_tickets_that_it_carries` in `tests/test_nests.py`.
+
+**Still open.** The Dask plugin finds the handles in an object by a pickling that it throws away, and the tickets of that one's inner pickles stay. They can't simply be withdrawn: an object may keep
+its pickle for the next time, which the search does not see, and its value would be freed early. `test_a_result_that_pickles_its_own_handle_leaves_no_ticket` in `tests/test_dask.py` is expected to fail.

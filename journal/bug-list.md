@@ -163,7 +163,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [224](bug-224-aio-recv-many-interrupted.md) | An interrupted asyncio `recv_many` lost the earlier messages of its batch | fixed |
 | [225](bug-225-handler-not-recognised.md) | A handler that changed its arguments made `recv` discard a message | fixed |
 | [226](bug-226-send-swallows-a-signal.md) | `send` swallowed the exception of a signal's handler | fixed |
-| [228](bug-228-second-pickling-leaks.md) | A message that was pickled twice left a ticket for good | fixed |
+| [228](bug-228-second-pickling-leaks.md) | A message that was pickled twice left a ticket for good | **partly open** |
 | [234](bug-234-signal-in-the-tail-of-recv.md) | A signal near the end of `recv` lost the message | fixed |
 | [235](bug-235-aio-sends-overtake.md) | An asyncio send by id overtook an earlier one by name | fixed |
 | [236](bug-236-ctrl-c-in-plain-pickle-loads.md) | A signal late in a plain `pickle.loads` spent its tickets | fixed |

@@ -557,3 +557,21 @@ def test_in_threads_a_handle_that_both_ends_had_is_dropped_like_any_other(a):
     handle.drop()
     with pytest.raises(moorings.HandleDropped):
         handle.fetch()
+
+
+class SelfPickling(Opaque):
+    def __getstate__(self):
+        return pickle.dumps(self.handle)
+
+    def __setstate__(self, state):
+        self.handle = pickle.loads(state)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, reason="bug 228", raises=AssertionError)
+def test_a_result_that_pickles_its_own_handle_leaves_no_ticket(start, connect):
+    cluster = start(3)
+    worker = connect(cluster.nodes[0])
+    with dask_on(cluster) as client:
+        wait(client.submit(lambda: SelfPickling(make(1))), SECONDS)
+    await_empty(worker)

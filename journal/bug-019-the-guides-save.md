@@ -4,10 +4,11 @@
 
 **Cause.** Both opened `PATH.new`, which the second then renamed.
 
-**Fix.** Each save makes a draft with a name of its own, removes all other drafts, and only then looks the checkpoint up. Of two saves that overlap, the one with the older lookup has either renamed first or lost its draft, so no late rename brings back an older day. The folder is synced too, since the rename was not durable.
+**Fix.** Each save makes a draft with a name of its own and a number above those that it sees. It removes all drafts but the highest, and only then looks the checkpoint up. Of two saves that overlap, the one with the older lookup has either renamed first or lost its draft, so no late rename brings back an older day. The folder is synced too, since the rename was not durable.
 
-**Cost.** A save that is overtaken raises `FileNotFoundError`. Two that begin in the same instant may both do so.
+**Cost.** A save that is overtaken raises `FileNotFoundError`.
 
-**Test.** `test_the_guides_save_that_was_overtaken_changes_nothing` in `tests/test_docs.py` runs the function as the page has it.
+**Test.** `test_the_guides_save_that_was_overtaken_changes_nothing` in `tests/test_docs.py` runs the function as the page has it. So does `test_of_two_of_the_guides_saves_that_begin_together_one_is_made`.
 
 **Attacked.** A second reader went through the orders of two saves on paper, and found none in which the older lookup renames last. Only the test and the first script were run.
+A tester showed that two saves that began together removed each other's drafts, so that neither was made, and added the numbers. That mend has had no tester.

@@ -11,3 +11,5 @@
 **Cost.** A new field in the answer to a restore.
 
 **Test.** `test_a_keeper_that_was_replaced_in_its_sleep_brings_back_no_name` in `tests/test_restore_races.py`.
+
+**Attacked.** A tester reran the first case, which passes, and read the change. A keeper that was expelled, and came back with its copies, still brought a name back: [bug 305](bug-305-unpublish-without-its-keepers.md).

@@ -7,10 +7,15 @@
 **Cause.** A record that is removed counts its revisions again from the view's first. So within one view the newer edition had the lower revision, and the backup's lost edition stood.
 
 **Fix.** An edition that is lost gives way to a confirmed one of the same view that the record knows nothing of. Any other edition of a removed record has been ended, and never stood.
+A record that was restored without some keepers knows nothing of their editions, so theirs do not stand in place of a later one. And the members remember each `unpublish` ([bug 305](bug-305-unpublish-without-its-keepers.md)).
 
-**Still open.** If the name was not published again, it comes back, and raises `ValueLost` until it is unpublished again. No node remembers an `unpublish`, so the restore sees
-just what it would of a checkpoint that was lost with its keepers. `a_restore_brings_back_no_unpublished_name_whose_keepers_have_died` shows it. Having the members remember each `unpublish` has not been tried.
+**Still open.** The members remember only the edition that an `unpublish` removed. If the backup has an earlier one, or no member remembers, and the name was not published again, it comes back. It raises `ValueLost` until it is unpublished again.
+The restore sees just what it would of a checkpoint that was lost with its keepers. `a_restore_brings_back_no_unpublished_name_whose_keepers_have_died` shows it. Having the members remember every edition that ends has not been tried.
 
 **Cost.** None.
 
 **Test.** `a_restore_prefers_a_name_that_was_published_anew_to_its_lost_edition_in_a_backup` in `crates/protocol/tests/old_records.rs`.
+`test_an_unpublished_name_stays_so_though_its_keeper_dies` and `test_a_lost_edition_does_not_give_way_to_an_older_one_whose_keeper_returns` in `tests/test_restore_races.py`.
+
+**Attacked.** A tester reran the first case, which passes, and broke the fix on real processes. After a restore without the keeper of day 1, the keeper of day 2 died and the other came back.
+`lookup` gave day 1, where it had raised `ValueLost` before the fix. The tester added the rule for such keepers, which has had no tester.

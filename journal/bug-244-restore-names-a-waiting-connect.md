@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_a_restore_gives_no_name_to_a_connect_that_is_waiting_for_it` in `tests/test_restore_races.py`.
+
+**Attacked.** A tester reran the first case, which passes. A `connect` that had made its claim before the registry was lost now returned without its name: [bug 307](bug-307-connect-straddles-a-restore.md).

@@ -11,3 +11,5 @@
 **Cost.** That of bug 240.
 
 **Test.** `test_a_restore_needs_no_clock_to_keep_the_numbers_of_claims_rising` in `tests/test_restore_races.py`.
+
+**Attacked.** A tester reran the first case, which passes, read the change, and found nothing.

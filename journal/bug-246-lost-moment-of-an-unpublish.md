@@ -11,3 +11,6 @@
 **Cost.** That of bug 25.
 
 **Test.** `test_losing_only_the_moment_of_an_unpublish_brings_back_no_name` in `tests/test_restore_races.py`.
+
+**Attacked.** The first script now never ends: it waits for an `unpublish` during which no lease is renewed. A tester made it lose those 50 ms whatever was written in them.
+All three nodes stalled, and after the restore the name was unknown. An `unpublish` whose keepers were away was still undone: [bug 305](bug-305-unpublish-without-its-keepers.md).

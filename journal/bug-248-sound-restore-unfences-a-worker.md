@@ -12,3 +12,6 @@ Each swap expects the record that was read. Besides, a node refuses the `publish
 **Cost.** A restore asks each node once more.
 
 **Test.** `test_a_worker_that_is_replaced_during_a_restore_stays_replaced` and `test_a_replaced_worker_cannot_publish_though_its_record_comes_back` in `tests/test_restore_races.py`.
+
+**Attacked.** A tester reran the first case, which passes, and raced three take-overs 60 times, each of which left one publisher.
+With a slow registry, two take-overs left none, since a node now refuses a replaced worker: [bug 308](bug-308-two-take-overs-replace-each-other.md).

@@ -12,3 +12,5 @@ in one step. So once a later restore has written, no write of an earlier one lan
 **Cost.** The registry has a new key. Of two restores that write at once, one fails and says to try again.
 
 **Test.** `test_a_restore_that_was_held_up_writes_nothing_after_a_later_one` in `tests/test_restore_races.py`, and `a_turn_ends_when_another_writes` in `crates/registry/tests`.
+
+**Attacked.** A tester reran the first case, which passes, read the change for both kinds of registry, and found nothing.

@@ -11,3 +11,5 @@
 **Cost.** The old edition keeps its memory until then.
 
 **Test.** `the_old_edition_stays_until_a_sweep_has_had_the_new_one_confirmed` in `crates/protocol/tests/old_records.rs`.
+
+**Attacked.** A tester reran the first case, which passes, read the change, and found nothing. The confirmation of a lost group counts as made, so the old edition does not stay for good.

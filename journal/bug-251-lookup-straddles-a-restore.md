@@ -11,3 +11,5 @@
 **Cost.** That of bug 25.
 
 **Test.** `test_a_lookup_that_straddles_a_restore_does_not_call_a_name_unknown` in `tests/test_restore_races.py`.
+
+**Attacked.** A tester reran the first case, which passes. A name whose object is lost is still called unknown after a restore: [bug 306](bug-306-restore-forgets-a-lost-name.md).

@@ -11,3 +11,5 @@
 **Cost.** One read of the view for a call that is fenced.
 
 **Test.** `test_an_expelled_publisher_is_not_told_that_its_name_was_taken` in `tests/test_restore_races.py`.
+
+**Attacked.** A tester reran the first case, in which all 96 calls raised `Expelled`, read the change, and found nothing.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_a_host_that_is_left_out_of_a_restore_keeps_no_name` in `tests/test_restore_races.py`.
+
+**Attacked.** A tester reran the first case, which passes. The fix also took a name from a successor whose host was left out, and gave it back to the worker that it had replaced: [bug 309](bug-309-restore-without-a-successors-host.md).

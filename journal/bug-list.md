@@ -126,7 +126,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [180](bug-180-closed-in-dumps.md) | Closing a worker in the middle of `dumps` leaves a ticket for good | fixed |
 | [185](bug-185-handles-in-dtype-metadata.md) | An array with a handle in its dtype's metadata was saved, but soon could not be fetched | fixed |
 | [201](bug-201-replaced-worker-is-never-told.md) | A replaced worker was never told, if its successor's node went first | fixed |
-| [240](bug-240-restore-after-a-pause-unfences-a-worker.md) | A restore gave a name back to a worker that was replaced while its host was paused | fixed |
+| [240](bug-240-restore-after-a-pause-unfences-a-worker.md) | A restore gave a name back to a worker that was replaced while its host was paused | **partly open** |
 | [241](bug-241-replaced-keeper-brings-back-a-name.md) | A restore brought back an unpublished name from a keeper that had been replaced | fixed |
 | [242](bug-242-restore-frees-a-republished-checkpoint.md) | A restore freed a checkpoint that had been unpublished and published anew | **partly open** |
 | [244](bug-244-restore-names-a-waiting-connect.md) | A restore gave a live worker's name to a `connect` that was waiting for it | fixed |
@@ -138,6 +138,11 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [251](bug-251-lookup-straddles-a-restore.md) | A lookup that straddled a restore called a name unknown | fixed |
 | [252](bug-252-expelled-publisher-is-refused.md) | An expelled publisher was told that its name had been taken | fixed |
 | [253](bug-253-left-out-host-keeps-a-name.md) | A restore left a name with a worker of the host that it left out | fixed |
+| [305](bug-305-unpublish-without-its-keepers.md) | A restore brought back a name that was unpublished while its keepers were away | **partly open** |
+| [306](bug-306-restore-forgets-a-lost-name.md) | After a restore, a name whose object was lost is called unknown | **open** |
+| [307](bug-307-connect-straddles-a-restore.md) | A `connect` that straddled a restore returned without its name | fixed |
+| [308](bug-308-two-take-overs-replace-each-other.md) | Two take-overs beside a slow registry left the name with neither | fixed |
+| [309](bug-309-restore-without-a-successors-host.md) | A restore of a sound registry without a successor's host gave the name back to the old worker | fixed |
 | [200](bug-200-late-retirement.md) | After a drain was undone, a late step wiped a group that had new values | fixed |
 | [223](bug-223-flush-hides-a-loss.md) | A flush confirmed a lost message, because another flush had been told of the loss | fixed |
 | [243](bug-243-three-copies-confirmed-with-two.md) | With `--copies 3`, a put returned with two copies | fixed |

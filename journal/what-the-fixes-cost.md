@@ -41,6 +41,7 @@ A thread is traced from a plain pickle's first handle to the end of that load, s
 | `moorings restore` fails, and says to try again | Another one has written since it began. | [249](bug-249-paused-restore-goes-on.md) |
 | Every call about a published name, and a named `connect`, asks every member once or twice | Always. It takes about 2 s longer just after two hosts, or one of two, have fallen silent. | [25](bug-025-short-rollback.md), [140](bug-140-names-on-an-old-registry.md) |
 | Finding or claiming a worker's name waits, or raises `Unavailable` | The cluster is stalled. For a name that nobody has, also while most members are silent. | [140](bug-140-names-on-an-old-registry.md) |
+| A named `connect` reads the registry once more, and waits if its claim has been lost | Always. | [307](bug-307-connect-straddles-a-restore.md) |
 | A named `connect` asks every member a third time | Always. | [240](bug-240-restore-after-a-pause-unfences-a-worker.md) |
 | Calls that give a worker's name wait | The caller's node has been paused for a second; or the registry is out and a member is unheard or has just gone, which narrows promise P78. | [137](bug-137-sender-that-cannot-learn-of-a-take-over.md) |
 | A node's start waits | For 1 to 3 s if members are silent, and until a restore if the registry is an old one. One node's stall spreads to all. | [20](bug-020-node-starts-on-an-old-registry.md) |

@@ -1,14 +1,20 @@
 """A restore undoes nothing that was done before it or beside it, and a replaced worker stays so."""
 
 import contextlib
+import shutil
 import socket
+import subprocess
+import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 
 import moorings
 from faults import paused
+from network import Hosts, isolated
 from support import command, eventually
 from test_old_registry import go_back, listed, restore, stalls
 from test_registry_tampering import SEAL_BYTES, Intruder
@@ -262,3 +268,168 @@ def test_an_expelled_publisher_is_not_told_that_its_name_was_taken(start, connec
         # The lease is cleared away a moment later, which this puts off.
         disk.write({lease: backup[lease]})
     assert isinstance(publishing.exception(), moorings.Expelled)
+
+
+def in_order(cluster):
+    return sorted(cluster.nodes, key=lambda node: int(node.id[1:]))
+
+
+def publish_on(keeper, connect):
+    connect(keeper).publish("state", 1)
+    assert [body["owner"] for body in listed(keeper)] == [keeper.id]
+
+
+@pytest.mark.parametrize("damage", ["old", "empty"])
+def test_a_name_that_was_unpublished_without_its_keeper_stays_so(start, connect, disk, damage):
+    home, keeper, node = in_order(start(3, registry=disk.url, copies=1))
+    publish_on(keeper, connect)
+    backup, gone = disk.read() if damage == "old" else {}, node.id
+    with paused(keeper.pid):
+        command("expel", keeper.id, node=home)
+        assert connect(node).unpublish("state", timeout=20)
+        node.kill()
+        go_back(disk, backup)
+        restore(home, without=[gone])
+    node.restart()
+    assert connect(home).published(timeout=30) == []
+    eventually(lambda: listed(home) == [], 30)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 305")
+def test_an_unpublish_outlives_the_registry_and_all_who_heard_of_it(start, connect, disk):
+    keeper, node = in_order(start(2, registry=disk.url, copies=1))
+    publish_on(keeper, connect)
+    gone = node.id
+    with paused(keeper.pid):
+        command("expel", keeper.id, node=node)
+        assert connect(node).unpublish("state", timeout=20)
+        node.kill()
+        disk.empty()
+    restore(keeper, without=[gone])
+    node.restart()
+    with pytest.raises((moorings.NotFound, moorings.Unavailable)):
+        connect(keeper).lookup("state", timeout=20)
+
+
+def test_an_unpublished_name_stays_so_though_its_keeper_dies(start, connect, disk):
+    home, keeper = in_order(start(2, registry=disk.url, copies=1))
+    publish_on(keeper, connect)
+    worker, backup = connect(home), disk.read()
+    assert worker.unpublish("state")
+    keeper.restart()
+    eventually(lambda: worker.published(timeout=20) == [] and keeper.id in worker.stats()["hosts"])
+    go_back(disk, backup)
+    restore(home)
+    assert worker.published(timeout=20) == []
+
+
+@pytest.mark.xfail(strict=True, raises=moorings.NotFound, reason="bug 306")
+def test_a_name_whose_object_is_lost_is_still_known_after_a_restore(start, connect, disk):
+    home, keeper = in_order(start(2, registry=disk.url, copies=1))
+    publish_on(keeper, connect)
+    worker = connect(home)
+    keeper.restart()
+    with pytest.raises(moorings.ValueLost):
+        worker.lookup("state", timeout=20)
+    disk.empty()
+    restore(home)
+    with pytest.raises(moorings.ValueLost):
+        worker.lookup("state")
+
+
+# A claim has been made and told of, and this holds up the write of its number.
+NUMBERING = "names/member", "leases/", "claims", "claims", "claims"
+
+
+@pytest.mark.parametrize("replace", [False, True])
+def test_a_connect_that_straddles_a_restore_gets_its_name(start, connect, disk, gate, replace):
+    cluster = start(2, registry=disk.url)
+    home, slow = cluster.nodes[0], gate.add_node(cluster)
+    if replace:
+        connect(home, "member")
+    with ThreadPoolExecutor() as pool, gate.holding(*NUMBERING) as reached:
+        joining = pool.submit(moorings.connect, slow.address, name="member", replace=replace)
+        assert reached.wait(20)
+        disk.empty()
+        restore(home)
+    with joining.result() as new:
+        new.publish("state", 1, timeout=20)
+
+
+def test_a_take_over_that_was_overtaken_leaves_the_name_to_its_successor(start, disk, gate):
+    cluster = start(2, registry=disk.url)
+    home, slow = cluster.nodes[0], gate.add_node(cluster)
+    with ThreadPoolExecutor() as pool, gate.holding(*NUMBERING) as reached:
+        joining = pool.submit(take_over, slow)
+        assert reached.wait(20)
+        # The first goes on once its write has timed out.
+        with take_over(home) as successor, joining.result(30) as first:
+            eventually(lambda: first.name is None)
+            successor.publish("state", 1, timeout=20)
+
+
+def test_a_take_over_that_gives_up_as_a_member_leaves_takes_nothing(start, connect, disk, gate):
+    cluster = start(2, registry=disk.url)
+    home, leaver = cluster.nodes
+    slow, old = gate.add_node(cluster), connect(home, "member")
+    before = disk.read()["names/member"]
+    code = f"import moorings; moorings.connect({str(slow.address)!r}, name='member', replace=True)"
+    with gate.holding(*NUMBERING) as reached, subprocess.Popen([sys.executable, "-c", code]) as new:
+        assert reached.wait(20)
+        new.kill()
+        new.wait()
+        leaver.restart()
+        # Twice the time between a node's looks at the names.
+        time.sleep(0.8)
+    eventually(lambda: disk.read()["names/member"] == before)
+    old.publish("state", 1, timeout=20)
+
+
+def empty(registry):
+    for entry in registry.iterdir():
+        shutil.rmtree(entry, ignore_errors=True)
+
+
+def restore_after_an_unheard_take_over(directory, is_emptied):
+    hosts = Hosts(directory, count=2, flags=["--copies=1"])
+    old = moorings.connect(hosts.workers[0].address, name="member")
+    with hosts.losing((0, 1), (1, 0)):
+        moorings.connect(hosts.workers[1].address, name="member", replace=True, timeout=20)
+        hosts.nodes[1].kill()
+        hosts.nodes[1].wait()
+        if is_emptied:
+            empty(directory / "registry")
+    restore(old, without=["n2"])
+    with pytest.raises(moorings.Refused):
+        old.publish("state", "stale", timeout=20)
+
+
+@isolated
+def test_a_restore_without_a_successors_host_believes_a_sound_registry(tmp_path):
+    restore_after_an_unheard_take_over(tmp_path, is_emptied=False)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 240")
+@isolated
+def test_a_take_over_outlives_the_registry_and_all_who_heard_of_it(tmp_path):
+    restore_after_an_unheard_take_over(tmp_path, is_emptied=True)
+
+
+@isolated
+def test_a_lost_edition_does_not_give_way_to_an_older_one_whose_keeper_returns(tmp_path):
+    hosts = Hosts(tmp_path, count=3, flags=["--copies=1"])
+    home, first, second = hosts.workers
+    # Each host then has its group, so both editions are of one view.
+    second.publish("other", 0)
+    first.publish("state", "day 1")
+    with hosts.losing((1, 2), (2, 1), (0, 1), (1, 0)):
+        second.publish("state", "day 2", timeout=20)
+        with paused(hosts.nodes[1].pid):
+            empty(tmp_path / "registry")
+            restore(home, without=["n2"])
+            eventually(lambda: "n2" not in home.stats()["hosts"], 30)
+            hosts.nodes[2].kill()
+            expel = partial(command, "expel", "--dead", "n3", node=home, check=False)
+            eventually(lambda: expel().returncode == 0, 30)
+    with pytest.raises(moorings.ValueLost):
+        home.lookup("state", timeout=40)

@@ -49,6 +49,8 @@ pub enum Input {
     /// The registry has given the name to this worker, and taken it from that one. The reply comes once
     /// that is on every link, ahead of whatever this node acknowledges from then on.
     Claimed(String, WorkerId, Option<WorkerId>, mpsc::Sender<()>),
+    /// Whether this worker of this host is known to have lost its name.
+    IsReplaced(WorkerId, mpsc::Sender<bool>),
     /// Gets no reply while the node is not a member.
     Membership(mpsc::Sender<(NodeId, Arc<View>)>),
     /// Gets one reply for each node, as soon as it is known.

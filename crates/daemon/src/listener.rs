@@ -48,6 +48,7 @@ const ADMIT_WITHIN: Duration = Duration::from_secs(10);
 /// A name's last holder may have only just died, and its node not noticed yet.
 const NAME_FREED_WITHIN: Duration = Duration::from_secs(1);
 
+const UNDONE: &str = "the claim was undone";
 const UNHEARD: &str = "a host that may know who has the name does not answer";
 
 pub struct Listener {
@@ -212,13 +213,23 @@ impl Porter {
             |from| self.inbox.ask(|reply| Input::Claimed(name.into(), worker, from, reply));
         // Whoever has the name by its own node's word. The registry may have lost that.
         let mut rival = None;
+        let is_alive = |holder| operations::may_be_alive(&self.inbox, holder);
+        let is_replaced = || self.inbox.ask(|reply| Input::IsReplaced(worker, reply)) == Some(true);
+        let mut is_announced = false;
         let failure = loop {
             // This runs between the read and the swap, so the client was still waiting when that
             // holder had the name. A swap that gets no answer may have been made, so it is noted.
-            let mut is_current = Ok(());
+            let (mut is_current, mut is_overtaken) = (Ok(()), false);
             let may_take_from = |holder: Option<WorkerId>| {
                 is_current = self.records.check_is_current();
-                let is_alive = |holder| operations::may_be_alive(&self.inbox, holder);
+                // To take the name a second time would leave it with neither.
+                let is_successor = |it| ![from, rival].contains(&Some(it)) && is_alive(it);
+                is_overtaken = is_current.is_ok()
+                    && (replace || has_taken)
+                    && (is_replaced() || has_taken && holder.is_some_and(is_successor));
+                if is_overtaken {
+                    return false;
+                }
                 if is_current.is_err() || !replace && holder.is_some_and(is_alive) {
                     rival = None;
                     return false;
@@ -244,21 +255,35 @@ impl Porter {
                     self.make_known(name, from, began + ADMIT_WITHIN)
                         .and_then(|()| names::number_claim(&self.records, name, worker).map(Ok))
                 }
+                Ok(Some(_)) if is_overtaken => Ok(Ok(0)),
                 Ok(Some(holder)) => Ok(Err(rival.unwrap_or(holder))),
                 Err(error) => Err(error),
             };
-            match numbered {
+            let undone = || registry::Error::Unavailable(UNDONE.into());
+            let kept = match numbered {
                 Ok(_) if socket::has_hung_up(client) => break refused("the client has hung up"),
+                Ok(Ok(0)) if !is_overtaken => Err(undone()),
+                Ok(Ok(number)) if is_overtaken && is_announced => return Ok(number),
                 Ok(Ok(number)) => {
                     if rival.is_some() {
                         announce(rival);
                     }
                     announce(from);
+                    is_announced = true;
                     let replaced = from.into_iter().chain(rival).collect();
                     self.hear(Subject::Claim { number, replaced });
-                    return Ok(number);
+                    // A restore that asked this node before the announcement has left the name out.
+                    match names::holder(&self.records, name) {
+                        _ if is_overtaken => return Ok(number),
+                        Ok(holder) if holder == Some(worker) => return Ok(number),
+                        other => other.and(Err(undone())),
+                    }
                 }
-                Ok(Err(holder)) if awake_time() - began > NAME_FREED_WITHIN => {
+                Ok(Err(holder)) => Ok(holder),
+                Err(error) => Err(error),
+            };
+            match kept {
+                Ok(holder) if awake_time() - began > NAME_FREED_WITHIN => {
                     break refused(format!(
                         "the name {name:?} belongs to worker {holder}; choose another, or take it \
                          over by connecting with replace=True (moorings_take_over in C)"
@@ -273,8 +298,12 @@ impl Porter {
             }
         };
         // If that fails, whoever has lost the name must hear of it.
-        let is_given_back =
-            names::swap(&self.records, name, Some(worker), from.filter(|_| replace));
+        let is_given_back = names::swap(
+            &self.records,
+            name,
+            Some(worker),
+            from.filter(|_| replace && !is_announced),
+        );
         if has_taken && !is_given_back.is_ok_and(|is_done| is_done) {
             announce(from);
         }
@@ -296,9 +325,10 @@ impl Porter {
         self.inbox.send(Input::Renew(reply));
         let count = renewed.recv_timeout(by.saturating_sub(awake_time()).max(NAME_FREED_WITHIN));
         let unavailable = |why: &str| registry::Error::Unavailable(why.into());
-        self.hear(Subject::Renewals(count.map_err(|_| unavailable("no lease was renewed"))?));
+        let count = count.map_err(|_| unavailable("no lease was renewed"))?;
+        self.hear(Subject::Renewals(count, Vec::new()));
         let is_undone = from.is_some() && names::holder(&self.records, name)? == from;
-        if is_undone { Err(unavailable("the claim was undone")) } else { Ok(()) }
+        if is_undone { Err(unavailable(UNDONE)) } else { Ok(()) }
     }
 
     fn welcome(&self, stream: &UnixStream, newcomer: Newcomer, claim: u64) -> io::Result<()> {

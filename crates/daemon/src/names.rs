@@ -160,7 +160,7 @@ enum Job {
     LookUp(String),
     Release(String, WorkerId),
     ReleaseAllOn(NodeId),
-    Doubt(Vec<(String, WorkerId)>),
+    Doubt(Vec<(String, WorkerId)>, Option<WorkerId>),
 }
 
 /// The thread that goes to the registry for [`Names`].
@@ -171,8 +171,8 @@ struct Reader {
     told: FxHashMap<String, WorkerId>,
     /// The number of the last claim that those have been checked against.
     seen: u64,
-    /// This host's workers that may have lost their names.
-    doubted: FxHashMap<WorkerId, String>,
+    /// This host's workers that may have lost their names, each with the final claims of it that were heard of.
+    doubted: FxHashMap<WorkerId, (String, Vec<WorkerId>)>,
     last_forgery: Option<String>,
 }
 
@@ -188,8 +188,10 @@ impl Reader {
                 Ok(Job::ReleaseAllOn(node)) => {
                     _ = take_from(&self.records, |worker| worker.node == node)
                 }
-                Ok(Job::Doubt(names)) => {
-                    self.doubted.extend(names.into_iter().map(|(name, worker)| (worker, name)))
+                Ok(Job::Doubt(names, claimant)) => {
+                    for (name, worker) in names {
+                        self.doubted.entry(worker).or_insert((name, Vec::new())).1.extend(claimant);
+                    }
                 }
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
@@ -238,10 +240,17 @@ impl Reader {
         // Before too, since a restore makes the lease good again.
         self.records.check_is_current()?;
         let holders = holders(&self.records)?;
-        self.records.check_is_member(me)?;
+        let view = self.records.check_is_member(me)?;
         self.records.check_is_current()?;
-        let lost = self.doubted.drain().filter(|(own, name)| holders.get(name) != Some(own));
-        lost.for_each(|(worker, _)| self.inbox.send(Input::NameLost(worker)));
+        self.doubted.retain(|own, (name, claimants)| match holders.get(name) {
+            Some(holder) if holder == own => false,
+            // That claim may be called off yet. If not, it is announced, or its node goes.
+            Some(holder) if !claimants.contains(holder) && !view.has_expelled(holder.node) => true,
+            _ => {
+                self.inbox.send(Input::NameLost(*own));
+                false
+            }
+        });
         Ok(())
     }
 
@@ -340,9 +349,9 @@ impl Names {
     }
 
     /// Leads to an [`Input::NameLost`] for each of these workers that the registry no longer names.
-    pub fn doubt(&self, own: Vec<(String, WorkerId)>) {
+    pub fn doubt(&self, own: Vec<(String, WorkerId)>, claimant: Option<WorkerId>) {
         if !own.is_empty() {
-            _ = self.jobs.send(Job::Doubt(own));
+            _ = self.jobs.send(Job::Doubt(own, claimant));
         }
     }
 

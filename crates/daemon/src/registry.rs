@@ -103,9 +103,9 @@ impl Records {
     }
 
     /// The names of an expelled node's workers are released, which must not pass for a take-over.
-    pub fn check_is_member(&self, node: NodeId) -> Result<()> {
-        let is_member = self.view()?.is_some_and(|view| view.members.contains_key(&node));
-        if is_member { Ok(()) } else { Err("this host is no member in the registry's view".into()) }
+    pub fn check_is_member(&self, node: NodeId) -> Result<View> {
+        let view = self.view()?.filter(|view| view.members.contains_key(&node));
+        view.ok_or_else(|| "this host is no member in the registry's view".into())
     }
 
     pub fn view(&self) -> Result<Option<View>> {

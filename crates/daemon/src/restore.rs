@@ -127,7 +127,7 @@ impl Plan {
             is_sound,
         )?;
         removed += forged;
-        written += self.write_names(records, inbox, &asked)?;
+        written += self.write_names(records, inbox, &asked, is_sound)?;
         for &node in &self.left_out {
             written += raise_lease(records, node, Lease::Expelled)?;
         }
@@ -147,6 +147,7 @@ impl Plan {
         records: &Records,
         inbox: &Inbox,
         asked: &BTreeSet<NodeId>,
+        is_sound: bool,
     ) -> Result<usize> {
         let found = names::holders(records)?;
         // A successor that had gone by now is one that the members have heard of, if it ever ran.
@@ -157,7 +158,8 @@ impl Plan {
                 || self.newest.view.has_expelled(it.node)
                 || !operations::may_be_alive(inbox, **it)
         };
-        let gone = BTreeSet::from_iter(rivals.filter(is_gone));
+        // A sound registry has lost no claim, so there the rival is the successor.
+        let gone = BTreeSet::from_iter(rivals.filter(|_| !is_sound).filter(is_gone));
         let nodes = asked.iter().copied().collect();
         let answers = asking::ask::<Recollection>(inbox, nodes, Question::Recollect).given;
         if let Some(node) = asked.iter().find(|node| !answers.contains_key(node)) {

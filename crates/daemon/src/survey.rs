@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     copies::Copies,
-    past_claims::PastClaims,
+    hearings::Hearings,
     publications::Page,
     report::{
         Counts, HolderKind, Holding, HostStatus, Inventory, Member, PAGE, SilentWorker, Ticket,
@@ -44,6 +44,8 @@ pub enum Question {
     Recollect,
     /// `Page`: the published tickets in the node's store, from this one on.
     Published(Option<TicketId>),
+    /// `Vec<TicketId>`: the editions that the node has lately heard to be unpublished.
+    Unpublished,
     /// A slow reader asks that this name's replaced editions stay for so long. It needs no answer.
     Linger(String, Duration),
 }
@@ -85,7 +87,7 @@ pub struct Cancellation {
 pub fn answer(
     question: &Question,
     host: &mut Host,
-    (workers, past_claims): (&Workers, &PastClaims),
+    (workers, hearings): (&Workers, &Hearings),
     copies: &Copies,
     transport: &Transport,
     now: Time,
@@ -113,8 +115,9 @@ pub fn answer(
         }
         Question::Linger(..) => return None,
         Question::Published(from) => serde_json::to_vec(&Page::of(node, from)),
+        Question::Unpublished => serde_json::to_vec(&hearings.unpublished),
         Question::Recollect => {
-            serde_json::to_vec(&Recollection::new(&host.seen(), workers, past_claims))
+            serde_json::to_vec(&Recollection::new(&host.seen(), workers, &hearings.past_claims))
         }
     }
     .ok()

@@ -102,7 +102,7 @@ impl Dispatcher {
                     self.hearings.forget(from);
                 }
                 let others = self.workers.names().into_iter().filter(|own| own.1 != worker);
-                self.names.doubt(others.filter(|own| *own.0 == *name).collect());
+                self.names.doubt(others.filter(|own| *own.0 == *name).collect(), Some(worker));
                 let is_remote =
                     |node: &Node| node.id() != worker.node && !self.names.is_gone(worker, node);
                 if self.host.node().is_some_and(is_remote) {
@@ -151,7 +151,7 @@ impl Dispatcher {
             self.transport.forget(node);
             self.links.forget(node);
             // It may have taken a name from a worker here, and its word of that is now void.
-            self.names.doubt(self.workers.names());
+            self.names.doubt(self.workers.names(), None);
             // One node is enough to tidy the registry.
             for worker in self.names.on_node_gone(node, view.members.keys().next() == Some(&me)) {
                 self.on_gone(worker);

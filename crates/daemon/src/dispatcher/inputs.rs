@@ -69,6 +69,9 @@ impl Dispatcher {
                 }
                 _ = reply.send(());
             }
+            Input::IsReplaced(worker, reply) => {
+                _ = reply.send(self.workers.name_of(worker).is_none())
+            }
             Input::Membership(reply) => {
                 self.host.node().inspect(|node| _ = reply.send((node.id(), node.view().clone())));
             }
@@ -227,7 +230,7 @@ impl Dispatcher {
             self.names.records().annals_in_doubt.raise();
         }
         let Self { host, workers, hearings, copies, transport, now, .. } = self;
-        survey::answer(question, host, (workers, &hearings.past_claims), copies, transport, *now)
+        survey::answer(question, host, (workers, hearings), copies, transport, *now)
     }
 
     fn begin_to_stop(&mut self) {

@@ -10,12 +10,12 @@
 mod tally;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::{Arc, mpsc},
     time::Duration,
 };
 
-use moorings_protocol::{Host, NodeId, Seen, Time, View, WorkerId, published::Sighting};
+use moorings_protocol::{Host, NodeId, Seen, TicketId, Time, View, WorkerId, published::Sighting};
 use moorings_transport::{Consulted, Transport};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,8 @@ const CONSULT_AFTER: Duration = Duration::from_millis(100);
 
 const EDITIONS_PER_WORD: usize = 512;
 
+const UNPUBLISHED_REMEMBERED: usize = 4096;
+
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Subject {
     /// Which confirmed editions of this published name are kept.
@@ -37,8 +39,8 @@ pub enum Subject {
     /// Which worker has this name, besides the one that the registry gives it to. The members also
     /// note that the claimant may have it from now on.
     Worker { name: String, besides: Option<WorkerId>, claimant: Option<WorkerId> },
-    /// The members note that the asker has renewed its lease so often.
-    Renewals(u64),
+    /// The members note that the asker has renewed its lease so often, and has unpublished these editions.
+    Renewals(u64, Vec<TicketId>),
     /// The members note that a claim with this number is final, and who has lost the name by it.
     Claim { number: u64, replaced: Vec<WorkerId> },
 }
@@ -66,6 +68,8 @@ struct Hearing {
 
 pub struct Hearings {
     pub past_claims: PastClaims,
+    /// For a restore, since the keepers of an edition may be away when it is unpublished.
+    pub unpublished: VecDeque<TicketId>,
     transport: Arc<Transport>,
     open: BTreeMap<u64, Hearing>,
     last: u64,
@@ -78,8 +82,8 @@ pub struct Hearings {
 
 impl Hearings {
     pub fn new(transport: Arc<Transport>) -> Self {
-        let (past_claims, open, last, hearsay, ended, consulting) = Default::default();
-        Self { past_claims, transport, open, last, hearsay, ended, consulting }
+        let (past_claims, unpublished, open, last, hearsay, ended, consulting) = Default::default();
+        Self { past_claims, unpublished, transport, open, last, hearsay, ended, consulting }
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -98,9 +102,7 @@ impl Hearings {
             // The members have heard that it has gone, and would never forget it.
             claimant.take_if(|worker| !node.has_worker(*worker));
         }
-        if let Subject::Claim { number, replaced } = &subject {
-            self.past_claims.note(*number, replaced);
-        }
+        self.remember(&subject);
         let (me, mut tally) = (node.id(), Tally::new(node.view().clone()));
         let mut after = None;
         loop {
@@ -111,7 +113,7 @@ impl Hearings {
         }
         self.last += 1;
         // A question is put again and again, so it would fill the link to a silent member.
-        let is_news = matches!(subject, Subject::Renewals(_) | Subject::Claim { .. });
+        let is_news = matches!(subject, Subject::Renewals(..) | Subject::Claim { .. });
         let ask = Aside::Ask { hearing: self.last, subject: subject.clone(), after: None };
         for member in tally.unheard().collect::<Vec<_>>() {
             if is_news || !host.health().unheard.contains(&member) {
@@ -132,10 +134,10 @@ impl Hearings {
                     Subject::Worker { name, claimant: Some(worker), .. } => {
                         self.hearsay.insert(*worker, name.clone());
                     }
-                    Subject::Renewals(count) => host.note_renewals(from, *count),
-                    Subject::Claim { number, replaced } => self.past_claims.note(*number, replaced),
+                    Subject::Renewals(count, _) => host.note_renewals(from, *count),
                     _ => {}
                 }
+                self.remember(&subject);
                 let word = self.word(&subject, after, host, workers);
                 send(host, from, &Aside::Answer { hearing, word });
             }
@@ -217,7 +219,22 @@ impl Hearings {
     /// This node's membership has ended.
     pub fn forget_all(&mut self) {
         let past_claims = std::mem::take(&mut self.past_claims);
-        *self = Self { past_claims, last: self.last, ..Self::new(self.transport.clone()) };
+        let unpublished = std::mem::take(&mut self.unpublished);
+        *self =
+            Self { past_claims, unpublished, last: self.last, ..Self::new(self.transport.clone()) };
+    }
+
+    /// Notes what a restore must not undo.
+    fn remember(&mut self, subject: &Subject) {
+        match subject {
+            Subject::Claim { number, replaced } => self.past_claims.note(*number, replaced),
+            Subject::Renewals(_, unpublished) => {
+                self.unpublished.extend(unpublished);
+                let excess = self.unpublished.len().saturating_sub(UNPUBLISHED_REMEMBERED);
+                self.unpublished.drain(..excess);
+            }
+            _ => {}
+        }
     }
 
     fn word(
@@ -246,7 +263,7 @@ impl Hearings {
                 word.workers = own.map(|it| it.0).chain(others.map(|it| *it.0)).collect();
                 word.workers.retain(|worker| Some(*worker) != *besides);
             }
-            Subject::Renewals(_) | Subject::Claim { .. } => {}
+            Subject::Renewals(..) | Subject::Claim { .. } => {}
         }
         word
     }

@@ -107,7 +107,7 @@ impl Tally {
                     && is_current()
                     && silent().all(|node| !self.rumoured.contains(node))
             }
-            Subject::Renewals(_) | Subject::Claim { .. } => true,
+            Subject::Renewals(..) | Subject::Claim { .. } => true,
         }
     }
 

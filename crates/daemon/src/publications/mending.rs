@@ -113,8 +113,16 @@ pub fn restore(
         }
     }
 
-    let restore = |(name, (found, tickets)): (String, (Record, Vec<Kept>))| {
-        (name, found.restored(&tickets, view, &unheard), found)
+    let unpublished = ask_for_the_unpublished(inbox, &asked)?;
+    let restore = |(name, (found, mut tickets)): (String, (Record, Vec<Kept>))| {
+        for kept in &mut tickets {
+            kept.label.confirmed.take_if(|edition| {
+                let was_unheard = doubted.contains_key(&edition.body.value.group());
+                unpublished.contains(&edition.ticket.id)
+                    || was_unheard && found.was_restored_past(edition)
+            });
+        }
+        (name, found.without(&unpublished, &tickets).restored(&tickets, view, &unheard), found)
     };
     let mut changes = Vec::from_iter(names.into_iter().map(restore));
     changes.retain(|(_, restored, found)| restored != found);
@@ -201,6 +209,15 @@ impl Confirmations<'_> {
             }
         }
         Ok(None)
+    }
+}
+
+fn ask_for_the_unpublished(inbox: &Inbox, nodes: &BTreeSet<NodeId>) -> Result<BTreeSet<TicketId>> {
+    let asked = nodes.iter().copied().collect();
+    let answers = asking::ask::<Vec<TicketId>>(inbox, asked, Question::Unpublished).given;
+    match nodes.iter().find(|node| !answers.contains_key(node)) {
+        Some(node) => Err(format!("{node} has stopped answering; try again").into()),
+        None => Ok(answers.into_values().flatten().collect()),
     }
 }
 

@@ -205,7 +205,11 @@ impl Publications {
         let later = self.awaiting_renewal.split_off(&(means.host.renewals() + 1, 0));
         for (_, number) in std::mem::replace(&mut self.awaiting_renewal, later) {
             self.jobs.entry(number).and_modify(|job| job.hearing = Hearing::Telling);
-            let subject = Subject::Renewals(means.host.renewals());
+            let unpublished = match self.jobs.get(&number).map(|job| &job.work) {
+                Some(Work::Change(_, change)) => change.unpublished(),
+                _ => Vec::new(),
+            };
+            let subject = Subject::Renewals(means.host.renewals(), unpublished);
             self.inbox.send(Input::Hear(subject, Asker::Job(number)));
         }
     }

@@ -177,6 +177,30 @@ impl Record {
         is_newer.then(|| Self { current: Some(edition.clone()), revision, ..next })
     }
 
+    /// Without these editions, which are known to have been unpublished. Those that it has lost track
+    /// of, but that are `found` with their keepers, become discards too.
+    pub fn without(&self, unpublished: &BTreeSet<TicketId>, found: &[Kept]) -> Self {
+        let mut next = self.clone();
+        let ended = next.current.take_if(|edition| unpublished.contains(&edition.ticket.id));
+        let tickets = ended.iter().map(|it| &it.ticket).chain(found.iter().map(|it| &it.ticket));
+        for ticket in tickets.filter(|ticket| unpublished.contains(&ticket.id)) {
+            if !next.mentions(ticket.id) {
+                let discard = Some(ticket.clone());
+                next.attempts.insert(next.unused_orphan_id(), Attempt::Void { discard });
+                next.revision += LEAP;
+            }
+        }
+        next
+    }
+
+    /// Whether a restore has left the record with a later edition than this one. If it could not hear
+    /// this one's keepers, the record knows nothing of it.
+    pub fn was_restored_past(&self, other: &Edition) -> bool {
+        let is_past =
+            |it: &Edition| other.revision < it.revision && it.revision + LEAP <= self.revision;
+        self.current().is_some_and(is_past)
+    }
+
     /// What the record should be, given all that the keepers have for the name. That is this one, if it
     /// was read before they were asked and the registry has lost nothing.
     ///
@@ -235,7 +259,11 @@ impl Record {
     }
 
     pub(super) fn has_replaced(&self, ticket: TicketId) -> bool {
-        self.committed().filter_map(|id| self.attempts[&id].discard()).any(|t| t.id == ticket)
+        self.replaced().any(|id| id == ticket)
+    }
+
+    pub(super) fn replaced(&self) -> impl Iterator<Item = TicketId> {
+        self.committed().filter_map(|id| Some(self.attempts[&id].discard()?.id))
     }
 
     pub(super) fn intending(&self, id: TicketId, intent: Attempt, view: u64) -> Self {

@@ -156,6 +156,12 @@ impl Transaction {
         self.proposal.handles.is_empty()
     }
 
+    /// The editions that its record has replaced, if that leaves the name meaning nothing.
+    pub fn unpublished(&self) -> Vec<TicketId> {
+        let record = self.record.iter().filter(|record| record.current().is_none());
+        record.flat_map(Record::replaced).collect()
+    }
+
     /// The driver first renews its lease.
     pub fn is_about_to_confirm(&self) -> bool {
         matches!(self.stage, Stage::Confirm(_)) && self.record.is_some()

@@ -7,8 +7,10 @@
 **Cause.** The batch was gathered in Python, and each message was final by itself. Any other asyncio call could lose its result too, to a signal in the Python that ran after it.
 
 **Fix.** The batch is opened by the blocking call's code, which puts all back. And every asyncio call follows [the rule for the end of a call](bug-234-signal-in-the-tail-of-recv.md): its result is taken last of all, by reading an attribute.
-A call that is closed before that puts its message back, takes its load back, or withdraws its ticket.
+A call that is closed before that puts its message back, takes its load back, or withdraws its ticket. An interrupted `connect` closes its worker.
 
 **Cost.** None that is known.
 
 **Test.** `test_an_interrupted_recv_many_on_a_loop_leaves_all_that_it_had_taken`, and the tests of a signal at any instant, in `tests/test_signals.py`.
+
+**What remains.** An ordinary exception that a handler raises in one of the event loop's callbacks is logged by asyncio, and the wake-up is lost, as that of `asyncio.sleep` would be.

@@ -20,10 +20,12 @@ import pytest
 
 import moorings
 from moorings import aio
-from support import SETTLE_SECONDS, await_empty
+from support import SETTLE_SECONDS, await_empty, await_stats
 
 VALUE = b"x" * 100_000
 PACKAGE = os.path.dirname(moorings.__file__)
+# The event loop runs these, and only logs what they raise.
+CALLBACKS = "_on_bell", "_wake"
 
 actions = []
 tripwires = []
@@ -235,7 +237,7 @@ def signal_after_native_call(count):
 
     def profile(frame, event, _):
         is_ours = frame.f_code.co_filename.startswith(PACKAGE)
-        if event == "c_return" and is_ours and frame.f_code.co_name != "_on_bell":
+        if event == "c_return" and is_ours and frame.f_code.co_name not in CALLBACKS:
             if next(calls) == count:
                 signals.append(count)
                 signal_now()
@@ -306,6 +308,13 @@ def test_a_signal_at_any_instant_of_a_recv_on_a_loop_takes_nothing(a, b, padding
     for received in results_at_each_instant(lambda: asyncio.run(aio.Worker(b).recv(timeout=10))):
         assert len(received) + len(all_that_came(a, b)) == 1
         post()
+
+
+def test_a_signal_at_any_instant_of_a_connect_on_a_loop_leaves_no_worker(a):
+    for workers in results_at_each_instant(lambda: asyncio.run(aio.connect(a.address))):
+        for worker in workers:
+            worker.blocking.close()
+    await_stats(a, workers=1)
 
 
 class Phase(enum.Enum):

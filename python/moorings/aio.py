@@ -52,7 +52,15 @@ async def connect(
     except Unavailable:
         _worker._mention_local_cluster(address)
         raise
-    return Worker(_worker._remember(_worker.Worker(None, None, None, joined=joined)))
+    blocking = None
+    try:
+        blocking = last_call(_worker.Worker, None, None, None, False, joined)
+        return Worker(_worker._remember(blocking))
+    except BaseException:
+        del joined  # It leaves when it is freed, and the traceback would keep it.
+        if blocking:
+            blocking.close()
+        raise
 
 
 class Worker(_native.AsyncWorker):

@@ -436,6 +436,7 @@ impl Membership {
                 RegistryReply::Swapped(true),
             ) => {
                 self.leases.insert(node, Lease::Renewed(count));
+                self.pauses.note_renewal();
                 if std::mem::replace(&mut self.renewals, count) == 0 {
                     // The lease may have been cleared away after an expulsion and written afresh,
                     // so the first renewal proves nothing until a later read shows us as a member.

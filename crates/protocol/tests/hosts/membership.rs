@@ -72,6 +72,21 @@ fn a_long_suspension_of_every_host_does_not_count_against_one_that_is_missed_lat
     assert_eq!(hosts.members(), [1, 2, 3]);
 }
 
+#[test]
+fn nor_against_one_that_had_lost_the_registry_before_it() {
+    for (before, after) in [(27, 0), (20, 6)] {
+        let mut hosts = Hosts::new(3);
+        hosts.cut_from_registry.insert(1);
+        hosts.run(seconds(before));
+        hosts.pause_for(0..3, seconds(300));
+        hosts.run(seconds(after));
+        assert!(matches!(hosts.store.leases[&node(1)], Lease::Missed(_)));
+        hosts.cut_from_registry.clear();
+        hosts.run(seconds(5));
+        assert_eq!(hosts.all[1].expulsions, 0, "{before} s before, and {after} s after");
+    }
+}
+
 /// What is left of bug 109: only requests that fail show a cut, and so not when it began or ended.
 #[test]
 #[should_panic(expected = "a cut of over 30 s is survived")]

@@ -7,7 +7,7 @@ and `status` timed out. No answer was wrong. The bug is older than this round's 
 When all are slow for want of processor time, every node does that for every peer, which keeps them slow. A count showed about 1,500 probes through thirds a second, long after the last node was up.
 
 **Fix.** A node notes how long its handshakes take (`congestion.rs`). While the last with at least eight peers, and with most that it has met in 4 s, took 0.1 s or more, all its searches together may probe four times a second.
-A search that is refused a probe ends, and the next doubt begins another. Only handshakes that succeed count, so a cut holds nothing back, however many peers it hides.
+A search that is refused a probe ends, and the next doubt begins another. Only handshakes that succeed count, and a slow one only if it follows another, so a cut holds nothing back, however many peers it hides.
 
 With all sixty on two cores from the start, and the file registry:
 
@@ -42,3 +42,6 @@ Each entry is one restart of all sixty. Cores were counted from 3 s to 5 s after
 **Attacked.** That was the earlier fix. A second reader put a proxy before every node, and had it accept connections but pass nothing between one host and 13 of 15, 13 of 27 or 18 of 19 others. That host then sent to each of them.
 With the fix, the slowest message took 3.2 to 3.6 s in four runs of four, where 3 s is promised. Without it, the slowest of four runs took 1.7 s.
 The fix broke a promise and cured this bug only in part, so it was undone, with its test. That attack is not among the tests.
+
+A tester made that attack on the present fix. With 18 of 19 paths cut the slowest message took 1.6 s. With 13 of 27 cut, and 25 ms each way on all of them, it took 2.0 to 2.1 s, and 1.9 to 2.0 s without the fix.
+But a cut that came just after another had healed broke the promise: [bug 301](bug-301-healed-cut-holds-back-detours.md). Cuts on a host that is really congested were not tried.

@@ -178,3 +178,4 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [261](bug-261-fork-at-the-limit-on-mappings.md) | A fork at the limit on mappings aborted its parent | fixed |
 | [290](bug-290-two-silent-hosts-hold-up-names.md) | Two silent hosts hold up calls about names that they never kept | **open** |
 | [300](bug-300-suspension-after-a-cut.md) | A suspension ended a host that had lost the registry for less than 30 s | fixed |
+| [301](bug-301-healed-cut-holds-back-detours.md) | A cut that had healed held back the detours round the next | fixed |

@@ -3,11 +3,12 @@
 //! A search costs dozens of handshakes. If processors are short, every peer is slow, so every node
 //! searches for every peer, and that keeps them short.
 //!
-//! Invariant: only handshakes that succeeded count. A cut has none that are slow, so however many peers
-//! it hides, it holds no search back.
+//! Invariant: only handshakes that succeeded count, and a slow one only if it began just after another had
+//! been slow. Those that a cut holds up all begin before it heals, so however many peers it hides, it holds
+//! no search back.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, VecDeque},
     time::{Duration, Instant},
 };
 
@@ -17,6 +18,8 @@ use moorings_types::NodeId;
 const SLOW: Duration = Duration::from_millis(100);
 /// Longer than a handshake may take, or all that are under way could outlast the news of the last.
 const REMEMBERED_FOR: Duration = Duration::from_secs(4);
+/// Less than it takes to doubt a path, so that the searches of one cut don't follow on those of the last.
+const FOLLOWS_WITHIN: Duration = Duration::from_millis(400);
 /// A few slow peers say something of themselves, and not of the cluster.
 const FEWEST_SLOW_PEERS: usize = 8;
 /// For all of a congested node's searches together.
@@ -26,13 +29,21 @@ const BETWEEN_PROBES: Duration = Duration::from_millis(250);
 pub struct Congestion {
     /// When the last handshake with each peer ended, and whether it was slow.
     handshakes: HashMap<NodeId, (Instant, bool)>,
+    /// When each of the latest slow ones ended, whether it counted or not.
+    slow_ends: VecDeque<Instant>,
     last_probe: Option<Instant>,
 }
 
 impl Congestion {
     /// For one that went straight to that peer, and succeeded.
     pub fn note_handshake(&mut self, peer: NodeId, began: Instant, now: Instant) {
-        self.handshakes.insert(peer, (now, now - began >= SLOW));
+        let was_slow = now - began >= SLOW;
+        let is_just_before = |end: &Instant| *end <= began && began - *end < FOLLOWS_WITHIN;
+        if !was_slow || self.slow_ends.iter().any(is_just_before) {
+            self.handshakes.insert(peer, (now, was_slow));
+        }
+        self.slow_ends.retain(|end| now - *end < REMEMBERED_FOR);
+        self.slow_ends.extend(was_slow.then_some(now));
     }
 
     /// Whether a search may try a path now.
@@ -56,8 +67,9 @@ mod tests {
 
     /// How many of a thousand probes are admitted in a second, that long after these handshakes.
     fn admitted(slow: u32, prompt: u32, after: Duration) -> usize {
-        let (mut congestion, began) = (Congestion::default(), Instant::now());
-        let ended = began + SLOW * 3;
+        let (mut congestion, first) = (Congestion::default(), Instant::now());
+        let (began, ended) = (first + SLOW, first + SLOW * 4);
+        congestion.note_handshake(NodeId(0), first, began);
         for peer in 0..slow + prompt {
             congestion.note_handshake(NodeId(peer), if peer < slow { began } else { ended }, ended);
         }
@@ -71,5 +83,18 @@ mod tests {
         assert_eq!(admitted(40, 19, REMEMBERED_FOR), 1000);
         assert_eq!(admitted(19, 40, Duration::ZERO), 1000);
         assert_eq!(admitted(7, 0, Duration::ZERO), 1000);
+    }
+
+    #[test]
+    fn handshakes_that_were_held_up_by_cuts_hold_no_search_back() {
+        let (mut congestion, mut began) = (Congestion::default(), Instant::now());
+        for _cut in 0..3 {
+            let healed = began + SLOW * 7;
+            for peer in 0..40 {
+                congestion.note_handshake(NodeId(peer), began, healed + SLOW * peer / 40);
+            }
+            began = healed + SLOW * 6;
+            assert!((0..100).all(|_| congestion.admits_probe(began)));
+        }
     }
 }

@@ -590,6 +590,9 @@ The simulator's oracle took it for a fault if a node ended its membership before
 which it knows from the faults that it caused. Promise 4 demands that expulsion.
 That took a node which was paused before it heard of its join for one that had ended, and then failed seed 228 of `--damage` for a sound group. It now applies only to a node that has run, so it excuses less. Nobody else has checked that change.
 
+A tester found that too lenient. It also excused a node that had been suspended with all the others, or whose lease had been missed before its pause ([bug 300](bug-300-suspension-after-a-cut.md)).
+The oracle now demands as well that a peer has marked the lease as missed since the pause began. The simulator pauses machines one at a time, so the suspension of a whole job is left to the other tests.
+
 ## Two expected failures of bugs 20 and 22
 
 `test_a_node_that_restarts_on_it_waits_though_all_who_know_better_are_silent[is new]` demanded that a new host does not join while the members are silent. They may be dead, and then it must. The wrong answers are what matters, so

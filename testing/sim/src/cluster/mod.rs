@@ -79,6 +79,8 @@ pub enum Notice {
     Condemned(NodeId, Writer),
     /// Or because it was stranded.
     Revoked(NodeId, Writer),
+    /// Or only as missed, which it may renew over.
+    Missed(NodeId),
     /// The registry has a new view, which follows this one.
     ViewAfter(Arc<View>),
 }

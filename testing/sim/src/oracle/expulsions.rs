@@ -135,7 +135,8 @@ impl Oracle {
         self.lost.extend(self.revoked.iter().filter(|node| running(**node) != Some(**node)));
     }
 
-    /// A host may end its own membership just after an unbroken pause of `expel_after`.
+    /// A host may end its own membership just after an unbroken pause of `expel_after`, if a peer has
+    /// missed it since that began. None does in the suspension of a whole job.
     pub(super) fn note_overslept_that_have_ended(&mut self, cluster: &Cluster) {
         for &node in cluster.registry.view.members.keys() {
             let machine = cluster.registry.machine_of(node);
@@ -151,7 +152,9 @@ impl Oracle {
                 let is_too_long = start + cluster.settings.expel_after <= unbroken.end;
                 let has_just_ended = (unbroken.end..=unbroken.end + WAKING).contains(&cluster.now);
                 let was_member = self.joined_at.get(&node).is_some_and(|at| *at < unbroken.end);
-                self.lost.extend((is_too_long && has_just_ended && was_member).then_some(node));
+                let was_missed = self.missed_at.get(&node).is_some_and(|at| *at > start);
+                let is_due = is_too_long && has_just_ended && was_member && was_missed;
+                self.lost.extend(is_due.then_some(node));
             }
         }
     }

@@ -106,6 +106,8 @@ pub struct Oracle {
     lost: BTreeSet<NodeId>,
     /// Nodes that were stranded, and will be lost as soon as they know or their leases run out.
     revoked: BTreeSet<NodeId>,
+    /// When each lease was last marked as missed.
+    missed_at: BTreeMap<NodeId, Time>,
     /// For each lost node whose process has joined again, its latest id.
     returned_as: BTreeMap<NodeId, NodeId>,
     /// When each expelled node must stop answering its workers.
@@ -168,6 +170,7 @@ impl Oracle {
             Notice::Unreadable { machine, value } => self.remove_copy(machine, value),
             Notice::WorkerExpelled(worker) => self.on_worker_expelled(cluster.now, worker)?,
             Notice::Renewed(node) => drop(self.renewed_at.insert(node, cluster.now)),
+            Notice::Missed(node) => drop(self.missed_at.insert(node, cluster.now)),
             Notice::Leased { node, until } => {
                 let limit = self.must_stop_at.get(&node).map_or(until, |at| cluster.now.max(*at));
                 ensure!(until <= limit, SilentExpelled, "{node} is expelled, and has a new lease");

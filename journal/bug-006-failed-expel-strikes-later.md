@@ -33,3 +33,5 @@ Whatever step makes a loss final, a host can wake just after it has been decided
 **Attacked.** A second reader found a wider gap before that. A round planned its view, renewed its lease, and only then sent the view, although the command had ended, the host had answered or the node had been paused meanwhile.
 The evidence is now looked at again as the view is sent, a withdrawal takes an unsent view back, and a read that is over 4 s old is no evidence. So a registry that needs longer than that for a read and a renewal lets no death through.
 `a_death_that_has_yet_to_be_sent_to_the_registry_is_called_off` fails without that.
+
+A tester reran the first case, which passes, and read the argument for giving up. A lease of etcd's is no deadline for the swap either, since its expiry is one more write, which races with it. No fix is left to try.

@@ -30,3 +30,6 @@ that joined after the revoker's last read. The simulated registry knows which, s
 
 A fourth reader read that change, and agrees. A member that joins after the read cannot be known to the swap, and newcomers leave both sides of the count. The new excuse for a minority ([bug 108](bug-108-most-hosts-dead.md))
 implies the old one, so it is stricter.
+
+A tester stranded a real node behind proxies, and took its registry away after 8 s or 20 s. When all healed at 33 s it had been expelled, which it had not been without the fix. When all healed at 28.5 s it survived,
+whether it had lost the registry or been paused meanwhile. The tester read the argument for giving up, and sees no fix left to try.

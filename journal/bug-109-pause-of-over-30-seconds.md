@@ -24,3 +24,8 @@ The registry has a new kind of lease, and one more write for a host that is sile
 
 **Attacked.** A second reader stopped 30 workers for 29.0 s to 30.2 s, on four cores that had twelve busy loops and a test run besides. All up to 29.76 s survived, and all from 29.80 s were expelled.
 The runs of `moorings check` with pauses of 29 s and 33 s, of workers and of hosts, were clean.
+
+A tester paused some or all but one of 2, 3 and 5 real nodes for just over a limit of 6 s, in 30 rounds. Each ended its membership, and no value that was published or held elsewhere was lost.
+In 15 suspensions of all, stopped up to half of the limit apart, none did. But one did wrongly if it had lost the registry before the suspension: [bug 300](bug-300-suspension-after-a-cut.md).
+The tester doubts the argument for giving up. A fresh connection four times a second need not wait for TCP, and would time a cut to half a second even where packets are dropped.
+The host would then need its peers' word that the registry was up meanwhile. That was not tried.

@@ -34,3 +34,6 @@ An acknowledgement could still overtake a claim that waited in its node's inbox,
 
 A member that had yet to read of the caller's joining answered its roll call too, although it announces its claims only to members that it knows. Its answer now counts only once it names a view that has the caller,
 and every frame names its sender's view. `a_member_that_does_not_know_of_the_caller_does_not_answer_its_roll_call`, in `crates/protocol/tests/hosts/links.rs`, fails without that.
+
+A tester took a name over 60 times while two senders' nodes had lost the registry. Often one had just joined, or both were cut off from the new holder. A second later all 120 sends waited, and none went to the old holder.
+The two races above were only read, and their tests run.

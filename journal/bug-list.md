@@ -81,6 +81,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [75](bug-075-body-larger-than-the-store.md) | A body that was larger than its receiver's store stopped all its mail, with no error | fixed |
 | [74](bug-074-forks-beside-threads.md) | A child that was forked beside other threads hung | fixed |
 | [76](bug-076-long-messages-deadlock.md) | Long messages to a full host deadlocked | fixed |
+| [203](bug-203-half-arrived-message.md) | A message that had half arrived stopped every fetch on a nearly full host | fixed |
 | [77](bug-077-long-frame-on-a-slow-link.md) | A message that needed over 2 s to cross was started again for ever | fixed |
 | [78](bug-078-path-that-loses-large-packets.md) | A path that lost only large packets stopped messages for good | fixed |
 | [79](bug-079-thin-part-of-a-spilled-array.md) | A face of a large spilled array never arrived | fixed |

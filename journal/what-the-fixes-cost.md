@@ -49,6 +49,7 @@ A thread is traced from a plain pickle's first handle to the end of that load, s
 | `moorings expel --dead` is refused, or fails | The host's lease still advances, which takes 2 s to see; or the registry is out. | [6](bug-006-failed-expel-strikes-later.md), [7](bug-007-cut-off-host-calls-others-dead.md) |
 | `send` raises `Timeout` | A message of thousands of handles is not taken by its node in time. | [38](bug-038-long-send-lost.md) |
 | `recv` or `dumps` raises `StoreFull` | The message, or what an addressed ticket carries, is larger than the receiver's store. | [75](bug-075-body-larger-than-the-store.md) |
+| A message that carries values, or has a long body, takes up to 20 ms longer | Its host awaits one whose carried values need over a quarter of the store. That one waits until there is room for all of them. | [203](bug-203-half-arrived-message.md) |
 | `numpy.asarray(handle)` raises `Refused` | The array has masked elements. | [41](bug-041-mask-ignored-through-a-handle.md) |
 | `seal` takes about as long as a `put`, and holds up an event loop while it moves the bytes | Always. It needs no more room or memory than before. | [61](bug-061-registered-buffers.md) |
 | `drop` does nothing, and the value stays until the handle is collected | With Dask in threads, the handle is inside an object that could not be copied. | [56](bug-056-dask-in-threads.md) |

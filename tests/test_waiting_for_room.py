@@ -128,6 +128,45 @@ def test_such_a_ticket_is_refused_and_its_other_addressees_hold_nothing(start, c
     await_empty(maker)
 
 
+@pytest.mark.parametrize("bodies_behind", [0, 3])
+def test_a_message_that_waits_for_room_leaves_the_room_for_fetches(start, connect, bodies_behind):
+    cluster = start(1, memory=64 * MB, copies=1)
+    sender, other = connect(cluster.nodes[0]), connect(cluster.nodes[0])
+    receiver = connect(cluster.add_node(memory=4 * MB))
+    wanted = receiver.loads(other.dumps(other.put(noise(100_000))))
+    full = receiver.put(bytes(7 * MB // 2))
+    sender.send(receiver, handles := carried_values(sender, 128))
+    for _ in range(bodies_behind):
+        sender.send(receiver, bytes(MB))
+    sender.stats()
+    other.send(receiver, "behind them on the link")
+    receiver.recv(sender=other.id, timeout=10)
+    with pytest.raises(moorings.Timeout):
+        receiver.recv(timeout=0.3)
+
+    other.send(receiver, bytes(100_000))
+    assert receiver.recv(sender=other.id, timeout=5).body == bytes(100_000)
+    assert np.array_equal(wanted.fetch(timeout=5), noise(100_000))
+    other.send(receiver, other.loads(sender.dumps(handles[-1])))
+    one_of_them = receiver.recv(sender=other.id, timeout=5).body
+    assert np.array_equal(one_of_them.fetch(timeout=5), noise(16 << 10, 127))
+
+    full.drop()
+    for seed, handle in enumerate(receiver.recv(timeout=10).body):
+        assert np.array_equal(handle.fetch(), noise(16 << 10, seed))
+    for _ in range(bodies_behind):
+        assert receiver.recv(timeout=10).body == bytes(MB)
+
+
+def test_a_bulky_message_has_spare_copies_evicted(start, connect):
+    cluster = start(1, memory=64 * MB, copies=1)
+    sender, receiver = connect(cluster.nodes[0]), connect(cluster.add_node(memory=4 * MB))
+    spare = receiver.loads(sender.dumps(sender.put(bytes(7 * MB // 2))))
+    spare.fetch()
+    sender.send(receiver, carried_values(sender, 128))
+    assert len(receiver.recv(timeout=10).body) == 128
+
+
 def test_a_later_fetch_does_not_take_the_room_that_a_body_waits_for(start, connect):
     """Were that fetch of the sender's next body, it would keep the room for ever."""
     cluster, size = start(2, memory=4 * MB, copies=1), MB + 100_000

@@ -5,6 +5,7 @@
 use std::{
     cell::OnceCell,
     cmp::Reverse,
+    collections::BTreeSet,
     mem::{replace, take},
     sync::Arc,
     time::{Duration, Instant},
@@ -56,6 +57,9 @@ pub struct Copies {
     /// One of those is a fetch, so later fetches wait behind it. A message is opened only after its
     /// sender's earlier ones, and would keep for ever the room that they need.
     has_fetch_waiting: bool,
+    /// The carried values that go without room until the next chores. It is absent unless a bulky parcel
+    /// has been held back since the last.
+    postponed: Option<BTreeSet<ValueId>>,
     /// Being pulled for other hosts' puts, or lately so, each with when that began.
     backups: Vec<(ValueId, Instant)>,
     repairs: Repairs,
@@ -94,6 +98,7 @@ impl Copies {
             pulls: FxHashMap::default(),
             without_room: Vec::new(),
             has_fetch_waiting: false,
+            postponed: None,
             backups: Vec::new(),
             repairs: Repairs::default(),
             largest: OnceCell::new(),
@@ -285,9 +290,35 @@ impl Copies {
     }
 
     /// Each should be given to [`Self::seek`] again.
-    pub fn take_without_room(&mut self) -> Vec<ValueId> {
+    pub fn take_without_room(&mut self, host: &Host) -> Vec<ValueId> {
+        let node = host.node().filter(|node| self.is_waiting() && node.holds_back_bulky_parcel());
+        self.postponed = node.map(|node| self.choose_postponed(node));
         self.has_fetch_waiting = false;
         take(&mut self.without_room)
+    }
+
+    fn choose_postponed(&mut self, node: &Node) -> BTreeSet<ValueId> {
+        let waiting = |value| self.wanted.get(&value).filter(|wanted| wanted.pull.is_none());
+        let others = self.without_room.iter().filter(|value| !node.is_only_for_parcels(**value));
+        let fetches = others.filter_map(|value| waiting(*value)).filter(|wanted| {
+            wanted.purpose == Purpose::Fetch && wanted.size <= self.allocator.capacity()
+        });
+        let used = self.allocator.usage().used + fetches.map(|wanted| wanted.size).sum::<u64>();
+        let postponed = node.postponed(used, |value| waiting(value).is_some());
+        self.allocator.note_shortfall(postponed.missing_bytes);
+        postponed.values
+    }
+
+    /// Beside a bulky parcel, only the chores give carried values their room, since only they see all.
+    fn is_postponed(&mut self, value: ValueId, host: &Host) -> bool {
+        let Some(node) = host.node() else { return false };
+        if node.holds_back_bulky_parcel() {
+            self.postponed.get_or_insert_default();
+        }
+        self.postponed.as_ref().is_some_and(|postponed| {
+            let is_new = !self.wanted[&value].lacks_room;
+            (is_new || postponed.contains(&value)) && node.is_only_for_parcels(value)
+        })
     }
 
     /// Pulls a wanted value, now or when it is a repair's turn. Hosts that are full of unsaved puts
@@ -428,7 +459,8 @@ impl Copies {
         if self.wanted.get(&value).is_none_or(|wanted| wanted.pull.is_some()) {
             return;
         }
-        let room = self.room_to_pull(value, limit, may_give_way);
+        let is_postponed = self.is_postponed(value, host);
+        let room = if is_postponed { None } else { self.room_to_pull(value, limit, may_give_way) };
         let wanted = self.wanted.get_mut(&value).expect("it has just been seen");
         let Some(mut room) = room else {
             if wanted.purpose == Purpose::Prefetch {

@@ -25,6 +25,7 @@ use crate::{
     ValueId,
     context::{CallKey, Context, Signal, calls_of},
     holder::{Entries, Handoff, HoldKind},
+    room::{limit_for_fetches, room_for_all},
 };
 
 /// Enclosures wait for room outside the store, and any number of workers may send to a full host. Those
@@ -429,33 +430,23 @@ impl Copies {
     /// Whether the carried values among these could not all be here at once, even in an empty store.
     /// The last to come is let in unless the others have taken it a quarter beyond its size.
     pub fn could_never_take(&self, handles: &[Handle], store_bytes: u64) -> bool {
-        const LEAST_PAGE_BYTES: u64 = 4096;
-        const LEAST_SLOT_BYTES: u64 = 64;
-        let room_for = |handle: &Handle| match handle.size {
-            // The store cuts pages into slots for these.
-            size @ 1..LEAST_PAGE_BYTES => size.next_power_of_two().max(LEAST_SLOT_BYTES),
-            size => size.next_multiple_of(LEAST_PAGE_BYTES),
-        };
-        // Slots of different sizes share no page.
-        let room_for_all = |handles: &mut dyn Iterator<Item = &Handle>| {
-            let mut totals = [0u64; LEAST_PAGE_BYTES.ilog2() as usize + 1];
-            for room in handles.map(room_for) {
-                let total = &mut totals[room.clamp(1, LEAST_PAGE_BYTES).ilog2() as usize];
-                *total = total.saturating_add(room);
-            }
-            let pages = totals.map(|total| total.div_ceil(LEAST_PAGE_BYTES));
-            pages.iter().sum::<u64>().saturating_mul(LEAST_PAGE_BYTES)
-        };
         let carried = || handles.iter().filter(|handle| handle.carried);
-        if room_for_all(&mut carried()) <= store_bytes {
+        if room_for_all(carried()) <= store_bytes {
             return false;
         }
         let mut seen = BTreeSet::new();
         let distinct = Vec::from_iter(carried().filter(|handle| seen.insert(handle.value)));
         let Some(last) = distinct.iter().rfind(|h| !self.has(h.value)) else { return false };
-        let mut others = distinct.iter().copied().filter(|h| h.value != last.value);
+        let others = distinct.iter().copied().filter(|h| h.value != last.value);
         distinct.iter().any(|handle| handle.size > store_bytes)
-            || room_for_all(&mut others) > store_bytes + store_bytes / 4
+            || room_for_all(others) > limit_for_fetches(store_bytes)
+    }
+
+    /// Whether the bytes are wanted for parcels that have come, and for nothing else.
+    pub fn is_only_for_parcels(&self, value: ValueId) -> bool {
+        self.copies.get(&value).is_some_and(|copy| {
+            !copy.arriving.is_empty() && copy.fetches.is_empty() && copy.keeping == Keeping::No
+        })
     }
 
     /// Absent unless the bytes are here.

@@ -16,6 +16,7 @@ use crate::{
     Body, Content, Event, Flaw, Message, NodeId, Outcome, Parcel, Reason, ValueId, WorkerId,
     context::{CallKey, Context, Signal, calls_of},
     holder::HoldKind,
+    room::is_bulky,
     withdrawals::Share,
 };
 
@@ -31,6 +32,8 @@ pub(crate) struct Mail {
     held_back: BTreeMap<Pair, HeldBack>,
     /// Each of those pairs, under the one value that its first parcel waits for now.
     awaited: BTreeSet<(ValueId, Pair)>,
+    /// How many of those parcels are [bulky](crate::room).
+    bulky: usize,
     awaiting_receipts: BTreeMap<CallKey, Receipts>,
     /// By sender and receiver, whether that sender has gone.
     followed: BTreeMap<(WorkerId, u32), bool>,
@@ -183,7 +186,7 @@ impl Mail {
         let len =
             |f: &Flow| f.congested.len() + f.deferred.len() + f.throttled.len() + f.enclosed.len();
         let in_flows: usize = self.flows.values().map(len).sum();
-        let held_back = self.held_back.len() + self.awaited.len();
+        let held_back = self.held_back.len() + self.awaited.len() + self.bulky;
         in_flows + held_back + self.awaiting_receipts.len() + self.followed.len()
     }
 }
@@ -349,7 +352,7 @@ impl Mail {
         if mailbox.is_congested() && mailbox.warned.insert(from) {
             cx.tell(from, Message::Congested { receiver, congested: true });
         }
-        let pair = (receiver, sender);
+        let (pair, bulky) = ((receiver, sender), count_if_bulky(cx, &parcel));
         if let Some(queue) = self.held_back.get_mut(&pair) {
             queue.parcels.push_back(parcel);
         } else if let Some(lacking) = first_lacking(cx, &parcel, 0, is_here) {
@@ -357,7 +360,17 @@ impl Mail {
         } else {
             return open(cx, sender, parcel);
         }
+        self.bulky += bulky;
         self.update_mailbox(cx, receiver, |mailbox| mailbox.held_back += 1);
+    }
+
+    pub fn holds_back_bulky_parcel(&self) -> bool {
+        self.bulky > 0
+    }
+
+    /// The parcels that are held back, in a queue for each sender and receiver.
+    pub fn queues(&self) -> impl Iterator<Item = impl Iterator<Item = &Parcel>> {
+        self.held_back.values().map(|queue| queue.parcels.iter())
     }
 
     /// Opens the parcels that lacked only this value's bytes.
@@ -417,6 +430,7 @@ impl Mail {
                 parcels.push_front(parcel);
                 return self.hold_back(pair, HeldBack { parcels, lacking });
             }
+            self.bulky -= count_if_bulky(cx, &parcel);
             open(cx, sender, parcel);
             self.update_mailbox(cx, receiver, |mailbox| mailbox.held_back -= 1);
         }
@@ -458,6 +472,7 @@ impl Mail {
     /// Lets go of a parcel that was held back.
     fn discard(&mut self, cx: &mut Context, parcel: &Parcel) {
         cx.signal(Signal::Release(parcel.handles.clone(), parcel.holder(), HoldKind::Handle));
+        self.bulky -= count_if_bulky(cx, parcel);
         self.update_mailbox(cx, parcel.receiver, |mailbox| mailbox.held_back -= 1);
     }
 
@@ -476,6 +491,10 @@ impl Mail {
             }
         }
     }
+}
+
+fn count_if_bulky(cx: &Context, parcel: &Parcel) -> usize {
+    is_bulky(&parcel.handles, cx.settings().store_bytes).into()
 }
 
 /// The first of the parcel's handles, from `start` on, that is carried and has no bytes.

@@ -292,7 +292,7 @@ impl Dispatcher {
         }
         // Backups come before new puts, which would only want backups of their own.
         let unsaved_bytes = if self.copies.is_waiting() { self.calls.unsaved_bytes() } else { 0 };
-        for value in self.copies.take_without_room() {
+        for value in self.copies.take_without_room(&self.host) {
             self.step(Step::SeekRoom { value, unsaved_bytes });
         }
         self.step(Step::ReviewPulls);

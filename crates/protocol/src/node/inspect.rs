@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Node;
 use crate::{
-    Group, GroupId, Handle, Holder, LocalHold, NodeId, TicketId, ValueId, copies::keepers_to_ask,
+    Group, GroupId, Handle, Holder, LocalHold, NodeId, Postponed, TicketId, ValueId,
+    copies::keepers_to_ask,
 };
 
 /// A member that has not answered the caller, so that another keeper must describe its groups.
@@ -185,6 +186,21 @@ impl Node {
     /// Whether a handle that travels with its bytes relies on this host's copy.
     pub fn is_carried(&self, value: ValueId) -> bool {
         self.copies.carriers_of(value).next().is_some()
+    }
+
+    /// Whether a parcel waits here that could fill the room for fetches before it was whole.
+    pub fn holds_back_bulky_parcel(&self) -> bool {
+        self.mail.holds_back_bulky_parcel()
+    }
+
+    /// Whether the value's bytes are wanted for parcels that have come, and for nothing else.
+    pub fn is_only_for_parcels(&self, value: ValueId) -> bool {
+        self.copies.is_only_for_parcels(value)
+    }
+
+    /// Which of the values that lack room must go without, if the store has so many bytes in use.
+    pub fn postponed(&self, used_bytes: u64, lacks_room: impl Fn(ValueId) -> bool) -> Postponed {
+        Postponed::among(self.mail.queues(), self.cx.settings().store_bytes, used_bytes, lacks_room)
     }
 
     /// How many handles this node has handed to a peer.

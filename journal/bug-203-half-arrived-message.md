@@ -1,0 +1,16 @@
+# Bug 203: a message that had half arrived stopped every fetch on a nearly full host
+
+**How it showed.** A host of 64 MiB with 56 MiB in use was sent 2,000 carried values of 16 kB in one message. From then on no worker there could fetch from another host, or receive anybody's long message.
+
+**Found by.** A tester of the core.
+
+**Cause.** Each carried value took room by itself, as a fetch does. Those that had come filled the quarter that is kept for fetches, and could be neither received nor evicted until the rest had.
+
+**Fix.** A parcel is *bulky* if its carried values, but for the last, need over a quarter of the store. It gets room for all of them or for none (`protocol/room.rs`), and while it has none, neither have its sender's later parcels
+for that receiver. A value that is also wanted for a fetch, or for another sender's parcel, comes as usual. Spare copies are evicted, or values spilled, to make the room.
+A parcel that is not bulky needs no such rule, since it fits beside a full store.
+
+**Cost.** The message still waits until its host has room for it, and puts that come meanwhile may take that room first. While a bulky parcel is held back, every message
+that carries values to that host, or has a long body, may wait up to 20 ms longer.
+
+**Test.** `test_a_message_that_waits_for_room_leaves_the_room_for_fetches` in `tests/test_waiting_for_room.py`, with and without long messages behind it. `test_a_bulky_message_has_spare_copies_evicted` guards the making of room.

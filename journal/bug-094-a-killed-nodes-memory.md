@@ -22,9 +22,8 @@ and checks their arrays afterwards. `test_freeing_a_dead_nodes_memory_spares_eve
 only with its last mapping, so some running process must free the parts, and there is none of ours. Any further janitor could be killed in the same way. That is
 `test_it_comes_back_though_the_janitor_is_killed_and_every_worker_is_paused`, which is expected to fail. It gives no wrong answer.
 
-**Still open.** The room of a paused worker's unfinished calls stays until it runs: the table does not say which pins have become arrays. And a worker that forks after its node's death keeps the mark that it
-gave the child, so it clears no more rows, even once the child has ended. What it lets go of then stays while another worker is paused. To take a new mark there has not been tried.
-The last two tests in `tests/test_inherited_arrays.py` show these, and are expected to fail. Neither gives a wrong answer.
+**Still open.** The room of a paused worker's unfinished calls stays until it runs: the table does not say which pins have become arrays.
+That is `test_the_room_of_a_paused_workers_unfinished_call_comes_back_from_a_killed_node`, which is expected to fail. It gives no wrong answer.
 
 **Checks replaced.** `test_a_killed_launcher_leaves_nothing_despite_its_forks_and_a_stopped_node` counted four processes. It now counts the three janitors too, and demands that they also go.
 
@@ -33,4 +32,4 @@ The node was killed or stopped at a random moment, sometimes after a pause, with
 came back and the janitor ended. The replaced check is stricter than before.
 
 A tester did much the same to the workers' part, with four workers that went on dropping and forking after the death. The janitor was killed too in most rounds, some workers had been expelled, and some forks had no descriptors.
-In 24 rounds, with over 1,300 children, no array was wrong. The fork that stops the clearing was found by reading, and then shown.
+In 24 rounds, with over 1,300 children, no array was wrong. A fork that stopped the clearing was found by reading, and is [bug 298](bug-298-fork-after-the-nodes-death.md).

@@ -100,6 +100,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [92](bug-092-fragmented-addresses.md) | A nearly empty store refused a large value for good | fixed |
 | [93](bug-093-a-fork-stops-freeing.md) | After one fork, nothing that a worker put or fetched was freed | fixed |
 | [94](bug-094-a-killed-nodes-memory.md) | A killed node's whole store stayed beside a paused worker or a forked child | **partly open** |
+| [298](bug-298-fork-after-the-nodes-death.md) | A fork stopped a worker from freeing its dead node's memory | fixed |
 | [95](bug-095-many-arrays.md) | An expelled worker with over 8,191 arrays kept a fetch's room | fixed |
 | [96](bug-096-node-dies-in-ticket-call.md) | A node that dies in `dumps` or `loads` leaves a ticket for good | **partly open** |
 | [97](bug-097-failed-pickle-leaks.md) | A plain `pickle.dumps` that fails keeps its values for good | **open** |

@@ -521,7 +521,6 @@ def test_the_room_of_a_paused_workers_unfinished_call_comes_back_from_a_killed_n
                 assert os.fstat(pages.fileno()).st_blocks * 512 <= 20 * MB
 
 
-@pytest.mark.xfail(strict=True, reason="bug 94")
 def test_what_a_worker_lets_go_of_after_a_fork_comes_back_beside_a_paused_worker(node):
     source = """
         large = worker.put(bytes(40 << 20)).fetch()

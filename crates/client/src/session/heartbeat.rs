@@ -31,8 +31,8 @@ fn run(session: &Session) {
         // Late answers to abandoned calls may hold memory, and no other thread need ever look.
         if !session.is_disconnected() {
             drop(session.notices());
-            session.leave_mark_to_children();
         }
+        session.leave_mark_to_children();
         tend_withdrawals(session);
         let sleep = if drain(session) { session.welcome.heartbeat } else { Duration::ZERO };
         if session.is_disconnected() {

@@ -170,9 +170,10 @@ impl Session {
             let lock =
                 arena.keep_for_child(ids.iter().map(|id| stretch_of(&pins.live[id])).collect());
             let mark = pins.mark.as_mut().map(Mark::pass_on);
+            let has_advanced = pins.advance_mark();
             if !self.is_disconnected() {
                 let forks = ids.chunks(MOST_PINS_IN_A_REQUEST).map(|ids| Request::Fork(ids.into()));
-                for request in forks.chain(pins.advance_mark().then_some(Request::NextMark)) {
+                for request in forks.chain(has_advanced.then_some(Request::NextMark)) {
                     outbox.push(&request, true).expect("it is short enough");
                 }
             }
@@ -188,8 +189,9 @@ impl Session {
         }
         let _no_fork = fork::postpone();
         self.with_outbox(|outbox| {
-            // Once it is disconnected, its forks are not reported.
-            if !self.is_disconnected() && self.pins().advance_mark() {
+            // Once it is disconnected, its forks are not reported, so the node must count every mark.
+            let has_advanced = self.pins().advance_mark();
+            if has_advanced && !self.is_disconnected() {
                 let _ = outbox.push(&Request::NextMark, false);
             }
         });

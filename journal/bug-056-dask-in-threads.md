@@ -11,9 +11,13 @@ part it from whatever its lock guards. A handle in one of those has two owners, 
 
 **Test.** The first three `test_in_threads_…` in `tests/test_dask.py`.
 
-**Still open.** `drop` is promised to make a handle raise `HandleDropped`, and one with two owners goes on fetching, even after Dask has let go of it. While Dask has it, the next task fetches through
-the same object, so to refuse one is to refuse both, which was the bug. To end the sharing when Dask releases the result has not been tried.
-The value is right, and is freed late. That is `test_in_threads_a_handle_that_both_ends_had_is_dropped_like_any_other`, which is expected to fail.
+**Given up.** `drop` is promised to make a handle raise `HandleDropped`, and one with two owners goes on fetching, even after Dask has let go of it. The value is right, and is freed late.
+That is `test_in_threads_a_handle_that_both_ends_had_is_dropped_like_any_other`, which is expected to fail.
+
+We tried ending the sharing when Dask's worker releases the result. That test then passed, but the bug came back, since Dask is not the only other owner. The task may have kept the object, as a cache
+with a lock does, and a second call of `result` gives the same object again. In both cases one owner's `drop` made the other's `fetch` raise. `test_in_threads_a_handle_can_have_two_owners_after_dask_has_let_go` has both, and failed, so the attempt was undone.
+
+No other rule can do better while the object is not copied. After `a = f.result()`, `b = f.result()` and `a.handle.drop()`, `a.handle.fetch()` must raise and `b.handle.fetch()` must not. But `a is b`, so they are one call.
 
 **Attacked.** A second reader returned `(lock, handle)`. The search stopped at the lock, so the handle was shared. It now passes over what can't be pickled.
-A tester found what is still open, which came with the fix. Handles that went to Dask as arguments, in a submitted closure or by `scatter` were dropped as usual.
+A tester found what is given up, which came with the fix. Handles that went to Dask as arguments, in a submitted closure or by `scatter` were dropped as usual.

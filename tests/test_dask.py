@@ -24,6 +24,7 @@ from distributed import (
     SpecCluster,
     fire_and_forget,
     get_client,
+    get_worker,
     wait,
 )
 
@@ -546,6 +547,26 @@ def test_in_threads_a_handle_that_both_ends_have_lasts_until_neither_does(a, hol
         assert client.submit(lambda result: is_right(handle_in(result), 1), made).result(SECONDS)
         del made
         eventually(lambda: gc.collect() >= 0 and a.stats()["values"] == 0)
+
+
+@pytest.mark.parametrize("other_owner", ["a task's cache", "a second call of result"])
+def test_in_threads_a_handle_can_have_two_owners_after_dask_has_let_go(a, other_owner):
+    def make_and_keep():
+        get_worker().kept = Opaque((threading.Lock(), make(1)))
+        return get_worker().kept
+
+    with Client(processes=False, n_workers=1, dashboard_address=":0") as client:
+        moorings.dask.attach(client)
+        made = client.submit(make_and_keep)
+        first = made.result(SECONDS)
+        second = made.result(SECONDS) if other_owner == "a second call of result" else None
+        del made
+        eventually(lambda: not client.cluster.workers[0].data)
+        first.handle[1].drop()
+        if second:
+            assert is_right(second.handle[1], 1)
+        else:
+            assert client.submit(lambda: is_right(get_worker().kept.handle[1], 1)).result(SECONDS)
 
 
 @pytest.mark.xfail(strict=True, reason="bug 56", raises=pytest.fail.Exception)

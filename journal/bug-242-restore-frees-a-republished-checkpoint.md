@@ -9,8 +9,17 @@
 **Fix.** An edition that is lost gives way to a confirmed one of the same view that the record knows nothing of. Any other edition of a removed record has been ended, and never stood.
 A record that was restored without some keepers knows nothing of their editions, so theirs do not stand in place of a later one. And the members remember each `unpublish` ([bug 305](bug-305-unpublish-without-its-keepers.md)).
 
-**Still open.** The members remember only the edition that an `unpublish` removed. If the backup has an earlier one, or no member remembers, and the name was not published again, it comes back. It raises `ValueLost` until it is unpublished again.
-The restore sees just what it would of a checkpoint that was lost with its keepers. `a_restore_brings_back_no_unpublished_name_whose_keepers_have_died` shows it. Having the members remember every edition that ends has not been tried.
+**Given up.** If no member remembers the `unpublish`, and the name was not published again, it comes back. It raises `ValueLost` until it is unpublished again. `a_restore_brings_back_no_unpublished_name_whose_keepers_have_died` shows it.
+No fix is possible. Take hosts A, B and C, a name whose object A and B keep, and a backup of the registry. C is cut off from everything for a few seconds.
+
+1. A worker on A unpublishes the name, which must work with one host silent. A and B die, and the registry goes back to the backup.
+2. The same happens, but nobody unpublishes.
+
+C and the backup are all that is left, and are the same in both. The first needs `NotFound`. The second needs `ValueLost`, or a program would take a lost checkpoint for one that was never made, and start afresh.
+So a restore gives the answer that hides no loss.
+
+**Still open.** The members remember only the edition that an `unpublish` removed, so the name also comes back if the backup has an earlier one. To remember every edition that ends has not been tried, and would not be enough:
+a name that was only published again, and then lost, would raise `NotFound`. The members would have to know which came last, a `publish` or an `unpublish`, though each may have missed either.
 
 **Cost.** None.
 

@@ -10,7 +10,11 @@
 for that receiver. A value that is also wanted for a fetch, or for another sender's parcel, comes as usual. Spare copies are evicted, or values spilled, to make the room.
 A parcel that is not bulky needs no such rule, since it fits beside a full store.
 
+A relative showed once that was mended. When 64 parcels were held back for a receiver, all its senders were throttled, so one that waited for room still held up a `recv` that named another sender.
+Now only a sender that adds to those parcels is throttled, until its own have been opened or there are fewer.
+
 **Cost.** The message still waits until its host has room for it, and puts that come meanwhile may take that room first. While a bulky parcel is held back, every message
 that carries values to that host, or has a long body, may wait up to 20 ms longer.
 
 **Test.** `test_a_message_that_waits_for_room_leaves_the_room_for_fetches` in `tests/test_waiting_for_room.py`, with and without long messages behind it. `test_a_bulky_message_has_spare_copies_evicted` guards the making of room.
+`test_messages_that_queue_behind_it_block_only_their_own_sender` is for the relative.

@@ -4,6 +4,7 @@ import collections
 import contextlib
 import itertools
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -133,7 +134,7 @@ def test_a_message_that_waits_for_room_leaves_the_room_for_fetches(start, connec
     cluster = start(1, memory=64 * MB, copies=1)
     sender, other = connect(cluster.nodes[0]), connect(cluster.nodes[0])
     receiver = connect(cluster.add_node(memory=4 * MB))
-    wanted = receiver.loads(other.dumps(other.put(noise(100_000))))
+    wanted = receiver.loads(other.dumps(other.put(noise(100_000, 1))))
     full = receiver.put(bytes(7 * MB // 2))
     sender.send(receiver, handles := carried_values(sender, 128))
     for _ in range(bodies_behind):
@@ -146,7 +147,7 @@ def test_a_message_that_waits_for_room_leaves_the_room_for_fetches(start, connec
 
     other.send(receiver, bytes(100_000))
     assert receiver.recv(sender=other.id, timeout=5).body == bytes(100_000)
-    assert np.array_equal(wanted.fetch(timeout=5), noise(100_000))
+    assert np.array_equal(wanted.fetch(timeout=5), noise(100_000, 1))
     other.send(receiver, other.loads(sender.dumps(handles[-1])))
     one_of_them = receiver.recv(sender=other.id, timeout=5).body
     assert np.array_equal(one_of_them.fetch(timeout=5), noise(16 << 10, 127))
@@ -156,6 +157,26 @@ def test_a_message_that_waits_for_room_leaves_the_room_for_fetches(start, connec
         assert np.array_equal(handle.fetch(), noise(16 << 10, seed))
     for _ in range(bodies_behind):
         assert receiver.recv(timeout=10).body == bytes(MB)
+
+
+def test_messages_that_queue_behind_it_block_only_their_own_sender(start, connect):
+    cluster = start(1, memory=64 * MB, copies=1)
+    sender, other = connect(cluster.nodes[0]), connect(cluster.nodes[0])
+    receiver = connect(cluster.add_node(memory=4 * MB))
+    full = receiver.put(bytes(7 * MB // 2))
+    sender.send(receiver, carried_values(sender, 128))
+    with pytest.raises(moorings.Timeout):
+        for sent in range(10_000):
+            sender.send(receiver, sent, timeout=0.5)
+            time.sleep(0.001)
+    for number in range(20):
+        other.send(receiver, body := bytes(number * 10_000), timeout=5)
+        assert receiver.recv(sender=other.id, timeout=5).body == body
+
+    full.drop()
+    sender.send(receiver, sent, timeout=10)
+    assert len(receiver.recv(timeout=10).body) == 128
+    assert [receiver.recv(timeout=10).body for _ in range(sent + 1)] == list(range(sent + 1))
 
 
 def test_a_bulky_message_has_spare_copies_evicted(start, connect):

@@ -20,7 +20,7 @@ use crate::{
     withdrawals::Share,
 };
 
-/// A receiver with this many parcels held back is congested.
+/// While a receiver has this many parcels held back, a sender that adds one is deferred.
 const HELD_BACK_LIMIT: usize = 64;
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -64,11 +64,15 @@ struct Mailbox {
     held_back: usize,
     /// Nodes that have been told that this worker is congested.
     warned: BTreeSet<NodeId>,
+    /// A sender is deferred while it is in either: for its parcels that are held back, or because
+    /// this worker has passed over too many of its messages.
+    held_up: BTreeSet<WorkerId>,
+    passed_over: BTreeSet<WorkerId>,
 }
 
 impl Mailbox {
-    fn is_congested(&self) -> bool {
-        self.is_full || self.held_back >= HELD_BACK_LIMIT
+    fn defers(&self, sender: WorkerId) -> bool {
+        self.held_up.contains(&sender) || self.passed_over.contains(&sender)
     }
 }
 
@@ -349,7 +353,7 @@ impl Mail {
         let Some(mailbox) = self.mailboxes.get_mut(&receiver) else {
             return return_parcel(cx, from, &parcel);
         };
-        if mailbox.is_congested() && mailbox.warned.insert(from) {
+        if mailbox.is_full && mailbox.warned.insert(from) {
             cx.tell(from, Message::Congested { receiver, congested: true });
         }
         let (pair, bulky) = ((receiver, sender), count_if_bulky(cx, &parcel));
@@ -362,6 +366,9 @@ impl Mail {
         }
         self.bulky += bulky;
         self.update_mailbox(cx, receiver, |mailbox| mailbox.held_back += 1);
+        if self.mailboxes[&receiver].held_back >= HELD_BACK_LIMIT {
+            self.update_deferral(cx, pair, |mailbox| mailbox.held_up.insert(sender));
+        }
     }
 
     pub fn holds_back_bulky_parcel(&self) -> bool {
@@ -418,6 +425,27 @@ impl Mail {
         self.update_mailbox(cx, worker, |mailbox| mailbox.is_full = is_full);
     }
 
+    pub fn set_passed_over(&mut self, cx: &mut Context, pair @ (_, sender): Pair, is_so: bool) {
+        self.update_deferral(cx, pair, |mailbox| match is_so {
+            true => mailbox.passed_over.insert(sender),
+            false => mailbox.passed_over.remove(&sender),
+        });
+    }
+
+    fn update_deferral(
+        &mut self,
+        cx: &mut Context,
+        (receiver, sender): Pair,
+        update: impl FnOnce(&mut Mailbox) -> bool,
+    ) {
+        let mailbox = self.mailboxes.get_mut(&receiver).expect("the caller has seen it");
+        let was_deferred = mailbox.defers(sender);
+        if update(mailbox) && mailbox.defers(sender) != was_deferred {
+            let deferred = !was_deferred;
+            cx.tell(sender.node, Message::Deferred { sender: sender.index, receiver, deferred });
+        }
+    }
+
     fn open_or_hold_back(
         &mut self,
         cx: &mut Context,
@@ -434,6 +462,7 @@ impl Mail {
             open(cx, sender, parcel);
             self.update_mailbox(cx, receiver, |mailbox| mailbox.held_back -= 1);
         }
+        self.update_deferral(cx, pair, |mailbox| mailbox.held_up.remove(&sender));
         self.tell_followers(cx, (sender, receiver)..=(sender, receiver));
     }
 
@@ -485,9 +514,14 @@ impl Mail {
         let mailbox =
             self.mailboxes.get_mut(&receiver).expect("nothing is kept for a worker that has gone");
         update(mailbox);
-        if !mailbox.is_congested() {
+        if !mailbox.is_full {
             for node in take(&mut mailbox.warned) {
                 cx.tell(node, Message::Congested { receiver, congested: false });
+            }
+        }
+        if mailbox.held_back < HELD_BACK_LIMIT {
+            for sender in mailbox.held_up.clone() {
+                self.update_deferral(cx, (receiver, sender), |it| it.held_up.remove(&sender));
             }
         }
     }
@@ -671,6 +705,23 @@ mod tests {
         assert_eq!(cx.events().len() as u32, WORKERS * WORKERS);
         mail.set_link_full(&mut cx, B, false);
         assert_eq!((cx.events().len() as u32, mail.len()), (WORKERS * WORKERS, 0));
+    }
+
+    #[test]
+    fn a_sender_is_deferred_until_it_is_neither_held_up_nor_passed_over() {
+        let ((mut mail, mut cx), sender) = (mail_with_worker_7(), WorkerId { node: B, index: 1 });
+        let deferred = |deferred| [Message::Deferred { sender: 1, receiver: 7, deferred }];
+        for _ in 0..2 * HELD_BACK_LIMIT {
+            mail.on_parcel(&mut cx, B, carrying(1, 1..=1), |_| false);
+        }
+        assert_eq!(cx.sent_to(B), deferred(true));
+        [true, false, true]
+            .into_iter()
+            .for_each(|it| mail.set_passed_over(&mut cx, (7, sender), it));
+        mail.on_arrived(&mut cx, handle(1).value, |_| true);
+        assert_eq!(cx.sent_to(B), []);
+        mail.set_passed_over(&mut cx, (7, sender), false);
+        assert_eq!(cx.sent_to(B), deferred(false));
     }
 
     #[test]

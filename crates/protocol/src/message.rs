@@ -46,7 +46,7 @@ pub enum Message {
         receiver: u32,
         congested: bool,
     },
-    /// Whether this receiver has passed over more of this sender's messages than it should keep.
+    /// Whether this receiver has more of this sender's messages passed over, or held back, than it should.
     Deferred {
         sender: u32,
         receiver: u32,

@@ -70,9 +70,7 @@ impl Node {
     /// The receiver has passed over too many of this sender's messages, or no longer has.
     pub fn defer(&mut self, receiver: WorkerId, sender: WorkerId, deferred: bool) {
         if self.has_worker(receiver) {
-            let message =
-                Message::Deferred { sender: sender.index, receiver: receiver.index, deferred };
-            self.cx.tell(sender.node, message);
+            self.mail.set_passed_over(&mut self.cx, (receiver.index, sender), deferred);
             self.route_signals();
         }
     }

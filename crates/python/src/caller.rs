@@ -8,7 +8,10 @@
 
 use std::{
     mem,
-    sync::{Arc, Mutex, Weak},
+    sync::{
+        Arc, Mutex, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use pyo3::prelude::*;
@@ -18,6 +21,10 @@ use crate::{
     forks::Found,
     lock,
 };
+
+/// Python 3.13 lets a process turn tracing on and off only 2^23 times. After most of those, it stays on.
+static STOPS_LEFT: AtomicU64 = AtomicU64::new(u64::MAX);
+const STOPS_SINCE_3_13: u64 = 8_000_000;
 
 /// Wants to know how a call ends. It is dropped untold if a debugger takes the frame over meanwhile.
 pub trait Waiter: Send + Sync {
@@ -124,6 +131,8 @@ impl Tracer {
 fn stop_tracing_if_unused(py: Python) -> PyResult<()> {
     if let Ok(tracer) = sys(py)?.call_method0("gettrace")?.cast::<Tracer>()
         && tracer.get().in_use.strong_count() == 0
+        && (!tracer.get().previous.is_none(py)
+            || STOPS_LEFT.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok())
     {
         sys(py)?.call_method1("settrace", (&tracer.get().previous,))?;
     }
@@ -176,6 +185,9 @@ fn is_interrupted(exception: &Bound<PyAny>, handlers: &Handlers) -> PyResult<boo
 pub fn find_classes(py: Python) {
     py.get_type::<Tracer>();
     py.get_type::<Watch>();
+    if py.version_info() >= (3, 13) {
+        STOPS_LEFT.store(STOPS_SINCE_3_13, Relaxed);
+    }
 }
 
 fn sys(py: Python<'_>) -> PyResult<&Bound<'_, PyModule>> {

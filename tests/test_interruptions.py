@@ -303,6 +303,52 @@ def test_any_unpickler_spends_its_tickets_as_it_returns_and_not_before(a, b, kin
     await_empty(a)
 
 
+class OwnState:
+    def __init__(self, content):
+        self.content = content
+
+    def __getstate__(self):
+        return pickle.dumps(self.content)
+
+    def __setstate__(self, state):
+        self.content = pickle.loads(state)
+
+
+class OwnReduction(OwnState):
+    def __reduce__(self):
+        return from_pickle, (pickle.dumps(self.content),)
+
+
+def from_pickle(data):
+    return OwnReduction(pickle.loads(data))
+
+
+@pytest.mark.parametrize(
+    ("own", "kind"),
+    [
+        *((OwnState, kind) for kind in UNPICKLERS),
+        pytest.param(
+            OwnReduction,
+            "kept",
+            marks=pytest.mark.xfail(strict=True, raises=moorings.HandleExpired, reason="bug 317"),
+        ),
+    ],
+)
+def test_an_interrupted_pickle_has_not_spent_the_tickets_of_those_inside_it(a, b, own, kind):
+    with a.put(VALUE) as one, a.put(VALUE) as other:
+        data, tracer = pickle.dumps([own(one), own(own(other)), Hook()]), sys.gettrace()
+    Hook.actions.append(signal_now)
+    with pytest.raises(Stop):
+        UNPICKLERS[kind](data)()
+    gc.collect()
+    time.sleep(SETTLE_SECONDS)
+    shallow, deep, _ = UNPICKLERS[kind](data)()
+    assert shallow.content.fetch() == deep.content.content.fetch() == VALUE
+    assert sys.gettrace() is tracer
+    b.close()
+    await_empty(a)
+
+
 class Signal:
     """As it is unpickled, it sends a signal, and runs nothing that would look for one."""
 

@@ -17,8 +17,9 @@ use std::{
 use pyo3::prelude::*;
 
 use crate::{
+    body,
     errors::{Handlers, is_interruption},
-    forks::Found,
+    forks::{Found, intern},
     lock,
 };
 
@@ -33,6 +34,8 @@ pub trait Waiter: Send + Sync {
     fn is_complete(&self) -> bool;
     fn handlers(&self) -> &Handlers;
     fn on_end(&self, is_interrupted: bool);
+    /// Gives all that it waits with to one that waits for an outer call.
+    fn pass_on(&self, py: Python) -> PyResult<Arc<dyn Waiter>>;
 }
 
 /// A frame's address, and the instruction that it is at.
@@ -43,9 +46,23 @@ pub struct Caller<'py>(Option<Bound<'py, PyAny>>);
 
 impl<'py> Caller<'py> {
     pub fn find(py: Python<'py>) -> PyResult<Self> {
-        let Ok(mut frame) = sys(py)?.call_method0("_getframe") else {
-            return Ok(Self(None));
-        };
+        sys(py)?.call_method0("_getframe").map_or(Ok(Self(None)), Self::at_or_above)
+    }
+
+    /// That of an outer unpickler, if `frame` is running for a `__setstate__`.
+    fn of_outer(frame: &Bound<'py, PyAny>) -> PyResult<Self> {
+        let (py, mut frame) = (frame.py(), frame.clone());
+        while !frame.is_none() {
+            let name = frame.getattr(intern!(py, "f_code"))?.getattr(intern!(py, "co_name"))?;
+            frame = frame.getattr(intern!(py, "f_back"))?;
+            if name.eq(intern!(py, "__setstate__"))? {
+                return Self::at_or_above(frame);
+            }
+        }
+        Ok(Self(None))
+    }
+
+    fn at_or_above(mut frame: Bound<'py, PyAny>) -> PyResult<Self> {
         while !frame.is_none() {
             let module = frame.getattr("f_globals")?.get_item("__name__");
             if !matches!(
@@ -160,6 +177,13 @@ impl Watch {
     ) -> PyResult<Option<Bound<'py, PyAny>>> {
         let (py, watch) = (frame.py(), this.get());
         let waiters = mem::take(&mut *lock(&watch.waiters));
+        // A retry of the outer pickle needs these too. A body that is being decoded sees to that itself.
+        if event != "exception" && !body::is_being_decoded() {
+            let outer = Caller::of_outer(frame)?;
+            for waiter in waiters.iter().filter(|waiter| outer.0.is_some() && waiter.is_waiting()) {
+                outer.watch(waiter.pass_on(py)?)?;
+            }
+        }
         lock(&watch.in_use).take();
         frame.setattr("f_trace_opcodes", watch.had_opcodes)?;
         frame.setattr("f_trace", &watch.previous)?;

@@ -46,6 +46,15 @@ impl Drop for Loads {
 }
 
 impl Loads {
+    fn new(py: Python, line: Line) -> PyResult<Arc<Self>> {
+        Ok(Arc::new(Self {
+            line,
+            receipts: Mutex::new(Some(Vec::new())),
+            is_complete: AtomicBool::new(false),
+            handlers: Handlers::now(py)?,
+        }))
+    }
+
     fn settle(&self, is_kept: bool) {
         let receipts = lock(&self.receipts).take();
         if is_kept {
@@ -74,6 +83,12 @@ impl Waiter for Loads {
 
     fn on_end(&self, is_interrupted: bool) {
         self.settle(!is_interrupted);
+    }
+
+    fn pass_on(&self, py: Python) -> PyResult<Arc<dyn Waiter>> {
+        let outer = Self::new(py, None)?;
+        *lock(&outer.receipts) = lock(&self.receipts).take();
+        Ok(outer)
     }
 }
 
@@ -119,12 +134,7 @@ impl Unpickling {
         if let Some(loads) = latest.filter(|loads| loads.line == line && loads.is_waiting()) {
             return Ok(loads);
         }
-        let loads = Arc::new(Loads {
-            line,
-            receipts: Mutex::new(Some(Vec::new())),
-            is_complete: AtomicBool::new(false),
-            handlers: Handlers::now(py)?,
-        });
+        let loads = Loads::new(py, line)?;
         caller.watch(loads.clone())?;
         Ok(loads)
     }

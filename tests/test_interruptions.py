@@ -402,6 +402,27 @@ def test_a_debugger_sees_the_same_of_a_load_with_a_handle_as_of_one_without(a, b
     await_empty(a)
 
 
+@pytest.mark.slow
+@pytest.mark.timeout(900)
+@pytest.mark.skipif(sys.version_info < (3, 13), reason="needs Python 3.13")
+def test_a_process_can_load_any_number_of_plain_pickles(cluster, a):
+    """The first millions have a damaged ticket, which is as good and much quicker."""
+    code = """
+        import contextlib, pickle, sys, moorings
+        worker, data = moorings.connect(sys.argv[1]), bytes.fromhex(sys.argv[2])
+        damaged = data.replace(b"moor\\x03", b"moor\\x00")
+        for _ in range(2**23):
+            with contextlib.suppress(moorings.BadHandle):
+                pickle.loads(damaged)
+        print(len(pickle.loads(data).fetch()))
+    """
+    with a.put(VALUE) as handle:
+        data = pickle.dumps(handle)
+    with script(code, cluster.nodes[0].address, data.hex()) as loader:
+        assert loader.stdout.readline() == f"{len(VALUE)}\n"
+    await_empty(a)
+
+
 class Redeemer:
     """As it is unpickled, it loads a ticket, and lets go of the handle in that."""
 

@@ -176,6 +176,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [236](bug-236-ctrl-c-in-plain-pickle-loads.md) | A signal late in a plain `pickle.loads` spent its tickets | fixed |
 | [237](bug-237-signal-in-the-tail-of-send.md) | A signal near the end of `send` was raised though the message had gone | fixed |
 | [285](bug-285-recv-discards-a-body-that-waited.md) | `recv` discarded a message whose own code had waited in vain | fixed |
+| [319](bug-319-a-profiler-in-c.md) | Under `line_profiler` 4, `pickle.loads` of a handle raised `TypeError` | fixed |
 | [315](bug-315-python-runs-out-of-tracing.md) | On Python 3.13, a process could load only eight million plain pickles | fixed |
 | [317](bug-317-interrupted-after-an-inner-pickle.md) | An interrupted `pickle.loads` spent the tickets of the pickles inside it | **partly open** |
 | [260](bug-260-rdma-registrations-outlive-their-pages.md) | An RDMA registration could outlive its pages | fixed |

@@ -423,6 +423,18 @@ def test_a_process_can_load_any_number_of_plain_pickles(cluster, a):
     await_empty(a)
 
 
+def test_a_pickle_is_loaded_under_a_profiler_that_python_cannot_call(a, b):
+    with a.put(VALUE) as handle:
+        data, tracer = pickle.dumps(handle), sys.gettrace()
+    ignore = ctypes.PYFUNCTYPE(ctypes.c_int, *[ctypes.c_void_p] * 4)(lambda *_: 0)
+    ctypes.pythonapi.PyEval_SetTrace(ignore, ctypes.py_object("a profiler's own data"))
+    try:
+        assert pickle.loads(data).fetch() == VALUE
+    finally:
+        sys.settrace(tracer)
+    await_empty(a)
+
+
 class Redeemer:
     """As it is unpickled, it loads a ticket, and lets go of the handle in that."""
 

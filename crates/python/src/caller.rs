@@ -14,7 +14,7 @@ use std::{
     },
 };
 
-use pyo3::prelude::*;
+use pyo3::{exceptions::PyTypeError, prelude::*};
 
 use crate::{
     body,
@@ -132,7 +132,17 @@ impl Tracer {
         let (py, previous) = (this.py(), this.get().previous.bind(this.py()));
         let mut local = None;
         if !previous.is_none() {
-            local = Some(previous.call1((frame, event, argument))?);
+            local = match previous.call1((frame, event, argument)) {
+                // It is only the data of one that is written in C, which nothing can put back.
+                Err(error)
+                    if error.is_instance_of::<PyTypeError>(py) && error.traceback(py).is_none() =>
+                {
+                    let alone = Self { previous: py.None(), in_use: this.get().in_use.clone() };
+                    sys(py)?.call_method1("settrace", (alone,))?;
+                    None
+                }
+                local => Some(local?),
+            };
             // One that is written in C puts itself back when it is called.
             if sys(py)?.call_method0("gettrace")?.is(previous) {
                 sys(py)?.call_method1("settrace", (&this,))?;

@@ -1,0 +1,13 @@
+# Bug 319: under `line_profiler` 4, `pickle.loads` of a handle raised `TypeError`
+
+**How it showed.** Every such load raised `LineProfiler.__call__() takes 2 positional arguments but 4 were given`.
+
+**Found by.** A tester of the fix of [bug 34](bug-034-interrupted-calls.md), which brought it.
+
+**Cause.** The load passes each event to what `sys.gettrace()` gave. For a trace function that is written in C, that is only its data, which need not take events.
+
+**Fix.** What can't be called with an event is left out, and the load goes on.
+
+**Cost.** Such a profiler records nothing more until it is enabled again. Python's stable interface has no way to put it back. Version 5 of `line_profiler` takes events.
+
+**Test.** `test_a_pickle_is_loaded_under_a_profiler_that_python_cannot_call` in `tests/test_interruptions.py`. The fix has had no tester.

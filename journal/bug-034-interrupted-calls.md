@@ -13,7 +13,7 @@ object spent the tickets. Now the first handle gives the calling frame a trace f
 That also mends [bug 101](bug-101-reused-unpickler.md), and two relatives: a pickle that `pickletools.optimize` had shortened spent its ticket at once, and so did a signal that came after the last handle with no Python left to run.
 
 **Cost.** From a plain pickle's first handle to the end of that call, the thread is traced, so Python code in it runs more slowly. A debugger or a coverage tool still gets every event. One that takes the frame over meanwhile
-can leave the tickets open. The tests have run only on Python 3.11. A script of a few lines showed that 3.12 and 3.13 give the same events. A message with handles whose body has a class or is a pickle costs a duplicate and a drop for each handle. The form of a pickled handle has changed.
+can leave the tickets open. A message with handles whose body has a class or is a pickle costs a duplicate and a drop for each handle. The form of a pickled handle has changed.
 
 **Test.** `tests/test_interruptions.py`: the tests of `recv`, `recv_many`, loads, `dumps` and `connect`. For kept unpicklers, `test_a_kept_unpickler_that_is_interrupted_in_another_object_has_spent_nothing` and the three after it.
 
@@ -29,3 +29,7 @@ And a message that was put back was lost if its own code had loaded a ticket. Lo
 A third reader found that this left two tickets for good, though their loads had returned: one loaded by a worker that the body's code then closed, and one loaded in a child that it forked.
 Closing a worker on that thread now makes such loads final, and a child is inside no body. `test_a_ticket_that_a_bodys_code_has_loaded_is_spent` failed before, both ways. The replaced check is as strict.
 A fourth reader read that mend, ran its test on busy cores, and made no new attack.
+
+A tester of the tracing ran the quick tests of `tests/test_interruptions.py` on Python 3.12.1 and 3.13.0, and all passed. On those and 3.11, eight ways of loading were interrupted and tried again, among them `dill`, a generator and a coroutine.
+That was alone, under `cProfile`, each core of `coverage`, `trace`, `pdb` and `line_profiler` 5, and beside loading threads and suspended greenlets. No ticket was lost or left. An editor's debugger was not tried.
+The tester found bugs [315](bug-315-python-runs-out-of-tracing.md), [317](bug-317-interrupted-after-an-inner-pickle.md) and [319](bug-319-a-profiler-in-c.md).

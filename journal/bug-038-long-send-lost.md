@@ -16,3 +16,5 @@ An earlier fix called the message off by its last byte. But another thread's req
 `test_a_long_send_goes_by_what_its_handles_are_as_it_ends` changes a handle while its message is staged.
 
 **Attacked.** A second reader saw the tests of the earlier fix fail on the old code, and broke that fix with a handler that makes a call before it raises.
+A tester of the staging sent 3,794 messages of 1,000 to 15,000 handles, with short timeouts, while the node was paused at random and another thread sent and put. The 3,720 that returned arrived once and in order, the 74 that raised never did,
+and nothing was left. Signals were tried only by the tests above.

@@ -28,8 +28,15 @@ The case `[has it too]` of that test is expected to fail.
 Once the container has gone, the first value should be freed and the second must stay. The handle is asked the same in both, and the outer pickle looks the same. Nor can a pickle that was thrown away, as by a test of what can be pickled, be told from one that was sent.
 So all three take the late side. `test_an_inner_pickle_that_is_never_loaded_ends_with_its_container[its own]` is expected to fail.
 So is `test_an_inner_pickle_that_cannot_be_seen_ends_with_a_try_that_is_thrown_away`, as such a try is never loaded. A try that fails before it has met the pickle in the state can't see it either.
+Nor can a worker that is killed while it pickles, which left nothing before the pickle had a ticket: `test_an_inner_pickle_ends_with_a_worker_that_is_killed_in_the_put`.
+
+**Still open.** An object that caches its pickle gives it to a second put, which never meets the handle. So the second container does not hold the value, and its first fetch can raise `HandleExpired`.
+The copy is then in our hands, so the argument above does not cover it. A fix is left to try: a process that has made an inner pickle could search its later ones for marks that are not theirs, and hold those values too.
+`test_each_container_holds_an_inner_pickle_that_its_object_has_cached` is expected to fail.
 
 **Attacked.** A second reader found two faults that the fix had brought. A pickle made by a signal's handler or a finalizer during a put, or later in a copy of its context, was taken for an
 inner one, and could never be loaded. Those get their own tickets again. And an object that unpickles its state on first use could not be read at all.
+A tester found the cached pickle and the killed worker on real nodes, and agrees with both arguments for giving up. 60,000 random strings that begin like a pickle or like compressed data raised nothing in the search.
+A put whose inner handle's owner was killed before the withdrawal left no ticket. That was before the mend of bug 228.
 
 **Checks replaced.** `test_an_inner_pickle_can_be_loaded_late` replaces a test that demanded `BadHandle` there. It keeps the check of messages.

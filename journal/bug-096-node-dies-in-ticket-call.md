@@ -25,3 +25,5 @@ No test forces a node to die between failing a `dumps` itself and withdrawing th
 Both take the late side, as does a process that lives on but never has a worker again. A `ttl` bounds it, and `moorings cancel` ends it.
 
 **Attacked.** A second reader read the fix, and made the expected failure strict, for open and addressed tickets: the call is held up until `ls` shows the ticket, and then its node is killed.
+A tester killed a node eight times while three threads made open and addressed tickets and loaded others, in a process that had a worker elsewhere. All 2,123 tickets that `dumps` had given, or whose load had not returned, could still be loaded,
+and then nothing was left. By reading, too, a ticket is withdrawn only if its `dumps` has failed or its load is final. The tester sees no fix for what was given up.

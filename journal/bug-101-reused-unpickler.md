@@ -13,3 +13,4 @@ An earlier fix waited until the calling line was seen not to be running, and so 
 
 **Attacked.** A second reader found that calls of `moorings.aio` did not make such loads final under the earlier fix. So closing the worker that way reopened tickets whose loads had returned, and their values stayed for good. They now do.
 `test_closing_with_asyncio_does_not_take_back_what_a_kept_unpickler_gave` failed before.
+A tester ran the first case again, and this bug's tests on Python 3.11, 3.12 and 3.13. The other attacks on the tracing are under [bug 34](bug-034-interrupted-calls.md).

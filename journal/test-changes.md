@@ -622,3 +622,8 @@ Those two fail on a build from before the fixes.
 
 `test_an_inner_pickle_that_cannot_be_seen_ends_with_a_container_that_was_loaded` also demanded that an unseen ticket ends with a put that fails, or with a first try. That ticket can't be told from one that was kept aside, which was freed early.
 Those two demands are now an expected failure, `test_an_inner_pickle_that_cannot_be_seen_ends_with_a_try_that_is_thrown_away`. `test_an_inner_pickle_ends_with_a_put_that_fails` makes the first of them for every pickle that can be seen.
+
+## Unpicklers, inner pickles, long sends and tickets (bugs 34, 101, 58, 38 and 96)
+
+Five tests lost their marks of expected failure, with their assertions as they were. One of them gained a check that nothing is left, and one is no longer marked slow.
+The tests that write garbage say `staged_as: None` where they said `is_withdrawn: false`. A tester finds them all as strict. The garbage has no staged message and no `Release`.

@@ -738,3 +738,24 @@ def test_a_put_is_saved_though_its_event_loop_was_held_up_in_the_middle(start, c
         assert (await saving).fetch() == bytes(8 << 20)
 
     asyncio.run(put())
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=moorings.NotSaved, reason="bug 106")
+def test_the_puts_of_a_loop_that_is_held_up_do_not_hold_up_another_workers(start, connect):
+    node, value = start(2, memory="1280MiB").nodes[0], bytes(5 << 20)
+    worker, other = moorings.aio.Worker(connect(node)), connect(node)
+
+    async def put():
+        async with asyncio.TaskGroup() as group:
+            for _ in range(160):
+                group.create_task(worker.put(value))
+            await asyncio.sleep(0)
+            time.sleep(1)
+            try:
+                other.put(value, timeout=3)
+            except moorings.NotSaved as error:
+                return error
+
+    if error := asyncio.run(put()):
+        raise error

@@ -29,6 +29,7 @@ from support import (
     await_stats,
     command,
     eventually,
+    script,
 )
 
 
@@ -455,6 +456,46 @@ def test_an_inner_pickle_that_is_kept_aside_holds_its_value_though_the_put(a, ca
         time.sleep(SETTLE_SECONDS)
         with pickle.loads(data) as handle:
             assert handle.fetch() == b"tide"
+    await_empty(a)
+
+
+class Cached(Compressed):
+    def __getstate__(self):
+        if not hasattr(self, "state"):
+            self.state = super().__getstate__()
+        return self.state
+
+
+@pytest.mark.xfail(strict=True, raises=moorings.HandleExpired, reason="bug 58")
+def test_each_container_holds_an_inner_pickle_that_its_object_has_cached(a):
+    with a.put(b"tide") as handle:
+        cached = Cached(handle)
+        with a.put(cached):
+            second = a.put(cached)
+    time.sleep(SETTLE_SECONDS)
+    assert second.fetch().sst.fetch() == b"tide"
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 58")
+def test_an_inner_pickle_ends_with_a_worker_that_is_killed_in_the_put(cluster, a):
+    code = """
+        import pickle, sys, moorings
+
+        class Inner:
+            def __getstate__(self):
+                return pickle.dumps(handle)
+
+        class Slow:
+            def __getstate__(self):
+                input("1\\n")
+
+        worker = moorings.connect(sys.argv[1])
+        handle = worker.put(b"tide")
+        worker.put([Inner(), Slow()])
+    """
+    with script(code, cluster.nodes[0].address) as putter:
+        int(putter.stdout.readline())
     await_empty(a)
 
 

@@ -530,3 +530,76 @@ def test_a_definition_that_uses_a_worker_is_never_taken_for_a_later_one(cluster)
     """
     with script(program, cluster.nodes[0].address) as child:
         assert child.wait(60) == 0
+
+
+@pytest.mark.parametrize(
+    "definition",
+    [
+        "@timed\ndef step(): return worker and {dt}",
+        "@functools.cache\ndef step(): return worker and {dt}",
+        "def helper(): return worker and {dt}\ndef step(): return helper()",
+        "dt = {dt}\ndef step(): return worker and dt",
+    ],
+    ids=["decorated", "cached", "helper", "constant"],
+)
+def test_nor_is_a_function_of_which_only_something_that_it_uses_has_changed(cluster, definition):
+    program = f"""
+        import functools, pickle, sys, pytest, moorings
+
+        def timed(function):
+            return functools.wraps(function)(lambda: function())
+
+        worker = moorings.connect(sys.argv[1])
+        exec({definition.format(dt=60)!r})
+        handle = worker.put(step)
+        exec({definition.format(dt=60)!r})
+        assert handle.fetch()() == handle.fetch()() == 60
+        exec({definition.format(dt=600)!r})
+        with pytest.raises(pickle.UnpicklingError, match="current_worker"):
+            handle.fetch()
+    """
+    with script(program, cluster.nodes[0].address) as child:
+        assert child.wait(60) == 0
+
+
+def test_what_functools_caches_travels_with_its_definition(cluster, a):
+    program = """
+        import functools, sys, moorings
+
+        @functools.lru_cache(7)
+        def steps(days):
+            return days and dt + steps(days - 1)
+        class Model:
+            @functools.cached_property
+            def week(self):
+                return steps(7)
+            @functools.cache
+            def day(self):
+                return steps(1)
+
+        with moorings.connect(sys.argv[1]) as worker:
+            for dt in 60, 60, 600:
+                worker.send("a", (steps, Model()))
+                Model().week, Model.__annotations__
+    """
+    with script(program, cluster.nodes[1].address):
+        bodies = [a.recv(timeout=20).body for _ in range(3)]
+    for (steps, model), dt in zip(bodies, (60, 60, 600), strict=True):
+        assert (steps(2), model.week, model.day()) == (2 * dt, 7 * dt, dt)
+        assert steps.cache_info().maxsize == 7 and "week" in vars(model)
+    assert type(bodies[0][1]) is type(bodies[1][1])
+
+
+def test_an_enumeration_with_a_long_chain_beside_many_numbers_is_sent_in_good_time(cluster):
+    program = """
+        import enum, signal, sys, moorings
+
+        chain = None
+        for _ in range(150):
+            chain = [chain]
+        Grid = enum.Enum("Grid", dict(FINE=(chain, list(range(20_000)))))
+        signal.alarm(20)
+        assert moorings.connect(sys.argv[1]).put(Grid.FINE).fetch() is Grid.FINE
+    """
+    with script(program, cluster.nodes[0].address) as child:
+        assert child.wait(60) == 0

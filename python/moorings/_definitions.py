@@ -11,9 +11,12 @@ Three rules are added to cloudpickle's.
   changed since, that is another edition, and gets a class of its own.
 """
 
+import contextlib
 import copyreg
 import enum
+import functools
 import hashlib
+import numbers
 import pickle
 import sys
 import threading
@@ -26,6 +29,7 @@ import cloudpickle
 from cloudpickle.cloudpickle import (
     _DYNAMIC_CLASS_TRACKER_BY_CLASS,
     _DYNAMIC_CLASS_TRACKER_BY_ID,
+    _extract_code_globals,
     _make_skeleton_enum,
 )
 
@@ -35,6 +39,9 @@ from ._signals import is_from_handler
 
 Name: TypeAlias = tuple[str, str, list[Any]] | None
 """A class's module, qualified name and `positions`, if the sender finds that very class by them."""
+
+MAIN = "__main__", "__mp_main__"
+CACHED = type(functools.cache(abs))
 
 # The classes that this process has made from others' definitions, with the handles in each.
 _made_here: weakref.WeakKeyDictionary[type, list[weakref.ref[Handle]]] = weakref.WeakKeyDictionary()
@@ -53,6 +60,8 @@ class Pickler(cloudpickle.Pickler):
     def reducer_override(self, value: Any) -> Any:
         if (reduced := self.reduce_array(value)) is not NotImplemented:
             return reduced
+        if (reduced := reduce_cache(value)) is not None:
+            return (type(value) is CACHED and function_by_name(value)) or reduced
         reduced = super().reducer_override(value)
         if reduced is NotImplemented or len(reduced) < 6:
             return reduced
@@ -107,14 +116,30 @@ class Digest(cloudpickle.Pickler):
     def reducer_override(self, value: Any) -> Any:
         if (reduced := _pickling.reduce_array(value)) is not NotImplemented:
             return reduced
-        reduced = super().reducer_override(value)
+        reduced = reduce_cache(value) or super().reducer_override(value)
         if reduced is NotImplemented or len(reduced) < 6:
             return reduced
-        # These two say only what the process has done before.
+        # These say only what the process has done before.
         attributes, slots = reduced[2]
         attributes.pop("__slotnames__", None)
+        if not attributes.get("__annotations__"):
+            attributes.pop("__annotations__", None)
         slots.pop("_cloudpickle_submodules", None)
         return reduced
+
+
+def reduce_cache(value: Any) -> Any:
+    """cloudpickle would only name a cached function, and stops at a cached property's lock."""
+    if type(value) is functools.cached_property:
+        return type(value), (value.func,), {"attrname": value.attrname}
+    if type(value) is CACHED and type(value.__wrapped__) is types.FunctionType:
+        if value.__module__ in MAIN or "<locals>" in value.__wrapped__.__qualname__:
+            return cached, (value.__wrapped__, value.cache_parameters())
+    return None
+
+
+def cached(function: types.FunctionType, parameters: dict[str, Any]) -> Any:
+    return functools.lru_cache(**parameters)(function)
 
 
 def positions(cls: type) -> list[Any]:
@@ -144,7 +169,7 @@ def outline(value: Any) -> str:
     kinds = 0
     while kinds < (kinds := len(set(digests))):
         digests = [
-            digest_of(digest, order(digests[place] for place in parts))
+            digest_of(digest, order(digests[place] for place in parts)) if parts else digest
             for digest, (order, parts) in zip(digests, links, strict=True)
         ]
     return digest_of(digests[0], sorted(set(digests)))
@@ -205,14 +230,44 @@ def function_by_name(function: Any) -> Any:
     return None
 
 
-def text_of(function: types.FunctionType) -> tuple[bytes, str]:
-    defaults = function.__defaults__, function.__kwdefaults__
-    return Digest().of(function.__code__)[0], outline(defaults)
+def text_of(function: Any) -> str:
+    """A digest of its code, and of the functions and constants that it uses, however deep."""
+    functions, text = [function], list[Any]()
+    for each in functions:
+        if type(each) is types.FunctionType and each.__globals__.get("__name__") in MAIN:
+            defaults = each.__defaults__, each.__kwdefaults__
+            text += Digest().of(each.__code__)[0], outline(defaults)
+        for used in used_by(each):
+            if type(used) in (types.FunctionType, CACHED):
+                if used not in functions:
+                    functions.append(used)
+                text.append((functions.index(used), getattr(used, "__qualname__", "")))
+            else:
+                text.append(outline(used) if is_constant(used) else None)
+    return digest_of(text)
 
 
-def own_function(name: str, text: tuple[bytes, str], reason: str) -> Any:
+def used_by(function: Any) -> Iterator[Any]:
+    """A module's globals never travel, but its decorators hold the main module's functions."""
+    if type(function) is CACHED:
+        yield function.__wrapped__
+        return
+    for cell in function.__closure__ or ():
+        with contextlib.suppress(ValueError):  # It is empty.
+            yield cell.cell_contents
+    if function.__globals__.get("__name__") in MAIN:
+        yield from map(function.__globals__.get, _extract_code_globals(function.__code__))
+
+
+def is_constant(value: Any) -> bool:
+    if isinstance(value, tuple | frozenset):
+        return all(map(is_constant, value))
+    return isinstance(value, numbers.Number | str | bytes | Handle)
+
+
+def own_function(name: str, text: str, reason: str) -> Any:
     function = in_main(name)
-    if not isinstance(function, types.FunctionType) or text_of(function) != text:
+    if type(function) not in (types.FunctionType, CACHED) or text_of(function) != text:
         raise pickle.UnpicklingError(
             f"this process has no function {name} that is the same as the sender's, "
             f"and that one could not be sent: {reason}"
@@ -222,7 +277,7 @@ def own_function(name: str, text: tuple[bytes, str], reason: str) -> Any:
 
 def own_class(name: Name, members: dict[str, Any] | None = None) -> type | None:
     """`members` are the values of the sender's enumeration, if they are at hand."""
-    if name is None or name[0] not in ("__main__", "__mp_main__"):
+    if name is None or name[0] not in MAIN:
         return None
     found = in_main(name[1])
     if not isinstance(found, type):

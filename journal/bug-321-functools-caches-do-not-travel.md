@@ -1,0 +1,13 @@
+# Bug 321: a notebook's cached function did not travel with its definition
+
+**How it showed.** A function under `functools.cache` was put, its cell was edited, and the fetch gave the later one. A class with a `cached_property` could not be sent on Python 3.11.
+
+**Found by.** A tester of the fixes for bugs 229 and 238.
+
+**Cause.** cloudpickle leaves a cached function to pickle, which only names it. A cached property holds a lock.
+
+**Fix.** Both are made again from their functions. The fix has had no tester.
+
+**Cost.** The receiver's cache starts empty.
+
+**Test.** `test_what_functools_caches_travels_with_its_definition` in `tests/test_notebooks.py`.

@@ -6,8 +6,11 @@
 
 **Cause.** The scheduler passes scattered data on unread, and discarded it on an error. Nobody spent its open ticket.
 
-**Fix.** The scheduler's plugin spends the tickets of a scatter that fails. A direct scatter does not pass the scheduler, and serializes nothing until it has a connection. If that worker then dies before it reads, the ticket stays, as any unread pickle's does. [The guide](../docs/dask.md#limits) says so.
+**Fix.** The scheduler's plugin spends the tickets of a scatter that fails. A direct scatter does not pass the scheduler, so the client does the same for each worker that fails to take its part.
 
-**Cost.** None.
+**Cost.** `attach` replaces a function in Dask's client.
 
 **Test.** `test_a_scatter_that_fails_leaves_nothing` in `tests/test_dask.py`.
+
+**Attacked.** A tester killed the worker before it read its part. Through the scheduler nothing stayed. A direct scatter left its ticket for good, which the first fix had only described.
+That is mended: `test_a_scatter_to_a_worker_that_dies_before_it_reads_leaves_nothing`. The mend has had no tester. [Bug 323](bug-323-dask-worker-dies-in-run.md) is a relative.

@@ -165,6 +165,8 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [232](bug-232-pickled-arrays-change.md) | Arrays that are pickled lost their byte order or their hard mask | fixed |
 | [229](bug-229-notebook-class-refilled.md) | Receiving an instance of a notebook's class changed what older ones computed | fixed |
 | [238](bug-238-notebook-class-that-uses-a-worker.md) | A notebook's class that used a worker was taken for a later one | fixed |
+| [321](bug-321-functools-caches-do-not-travel.md) | A notebook's cached function did not travel with its definition | fixed |
+| [323](bug-323-dask-worker-dies-in-run.md) | A Dask worker that dies as it answers `run` leaves a ticket | **open** |
 | [275](bug-275-dask-scheduler-never-reconnects.md) | Dask's scheduler held no result once its node had restarted | fixed |
 | [202](bug-202-signal-in-the-wrapper-of-dumps.md) | A signal in the wrapper of `dumps` left a ticket for good | fixed |
 | [224](bug-224-aio-recv-many-interrupted.md) | An interrupted asyncio `recv_many` lost the earlier messages of its batch | fixed |

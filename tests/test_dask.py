@@ -487,6 +487,25 @@ def test_a_scatter_that_fails_leaves_nothing(client, a):
         client.scatter([one, np.array([two], object)], workers=["tcp://127.0.0.1:1"])
 
 
+@pytest.mark.parametrize("direct", [False, True], ids=["by the scheduler", "direct"])
+def test_a_scatter_to_a_worker_that_dies_before_it_reads_leaves_nothing(client, a, direct):
+    with make(1) as handle, pytest.raises(OSError):
+        client.scatter([KillsItsReceiver(), handle], ["left"], direct=direct, hash=False)
+
+
+class KillsItsPickler:
+    def __reduce__(self):
+        os.kill(os.getpid(), signal.SIGKILL)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 323", raises=AssertionError)
+def test_a_worker_that_dies_as_it_answers_run_leaves_nothing(cluster, a):
+    with dask_on(cluster) as client:
+        with pytest.raises(OSError):
+            client.run(lambda: [make(1), KillsItsPickler()], workers=[address_of(client, "left")])
+        await_empty(a)
+
+
 def test_in_threads_dropping_ones_own_handle_leaves_dasks(a):
     def check_and_drop(handle):
         with handle:

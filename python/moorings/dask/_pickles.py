@@ -8,25 +8,31 @@ from __future__ import annotations
 
 import contextlib
 import copyreg
+import functools
 import operator
 import pickle
 import threading
 import weakref
 from collections.abc import Iterator
+from contextvars import ContextVar
 from typing import Any, NoReturn
 
 import cloudpickle
+import distributed.client
 import numpy
 from dask._expr import Expr
 from dask.tokenize import normalize_token
 from distributed.protocol import dask_deserialize, register_serialization_family
 from distributed.protocol.serialize import dask_dumps, dask_loads, pickle_dumps, pickle_loads
+from distributed.utils_comm import scatter_to_workers
 
 from .. import Error, Handle, Worker, current_worker
 from .._pickling import pickling_module
 
 # `anchors`, by value id, while this thread serializes something that may need a real ticket.
 _sending = threading.local()
+# The open tickets that this task's request to a worker has made.
+_scattered: ContextVar[list[bytes]] = ContextVar("scattered")
 
 
 # The key, in the header of a serialized value, of tickets that between them give all its handles.
@@ -53,6 +59,28 @@ def install(address: str) -> None:
     normalize_token.register(Handle, token)
     register_serialization_family("pickle", serialize, pickle_loads)
     register_serialization_family("dask", serialize_by_type, dask_loads)
+    vars(distributed.client)["scatter_to_workers"] = scatter_directly
+
+
+async def scatter_directly(workers: Any, data: Any, rpc: Any) -> Any:
+    """A worker that dies before it reads its part leaves tickets that nobody else would spend."""
+
+    async def request_or_let_go(request: Any, **arguments: Any) -> Any:
+        tickets: list[bytes] = []
+        _scattered.set(tickets)  # Each request is a task of its own.
+        try:
+            return await request(**arguments)
+        except Exception:
+            for ticket in tickets:
+                load(ticket)
+            raise
+
+    def connection(address: str) -> Any:
+        calls = rpc(address)
+        calls.update_data = functools.partial(request_or_let_go, calls.update_data)
+        return calls
+
+    return await scatter_to_workers(workers, data, connection)
 
 
 class Anchor:
@@ -183,6 +211,7 @@ def held_on_the_way(dumps: Any, with_ticket: Any, value: object, context: Any) -
         tickets = [each.ticket for each in anchors.values() if each.results and not is_graph]
         if unheld := [each.handle for each in anchors.values() if is_graph or not each.results]:
             tickets.append(own_worker().dumps(unheld))
+            _scattered.get([]).append(tickets[-1])
             header, frames = with_ticket(tickets[-1], (header, frames))
         return header | {TICKETS: tickets} if tickets else header, frames
     finally:

@@ -604,6 +604,13 @@ The test of that name in `tests/test_old_registry.py` demands the same of real n
 A tester finds the second as strict: it fails if the older edition is served, and now on real nodes. The first is not as strict by itself. A host that may not join can't vote, give out ids or misread a ticket, and the five calls cover none of that.
 So the tester added two expected failures, which [bug 20](bug-020-node-starts-on-an-old-registry.md) names. The old case also went on to a restore and a lookup on the new host, which the new one does not.
 
+## MPI, Dask and Fortran (bugs 227, 275 and 239)
+
+The MPI scene `mixed` gained a last broadcast, which Fortran can't read. Dask's fixture `client` was split, so that a test can restart its node. `compile_fortran` takes more flags, by default none.
+
+A tester finds them as strict. The scene keeps every step, and its check for leaks still comes last, with the workers open. The fixture still demands an empty store while Dask is up.
+The tests that call `dask_on` make that check themselves.
+
 ## Drafts and enumerations (bugs 61 and 40)
 
 Two tests of windows in `crates/shm/tests/fork.rs` now call `seal`, since nothing reaches the store before it: one in place of `detach`, which has gone, and one before it reads the store.

@@ -8,7 +8,8 @@
 An operator's `expel` still does not wait, as its page says.
 
 A stranded host that then lost the registry was judged by its lease alone, so if all healed within 30 s of that it was never expelled, after up to 60 s of silence. Once it has been seen to renew for 4 s
-while stranded, its lease is now revoked at 30 s all the same.
+while stranded, its lease is now revoked at 30 s all the same. Those 4 s must be part of the present stranding. At first an earlier one counted too, if one member's link stayed cut,
+so that a later pause of 17 s could end the host. The simulator found that, and `a_pause_does_not_finish_a_stranding_that_had_ended` shows it.
 
 **Cost.** The registry has a new kind of lease. A stranded host is expelled up to a second later, or up to 30 s later if it loses the registry just then.
 

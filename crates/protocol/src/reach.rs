@@ -53,6 +53,8 @@ pub(crate) struct Reach {
     peers_doubts: BTreeMap<NodeId, BTreeSet<NodeId>>,
     /// For each doubted peer: how long everyone has doubted it, though it went on renewing its lease.
     stranded_for: BTreeMap<NodeId, Duration>,
+    /// How much of that has had no break, up to now.
+    unbroken_for: BTreeMap<NodeId, Duration>,
     health: Health,
 }
 
@@ -126,12 +128,14 @@ impl Reach {
         let is_stranded = |node: &&NodeId| {
             let answering = view.members.len() - self.doubts.len();
             let has_renewed = !lapsed.contains(node)
-                || self.stranded_for.get(node).is_some_and(|time| *time >= settings.beat() * 4);
+                || self.unbroken_for.get(node).is_some_and(|time| *time >= settings.beat() * 4);
             *are_current && has_renewed && is_most(answering) && 1 + doubters(node) >= answering
         };
         let mut stranded: BTreeSet<_> = self.doubts.iter().filter(is_stranded).copied().collect();
         self.stranded_for.retain(|node, _| self.doubts.contains(node));
+        self.unbroken_for.retain(|node, _| stranded.contains(node));
         stranded.retain(|node| {
+            self.unbroken_for.entry(*node).and_modify(|time| *time += step).or_default();
             let time = self.stranded_for.entry(*node).and_modify(|time| *time += step).or_default();
             // The others began to try it only when one already doubted it.
             patience * 2 + *time >= settings.expel_after
@@ -178,6 +182,28 @@ mod tests {
         assert_eq!(health(&[], &[C, D], &[A]), Health::default());
         let isolated = health(&[A, C, D], &[C, D], &[A]);
         assert!(isolated.is_isolated && isolated.silent.is_empty());
+    }
+
+    #[test]
+    fn a_pause_does_not_finish_a_stranding_that_had_ended() {
+        let (mut reach, cx) = (Reach::default(), context(B));
+        let others = Vec::from_iter(cx.view().members.keys().filter(|m| ![A, B].contains(m)));
+        let mut now = Time::ZERO;
+        // `B` never hears `A`. The others do for a while, and then `A` stops renewing too.
+        for (seconds, is_doubted, has_lapsed) in
+            [(16, true, false), (5, false, false), (20, true, true)]
+        {
+            let doubts = BTreeSet::from_iter(is_doubted.then_some(A));
+            others.iter().for_each(|peer| drop(reach.on_doubts(**peer, doubts.clone())));
+            let leases =
+                Leases { lapsed: has_lapsed.then_some(A).into_iter().collect(), are_current: true };
+            let until = now + Duration::from_secs(seconds);
+            while now < until {
+                now += LOOK_EVERY;
+                reach.look(now, B, cx.view(), cx.settings(), [(A, 0)].into_iter(), &leases);
+                assert!(reach.health.stranded.is_empty(), "at {now:?}");
+            }
+        }
     }
 
     #[test]

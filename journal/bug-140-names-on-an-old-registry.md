@@ -7,18 +7,22 @@ name of a live worker, and `connect` gave that name to a second one. Both kept i
 
 **Fix.** As for published names, a read counts only if the node is not stalled, and its lease, read afterwards, is as high as it has seen.
 A claim checks that between its read and its swap. A name is called free, or its worker gone, only after [a hearing](bug-025-short-rollback.md) of the members. Each says whether a worker of its own has the name,
-and which workers of other nodes have claimed it. Half must be heard, and so must any node that is said to have such a worker. A claim is put to the members before it is made, and renews its node's lease, as a publish does.
+and which workers of other nodes have claimed it. A quorum must be heard, which is most of them or the half with the address that sorts first, and so must any node that is said to have such a worker. A claim is put to the members before it is made, and renews its node's lease, as a publish does.
 
-**Still open.** Two hosts that are cut off from each other each count as half. If the registry loses just the moment of a claim on one, the other can give the name out again before the first stalls.
-Needing more would stop every named `connect` whenever one host of two is silent.
-`test_two_hosts_that_are_cut_off_from_each_other_give_a_name_out_once` in `tests/test_unnoticed_rollbacks.py` shows it. A tie-break, in which only the half with the oldest member counts, has not been tried.
+At first any half would do, and a tester had two hosts that were cut off from each other give one name out twice.
+
+**Given up.** A take-over needs no quorum. If its host is cut off from one, and the registry loses just that moment, the old worker keeps the name and can publish. The new one's node stalls, and is expelled.
+To the other hosts, that is the same as a cut with no take-over, in which the old worker must go on. So the only fix is to refuse the take-over.
+That was tried, and failed `test_a_take_over_is_not_missed_because_its_host_was_expelled_before_it_could_tell`, in which one must succeed on a host that reaches only the registry.
+`test_a_take_over_on_a_host_that_is_cut_off_outlives_a_rollback` in `tests/test_unnoticed_rollbacks.py` shows it.
 
 **Cost.** One more read of the registry for each claim, and for each lookup of a name that the node does not remember. During a stall they wait or raise `Unavailable`.
-A named `connect` takes two round trips to the members and a round of membership. While most members are silent, one without `replace` raises `Unavailable`, and so does a call to a name that nobody has.
+A named `connect` takes two round trips to the members and a round of membership. While no quorum answers, as on the second of two hosts until the first is expelled, one without `replace` raises `Unavailable`, and so does a call to a name that nobody has.
 A worker keeps its name, against a `connect` without `replace`, if its successor's node died before announcing the take-over.
 
 **Test.** `test_a_workers_name_is_neither_unknown_nor_free_until_the_restore` in `tests/test_old_registry.py`. `test_losing_only_the_moment_of_a_claim_frees_no_name` and `test_a_lost_claim_frees_no_name_though_its_host_is_silent` are there too.
+`test_two_hosts_that_are_cut_off_from_each_other_give_a_name_out_once` is in `tests/test_unnoticed_rollbacks.py`.
 
 **Attacked.** A second reader read the fix, and ran its tests under load.
 A tester made 400 named connects at once on six real nodes, and none failed or took over 1.6 s. Of twelve that raced for one name, exactly one won in each of 8 rounds, and so of eight that raced with `replace`, in 30 rounds.
-Under [one fault at a time](bug-025-short-rollback.md) no connect failed. In a rolling restart, three sends to an unused name raised `Timeout` in place of `PeerGone`, with half a second allowed. The tester showed what is still open.
+Under [one fault at a time](bug-025-short-rollback.md) no connect failed. In a rolling restart, three sends to an unused name raised `Timeout` in place of `PeerGone`, with half a second allowed. The tester showed the two halves.

@@ -7,9 +7,9 @@ With two of six hosts cut off, `published` and a `lookup` of an unknown name wai
 
 **Cause.** That fix calls a name unknown only if at most one member is silent, since two could keep an edition that the registry has lost.
 
-**Still open.** No answer is wrong, so the fix stays. But [the promises](../docs/promises.md#what-counts-as-an-explanation) let only the registry, or the keepers of the name's own objects, explain such an error.
-So the judge is right, and is unchanged. `tests/test_check.py` has no run with both `--published` and two silent hosts.
+**Fix.** A change is confirmed only once [a quorum](bug-025-short-rollback.md) has been told of the renewal that followed it. So any quorum that is heard shows whether the registry has lost one, and the keepers are not needed. The judge is unchanged.
 
-If a change were confirmed only once half of the members had been told of it, any majority that had been members then would notice its loss, and need not wait. That has not been tried.
+**Cost.** A call still waits up to about 2 s for a group's keepers, until they are known to be silent. A record that somebody deletes by hand, with the leases left as they were, is noticed only if a keeper of it answers.
+Without a quorum calls still raise `Unavailable`, which the judge does not excuse: so with two of four hosts silent, if one has the first address.
 
 **Test.** `test_two_silent_hosts_of_five_hold_up_no_list_of_names` in `tests/test_old_registry.py`.

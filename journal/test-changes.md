@@ -634,3 +634,12 @@ Those two demands are now an expected failure, `test_an_inner_pickle_that_cannot
 
 Five tests lost their marks of expected failure, with their assertions as they were. One of them gained a check that nothing is left, and one is no longer marked slow.
 The tests that write garbage say `staged_as: None` where they said `is_withdrawn: false`. A tester finds them all as strict. The garbage has no staged message and no `Release`.
+
+## Expected failures in namespaces, and the quorum (bug 25)
+
+`isolated` in `tests/network.py` reports a marked test as xfailed once its inner run has exited with 0. A second reader finds that it could hide a failure, since the outer run takes the mark too.
+An inner failure, or a strict unexpected pass, raises an `AssertionError` that would pass for the expected one, unless the mark has `raises`. The marks so far all have it, so nothing was hidden. `isolated` now refuses a mark that is not strict, or whose `raises` would cover that error.
+The same reader agrees with keeping the highest renewal: a count only rises for one node id, and what is told of an expelled one is dropped.
+
+`test_a_lookup_gives_no_older_edition_while_half_of_the_hosts_are_cut_off` needed a publish to succeed on the half that now has no quorum. It now has two cases.
+In one the publisher's half wins the tie, and the old demand stands. In the other the publish must be refused. Both go on to expel the publisher's half. Nobody else has checked this yet.

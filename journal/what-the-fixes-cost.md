@@ -37,11 +37,12 @@ On Python 3.13 it stays traced once its process has made eight million such load
 | `dumps` and `pickle.dumps` raise `NotSaved` | A cluster with backups is down to one host. | [1](bug-001-dropped-keeper.md) |
 | A put waits, or raises `NotSaved` | `--copies` is 3 or more, and fewer hosts than that answer. | [243](bug-243-three-copies-confirmed-with-two.md) |
 | `workers()` waits, or raises `Timeout` | Any member is silent, until it answers or is expelled. | [53](bug-053-workers-leaves-out-a-host.md) |
-| `published`, and `unpublish` or `lookup` of an unknown name, wait or raise `Unavailable` | Two members are silent, or all keepers of some group are silent or absent, and their nodes are not known to have ended. | [20](bug-020-node-starts-on-an-old-registry.md), [25](bug-025-short-rollback.md) |
+| Every call about a published name waits, or raises `Unavailable` | No quorum of members answers, and their nodes are not known to have ended. Or a quorum has been expelled and a group is down, except for what is published since. | [20](bug-020-node-starts-on-an-old-registry.md), [25](bug-025-short-rollback.md) |
+| A spent ticket gives `Unavailable` in place of `HandleExpired` | The same, on a host that joined while they were away. | [20](bug-020-node-starts-on-an-old-registry.md) |
 | So does a `lookup` of a name from before a restore | Keepers that missed the restore are away. | [22](bug-022-restore-without-the-keepers.md) |
 | `moorings restore` fails, and says to try again | Another one has written since it began. | [249](bug-249-paused-restore-goes-on.md) |
 | Every call about a published name, and a named `connect`, asks every member once or twice | Always. It takes about 2 s longer just after two hosts, or one of two, have fallen silent. | [25](bug-025-short-rollback.md), [140](bug-140-names-on-an-old-registry.md) |
-| Finding or claiming a worker's name waits, or raises `Unavailable` | The cluster is stalled. For a name that nobody has, also while most members are silent. | [140](bug-140-names-on-an-old-registry.md) |
+| Finding or claiming a worker's name waits, or raises `Unavailable` | The cluster is stalled. For a name that nobody has, also while no quorum answers, as on the second of two hosts. | [140](bug-140-names-on-an-old-registry.md) |
 | A named `connect` reads the registry once more, and waits if its claim has been lost | Always. | [307](bug-307-connect-straddles-a-restore.md) |
 | A named `connect` asks every member a third time | Always. | [240](bug-240-restore-after-a-pause-unfences-a-worker.md) |
 | Calls that give a worker's name wait | The caller's node has been paused for a second; or the registry is out and a member is unheard or has just gone, which narrows promise P78. | [137](bug-137-sender-that-cannot-learn-of-a-take-over.md) |

@@ -158,6 +158,22 @@ def test_a_new_host_that_expels_all_who_know_better_calls_no_name_unknown(start,
         assert worker.published(timeout=10) == []
 
 
+def test_new_hosts_do_not_outvote_one_that_knows_better(start, connect, disk):
+    cluster = start(1, registry=disk.url, copies=1)
+    backup, (home,) = disk.read(), cluster.nodes
+    silent = home.id
+    connect(home).publish("checkpoint", "day 7")
+    with paused(home.pid):
+        go_back(disk, backup)
+        node, _ = cluster.add_node(), cluster.add_node()
+        worker = connect(node)
+        with pytest.raises(moorings.Unavailable, match="hosts that don't answer"):
+            worker.published(timeout=4)
+        command("expel", silent, node=node)
+        with pytest.raises(moorings.Unavailable, match="hosts that don't answer"):
+            worker.published(timeout=2)
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 20")
 def test_a_new_host_on_an_emptied_registry_calls_no_name_unknown(start, connect, disk):
     home, node = start(2, registry=disk.url).nodes
@@ -179,12 +195,33 @@ def test_one_silent_host_holds_up_no_answer_about_a_name(start, connect):
         assert connect(home, "member").name == "member"
 
 
-@pytest.mark.xfail(strict=True, raises=moorings.Unavailable, reason="bug 290")
 def test_two_silent_hosts_of_five_hold_up_no_list_of_names(start, connect):
     home, *_, first, second = start(5).nodes
     worker = connect(home)
     with paused(first.pid, second.pid):
         assert worker.published(timeout=5) == []
+
+
+def test_the_second_of_two_hosts_goes_on_once_the_first_is_expelled(start, connect):
+    first, second = start(2).nodes
+    worker, silent = connect(second), first.id
+    worker.publish("checkpoint", "day 7")
+    with paused(first.pid):
+        command("expel", silent, node=second)
+        assert worker.published() == ["checkpoint"]
+        assert connect(second, "member").name == "member"
+
+
+def test_a_host_that_joins_beside_a_silent_one_knows_a_spent_ticket(start, connect):
+    cluster = start(3)
+    silent, home, _ = cluster.nodes
+    with paused(silent.pid):
+        worker, maker = connect(cluster.add_node()), connect(home)
+        ticket = maker.dumps(Saved.put(maker, MB).handle)
+        maker.cancel(ticket)
+        assert worker.published() == []
+        with pytest.raises(moorings.HandleExpired):
+            worker.loads(ticket, timeout=20)
 
 
 @pytest.mark.parametrize("damage", ["old", "empty"])

@@ -50,31 +50,52 @@ def cut_off(nodes, others):
     """)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 25")
+@pytest.mark.parametrize("tie_goes_to", ["reader", "publisher"])
 @isolated
 def test_a_lookup_gives_no_older_edition_while_half_of_the_hosts_are_cut_off(
-    start, connect, tmp_path
+    start, connect, tmp_path, tie_goes_to
 ):
     with Etcd(tmp_path / "etcd", 1) as etcd:
         disk = Intruder(etcd.clients[0])
-        cluster = start(4, registry=disk.url)
-        connect(cluster.nodes[0]).publish("checkpoint", "day 6")
-        (body,) = listed(cluster.nodes[0])
+        cluster = start(3, registry=disk.url)
+        first = cluster.nodes[0]
+        if tie_goes_to == "publisher":
+            first.kill()
+            connect(cluster.nodes[1]).publish("checkpoint", "day 6", timeout=20)
+            first.restart()
+        else:
+            connect(first).publish("checkpoint", "day 6")
+        cluster.add_node()
+        (body,) = listed(first)
         old = [node for node in cluster.nodes if node.id in (body["owner"], *body["backups"])]
+        assert len(old) == 2 and (first in old) == (tie_goes_to == "reader")
         new = [node for node in cluster.nodes if node not in old]
         reader, publisher = connect(old[0]), connect(new[0])
         cut_off(old, new)
+        latest = "day 6"
         # They would read the publisher's lease within a second.
         with paused(*(node.pid for node in old)):
             backup = settled(disk)
-            publisher.publish("checkpoint", "day 7", timeout=20)
+            if first in new:
+                publisher.publish("checkpoint", latest := "day 7", timeout=20)
+            else:
+                with pytest.raises(moorings.Unavailable, match="hosts that don't answer"):
+                    publisher.publish("checkpoint", "day 7", timeout=8)
             go_back(disk, backup)
         with contextlib.suppress(moorings.Unavailable):
             found = reader.lookup("checkpoint")
-            demand(found == "day 7", found)
+            demand(found == latest, found)
+        # The reader's side goes on alone, as it would if the others were dead.
+        with paused(*(node.pid for node in new)):
+            for node in new:
+                command("expel", node.id, node=old[0])
+            if first in old:
+                assert reader.lookup("checkpoint") == latest
+            else:
+                with pytest.raises(moorings.Unavailable, match="hosts that don't answer"):
+                    reader.lookup("checkpoint")
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 140")
 @isolated
 def test_two_hosts_that_are_cut_off_from_each_other_give_a_name_out_once(start, connect, tmp_path):
     with Etcd(tmp_path / "etcd", 1) as etcd:
@@ -88,6 +109,24 @@ def test_two_hosts_that_are_cut_off_from_each_other_give_a_name_out_once(start, 
         with contextlib.suppress(moorings.Refused, moorings.Unavailable):
             rival = connect(second, "member")
             demand(not holder.alive, f"{holder} and {rival} both have the name")
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 140")
+@isolated
+def test_a_take_over_on_a_host_that_is_cut_off_outlives_a_rollback(start, connect, tmp_path):
+    with Etcd(tmp_path / "etcd", 1) as etcd:
+        disk = Intruder(etcd.clients[0])
+        *others, node = start(3, registry=disk.url).nodes
+        old = connect(others[0], "member")
+        cut_off([node], others)
+        with contextlib.ExitStack() as stack:
+            with paused(*(other.pid for other in others)):
+                backup = settled(disk)
+                stack.enter_context(moorings.connect(node.address, name="member", replace=True))
+                go_back(disk, backup)
+            with contextlib.suppress(moorings.Refused, moorings.Unavailable):
+                old.publish("state", "stale", timeout=20)
+                raise WrongAnswer("a worker that was replaced has published")
 
 
 @pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 20")
@@ -110,7 +149,6 @@ def test_a_new_host_that_expels_a_silent_one_gives_no_name_out_twice(start, conn
     demand(not holder.alive, f"{holder} and {rival} both have the name")
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 20")
 def test_new_hosts_on_an_old_registry_misread_no_ticket(start, connect, disk):
     cluster = start(1, registry=disk.url)
     backup = disk.read()

@@ -14,7 +14,7 @@ use crate::{
     calls::{CallKey, Calls, NextPut, ROOM_WAIT, Waiting},
     copies::Copies,
     failures,
-    hearings::Heard,
+    hearings::{Asker, Heard, Hearings, Subject},
     names::Names,
     peers,
     publications::{Means, Publications},
@@ -33,6 +33,7 @@ pub struct CallHandler<'a> {
     pub copies: &'a mut Copies,
     pub names: &'a mut Names,
     pub publications: &'a mut Publications,
+    pub hearings: &'a mut Hearings,
     pub view: Option<&'a View>,
     pub now: Time,
 }
@@ -385,7 +386,21 @@ impl CallHandler<'_> {
             return self.wait_for_view(key, waiting);
         }
         let failure = failures::explain(reason, waiting);
+        if reason == Reason::Expired && !self.host.strangers().is_empty() {
+            // On an old registry, the ticket's ids may have been given out again.
+            let question = (Subject::Presence, Asker::Expiry(key, failure));
+            return self.hearings.begin(question, self.host, self.workers, self.now);
+        }
         self.answer(key, Err(failure));
+    }
+
+    pub fn on_expiry_heard(&mut self, key: CallKey, expired: Failure, heard: &Heard) {
+        if self.calls.is_open(key) {
+            self.answer(
+                key,
+                Err(if heard.is_conclusive { expired } else { failures::ticket_in_doubt() }),
+            );
+        }
     }
 
     /// The chores try the rest of a long line. Doing so for each new call would take its square.

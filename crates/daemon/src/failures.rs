@@ -140,6 +140,14 @@ pub fn peer_gone(peer: WorkerId) -> Failure {
     Failure::new(Kind::PeerGone, format!("worker {peer} has left or was expelled; send to another"))
 }
 
+pub fn ticket_in_doubt() -> Failure {
+    Failure::new(
+        Kind::Unavailable,
+        "only hosts that don't answer may know of this ticket; wait for the silent hosts that \
+         `moorings status` lists, bring back its absent keepers, or `moorings expel --dead` them",
+    )
+}
+
 pub fn dropped_meanwhile() -> Failure {
     let message = "a handle was dropped while a call was using it; keep it until the call returns";
     Failure::new(Kind::HandleDropped, message)

@@ -230,7 +230,8 @@ pub(crate) struct Membership {
     is_draining: bool,
     pub witnesses: Witnesses,
     pub pauses: Pauses,
-    /// The members that were silent when this node joined and have not renewed since, with their counts.
+    /// The members and keepers that were silent or absent when this node joined, and have not renewed
+    /// since, with their counts.
     strangers: BTreeMap<NodeId, u64>,
     /// From the last read that was believed, with this node's own renewal since.
     leases: BTreeMap<NodeId, Lease>,
@@ -611,8 +612,8 @@ impl Membership {
         } else if have_spoken && self.vigil.as_ref().is_none_or(Vigil::is_over) {
             let members = self.view.members.iter();
             let silent = members.filter(|(_, it)| self.witnesses.is_silent(&it.profile.address));
-            self.strangers =
-                silent.map(|(id, _)| (*id, Lease::count(self.leases.get(id)))).collect();
+            let away = silent.map(|(id, _)| id).chain(self.view.absent.keys());
+            self.strangers = away.map(|id| (*id, Lease::count(self.leases.get(id)))).collect();
             let drain = self.is_draining.then(|| Change::Drain(self.view.next_joiner()));
             self.propose([Change::Join(self.profile.clone())].into_iter().chain(drain).collect());
         }
@@ -639,7 +640,8 @@ impl Membership {
 
     fn watch_leases(&mut self, now: Time, me: NodeId) {
         self.strangers.retain(|node, count| {
-            !self.view.has_expelled(*node) && Lease::count(self.leases.get(node)) <= *count
+            self.view.absent.contains_key(node)
+                || !self.view.has_expelled(*node) && Lease::count(self.leases.get(node)) <= *count
         });
         let counter = |node: &NodeId| (*node, Lease::count(self.leases.get(node)));
         let peers = self.view.members.keys().filter(|node| **node != me).map(counter);

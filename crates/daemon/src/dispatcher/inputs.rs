@@ -182,6 +182,7 @@ impl Dispatcher {
             match asker {
                 Asker::Job(job) => self.publish(|names, means| names.on_heard(job, heard, means)),
                 Asker::Calls(name, by) => self.call_handler().on_name_heard(&name, by, &heard),
+                Asker::Expiry(key, it) => self.call_handler().on_expiry_heard(key, it, &heard),
                 Asker::Thread(reply) => _ = reply.send(heard),
             }
         }

@@ -243,7 +243,8 @@ impl Dispatcher {
     }
 
     fn call_handler(&mut self) -> CallHandler<'_> {
-        let Self { host, calls, workers, copies, names, publications, view, now, .. } = self;
+        let Self { host, calls, workers, copies, names, publications, hearings, view, now, .. } =
+            self;
         CallHandler {
             host,
             calls,
@@ -251,6 +252,7 @@ impl Dispatcher {
             copies,
             names,
             publications,
+            hearings,
             view: view.as_deref(),
             now: *now,
         }

@@ -15,13 +15,14 @@ use std::{
     time::Duration,
 };
 
+use moorings_ipc::Failure;
 use moorings_protocol::{Host, NodeId, Seen, TicketId, Time, View, WorkerId, published::Sighting};
 use moorings_transport::{Consulted, Transport};
 use serde::{Deserialize, Serialize};
 
 pub use self::tally::Heard;
 use self::tally::{Tally, Word};
-use crate::{past_claims::PastClaims, workers::Workers};
+use crate::{calls::CallKey, past_claims::PastClaims, workers::Workers};
 
 /// Members that are well have answered by then. The rest are tried, in case their nodes have ended.
 const CONSULT_AFTER: Duration = Duration::from_millis(100);
@@ -43,6 +44,15 @@ pub enum Subject {
     Renewals(u64, Vec<TicketId>),
     /// The members note that a claim with this number is final, and who has lost the name by it.
     Claim { number: u64, replaced: Vec<WorkerId> },
+    /// Only who is there, which shows whether the asker may have joined on an old registry.
+    Presence,
+}
+
+impl Subject {
+    /// The members are told something, and not asked.
+    fn is_news(&self) -> bool {
+        matches!(self, Self::Renewals(..) | Self::Claim { .. })
+    }
 }
 
 pub enum Asker {
@@ -50,6 +60,8 @@ pub enum Asker {
     Job(u64),
     /// The calls for this worker's name that were made by then, by the host's clock.
     Calls(String, Duration),
+    /// A call that fails so, if the asker's view can be trusted.
+    Expiry(CallKey, Failure),
     Thread(mpsc::Sender<Heard>),
 }
 
@@ -78,12 +90,15 @@ pub struct Hearings {
     /// Members and absent keepers whose processes have been found to have ended, since the last view.
     ended: BTreeSet<NodeId>,
     consulting: BTreeSet<NodeId>,
+    /// The members when no keeper was last absent, or else all that this node's first view named.
+    former: Vec<NodeId>,
 }
 
 impl Hearings {
     pub fn new(transport: Arc<Transport>) -> Self {
-        let (past_claims, unpublished, open, last, hearsay, ended, consulting) = Default::default();
-        Self { past_claims, unpublished, transport, open, last, hearsay, ended, consulting }
+        let (past_claims, unpublished, open, last, hearsay, ended, consulting, former) =
+            Default::default();
+        Self { past_claims, unpublished, transport, open, last, hearsay, ended, consulting, former }
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -103,7 +118,7 @@ impl Hearings {
             claimant.take_if(|worker| !node.has_worker(*worker));
         }
         self.remember(&subject);
-        let (me, mut tally) = (node.id(), Tally::new(node.view().clone()));
+        let (me, mut tally) = (node.id(), Tally::new(node.view().clone(), self.former.clone()));
         let mut after = None;
         loop {
             after = tally.count(me, self.word(&subject, after, host, workers));
@@ -112,11 +127,10 @@ impl Hearings {
             }
         }
         self.last += 1;
-        // A question is put again and again, so it would fill the link to a silent member.
-        let is_news = matches!(subject, Subject::Renewals(..) | Subject::Claim { .. });
         let ask = Aside::Ask { hearing: self.last, subject: subject.clone(), after: None };
         for member in tally.unheard().collect::<Vec<_>>() {
-            if is_news || !host.health().unheard.contains(&member) {
+            // A question is put again and again, so it would fill the link to a silent member.
+            if subject.is_news() || !host.health().unheard.contains(&member) {
                 send(host, member, &ask);
             } else {
                 tally.give_up_on(member);
@@ -166,12 +180,12 @@ impl Hearings {
         };
         let (mut over, mut missed) = (Vec::new(), BTreeSet::new());
         for (&number, Hearing { subject, tally, consult_at, .. }) in &mut self.open {
-            let is_conclusive = tally.is_conclusive(subject, &self.ended);
-            let is_over = is_conclusive && tally.has_majority() || tally.awaited().all(is_out);
-            if is_over && !is_conclusive || consult_at.take_if(|at| *at <= now).is_some() {
+            let is_complete = tally.is_complete(subject, &self.ended);
+            let is_over = is_complete || tally.awaited().all(is_out);
+            if is_over && !is_complete || consult_at.take_if(|at| *at <= now).is_some() {
                 missed.extend(tally.unheard().chain(node.view().absent.keys().copied()));
             }
-            over.extend(is_over.then_some((number, is_conclusive)));
+            over.extend(is_over.then_some(number));
         }
         for other in &missed - &self.ended {
             if let Some(profile) = node.view().profile_of(other)
@@ -180,9 +194,9 @@ impl Hearings {
                 self.transport.consult(profile.address.clone());
             }
         }
-        let end = |(number, is_conclusive)| {
+        let end = |number| {
             let hearing = self.open.remove(&number).expect("it was there a moment ago");
-            (hearing.asker, hearing.tally.into_heard(is_conclusive))
+            (hearing.asker, hearing.tally.into_heard(&hearing.subject, &self.ended))
         };
         over.into_iter().map(end).collect()
     }
@@ -203,6 +217,9 @@ impl Hearings {
 
     pub fn on_view(&mut self, view: &View) {
         self.ended.clear();
+        if view.absent.is_empty() || self.former.is_empty() {
+            self.former = tally::by_address(view, view.members.keys().chain(view.absent.keys()));
+        }
         self.hearsay.retain(|worker, _| !view.has_expelled(worker.node));
     }
 
@@ -249,6 +266,8 @@ impl Hearings {
         let mut word = Word { view: node.view().number, strangers, ..Word::default() };
         match subject {
             Subject::Published(start) | Subject::AllPublished(start) => {
+                word.leases = host.told_leases().clone();
+                word.leases.extend(host.seen().leases.remove_entry(&node.id()));
                 let is_wanted = |it: &&Sighting| match subject {
                     Subject::Published(name) => it.name == *name,
                     _ => it.name.starts_with(start),
@@ -263,7 +282,7 @@ impl Hearings {
                 word.workers = own.map(|it| it.0).chain(others.map(|it| *it.0)).collect();
                 word.workers.retain(|worker| Some(*worker) != *besides);
             }
-            Subject::Renewals(..) | Subject::Claim { .. } => {}
+            Subject::Renewals(..) | Subject::Claim { .. } | Subject::Presence => {}
         }
         word
     }

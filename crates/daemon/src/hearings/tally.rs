@@ -1,15 +1,18 @@
 //! What the members have said in one hearing, and whether those that have not could know better.
 //!
-//! A node whose process has ended knows nothing. Any other that is unheard is **silent**, and then:
+//! A **quorum** is most of the members, or the half with the address that sorts first, so any two overlap.
+//! A change is confirmed only once a quorum has been told, and nothing is answered until one has been heard.
 //!
-//! - A confirmed edition is with every keeper of its body. So each group needs a keeper that is heard.
-//! - A claim of a worker's name is put to a majority. So half of the members must be heard.
-//! - A node that has never heard from the silent one can't speak for it: the registry on which it
-//!   joined may have been an old one.
+//! - A node whose process has ended knows nothing. Any other that is unheard is **silent**.
+//! - A node that has never heard from a silent one has no vote: it may have joined on an old registry.
+//! - On an old registry the rest may also expel a quorum. What that knew is then in a group that is down.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use moorings_protocol::{Group, NodeId, View, WorkerId, published::Sighting};
+use moorings_protocol::{Group, Lease, NodeId, View, WorkerId, published::Sighting};
 use serde::{Deserialize, Serialize};
 
 use super::Subject;
@@ -18,8 +21,10 @@ use super::Subject;
 #[derive(Default, Serialize, Deserialize)]
 pub struct Word {
     pub view: u64,
-    /// The members that have been silent since before it joined.
+    /// The members and keepers that have been silent since before it joined.
     pub strangers: Vec<NodeId>,
+    /// Its own, and those that it has been told of.
+    pub leases: BTreeMap<NodeId, Lease>,
     pub editions: Vec<Sighting>,
     pub has_more: bool,
     /// Its own worker that has the name, and others' that may.
@@ -28,8 +33,14 @@ pub struct Word {
 
 #[derive(Clone, Default)]
 pub struct Heard {
+    /// Without this, nothing may be answered or confirmed.
+    pub has_quorum: bool,
     /// No running node knows of anything else. Only then may a name be called unknown, or free.
     pub is_conclusive: bool,
+    /// A quorum was expelled by this view, and may know of a later edition than any from before it.
+    pub outvoted_in: Option<u64>,
+    /// The least that the registry must show.
+    pub leases: BTreeMap<NodeId, Lease>,
     pub editions: BTreeSet<Sighting>,
     /// The worker that has the name, by its own node's word.
     pub holder: Option<WorkerId>,
@@ -38,10 +49,12 @@ pub struct Heard {
 pub struct Tally {
     /// The asker's, when it asked.
     view: Arc<View>,
+    /// The members when no keeper was last absent.
+    former: Vec<NodeId>,
     unheard: BTreeSet<NodeId>,
     given_up: BTreeSet<NodeId>,
-    /// The members that are strangers to all who have been heard.
-    strangers: BTreeSet<NodeId>,
+    /// Those of each member that has been heard.
+    strangers: BTreeMap<NodeId, Vec<NodeId>>,
     /// The nodes that are said to have a worker with the name.
     rumoured: BTreeSet<NodeId>,
     is_behind: bool,
@@ -49,18 +62,21 @@ pub struct Tally {
 }
 
 impl Tally {
-    pub fn new(view: Arc<View>) -> Self {
-        let members = BTreeSet::from_iter(view.members.keys().copied());
-        let (given_up, rumoured, is_behind, heard) = Default::default();
-        let (unheard, strangers) = (members.clone(), members);
-        Self { view, unheard, given_up, strangers, rumoured, is_behind, heard }
+    pub fn new(view: Arc<View>, former: Vec<NodeId>) -> Self {
+        let unheard = view.members.keys().copied().collect();
+        let (given_up, strangers, rumoured, is_behind, heard) = Default::default();
+        Self { view, former, unheard, given_up, strangers, rumoured, is_behind, heard }
     }
 
     /// Gives the edition after which the member must be asked again, if it has more.
     pub fn count(&mut self, member: NodeId, word: Word) -> Option<Sighting> {
         let last = word.editions.last().filter(|_| word.has_more).cloned();
         self.is_behind |= word.view > self.view.number;
-        self.strangers.retain(|node| word.strangers.contains(node));
+        self.strangers.insert(member, word.strangers);
+        for (node, lease) in word.leases {
+            let least = self.heard.leases.entry(node).or_insert(lease);
+            *least = lease.max(*least);
+        }
         self.rumoured.extend(word.workers.iter().map(|worker| worker.node));
         let own = word.workers.into_iter().find(|worker| worker.node == member);
         self.heard.holder = self.heard.holder.or(own);
@@ -83,35 +99,84 @@ impl Tally {
         self.unheard.difference(&self.given_up).copied()
     }
 
-    pub fn has_majority(&self) -> bool {
-        self.unheard.len() * 2 < self.view.members.len()
+    /// Whether there is no point in waiting for the rest.
+    pub fn is_complete(&self, subject: &Subject, ended: &BTreeSet<NodeId>) -> bool {
+        // A keeper also shows a record that was deleted, which no lease does.
+        let needs_keepers = matches!(subject, Subject::Published(_) | Subject::AllPublished(_));
+        self.is_conclusive(subject, ended)
+            && (!needs_keepers || self.uncovered(ended).next().is_none())
     }
 
-    pub fn is_conclusive(&self, subject: &Subject, ended: &BTreeSet<NodeId>) -> bool {
-        let silent = || self.unheard.difference(ended);
-        let is_heard =
-            |node: &NodeId| self.view.members.contains_key(node) && !self.unheard.contains(node);
-        let is_covered = |group: &Group| {
-            group.keepers.iter().any(is_heard) || group.keepers.iter().all(|k| ended.contains(k))
-        };
-        let is_current = || !self.is_behind && silent().all(|node| !self.strangers.contains(node));
-        match subject {
-            // Two that are unheard may have a group in a view that the registry has lost.
-            Subject::Published(_) | Subject::AllPublished(_) => {
-                (self.unheard.len() < self.view.copies.min(2) || silent().next().is_none())
-                    && is_current()
-                    && self.view.groups.values().all(is_covered)
-            }
-            Subject::Worker { .. } => {
-                (self.unheard.len() * 2 <= self.view.members.len() || silent().next().is_none())
-                    && is_current()
-                    && silent().all(|node| !self.rumoured.contains(node))
-            }
-            Subject::Renewals(..) | Subject::Claim { .. } => true,
+    pub fn into_heard(self, subject: &Subject, ended: &BTreeSet<NodeId>) -> Heard {
+        Heard {
+            has_quorum: self.has_quorum(subject, ended),
+            is_conclusive: self.is_conclusive(subject, ended),
+            // One host of two has to go on when the other is expelled.
+            outvoted_in: self.outvoted_in(ended).filter(|_| self.former.len() > 2),
+            ..self.heard
         }
     }
 
-    pub fn into_heard(self, is_conclusive: bool) -> Heard {
-        Heard { is_conclusive, ..self.heard }
+    fn has_quorum(&self, subject: &Subject, ended: &BTreeSet<NodeId>) -> bool {
+        let members = by_address(&self.view, self.view.members.keys());
+        let is_silent = |node: &NodeId| self.unheard.contains(node) && !ended.contains(node);
+        if subject.is_news() {
+            // One that has ended will be in no later quorum, so it need not be told.
+            return is_quorum(members.into_iter(), |node| !is_silent(node));
+        }
+        !self.unheard.iter().any(is_silent) || self.has_heard_quorum_of(&members, ended)
     }
+
+    fn has_heard_quorum_of(&self, nodes: &[NodeId], ended: &BTreeSet<NodeId>) -> bool {
+        let is_silent =
+            |node: &NodeId| nodes.contains(node) && !self.has_heard(node) && !ended.contains(node);
+        let has_vote =
+            |node: &NodeId| !self.strangers.get(node).is_some_and(|s| s.iter().any(is_silent));
+        is_quorum(nodes.iter().copied().filter(has_vote), |node| self.has_heard(node))
+    }
+
+    fn is_conclusive(&self, subject: &Subject, ended: &BTreeSet<NodeId>) -> bool {
+        let mut silent = self.unheard.difference(ended);
+        self.has_quorum(subject, ended)
+            && match subject {
+                Subject::Published(_) | Subject::AllPublished(_) => {
+                    !self.is_behind && self.outvoted_in(ended).is_none()
+                }
+                Subject::Worker { .. } => {
+                    !self.is_behind && silent.all(|node| !self.rumoured.contains(node))
+                }
+                Subject::Presence => self.outvoted_in(ended).is_none(),
+                Subject::Renewals(..) | Subject::Claim { .. } => true,
+            }
+    }
+
+    fn outvoted_in(&self, ended: &BTreeSet<NodeId>) -> Option<u64> {
+        let down = self.uncovered(ended).filter(|group| group.owner.is_none());
+        let since = down.map(|group| group.owner_since).max();
+        since.filter(|_| !self.has_heard_quorum_of(&self.former, ended))
+    }
+
+    /// The groups that may have a running keeper, and none that has been heard.
+    fn uncovered(&self, ended: &BTreeSet<NodeId>) -> impl Iterator<Item = &Group> {
+        self.view.groups.values().filter(|Group { keepers, .. }| {
+            !keepers.iter().any(|k| self.has_heard(k)) && !keepers.iter().all(|k| ended.contains(k))
+        })
+    }
+
+    fn has_heard(&self, node: &NodeId) -> bool {
+        self.view.members.contains_key(node) && !self.unheard.contains(node)
+    }
+}
+
+pub fn by_address<'a>(view: &View, nodes: impl Iterator<Item = &'a NodeId>) -> Vec<NodeId> {
+    let mut nodes = Vec::from_iter(nodes.copied());
+    nodes.sort_by_key(|node| view.profile_of(*node).map(|profile| &profile.address));
+    nodes
+}
+
+/// The first voter breaks a tie.
+fn is_quorum(voters: impl Iterator<Item = NodeId>, is_in: impl Fn(&NodeId) -> bool) -> bool {
+    let votes = Vec::from_iter(voters.map(|node| is_in(&node)));
+    let ayes = votes.iter().filter(|vote| **vote).count();
+    ayes * 2 + usize::from(votes.first() == Some(&true)) > votes.len()
 }

@@ -79,7 +79,7 @@ enum Hearing {
     /// The members are to be heard before the next read, since there has been none or it failed.
     Due,
     Done,
-    /// They are being told of the renewal that followed the commit.
+    /// They are being told of the renewal that followed the commit, or of each later one until a quorum knows.
     Telling,
     Told,
 }
@@ -217,6 +217,11 @@ impl Publications {
     pub fn on_heard(&mut self, number: u64, mut heard: Heard, means: &mut Means) {
         let Some(job) = self.jobs.get_mut(&number) else { return };
         if job.hearing == Hearing::Telling {
+            if !heard.has_quorum {
+                job.trouble = Some(stored::UNHEARD.into());
+                self.awaiting_renewal.insert((means.host.renewals() + 1, number));
+                return;
+            }
             job.hearing = Hearing::Told;
             job.answer_if_decided(means);
             return self.go_on(number, means);

@@ -43,7 +43,7 @@ const BEHIND: &str = "the registry has lost what it held; run `moorings restore`
 const UNSETTLED: &str = "the registry was restored while some hosts were away, and only they may know \
     of a name; bring back the absent keepers that `moorings status` lists, or `moorings expel --dead` them";
 
-const UNHEARD: &str = "only hosts that don't answer may know of a name; wait for the silent hosts that \
+pub const UNHEARD: &str = "only hosts that don't answer may know of a name; wait for the silent hosts that \
     `moorings status` lists, bring back its absent keepers, or `moorings expel --dead` them";
 
 pub type Named = Vec<(String, Record)>;
@@ -174,8 +174,8 @@ impl Reader<'_> {
                     self.check_settled()?;
                     record = read()?;
                 }
-                if let Some(heard) = heard {
-                    self.check_against(&heard, |_| Some(&record))?;
+                if let Some(heard) = &heard {
+                    self.check_against(heard, |_| Some(&record))?;
                     if record.current().is_none() && !heard.is_conclusive {
                         return Err(UNHEARD.into());
                     }
@@ -183,6 +183,10 @@ impl Reader<'_> {
                 let may_be_outdone = |it: &Edition| !unsettled.values().all(|at| it.is_since(*at));
                 if record.current().is_some_and(may_be_outdone) {
                     return Err(UNSETTLED.into());
+                }
+                let outvoted_in = heard.and_then(|heard| heard.outvoted_in);
+                if record.current().zip(outvoted_in).is_some_and(|(it, at)| !it.is_since(at)) {
+                    return Err(UNHEARD.into());
                 }
                 let found = record.current().map(|edition| (edition.ticket.id, edition.body));
                 Finding::Outcome(Outcome::Published(found))
@@ -219,7 +223,7 @@ impl Reader<'_> {
         }
     }
 
-    /// Fails if the members know of something that these records, which have just been read, lack.
+    /// Fails if the members may know of something that these records, which have just been read, lack.
     fn check_against<'r>(
         &self,
         heard: &Heard,
@@ -227,12 +231,17 @@ impl Reader<'_> {
     ) -> Result<()> {
         let mut is_whole = (heard.editions.iter())
             .all(|seen| record_of(&seen.name).is_some_and(|record| record.accounts_for(seen)));
-        if is_whole && !self.told.is_empty() {
+        if is_whole {
             // A lease that is gone has been cleared away after an expulsion.
             let leases = registry::read_leases(self.records.of_this_cluster())?;
-            is_whole = leases.iter().all(|(node, lease)| Some(lease) >= self.told.get(node));
+            let least = |node| self.told.get(node).max(heard.leases.get(node));
+            is_whole = leases.iter().all(|(node, lease)| Some(lease) >= least(node));
         }
-        if is_whole { Ok(()) } else { Err(BEHIND.into()) }
+        match (is_whole, heard.has_quorum) {
+            (false, _) => Err(BEHIND.into()),
+            (true, false) => Err(UNHEARD.into()),
+            (true, true) => Ok(()),
+        }
     }
 
     /// Whether a name that has no record can be taken not to exist.

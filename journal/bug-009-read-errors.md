@@ -27,4 +27,5 @@ The tests are `test_nor_does_a_last_keepers_whole_disk`, and four in `crates/pro
 
 **Attacked.** A second reader put a last copy on one bad block. The first fix kept it for ever, so that no other value of its group got a backup again. The rule for bad blocks mends that, and its test failed without it.
 A tester of the rule for whole disks killed the other keeper without saying so, which gave [bug 280](bug-280-failed-disk-beside-an-absent-keeper.md), and looked at `status` when the last copy's host had gone, which gave [bug 281](bug-281-status-hides-a-value-without-bytes.md).
-With those mended, 28 rounds of failing and hanging disks, pauses and deaths on five real nodes lost nothing. Only read: a backup that lacks a value can't be drained until that value can be read or is dropped.
+With those mended, 28 rounds of failing and hanging disks, pauses and deaths on five real nodes lost nothing.
+A later tester showed on real nodes that [two brief errors](bug-325-two-brief-read-errors.md) made a bad block, that [a backup that lacks a value](bug-328-a-backup-that-lacks-a-value-is-not-drained.md) can't be drained, and that [a full owner](bug-329-a-full-owner-that-lacks-a-value.md) stopped a repair.

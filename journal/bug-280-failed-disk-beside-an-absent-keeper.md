@@ -13,3 +13,6 @@ The owner was killed 25 s later, the third host threw its copy away, and the val
 
 **Test.** `test_nor_does_a_whole_disk_beside_an_absent_keeper`, and `a_newcomer_that_lacks_a_value_joins_beside_an_absent_keeper_which_goes_once_it_has_it` in `crates/protocol/tests/unreadable.rs`. [One oracle changed](test-changes.md).
 Its author ran 28 rounds of failing and hanging disks, expulsions and deaths on five real nodes, with two and three copies. Groups grew to five keepers, always shrank again, and none of 953 reads failed. The fix has had no other tester.
+
+**Attacked.** A tester gave groups on real nodes up to three keepers too many. With two copies and with three, the absent keepers then returned and died, the owner was drained, all but the last newcomer died, and puts were made.
+With two, the owner and its successor also died before the return. No value that had a good copy was lost. Racks gave [bug 327](bug-327-surplus-keeper-in-another-rack.md), and a drain of the new keeper [bug 328](bug-328-a-backup-that-lacks-a-value-is-not-drained.md).

@@ -11,4 +11,7 @@ So a value whose copies are all damaged now counts as lost too. `why`, the lists
 
 **Cost.** A new field in a node's answer to a survey, and one more pass over its values.
 
-**Test.** `test_status_counts_a_value_of_which_a_keeper_has_only_the_record`. The fix has had no tester.
+**Test.** `test_status_counts_a_value_of_which_a_keeper_has_only_the_record`.
+
+**Attacked.** A tester watched `status` on real nodes while the keepers of such a value, up to five, were expelled, died or returned. The counts were right at each look.
+Only read: a value on a failing disk is not counted while that host owns it, nor while its owner is silent and several backups lack it.

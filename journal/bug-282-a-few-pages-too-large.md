@@ -10,4 +10,6 @@
 
 **Cost.** Such a parcel raises `StoreFull`, as a larger one does.
 
-**Test.** `test_short_carried_values_of_different_sizes_count_for_a_page_each`. The fix has had no tester.
+**Test.** `test_short_carried_values_of_different_sizes_count_for_a_page_each`.
+
+**Attacked.** A tester read the change and ran the tests of waiting for room, and found nothing. No new sizes were tried.

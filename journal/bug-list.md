@@ -154,6 +154,11 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [280](bug-280-failed-disk-beside-an-absent-keeper.md) | Beside an absent keeper, a failed disk still kept a group from its backup | fixed |
 | [281](bug-281-status-hides-a-value-without-bytes.md) | `status` counted no loss where a keeper had only a value's record | fixed |
 | [282](bug-282-a-few-pages-too-large.md) | A parcel that outgrew a store by a few pages stopped its sender's mail | fixed |
+| [325](bug-325-two-brief-read-errors.md) | Two brief read errors destroyed a sound spilled copy | fixed |
+| [326](bug-326-rejoined-newcomers-old-copy.md) | A host that rejoined confirmed its old, damaged copy | fixed |
+| [327](bug-327-surplus-keeper-in-another-rack.md) | A group with a keeper too many dropped its only one in another rack | fixed |
+| [328](bug-328-a-backup-that-lacks-a-value-is-not-drained.md) | A backup that lacks a value can't be drained | **open** |
+| [329](bug-329-a-full-owner-that-lacks-a-value.md) | Values that a full owner lacked never got their second copy | fixed |
 | [220](bug-220-dask-dataset-of-a-result.md) | A Dask dataset did not hold another task's result | fixed |
 | [221](bug-221-dask-array-of-handles.md) | An array of handles held nothing on its way through Dask | fixed |
 | [233](bug-233-dask-failed-scatter.md) | A Dask `scatter` that failed left a ticket for good | fixed |

@@ -582,13 +582,15 @@ A tester checked this. The old demand contradicts that test, and the new one kee
 The same tester checked the excuse for a load that is taken back, in the model's `rest.rs` (bug 35). It only gained a condition, so it is stricter.
 
 A group may now have more keepers than `copies` ([bug 280](bug-280-failed-disk-beside-an-absent-keeper.md)), so the view no longer asserts otherwise. The simulator's `check_is_no_shorter` lets such a group fall to `copies`, and is as it was for any other.
-It still demands exactly `copies` at rest. Nobody else has checked that change.
+It still demands exactly `copies` at rest.
+A second reader agrees: for a group of up to `copies` the check is the same, and a larger one still can't fall below that but by deaths. The check at rest counts only keepers that stay, so with the view's bound gone nothing would notice a draining one that was kept as a surplus.
+The simulator never stalls a pull, so only a damaged copy can give it a keeper too many. The tests of bugs 280 and 327 cover the rest.
 
 ## A host that ends its own membership (bug 109)
 
 The simulator's oracle took it for a fault if a node ended its membership before its lease was marked or revoked. It now allows that within 10 s of the end of an unbroken pause of `expel_after`,
 which it knows from the faults that it caused. Promise 4 demands that expulsion.
-That took a node which was paused before it heard of its join for one that had ended, and then failed seed 228 of `--damage` for a sound group. It now applies only to a node that has run, so it excuses less. Nobody else has checked that change.
+That took a node which was paused before it heard of its join for one that had ended, and then failed seed 228 of `--damage` for a sound group. It now applies only to a node that has run, so it excuses less. A second reader agrees: the change only adds a condition to the excuse.
 
 A tester found that too lenient. It also excused a node that had been suspended with all the others, or whose lease had been missed before its pause ([bug 300](bug-300-suspension-after-a-cut.md)).
 The oracle now demands as well that a peer has marked the lease as missed since the pause began. The simulator pauses machines one at a time, so the suspension of a whole job is left to the other tests.

@@ -417,6 +417,43 @@ def test_a_long_outage_of_the_whole_disk_is_not_taken_for_a_bad_block(tmp_path, 
         value.check()
 
 
+def test_nor_are_two_brief_errors_of_one_block(tmp_path, directory):
+    with contextlib.ExitStack() as stack:
+        flags = ["--copies=1", "--expel-after=4"]
+        a, faulty, _ = start_on_faulty_disk(stack, tmp_path, directory, 0, *flags)
+        value = Saved.put(a, 2 * MB)
+        push_to_disk(a)
+        faulty.is_bad_block = lambda offset: offset == 0
+        for pause_s in (5, 0):
+            with pytest.raises((moorings.Timeout, moorings.Unavailable)):
+                value.handle.fetch(timeout=1)
+            # Nothing reads the block meanwhile, so it may as well be sound.
+            time.sleep(pause_s)
+        faulty.is_bad_block = lambda _offset: False
+        value.check()
+
+
+@pytest.mark.xfail(reason="bug 328", strict=True, raises=subprocess.TimeoutExpired)
+def test_a_backup_that_lacks_a_value_can_be_drained(tmp_path, directory):
+    with contextlib.ExitStack() as stack:
+        hosts = (start_on_faulty_disk(stack, tmp_path, directory, index) for index in range(4))
+        (a, faulty, _), (b, _, second) = next(hosts), next(hosts)
+        eventually(lambda: len(a.stats()["hosts"]) == 2)
+        spilled = Saved.put(a, 2 * MB)
+        push_to_disk(a)
+        sound = Saved.put(a, MB)
+        faulty.fails_reads = lambda: True
+        c, _, _ = next(hosts)
+        second.kill()
+        command("expel", id_of_node(b), "--dead", "--node", str(tmp_path / "0"))
+        eventually(lambda: c.stats().items() >= {"values": 2, "under_replicated": 1}.items(), 20)
+        next(hosts)
+        subprocess.run([MOORINGS, "drain", "--node", tmp_path / "2"], timeout=8, check=True)
+        faulty.fails_reads = lambda: False
+        spilled.check()
+        sound.check()
+
+
 def test_a_fetch_on_a_full_host_whose_disk_hangs_comes_from_the_other_keeper(on_faulty_disks):
     (a, faulty), (b, _) = on_faulty_disks
     value = Saved.put(a, 5 * MB)

@@ -196,6 +196,29 @@ fn a_keeper_that_is_named_again_as_the_newcomer_confirms_no_copy_on_its_disk() {
     assert_eq!(k.group().keepers, [O, b]);
 }
 
+#[test]
+fn nor_does_one_that_was_expelled_and_first_hears_of_itself_as_the_newcomer() {
+    let mut k = Nodes::new(3, 2, 1);
+    let (v, b) = (k.handles[0].value, k.group().keepers[1]);
+    let c = *k.all.keys().find(|node| !k.group().names(**node)).unwrap();
+    let (store, _) = k.all.remove(&b).unwrap().into_store();
+    k.change(Change::Expel(b));
+    k.repair();
+    k.stuck.extend([(O, v), (c, v)]);
+    k.change(Change::Join(profile(b.0 as usize)));
+    let back = *k.view.members.keys().last().unwrap();
+    k.change(Change::Drain(c));
+    k.step(Step::Recruit(Some(back)));
+    k.all.insert(back, Node::new(back, &k.view, Settings::default(), store));
+    k.install(back);
+    k.node(back).spilled(v);
+    k.repair();
+    assert_eq!(k.group().keepers, [O, c]);
+    k.stuck.clear();
+    k.repair();
+    assert_eq!(k.group().keepers, [O, back]);
+}
+
 /// The backup has died, and the owner's disk won't give the first of two values. Gives the newcomer,
 /// which has given up waiting for that one.
 fn stall_a_repair(k: &mut Nodes) -> NodeId {
@@ -284,4 +307,22 @@ fn a_newcomer_that_lacks_a_value_joins_beside_an_absent_keeper_which_goes_once_i
     k.stuck.clear();
     k.repair();
     assert_eq!((&k.group().keepers[..], k.hosts_with(v)), (&[O, newcomer][..], 2));
+}
+
+#[test]
+fn an_owner_that_lacks_a_value_and_has_no_room_for_it_hands_over_and_is_replaced() {
+    let mut k = Nodes::new(4, 2, 2);
+    let (v, full) = (k.handles[0].value, stall_a_repair(&mut k));
+    k.step(Step::TakeOver(full));
+    k.repair();
+    assert_eq!(k.group().owner, Some(full));
+    k.node(full).no_room(v);
+    k.repair();
+    assert_eq!(k.group().owner, Some(O));
+    k.node(full).no_room(v);
+    k.settle();
+    k.pulls.remove(&(full, v));
+    k.stuck.clear();
+    k.repair();
+    assert!(!k.group().names(full) && k.hosts_with(v) == 2);
 }

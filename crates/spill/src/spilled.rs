@@ -28,6 +28,9 @@ use crate::files::{Buffer, Files, Stretch};
 /// This may be the value's last copy, so one bad read must not condemn it.
 const READ_AGAIN_AFTER: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(200)];
 
+/// A chunk that goes unread for longer than this may have been sound meanwhile.
+const FAILURES_WITHIN: Duration = Duration::from_secs(3);
+
 /// What the copies on one disk share.
 pub(crate) struct Home {
     pub files: Files,
@@ -57,8 +60,8 @@ pub struct Spilled {
     sums: Vec<u64>,
     is_damaged: AtomicBool,
     has_failed: AtomicBool,
-    /// The chunks that give errors though the disk works, each with since when.
-    suspects: Mutex<BTreeMap<usize, Duration>>,
+    /// The chunks that give errors though the disk works, each from when until when.
+    suspects: Mutex<BTreeMap<usize, Range<Duration>>>,
     home: Arc<Home>,
 }
 
@@ -146,13 +149,13 @@ impl Spilled {
         let fails_alone =
             self.home.files.passes_trial() && self.stretch.read(index, buffer).is_err();
         let (mut suspects, now) = (self.suspects(), awake_time());
-        if !fails_alone {
-            suspects.remove(&index);
-        }
-        fails_alone && *suspects.entry(index).or_insert(now) + self.home.bad_block_after <= now
+        let so_far = suspects.remove(&index).filter(|so_far| now <= so_far.end + FAILURES_WITHIN);
+        let since = so_far.map_or(now, |so_far| so_far.start);
+        suspects.extend(fails_alone.then_some((index, since..now)));
+        fails_alone && since + self.home.bad_block_after <= now
     }
 
-    fn suspects(&self) -> MutexGuard<'_, BTreeMap<usize, Duration>> {
+    fn suspects(&self) -> MutexGuard<'_, BTreeMap<usize, Range<Duration>>> {
         self.suspects.lock().expect("nothing here panics")
     }
 

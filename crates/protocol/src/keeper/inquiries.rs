@@ -26,6 +26,8 @@ struct Inquiry {
     awaited: Vec<NodeId>,
     /// Those to ask once more when all have answered.
     again: Vec<NodeId>,
+    /// The owner has found no room for the value.
+    lacks_room: bool,
 }
 
 impl Inquiries {
@@ -59,6 +61,15 @@ impl Inquiries {
         self.go_on_if_answered(cx, value)
     }
 
+    pub fn on_no_room(&mut self, value: ValueId) {
+        self.open.entry(value).and_modify(|inquiry| inquiry.lacks_room = true);
+    }
+
+    /// Whether some value could not be mended here, though another keeper had it.
+    pub fn lack_room(&self) -> bool {
+        self.open.values().any(|inquiry| inquiry.lacks_room)
+    }
+
     /// The value has been mended or freed.
     pub fn close(&mut self, value: ValueId) {
         self.open.remove(&value);
@@ -76,8 +87,10 @@ impl Inquiries {
         again: Vec<NodeId>,
     ) -> bool {
         self.last_round += 1;
-        self.open
-            .insert(value, Inquiry { round: self.last_round, awaited: awaited.clone(), again });
+        self.open.insert(
+            value,
+            Inquiry { round: self.last_round, awaited: awaited.clone(), again, lacks_room: false },
+        );
         awaited.into_iter().for_each(|follower| self.ask(cx, value, follower));
         self.go_on_if_answered(cx, value)
     }

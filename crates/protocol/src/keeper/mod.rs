@@ -64,7 +64,7 @@ struct Replica {
     epoch: u64,
     values: Table<ValueId, Stored>,
     role: Role,
-    /// In that epoch. Otherwise it is the newcomer.
+    /// In that epoch, or perhaps, between two memberships. Otherwise it is the newcomer.
     is_keeper: bool,
     /// When to forget that a member had no room for the group. One that the group names is here
     /// until it confirms an inventory, since it says so only once. A newcomer starts each epoch afresh.
@@ -146,8 +146,8 @@ impl Keeper {
                 replica.values.remove(&value);
                 self.tickets.end_all_of(value);
             }
-            *replica =
-                Replica { values: std::mem::take(&mut replica.values), ..Replica::default() };
+            let values = std::mem::take(&mut replica.values);
+            *replica = Replica { values, is_keeper: true, ..Replica::default() };
         }
         Store { keeper: Self { lists: Lists::default(), ..self }, ..Store::default() }
     }
@@ -196,6 +196,7 @@ impl Keeper {
                     lacking: owner.lacking().collect(),
                     informed: owner.informed().collect(),
                     has_unreadable_values: owner.inquiries.len() > 0,
+                    lacks_room: owner.inquiries.lack_room(),
                     full: full.map(|(node, until)| (*node, age(until))).collect(),
                 };
                 repair.step_as_owner(group, &situation)
@@ -424,6 +425,7 @@ impl Keeper {
     }
 
     pub fn on_no_room(&mut self, cx: &mut Context, value: ValueId) {
+        self.owner(value.group()).into_iter().for_each(|owner| owner.inquiries.on_no_room(value));
         self.follower(value.group())
             .into_iter()
             .for_each(|follower| follower.on_no_room(cx, value));

@@ -33,6 +33,8 @@ pub(super) struct Situation {
     pub informed: Vec<NodeId>,
     /// It can't read some value, so any other keeper may have the only good copy.
     pub has_unreadable_values: bool,
+    /// Nor has it room to mend one of them.
+    pub lacks_room: bool,
     /// The members that lately had no room for it, and the keepers that still have none, with the time
     /// since each said so.
     pub full: BTreeMap<NodeId, Duration>,
@@ -41,6 +43,10 @@ pub(super) struct Situation {
 impl Situation {
     fn has_everything(&self, newcomer: Option<NodeId>) -> bool {
         self.is_newcomer_ready && newcomer.is_some_and(|node| !self.lacking.contains(&node))
+    }
+
+    fn is_whole(&self, follower: &NodeId) -> bool {
+        self.informed.contains(follower) && !self.lacking.contains(follower)
     }
 }
 
@@ -76,7 +82,14 @@ impl<'a> Repair<'a> {
         if situation.is_empty && !(group.takes_puts() && view.is_staying(me)) {
             return Some(Step::Retire);
         }
-        if self.fit_keepers(group, situation).len() >= view.copies {
+        let fit = self.fit_keepers(group, situation);
+        // Nobody is replaced while the owner lacks a value. As a backup, this node can be.
+        if situation.lacks_room
+            && let Some(&whole) = fit.iter().find(|keeper| situation.is_whole(keeper))
+        {
+            return Some(Step::TakeOver(whole));
+        }
+        if fit.len() >= view.copies {
             let surplus = self.surplus_keeper(group, situation).map(Step::Drop);
             return surplus.or_else(|| self.step_to_span_racks(group, situation));
         }
@@ -127,12 +140,13 @@ impl<'a> Repair<'a> {
         if group.keepers.len() <= copies || situation.has_unreadable_values {
             return None;
         }
-        let last_backup = || group.keepers.iter().copied().rfind(|keeper| *keeper != me);
-        let surplus = self.least_fit(group, situation).or_else(last_backup)?;
-        let is_whole = |keeper: &NodeId| {
-            *keeper == me
-                || (situation.informed.contains(keeper) && !situation.lacking.contains(keeper))
+        let backups = group.keepers.iter().copied().filter(|keeper| *keeper != me);
+        let leaves_two_racks = |backup: &NodeId| {
+            backups.clone().any(|other| other != *backup && self.cx.view().racks_differ(me, other))
         };
+        let last_backup = || backups.clone().max_by_key(leaves_two_racks);
+        let surplus = self.least_fit(group, situation).or_else(last_backup)?;
+        let is_whole = |keeper: &NodeId| *keeper == me || situation.is_whole(keeper);
         let rest = self.fit_keepers(group, situation).into_iter().filter(|k| *k != surplus);
         (rest.filter(is_whole).count() >= copies).then_some(surplus)
     }
@@ -279,6 +293,21 @@ mod tests {
         assert_eq!(step(&cx, &[B], &filling), Some(Step::Recruit(Some(D))));
         cx.set_slow(D, true);
         assert_eq!(step(&cx, &[B], &filling), None);
+    }
+
+    #[test]
+    fn the_surplus_keeper_is_not_the_only_one_in_another_rack() {
+        let mut cx = context(A);
+        cx.step(Step::Recruit(Some(C)));
+        cx.step(Step::Promote { replacing: None });
+        let whole = Situation { informed: vec![B, C], ..Situation::default() };
+        assert_eq!(step(&cx, &[], &whole), Some(Step::Drop(C)));
+        let mut view = cx.view().after([]);
+        for (node, member) in &mut view.members {
+            member.profile.rack = Some(if *node == C { "far" } else { "near" }.into());
+        }
+        cx.replace_view(view.into());
+        assert_eq!(step(&cx, &[], &whole), Some(Step::Drop(B)));
     }
 
     #[test]

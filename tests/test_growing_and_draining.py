@@ -211,6 +211,21 @@ def test_a_host_whose_drain_is_refused_halfway_takes_puts_again(start, connect):
             saved.check()
 
 
+@pytest.mark.parametrize("attempt", range(3))
+def test_many_drains_of_each_of_too_many_hosts_all_end(start, connect, attempt):
+    """Each command looks at the view by itself, so one can miss the view that refuses another."""
+    nodes = start(4).nodes
+    workers = [connect(node) for node in nodes]
+    held = [Saved.put(worker, 4 * MB) for worker in workers]
+    with contextlib.ExitStack() as stack:
+        drains = [(node, stack.enter_context(draining(node))) for node in nodes[1:] * 5]
+        drained = {node.id for node, drain in drains if drain.wait(30) == 0}
+    hosts = workers[0].stats()["hosts"]
+    assert drained == {node for node, host in hosts.items() if host["draining"]}
+    for saved in held:
+        saved.check()
+
+
 def test_a_drain_that_has_finished_is_not_called_refused(start, connect):
     drained, other, last = start(3).nodes
     Saved.put(connect(drained), MB).check()

@@ -4,7 +4,7 @@ use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     str::FromStr,
-    sync::Arc,
+    sync::{Arc, Mutex},
     thread,
     time::{Duration, Instant},
 };
@@ -487,7 +487,18 @@ impl<'a> Cluster<'a> {
         Ok(json!({ "unpublished": was_published }))
     }
 
-    fn drain(&self) -> Result<()> {
+    /// One at a time, since one that is refused takes back the mark that another would rely on.
+    fn drain(&mut self) -> Result<()> {
+        static TURN: Mutex<()> = Mutex::new(());
+        let turn = TURN.lock().expect("a panic ends the node");
+        let now = Self::reach(self.inbox).ok().filter(|now| now.me == self.me);
+        self.view = now.ok_or_else(not_a_member)?.view;
+        self.give_up_groups()?;
+        drop(turn);
+        self.await_deliveries()
+    }
+
+    fn give_up_groups(&self) -> Result<()> {
         let (me, needed) = (self.me, self.view.copies);
         let is_drained = |view: &View| view.groups.values().all(|group| !group.names(me));
         let outcome = self.order_and_wait(Change::Drain(me), |view| {
@@ -497,7 +508,7 @@ impl<'a> Cluster<'a> {
                     format!("draining needs {needed} other hosts to take the copies; add one");
                 return Err(refused(message));
             }
-            Ok(is_drained(view))
+            Ok(!view.is_staying(me) && is_drained(view))
         });
         if outcome.is_err() {
             // Otherwise the host would take no more puts. That holds even if the drain has yet to land.
@@ -509,7 +520,7 @@ impl<'a> Cluster<'a> {
                 return outcome;
             }
         }
-        self.await_deliveries()
+        Ok(())
     }
 
     /// Waits for the mail that has been sent so far. This host may have the only bytes of it.

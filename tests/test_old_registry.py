@@ -316,7 +316,10 @@ def test_a_node_that_sleeps_through_hundreds_of_views_follows_only_its_own_histo
         eventually(lambda: len(observer.stats()["hosts"]) == 3, 30)
 
 
-def test_keepers_that_sleep_through_hundreds_of_views_and_a_restore_return(start, connect, disk):
+@pytest.mark.parametrize("members", ["stay", "are killed at once"])
+def test_keepers_that_sleep_through_hundreds_of_views_and_a_restore_return(
+    start, connect, disk, members
+):
     nodes = start(4, registry=disk.url).nodes
     with moorings.connect(nodes[0].address) as worker:
         worker.publish("checkpoint", "day 7")
@@ -341,6 +344,10 @@ def test_keepers_that_sleep_through_hundreds_of_views_and_a_restore_return(start
         go_back(disk, {})
         eventually(lambda: stalls(home) > before)
         eventually(lambda: command("restore", node=home, check=False).returncode == 0, 30)
+        if members == "are killed at once":
+            for step in kill_and_forget, type(home).restart:
+                step(home), step(busy)
+            reader = connect(home)
     eventually(lambda: len(reader.stats()["hosts"]) == 4, 30)
     assert reader.lookup("checkpoint", timeout=20) == "day 7"
 

@@ -1,28 +1,33 @@
 //! This node's copy of the registry's annals, by which a view is traced back to a much older one.
 //!
 //! A keeper that has been away for long can't return without them, and the registry may lose them.
-//! So every node copies each entry that its view leads to, and files them all again after a restore.
+//! So every node copies each entry that its view leads to, and a restore files what any member has.
 //!
 //! Invariant: an entry is under the digest of the view that it is from, so it never changes, and
 //! filing one that is there already, or is of another history, does no harm.
 
 use std::{
-    collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, Mutex, MutexGuard},
     time::{Duration, Instant},
 };
 
-use moorings_protocol::{Digest, Lineage, View};
+use moorings_protocol::{Digest, Lineage, NodeId, View};
 use moorings_registry::Sealed;
 
-use crate::registry::{Result, get, swap};
+use crate::{
+    asking,
+    inbox::Inbox,
+    registry::{Result, get, swap},
+    survey::Question,
+};
 
 const FOLDER: &str = "annals";
 
-/// The renewal of the lease waits meanwhile, so the rest is left for the next beat.
+/// How many entries a node gives in one answer.
+const PAGE: usize = 8;
+
+/// The renewal of a member's lease waits meanwhile, so the rest is left for the next beat.
 const MOST_PER_BEAT: Duration = Duration::from_millis(20);
 
 pub fn read(registry: &Sealed, digest: Digest) -> Result<Option<Lineage>> {
@@ -38,66 +43,90 @@ fn key(digest: Digest) -> String {
     format!("{FOLDER}/{:016x}", u64::from_le_bytes(digest))
 }
 
-/// Raised when a restore asks what this node knows, since the registry may have lost the annals too.
-#[derive(Clone, Default)]
-pub struct Doubt(Arc<AtomicBool>);
+/// Files whatever these members have and the registry lacks. Says how many entries that was.
+pub fn restore(registry: &Sealed, inbox: &Inbox, members: &BTreeSet<NodeId>) -> Result<usize> {
+    let (mut done, mut written) = (BTreeSet::new(), 0);
+    for &node in members {
+        loop {
+            let question = Question::Annals { except: done.clone() };
+            let page = asking::ask::<Page>(inbox, vec![node], question).given.remove(&node);
+            let page = page.ok_or_else(|| format!("{node} has stopped answering; try again"))?;
+            if page.is_empty() {
+                break;
+            }
+            for (digest, entry) in page {
+                let is_filed = matches!(read(registry, digest), Ok(Some(_)));
+                if !is_filed && swap(registry, &key(digest), None, Some(entry))? {
+                    written += 1;
+                }
+                done.insert(digest);
+            }
+        }
+    }
+    Ok(written)
+}
 
-impl Doubt {
-    pub fn raise(&self) {
-        self.0.store(true, Relaxed);
+pub type Page = Vec<(Digest, Lineage)>;
+
+/// The entries that this node has.
+#[derive(Clone, Default)]
+pub struct Entries(Arc<Mutex<BTreeMap<Digest, Lineage>>>);
+
+impl Entries {
+    pub fn page(&self, except: &BTreeSet<Digest>) -> Page {
+        let entries = self.lock();
+        let others = entries.iter().filter(|(digest, _)| !except.contains(*digest));
+        others.take(PAGE).map(|(digest, entry)| (*digest, entry.clone())).collect()
+    }
+
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<Digest, Lineage>> {
+        self.0.lock().expect("a panic ends the node")
     }
 }
 
 #[derive(Default)]
 pub struct Annals {
-    /// By the number and digest of the view.
-    entries: BTreeMap<(u64, Digest), Lineage>,
-    /// These two are worked through from the newest, which more nodes need.
+    entries: Entries,
+    /// By the number and digest of the view. The newest is copied first, since more nodes need it.
     to_copy: Vec<(u64, Digest)>,
-    to_file: Vec<(u64, Digest)>,
     /// Those that the registry did not have. They are looked for again with the next view.
     missing: Vec<(u64, Digest)>,
-    doubt: Doubt,
 }
 
 impl Annals {
-    pub fn new(doubt: Doubt) -> Self {
-        Self { doubt, ..Self::default() }
+    pub fn new(entries: Entries) -> Self {
+        Self { entries, ..Self::default() }
     }
 
     pub fn note_view(&mut self, view: &View) {
+        // So whoever files an entry has it, however soon the registry loses it.
+        self.entries.lock().extend(view.entry_for_annals());
         self.to_copy.append(&mut self.missing);
         self.want(view.filed_ancestors());
     }
 
-    /// Does some of what is left to do. What fails is tried again by the next call.
-    pub fn keep_up(&mut self, registry: &Sealed, may_write: bool) -> Result<()> {
+    /// Copies some of what is left, or all of it before the node joins. What fails is tried again by
+    /// the next call.
+    pub fn keep_up(&mut self, registry: &Sealed, has_a_lease: bool) -> Result<()> {
         let began = Instant::now();
-        if self.doubt.0.swap(false, Relaxed) {
-            self.to_file = self.entries.keys().copied().collect();
-        }
-        while began.elapsed() < MOST_PER_BEAT {
-            if let Some(&id @ (_, digest)) = self.to_file.last().filter(|_| may_write) {
-                file(registry, digest, &self.entries[&id])?;
-                self.to_file.pop();
-            } else if let Some(&id @ (number, digest)) = self.to_copy.last() {
-                let found = read(registry, digest)?;
-                self.to_copy.pop();
-                if let Some(entry) = found {
-                    self.want(entry.filed_before(number));
-                    self.entries.insert(id, entry);
-                } else {
-                    self.missing.push(id);
-                }
+        while let Some(&id @ (number, digest)) = self.to_copy.last()
+            && !(has_a_lease && began.elapsed() >= MOST_PER_BEAT)
+        {
+            let found = read(registry, digest)?;
+            self.to_copy.pop();
+            if let Some(entry) = found {
+                self.want(entry.filed_before(number));
+                self.entries.lock().insert(digest, entry);
             } else {
-                break;
+                self.missing.push(id);
             }
         }
         Ok(())
     }
 
     fn want(&mut self, ids: impl Iterator<Item = (u64, Digest)>) {
-        self.to_copy.extend(ids.filter(|id| !self.entries.contains_key(id)));
+        let entries = self.entries.lock();
+        self.to_copy.extend(ids.filter(|(_, digest)| !entries.contains_key(digest)));
         self.to_copy.sort_unstable();
         self.to_copy.dedup();
     }

@@ -54,7 +54,7 @@ pub struct Records {
     /// Set by the first view that this process reads. The protocol stalls on a view of any other.
     this_cluster: Arc<OnceLock<Sealed>>,
     standing: Arc<Mutex<Option<Standing>>>,
-    pub annals_in_doubt: annals::Doubt,
+    pub annals: annals::Entries,
 }
 
 /// A member that is not stalled, and its lease as it last saw it.
@@ -66,7 +66,7 @@ impl Records {
             root: Sealed::new(config.registry.clone(), &config.secret),
             this_cluster: Arc::default(),
             standing: Arc::default(),
-            annals_in_doubt: annals::Doubt::default(),
+            annals: annals::Entries::default(),
         }
     }
 
@@ -164,7 +164,7 @@ fn decode_view(bytes: &[u8]) -> Result<View> {
 /// Each request gets one reply in the inbox, in order, unless this node turns out unable to join.
 pub fn start(records: Records, inbox: Inbox) -> io::Result<mpsc::Sender<RegistryRequest>> {
     let (requests, pending) = mpsc::channel();
-    let annals = Annals::new(records.annals_in_doubt.clone());
+    let annals = Annals::new(records.annals.clone());
     let mut executor = Executor { records, last_view: None, annals };
     let mut health = Health::default();
     thread::Builder::new().name("registry".into()).spawn(move || {
@@ -264,9 +264,10 @@ impl Executor {
             let cluster = self.records.of(view.cluster);
             leases = read_leases(&cluster)?;
             let ours = self.records.this_cluster.get_or_init(|| cluster);
-            let may_write = self.records.standing.lock().expect("a panic ends the node").is_some();
+            let has_a_lease =
+                self.records.standing.lock().expect("a panic ends the node").is_some();
             // The lease does not depend on it, and the next beat tries again.
-            _ = self.annals.keep_up(ours, may_write);
+            _ = self.annals.keep_up(ours, has_a_lease);
         }
         Ok(RegistryReply::Read { view, leases })
     }

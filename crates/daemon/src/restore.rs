@@ -10,7 +10,7 @@ use moorings_protocol::{Lease, NodeId, Profile, Seen, View, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    asking,
+    annals, asking,
     inbox::Inbox,
     names, operations,
     past_claims::PastClaims,
@@ -85,7 +85,7 @@ impl Plan {
     }
 
     /// The order matters. No view may be proposed that keeps a host that was left out, and no node
-    /// may find its lease, and so go on, beside an older view or without the names.
+    /// may find its lease, and so go on, beside an older view or without the names and annals.
     pub fn carry_out(self, records: &Records, inbox: &Inbox) -> Result<Restored> {
         let ours = records.of_this_cluster();
         let mut removed = records.root.remove_forgery(VIEW)?;
@@ -127,6 +127,7 @@ impl Plan {
             is_sound,
         )?;
         removed += forged;
+        written += annals::restore(ours, inbox, &asked)?;
         written += self.write_names(records, inbox, &asked, is_sound)?;
         for &node in &self.left_out {
             written += raise_lease(records, node, Lease::Expelled)?;

@@ -1,15 +1,16 @@
 //! What one node can say of itself when an operator's question is put to the cluster.
 
-use std::{cmp::Reverse, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
 
 use moorings_protocol::{
-    Health, Holder, Host, Missing, Node, NodeId, TicketId, Time, Traffic, ValueId, WorkerId,
+    Digest, Health, Holder, Host, Missing, Node, NodeId, TicketId, Time, Traffic, ValueId, WorkerId,
 };
 use moorings_transport::Transport;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    annals,
     copies::Copies,
     hearings::Hearings,
     publications::Page,
@@ -48,6 +49,8 @@ pub enum Question {
     Unpublished,
     /// A slow reader asks that this name's replaced editions stay for so long. It needs no answer.
     Linger(String, Duration),
+    /// `annals::Page`: some of the node's entries, or none if it has no others.
+    Annals { except: BTreeSet<Digest> },
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -87,7 +90,7 @@ pub struct Cancellation {
 pub fn answer(
     question: &Question,
     host: &mut Host,
-    (workers, hearings): (&Workers, &Hearings),
+    (workers, hearings, annals): (&Workers, &Hearings, &annals::Entries),
     copies: &Copies,
     transport: &Transport,
     now: Time,
@@ -116,6 +119,7 @@ pub fn answer(
         Question::Linger(..) => return None,
         Question::Published(from) => serde_json::to_vec(&Page::of(node, from)),
         Question::Unpublished => serde_json::to_vec(&hearings.unpublished),
+        Question::Annals { ref except } => serde_json::to_vec(&annals.page(except)),
         Question::Recollect => {
             serde_json::to_vec(&Recollection::new(&host.seen(), workers, &hearings.past_claims))
         }

@@ -227,11 +227,9 @@ impl Dispatcher {
         if let Question::Linger(name, time) = question {
             self.publications.linger(name, *time, self.now);
         }
-        if matches!(question, Question::Recollect) {
-            self.names.records().annals_in_doubt.raise();
-        }
-        let Self { host, workers, hearings, copies, transport, now, .. } = self;
-        survey::answer(question, host, (workers, hearings), copies, transport, *now)
+        let Self { host, workers, hearings, names, copies, transport, now, .. } = self;
+        let memories = (&*workers, &*hearings, &names.records().annals);
+        survey::answer(question, host, memories, copies, transport, *now)
     }
 
     fn begin_to_stop(&mut self) {

@@ -151,6 +151,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [247](bug-247-annals-lost-with-the-registry.md) | Keepers that were away through 300 views and a restore could never return | fixed |
 | [311](bug-311-two-drains-of-one-host.md) | Of two drains of one host, one could wait for ever | fixed |
 | [312](bug-312-restore-returns-before-the-annals.md) | A restore returned before the annals were back | fixed |
+| [310](bug-310-a-task-is-not-told-of-its-loss.md) | A task's flush confirmed a lost message, because another task had flushed first | fixed |
 | [270](bug-270-newcomers-old-spilled-copy.md) | A newcomer's old, damaged copy replaced the last good one | fixed |
 | [271](bug-271-mended-copy-given-up.md) | With three copies, a value was called lost though one had been mended | fixed |
 | [280](bug-280-failed-disk-beside-an-absent-keeper.md) | Beside an absent keeper, a failed disk still kept a group from its backup | fixed |

@@ -72,3 +72,28 @@ def test_flushes_that_wait_together_all_hear_of_a_loss(start, connect):
             await sender.flush(timeout=20)
 
     asyncio.run(main())
+
+
+@pytest.mark.parametrize("wrap", [lambda call: call, asyncio.gather], ids=["awaited", "gathered"])
+def test_a_task_hears_of_its_loss_once_though_another_flushed_first(start, connect, wrap):
+    here, there = start(2).nodes
+    receiver = connect(there)
+
+    async def is_told(sender):
+        try:
+            await wrap(sender.flush(timeout=20))
+        except moorings.PeerGone:
+            return True
+        return False
+
+    async def main():
+        async with await moorings.aio.connect(here.address) as sender:
+            await sender.send(to := receiver.id, "hello")
+            await sender.flush()
+            with paused(here.pid):
+                receiver.close()
+                await wrap(sender.send(to, "work"))
+            assert [await asyncio.create_task(is_told(sender)) for _ in range(2)] == [True, False]
+            assert [await is_told(sender) for _ in range(2)] == [True, False]
+
+    asyncio.run(main())

@@ -14,11 +14,13 @@ import asyncio
 import contextlib
 import json
 import math
+import threading
+import weakref
 from typing import TYPE_CHECKING, Any, Literal, NoReturn, Self, TypeAlias
 
 from . import _native, _values, _worker
 from ._driver import Driver
-from ._native import Handle, Message
+from ._native import Caller, Handle, Message
 from ._signals import is_from_handler, last_call
 from ._worker import WorkerInfo, _as_list, _site
 from .errors import PeerGone, Refused, Timeout, Unavailable
@@ -36,6 +38,8 @@ __all__ = ["Draft", "Worker", "connect"]
 
 # Sends and receives seldom have to wait, so after this many the loop's other tasks get a turn.
 _CALLS_IN_A_TURN = 128
+
+_callers: weakref.WeakKeyDictionary[object, Caller] = weakref.WeakKeyDictionary()
 
 
 async def connect(
@@ -175,15 +179,25 @@ class Worker(_native.AsyncWorker):
             else:
                 fetched.append(await self.fetch(handle, timeout=left))
 
-    async def send(
+    def send(
         self,
         to: _Addressee,
         body: object,
         *,
         tag: str | int | None = None,
         timeout: float | None = None,
-    ) -> None:
+    ) -> Coroutine[Any, Any, None]:
         """Hands an object to a worker. Sends to one worker go in the order in which they began."""
+        return self._send_in_turn(_caller(), to, body, tag, timeout)
+
+    async def _send_in_turn(
+        self,
+        caller: Caller,
+        to: _Addressee,
+        body: object,
+        tag: str | int | None,
+        timeout: float | None,
+    ) -> None:
         self._calls += 1
         is_turn_over, call = not self._calls % _CALLS_IN_A_TURN, None
         text = to.id if isinstance(to, _native.Worker | Worker) else to
@@ -193,7 +207,9 @@ class Worker(_native.AsyncWorker):
         lines, others = self._lines[is_id], self._lines[not is_id]
         is_behind = text in lines or bool(others)
         if not (
-            is_turn_over or is_behind or (call := last_call(self._send, to, body, tag, timeout))
+            is_turn_over
+            or is_behind
+            or (call := last_call(self._send, caller, to, body, tag, timeout))
         ):
             return
         deadline = _native.awake_seconds() + (math.inf if timeout is None else timeout)
@@ -207,7 +223,7 @@ class Worker(_native.AsyncWorker):
                 await asyncio.sleep(0)
             left = None if timeout is None else deadline - _native.awake_seconds()
             turn.may_end_now()
-            if call := call or last_call(self._send, to, body, tag, left):
+            if call := call or last_call(self._send, caller, to, body, tag, left):
                 await self._run(call, turn.may_end_now)
         except BaseException:
             turn.may_end_now()
@@ -275,9 +291,14 @@ class Worker(_native.AsyncWorker):
             self._recv(max, sender, tag, timeout)
         )
 
-    async def flush(self, *, timeout: float | None = None) -> None:
+    def flush(self, *, timeout: float | None = None) -> Coroutine[Any, Any, None]:
         """Returns once all that was sent has reached its receiver's host, or raises `PeerGone`."""
-        await self._run(self._flush(timeout))
+        caller = _caller()
+
+        async def flush() -> None:
+            await self._run(self._flush(caller, timeout))
+
+        return flush()
 
     async def dumps(
         self,
@@ -353,6 +374,16 @@ class Draft(_worker._Unsealed):
             )
 
         return seal()
+
+
+def _caller() -> Caller:
+    """The task that makes a call, and not one in which `gather` or `wait_for` then runs it."""
+    try:
+        task = asyncio.current_task()
+    except RuntimeError:
+        task = None
+    key = task or threading.current_thread()
+    return _callers.get(key) or _callers.setdefault(key, Caller())
 
 
 @contextlib.asynccontextmanager

@@ -57,6 +57,7 @@ pub use put::{Draft, Value};
 pub use recv::{Body, Message};
 pub use select::Select;
 pub use send::Sending;
+pub use session::unflushed::Caller;
 pub use task::{Progress, Task};
 pub use ticket::{Loaded, Receipt, Terms, ticket_cluster, ticket_id};
 pub use wait::Wait;

@@ -56,6 +56,18 @@ impl Bell {
     }
 }
 
+/// Stands for one task, whose flush tells it of its own lost messages.
+#[pyclass(frozen, module = "moorings._native")]
+pub struct Caller(client::Caller);
+
+#[pymethods]
+impl Caller {
+    #[new]
+    fn new() -> Self {
+        Self(client::Caller::default())
+    }
+}
+
 /// The base class of `moorings.aio.Worker`. Each method starts the worker's call of the same name.
 #[pyclass(frozen, subclass, module = "moorings._native")]
 pub struct AsyncWorker(Py<Worker>);
@@ -70,6 +82,7 @@ impl AsyncWorker {
     /// `None` if it has been sent at once, as nearly all are.
     fn _send(
         &self,
+        caller: &Caller,
         to: &Bound<PyAny>,
         body: &Bound<PyAny>,
         tag: Option<&Bound<PyAny>>,
@@ -79,7 +92,8 @@ impl AsyncWorker {
         let (addressee, (bytes, handles)) = (addressee(to)?, body::encode_message(body)?);
         let try_send = |handles: &[&client::Handle]| {
             tail::last_look(py)?;
-            worker.try_send(addressee, tag.as_ref(), &bytes, handles).map_err(raise)
+            let send = || worker.try_send(addressee, tag.as_ref(), &bytes, handles);
+            caller.0.act(send).map_err(raise)
         };
         let are_own = handles.iter().all(|handle| handle.get().0.worker() == worker);
         if are_own && with_own(py, worker, &handles, None, try_send)? {
@@ -90,7 +104,7 @@ impl AsyncWorker {
         let call = self.with_handles(handles, timeout, move |worker, handles, wait| {
             worker.send_tagged(To::Text(&to), tag.as_ref(), &bytes, handles, wait)
         });
-        call.map(Some)
+        Ok(Some(call?.made_by(&caller.0)))
     }
 
     /// Whether this is the id of whoever has the name now.
@@ -134,8 +148,8 @@ impl AsyncWorker {
         })
     }
 
-    fn _flush(&self, timeout: Option<f64>) -> PyResult<Call> {
-        self.plain(timeout, client::Worker::flush)
+    fn _flush(&self, caller: &Caller, timeout: Option<f64>) -> PyResult<Call> {
+        Ok(self.plain(timeout, client::Worker::flush)?.made_by(&caller.0))
     }
 
     fn _put(&self, packed: Packed, timeout: Option<f64>) -> PyResult<Call> {

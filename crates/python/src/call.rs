@@ -24,6 +24,7 @@ struct Open {
     ending: Option<Ending>,
     /// After `task`, so that they are dropped later.
     _arguments: Rc<dyn Any>,
+    caller: Option<client::Caller>,
 }
 
 impl Call {
@@ -44,8 +45,14 @@ impl Call {
                 finish(py, &arguments, value)?.into_py_any(py)
             })
         });
-        let open = Open { task: task.map_err(raise)?, ending: None, _arguments: kept };
+        let open =
+            Open { task: task.map_err(raise)?, ending: None, _arguments: kept, caller: None };
         Ok(Self(Some(SendWrapper::new(open))))
+    }
+
+    pub fn made_by(mut self, caller: &client::Caller) -> Self {
+        self.0.as_mut().expect("it is new").caller = Some(caller.clone());
+        self
     }
 }
 
@@ -53,8 +60,12 @@ impl Call {
 impl Call {
     /// The most seconds until the next resumption, or `None` if it has ended.
     fn resume(&mut self) -> Option<f64> {
-        let open = self.0.as_mut().expect("a closed call is not resumed");
-        match open.task.resume() {
+        let open = &mut **self.0.as_mut().expect("a closed call is not resumed");
+        let progress = match &open.caller {
+            Some(caller) => caller.act(|| open.task.resume()),
+            None => open.task.resume(),
+        };
+        match progress {
             Progress::Paused(longest) => return Some(longest.as_secs_f64()),
             Progress::Done(ending) => open.ending = Some(ending),
         }

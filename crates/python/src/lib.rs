@@ -49,7 +49,7 @@ mod _native {
     use super::*;
     #[pymodule_export]
     use super::{
-        aio::{AsyncWorker, Bell, Joined, start_joining},
+        aio::{AsyncWorker, Bell, Caller, Joined, start_joining},
         awake_seconds,
         body::Collector,
         buffers::{Buffer, Draft},

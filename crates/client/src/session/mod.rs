@@ -16,7 +16,7 @@ mod outbox;
 mod peers;
 mod pins;
 mod spin;
-mod unflushed;
+pub(crate) mod unflushed;
 
 use std::{
     io, mem,

@@ -1,10 +1,12 @@
 //! The messages that no flush has confirmed, and who has yet to hear of those that were lost.
 //!
 //! Invariant: a loss fails the flush that finds it, every flush that is then under way, and the next
-//! flush of each thread that had a message to that receiver unconfirmed. It fails no other.
+//! flush of each thread or [`Caller`] that had a message to that receiver unconfirmed. It fails no other.
 
 use std::{
+    cell::RefCell,
     collections::BTreeSet,
+    hash::{Hash, Hasher},
     sync::{Arc, Weak},
 };
 
@@ -18,9 +20,9 @@ const MOST_NAMED: usize = 16;
 pub(crate) struct Unflushed {
     messages: u64,
     /// For each receiver, who has sent to it, and the number of their last message.
-    senders: FxHashMap<WorkerId, Vec<(Thread, u64)>>,
-    /// Receivers that a thread's messages may have missed, as another's flush has found.
-    untold: Vec<(Thread, Vec<WorkerId>)>,
+    senders: FxHashMap<WorkerId, BySender<u64>>,
+    /// Receivers that a sender's messages may have missed, as another's flush has found.
+    untold: BySender<Vec<WorkerId>>,
     /// How many flushes have found a loss, and the receivers that the last one found.
     findings: u64,
     last_found: Vec<WorkerId>,
@@ -41,11 +43,9 @@ impl Unflushed {
     pub fn note_sent(&mut self, receiver: WorkerId) {
         self.messages += 1;
         let senders = self.senders.entry(receiver).or_default();
-        if let Some((_, last)) = senders.iter_mut().find(|(thread, _)| thread.is_current()) {
-            *last = self.messages;
-        } else {
-            senders.retain(|(thread, _)| thread.is_running());
-            senders.push((Thread::current(), self.messages));
+        for sender in Sender::current() {
+            forget_the_ended(senders);
+            senders.insert(sender, self.messages);
         }
     }
 
@@ -57,7 +57,8 @@ impl Unflushed {
 
     /// For a flush that has failed: gives up on the receivers of its messages that have gone.
     pub fn give_up(&mut self, flush: Beginning, has_gone: impl Fn(WorkerId) -> bool) {
-        let is_covered = |senders: &[(Thread, u64)]| senders.iter().all(|s| s.1 <= flush.messages);
+        let is_covered =
+            |senders: &BySender<u64>| senders.values().all(|last| *last <= flush.messages);
         let gone = self.senders.iter().filter(|(to, from)| has_gone(**to) && is_covered(from));
         let gone: BTreeSet<_> = gone.map(|(to, _)| *to).collect();
         self.note_lost(&gone);
@@ -67,7 +68,7 @@ impl Unflushed {
     /// For a flush that has been answered, after [`Self::note_lost`].
     pub fn confirm(&mut self, flush: Beginning) {
         self.senders.retain(|_, senders| {
-            senders.retain(|(_, last)| *last > flush.messages);
+            senders.retain(|_, last| *last > flush.messages);
             !senders.is_empty()
         });
     }
@@ -78,48 +79,77 @@ impl Unflushed {
         }
         self.findings += 1;
         self.last_found = receivers.iter().copied().take(MOST_NAMED).collect();
-        self.untold.retain(|(thread, _)| thread.is_running());
         for receiver in receivers {
-            for (sender, _) in self.senders.get(receiver).into_iter().flatten() {
-                match self.untold.iter_mut().find(|(thread, _)| thread.is(sender)) {
-                    Some((_, missed)) if missed.len() < MOST_NAMED => missed.push(*receiver),
-                    Some(_) => {}
-                    None => self.untold.push((sender.clone(), vec![*receiver])),
-                }
+            for sender in self.senders.get(receiver).into_iter().flat_map(BySender::keys) {
+                forget_the_ended(&mut self.untold);
+                let missed = self.untold.entry(sender.clone()).or_default();
+                missed.extend((missed.len() < MOST_NAMED).then_some(*receiver));
             }
         }
     }
 
-    /// The lost receivers that this flush, of the current thread, must report.
+    /// The lost receivers that this flush, of the current thread and caller, must report.
     pub fn take_losses(&mut self, flush: Beginning) -> BTreeSet<WorkerId> {
-        let own = self.untold.extract_if(.., |(thread, _)| thread.is_current());
+        let own = Sender::current().filter_map(|sender| self.untold.remove(&sender)).flatten();
         let meanwhile = self.last_found.iter().copied().filter(|_| self.findings > flush.findings);
-        own.flat_map(|(_, missed)| missed).chain(meanwhile).collect()
+        own.chain(meanwhile).collect()
     }
 }
 
-/// Unlike a `ThreadId`, it shows when the thread has ended, so that nothing is kept for it.
-#[derive(Clone)]
-struct Thread(Weak<()>);
+/// One of those who share a thread, such as the tasks of an event loop. Each hears of its own losses.
+#[derive(Clone, Default)]
+pub struct Caller(Arc<()>);
 
 thread_local! {
-    static LIFE: Arc<()> = Arc::new(());
+    static THREAD: Caller = Caller::default();
+    static ACTING: RefCell<Option<Sender>> = const { RefCell::new(None) };
 }
 
-impl Thread {
-    fn current() -> Self {
-        Self(LIFE.try_with(Arc::downgrade).unwrap_or_default())
+impl Caller {
+    /// The sends and flushes that `work` makes on this thread are this caller's too.
+    pub fn act<T>(&self, work: impl FnOnce() -> T) -> T {
+        let outer = ACTING.replace(Some(self.sender()));
+        let result = work();
+        ACTING.set(outer);
+        result
     }
 
-    fn is_current(&self) -> bool {
-        LIFE.try_with(|life| Arc::as_ptr(life) == self.0.as_ptr()).unwrap_or(false)
+    fn sender(&self) -> Sender {
+        Sender(Arc::downgrade(&self.0))
     }
+}
 
-    fn is(&self, other: &Self) -> bool {
+/// A thread or a caller. It shows when that has ended, so that nothing is kept for it.
+#[derive(Clone)]
+struct Sender(Weak<()>);
+
+impl Sender {
+    fn current() -> impl Iterator<Item = Self> {
+        let thread = THREAD.try_with(Caller::sender).unwrap_or(Self(Weak::new()));
+        [thread].into_iter().chain(ACTING.try_with(|acting| acting.borrow().clone()).ok().flatten())
+    }
+}
+
+impl PartialEq for Sender {
+    fn eq(&self, other: &Self) -> bool {
         self.0.ptr_eq(&other.0)
     }
+}
 
-    fn is_running(&self) -> bool {
-        self.0.strong_count() > 0
+impl Eq for Sender {}
+
+impl Hash for Sender {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.0.as_ptr().hash(hasher);
+    }
+}
+
+type BySender<T> = FxHashMap<Sender, T>;
+
+/// Only when the map would grow, since there may be thousands of tasks.
+fn forget_the_ended<T>(map: &mut BySender<T>) {
+    if map.len() == map.capacity() {
+        map.retain(|sender, _| sender.0.strong_count() > 0);
+        map.reserve(map.len());
     }
 }

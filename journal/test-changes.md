@@ -572,6 +572,9 @@ The first one's successor makes the same demand of four hosts, in the same 4 s, 
 The oracles of the simulator and the model checks asked for two copies of a saved value, and now ask for `copies`. They allow `NoBackup` for a put when fewer hosts than `copies` are staying, where it was fewer than two.
 Under a steady fault, the simulator likewise lets a put wait when fewer hosts than `copies` are fit. With one or two copies every demand is as it was.
 
+A tester read these changes. The oracles ask more of a saved value, and excuse a put only where it can't have its copies. `steady.rs` already asked nothing with fewer than two fit hosts, so its new excuse applies only with three copies or more.
+Of four hosts, the silent one need not have been in the put's first group, so that test now tries each of the three in turn.
+
 ## A failed disk is no proof of loss
 
 The case `[every block]` of `test_a_last_copy_that_never_reads_keeps_no_other_value_from_its_backup` was the expected failure of [bug 9](bug-009-read-errors.md). It shared the demand of `[one block]` that the unreadable value raise `ValueLost` while its host lives.

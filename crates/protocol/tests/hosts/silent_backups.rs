@@ -19,10 +19,10 @@ fn a_put_whose_every_backup_is_silent_gets_another_long_before_they_are_expelled
 
 #[test]
 fn a_put_with_three_copies_goes_round_a_silent_host_only_if_there_is_a_fourth() {
-    for count in [3, 4] {
+    for (count, silent) in [(3, 2), (4, 1), (4, 2), (4, 3)] {
         let mut hosts = Hosts::with(count, &Settings { copies: 3, ..Settings::default() });
         assert!(hosts.view().groups.values().all(|group| group.keepers.len() == 3));
-        hosts.paused.insert(2);
+        hosts.paused.insert(silent);
         hosts.all[0].node_mut().put(worker(0), CallId(0), 1000).unwrap();
         hosts.run(seconds(4));
         if count == 3 {

@@ -15,3 +15,5 @@ answer of its epoch has waited for the newcomer. A late `Open` makes an empty gr
 **Cost.** When a drain is undone, the host sends the inventories of its open groups again.
 
 **Test.** `a_late_retirement_wipes_no_group_that_has_taken_puts_again` in `crates/protocol/tests/hosts/undone_drains.rs`. The simulator and the model checks undo no drains.
+
+**Attacked.** A tester repeated the first case six times, and ran 14 clusters under aimed puts and racing drains. Nothing was lost. Several drains of one host could hang: [bug 311](bug-311-two-drains-of-one-host.md).

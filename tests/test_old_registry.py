@@ -202,6 +202,14 @@ def test_two_silent_hosts_of_five_hold_up_no_list_of_names(start, connect):
         assert worker.published(timeout=5) == []
 
 
+def test_two_silent_hosts_hold_up_no_list_of_names_with_three_copies(start, connect):
+    home, *_, first, second = start(5, copies=3).nodes
+    worker = connect(home)
+    worker.publish("checkpoint", "day 7")
+    with paused(first.pid, second.pid):
+        assert worker.published(timeout=15) == ["checkpoint"]
+
+
 def test_the_second_of_two_hosts_goes_on_once_the_first_is_expelled(start, connect):
     first, second = start(2).nodes
     worker, silent = connect(second), first.id

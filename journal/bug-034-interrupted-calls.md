@@ -17,7 +17,7 @@ can leave the tickets open. A message with handles whose body has a class or is 
 
 **Test.** `tests/test_interruptions.py`: the tests of `recv`, `recv_many`, loads, `dumps` and `connect`. For kept unpicklers, `test_a_kept_unpickler_that_is_interrupted_in_another_object_has_spent_nothing` and the three after it.
 
-**What remains.** A signal after the last look is raised in the caller's code, as with any function. A handler that is written in C and raises an ordinary `Exception` in the middle of unpickling still counts as `BadMessage`. What the code of a plain pickle or of a fetched value has done by then, such as loading a ticket of its own, is not undone, but for [a plain pickle in `__setstate__`](bug-317-interrupted-after-an-inner-pickle.md).
+**What remains.** A signal after the last look is raised in the caller's code, [when it has the result](bug-332-signal-in-the-last-step.md). A handler that is written in C and raises an ordinary `Exception` in the middle of unpickling still counts as `BadMessage`. What the code of a plain pickle or of a fetched value has done by then, such as loading a ticket of its own, is not undone, but for [a plain pickle in `__setstate__`](bug-317-interrupted-after-an-inner-pickle.md).
 
 **Attacked.** A second reader sent signals at random instants into 1,500 loads of open tickets and 1,500 of addressed ones, mixed with `timeout=0`, and none was lost or left. That reader found the case of the kept unpickler, and mended two more. A `pickle.loads` spent its tickets
 if an object's own code raised `Unavailable` or `Timeout`, as a fetch in `__setstate__` may. Such a load is now taken back. `test_a_pickle_whose_own_code_waited_in_vain_can_be_loaded_again` failed before.

@@ -40,3 +40,5 @@ A tester found the cached pickle and the killed worker on real nodes, and agrees
 A put whose inner handle's owner was killed before the withdrawal left no ticket. That was before the mend of bug 228.
 
 **Checks replaced.** `test_an_inner_pickle_can_be_loaded_late` replaces a test that demanded `BadHandle` there. It keeps the check of messages.
+
+A tester of the search of tries that are thrown away reran the first case, and agrees that an unseen ticket must stay. The search swallowed a signal's exception, which is [bug 331](bug-331-put-swallows-a-signal.md).

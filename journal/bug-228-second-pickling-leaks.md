@@ -14,3 +14,6 @@
 
 **Still open.** The Dask plugin finds the handles in an object by a pickling that it throws away, and the tickets of that one's inner pickles stay. They can't simply be withdrawn: an object may keep
 its pickle for the next time, which the search does not see, and its value would be freed early. `test_a_result_that_pickles_its_own_handle_leaves_no_ticket` in `tests/test_dask.py` is expected to fail.
+
+**Attacked.** A tester reran the first case, and found that the fix could free a value early, which is [bug 330](bug-330-cached-inner-pickle-in-an-array.md).
+One more case is still open: a `send` that fails keeps the tickets of its inner pickles, since the object may have kept its pickle for the retry. `test_an_inner_pickle_ends_with_a_send_that_fails` is expected to fail.

@@ -177,7 +177,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [323](bug-323-dask-worker-dies-in-run.md) | A Dask worker that dies as it answers `run` leaves a ticket | **open** |
 | [275](bug-275-dask-scheduler-never-reconnects.md) | Dask's scheduler held no result once its node had restarted | fixed |
 | [202](bug-202-signal-in-the-wrapper-of-dumps.md) | A signal in the wrapper of `dumps` left a ticket for good | fixed |
-| [224](bug-224-aio-recv-many-interrupted.md) | An interrupted asyncio `recv_many` lost the earlier messages of its batch | fixed |
+| [224](bug-224-aio-recv-many-interrupted.md) | An interrupted asyncio `recv_many` lost the earlier messages of its batch | **partly open** |
 | [225](bug-225-handler-not-recognised.md) | A handler that changed its arguments made `recv` discard a message | fixed |
 | [226](bug-226-send-swallows-a-signal.md) | `send` swallowed the exception of a signal's handler | fixed |
 | [228](bug-228-second-pickling-leaks.md) | A message that was pickled twice left a ticket for good | **partly open** |
@@ -186,6 +186,9 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [236](bug-236-ctrl-c-in-plain-pickle-loads.md) | A signal late in a plain `pickle.loads` spent its tickets | fixed |
 | [237](bug-237-signal-in-the-tail-of-send.md) | A signal near the end of `send` was raised though the message had gone | fixed |
 | [285](bug-285-recv-discards-a-body-that-waited.md) | `recv` discarded a message whose own code had waited in vain | fixed |
+| [330](bug-330-cached-inner-pickle-in-an-array.md) | A message that was pickled twice lost a ticket that it carried | fixed |
+| [331](bug-331-put-swallows-a-signal.md) | `put` swallowed the exception of a signal's handler | fixed |
+| [332](bug-332-signal-in-the-last-step.md) | A signal in the last step of a short call parted the program from its result | fixed |
 | [319](bug-319-a-profiler-in-c.md) | Under `line_profiler` 4, `pickle.loads` of a handle raised `TypeError` | fixed |
 | [315](bug-315-python-runs-out-of-tracing.md) | On Python 3.13, a process could load only eight million plain pickles | fixed |
 | [317](bug-317-interrupted-after-an-inner-pickle.md) | An interrupted `pickle.loads` spent the tickets of the pickles inside it | **partly open** |

@@ -630,10 +630,16 @@ Those two fail on a build from before the fixes.
 `Call.resume` now says only whether the call has ended, and `Call.result` gives its result or its error. Two tests that drive a call by hand were changed to match, and demand the same:
 `test_a_call_that_is_given_up_as_it_borrows_another_workers_handle_leaks_nothing` and `test_a_process_that_outlives_its_node_ends_a_ticket_that_it_never_got`.
 
+A tester finds them as strict. The first gives the call up after the same turns, and now also covers one that has ended with its result untaken. The second still demands `Expelled` of the first resumption, and that nothing stays.
+
 ## Inner pickles in a try that is thrown away (bug 58)
 
 `test_an_inner_pickle_that_cannot_be_seen_ends_with_a_container_that_was_loaded` also demanded that an unseen ticket ends with a put that fails, or with a first try. That ticket can't be told from one that was kept aside, which was freed early.
 Those two demands are now an expected failure, `test_an_inner_pickle_that_cannot_be_seen_ends_with_a_try_that_is_thrown_away`. `test_an_inner_pickle_ends_with_a_put_that_fails` makes the first of them for every pickle that can be seen.
+
+A tester finds the trade needed: `test_an_inner_pickle_that_is_kept_aside_holds_its_value_though_the_put` demands the opposite of a ticket that looks the same, and an early free is the worse fault.
+But a third demand had gone: that a container which was pickled twice, with an unseen pickle, can be fetched again and again after its handle is dropped.
+`test_an_inner_pickle_that_cannot_be_seen_serves_a_container_that_was_pickled_twice` makes it again. Every old demand is now made somewhere, two of them only by the expected failure.
 
 ## Unpicklers, inner pickles, long sends and tickets (bugs 34, 101, 58, 38 and 96)
 

@@ -394,6 +394,25 @@ def test_an_inner_pickle_that_cannot_be_seen_ends_with_a_container_that_was_load
     await_empty(a)
 
 
+def test_an_inner_pickle_that_cannot_be_seen_serves_a_container_that_was_pickled_twice(a):
+    with a.put(b"tide") as handle:
+        container = a.put([Encoded("its own", handle), lambda: 1])
+        with pytest.raises(TypeError):
+            a.put([Encoded("its own", handle), (n for n in ())])
+    for _ in range(2):
+        time.sleep(SETTLE_SECONDS)
+        assert container.fetch()[0].sst.fetch() == b"tide"
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 228")
+def test_an_inner_pickle_ends_with_a_send_that_fails(a):
+    with a.put(b"tide") as handle, pytest.raises(moorings.PeerGone):
+        a.send("nobody", Compressed(handle), timeout=0.1)
+    gc.collect()
+    await_empty(a)
+
+
 @pytest.mark.parametrize("codec", list(CODECS)[:-1])
 def test_an_inner_pickle_ends_with_a_put_that_fails(a, codec):
     with a.put(b"tide") as handle, pytest.raises(TypeError):
@@ -420,7 +439,20 @@ class Cached(Compressed):
         return self.state
 
 
-@pytest.mark.parametrize("kind", [Compressed, Cached])
+class CachedInArray(Cached):
+    def __getstate__(self):
+        if self.state is None:
+            self.state = np.frombuffer(super().__getstate__(), "u1").copy()
+        return self.state
+
+
+class CachedInBytearray(Cached):
+    def __getstate__(self):
+        self.state = self.state or bytearray(super().__getstate__())
+        return self.state
+
+
+@pytest.mark.parametrize("kind", [Compressed, Cached, CachedInArray, CachedInBytearray])
 def test_a_message_that_is_pickled_twice_keeps_only_the_tickets_that_it_carries(a, b, kind):
     with a.put(b"tide") as handle:
         a.send(b, [kind(handle), lambda: 1])

@@ -2,6 +2,8 @@
 
 import _thread
 import asyncio
+import bz2
+import concurrent.futures
 import contextlib
 import copy
 import dataclasses
@@ -207,6 +209,42 @@ def test_a_signal_while_send_tidies_up_is_not_raised_from_it(a, b, padding):
     assert len(all_that_came(a, b)) == has_returned
 
 
+class Seconds(float):
+    pass
+
+
+@pytest.mark.parametrize("call", ["send", "recv", "recv_many", "loads"])
+def test_a_signal_after_the_last_look_comes_when_the_program_has_the_result(a, b, call):
+    """Its timeout is freed as the call returns, and that signals."""
+    ticket, result = a.dumps("tide"), "none"
+    a.send(b, "tide")
+    with pytest.raises(Stop):
+        if call == "send":
+            result = a.send(b, "tide", timeout=signal_when_freed(Seconds(10)))
+        elif call == "recv":
+            result = b.recv(timeout=signal_when_freed(Seconds(10)))
+        elif call == "recv_many":
+            result = b.recv_many(5, timeout=signal_when_freed(Seconds(10)))
+        else:
+            result = b.loads(ticket, timeout=signal_when_freed(Seconds(10)))
+        time.sleep(0)
+    assert result != "none"
+
+
+def test_a_handle_that_is_thrown_away_is_dropped_before_the_programs_next_call(a, b):
+    """Python does not look while that call waits, so nothing that was put off is freed."""
+    with concurrent.futures.ThreadPoolExecutor(1) as pool, a.put(VALUE) as handle:
+        handles, emptied = [copy.copy(handle)], threading.Lock()
+        handle.drop()
+        emptied.acquire()
+        waiting = pool.submit(await_empty, a)
+        waiting.add_done_callback(lambda _: emptied.release())
+        a.send(b, handles.pop())
+        b.recv(timeout=10)
+        emptied.acquire()
+        waiting.result()
+
+
 def test_a_send_that_has_sent_does_not_wait_for_another_thread(a, b):
     """That thread keeps the GIL for as long as it may, and signals once the message has come."""
     receiver, has_returned = aio.Worker(b), False
@@ -367,3 +405,53 @@ def test_a_message_whose_own_code_waited_in_vain_can_be_received_again(a, b, err
     with pytest.raises(error):
         b.recv()
     assert b.recv(timeout=10).body[0].fetch() == VALUE
+
+
+class Archive:
+    def __init__(self, sst):
+        self.sst = sst
+
+    def __getstate__(self):
+        return bz2.compress(pickle.dumps(self.sst))
+
+
+@pytest.mark.parametrize(
+    ("function", "error"), [("decompress", TimeoutError), ("genops", ValueError)]
+)
+def test_a_handlers_exception_is_not_taken_for_data_that_cannot_be_searched(a, function, error):
+    def handler(*_):
+        raise error("from the handler")
+
+    def profile(frame, event, _):
+        if event == "call" and frame.f_code.co_name == function:
+            sys.setprofile(None)
+            signal_now()
+
+    signal.signal(signal.SIGUSR1, handler)
+    with a.put(VALUE) as handle:
+        sys.setprofile(profile)
+        try:
+            with pytest.raises(error, match="from the handler"):
+                a.put(Archive(handle))
+        finally:
+            sys.setprofile(None)
+    await_empty(a)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 224")
+def test_a_signal_in_a_callback_of_the_loop_does_not_hang_a_call(b):
+    def profile(frame, event, _):
+        if event == "call" and frame.f_code.co_name == "_wake":
+            sys.setprofile(None)
+            signal_now()
+
+    async def has_ended():
+        receiving = asyncio.create_task(aio.Worker(b).recv(timeout=0.2))
+        await asyncio.wait([receiving], timeout=3)
+        return receiving.done() and bool(receiving.exception())
+
+    sys.setprofile(profile)
+    try:
+        assert asyncio.run(has_ended())
+    finally:
+        sys.setprofile(None)

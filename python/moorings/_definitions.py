@@ -299,7 +299,9 @@ def are_alike(one: Any, other: Any) -> bool:
     """`==` alone would take 1 for 1.0, and a named tuple for one with other fields."""
     try:
         return type(one) is type(other) and (one == other) is True and repr(one) == repr(other)
-    except Exception:
+    except Exception as error:
+        if is_from_handler(error):
+            raise
         return False
 
 

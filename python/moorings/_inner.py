@@ -7,7 +7,6 @@ A pickling that fails, or is thrown away, ends only the tickets that are found i
 """
 
 import binascii
-import contextlib
 import importlib
 import itertools
 import os
@@ -17,6 +16,7 @@ from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
 from ._native import Handle
+from ._signals import Suppress, is_from_handler
 
 # Text is written in the same way by every protocol.
 MARK = re.compile(rb"moorings-inner-[0-9a-f]{32}")
@@ -42,6 +42,8 @@ class InnerHandles:
         self.all: list[InnerHandle] = []
         self.tries: list[Any] = []
         """For each time that the object has been pickled, a memo or a list of what was written."""
+        self.second_try: Any = {}
+        """The memo of the one that has replaced the first, if any."""
         self._tickets: dict[bytes, tuple[Handle, bytes]] = {}
 
     def add(self, handle: Handle) -> int:
@@ -59,8 +61,10 @@ class InnerHandles:
         return ticket, address
 
     def spare_those_in(self, data: bytes) -> None:
-        for mark in marks_in(data) if self._tickets else ():
-            self._tickets.pop(mark, None)
+        """And those in its memo, so that whatever shows in another try shows in this one."""
+        for part in itertools.chain([data], _strings_of(self.second_try)) if self._tickets else ():
+            for mark in marks_in(memoryview(part)):
+                self._tickets.pop(mark, None)
 
     def withdraw_those_in(self, parts: Iterable[Any]) -> None:
         """And those in any of the tries."""
@@ -73,6 +77,7 @@ class InnerHandles:
     def end(self) -> None:
         """A copy of the context may keep this object for long."""
         self.tries.clear()
+        self.second_try = {}
         self._tickets.clear()
 
 
@@ -90,7 +95,9 @@ def _strings_of(memo: Any) -> Iterator[Any]:
         else:
             try:
                 view = memoryview(item).cast("B")
-            except (TypeError, ValueError, BufferError):
+            except (TypeError, ValueError, BufferError) as error:
+                if is_from_handler(error):
+                    raise
                 continue
             yield view
 
@@ -109,15 +116,15 @@ def _contents(data: bytes | memoryview) -> Iterable[bytes]:
     if start.startswith(PICKLE):
         return strings_in(bytes(data))
     if start.startswith((ZLIB, GZIP)):
-        with contextlib.suppress(zlib.error):
+        with Suppress(zlib.error):
             return [zlib.decompress(data, 32 + zlib.MAX_WBITS)]
     if start.startswith((BZIP2, XZ)):
-        with contextlib.suppress(ImportError):
+        with Suppress(ImportError):
             codec = importlib.import_module("bz2" if start.startswith(BZIP2) else "lzma")
-            with contextlib.suppress(ValueError, getattr(codec, "LZMAError", OSError)):
+            with Suppress(ValueError, getattr(codec, "LZMAError", OSError)):
                 return [codec.decompress(data)]
     if BASE64.match(data):
-        with contextlib.suppress(binascii.Error):
+        with Suppress(binascii.Error):
             return [binascii.a2b_base64(data)]
     return []
 
@@ -126,7 +133,7 @@ def strings_in(data: bytes) -> Iterator[bytes]:
     """The byte strings in a pickle, for as far as it is one. Nothing in it is run."""
     import pickletools
 
-    with contextlib.suppress(ValueError, OverflowError):
+    with Suppress(ValueError, OverflowError):
         for _, argument, _ in pickletools.genops(data):
             if isinstance(argument, bytes):
                 yield argument

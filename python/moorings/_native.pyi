@@ -108,38 +108,20 @@ class Worker:
     @property
     def alive(self) -> bool:
         """False once it is closed or known to be expelled, and in a forked child."""
-    def send(
-        self,
-        to: _Addressee,
-        body: object,
-        *,
-        tag: str | int | None = None,
-        timeout: float | None = None,
-    ) -> None:
-        """Hands an object, with the handles in it, to a worker. The sender may drop at once."""
-    def recv(
-        self,
-        *,
-        sender: _Addressee | None = None,
-        tag: str | int | None = None,
-        timeout: float | None = None,
-    ) -> Message:
-        """The oldest message that matches. `timeout=0` polls, raising `Timeout` if none does."""
-    def recv_many(
-        self,
-        max: int,
-        *,
-        sender: _Addressee | None = None,
-        tag: str | int | None = None,
-        timeout: float | None = None,
-    ) -> list[Message]:
-        """Waits for one message, and returns it with any that are already here, up to `max`."""
+    def _send(
+        self, to: _Addressee, body: object, tag: str | int | None, timeout: float | None
+    ) -> None: ...
+    def _recv(
+        self, sender: _Addressee | None, tag: str | int | None, timeout: float | None
+    ) -> Message: ...
+    def _recv_many(
+        self, max: int, sender: _Addressee | None, tag: str | int | None, timeout: float | None
+    ) -> list[Message]: ...
     def flush(self, *, timeout: float | None = None) -> None:
         """Returns once all that was sent has reached its receiver's host, or raises `PeerGone`."""
     def fetch_many(self, handles: Iterable[Handle], *, timeout: float | None = None) -> list[Any]:
         """The values of all these handles, fetched in parallel."""
-    def loads(self, data: _Bytes, *, timeout: float | None = None) -> Any:
-        """The object that `dumps` packed, with handles that are this worker's own."""
+    def _loads(self, data: _Bytes, timeout: float | None) -> Any: ...
     def _decline(self, data: _Bytes) -> None: ...
     def cancel(self, data: _Bytes, *, timeout: float | None = None) -> None:
         """Withdraws a ticket that `dumps` made, so that it keeps nothing alive."""

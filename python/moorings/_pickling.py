@@ -239,6 +239,8 @@ def dump_with_definitions(
     found: list[pickle.PickleBuffer] = []
     pickler = _definitions.Pickler(file, None if buffers is None else found.append, collector)
     note_try(pickler.memo)
+    if inner := _writing.get():
+        inner.second_try = pickler.memo
     pickler.dump(value)
     if buffers is not None:
         buffers[:] = found

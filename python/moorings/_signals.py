@@ -4,6 +4,7 @@ The rule for the end of a call is in `crates/python/src/tail.rs`.
 """
 
 import _signal  # type: ignore[import-not-found]
+import contextlib
 import functools
 import itertools
 from collections.abc import Callable, Iterable
@@ -27,9 +28,16 @@ def is_from_handler(error: BaseException) -> bool:
     return passes_through_handler(error.__traceback__ and error.__traceback__.tb_next)
 
 
+class Suppress(contextlib.suppress):
+    """But not what a signal's handler raises."""
+
+    def __exit__(self, kind: Any, error: Any, traceback: TracebackType | None) -> bool:
+        return bool(super().__exit__(kind, error, traceback)) and not is_from_handler(error)
+
+
 def passes_through_handler(traceback: TracebackType | None, earlier: Iterable[Any] = ()) -> bool:
     """`earlier` has the handlers from before the call, as one may remove itself."""
-    codes = handlers_code(earlier)
+    codes = handlers_code(earlier) if traceback else []
     while traceback and not is_handler(traceback.tb_frame, codes):
         traceback = traceback.tb_next
     return traceback is not None

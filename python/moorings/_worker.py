@@ -1,4 +1,4 @@
-"""Workers. The methods that every handoff goes through are inherited from the extension."""
+"""Workers. The methods that need no Python are inherited from the extension."""
 
 from __future__ import annotations
 
@@ -9,7 +9,7 @@ import threading
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple, NoReturn, Self, TypeAlias
 
 from . import _forks, _native, _pickling, _values
-from ._native import Handle
+from ._native import Handle, Message
 from ._signals import last_call
 from .errors import Refused, Unavailable
 
@@ -19,7 +19,7 @@ if TYPE_CHECKING:
 
     from numpy.typing import DTypeLike, NDArray
 
-    from ._native import _Addressee
+    from ._native import _Addressee, _Bytes
 
     _Workers: TypeAlias = "_Addressee | Iterable[_Addressee] | None"
 
@@ -128,6 +128,47 @@ class Worker(_native.Worker):
         memory = self._create(math.prod(lengths) * element.itemsize, timeout)
         return Draft(memory, _values.array_on(memory, lengths, element, order), _as_list(to))
 
+    def send(
+        self,
+        to: _Addressee,
+        body: object,
+        *,
+        tag: str | int | None = None,
+        timeout: float | None = None,
+    ) -> None:
+        """Hands any picklable object, with the handles in it, to the worker with this id or name.
+
+        The sender keeps its own handles, and may drop them or exit at once. Messages from one
+        sender arrive once and in order. It waits only for a slow receiver, or for a name that is
+        not yet known, in which case it raises `PeerGone` in the end.
+        """
+        last_call(self._send, to, body, tag, timeout)
+
+    def recv(
+        self,
+        *,
+        sender: _Addressee | None = None,
+        tag: str | int | None = None,
+        timeout: float | None = None,
+    ) -> Message:
+        """The oldest message, or the oldest with this `sender` and `tag`. The rest stay, in order.
+
+        `timeout=0` polls, raising `Timeout` if there is none. With a `sender`, it raises `PeerGone`
+        once that worker is gone and nothing of its matches.
+        """
+        return last_call(self._recv, sender, tag, timeout)
+
+    def recv_many(
+        self,
+        max: int,
+        *,
+        sender: _Addressee | None = None,
+        tag: str | int | None = None,
+        timeout: float | None = None,
+    ) -> list[Message]:
+        """Waits for one message, and returns it with any that are already here, up to `max`."""
+        return last_call(self._recv_many, max, sender, tag, timeout)
+
     def dumps(
         self,
         obj: object,
@@ -150,6 +191,14 @@ class Worker(_native.Worker):
         """
         to, reusable, ttl = _terms(to, reusable, ttl)
         return last_call(self._dumps, obj, to, reusable, ttl, timeout)
+
+    def loads(self, data: _Bytes, *, timeout: float | None = None) -> Any:
+        """The object that `dumps` packed, with handles that are this worker's own.
+
+        Loading again gives valid handles or `HandleExpired`. A worker that was not addressed gets
+        `BadHandle`. As with pickle, load only what you trust.
+        """
+        return last_call(self._loads, data, timeout)
 
     def watch(self, worker: _Addressee, *, timeout: float | None = 0) -> Future[str]:
         """A future that gives that worker's id when it has left or been expelled.

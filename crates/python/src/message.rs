@@ -165,7 +165,11 @@ impl Opening {
     }
 
     fn finish(py: Python, mut openings: impl AsMut<[Self]> + Send + 'static) {
-        openings.as_mut().iter_mut().for_each(|opening| body::keep_all(take(&mut opening.loads)));
+        for opening in openings.as_mut() {
+            body::keep_all(take(&mut opening.loads));
+            // Python's next look may come only after a long call of the program's.
+            opening.given.clear();
+        }
         tail::after_return(py, openings);
     }
 

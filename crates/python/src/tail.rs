@@ -4,8 +4,11 @@
 //! takes a [`last_look`] for one, and is undone if that raises.
 //!
 //! Invariant: after its last look, a call only makes itself final. It does not wait for the GIL, makes no
-//! object that could start a collection, and frees what it has used only [`after_return`]. Python code of
+//! object that could start a collection, and frees what is slow to free only [`after_return`]. Python code of
 //! ours that stands between it and the program makes no call, since each is a look of Python's own.
+//!
+//! There must be such code, which enters by `_signals.last_call`: Python does not look as its own functions
+//! return, so the program has the result of one even if a signal came after the last look.
 
 use std::{
     ffi::{c_int, c_void},

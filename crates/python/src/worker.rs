@@ -78,13 +78,7 @@ impl Worker {
         self.worker.check().is_ok()
     }
 
-    /// Hands any picklable object, with the handles in it, to the worker with this id or name.
-    ///
-    /// The sender keeps its own handles, and may drop them or exit at once. Messages from one
-    /// sender arrive once and in order. It waits only for a slow receiver, or for a name that is
-    /// not yet known, in which case it raises `PeerGone` in the end.
-    #[pyo3(signature = (to, body, *, tag=None, timeout=None))]
-    fn send(
+    fn _send(
         &self,
         to: &Bound<PyAny>,
         body: &Bound<PyAny>,
@@ -119,16 +113,11 @@ impl Worker {
                 blocking(py, left(), |wait| sending.prepare(wait))?;
             }
         })?;
-        tail::after_return(py, (bytes, body::unbind(handles)));
+        tail::after_return(py, bytes);
         Ok(())
     }
 
-    /// The oldest message, or the oldest with this `sender` and `tag`. The rest stay, in order.
-    ///
-    /// `timeout=0` polls, raising `Timeout` if there is none. With a `sender`, it raises `PeerGone`
-    /// once that worker is gone and nothing of its matches.
-    #[pyo3(signature = (*, sender=None, tag=None, timeout=None))]
-    fn recv(
+    fn _recv(
         &self,
         py: Python,
         sender: Option<&Bound<PyAny>>,
@@ -141,9 +130,7 @@ impl Worker {
         Message::open(py, &self.worker, message)
     }
 
-    /// Waits for one message, and returns it with any that are already here, up to `max`.
-    #[pyo3(signature = (max, *, sender=None, tag=None, timeout=None))]
-    fn recv_many(
+    fn _recv_many(
         &self,
         py: Python,
         max: i64,
@@ -241,12 +228,7 @@ impl Worker {
         dumps(&self.worker, object, terms, timeout)
     }
 
-    /// The object that `dumps` packed, with handles that are this worker's own.
-    ///
-    /// Loading again gives valid handles or `HandleExpired`. A worker that was not addressed gets
-    /// `BadHandle`. As with pickle, load only what you trust.
-    #[pyo3(signature = (data, *, timeout=None))]
-    fn loads<'py>(
+    fn _loads<'py>(
         &self,
         data: &Bound<'py, PyAny>,
         timeout: Option<f64>,

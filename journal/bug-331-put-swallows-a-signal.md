@@ -1,0 +1,13 @@
+# Bug 331: `put` swallowed the exception of a signal's handler
+
+**How it showed.** An alarm raised `TimeoutError` during the put of an object that had compressed its own pickle of a handle. The put returned, and the alarm was never raised.
+
+**Found by.** A tester of the fix of [bug 226](bug-226-send-swallows-a-signal.md).
+
+**Cause.** The search for [inner pickles](bug-058-handle-in-an-inner-pickle.md) took an `OSError` or a `ValueError` for data that can't be read. The comparison of an enumeration's values took any exception for a difference.
+
+**Fix.** Both raise a handler's exception. This fix has had no tester.
+
+**Cost.** None that is known.
+
+**Test.** `test_a_handlers_exception_is_not_taken_for_data_that_cannot_be_searched` in `tests/test_signals.py`. The comparison was mended from reading, and has no test of this.

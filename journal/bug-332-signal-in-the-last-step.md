@@ -1,0 +1,17 @@
+# Bug 332: a signal in the last step of a short call parted the program from its result
+
+**How it showed.** Alarms came at random in a loop of small sends. 646 of 880 were raised from a send that had sent, so the retry delivered it twice. In a loop of `recv`, 325 of 821 lost a message.
+
+**Found by.** A tester of the fixes of bugs [234](bug-234-signal-in-the-tail-of-recv.md) and [237](bug-237-signal-in-the-tail-of-send.md).
+
+**Cause.** What follows a call's last look for signals is brief, but it is much of a brief call. Python looks again as a native method returns, and throws the result away.
+
+**Fix.** `send`, `recv`, `recv_many` and `loads` are now Python functions, as `dumps` is, and Python does not look as those return. The same loops then had no fault in 2,560 signals on Python 3.11, or in 2,990 on 3.12.
+The pending call now comes after the program's next call, which may wait for long. So a send's handles, and those in a received body, are no longer left to it. This fix has had no tester.
+
+**Cost.** A small `send` takes 1.7 µs and its `recv` 1.5, where they took 0.6 and 0.4 before this and the fix of bug 234. That is the best of 200 rounds, on a busy machine.
+If a message with a class in it is thrown away unread, its values stay until the program's next call has returned.
+
+**Test.** `test_a_signal_after_the_last_look_comes_when_the_program_has_the_result` in `tests/test_signals.py`. `test_a_handle_that_is_thrown_away_is_dropped_before_the_programs_next_call` guards against the late free.
+
+**What remains.** The signal is raised at the program's next look, so the program must store the result first. A call that is made through `*args`, `**kwargs` or native code, such as `functools.partial`, may be followed by a look at once.

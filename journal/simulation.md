@@ -261,3 +261,24 @@ Each row begins at `--first 3000000`, which makes 20,500 runs. They were made on
 
 Seed 3000927 opened [twins of a short group](bug-014-sizing-rule.md) again and again, which is mended.
 Outside the campaign, seed 2680 of `--ambush` failed by [a late free](bug-035-failed-load-spends-ticket.md), since mended.
+
+## Forty thousand more
+
+Two sets of 20,000 fresh seeds, in eleven mixes: those above, with `--damage --plots --losses --actions 1500` added. The first ran on `058d345`, and again with the mends of bugs 326 and 327.
+The second ran with that of bug 329 too, before and after `2c4edb4`.
+
+| `--first` | options | seeds that failed | on `21477b5` |
+| --- | --- | --- | --- |
+| 4000000 | `--ambush --plots` | 4002435 | passes |
+| 4000000 | `--steady --actions 1000` | 4000942 | **fails** |
+| 4100000 | `--ambush --plots` | 4101099, 4101658 | pass |
+| 4100000 | `--laggards --aimed --ambush --actions 1500` | 4100378 | passes |
+| 4100000 | `--aimed --tight --actions 1500` | 4100301 | **fails** |
+
+None lost a value or gave a wrong answer. The four that now pass revoked the lease of a paused host that had been stranded earlier, which is [mended](bug-059-stranded-worker-keeps-its-handles.md).
+The other two look like the oracle's mistakes, but it has not been changed, and nobody has checked this reading:
+
+- In 4000942, a host was cut off from four of seven members for 30 s. Its revocation landed 2 ms after one of those four had been expelled, and the oracle counted three of six.
+- In 4100301, a host woke from a pause to 6,000 `NoRoom` messages, and sent 5,134 of its own in 5 s, where its links carried only a few hundred that were not acknowledgements. The bound allows for refusals only in the 5 s in which they were made.
+
+`--aimed --tight` took 134 s for the first set and 30 s for the second. Why is not known.

@@ -28,3 +28,4 @@ a name that was only published again, and then lost, would raise `NotFound`. The
 
 **Attacked.** A tester reran the first case, which passes, and broke the fix on real processes. After a restore without the keeper of day 1, the keeper of day 2 died and the other came back.
 `lookup` gave day 1, where it had raised `ValueLost` before the fix. The tester added the rule for such keepers, which has had no tester.
+Another only read the argument for giving up, and agrees. Only an `unpublish` that waited for every member could part the two histories.

@@ -10,4 +10,9 @@
 
 **Cost.** Such a profiler records nothing more until it is enabled again. Python's stable interface has no way to put it back. Version 5 of `line_profiler` takes events.
 
-**Test.** `test_a_pickle_is_loaded_under_a_profiler_that_python_cannot_call` in `tests/test_interruptions.py`. The fix has had no tester.
+**Test.** `test_a_pickle_is_loaded_under_a_profiler_that_python_cannot_call` in `tests/test_interruptions.py`.
+
+**Still open.** Such a profiler is found out only when the load calls Python. One whose first ticket is damaged fails before that, and puts the data back as if it were a trace function. So the thread's next call raises `TypeError`, once.
+`test_a_damaged_pickle_under_such_a_profiler_spoils_no_later_call` is expected to fail. The load could always call some Python. That was not tried.
+
+**Attacked.** A tester loaded good and damaged pickles under a trace function in C, on Python 3.11, 3.12 and 3.13, and found what is still open. `line_profiler` itself was not run again.

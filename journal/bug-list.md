@@ -81,7 +81,8 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [75](bug-075-body-larger-than-the-store.md) | A body that was larger than its receiver's store stopped all its mail, with no error | fixed |
 | [74](bug-074-forks-beside-threads.md) | A child that was forked beside other threads hung | fixed |
 | [76](bug-076-long-messages-deadlock.md) | Long messages to a full host deadlocked | fixed |
-| [203](bug-203-half-arrived-message.md) | A message that had half arrived stopped every fetch on a nearly full host | fixed |
+| [203](bug-203-half-arrived-message.md) | A message that had half arrived stopped every fetch on a nearly full host | **partly open** |
+| [342](bug-342-messages-that-share-values.md) | Messages that share carried values deadlock | **open** |
 | [77](bug-077-long-frame-on-a-slow-link.md) | A message that needed over 2 s to cross was started again for ever | fixed |
 | [78](bug-078-path-that-loses-large-packets.md) | A path that lost only large packets stopped messages for good | fixed |
 | [79](bug-079-thin-part-of-a-spilled-array.md) | A face of a large spilled array never arrived | fixed |
@@ -189,7 +190,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [330](bug-330-cached-inner-pickle-in-an-array.md) | A message that was pickled twice lost a ticket that it carried | fixed |
 | [331](bug-331-put-swallows-a-signal.md) | `put` swallowed the exception of a signal's handler | fixed |
 | [332](bug-332-signal-in-the-last-step.md) | A signal in the last step of a short call parted the program from its result | fixed |
-| [319](bug-319-a-profiler-in-c.md) | Under `line_profiler` 4, `pickle.loads` of a handle raised `TypeError` | fixed |
+| [319](bug-319-a-profiler-in-c.md) | Under `line_profiler` 4, `pickle.loads` of a handle raised `TypeError` | **partly open** |
 | [315](bug-315-python-runs-out-of-tracing.md) | On Python 3.13, a process could load only eight million plain pickles | fixed |
 | [317](bug-317-interrupted-after-an-inner-pickle.md) | An interrupted `pickle.loads` spent the tickets of the pickles inside it | **partly open** |
 | [260](bug-260-rdma-registrations-outlive-their-pages.md) | An RDMA registration could outlive its pages | fixed |

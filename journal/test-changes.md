@@ -654,3 +654,7 @@ The same reader agrees with keeping the highest renewal: a count only rises for 
 
 `test_a_lookup_gives_no_older_edition_while_half_of_the_hosts_are_cut_off` needed a publish to succeed on the half that now has no quorum. It now has two cases.
 In one the publisher's half wins the tie, and the old demand stands. In the other the publish must be refused. Both go on to expel the publisher's half. Nobody else has checked this yet.
+
+## Room for parcels, and a fork after the node's death (bugs 203 and 298)
+
+Bug 298's test lost its mark of expected failure, and is otherwise as it was. One of bug 203's new tests was given another seed for the bytes that it compares. A tester finds both as strict.

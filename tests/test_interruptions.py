@@ -314,6 +314,12 @@ class OwnState:
         self.content = pickle.loads(state)
 
 
+class Decorated(OwnState):
+    __setstate__ = functools.wraps(OwnState.__setstate__)(
+        lambda *both: OwnState.__setstate__(*both)
+    )
+
+
 class OwnReduction(OwnState):
     def __reduce__(self):
         return from_pickle, (pickle.dumps(self.content),)
@@ -329,6 +335,11 @@ def from_pickle(data):
         *((OwnState, kind) for kind in UNPICKLERS),
         pytest.param(
             OwnReduction,
+            "kept",
+            marks=pytest.mark.xfail(strict=True, raises=moorings.HandleExpired, reason="bug 317"),
+        ),
+        pytest.param(
+            Decorated,
             "kept",
             marks=pytest.mark.xfail(strict=True, raises=moorings.HandleExpired, reason="bug 317"),
         ),
@@ -433,6 +444,20 @@ def test_a_pickle_is_loaded_under_a_profiler_that_python_cannot_call(a, b):
     finally:
         sys.settrace(tracer)
     await_empty(a)
+
+
+@pytest.mark.xfail(strict=True, raises=TypeError, reason="bug 319")
+def test_a_damaged_pickle_under_such_a_profiler_spoils_no_later_call(a):
+    with a.put(VALUE) as handle:
+        data, tracer = pickle.dumps(handle), sys.gettrace()
+    ignore = ctypes.PYFUNCTYPE(ctypes.c_int, *[ctypes.c_void_p] * 4)(lambda *_: 0)
+    ctypes.pythonapi.PyEval_SetTrace(ignore, ctypes.py_object("a profiler's own data"))
+    try:
+        with pytest.raises(moorings.BadHandle):
+            pickle.loads(data.replace(b"moor\x03", b"moor\x00"))
+    finally:
+        sys.settrace(tracer)
+        pickle.loads(data)
 
 
 class Redeemer:

@@ -179,6 +179,53 @@ def test_messages_that_queue_behind_it_block_only_their_own_sender(start, connec
     assert [receiver.recv(timeout=10).body for _ in range(sent + 1)] == list(range(sent + 1))
 
 
+def test_a_backup_does_not_take_the_room_that_a_bulky_message_was_given(start, connect):
+    cluster = start(1, memory=64 * MB)
+    receiver = connect(cluster.add_node(memory=8 * MB))
+    sender, other = connect(cluster.nodes[0]), connect(cluster.nodes[0])
+    handles = carried_values(sender, 256)
+    room, rest = receiver.put(bytes(15 * MB // 4)), receiver.put(bytes(4 * MB))
+    put = other.put_async(bytes(7 * MB // 2))
+    with pytest.raises(TimeoutError):
+        put.result(timeout=0.5)
+    sender.send(receiver, handles)
+    with pytest.raises(moorings.Timeout):
+        receiver.recv(timeout=0.5)
+
+    room.drop()
+    assert len(receiver.recv(timeout=5).body) == 256
+    assert put.result(timeout=10).fetch() == bytes(7 * MB // 2)
+    rest.drop()
+
+
+@pytest.mark.xfail(strict=True, raises=moorings.Timeout, reason="bug 203")
+def test_a_message_that_is_not_bulky_leaves_the_room_for_fetches_too(start, connect):
+    cluster = start(1, memory=64 * MB, copies=1)
+    sender, receiver = connect(cluster.nodes[0]), connect(cluster.add_node(memory=8 * MB))
+    values = [sender.put(bytes(nbytes)) for nbytes in (100_000, 3 * MB // 2)]
+    wanted, large = receiver.loads(sender.dumps(values))
+    _held = receiver.put(bytes(15 * MB // 2)), large.fetch()
+    sender.send(receiver, carried_values(sender, 100))
+    with contextlib.suppress(moorings.Timeout):
+        receiver.recv(timeout=1)
+    assert wanted.fetch(timeout=2) == bytes(100_000)
+
+
+@pytest.mark.xfail(strict=True, raises=moorings.Timeout, reason="bug 342")
+def test_a_later_message_does_not_keep_the_room_that_an_earlier_one_needs(start, connect):
+    cluster = start(1, memory=64 * MB, copies=1)
+    sender, other = connect(cluster.nodes[0]), connect(cluster.nodes[0])
+    receiver = connect(cluster.add_node(memory=4 * MB))
+    first, second = carried_values(sender, 180), carried_values(sender, 180)
+    for body in (first, second, first):
+        sender.send(receiver, body)
+    sender.stats()
+    other.send(receiver, "behind them on the link")
+    receiver.recv(sender=other.id, timeout=10)
+    for _ in range(3):
+        assert len(receiver.recv(timeout=3).body) == 180
+
+
 def test_a_bulky_message_has_spare_copies_evicted(start, connect):
     cluster = start(1, memory=64 * MB, copies=1)
     sender, receiver = connect(cluster.nodes[0]), connect(cluster.add_node(memory=4 * MB))

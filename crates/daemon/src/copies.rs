@@ -293,6 +293,11 @@ impl Copies {
     pub fn take_without_room(&mut self, host: &Host) -> Vec<ValueId> {
         let node = host.node().filter(|node| self.is_waiting() && node.holds_back_bulky_parcel());
         self.postponed = node.map(|node| self.choose_postponed(node));
+        if self.postponed.is_some() {
+            // Backups go last, or they could take the room that a bulky parcel has just been given.
+            let purpose = |value: &_| self.wanted.get(value).map(|wanted| wanted.purpose);
+            self.without_room.sort_by_key(|value| purpose(value) == Some(Purpose::Backup));
+        }
         self.has_fetch_waiting = false;
         take(&mut self.without_room)
     }

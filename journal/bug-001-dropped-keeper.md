@@ -3,6 +3,8 @@
 **How it showed.** Of two hosts, one was paused until it was expelled. A worker on the other made any ticket call, and that host then died. The first
 came back with every byte, and wiped them. Larger clusters did the same when no member had room for a repair.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** An answer about a ticket waits for every keeper. So that it would not wait for ever, an owner dropped an expelled keeper that nobody could replace.
 
 **Fix.** A keeper that may be alive loses its place only to a replacement that has everything. `Step::Drop` is left only for builds with a flaw. A lone host refuses

@@ -2,6 +2,8 @@
 
 **How it showed.** While workers kept fetching, or kept putting on hosts that spill, values still had one copy 40 s after a death, and the next death lost them.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** A repair had spares evicted or copies spilled, and looked again 500 ms later. A fetch or a put had taken some of the room by then.
 What it asked for also left out however far the store was beyond its capacity.
 

@@ -3,6 +3,8 @@
 **How it showed.** One of eight hosts was killed while the registry answered the first member 0.2 s late. That member
 panicked with "only a newcomer is promoted", and what the two had kept was lost.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** The first member gathers the others' steps for aimed groups, and keeps any that come from a later view than its own.
 A group's epoch is the number of the view that last changed it. When the member's own proposal changed that group too, the two
 epochs matched by chance, and the step was applied to a group that it had never been meant for.

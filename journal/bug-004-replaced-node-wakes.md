@@ -3,6 +3,8 @@
 **How it showed.** A host froze, and a new node was given its address. When the old process woke, each of the two expelled the
 other and wiped its store, over and over. Values raised `ValueLost` although none of their keepers had stopped.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** A join takes any other store at the joiner's address for dead, and an expelled process joins again.
 
 **Fix.** `succession.rs` says which of the two is the newer. A process that has been a member never joins over another store, be

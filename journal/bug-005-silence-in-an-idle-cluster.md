@@ -3,6 +3,8 @@
 **How it showed.** A host that reached only the registry was never expelled or repaired, and `watch` never fired, unless somebody sent it a
 message. With `--expel-after 600`, a frozen host was not replaced either, and two deaths 15 s apart lost saved values.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** A node doubted only a peer that owed it an acknowledgement. The only other sign was the lease, which a stranded host still renews,
 and which is judged in thirtieths of `--expel-after`.
 

@@ -3,6 +3,8 @@
 **How it showed.** Two hosts and the registry fell silent together. `moorings expel --dead` failed for each. The hosts came back, and when the
 registry did too, the node declared both dead. Saved values raised `ValueLost`.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** The order stayed with the node until a view showed it, and the only look at whether the host lived came before the order.
 
 **Fix.** An `expel`, with or without `--dead`, is withdrawn when its command ends, fails, is interrupted or has waited 10 s. A death is proposed only in a round

@@ -2,6 +2,8 @@
 
 **How it showed.** One host of three lost its peers, and kept the registry. `moorings status` there printed commands to declare the other two dead. They succeeded, and saved values were lost.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** "It answers" meant only that it answered this host. And an absent keeper was never asked at all, because questions go only to members.
 
 **Fix.** A death needs a lease that has stood still for 2 s, no answer on the link, and a host that hears at least half of the others that renew.

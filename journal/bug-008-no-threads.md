@@ -2,6 +2,8 @@
 
 **How it showed.** A node shares `ulimit -u`, or a job's `pids.max`, with its user's programs. Once they had used it up, a put of over 4 MiB aborted its backup, went round it, and aborted the next. Saved values went with them.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Tokio's `spawn_blocking` panics if it has no blocking thread and can start none, and a panic aborts the node. It was used to take a long pull's page faults, to serve a spilled copy, and to look up the name of a peer or of etcd.
 
 **Fix.** Each runtime makes one blocking thread at the start and never lets its threads go, so work queues when no more can be had. Names are looked up on the short runtime's threads and the disk is read on the long one's, so a hung disk holds up no dial.

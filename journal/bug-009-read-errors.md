@@ -2,6 +2,8 @@
 
 **How it showed.** Both keepers spilled to one file system, which gave `EIO` for a second. Every value that was fetched in that second raised `ValueLost` for good.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Any read that failed three times in 0.21 s counted as damage, and the copy was punched out of its file.
 
 **Fix.** A copy is damaged only if three reads in a row give other bytes, or too few. After an error the file is kept. A local read goes to the back of its queue and carries on from where it was, while another keeper races it. A peer's pull is ended, and asks again.

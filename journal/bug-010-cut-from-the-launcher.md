@@ -2,6 +2,8 @@
 
 **How it showed.** A firewall rejected calls to the launcher's port for 12 s. Every node stopped, and every value was lost, though the job was running. A cut that dropped packets did the same after 15 minutes.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** A supervisor took 5 s of refusals, or 15 minutes of silence, for the launcher's death. The network can produce both.
 
 **Fix.** A supervisor stops its node on a sealed order or a signal. So that a killed launcher still leaves nothing, a small process, the undertaker, shares its port, and gives that order once the launcher is gone. The old limits apply only to a supervisor whose own parent, srun's or mpirun's daemon, has ended too. A call to the registry that the node gave up during the cut is no longer made after it.

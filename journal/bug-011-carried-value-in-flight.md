@@ -3,6 +3,8 @@
 **How it showed.** A worker read a value of 800 bytes and sent its handle on. The message reached the receiver's host, which was held up for a moment, and the sender's host died.
 The value, the message and the message behind it were gone. `moorings drain` also said "drained" while its host had the only bytes of such a message.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** A handle that has been read is carried, so the keepers free the value. But only the handle went in the parcel, and the receiver then pulled the bytes from the sender.
 When the sender was expelled, every parcel that was held back was thrown away. A drain waited only for groups.
 

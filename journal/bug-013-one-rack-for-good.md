@@ -2,6 +2,8 @@
 
 **How it showed.** One of two racks was paused for 5 s. From then on even new puts had both copies in one rack, and losing that rack lost them.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** The silent keepers were rightly replaced from the owner's rack. Those groups then had enough fit keepers, so nothing moved them back, and they stayed open for puts.
 
 **Fix.** While a group's keepers are all in one rack and another has a fit member that is not full, the owner recruits it. It replaces a backup once it has everything.

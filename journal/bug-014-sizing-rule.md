@@ -2,6 +2,8 @@
 
 **How it showed.** Sixteen hosts had an eighth to spare, where the guide asked for a fifteenth. A dead host's values never got a second copy, and the next death lost them.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** A group is repaired whole, onto one host, and was a sixth to a half of what a host keeps. The guide added up the spare room of all hosts.
 
 **Fix.** A group's size is bounded. From eight hosts on, an owner fills one to 1/(2N) of its store, or 1/64 beyond 32 hosts, or with one value. When it is half full the owner opens a *twin*,

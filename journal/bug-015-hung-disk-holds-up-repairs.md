@@ -2,6 +2,8 @@
 
 **How it showed.** Values that were in memory kept one copy beside an empty host, and were lost when the sick host was restarted.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Repairs with the same sources share a few turns, and a pull that never ended kept its own.
 
 **Fix.** A queue goes group by group. A pull that has had no byte for 2 s while another group waits is stopped, and its group goes to the back. That time doubles whenever the

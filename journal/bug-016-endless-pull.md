@@ -2,6 +2,8 @@
 
 **How it showed.** A host had made 600 open tickets of one carried value. A repair that went there never ended, and never moved to an empty host.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Each ticket saves the value again under a new id, sharing its bytes. The protocol counts each as kept, and the store only one. So the store gave the repair room,
 and the protocol threw the copy away as beyond the capacity.
 

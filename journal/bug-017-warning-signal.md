@@ -2,6 +2,8 @@
 
 **How it showed.** `SIGUSR1`, sent to every process of `moorings run --hosts 3`, ended the nodes just as the program was told to save.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Only the supervisor for several hosts ignored `SIGUSR1` and `SIGUSR2`.
 
 **Fix.** A node ignores both itself, however it was started. So do the parent of a `LocalCluster`'s nodes, and `moorings up`.

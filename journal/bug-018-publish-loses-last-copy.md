@@ -2,6 +2,8 @@
 
 **How it showed.** Both keepers of a value had died, and one host still had a fetched copy. `publish` there raised `ValueLost`, and so did every fetch after it.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** A name needs keepers, so the call failed. `ValueLost` is final on the host that raises it.
 
 **Fix.** `publish` saves such bytes again, as it does a carried value's, and tries once more. Only a value that this host can't read is called lost.

@@ -2,6 +2,8 @@
 
 **How it showed.** A member was paused while it saved day 3. Its replacement saved day 10. The first woke, and wrote the rest of day 3 into that file.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Both opened `PATH.new`, which the second then renamed.
 
 **Fix.** Each save makes a draft with a name of its own and a number above those that it sees. It removes all drafts but the highest, and only then looks the checkpoint up. Of two saves that overlap, the one with the older lookup has either renamed first or lost its draft, so no late rename brings back an older day. The folder is synced too, since the rename was not durable.

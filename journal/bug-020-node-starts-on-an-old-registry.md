@@ -3,6 +3,8 @@
 **How it showed.** etcd came back from a backup, and a host restarted. Its node said `NotFound` of a checkpoint and called live workers dead.
 With others it expelled the nodes that had rightly stalled. On an empty registry it founded a second cluster.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** A node knew that the registry had gone back only from what it had read itself, and a new process has read nothing.
 
 **Fix.** `witnesses.rs`. A node asks other nodes what they have seen, and holds later reads to that as it does to its own memory. It asks

@@ -2,6 +2,8 @@
 
 **How it showed.** Two hosts restarted on a backup of etcd. The others took their view for a later one of their own, found that it did not name their newest group, and wiped it.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** A view was taken to follow another if its number was higher and no id had plainly been given out twice.
 
 **Fix.** Each view has the 64-bit digests of the 256 before it (`lineage.rs`). Nodes, and `moorings restore`, accept a later view only if their own is among them. A restore

@@ -2,6 +2,8 @@
 
 **How it showed.** Both keepers of a published object's body were paused during a restore. The name was `NotFound`, and its arrays on the other hosts were freed for good.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Only the body's keepers know that an edition was confirmed. Without them, the rest of its ticket looked like a leak.
 
 **Fix.** While some group has no keeper among the hosts that answer, a restore discards nothing. If the registry had lost anything, it also notes that the names are unsettled

@@ -2,6 +2,8 @@
 
 **How it showed.** After a rollback and a restore, the old worker overwrote its successor's checkpoint, and the successor was refused.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** A restore left a name with whichever living worker the registry gave it to.
 
 **Fix.** Each node reports its workers that have no name. Such a worker never gets one, so a record that names it is old, and is removed, even if the successor has left since. Nodes

@@ -2,6 +2,8 @@
 
 **How it showed.** With 320 names of 2,000 handles, every restore said that a host had stopped answering.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** A node answered with one entry for each value of each name, in one message of at most 64 MiB.
 
 **Fix.** It gives one entry for each ticket, in pages of 256 KiB.

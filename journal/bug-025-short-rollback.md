@@ -2,6 +2,8 @@
 
 **How it showed.** etcd lost its last few writes. No node stalled, and a name that had been confirmed was `NotFound`.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Only the view and the leases showed that the registry had gone back, and a lease moves once a second. When a publish was made to renew its lease, only its own node knew of that.
 
 **Fix.** Two rules, both by a **hearing** (`daemon/src/hearings`), in which a node puts a question to every member over the links.

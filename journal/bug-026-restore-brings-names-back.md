@@ -2,6 +2,8 @@
 
 **How it showed.** With no fault, a name was listed again after its `unpublish` had returned, and its lookup raised `Unavailable`.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** The restore read the record as absent, then heard of the name from a keeper, and swapped from absent after the name had gone again.
 
 **Fix.** It asks the keepers both before and after it reads the records. A record is removed only after its tickets have ended, so one that is absent between two sightings of a ticket was lost.

@@ -2,6 +2,8 @@
 
 **How it showed.** A record from the middle of a publish was put back. When the publisher's node was later restarted, the sweep freed the object.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** The sweep believed the record that the publish had never been committed.
 
 **Fix.** It first asks the owners of the ticket's groups. If one has the edition as confirmed, the sweep commits it again, unless the name has a newer one. A restore likewise

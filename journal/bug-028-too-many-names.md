@@ -2,6 +2,8 @@
 
 **How it showed.** Publishes went on succeeding, but `published` and `moorings restore` failed, and what failed publishes left was never freed.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** The names were read from etcd in one answer, which is bounded so that rubbish can't use up a node's memory.
 
 **Fix.** They are read in pages, and the seals of each are checked before the next is asked for. Leases and workers' names are still read whole.

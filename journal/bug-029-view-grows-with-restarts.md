@@ -2,6 +2,8 @@
 
 **How it showed.** After many restarts of a whole cluster on one etcd, etcd refused each change of view, and no node could join.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** The view listed every group that had ever been lost, one by one.
 
 **Fix.** It keeps runs of ids (`group_set.rs`), of two or three bytes each. Of the gaps between them that hold only retired groups, it keeps the latest 64, and fills the rest. So there is a run for each of those, and at most one more for each group in use.

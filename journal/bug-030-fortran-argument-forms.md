@@ -3,6 +3,8 @@
 **How it showed.** `moorings_put` of an `associate`d interior saved the halo, under the right shape and with
 no error. So did a `select rank` name and some transposes.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** The dummy was `contiguous`, and the module took the address of its first element on trust. gfortran
 12 does not pack those forms. No other dummy in the modules had that attribute.
 

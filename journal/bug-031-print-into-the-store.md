@@ -2,6 +2,8 @@
 
 **How it showed.** A program closed its standard output and forked. What the child printed appeared at the start of another worker's saved array.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** The child's lock on the store was a writable opening of it, which took the lowest free number, 1. A program that connected with its
 streams closed had the store or its socket there in the same way.
 

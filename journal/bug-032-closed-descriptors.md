@@ -2,6 +2,8 @@
 
 **How it showed.** A forked child closed every descriptor above 2, as a daemon does. When its parent let go of an array, the child's copy turned into the next value.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Only a pipe told the node that the child lived, and only a descriptor kept its pages should the node die. The same was true of a worker's own
 socket. But an array lasts as long as its mapping.
 

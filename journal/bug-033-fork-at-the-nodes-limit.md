@@ -2,6 +2,8 @@
 
 **How it showed.** With the node at its limit on open files, a worker that forked was expelled for garbage. Its child's array later held another value.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Each fork sent the node a pipe. The kernel dropped it, and the node took a `Fork` with no pipe for garbage.
 
 **Fix.** A fork sends no descriptor, and a child costs the node none: see [bug 32](bug-032-closed-descriptors.md). A `Fork` can no longer be garbage. If a worker does write

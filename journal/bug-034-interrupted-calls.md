@@ -2,6 +2,8 @@
 
 **How it showed.** A signal up to 100 ms before a call's answer, or while a body was unpickled, was raised as the call ended. `recv` lost its message, a load freed the ticket's values, `dumps` left a ticket that nobody had, and `connect` left the name taken.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** A call looked for signals only every 100 ms, and nothing undid one that had its answer. A handler's own exception in the middle of unpickling was also taken for `BadMessage`.
 
 **Fix.** A call whose result must not be thrown away looks for a signal last of all, and is undone if one raises. A message goes back to its place in the order of arrival, with its handles and nests. Where

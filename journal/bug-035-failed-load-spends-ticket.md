@@ -2,6 +2,8 @@
 
 **How it showed.** A loader was killed while it waited, or failed and then exited. Its successor's load raised `HandleExpired`.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** The node went on to the second round for a worker that had gone. And a load that went through too late was made into a ticket for that worker alone, which ended with it.
 
 **Fix.** A load is not final until its worker says that the program has the handles. The second round marks the keepers' entries as spent by that load, and no longer removes them. If the worker gives up, is interrupted, leaves, is expelled or is killed first, its

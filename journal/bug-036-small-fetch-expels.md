@@ -2,6 +2,8 @@
 
 **How it showed.** A full host had been named to repair a group. A worker there fetched one of its small values, was expelled for "garbage", and lost all that it held.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** A repair gives up a fetched copy that is beyond the capacity, and pulls it again. It did so between the fetch's answer and the worker's `Carry`, which then named bytes that the node lacked.
 
 **Fix.** A copy within the carry limit is treated as one that is carried already, and stays.

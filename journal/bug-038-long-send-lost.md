@@ -2,6 +2,8 @@
 
 **How it showed.** A message with thousands of handles was sent with a timeout, and its sender exited with 0. The receiver got `PeerGone`.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** A message that is longer than the ring is written in pieces. If the time ran out meanwhile, `send` returned and left the rest in the process's own memory.
 
 **Fix.** A message is sent by one write that fits in the ring, and only its sender makes that. One with over 1,024 handles is first staged: the node keeps it, and does nothing with it. The sender then looks for a signal,

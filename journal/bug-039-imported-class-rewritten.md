@@ -3,6 +3,8 @@
 **How it showed.** A worker had `from ocean import Grid`, and a notebook sent an instance of its own `Grid`.
 From then on `ocean.Grid` had the notebook's constants and methods.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** The class was found by the sender's name for it, but whether to fill it in was decided by its own
 name, `ocean.Grid`. Likewise a local class was filled in when its instance came home, which put its attributes
 back as they had been.

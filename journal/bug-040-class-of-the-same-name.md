@@ -3,6 +3,8 @@
 **How it showed.** An instance of one named tuple came back as another of the same name, with its fields
 swapped. So did a notebook's old instances once their class had been defined again.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Pickle refused the class, as its name meant another. The definition was sent in its place, and the
 receiver then threw that away for whatever had the name.
 

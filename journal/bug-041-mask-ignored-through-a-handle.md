@@ -3,6 +3,8 @@
 **How it showed.** The mean of a masked field was 3e19 in place of 15. `np.ma.mean(handle)` ended in
 `RecursionError`.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** `__array__` gave NumPy a masked array, but NumPy looks for the mask and the methods on the argument
 itself.
 

@@ -3,6 +3,8 @@
 **How it showed.** After `put(table[["temp", "salt"]])`, missing readings appeared as data and good ones were
 hidden.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** The mask of a selection keeps the table's offsets. Its bytes were stored as they lay, and read as
 if packed. The random test showed that NumPy's own pickle does the same, which spoiled messages and tables of
 objects too.

@@ -3,6 +3,8 @@
 **How it showed.** `put(handle[1:-1, 1:-1])` gave Fortran the tile or its transpose, by whether the host had
 the whole value.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** There the part is a view with gaps, and every array with gaps was stored in C order. Elsewhere it
 arrives contiguous, in Fortran order.
 

@@ -3,6 +3,8 @@
 **How it showed.** After `copy.dtype.names = ("v", "u")`, every fetch of that shape and dtype had the new
 names.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Layouts were cached, so all those arrays shared one dtype, and NumPy renames fields in place.
 
 **Fix.** Only layouts that have no pickled part are cached. Nothing in those can be changed.

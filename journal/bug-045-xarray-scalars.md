@@ -3,6 +3,8 @@
 **How it showed.** `moorings.xarray.store` left a scalar as a recipe for reading its file, or shared with the
 original, so it changed afterwards.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Only variables with dimensions were read. The rest, and the attributes, were in a shallow copy.
 
 **Fix.** Every variable is loaded, and all that is not put is copied deeply.

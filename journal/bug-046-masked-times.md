@@ -2,6 +2,8 @@
 
 **How it showed.** Once an array of `datetime64[6h]` had been shown, every fetch of it raised `TypeError`.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** `repr` makes NumPy invent the fill value `"?"`, which its own constructor refuses for that dtype.
 
 **Fix.** A fetch leaves out a fill value that does not fit.

@@ -3,6 +3,8 @@
 **How it showed.** `moorings_recv_from(worker, NULL, &m.tag, t, &m)` gave a message with another tag, and a
 slab bounded by `array.layout.shape` came back empty. Both said `MOORINGS_OK`.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Each call zeroed its result before it read its arguments. Fortran's `moorings_recv` and
 `moorings_lookup` did likewise, as `intent(out)` frees a message's parts on entry.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** `connect(name=…, replace=True)` timed out on a paused node, and the worker was started elsewhere. When the node woke, the dead attempt took the name from the live worker, and then released it.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** The node claimed the name without looking whether anybody was still waiting for the answer.
 
 **Fix.** It looks between reading the holder and swapping, so a name is taken only from a worker that had it while the client still waited. If the client hangs up during the swap, the name is swapped back. An unfinished claim is no longer released by the node's loop, which would race with that.

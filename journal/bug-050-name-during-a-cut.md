@@ -2,6 +2,8 @@
 
 **How it showed.** The new holder's host was cut off from the other hosts. Eight seconds after the take-over, a send to the name reached the old holder.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** A node remembered a name until the claimant's node announced otherwise, and a cut holds that announcement up.
 
 **Fix.** Each claim also raises one number in the registry. A node that remembers any name reads that number every 400 ms, lists the names if it has risen, and tells its workers of each that has changed.

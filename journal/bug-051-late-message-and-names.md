@@ -2,6 +2,8 @@
 
 **How it showed.** A worker was replaced while its host was paused. Its successor sent a result and exited. The old worker's message then arrived, and `recv(sender=name)` gave that one.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** The receiver took whoever it had last *heard* of for the name's last holder.
 
 **Fix.** Claims are numbered, by the number of [bug 50](bug-050-name-during-a-cut.md). A worker's first message to each receiver gives its number, and the node's answer about a name says as of which number it holds. Older news never replaces newer, even after `PeerGone`.

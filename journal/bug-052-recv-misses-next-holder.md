@@ -2,6 +2,8 @@
 
 **How it showed.** A name was vacant, and its last known holder alive but hung. A third worker took the name and sent a message, and the `recv` waited for ever.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** The `recv` fell back on the last holder, and nothing told it of a new claim, since its node remembered no holder to doubt.
 
 **Fix.** While it waits for a last holder, it keeps a question about the name open, and starts again when that is answered or a message shows a newer holder.

@@ -2,6 +2,8 @@
 
 **How it showed.** With one of three nodes paused for 3 s, it listed two of three workers, and raised nothing.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** It waited for a host that was late, and skipped one that was silent.
 
 **Fix.** It waits for every member, until that answers or is expelled. `moorings workers` still prints what it has, and names the hosts that did not answer.

@@ -2,6 +2,8 @@
 
 **How it showed.** With both keepers of a published checkpoint paused, `status` had 0 unavailable, so `expel --dead` looked harmless. Afterwards it had 0 lost, while `lookup` raised `ValueLost`.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** The counts came from what the hosts that answered hold. A name's hold is recorded only by the keepers of its values.
 
 **Fix.** When some group is out of reach, `status` and `ls` also read the names in the registry. A record has the id of the body and the groups of the other values, so each such group counts as at least one value. `ls` lists the names, and both say so if the registry did not answer.

@@ -2,6 +2,8 @@
 
 **How it showed.** A task was submitted inside `with moorings.connect()`. When the block ended, the task's argument was freed.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** `moorings.dask` held its handles through `current_worker()`, which is whatever the user connected last.
 
 **Fix.** It has a worker of its own in each process, which is never the current one.

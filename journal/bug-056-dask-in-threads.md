@@ -2,6 +2,8 @@
 
 **How it showed.** With `Client(processes=False)`, `future.result().drop()` made the next task on that future raise `HandleDropped`.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Connections within a process pickle nothing, so both ends had one `Handle` object.
 
 **Fix.** Whatever crosses such a connection and contains a handle is copied, with new handles. Arrays are not copied. Nor is a closure, or an object that can't be pickled, since a copy would

@@ -2,6 +2,8 @@
 
 **How it showed.** A handle in `publish_dataset` was freed after its first `get_dataset`.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** The scheduler keeps a dataset as a pickle. That had one open ticket, which the first reader spent.
 
 **Fix.** The scheduler loads that ticket, which it finds in the pickle's header, and keeps the handles for as long as the dataset.

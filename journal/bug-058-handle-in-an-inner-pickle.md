@@ -3,6 +3,8 @@
 **How it showed.** The container's first fetch worked, and its second raised `HandleExpired`. A published
 object and a reusable ticket had the same fault.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** The inner `pickle.dumps` made an open ticket, which the first load spent.
 
 **Fix.** While a value, a ticket or a published object is being pickled, a handle in an inner pickle joins the

@@ -2,6 +2,8 @@
 
 **How it showed.** A host reached only the registry, and lost that too within a second of its expulsion. Its worker went on fetching and handing on a value, long after `watch` had said that it was gone.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Its peers expelled it while its lease was good, and relied on its reading the view.
 
 **Fix.** They now revoke its lease, so that it can't renew. When the host reads that, it stops its workers and only then writes the view that expels it. If it never does, it is expelled when its lease has run out.

@@ -2,6 +2,8 @@
 
 **How it showed.** A view of a draft was written to after `seal`. In a forked child it went back to the numbers that were sealed.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Those writes are private copies of pages, and the child mapped the draft afresh.
 
 **Fix.** A fork leaves a draft's mapping alone, since [a draft is now its process's own memory](bug-061-registered-buffers.md). So a child's copy of an *unsealed* draft no longer shows its parent's later writes either.

@@ -2,6 +2,8 @@
 
 **How it showed.** A draft was registered with io_uring and sealed. A later read into it changed the value on its own host, and not on the other.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** A draft was the store's own pages. Sealing swapped the process's mapping, but whatever had registered the pages still wrote to them. So it did
 after a draft was dropped, into the next value that got its room.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** After `pip install /tmp/x.whl`, another user made a folder of that name, and `moorings check` imported its package from there.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** The commands looked for their packages under the path that pip had installed from. They also looked two folders above the package, which after `pip install --target /tmp/x` is `/tmp`.
 
 **Fix.** They look only on Python's own path.

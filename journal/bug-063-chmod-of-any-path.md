@@ -2,6 +2,8 @@
 
 **How it showed.** Another user made `/tmp/moorings-UID` first, and swapped it for a directory with a link in it. The node set the link's target to mode 600.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** The node accepted any directory, bound its socket, and then changed the mode by path.
 
 **Fix.** The socket has its mode before it is bound, so there is no `chmod`. A directory, or a link to one, that is neither the user's nor root's is refused.

@@ -2,6 +2,8 @@
 
 **How it showed.** 128 workers called `stats()` ten times a second. A host with 100,000 values answered nothing else for half a minute, and was expelled with its workers.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Each question made its own census, and a turn lasted until the inbox was empty. Questions came faster than they were answered, so no link was read and no lease renewed.
 
 **Fix.** `daemon/pacing.rs` gives 10 ms of a turn to each link, to the inbox, to the workers and to questions. What is left waits for the next turn. The chores, which go through every open call, rest for four times as long as they took.

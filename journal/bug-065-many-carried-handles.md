@@ -2,6 +2,8 @@
 
 **How it showed.** The node renewed no lease for over 30 s, and was expelled with every worker on it. One handle that was sent 60,000 times in a message did the same.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Each value's arrival looked through the parcel's handles from the start. Each handoff of a value that had not arrived looked through all the earlier ones, to list the sources. The end of each fetch likewise looked through the value's other fetches.
 
 **Fix.** A parcel that is held back remembers which handle it waits for, and goes on from there. A copy keeps its arriving handoffs by sender, and its fetches in a set. Most such values now [come with the parcel](bug-011-carried-value-in-flight.md).

@@ -2,6 +2,8 @@
 
 **How it showed.** A thousand workers each sent one carried handle to each of 17 workers on a host that had fallen behind. Its node stood still until it was expelled.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Each value's arrival went through every pair of sender and receiver with a parcel held back, and then through every sender that was followed.
 
 **Fix.** Each such pair is indexed by the one value that it waits for now. An arrival, a departure and a new follower look only at the pairs that they concern.

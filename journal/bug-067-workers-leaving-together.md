@@ -2,6 +2,8 @@
 
 **How it showed.** On a host with 500,000 values, a thousand workers closed at the end of their work. The node froze for over 30 s.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Each departure went through every hold, copy, held ticket and open call on the node, all in one turn.
 
 **Fix.** A worker's calls and tickets are found by their range of keys. Its handles are let go by `Node::release_departed`, in one pass for all who have gone, and the daemon rests between passes. An index of each worker's handles would have cost memory for every one of millions.

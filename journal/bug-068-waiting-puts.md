@@ -2,6 +2,8 @@
 
 **How it showed.** One `aio` worker gathered 25,000 puts on a full host with 50,000 values. They should only have raised `StoreFull`, but the node froze for over 30 s.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Each new put first tried every put that was waiting. Each that gave up sorted all the host's values, to name the largest three.
 
 **Fix.** A new put has the line tried only until 32 have been refused, and the chores try the rest. The largest values are found in one pass, at most once a turn.

@@ -2,6 +2,8 @@
 
 **How it showed.** Eight workers each made 25,000 open tickets while the backup's host was paused for 5 s. The owner, which was never paused, froze and was expelled. Killing the workers meanwhile did the same.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** The owner kept waiting answers in one list, and went through it for each new answer and each confirmation. The end of each call went through every open question.
 
 **Fix.** Answers are kept by the confirmation that they need, and questions are indexed by their call.

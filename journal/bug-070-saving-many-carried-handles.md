@@ -2,6 +2,8 @@
 
 **How it showed.** One `dumps` of half a million small values that had been read held the node up for tens of seconds, or failed.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Each handle is saved again, and for each the node added up the sizes of the worker's other open puts. With that mended the call still failed: all were begun at once, and the backups fell too far behind.
 
 **Fix.** The node keeps a running total. The client has at most 1,024 of them under way.

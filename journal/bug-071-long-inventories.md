@@ -2,6 +2,8 @@
 
 **How it showed.** 220 names each held the same 20,000 values, and a backup was paused for 5 s. With long names, the owner aborted on a frame of over 1 GiB, the next owner did the same, and the values were lost. With short names, three healthy hosts took the group from each other for ever.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** An inventory was one message, with an entry for each value of each ticket, and each entry repeated its name. Making or applying it took over 2 s, which looks like silence.
 
 **Fix.** The inventory has only the first 16,384 entries. The follower asks for each further page, and the owner makes it from its tickets as they then are, so pages and mirrors agree in the order of the link.

@@ -2,6 +2,8 @@
 
 **How it showed.** With a full pipe for a log, as under a pager or after Ctrl-S, the node's next warning stopped its loop. Its healthy workers were expelled with it.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Whichever thread logged wrote to the descriptor itself. The line that says that the node is ready, and the report of a panic, did the same, so a node could also fail to abort.
 
 **Fix.** All three go through `cli/outlet.rs`: a queue of 1 MiB, and a thread. A writer waits up to 10 ms for its line to be out, and not at all while earlier ones wait.

@@ -2,6 +2,8 @@
 
 **How it showed.** A future, a callback or a daemon thread's `fetch` was running Python when the program ended. Its status was 134.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Up to Python 3.13, an interpreter that is ending stops other threads with `pthread_exit`, which can't unwind through the extension's frames.
 
 **Fix.** Each thread that runs Python from the extension has a cleanup handler, which the C library runs before it unwinds anything. If the interpreter is ending, the thread sleeps there until the process has gone, as every thread does from Python 3.14.

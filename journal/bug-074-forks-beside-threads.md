@@ -3,6 +3,8 @@
 **How it showed.** In three ways. A child that was forked during another thread's first `fetch` hung in its own. One that was forked just as a future completed never returned from
 `os.fork`. In C, one that was forked while another thread was in the library hung in its first put.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Each inherited a lock from a thread that it does not have: a PyO3 cell that was being filled, the interpreter's list of thread states, or a table's mutex.
 
 **Fix.** The extension's cells are now filled in one step under the GIL (`python/forks.rs`), and the classes of exceptions are found at import. `os.fork` waits, without the GIL, for any

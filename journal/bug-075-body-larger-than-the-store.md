@@ -2,6 +2,8 @@
 
 **How it showed.** A message of 40 MB to a host with 32 MiB never arrived, nor anything after it from that sender, not even word that the sender had left. Other senders then blocked too.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** The receiver's node waited for room for the body, for ever, and held back all that followed.
 
 **Fix.** A message is too long if its body, or the values that it carries, could not be let into an empty store. The node marks it, passes it on without its body and its handles, and lets the sender free them. The `recv` that would have returned it raises `StoreFull`, names the sender and the cause, and discards it. Order and tags work as usual.

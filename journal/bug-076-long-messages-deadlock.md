@@ -2,6 +2,8 @@
 
 **How it showed.** With no fault, `recv` waited for ever for one of three long messages.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** A body that found no room was tried again only with the next chores. A later body that came in between took the room that had just come free. It was held back behind the first, and so never gave it up.
 
 **Fix.** Fetches, bodies among them, get room in the order in which they were wanted: while one waits, later ones wait behind it.

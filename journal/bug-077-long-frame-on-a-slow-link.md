@@ -2,6 +2,8 @@
 
 **How it showed.** At 20 Mbit/s, a message of 800,000 handles never arrived if its receiver said a word meanwhile, and nothing more passed between the two hosts.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** The acknowledgement of that word waited behind the long frame. After 2 s the receiver's node dialed again, and a new connection starts the frame again.
 
 **Fix.** The middle of a frame counts as progress as it arrives. The sender can't see the last of a frame leave its socket, or a third's, so there is a second rule: each connection that comes up in place of a stalled one doubles the time that the link may stall, until an acknowledgement comes.

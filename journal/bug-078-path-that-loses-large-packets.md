@@ -2,6 +2,8 @@
 
 **How it showed.** Two hosts had an MTU of 9000, and a switch between them 1500. No message arrived, no detour was taken, and `status` showed nothing.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** A probe was a handshake, whose packets are small, so the direct path always passed.
 
 **Fix.** A probe ends with 10,000 bytes each way.

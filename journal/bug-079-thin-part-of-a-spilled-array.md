@@ -2,6 +2,8 @@
 
 **How it showed.** If a keeper needed over 5 s to read a value, a face or column of it could not be fetched from another host, though the whole could.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** The keeper gathered a whole megabyte of the part before it sent anything, which for a thin part means reading all the value. Both ends took that for silence, and began again.
 
 **Fix.** `Chunks` gives out what it has after each read of the disk, and each of those is sent at once.

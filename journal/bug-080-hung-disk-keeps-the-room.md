@@ -2,6 +2,8 @@
 
 **How it showed.** A fetch of the host's own spilled value raised `Unavailable` after 47 s, with the other keeper idle and well.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** The read from the disk had taken the last room for fetches. The pull that should race it needed as much again.
 
 **Fix.** When there is room for only one, they take turns. A late read that has been quiet for a second gives its room to the pull, and a pull that is quiet as long gives it back. That time doubles with each round, so that a slow source gets to finish.

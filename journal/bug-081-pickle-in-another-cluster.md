@@ -2,6 +2,8 @@
 
 **How it showed.** With `MOORINGS_NODE` exported and a `LocalCluster` in use, a pool's child died of `BadHandle` while it read its task.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** `pickle.loads` used the newest worker, or connected to `MOORINGS_NODE`, whatever cluster the handle was from.
 
 **Fix.** It uses the newest live worker of the handle's cluster. If there is none, it tries the usual addresses and then the maker's, and keeps the first that is in that cluster. A live worker of the program's own stays the current one.

@@ -2,6 +2,8 @@
 
 **How it showed.** A `watch` callback called `put_async(...).result()`, and no future of that worker completed again.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** One thread both waited for answers and ran the callbacks.
 
 **Fix.** One thread waits for answers and hands each to another. If that is still busy with the last after 100 ms, it is left to finish, and a new one takes over.

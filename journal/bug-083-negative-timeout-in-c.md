@@ -2,6 +2,8 @@
 
 **How it showed.** `moorings_recv` with a timeout of -0.001 never returned.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Any number that was no `Duration` meant no limit.
 
 **Fix.** Only `MOORINGS_FOREVER`, which is -1, and times too long to count mean that. Other negative times,

@@ -2,6 +2,8 @@
 
 **How it showed.** The command ended, and the launcher and its nodes stayed for ever.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** An ignored `SIGCHLD` is inherited. The kernel then reaps each child, and sends no signal.
 
 **Fix.** The launcher restores the default first.

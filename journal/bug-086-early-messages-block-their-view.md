@@ -2,6 +2,8 @@
 
 **How it showed.** A node was one view behind and could not reach etcd. Of 10,000 messages to it none arrived until etcd answered again.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Such a node asks the sender for the view. The answer queued behind the messages, and the 4,097th of those closed the connection, every time.
 
 **Fix.** The limit does not apply between asking a peer for its view and getting its answer.

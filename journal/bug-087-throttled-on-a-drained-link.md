@@ -2,6 +2,8 @@
 
 **How it showed.** In a test of two hosts, a worker's `send` was throttled and never resumed, although nothing was left on its link.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** A frame's acknowledgement counts even if its message is refused for being too far ahead. The host then returned the error without looking at whether the link was still full.
 
 **Fix.** It looks after every frame.

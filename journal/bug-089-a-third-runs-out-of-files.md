@@ -2,6 +2,8 @@
 
 **How it showed.** The one host between two racks of seven used all its 512 files. Calls timed out, and it lost its registry.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** It took two files for every connection between any two others, most of them idle in a pool, with no bound.
 
 **Fix.** Once three quarters of its files are in use, each new connection closes the two that have been quiet for longest, links last. If none is quiet it is refused, and the log names `ulimit -n`. The ends dial again in either case. They also run a quarter as many pulls at once on a detour.

@@ -2,6 +2,8 @@
 
 **How it showed.** `moorings ls --limit 100000` held a node up for seconds. It then said that versions differed, or called the owner silent.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** The whole list was one answer, which was longer than the 64 MiB that a frame may have. A node also made text for every entry of every ticket, whatever the limit.
 
 **Fix.** A node gives at most 2,000 rows at a time, and the command asks for more: values from behind the last that it has, and tickets by their ids. Only the tickets that are shown become text.

@@ -2,6 +2,8 @@
 
 **How it showed.** A program that only connected died of SIGSEGV.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** rustix asked the kernel where the vDSO is, and valgrind had unmapped it.
 
 **Fix.** rustix's `use-libc-auxv` feature asks the C library, which valgrind has told.

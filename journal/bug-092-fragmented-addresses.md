@@ -2,6 +2,8 @@
 
 **How it showed.** Large arrays came and went, and a few small ones stayed. In the end a put of 170 MB raised `StoreFull` in a store of 256 MB that was mostly empty.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Small values went to the warm pages that large ones had left, wherever those were. The survivors were spread over all the addresses, until no gap was long enough.
 
 **Fix.** Each size has a ceiling among the addresses: three times the capacity for one page, and one capacity more for each doubling. `shm/store/ceilings.rs` proves that a value which

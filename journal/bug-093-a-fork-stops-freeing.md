@@ -2,6 +2,8 @@
 
 **How it showed.** A worker forked while its node was paused and its ring full, or while it had no descriptor to spare. From then on every put kept its room, until the host raised `StoreFull`.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** If the node could not be told of a fork within 1 s, the worker stopped unpinning for good.
 
 **Fix.** Telling the node can no longer fail, and the fork waits for nothing. The child inherits a [mark](bug-032-closed-descriptors.md) that the worker has already, and the `Fork` is queued

@@ -2,6 +2,8 @@
 
 **How it showed.** A node with 200 MB of values was killed. A worker on its host was paused, or only a forked child was left. Neither had an array, and all 200 MB stayed.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Only the node knew what was pinned. Its workers free its memory between them, but each must first say what it has, and one of them must be running.
 
 **Fix.** The node writes each pin into a table in shared memory before any worker hears of it, with the [marks](bug-032-closed-descriptors.md) of the processes that may use it

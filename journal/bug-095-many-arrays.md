@@ -2,6 +2,8 @@
 
 **How it showed.** A worker with 9,000 arrays was paused in a fetch, and expelled. The fetch's 100 MB stayed on its host.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** The table in which a worker notes the pins that it has taken had 8,192 slots. The rest shared the last, where an untaken pin could not be told from an array.
 
 **Fix.** The table has 2²⁴ slots, of which only those in use have memory. Each slot counts its own uses, and is retired if the count runs out. Beyond 16 million pins at once the last slot is

@@ -2,6 +2,8 @@
 
 **How it showed.** A worker's node was restarted while `dumps` waited for a paused backup. `dumps` raised `Expelled`, and the value stayed for good.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Only the maker's node withdrew a ticket that no worker was given.
 
 **Fix.** In part. An owner that still owes its answer to a `Save` when the asker is expelled ends that ticket in its group. No worker can have the bytes, since the call needed that answer, and the group has had no other owner since.

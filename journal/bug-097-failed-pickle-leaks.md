@@ -2,6 +2,8 @@
 
 **How it showed.** `pickle.dumps([handle, threading.Lock()])` raised `TypeError`, and the value stayed after its only holder had left.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** The handle had already made its open ticket, and a pickler tells it nothing of what happens later.
 
 **Fix.** None. [Loading](bug-034-interrupted-calls.md) now watches for an unpickler that ends with an exception, because a wrong guess there only frees a value late. The same guess for a pickler frees one early: `pickle.dump(obj, pipe)` looks

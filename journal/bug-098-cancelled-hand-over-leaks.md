@@ -2,6 +2,8 @@
 
 **How it showed.** An `aio` fetch of a handle of another worker in the same process was cancelled. The value stayed for as long as the fetching worker lived.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Such a handle is handed over by a hidden ticket. A load that is given up leaves its ticket for a retry, and nobody had this one's bytes.
 
 **Fix.** The hidden ticket is withdrawn if its load fails in any way.

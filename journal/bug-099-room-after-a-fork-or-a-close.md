@@ -2,6 +2,8 @@
 
 **How it showed.** A pool that was forked during a `put_async` kept its 200 MB for as long as the pool lasted. A worker that was closed with fetches unanswered kept their room while it had any array.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** The node kept all of a worker's pins for each child, and not only its arrays. And the calls that a `close` failed were forgotten, so nobody let go of their late answers.
 
 **Fix.** A `Fork` lists the pins that the program can see. No pin joins those during a fork, and a child can't go on with its parent's put. A call in the background that is failed

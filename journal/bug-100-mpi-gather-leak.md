@@ -2,6 +2,8 @@
 
 **How it showed.** One rank's part could not be unpickled, and the later ranks' values stayed until the root's worker closed.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** The root stopped at the first load that raised, and threw the other tickets away.
 
 **Fix.** It loads them all, lets go of what it got, and then raises the first failure. `allgather` shares that code.

@@ -2,6 +2,8 @@
 
 **How it showed.** One `Unpickler` read 21 records, and the last load was interrupted. The other 20 values stayed after their handles had gone.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** A pickle's handles find each other through an object that the unpickler remembers, and it remembers that from one `load` to the next.
 
 **Fix.** Each call of an unpickler has loads of its own, which become final [as that call is seen to return](bug-034-interrupted-calls.md).

@@ -2,6 +2,8 @@
 
 **How it showed.** With `--expel-after 7200`, 100 MB were still there 30 s after the last drop.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** A worker that is computing lets go of late answers only at its heartbeat, which was every sixtieth of `--expel-after`.
 
 **Fix.** The heartbeat is at most 500 ms, which it is by default.

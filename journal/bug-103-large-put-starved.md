@@ -2,6 +2,8 @@
 
 **How it showed.** Many times its size came free during its 20 s, and all went to others.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Only smaller puts on the same host gave way to it, and only for 5 s. Backups and fetches never did, and nothing gave way to a large backup.
 
 **Fix.** `daemon/precedence.rs` has one rule for puts and backups. The largest that has been refused has the claim, and later, smaller ones give way once one of them has been refused too. The claim lasts for as long as an eighth of what it lacks comes free every 5 s, so one that can never fit holds nobody up for long.

@@ -2,6 +2,8 @@
 
 **How it showed.** A fetch of nearly the whole store took over 20 s. A put beside it failed, a few seconds before the room could have been spilled.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** A pull takes all its room before its first byte, and that can't be spilled. A put waited a fixed 20 s, however surely the room was coming.
 
 **Fix.** On a host whose disk takes writes, a put or a backup that has waited 2 s no longer counts the room of bytes that are still to come, from a keeper or from the disk, whole or in part. It is let in as if it had come before those fetches, and under their limit: not if the store is already a quarter over. The disk makes up for it afterwards.

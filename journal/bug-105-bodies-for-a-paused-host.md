@@ -2,6 +2,8 @@
 
 **How it showed.** During a pause of 25 s, `send` never blocked. It raised `StoreFull`, and so did another worker's put on that host.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Back-pressure counted only a link's frames, and a long body adds 30 bytes to those.
 
 **Fix.** A body counts towards its link's backlog until its parcel is acknowledged. Bodies for hosts that don't answer may also take no more than a quarter of the store. So that a healthy link is not throttled for a window, a megabyte of bodies is acknowledged at once.

@@ -2,6 +2,8 @@
 
 **How it showed.** A large put raised `NotSaved` while another thread held the GIL for 90 s. Beside 5,000 threads that waited in `recv`, each call took seconds.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Every waiting or copying thread took the GIL each 100 ms to look for signals, which only the main thread can have.
 
 **Fix.** Only the main thread looks, and no thread does in the middle of a copy. That left a put on the main thread that waits for room, and one of `moorings.aio` whose loop is held up. So the node's deadline for a put

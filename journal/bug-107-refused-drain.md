@@ -2,6 +2,8 @@
 
 **How it showed.** One of three hosts had just died. A drain of another began, and was refused once the dead one was expelled. That host's puts raised `NotSaved` until it was restarted.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** Nothing took back the mark that the drain had made in the view.
 
 **Fix.** A drain that is refused takes it back, and returns when the view shows that. A host whose drain has finished stays drained.

@@ -2,6 +2,8 @@
 
 **How it showed.** Three hosts of five were killed. The network and the registry were well, but their workers were never expelled, `watch` reported nothing, and what they had held stayed for good.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** A node that saw most leases stand still took it for a fault of the registry, and excused them all.
 
 **Fix.** It excuses only those that still answer on their links, which is what a fault of the registry looks like. A host that neither renews nor answers is silent, however many others are.

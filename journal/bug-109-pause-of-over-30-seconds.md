@@ -2,6 +2,8 @@
 
 **How it showed.** Twelve workers were stopped for 30.2 s to 32.4 s. Some came back and fetched through their old handles.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** A worker's heart beat twice a second and its node looked once a second. To spare every pause of 29 s, the limit was 30.5 s, and two looks could add 2 s to that.
 
 **Fix.** Both happen eight times a second, and the limit is 29.75 s. So a worker is expelled between 29.6 s and 30 s after it stops.

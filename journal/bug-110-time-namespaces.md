@@ -2,6 +2,8 @@
 
 **How it showed.** With its boot clock an hour ahead, every call of a worker waited, and then blamed the registry. With the clock behind, it would have trusted a lease that had lapsed.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** The node wrote the lease by its own boot clock, and the worker compared it with its own.
 
 **Fix.** The lease is written by the host's clock. Each side allows for its own offset, from `/proc/self/timens_offsets`.

@@ -2,6 +2,8 @@
 
 **How it showed.** The hour at full load missed its gate. In a small copy of that run, a worker still held each of the 20 values that were blamed.
 
+**Found by.** One of the reviews of f7ed91f.
+
 **Cause.** `counts` timed a value from its *planned* last drop, and workers that fall behind drop later.
 
 **Fix.** Each holder of a followed value reports when it really lets go, and the value is timed from the last of those, on whichever machine. The native workers do the same.

@@ -2,6 +2,8 @@
 
 **How it showed.** In mending [bug 50](bug-050-name-during-a-cut.md). A worker's own node is paused, a name is taken over, and seconds later the worker sends to that name. The message goes to the old holder when the node wakes. A host that reaches neither the registry nor the new holder does the same.
 
+**Found by.** The developer who mended bug 50.
+
 **Cause.** A worker remembered a name until its node said otherwise, and `send` did not wait for the node.
 
 **Fix.** Nodes and workers go by a remembered name only under a lease of one second (`name_lease.rs`). It runs from the start of the node's last look at a registry

@@ -3,6 +3,8 @@
 **How it showed.** A second reader's audit emptied the registry. While the nodes were stalled, `send` and `watch` raised `PeerGone` for the
 name of a live worker, and `connect` gave that name to a second one. Both kept it after the restore.
 
+**Found by.** A second reader of the fixes for an old registry.
+
 **Cause.** Workers' names were read and claimed without asking whether the registry had gone back.
 
 **Fix.** As for published names, a read counts only if the node is not stalled, and its lease, read afterwards, is as high as it has seen.

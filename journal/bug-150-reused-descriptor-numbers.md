@@ -3,6 +3,8 @@
 **How it showed.** A program closed every descriptor above 2, and opened files of its own. Its worker then closed those. If it connected again instead, the first worker took the new socket
 for its own, and never noticed that it had lost its node.
 
+**Found by.** A second reader of the fix for bug 32.
+
 **Cause.** The socket and the two eventfds were read, written and closed by number. The store's number was checked, but a later worker's opening of the same store passed the check,
 so the first could have shrunk that one's lock.
 

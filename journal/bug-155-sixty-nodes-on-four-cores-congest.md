@@ -3,6 +3,8 @@
 **How it showed.** Sixty nodes and an etcd of three shared four cores of a busy machine, and all the nodes were killed and restarted. Thousands of links stalled,
 and `status` timed out. No answer was wrong. The bug is older than this round's fixes: `f7ed91f` does it too.
 
+**Found by.** Someone who restarted sixty nodes while trying other fixes.
+
 **Cause.** A peer that is slow to answer has its path doubted, and the search then probes it through up to 24 thirds, with two handshakes for each.
 When all are slow for want of processor time, every node does that for every peer, which keeps them slow. A count showed about 1,500 probes through thirds a second, long after the last node was up.
 

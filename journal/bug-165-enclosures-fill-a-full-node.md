@@ -2,6 +2,8 @@
 
 **How it showed.** Five workers sent lists of carried handles to a full host with a store of 64 MiB. Its node took 335 MB more, outside the store. Enough senders would have had it killed.
 
+**Found by.** A second reader of the fix for bug 11.
+
 **Cause.** The fix for [bug 11](bug-011-carried-value-in-flight.md) keeps a carried value's bytes in the node's own memory until the store has room. Back-pressure counts parcels and not bytes, and begins only after each sender's first.
 
 **Fix.** A node keeps at most 32 MiB of such bytes. It drops any more, and pulls them when there is room. Their sender holds them until then, as it does for a crowded link, and `flush` and `drain` wait for them.

@@ -2,6 +2,8 @@
 
 **How it showed.** A message waited for a carried value that was being pulled, and its sender's later messages took the rest of the host's room. Another worker then sent the same value. None of those messages ever arrived.
 
+**Found by.** A second reader of the fix for bug 11.
+
 **Cause.** With the fix for [bug 11](bug-011-carried-value-in-flight.md), the second message brought the bytes, which ended the pull and gave up its room. They then stood last in the line for room, behind messages that could not be opened before them.
 
 **Fix.** Bytes that take the place of a running pull get room at once, in exchange for the pull's (`Room::Exchanged`).

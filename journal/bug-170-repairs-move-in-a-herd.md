@@ -3,6 +3,8 @@
 **How it showed.** A death left three groups of 100 MB short, beside three empty hosts of 120 MB. In two runs of three the repair took over 10 s. In the third, 200 values
 had one copy after 25 s, and two of those hosts were empty.
 
+**Found by.** A second reader of the fixes for repairs.
+
 **Cause.** Owners choose at the same moment, by the same rule, and so chose one newcomer. Each group got part of its room, none fitted, and all were told so together. They all
 moved to the next host, and from then on tried those that had been full, one in 10 s.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** One thread closed a worker while another made tickets. `dumps` raised `Refused`, and in one or two closings of ten its ticket stayed in force, though nobody had the bytes. Closing in the middle of `loads` left nothing.
 
+**Found by.** One of the reviews of f7ed91f suspected it, and a developer showed it.
+
 **Cause.** The node made the ticket just before it read of the closing. The call saw the closing first, and could no longer send its withdrawal.
 
 **Fix.** A worker that leaves first cancels the tickets that it is making. A `dumps` that it overtakes raises, even if the answer has come.

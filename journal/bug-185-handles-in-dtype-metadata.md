@@ -2,6 +2,8 @@
 
 **How it showed.** The array's first fetch worked. Later ones, and even `handle.shape`, raised `HandleExpired`.
 
+**Found by.** A second reader of the fix for bug 44.
+
 **Cause.** The dtype was pickled into the handle's description, with an open ticket that the first reader spent.
 
 **Fix.** Such an array is stored as a pickle, which holds its handles as any container does. The description has the dtype without its metadata.

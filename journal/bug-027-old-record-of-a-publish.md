@@ -22,5 +22,5 @@ A publisher whose commit got no answer, and who then finds no trace of it, first
 For the unanswered commit, `test_a_publisher_whose_commit_got_no_answer_frees_nothing_if_the_record_is_deleted` in `tests/test_unnoticed_rollbacks.py`.
 
 **Attacked.** A second reader put the old record back between the sweep's check and its next read, and under a publisher that then gave up. Both freed the object, and both are mended.
-A tester, on real nodes, dropped etcd's answer to a commit, let a sweep finish it, and deleted the record. Both objects were lost. The tester added the hearing above, which nobody else has attacked.
+A tester, on real nodes, dropped etcd's answer to a commit, let a sweep finish it, and deleted the record. Both objects were lost. The tester added the hearing above. Another read it and reran that case, and found nothing.
 The rules for a commit that was seen were only read.

@@ -12,10 +12,10 @@ A host that was paused with its workers also survived up to 33 s, since its peer
 suspension of the whole job. Now both are used. Peers mark a lease as *missed* when it has stood still for 26.5 s. A node that wakes from a pause of 30 s and finds that mark ends its own membership, and any other renews over it (`pauses.rs`).
 The lease that its workers had has run out by then, so no handle works in between.
 
-**Given up.** A host that is cut off, and not paused, may still survive 30 to 33 s. Nobody can time a cut: it shows only in the requests that it fails. Say that a host renews at 0 s, fails at 1 s and from then
-until 29.9 s, and gets through at 30.2 s. That is all that anyone sees of a cut from 0.95 s to 29.95 s, which must be survived, and of one from 0.05 s to 30.15 s, which must not. More requests would narrow that only
-on a network that refuses them. Where packets are dropped, a request waits for its timeout, or for TCP to send it again, which takes seconds. So the error stays on the side of the living host.
-For the same reason, peers expel a host that stays silent up to 3 s late.
+**Still open.** A host that is cut off, and not paused, may still survive 30 to 33 s. A cut shows only in the requests that it fails. Say that a host renews at 0 s, fails at 1 s and from then
+until 29.9 s, and gets through at 30.2 s. That is all that anyone sees of a cut from 0.95 s to 29.95 s, which must be survived, and of one from 0.05 s to 30.15 s, which must not. So the error stays on the side of the living host,
+and peers expel a host that stays silent up to 3 s late. A tester named a fix, which has not been tried: a fresh connection four times a second need not wait for TCP, and would time a cut to half a second even where packets are dropped.
+The host would then need its peers' word that the registry was up meanwhile.
 `a_host_survives_no_cut_of_over_30_seconds`, in `crates/protocol/tests/hosts/membership.rs`, is expected to fail.
 
 **Cost.** An idle worker wakes eight times a second and not twice, and an idle node eight times more. A pause of 29 s has 0.6 s to spare, where it had 1 s.
@@ -29,5 +29,3 @@ The runs of `moorings check` with pauses of 29 s and 33 s, of workers and of hos
 
 A tester paused some or all but one of 2, 3 and 5 real nodes for just over a limit of 6 s, in 30 rounds. Each ended its membership, and no value that was published or held elsewhere was lost.
 In 15 suspensions of all, stopped up to half of the limit apart, none did. But one did wrongly if it had lost the registry before the suspension: [bug 300](bug-300-suspension-after-a-cut.md).
-The tester doubts the argument for giving up. A fresh connection four times a second need not wait for TCP, and would time a cut to half a second even where packets are dropped.
-The host would then need its peers' word that the registry was up meanwhile. That was not tried.

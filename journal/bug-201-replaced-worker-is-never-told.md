@@ -14,4 +14,4 @@ A restore no longer needs that node to know ([bug 240](bug-240-restore-after-a-p
 **Test.** `test_a_worker_learns_that_it_was_replaced_though_its_successors_node_has_gone` and `test_a_take_over_that_gives_up_as_a_member_leaves_takes_nothing` in `tests/test_restore_races.py`.
 
 **Attacked.** A tester reran the first case, which passes. On real processes, a take-over that gave up just as a member left cost the old worker its name, which it had not done before the fix.
-The tester added the wait, which has had no tester.
+The tester added the wait. Another read it, and raced take-overs with rollbacks on real nodes. A worker could still go untold: [bug 336](bug-336-overtaken-take-over-is-never-told.md) and [bug 337](bug-337-three-lost-take-overs.md).

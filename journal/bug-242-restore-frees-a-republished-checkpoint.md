@@ -27,5 +27,5 @@ a name that was only published again, and then lost, would raise `NotFound`. The
 `test_an_unpublished_name_stays_so_though_its_keeper_dies` and `test_a_lost_edition_does_not_give_way_to_an_older_one_whose_keeper_returns` in `tests/test_restore_races.py`.
 
 **Attacked.** A tester reran the first case, which passes, and broke the fix on real processes. After a restore without the keeper of day 1, the keeper of day 2 died and the other came back.
-`lookup` gave day 1, where it had raised `ValueLost` before the fix. The tester added the rule for such keepers, which has had no tester.
+`lookup` gave day 1, where it had raised `ValueLost` before the fix. The tester added the rule for such keepers. Another read that rule and reran its test, and found nothing.
 Another only read the argument for giving up, and agrees. Only an `unpublish` that waited for every member could part the two histories.

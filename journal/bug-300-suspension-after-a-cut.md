@@ -6,8 +6,10 @@
 
 **Cause.** The node had been paused for 30 s, and found its lease marked as missed. But the mark was for the cut, and the pause was everybody's.
 
-**Fix.** A pause counts only if it began within 4 s of the node's last renewal (`pauses.rs`). After any other, peers that ran on have seen 34 s of silence, and need no help.
+**Fix.** A pause counts only if it began within 4 s of the node's last renewal (`pauses.rs`). After any other, peers that ran on, and had the registry, have seen 34 s of silence.
 
-**Cost.** None.
+**Cost.** See [bug 339](bug-339-pause-just-after-an-outage.md).
 
-**Test.** `nor_against_one_that_had_lost_the_registry_before_it`, in `crates/protocol/tests/hosts/membership.rs`, fails without the fix. The case above passes on real processes. The fix has had no tester.
+**Test.** `nor_against_one_that_had_lost_the_registry_before_it`, in `crates/protocol/tests/hosts/membership.rs`, fails without the fix. The case above passes on real processes.
+
+**Attacked.** A tester reran that case, which passes. If the registry was out for the peers too, a pause may now be survived: [bug 339](bug-339-pause-just-after-an-outage.md).

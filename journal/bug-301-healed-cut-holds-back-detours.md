@@ -11,4 +11,6 @@ The slowest message now took 1.5 to 1.6 s in three runs.
 
 **Cost.** Rationing begins one handshake later. Sixty nodes on two cores still came to rest in three restarts of three, for 21 to 29 processor seconds.
 
-**Test.** `handshakes_that_were_held_up_by_cuts_hold_no_search_back`, in `congestion.rs`, fails without the fix. The fix has had no tester.
+**Test.** `handshakes_that_were_held_up_by_cuts_hold_no_search_back`, in `congestion.rs`, fails without the fix.
+
+**Attacked.** A tester reran the first case on 20 real nodes, and then stopped all the paths three times in a row, 0.1 s or 0.3 s apart, before the cut. The slowest message took 1.3 to 1.6 s, in one run of each.

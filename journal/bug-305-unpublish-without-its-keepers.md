@@ -15,4 +15,7 @@ An `unpublish` that waited for the keepers would close that, and has not been tr
 
 **Test.** `test_a_name_that_was_unpublished_without_its_keeper_stays_so` in `tests/test_restore_races.py`.
 
-**Attacked.** Not yet: the tester who found it made the fix.
+**Attacked.** A tester reran the first case, which passes, and ran `publish`, `unpublish` and `lookup` on real nodes beside restores of sound, old and emptied registries.
+An `unpublish` was undone by a restore that came before the members had been told: [bug 338](bug-338-unpublish-straddles-a-restore.md). The limit of 4,096 was only read.
+And an older edition came back, which one restore had discarded and no sweep had yet ended when the registry was lost again. The members are now told of those too, which has had no tester.
+`test_an_unpublish_outlives_an_edition_that_a_restore_discarded` shows it.

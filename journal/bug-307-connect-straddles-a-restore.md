@@ -12,4 +12,4 @@
 
 **Test.** `test_a_connect_that_straddles_a_restore_gets_its_name` in `tests/test_restore_races.py`.
 
-**Attacked.** Not yet: the tester who found it made the fix.
+**Attacked.** A tester reran the first case, which passes, and raced three take-overs with a restore on real nodes. That showed [bug 336](bug-336-overtaken-take-over-is-never-told.md) and [bug 337](bug-337-three-lost-take-overs.md).

@@ -12,4 +12,4 @@
 
 **Test.** `test_a_take_over_that_was_overtaken_leaves_the_name_to_its_successor` in `tests/test_restore_races.py`.
 
-**Attacked.** Not yet: the tester who found it made the fix.
+**Attacked.** A tester reran the first case, which passes. Three take-overs beside a restore of a sound registry left one holder in all of 35 rounds. Beside a rollback they could leave none: [bug 337](bug-337-three-lost-take-overs.md).

@@ -12,4 +12,4 @@
 
 **Test.** `test_a_restore_without_a_successors_host_believes_a_sound_registry` in `tests/test_restore_races.py`.
 
-**Attacked.** Not yet: the tester who found it made the fix.
+**Attacked.** A tester reran the first case, which passes. If the successor had closed before its node died, the old worker still got its name back: [bug 335](bug-335-restore-without-a-successor-that-left.md).

@@ -597,6 +597,7 @@ That took a node which was paused before it heard of its join for one that had e
 
 A tester found that too lenient. It also excused a node that had been suspended with all the others, or whose lease had been missed before its pause ([bug 300](bug-300-suspension-after-a-cut.md)).
 The oracle now demands as well that a peer has marked the lease as missed since the pause began. The simulator pauses machines one at a time, so the suspension of a whole job is left to the other tests.
+Another tester finds that stricter than before: it only adds a condition to an excuse, and the mark is taken from the registry's own writes.
 
 ## Two expected failures of bugs 20 and 22
 

@@ -45,6 +45,7 @@ On Python 3.13 it stays traced once its process has made eight million such load
 | `moorings restore` fails, and says to try again | Another one has written since it began. | [249](bug-249-paused-restore-goes-on.md) |
 | Every call about a published name, and a named `connect`, asks every member once or twice | Always. It takes about 2 s longer just after two hosts, or one of two, have fallen silent. | [25](bug-025-short-rollback.md), [140](bug-140-names-on-an-old-registry.md) |
 | Finding or claiming a worker's name waits, or raises `Unavailable` | The cluster is stalled. For a name that nobody has, also while no quorum answers, as on the second of two hosts. | [140](bug-140-names-on-an-old-registry.md) |
+| An `unpublish` reads its record once more | Always. | [338](bug-338-unpublish-straddles-a-restore.md) |
 | A named `connect` reads the registry once more, and waits if its claim has been lost | Always. | [307](bug-307-connect-straddles-a-restore.md) |
 | A named `connect` asks every member a third time | Always. | [240](bug-240-restore-after-a-pause-unfences-a-worker.md) |
 | Calls that give a worker's name wait | The caller's node has been paused for a second; or the registry is out and a member is unheard or has just gone, which narrows promise P78. | [137](bug-137-sender-that-cannot-learn-of-a-take-over.md) |

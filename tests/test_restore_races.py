@@ -25,8 +25,9 @@ pytestmark = pytest.mark.slow
 class Gate:
     """A way to etcd on which one request can be held up."""
 
-    def __init__(self, disk):
-        self.disk, self.awaited = disk, []
+    def __init__(self, disk, also=()):
+        """Requests with the keys `also` wait behind that one."""
+        self.disk, self.awaited, self.also = disk, [], also
         self.reached, self.opened = threading.Event(), threading.Event()
         self.listener = socket.create_server(("127.0.0.1", 0))
         self.url = f"etcd://127.0.0.1:{self.listener.getsockname()[1]}{disk.prefix}"
@@ -45,6 +46,10 @@ class Gate:
         finally:
             self.opened.set()
 
+    def close(self):
+        with self.listener:
+            self.listener.shutdown(socket.SHUT_RDWR)
+
     def serve(self):
         with contextlib.suppress(OSError):
             while True:
@@ -62,6 +67,8 @@ class Gate:
                     if not self.awaited:
                         self.reached.set()
                         self.opened.wait()
+                if self.reached.is_set() and any(key.encode() in data for key in self.also):
+                    self.opened.wait()
                 sink.sendall(data)
             sink.shutdown(socket.SHUT_RDWR)
 
@@ -73,10 +80,8 @@ def disk(etcd):
 
 @pytest.fixture
 def gate(disk):
-    gate = Gate(disk)
-    with gate.listener:
+    with contextlib.closing(Gate(disk)) as gate:
         yield gate
-        gate.listener.shutdown(socket.SHUT_RDWR)
 
 
 def take_over(node):
@@ -311,6 +316,45 @@ def test_an_unpublish_outlives_the_registry_and_all_who_heard_of_it(start, conne
         connect(keeper).lookup("state", timeout=20)
 
 
+@pytest.mark.parametrize("damage", ["old", "empty"])
+def test_an_unpublish_that_straddles_a_restore_is_made(start, connect, disk, gate, damage):
+    cluster = start(2, registry=disk.url)
+    home, worker = cluster.nodes[0], connect(gate.add_node(cluster))
+    connect(home).publish("state", 1)
+    backup = disk.read() if damage == "old" else {}
+    # Its node's renewal is held up. Its commit makes the record shorter.
+    size = len(disk.read()["published/state"])
+    keys = *["published/state"] * 3, "leases/"
+    with ThreadPoolExecutor() as pool, gate.holding(*keys) as reached:
+        unpublishing = pool.submit(worker.unpublish, "state", timeout=30)
+        assert reached.wait(20)
+        eventually(lambda: len(disk.read()["published/state"]) < size)
+        go_back(disk, backup)
+        restore(home)
+        gate.opened.set()
+    assert unpublishing.result()
+    assert worker.published(timeout=20) == []
+    eventually(lambda: listed(home) == [], 30)
+
+
+def test_an_unpublish_outlives_an_edition_that_a_restore_discarded(start, connect, disk, gate):
+    cluster = start(2, registry=disk.url)
+    home, worker = cluster.nodes[0], connect(gate.add_node(cluster))
+    connect(home).publish("state", "day 1")
+    # Day 2 is confirmed, and day 1 is left to a sweep.
+    with ThreadPoolExecutor() as pool, gate.holding(*["published/state"] * 6) as reached:
+        publishing = pool.submit(worker.publish, "state", "day 2", timeout=30)
+        assert reached.wait(20)
+        disk.empty()
+        restore(home)
+        gate.opened.set()
+    publishing.result()
+    assert worker.unpublish("state", timeout=20)
+    disk.empty()
+    restore(home)
+    assert worker.published(timeout=20) == []
+
+
 def test_an_unpublished_name_stays_so_though_its_keeper_dies(start, connect, disk):
     home, keeper = in_order(start(2, registry=disk.url, copies=1))
     publish_on(keeper, connect)
@@ -368,6 +412,41 @@ def test_a_take_over_that_was_overtaken_leaves_the_name_to_its_successor(start, 
             successor.publish("state", 1, timeout=20)
 
 
+def test_a_take_over_that_was_lost_and_then_overtaken_is_told_so(start, disk, gate):
+    cluster = start(2, registry=disk.url)
+    home, slow = cluster.nodes[0], gate.add_node(cluster)
+    with ThreadPoolExecutor() as pool, gate.holding(*NUMBERING) as reached:
+        joining = pool.submit(take_over, slow)
+        assert reached.wait(20)
+        disk.empty()
+        restore(home)
+        with take_over(home) as successor, joining.result(30) as first:
+            eventually(lambda: None in (first.name, successor.name))
+            (first if first.name else successor).publish("state", 1, timeout=20)
+
+
+@pytest.mark.xfail(strict=True, raises=moorings.Refused, reason="bug 337")
+def test_of_three_take_overs_that_the_registry_loses_one_keeps_the_name(start, disk):
+    cluster = start(1, registry=disk.url)
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor() as pool:
+        gates = [Gate(disk, also=["names/member"]) for _ in range(3)]
+        nodes, joining = [gate.add_node(cluster) for gate in gates], []
+        for gate, node in zip(gates, nodes, strict=True):
+            stack.callback(gate.close)
+            reached = stack.enter_context(gate.holding(*NUMBERING))
+            joining.append(pool.submit(take_over, node))
+            assert reached.wait(20)
+        disk.empty()
+        restore(cluster.nodes[0])
+        workers = []
+        for turn in 0, 2, 1:
+            gates[turn].opened.set()
+            workers.append(stack.enter_context(joining[turn].result(30)))
+        holder = disk.read()["names/member"][:-SEAL_BYTES].decode()
+        (last,) = (worker for worker in workers if worker.id.endswith(holder))
+        last.publish("state", 1, timeout=20)
+
+
 def test_a_take_over_that_gives_up_as_a_member_leaves_takes_nothing(start, connect, disk, gate):
     cluster = start(2, registry=disk.url)
     home, leaver = cluster.nodes
@@ -407,6 +486,20 @@ def restore_after_an_unheard_take_over(directory, is_emptied):
 @isolated
 def test_a_restore_without_a_successors_host_believes_a_sound_registry(tmp_path):
     restore_after_an_unheard_take_over(tmp_path, is_emptied=False)
+
+
+@isolated
+def test_a_restore_without_a_successors_host_believes_that_it_gave_the_name_up(tmp_path):
+    hosts = Hosts(tmp_path, count=2, flags=["--copies=1"])
+    old = moorings.connect(hosts.workers[0].address, name="member")
+    with hosts.losing((0, 1), (1, 0)):
+        moorings.connect(hosts.workers[1].address, name="member", replace=True, timeout=20).close()
+        eventually(lambda: not (tmp_path / "registry/names/member.key/value").exists())
+        hosts.nodes[1].kill()
+        hosts.nodes[1].wait()
+    restore(old, without=["n2"])
+    with pytest.raises(moorings.Refused):
+        old.publish("state", "stale", timeout=20)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 240")

@@ -263,7 +263,7 @@ impl Porter {
             let kept = match numbered {
                 Ok(_) if socket::has_hung_up(client) => break refused("the client has hung up"),
                 Ok(Ok(0)) if !is_overtaken => Err(undone()),
-                Ok(Ok(number)) if is_overtaken && is_announced => return Ok(number),
+                Ok(Ok(_)) if is_overtaken && is_announced => return Ok(self.give_way(name, worker)),
                 Ok(Ok(number)) => {
                     if rival.is_some() {
                         announce(rival);
@@ -274,7 +274,7 @@ impl Porter {
                     self.hear(Subject::Claim { number, replaced });
                     // A restore that asked this node before the announcement has left the name out.
                     match names::holder(&self.records, name) {
-                        _ if is_overtaken => return Ok(number),
+                        _ if is_overtaken => return Ok(self.give_way(name, worker)),
                         Ok(holder) if holder == Some(worker) => return Ok(number),
                         other => other.and(Err(undone())),
                     }
@@ -308,6 +308,13 @@ impl Porter {
             announce(from);
         }
         Err(failure)
+    }
+
+    /// Has a worker told that it was overtaken, of which a successor may know nothing. Gives its claim's number.
+    fn give_way(&self, name: &str, worker: WorkerId) -> u64 {
+        let others = Subject::Worker { name: name.into(), besides: Some(worker), claimant: None };
+        self.inbox.send(Input::Overtaken(name.into(), worker, self.hear(others).holder));
+        0
     }
 
     fn hear(&self, subject: Subject) -> Heard {

@@ -128,7 +128,9 @@ impl Plan {
         )?;
         removed += forged;
         written += annals::restore(ours, inbox, &asked)?;
-        written += self.write_names(records, inbox, &asked, is_sound)?;
+        // A worker that is left out may have taken a name and given it up, which only the registry knows.
+        let gives_names = !is_sound || removed > 0 || self.left_out.is_empty();
+        written += self.write_names(records, inbox, &asked, is_sound, gives_names)?;
         for &node in &self.left_out {
             written += raise_lease(records, node, Lease::Expelled)?;
         }
@@ -149,6 +151,7 @@ impl Plan {
         inbox: &Inbox,
         asked: &BTreeSet<NodeId>,
         is_sound: bool,
+        gives_names: bool,
     ) -> Result<usize> {
         let found = names::holders(records)?;
         // A successor that had gone by now is one that the members have heard of, if it ever ran.
@@ -175,7 +178,7 @@ impl Plan {
 
         let mut holders = found.clone();
         holders.retain(|_, worker| !nameless.contains(worker));
-        for (name, worker) in &self.names {
+        for (name, worker) in self.names.iter().filter(|_| gives_names) {
             let is_free = holders.get(name).is_none_or(|other| gone.contains(other));
             if is_free && named.contains(worker) && !nameless.contains(worker) {
                 holders.insert(name.clone(), *worker);

@@ -16,7 +16,7 @@ pub(crate) struct Pauses {
     too_long: Duration,
     /// After this its peers have judged it anyway, and a later mark would be for some other silence.
     counts_for: Duration,
-    /// A pause that begins later than this after a renewal is long enough for its peers to see for themselves.
+    /// A pause that begins later than this after a renewal is left to its peers to time.
     begins_within: Duration,
     renewed_at: Option<Duration>,
     ran_at: Option<Duration>,

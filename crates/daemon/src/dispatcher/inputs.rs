@@ -69,6 +69,7 @@ impl Dispatcher {
                 }
                 _ = reply.send(());
             }
+            Input::Overtaken(name, worker, by) => self.names.doubt(vec![(name, worker)], by),
             Input::IsReplaced(worker, reply) => {
                 _ = reply.send(self.workers.name_of(worker).is_none())
             }

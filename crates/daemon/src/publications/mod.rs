@@ -81,6 +81,8 @@ enum Hearing {
     Done,
     /// They are being told of the renewal that followed the commit, or of each later one until a quorum knows.
     Telling,
+    /// They have noted a removal, and the record is being read to see that it still stands.
+    Checking,
     Told,
 }
 
@@ -222,6 +224,12 @@ impl Publications {
                 self.awaiting_renewal.insert((means.host.renewals() + 1, number));
                 return;
             }
+            if let Work::Change(name, _) = &job.work
+                && job.has_untold_removal()
+            {
+                job.hearing = Hearing::Checking;
+                return self.readers.ask(number, Question::Read(name.clone()), means.host);
+            }
             job.hearing = Hearing::Told;
             job.answer_if_decided(means);
             return self.go_on(number, means);
@@ -255,6 +263,14 @@ impl Publications {
             job.hearing = Hearing::Due;
         }
         match (&mut job.work, finding) {
+            (Work::Change(name, change), finding) if job.hearing == Hearing::Checking => {
+                let Ok(Finding::Reply(Reply::Record(record))) = finding else {
+                    return self.readers.ask(number, Question::Read(name.clone()), means.host);
+                };
+                change.on_removal_noted(record);
+                job.hearing = if change.is_about_to_begin() { Hearing::Due } else { Hearing::Told };
+                job.answer_if_decided(means);
+            }
             (Work::Change(_, transaction), finding) => {
                 transaction.on_reply(match finding {
                     Ok(Finding::Reply(reply)) => reply,

@@ -35,6 +35,8 @@ pub struct Transaction {
     has_committed: bool,
     /// A commit got no answer, so a sweep may have finished it.
     may_have_committed: bool,
+    /// It has begun again after the members noted its removal, which a restore may act on yet.
+    is_second_try: bool,
     settings: Settings,
 }
 
@@ -126,6 +128,7 @@ impl Transaction {
             is_past_undoing: false,
             has_committed: false,
             may_have_committed: false,
+            is_second_try: false,
             settings,
         }
     }
@@ -143,7 +146,10 @@ impl Transaction {
 
     /// It never changes once there is one. The transaction may have more to do.
     pub fn verdict(&self) -> Option<Result<bool, Failure>> {
-        self.verdict
+        match self.verdict {
+            Some(Err(_)) if self.is_second_try => Some(Err(Failure::Unknown)),
+            verdict => verdict,
+        }
     }
 
     /// Whether it has yet to write anything.
@@ -159,7 +165,22 @@ impl Transaction {
     /// The editions that its record has replaced, if that leaves the name meaning nothing.
     pub fn unpublished(&self) -> Vec<TicketId> {
         let record = self.record.iter().filter(|record| record.current().is_none());
-        record.flat_map(Record::replaced).collect()
+        record.flat_map(|record| record.replaced().chain(record.left_by_restores())).collect()
+    }
+
+    /// Takes a record that was read after the members had noted [`Self::unpublished`]. If a restore
+    /// has undone the removal before that, it begins again, unless nobody waits any more.
+    pub fn on_removal_noted(&mut self, record: Record) {
+        if !record.current().is_some_and(|it| self.unpublished().contains(&it.ticket.id)) {
+            return;
+        }
+        if self.failure.is_none() {
+            *self = Self::new(self.id, self.proposal.clone(), &self.settings);
+            self.is_second_try = true;
+        } else {
+            self.verdict = Some(Err(Failure::Unknown));
+            self.on_reply(Reply::Record(record));
+        }
     }
 
     /// The driver first renews its lease.

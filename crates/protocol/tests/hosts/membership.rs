@@ -39,6 +39,24 @@ fn a_host_survives_no_pause_of_over_30_seconds() {
     }
 }
 
+/// Shows bug 339: the peers saw nothing in the outage, and the host's last renewal was before it.
+#[test]
+#[should_panic(expected = "a pause of over 30 s is survived")]
+fn a_host_survives_no_pause_of_over_30_seconds_that_follows_an_outage() {
+    for offset in (0..40).map(|steps| STEP * steps) {
+        let mut hosts = Hosts::new(3);
+        // It renews once more after its peers' last look.
+        hosts.cut_from_registry.extend([0, 2]);
+        hosts.run(seconds(1) + offset);
+        hosts.cut_from_registry.insert(1);
+        hosts.run(seconds(6));
+        hosts.cut_from_registry.clear();
+        hosts.pause_for([1], seconds(30));
+        hosts.run(seconds(5));
+        assert_eq!(hosts.all[1].expulsions, 1, "a pause of over 30 s is survived");
+    }
+}
+
 #[test]
 fn a_host_survives_a_pause_of_over_29_seconds_and_is_out_from_the_first_instant_after_30() {
     for count in [2, 5] {

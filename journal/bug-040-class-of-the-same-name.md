@@ -26,5 +26,5 @@ and the test after it. A member whose *contents* differ between two processes, a
 
 A tester found three faults in that digest, of which the first two were new. It followed every path between objects, so a `put` with a 6 by 6 mesh among the values had not returned after 20 s. It now visits each object once.
 It counted what one end had cached in a frozen dataclass, so `Grid.FINE` arrived unequal to `Grid.FINE`. Values that are equal and print alike now pass too. And it left out a named tuple's fields.
-The tests are `test_an_enumeration_whose_values_all_refer_to_each_other_is_sent_in_good_time` and the two after it. A later tester found that a chain of 150 objects beside 20,000 numbers took over 30 s, since each round digested every number again. That is mended, with no tester: `test_an_enumeration_with_a_long_chain_beside_many_numbers_is_sent_in_good_time`.
+The tests are `test_an_enumeration_whose_values_all_refer_to_each_other_is_sent_in_good_time` and the two after it. A later tester found that a chain of 150 objects beside 20,000 numbers took over 30 s, since each round digested every number again. That is mended: `test_an_enumeration_with_a_long_chain_beside_many_numbers_is_sent_in_good_time`. Another read that mend and ran its test, and found nothing.
 That tester also notes that a field which a dataclass hides from both `==` and `repr` is taken for a cache. A cache in a value that has no `==` of its own still counts as contents.

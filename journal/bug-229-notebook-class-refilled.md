@@ -12,6 +12,7 @@
 
 **Test.** `test_receiving_an_instance_does_not_change_what_an_older_one_computes` in `tests/test_notebooks.py`. The two after it check that classes are not made needlessly, or kept wrongly.
 
-**Attacked.** A tester sent flags, generic and abstract classes, metaclasses, and classes that refer to each other, before and after using them. Merely reading `__annotations__` made a second edition. That is mended, with no tester:
+**Attacked.** A tester sent flags, generic and abstract classes, metaclasses, and classes that refer to each other, before and after using them. Merely reading `__annotations__` made a second edition. That is mended:
 `test_what_functools_caches_travels_with_its_definition`. A method that counts in a global now goes on counting in the instances of later messages, as that of an imported class does. That is the cost above, and the guide now says so.
 The tester also found [bug 321](bug-321-functools-caches-do-not-travel.md).
+A second tester read the mend for `__annotations__` and ran its test, and found nothing.

@@ -13,4 +13,7 @@
 **Test.** `test_a_scatter_that_fails_leaves_nothing` in `tests/test_dask.py`.
 
 **Attacked.** A tester killed the worker before it read its part. Through the scheduler nothing stayed. A direct scatter left its ticket for good, which the first fix had only described.
-That is mended: `test_a_scatter_to_a_worker_that_dies_before_it_reads_leaves_nothing`. The mend has had no tester. [Bug 323](bug-323-dask-worker-dies-in-run.md) is a relative.
+That is mended: `test_a_scatter_to_a_worker_that_dies_before_it_reads_leaves_nothing`. [Bug 323](bug-323-dask-worker-dies-in-run.md) is a relative.
+
+A second tester had direct scatters fail in the pickling, in the unpickling, and by the worker's death before and after the handle. Nothing stayed, and nothing was freed early.
+But if one of two workers dies, Dask itself leaves the other's part with that worker, unknown to the scheduler, as it would an array. A handle in it is really held, so its value stays until that worker ends.

@@ -13,5 +13,8 @@
 **Test.** `test_a_definition_that_uses_a_worker_is_never_taken_for_a_later_one` in `tests/test_notebooks.py`.
 
 **Attacked.** A tester finds the error a fix: the guide has always said that a definition can't take a worker, and the first case now raises where it gave `lat=-30`.
-But only a function's outermost code was compared. If it was decorated, or only its helper or its `dt` had changed, the later one was still run in silence. That is mended, and the mend has had no tester:
+But only a function's outermost code was compared. If it was decorated, or only its helper or its `dt` had changed, the later one was still run in silence. That is mended:
 `test_nor_is_a_function_of_which_only_something_that_it_uses_has_changed`. The lists, arrays and classes that such a function uses are still the receiver's, as with plain pickle.
+
+A second tester found that the later one was still run if what had changed was a default, in a `partial` or a tuple, a built-in function, an attribute of the function, or under `singledispatch`. That is mended, with no tester:
+`test_nor_one_that_reaches_what_has_changed_in_a_roundabout_way`. Modules, dates and other objects are still the receiver's, and so are the methods of a class that goes by name. A function that counts in a global is refused once it has counted.

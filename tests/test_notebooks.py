@@ -562,6 +562,56 @@ def test_nor_is_a_function_of_which_only_something_that_it_uses_has_changed(clus
         assert child.wait(60) == 0
 
 
+@pytest.mark.parametrize(
+    "definition",
+    [
+        "def helper(): return {dt}\ndef step(get=helper): return worker and get()",
+        "get = functools.partial(lambda: {dt})\ndef step(): return worker and get()",
+        "parts = (lambda: {dt}, None)\ndef step(): return worker and parts[0]()",
+        "pick = min if {dt} == 60 else max\ndef step(): return worker and pick(60, 600)",
+        "def step(): return worker and step.dt\nstep.dt = {dt}",
+        "get = functools.singledispatch(lambda _: {dt})\ndef step(): return get(0)",
+    ],
+    ids=["default", "partial", "tuple", "built-in", "attribute", "dispatched"],
+)
+def test_nor_one_that_reaches_what_has_changed_in_a_roundabout_way(cluster, definition):
+    program = f"""
+        import functools, pickle, sys, pytest, moorings
+
+        worker = moorings.connect(sys.argv[1])
+        exec({definition.format(dt=60)!r})
+        handle = worker.put(step)
+        exec({definition.format(dt=60)!r})
+        assert handle.fetch()() == 60
+        exec({definition.format(dt=600)!r})
+        with pytest.raises(pickle.UnpicklingError, match="no function"):
+            handle.fetch()
+    """
+    with script(program, cluster.nodes[0].address) as child:
+        assert child.wait(60) == 0
+
+
+def test_a_cached_function_keeps_its_attributes_and_may_be_cached_twice(cluster, a):
+    program = """
+        import functools, sys, moorings
+
+        @functools.cache
+        def step():
+            return step.dt
+        step.dt = 60
+        @functools.cache
+        @functools.cache
+        def day():
+            return 24
+
+        with moorings.connect(sys.argv[1]) as worker:
+            worker.send("a", step)
+            worker.send("a", day)
+    """
+    with script(program, cluster.nodes[1].address):
+        assert [a.recv(timeout=20).body() for _ in range(2)] == [60, 24]
+
+
 def test_what_functools_caches_travels_with_its_definition(cluster, a):
     program = """
         import functools, sys, moorings

@@ -22,7 +22,7 @@ import sys
 import threading
 import types
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, TypeAlias
 
 import cloudpickle
@@ -132,10 +132,16 @@ def reduce_cache(value: Any) -> Any:
     """cloudpickle would only name a cached function, and stops at a cached property's lock."""
     if type(value) is functools.cached_property:
         return type(value), (value.func,), {"attrname": value.attrname}
-    if type(value) is CACHED and type(value.__wrapped__) is types.FunctionType:
+    if type(value) is CACHED and type(value.__wrapped__) in (types.FunctionType, CACHED):
         if value.__module__ in MAIN or "<locals>" in value.__wrapped__.__qualname__:
-            return cached, (value.__wrapped__, value.cache_parameters())
+            return cached, (value.__wrapped__, value.cache_parameters()), attributes_of(value)
     return None
+
+
+def attributes_of(function: Any) -> dict[str, Any]:
+    """Less those that `functools` gives to every wrapper."""
+    usual = *functools.WRAPPER_ASSIGNMENTS, "__wrapped__", "cache_parameters"
+    return {name: value for name, value in vars(function).items() if name not in usual}
 
 
 def cached(function: types.FunctionType, parameters: dict[str, Any]) -> Any:
@@ -237,11 +243,13 @@ def text_of(function: Any) -> str:
         if type(each) is types.FunctionType and each.__globals__.get("__name__") in MAIN:
             defaults = each.__defaults__, each.__kwdefaults__
             text += Digest().of(each.__code__)[0], outline(defaults)
-        for used in used_by(each):
+        for used in unpacked(used_by(each)):
             if type(used) in (types.FunctionType, CACHED):
                 if used not in functions:
                     functions.append(used)
                 text.append((functions.index(used), getattr(used, "__qualname__", "")))
+            elif type(used) is types.BuiltinFunctionType or type(used).__name__ == "ufunc":
+                text.append(used.__name__)
             else:
                 text.append(outline(used) if is_constant(used) else None)
     return digest_of(text)
@@ -249,6 +257,8 @@ def text_of(function: Any) -> str:
 
 def used_by(function: Any) -> Iterator[Any]:
     """A module's globals never travel, but its decorators hold the main module's functions."""
+    if function.__module__ in MAIN:
+        yield from attributes_of(function).values()
     if type(function) is CACHED:
         yield function.__wrapped__
         return
@@ -257,6 +267,22 @@ def used_by(function: Any) -> Iterator[Any]:
             yield cell.cell_contents
     if function.__globals__.get("__name__") in MAIN:
         yield from map(function.__globals__.get, _extract_code_globals(function.__code__))
+        yield from function.__defaults__ or ()
+        yield from (function.__kwdefaults__ or {}).values()
+
+
+def unpacked(values: Iterable[Any]) -> Iterator[Any]:
+    """Each value, and what is in those that can't change."""
+    for value in values:
+        yield value
+        if type(value) is functools.partial:
+            yield from unpacked((value.func, value.args, *value.keywords.items()))
+        elif type(value) is types.MethodType:
+            yield value.__func__
+        elif type(value) is types.MappingProxyType:  # As in `functools.singledispatch`.
+            yield from filter(callable, value.values())
+        elif isinstance(value, tuple) and not is_constant(value):
+            yield from unpacked(value)
 
 
 def is_constant(value: Any) -> bool:

@@ -659,3 +659,11 @@ In one the publisher's half wins the tie, and the old demand stands. In the othe
 ## Room for parcels, and a fork after the node's death (bugs 203 and 298)
 
 Bug 298's test lost its mark of expected failure, and is otherwise as it was. One of bug 203's new tests was given another seed for the bytes that it compares. A tester finds both as strict.
+
+## A group that is aimed across a steady cut
+
+In a steady fault, no group might change its keepers after 12 s. Seed 802 of `--aimed --steady --actions 1500` failed that at 6d877da. Two hosts that shared no group had been cut apart for 14.6 s when one opened a group aimed at the other.
+It had had no cause to try that host, and began to replace it 2.3 s later. That is right, and the oracle was wrong.
+
+An aimed group may now change later, but only while it names a follower that is cut off from its owner, and only within the 5 s of a repair from the first time that this owner had that follower in any group.
+So each pair is excused once, and an owner that aims across the same cut again is still caught. All else is as it was. At 6d877da, the seed passes with this change alone.

@@ -187,6 +187,8 @@ struct Trial {
     steady: Option<steady::Steady>,
     /// When each group last tried each member of another rack, once all should have settled.
     late_tries: FxHashMap<(GroupId, NodeId), Time>,
+    /// When, in the steady fault, each owner first had each follower from which it is cut off.
+    cuts_met: FxHashMap<(NodeId, NodeId), Time>,
     /// Processes that have yet to wake, each with the machine whose address it had.
     frozen: Vec<(usize, Process)>,
     /// Nodes that have crashed, each with when an operator will say so.
@@ -235,6 +237,7 @@ impl Trial {
             serial: 0,
             steady: None,
             late_tries: FxHashMap::default(),
+            cuts_met: FxHashMap::default(),
             frozen: Vec::new(),
             untold_deaths: Vec::new(),
             lacked_room_at: FxHashMap::default(),

@@ -78,6 +78,7 @@ impl Trial {
         self.log(format_args!("{steady:?} for {length:?}"));
         (self.steady, self.next_fault, self.ambushes_left) = (Some(steady), Time::MAX, 0);
         self.start_steady(steady, began + length)?;
+        self.note_cuts_met();
 
         // There are a fifth as many actions as there were among the random faults.
         let stretch = 5.0 * length.div_duration_f64(self.shape.length);
@@ -94,6 +95,7 @@ impl Trial {
 
     /// Only a silent host loses a group that it owns, and soon no group changes any more.
     pub(super) fn check_steady_change(&mut self, before: &View) -> Verdict {
+        self.note_cuts_met();
         let (Some(steady), registry) = (&mut self.steady, &self.cluster.registry) else {
             return Ok(());
         };
@@ -115,7 +117,7 @@ impl Trial {
             let is_tried_again =
                 [old, new].into_iter().any(|group| self.cluster.tries_another_rack_again(group));
             ensure!(
-                !is_late || is_tried_again,
+                !is_late || is_tried_again || self.has_just_met_a_cut(old),
                 Progress,
                 "late in {steady:?}, {id:?} became {new:?} from {old:?}"
             );
@@ -127,6 +129,26 @@ impl Trial {
             }
         }
         Ok(())
+    }
+
+    fn note_cuts_met(&mut self) {
+        let (cluster, registry) = (&self.cluster, &self.cluster.registry);
+        for group in registry.view.groups.values().filter(|_| self.steady.is_some()) {
+            let Some(owner) = group.owner else { continue };
+            for follower in group.followers() {
+                let [one, other] = [owner, follower].map(|node| registry.machine_of(node));
+                if cluster.is_cut(one, other) || cluster.is_cut(other, one) {
+                    self.cuts_met.entry((owner, follower)).or_insert(cluster.now);
+                }
+            }
+        }
+    }
+
+    /// An aimed group can be opened at any time, with a host that its owner has had no cause to try.
+    fn has_just_met_a_cut(&self, group: &Group) -> bool {
+        let limit = REPAIRED_WITHIN + self.time_to_repair();
+        let mut met = group.followers().filter_map(|node| self.cuts_met.get(&(group.owner?, node)));
+        group.aim.is_some() && met.any(|at| self.cluster.now < *at + limit)
     }
 
     fn start_steady(&mut self, Steady { kind, victim, .. }: Steady, until: Time) -> Verdict {

@@ -12,6 +12,7 @@ An operator's `expel` still does not wait, as its page says.
 A stranded host that then lost the registry was judged by its lease alone, so if all healed within 30 s of that it was never expelled, after up to 60 s of silence. Once it has been seen to renew for 4 s
 while stranded, its lease is now revoked at 30 s all the same. Those 4 s must be part of the present stranding. At first an earlier one counted too, if one member's link stayed cut,
 so that a later pause of 17 s could end the host. The simulator found that, and `a_pause_does_not_finish_a_stranding_that_had_ended` shows it.
+[Bug 345](bug-345-ended-stranding-shortens-the-next.md) is the rest of that mistake.
 
 **Cost.** The registry has a new kind of lease. A stranded host is expelled up to a second later, or up to 30 s later if it loses the registry just then.
 
@@ -36,3 +37,5 @@ implies the old one, so it is stricter.
 
 A tester stranded a real node behind proxies, and took its registry away after 8 s or 20 s. When all healed at 33 s it had been expelled, which it had not been without the fix. When all healed at 28.5 s it survived,
 whether it had lost the registry or been paused meanwhile. The tester read the argument for giving up, and sees no fix left to try.
+
+Another tester attacked the rule that the 4 s must be unbroken. It holds, but an earlier stranding still counted towards the 30 s, on real nodes too. That is bug 345.

@@ -203,3 +203,4 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [337](bug-337-three-lost-take-overs.md) | Three take-overs that the registry loses can leave the name with none | **open** |
 | [338](bug-338-unpublish-straddles-a-restore.md) | An `unpublish` that straddled a restore returned, and the name stayed | fixed |
 | [339](bug-339-pause-just-after-an-outage.md) | A host can survive a pause of just over 30 s that follows an outage of the registry | **open** |
+| [345](bug-345-ended-stranding-shortens-the-next.md) | A stranding that had ended shortened the next | fixed |

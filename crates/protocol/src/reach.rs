@@ -51,11 +51,19 @@ pub(crate) struct Reach {
     doubts: BTreeSet<NodeId>,
     /// The doubts of each peer that has any.
     peers_doubts: BTreeMap<NodeId, BTreeSet<NodeId>>,
-    /// For each doubted peer: how long everyone has doubted it, though it went on renewing its lease.
-    stranded_for: BTreeMap<NodeId, Duration>,
-    /// How much of that has had no break, up to now.
-    unbroken_for: BTreeMap<NodeId, Duration>,
+    strandings: BTreeMap<NodeId, Stranding>,
     health: Health,
+}
+
+/// Of a doubted peer, since anybody last heard it. Without the registry or a majority, it stands still.
+#[derive(Clone, Copy, Debug, Default, Hash)]
+struct Stranding {
+    /// How long everyone has doubted it, though it went on renewing its lease.
+    total: Duration,
+    /// How much of that has had no break, up to now.
+    unbroken: Option<Duration>,
+    /// For how long, up to now, some member that answers has not doubted it.
+    disputed: Duration,
 }
 
 impl Reach {
@@ -71,6 +79,8 @@ impl Reach {
     pub fn on_doubts(&mut self, from: NodeId, doubts: BTreeSet<NodeId>) -> BTreeSet<NodeId> {
         let old = self.peers_doubts.insert(from, doubts.clone()).unwrap_or_default();
         self.peers_doubts.retain(|_, doubts| !doubts.is_empty());
+        // Only an acknowledgement makes a peer take a doubt back.
+        self.strandings.retain(|node, _| doubts.contains(node) || !old.contains(node));
         &doubts - &old
     }
 
@@ -82,8 +92,8 @@ impl Reach {
     /// The peers on whose word a stranded node will soon be expelled. Each must show that it still
     /// answers, since one that has been cut off in the meantime could not take its word back.
     pub fn accusers(&self, settings: &Settings) -> Vec<NodeId> {
-        let is_due_soon = |time: &Duration| *time + patience(settings) * 4 >= settings.expel_after;
-        let is_needed = self.stranded_for.values().any(is_due_soon);
+        let is_due_soon = |s: &Stranding| s.total + patience(settings) * 4 >= settings.expel_after;
+        let is_needed = self.strandings.values().any(is_due_soon);
         self.peers_doubts.keys().copied().filter(|_| is_needed).collect()
     }
 
@@ -123,25 +133,31 @@ impl Reach {
         };
         let silent = unheard.iter().filter(is_agreed).copied().collect();
 
-        // One whose lease stopped when it fell silent may be only paused, and is judged by its lease. And
-        // without the registry, nothing shows that the members which agree still live, or are a majority.
-        let is_stranded = |node: &&NodeId| {
-            let answering = view.members.len() - self.doubts.len();
-            let has_renewed = !lapsed.contains(node)
-                || self.unbroken_for.get(node).is_some_and(|time| *time >= settings.beat() * 4);
-            *are_current && has_renewed && is_most(answering) && 1 + doubters(node) >= answering
-        };
-        let mut stranded: BTreeSet<_> = self.doubts.iter().filter(is_stranded).copied().collect();
-        self.stranded_for.retain(|node, _| self.doubts.contains(node));
-        self.unbroken_for.retain(|node, _| stranded.contains(node));
-        stranded.retain(|node| {
-            self.unbroken_for.entry(*node).and_modify(|time| *time += step).or_default();
-            let time = self.stranded_for.entry(*node).and_modify(|time| *time += step).or_default();
-            // The others began to try it only when one already doubted it.
-            patience * 2 + *time >= settings.expel_after
-                && self.waits[node].1 >= settings.expel_after
-                && !settings.has(Flaw::KeepStranded)
-        });
+        let answering = view.members.len() - self.doubts.len();
+        let (mut strandings, mut stranded) = (BTreeMap::new(), BTreeSet::new());
+        for node in &self.doubts {
+            let old = self.strandings.get(node);
+            let Stranding { total, unbroken, disputed } = old.copied().unwrap_or_default();
+            let is_unanimous = 1 + doubters(node) >= answering;
+            // One whose lease stopped when it fell silent may be only paused, and is judged by its lease.
+            let has_renewed = !lapsed.contains(node) || unbroken >= Some(settings.beat() * 4);
+            // Without the registry, nothing shows that the members which agree still live, or are a majority.
+            if *are_current && has_renewed && is_most(answering) && is_unanimous {
+                let total = old.map_or(Duration::ZERO, |_| total + step);
+                let unbroken = Some(unbroken.map_or(Duration::ZERO, |time| time + step));
+                strandings.insert(*node, Stranding { total, unbroken, disputed: Duration::ZERO });
+                // The others began to try it only when one already doubted it.
+                let is_due = patience * 2 + total >= settings.expel_after
+                    && self.waits[node].1 >= settings.expel_after;
+                stranded.extend((is_due && !settings.has(Flaw::KeepStranded)).then_some(*node));
+            } else if old.is_some() {
+                // A member that has joined or come back has time to try it. After that, it must hear it.
+                let disputed = if is_unanimous { Duration::ZERO } else { disputed + step };
+                let rest = Stranding { total, unbroken: None, disputed };
+                strandings.extend((disputed < patience * 5).then_some((*node, rest)));
+            }
+        }
+        self.strandings = strandings;
         self.health = Health { unheard, silent, stranded, is_isolated };
     }
 

@@ -392,6 +392,62 @@ fn a_stranded_member_is_not_saved_by_losing_the_registry_too() {
     }
 }
 
+/// One of its links stays cut throughout.
+#[test]
+fn a_stranding_that_has_ended_does_not_shorten_the_next() {
+    for heard_for in [seconds(1), seconds(10)] {
+        for (length, members) in [(8, [1, 2, 3]), (29, [1, 2, 3]), (33, [1, 3, 4])] {
+            let mut hosts = strand(3);
+            hosts.run(seconds(27));
+            hosts.stalled.clear();
+            hosts.cut(0, 1);
+            hosts.run(heard_for);
+            hosts.cut(1, 2);
+            hosts.run(seconds(length));
+            hosts.stalled.clear();
+            hosts.run(seconds(2));
+            assert_eq!(hosts.members(), members, "{length} s, after {heard_for:?}");
+        }
+    }
+}
+
+#[test]
+fn a_stranding_of_29_seconds_is_survived_though_one_link_was_cut_before() {
+    for begins_after in (0..10).map(|steps| seconds(10) + STEP * 7 * steps) {
+        let mut hosts = Hosts::new(3);
+        hosts.cut(0, 1);
+        hosts.run(begins_after);
+        hosts.cut(1, 2);
+        hosts.run(seconds(29));
+        hosts.stalled.clear();
+        hosts.run(seconds(2));
+        assert_eq!(hosts.members(), [1, 2, 3], "after {begins_after:?}");
+    }
+}
+
+#[test]
+fn a_stranding_ends_while_a_member_that_never_doubted_the_host_hears_it() {
+    let mut hosts = Hosts::new(5);
+    // The last host hears it throughout, but is twice cut off from the other three.
+    for (length, cut_off) in [(27, &[1, 4][..]), (10, &[1]), (10, &[1, 4])] {
+        hosts.stalled.clear();
+        cut_off.iter().for_each(|one| [0, 2, 3].into_iter().for_each(|n| hosts.cut(*one, n)));
+        hosts.run(seconds(length));
+    }
+    assert_eq!(hosts.members(), [1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn short_pauses_do_not_add_up_to_a_stranding() {
+    let mut hosts = Hosts::new(3);
+    hosts.cut(0, 1);
+    for _ in 0..100 {
+        hosts.run(seconds(2));
+        hosts.pause_for([1], seconds(2) + STEP * 7);
+    }
+    assert_eq!(hosts.members(), [1, 2, 3]);
+}
+
 #[test]
 fn a_stranded_member_is_expelled_only_when_it_has_stopped_answering_its_workers() {
     for loses_registry_after in (0..24).map(|steps| seconds(28) + STEP * 8 * steps) {

@@ -39,3 +39,4 @@ A stall of one node now spreads to all. There is a new kind of connection, a new
 **Attacked.** A second reader restarted a node on an old registry while all the others were paused. It joined at once, and that is mended as above. Sixty nodes on an etcd of three were started at once,
 and restarted whole three times, with no false stall, though on four cores their links timed out so often that `status` did too. Twenty were also restarted while each member of etcd was paused in turn. The change to `start_and_pause` was only read.
 A tester reran the first cases on real nodes, and showed the ticket, and the worker's name. The tester agrees with what is given up: only a new step for operators, which founds a cluster, could tell the two starts apart.
+Another saw the ticket's test fail without the quorum and pass with it, and otherwise only read that part.

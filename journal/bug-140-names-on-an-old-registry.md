@@ -28,3 +28,4 @@ A worker keeps its name, against a `connect` without `replace`, if its successor
 **Attacked.** A second reader read the fix, and ran its tests under load.
 A tester made 400 named connects at once on six real nodes, and none failed or took over 1.6 s. Of twelve that raced for one name, exactly one won in each of 8 rounds, and so of eight that raced with `replace`, in 30 rounds.
 Under [one fault at a time](bug-025-short-rollback.md) no connect failed. In a rolling restart, three sends to an unused name raised `Timeout` in place of `PeerGone`, with half a second allowed. The tester showed the two halves.
+Another tester saw the test of the two halves fail without the quorum, and still had a name given twice once one of a quorum was expelled, which is [bug 350](bug-350-expelling-one-of-a-quorum.md). That tester only read what is given up, and agrees.

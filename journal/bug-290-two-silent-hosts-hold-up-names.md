@@ -10,6 +10,14 @@ With two of six hosts cut off, `published` and a `lookup` of an unknown name wai
 **Fix.** A change is confirmed only once [a quorum](bug-025-short-rollback.md) has been told of the renewal that followed it. So any quorum that is heard shows whether the registry has lost one, and the keepers are not needed. The judge is unchanged.
 
 **Cost.** A call still waits up to about 2 s for a group's keepers, until they are known to be silent. A record that somebody deletes by hand, with the leases left as they were, is noticed only if a keeper of it answers.
-Without a quorum calls still raise `Unavailable`, which the judge does not excuse: so with two of four hosts silent, if one has the first address.
+
+**Still open.** Without a quorum calls still raise `Unavailable`, which neither [the promises](../docs/promises.md#what-counts-as-an-explanation) nor the judge excuse.
+
+- Half of the hosts are silent, and one of them has the first address. Only one half may answer, or [bug 25](bug-025-short-rollback.md) is back.
+- The first of three hosts is silent, and another restarts. That one has no vote, and the silent one wins the tie, so even a `publish` fails until it is back or expelled. Before the quorum it succeeded.
+  A node whose file shows that the registry has not gone back might keep its vote. That has not been tried.
 
 **Test.** `test_two_silent_hosts_of_five_hold_up_no_list_of_names` in `tests/test_old_registry.py`.
+`test_two_silent_hosts_of_four_hold_up_no_list_of_names` and `test_a_restart_beside_one_silent_host_of_three_holds_up_no_publish` show what is open.
+
+**Attacked.** A tester saw the first test fail without the fix, and showed both open cases on real nodes. Neither shows if the first host answers. The fix also let through a wrong list, which is part of [bug 350](bug-350-expelling-one-of-a-quorum.md).

@@ -29,7 +29,8 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [22](bug-022-restore-without-the-keepers.md) | A restore freed a checkpoint whose body was on hosts that were away | fixed |
 | [23](bug-023-restore-and-replaced-workers.md) | A restore gave a name back to a worker that had been replaced | fixed |
 | [24](bug-024-restore-of-many-handles.md) | A restore never succeeded with many published handles | fixed |
-| [25](bug-025-short-rollback.md) | A rollback of under a second undid a publish, and nobody noticed | fixed |
+| [25](bug-025-short-rollback.md) | A rollback of under a second undid a publish, and nobody noticed | **partly open** |
+| [350](bug-350-expelling-one-of-a-quorum.md) | Expelling one of a quorum lets the rest undo what it knew | **partly open** |
 | [26](bug-026-restore-brings-names-back.md) | A restore of a sound registry brought back names that had been unpublished | fixed |
 | [27](bug-027-old-record-of-a-publish.md) | One old record that was put back freed a published object | fixed |
 | [28](bug-028-too-many-names.md) | Past 16 MiB of names, the sweep and restore stopped | fixed |
@@ -195,7 +196,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [317](bug-317-interrupted-after-an-inner-pickle.md) | An interrupted `pickle.loads` spent the tickets of the pickles inside it | **partly open** |
 | [260](bug-260-rdma-registrations-outlive-their-pages.md) | An RDMA registration could outlive its pages | fixed |
 | [261](bug-261-fork-at-the-limit-on-mappings.md) | A fork at the limit on mappings aborted its parent | fixed |
-| [290](bug-290-two-silent-hosts-hold-up-names.md) | Two silent hosts hold up calls about names that they never kept | fixed |
+| [290](bug-290-two-silent-hosts-hold-up-names.md) | Two silent hosts hold up calls about names that they never kept | **partly open** |
 | [300](bug-300-suspension-after-a-cut.md) | A suspension ended a host that had lost the registry for less than 30 s | fixed |
 | [301](bug-301-healed-cut-holds-back-detours.md) | A cut that had healed held back the detours round the next | fixed |
 | [335](bug-335-restore-without-a-successor-that-left.md) | A restore of a sound registry gave a name back to the old worker, if its successor had closed | fixed |

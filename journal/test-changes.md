@@ -654,7 +654,11 @@ An inner failure, or a strict unexpected pass, raises an `AssertionError` that w
 The same reader agrees with keeping the highest renewal: a count only rises for one node id, and what is told of an expelled one is dropped.
 
 `test_a_lookup_gives_no_older_edition_while_half_of_the_hosts_are_cut_off` needed a publish to succeed on the half that now has no quorum. It now has two cases.
-In one the publisher's half wins the tie, and the old demand stands. In the other the publish must be refused. Both go on to expel the publisher's half. Nobody else has checked this yet.
+In one the publisher's half wins the tie, and the old demand stands. In the other the publish must be refused. Both go on to expel the publisher's half.
+
+A tester finds both changes as strict. Without the quorum, one case gets the older edition and the other's publish is not refused. The guard only adds a refusal. It does not see a mark on a single parameter, which no test in namespaces has.
+Three of the new tests pass without the quorum too: `test_new_hosts_do_not_outvote_one_that_knows_better`, `test_the_second_of_two_hosts_goes_on_once_the_first_is_expelled` and `test_a_host_that_joins_beside_a_silent_one_knows_a_spent_ticket`.
+They bound the new rule, and don't show the bug. The first fails on a build with no hearings.
 
 ## Room for parcels, and a fork after the node's death (bugs 203 and 298)
 

@@ -210,6 +210,23 @@ def test_two_silent_hosts_hold_up_no_list_of_names_with_three_copies(start, conn
         assert worker.published(timeout=15) == ["checkpoint"]
 
 
+@pytest.mark.xfail(strict=True, raises=moorings.Unavailable, reason="bug 290")
+def test_two_silent_hosts_of_four_hold_up_no_list_of_names(start, connect):
+    first, second, home, _ = start(4).nodes
+    worker = connect(home)
+    with paused(first.pid, second.pid):
+        assert worker.published(timeout=5) == []
+
+
+@pytest.mark.xfail(strict=True, raises=moorings.Unavailable, reason="bug 290")
+def test_a_restart_beside_one_silent_host_of_three_holds_up_no_publish(start, connect):
+    first, node, home = start(3, expel_after=120).nodes
+    worker = connect(home)
+    with paused(first.pid):
+        node.restart()
+        worker.publish("checkpoint", "day 7", timeout=10)
+
+
 def test_the_second_of_two_hosts_goes_on_once_the_first_is_expelled(start, connect):
     first, second = start(2).nodes
     worker, silent = connect(second), first.id

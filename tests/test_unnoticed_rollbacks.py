@@ -96,6 +96,86 @@ def test_a_lookup_gives_no_older_edition_while_half_of_the_hosts_are_cut_off(
                     reader.lookup("checkpoint")
 
 
+@contextlib.contextmanager
+def outvoted(start, connect, tmp_path, change, is_dead=False):
+    """Of two hosts that know of a lost change, one is silent and one expelled. Gives the third."""
+    with Etcd(tmp_path / "etcd", 1) as etcd:
+        disk = Intruder(etcd.clients[0])
+        first, home, other = start(3, registry=disk.url).nodes
+        connect(first).publish("checkpoint", "day 6")
+        gone = other.id
+        cut_off([first], [home, other])
+        with paused(first.pid):
+            backup = settled(disk)
+            change(home)
+            go_back(disk, backup)
+        if is_dead:
+            other.kill()
+        with paused(*(node.pid for node in (home, other) if node.running)):
+            command("expel", *(["--dead"] if is_dead else []), gone, node=first)
+            yield first
+
+
+@isolated
+def test_expelling_one_of_a_quorum_makes_no_name_unknown_or_older(start, connect, tmp_path):
+    def change(home):
+        connect(home).publish("checkpoint", "day 7", timeout=20)
+
+    with outvoted(start, connect, tmp_path, change) as node, ThreadPoolExecutor() as pool:
+        reader = connect(node)
+        older = pool.submit(reader.lookup, "checkpoint")
+        with pytest.raises(moorings.Unavailable, match="hosts that don't answer"):
+            reader.published(timeout=4)
+        with pytest.raises(moorings.Unavailable, match="hosts that don't answer"):
+            older.result()
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 350")
+@isolated
+def test_the_death_of_one_of_a_quorum_makes_no_name_unknown(start, connect, tmp_path):
+    def change(home):
+        connect(home).publish("result", "day 7", timeout=20)
+
+    with outvoted(start, connect, tmp_path, change, is_dead=True) as node:
+        with contextlib.suppress(moorings.Unavailable):
+            names = connect(node).published(timeout=20)
+            demand("result" in names, names)
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 350")
+@isolated
+def test_expelling_one_of_a_quorum_frees_no_workers_name(start, connect, tmp_path):
+    with outvoted(start, connect, tmp_path, lambda home: connect(home, "member")) as node:
+        with contextlib.suppress(moorings.Refused, moorings.Unavailable):
+            raise WrongAnswer(f"{connect(node, 'member')} has the name of a member's worker")
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 25")
+@pytest.mark.parametrize("copies", [1, 2])
+@isolated
+def test_the_second_of_two_hosts_undoes_no_change_that_the_first_made(
+    start, connect, tmp_path, copies
+):
+    with Etcd(tmp_path / "etcd", 1) as etcd:
+        disk = Intruder(etcd.clients[0])
+        first, second = start(2, registry=disk.url, copies=copies).nodes
+        reader, publisher = connect(second), connect(first)
+        reader.publish("checkpoint", "day 6")
+        cut_off([first], [second])
+        with paused(second.pid):
+            backup = settled(disk)
+            if copies == 1:
+                publisher.publish("checkpoint", "day 7", timeout=20)
+            else:
+                assert publisher.unpublish("checkpoint", timeout=20)
+            go_back(disk, backup)
+        with paused(first.pid):
+            command("expel", first.id, node=second)
+            with contextlib.suppress(moorings.Unavailable):
+                found = reader.lookup("checkpoint") if copies == 1 else reader.published(timeout=20)
+                demand(found == ("day 7" if copies == 1 else []), found)
+
+
 @isolated
 def test_two_hosts_that_are_cut_off_from_each_other_give_a_name_out_once(start, connect, tmp_path):
     with Etcd(tmp_path / "etcd", 1) as etcd:

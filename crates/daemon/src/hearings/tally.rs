@@ -5,7 +5,8 @@
 //!
 //! - A node whose process has ended knows nothing. Any other that is unheard is **silent**.
 //! - A node that has never heard from a silent one has no vote: it may have joined on an old registry.
-//! - On an old registry the rest may also expel a quorum. What that knew is then in a group that is down.
+//! - On an old registry the rest may also expel some of a quorum. What that knew is then in a group
+//!   of which no keeper is heard.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -37,7 +38,7 @@ pub struct Heard {
     pub has_quorum: bool,
     /// No running node knows of anything else. Only then may a name be called unknown, or free.
     pub is_conclusive: bool,
-    /// A quorum was expelled by this view, and may know of a later edition than any from before it.
+    /// A quorum was broken up by this view, and may know of a later edition than any from before it.
     pub outvoted_in: Option<u64>,
     /// The least that the registry must show.
     pub leases: BTreeMap<NodeId, Lease>,
@@ -151,8 +152,11 @@ impl Tally {
     }
 
     fn outvoted_in(&self, ended: &BTreeSet<NodeId>) -> Option<u64> {
-        let down = self.uncovered(ended).filter(|group| group.owner.is_none());
-        let since = down.map(|group| group.owner_since).max();
+        let last_expulsion = |group: &Group| match group.owner {
+            None => group.owner_since,
+            Some(_) => self.view.barrier,
+        };
+        let since = self.uncovered(ended).map(last_expulsion).max();
         since.filter(|_| !self.has_heard_quorum_of(&self.former, ended))
     }
 

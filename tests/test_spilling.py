@@ -433,6 +433,21 @@ def test_nor_are_two_brief_errors_of_one_block(tmp_path, directory):
         value.check()
 
 
+def test_a_bad_block_that_is_slow_to_fail_is_given_up_too(tmp_path, directory):
+    def fails_slowly(offset):
+        time.sleep(0.8 if offset == 0 else 0)
+        return offset == 0
+
+    with contextlib.ExitStack() as stack:
+        flags = ["--copies=1", "--expel-after=4"]
+        a, faulty, _ = start_on_faulty_disk(stack, tmp_path, directory, 0, *flags)
+        doomed = a.put(noise(2 * MB))
+        push_to_disk(a)
+        faulty.is_bad_block = fails_slowly
+        with pytest.raises(moorings.ValueLost, match="damaged"):
+            doomed.fetch(timeout=40)
+
+
 @pytest.mark.xfail(reason="bug 328", strict=True, raises=subprocess.TimeoutExpired)
 def test_a_backup_that_lacks_a_value_can_be_drained(tmp_path, directory):
     with contextlib.ExitStack() as stack:

@@ -28,7 +28,8 @@ use crate::files::{Buffer, Files, Stretch};
 /// This may be the value's last copy, so one bad read must not condemn it.
 const READ_AGAIN_AFTER: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(200)];
 
-/// A chunk that goes unread for longer than this may have been sound meanwhile.
+/// A chunk that goes unread for longer than this may have been sound meanwhile. Nor does one slow try
+/// count for more, since this process may have been paused in it.
 const FAILURES_WITHIN: Duration = Duration::from_secs(3);
 
 /// What the copies on one disk share.
@@ -122,6 +123,7 @@ impl Spilled {
     fn load(&self, index: usize, buffer: &mut Buffer) -> Result<(), ReadError> {
         buffer.resize(CHUNK_BYTES.min(self.size() as usize - index * CHUNK_BYTES));
         let (mut pauses, mut disk_error) = (READ_AGAIN_AFTER.into_iter(), None);
+        let began = awake_time();
         while !self.is_damaged() {
             match self.stretch.read(index, buffer) {
                 Ok(()) if sums::of_chunk(buffer.bytes()) == self.sums[index] => {
@@ -134,7 +136,8 @@ impl Spilled {
                 _other_bytes_or_too_few => {}
             }
             let Some(pause) = pauses.next() else {
-                let is_on_bad_block = disk_error.is_some() && self.is_on_bad_block(index, buffer);
+                let is_on_bad_block =
+                    disk_error.is_some() && self.is_on_bad_block(index, buffer, began);
                 self.note_failure(disk_error, is_on_bad_block);
                 break;
             };
@@ -145,12 +148,13 @@ impl Spilled {
     }
 
     /// The chunk is read once more after the trial, since an outage may have ended just then.
-    fn is_on_bad_block(&self, index: usize, buffer: &mut Buffer) -> bool {
+    fn is_on_bad_block(&self, index: usize, buffer: &mut Buffer, began: Duration) -> bool {
         let fails_alone =
             self.home.files.passes_trial() && self.stretch.read(index, buffer).is_err();
         let (mut suspects, now) = (self.suspects(), awake_time());
-        let so_far = suspects.remove(&index).filter(|so_far| now <= so_far.end + FAILURES_WITHIN);
-        let since = so_far.map_or(now, |so_far| so_far.start);
+        let so_far = suspects.remove(&index).filter(|so_far| began <= so_far.end + FAILURES_WITHIN);
+        let uncounted = |until| now.saturating_sub(until + FAILURES_WITHIN);
+        let since = so_far.map_or(now, |so_far| so_far.start + uncounted(so_far.end));
         suspects.extend(fails_alone.then_some((index, since..now)));
         fails_alone && since + self.home.bad_block_after <= now
     }

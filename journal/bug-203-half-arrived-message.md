@@ -25,5 +25,7 @@ that carries values to that host, or has a long body, may wait up to 20 ms longe
 
 **Attacked.** A tester had four senders send bulky, long and short messages to two receivers on a host of 4 MiB, while puts filled it and the senders' nodes were paused, with and without spilling.
 With new values in each message, all 5,325 arrived whole and in order. When messages shared values, they deadlocked, as they did before the fix: that is [bug 342](bug-342-messages-that-share-values.md).
-The tester also found what is still open, and that room which came free was given both to a waiting backup and to a bulky parcel, which then half arrived. Hence the rule about backups, which has had no tester.
+The tester also found what is still open, and that room which came free was given both to a waiting backup and to a bulky parcel, which then half arrived. Hence the rule about backups.
 `test_a_backup_does_not_take_the_room_that_a_bulky_message_was_given` fails without it. By reading, each sender's held-back parcels are still bounded, and each deferral ends.
+A second tester freed room on real nodes while a bulky parcel waited beside three backups, and beside three puts of its own host. It arrived whole, and all the puts ended.
+The rule has a price: if the parcel takes the room, those backups wait until it has been received.

@@ -11,4 +11,7 @@ The other four stayed with one copy, beside two empty hosts.
 
 **Cost.** One more change of owner.
 
-**Test.** `an_owner_that_lacks_a_value_and_has_no_room_for_it_hands_over_and_is_replaced` in `crates/protocol/tests/unreadable.rs`. The case on real nodes passes too. The fix has had no tester.
+**Test.** `an_owner_that_lacks_a_value_and_has_no_room_for_it_hands_over_and_is_replaced` in `crates/protocol/tests/unreadable.rs`. The case on real nodes passes too.
+
+**Attacked.** A tester reran the case on five real nodes. Soon after the handover, the former owner was killed or paused, or the new one was paused. In a fourth run, puts went on meanwhile.
+Each time the group became whole, the views came to rest, and every value outlived the new owner's death.

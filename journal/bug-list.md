@@ -164,6 +164,8 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [327](bug-327-surplus-keeper-in-another-rack.md) | A group with a keeper too many dropped its only one in another rack | fixed |
 | [328](bug-328-a-backup-that-lacks-a-value-is-not-drained.md) | A backup that lacks a value can't be drained | **open** |
 | [329](bug-329-a-full-owner-that-lacks-a-value.md) | Values that a full owner lacked never got their second copy | fixed |
+| [360](bug-360-a-bad-block-that-fails-slowly.md) | A bad block that was slow to fail was never given up | fixed |
+| [361](bug-361-a-newcomer-sleeps-through-its-promotion.md) | A newcomer that slept through its promotion confirms its old, damaged copy | **open** |
 | [220](bug-220-dask-dataset-of-a-result.md) | A Dask dataset did not hold another task's result | fixed |
 | [221](bug-221-dask-array-of-handles.md) | An array of handles held nothing on its way through Dask | fixed |
 | [233](bug-233-dask-failed-scatter.md) | A Dask `scatter` that failed left a ticket for good | fixed |

@@ -276,9 +276,13 @@ The second ran with that of bug 329 too, before and after `2c4edb4`.
 | 4100000 | `--aimed --tight --actions 1500` | 4100301 | **fails** |
 
 None lost a value or gave a wrong answer. The four that now pass revoked the lease of a paused host that had been stranded earlier, which is [mended](bug-059-stranded-worker-keeps-its-handles.md).
-The other two look like the oracle's mistakes, but it has not been changed, and nobody has checked this reading:
+The other two are the oracle's mistakes, as a second reader found from their replays. The oracle has not been changed, so they still fail.
 
-- In 4000942, a host was cut off from four of seven members for 30 s. Its revocation landed 2 ms after one of those four had been expelled, and the oracle counted three of six.
-- In 4100301, a host woke from a pause to 6,000 `NoRoom` messages, and sent 5,134 of its own in 5 s, where its links carried only a few hundred that were not acknowledgements. The bound allows for refusals only in the 5 s in which they were made.
+- In 4000942, a tangle cut a host off from four of seven members for 30 s, and the three that answered the revoker all doubted it. So it was stranded, in the view that the revoker had.
+  The revocation landed 2 ms after one of those four had been expelled, and the oracle counted three of six. It allows for a join that overtakes a revocation, but not for an expulsion.
+  Hosts on both sides of that tangle were revoked, each of them cut off from most members.
+- In 4100301, a host woke from a pause to 6,200 `NoRoom` messages, some of them sent twice. Of the 5,134 messages that it sent in 5 s, 4,259 were bare acknowledgements to that peer, all as it woke. They caused no further messages.
+  That seed has no window, so acknowledgements are not batched, and the simulated driver refuses at every try, unlike the daemon.
+  The bound allows one acknowledgement for each refusal, but only in the 5 s in which that was made. Most of these were older.
 
 `--aimed --tight` took 134 s for the first set and 30 s for the second. Why is not known.

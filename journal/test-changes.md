@@ -574,6 +574,7 @@ Under a steady fault, the simulator likewise lets a put wait when fewer hosts th
 
 A tester read these changes. The oracles ask more of a saved value, and excuse a put only where it can't have its copies. `steady.rs` already asked nothing with fewer than two fit hosts, so its new excuse applies only with three copies or more.
 Of four hosts, the silent one need not have been in the put's first group, so that test now tries each of the three in turn.
+A second tester checked that change, and ran it. Both old cases remain, with the same times and demands, and two are added, so it is stricter.
 
 ## A failed disk is no proof of loss
 

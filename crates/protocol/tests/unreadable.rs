@@ -219,6 +219,33 @@ fn nor_does_one_that_was_expelled_and_first_hears_of_itself_as_the_newcomer() {
     assert_eq!(k.group().keepers, [O, back]);
 }
 
+/// This is bug 361: it never learns that it was a keeper.
+#[test]
+#[should_panic(expected = "a copy that nobody has read replaced another")]
+fn nor_does_a_newcomer_that_slept_through_its_promotion_and_its_replacement() {
+    let mut k = Nodes::new(3, 2, 1);
+    let (v, b) = (k.handles[0].value, k.group().keepers[1]);
+    let c = *k.all.keys().find(|node| !k.group().names(**node)).unwrap();
+    k.step(Step::Recruit(Some(c)));
+    k.settle();
+    k.node(c).spilled(v);
+    let asleep = k.all.remove(&c).unwrap();
+    k.step(Step::Promote { replacing: Some(b) });
+    k.settle();
+    k.step(Step::Recruit(Some(b)));
+    k.settle();
+    k.step(Step::Promote { replacing: Some(c) });
+    k.all.insert(c, asleep);
+    k.stuck.extend([(O, v), (b, v)]);
+    k.change(Change::Drain(b));
+    k.step(Step::Recruit(Some(c)));
+    k.repair();
+    assert_eq!(k.group().keepers, [O, b], "a copy that nobody has read replaced another");
+    k.stuck.clear();
+    k.repair();
+    assert_eq!(k.group().keepers, [O, c]);
+}
+
 /// The backup has died, and the owner's disk won't give the first of two values. Gives the newcomer,
 /// which has given up waiting for that one.
 fn stall_a_repair(k: &mut Nodes) -> NodeId {

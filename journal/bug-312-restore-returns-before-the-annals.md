@@ -10,4 +10,6 @@
 
 **Cost.** A node reads one record for every 128 views before it joins, and so does a restore. There is a new question between nodes.
 
-**Test.** The case `are killed at once` of `test_keepers_that_sleep_through_hundreds_of_views_and_a_restore_return` in `tests/test_old_registry.py`. The fix has had no tester.
+**Test.** The case `are killed at once` of `test_keepers_that_sleep_through_hundreds_of_views_and_a_restore_return` in `tests/test_old_registry.py`.
+
+**Attacked.** A tester reran the first case. In a harder one, 1,300 views had passed, the only member that had just joined restored without the other, and was killed at once. The keepers returned with the checkpoint. Faults during the restore were only read.

@@ -7,11 +7,17 @@
 **Cause.** What follows a call's last look for signals is brief, but it is much of a brief call. Python looks again as a native method returns, and throws the result away.
 
 **Fix.** `send`, `recv`, `recv_many` and `loads` are now Python functions, as `dumps` is, and Python does not look as those return. The same loops then had no fault in 2,560 signals on Python 3.11, or in 2,990 on 3.12.
-The pending call now comes after the program's next call, which may wait for long. So a send's handles, and those in a received body, are no longer left to it. This fix has had no tester.
+The pending call now comes after the program's next call, which may wait for long. So a send's handles, and those in a received body, are no longer left to it.
 
 **Cost.** A small `send` takes 1.7 µs and its `recv` 1.5, where they took 0.6 and 0.4 before this and the fix of bug 234. That is the best of 200 rounds, on a busy machine.
 If a message with a class in it is thrown away unread, its values stay until the program's next call has returned.
 
 **Test.** `test_a_signal_after_the_last_look_comes_when_the_program_has_the_result` in `tests/test_signals.py`. `test_a_handle_that_is_thrown_away_is_dropped_before_the_programs_next_call` guards against the late free.
 
-**What remains.** The signal is raised at the program's next look, so the program must store the result first. A call that is made through `*args`, `**kwargs` or native code, such as `functools.partial`, may be followed by a look at once.
+**What remains.** The signal is raised at the program's next look, so the program must store the result first.
+
+**Still open.** Python looks at once after a call that is made through `*args`, `**kwargs` or native code, such as `functools.partial`. With `**kwargs`, 1,551 of 2,220 alarms made a send deliver twice, and 589 of 1,596 lost a message.
+Blocking signals from the last look until the pending call might cover a program whose other threads block them too. That was not tried.
+`test_a_signal_after_the_last_look_of_an_indirect_call_does_not_lose_the_message` is expected to fail.
+
+**Attacked.** A tester reran the first case, and measured what is still open. Direct calls, also of a method kept in a variable, had no fault in over 10,000 alarms on Python 3.11. The wrappers had brought [bug 355](bug-355-stop-iteration-became-value-error.md).

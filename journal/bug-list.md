@@ -192,7 +192,11 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [285](bug-285-recv-discards-a-body-that-waited.md) | `recv` discarded a message whose own code had waited in vain | fixed |
 | [330](bug-330-cached-inner-pickle-in-an-array.md) | A message that was pickled twice lost a ticket that it carried | fixed |
 | [331](bug-331-put-swallows-a-signal.md) | `put` swallowed the exception of a signal's handler | fixed |
-| [332](bug-332-signal-in-the-last-step.md) | A signal in the last step of a short call parted the program from its result | fixed |
+| [332](bug-332-signal-in-the-last-step.md) | A signal in the last step of a short call parted the program from its result | **partly open** |
+| [355](bug-355-stop-iteration-became-value-error.md) | A `StopIteration` came out of a call as `ValueError` | fixed |
+| [357](bug-357-a-handler-that-leaves-no-trace.md) | `put` and `send` swallow the exception of a handler that leaves no trace | **open** |
+| [358](bug-358-interrupted-flush-forgets-a-loss.md) | An interrupted asyncio flush forgot a loss, and the next one confirmed the message | fixed |
+| [359](bug-359-a-signal-changes-a-fill-value.md) | A signal could give a masked array the wrong fill value | fixed |
 | [319](bug-319-a-profiler-in-c.md) | Under `line_profiler` 4, `pickle.loads` of a handle raised `TypeError` | **partly open** |
 | [315](bug-315-python-runs-out-of-tracing.md) | On Python 3.13, a process could load only eight million plain pickles | fixed |
 | [317](bug-317-interrupted-after-an-inner-pickle.md) | An interrupted `pickle.loads` spent the tickets of the pickles inside it | **partly open** |

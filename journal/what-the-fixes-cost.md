@@ -26,7 +26,7 @@ The slowest exchanges took 4.30 and 10.23 s, and the busiest owner had started t
 
 An earlier series, on a6d06c5, which lacks most of the second readers' mends, had a p99 of 112, 89 and 97 ms against 44, 70 and 35.
 
-A small `send` or `recv` takes about 1.1 µs more, so that no signal can part the program from its result ([332](bug-332-signal-in-the-last-step.md)). The runs above were made before that.
+A small `send` or `recv` takes about 1.4 µs more, so that no signal can part the program from its result ([332](bug-332-signal-in-the-last-step.md), [355](bug-355-stop-iteration-became-value-error.md)). The runs above were made before that.
 
 A thread is traced from a plain pickle's first handle to the end of that load, so Python code that runs meanwhile is slower ([34](bug-034-interrupted-calls.md)). That was not measured.
 On Python 3.13 it stays traced once its process has made eight million such loads ([315](bug-315-python-runs-out-of-tracing.md)).

@@ -18,9 +18,11 @@ import threading
 import time
 import weakref
 
+import numpy as np
 import pytest
 
 import moorings
+from faults import paused
 from moorings import aio
 from support import SETTLE_SECONDS, await_empty, await_stats
 
@@ -231,6 +233,20 @@ def test_a_signal_after_the_last_look_comes_when_the_program_has_the_result(a, b
     assert result != "none"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 332")
+@pytest.mark.parametrize("through", ["**kwargs", "partial"])
+def test_a_signal_after_the_last_look_of_an_indirect_call_does_not_lose_the_message(a, b, through):
+    a.send(b, "tide")
+    received = None
+    with pytest.raises(Stop):
+        if through == "partial":
+            received = functools.partial(b.recv)(timeout=signal_when_freed(Seconds(10)))
+        else:
+            received = b.recv(**{"timeout": signal_when_freed(Seconds(10))})
+        time.sleep(0)
+    assert bool(received) + len(all_that_came(a, b)) == 1
+
+
 def test_a_handle_that_is_thrown_away_is_dropped_before_the_programs_next_call(a, b):
     """Python does not look while that call waits, so nothing that was put off is freed."""
     with concurrent.futures.ThreadPoolExecutor(1) as pool, a.put(VALUE) as handle:
@@ -348,6 +364,31 @@ def test_a_signal_at_any_instant_of_a_recv_on_a_loop_takes_nothing(a, b, padding
         post()
 
 
+def test_a_signal_at_any_instant_of_a_flush_on_a_loop_hides_no_loss(start, connect):
+    here, there = start(2).nodes
+    sender = connect(here)
+
+    def lose_a_message():
+        receiver = connect(there)
+        sender.send(to := receiver.id, "hello")
+        sender.flush(timeout=20)
+        with paused(here.pid):
+            receiver.close()
+            sender.send(to, "work")
+
+    def is_told():
+        try:
+            asyncio.run(aio.Worker(sender).flush(timeout=20))
+        except moorings.PeerGone:
+            return True
+        return False
+
+    lose_a_message()
+    for told in results_at_each_instant(is_told):
+        assert told == [True] or is_told()
+        lose_a_message()
+
+
 def test_a_signal_at_any_instant_of_a_connect_on_a_loop_leaves_no_worker(a):
     for workers in results_at_each_instant(lambda: asyncio.run(aio.connect(a.address))):
         for worker in workers:
@@ -388,6 +429,39 @@ def test_a_handlers_exception_is_not_taken_for_a_body_that_needs_another_way(a, 
             a.send(b, body)
     finally:
         sys.setprofile(None)
+    assert len(all_that_came(a, b)) == 1
+
+
+class Signalling:
+    """Its pickling does the next of the actions."""
+
+    def __getstate__(self):
+        act(None)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 357")
+def test_a_send_raises_the_exception_of_a_handler_that_leaves_no_trace(a, b):
+    def handler(number, frame):
+        del frame
+        signal.signal(number, signal.SIG_IGN)
+        raise TypeError("from the handler")
+
+    signal.signal(signal.SIGUSR1, handler)
+    actions.append(signal_now)
+    with pytest.raises(TypeError, match="from the handler"):
+        a.send(b, Signalling())
+
+
+@pytest.mark.parametrize("call", ["send", "recv"])
+def test_a_stop_iteration_comes_out_of_a_call_as_it_is(a, b, call):
+    def handler(*_):
+        raise StopIteration("from the handler")
+
+    signal.signal(signal.SIGUSR1, handler)
+    a.send(b, Hook())
+    actions.append(signal_now)
+    with pytest.raises(StopIteration, match="from the handler"):
+        a.send(b, Signalling()) if call == "send" else b.recv(timeout=10)
     assert len(all_that_came(a, b)) == 1
 
 
@@ -436,6 +510,39 @@ def test_a_handlers_exception_is_not_taken_for_data_that_cannot_be_searched(a, f
         finally:
             sys.setprofile(None)
     await_empty(a)
+
+
+def fetches_that_swallow(worker, error):
+    """The masked arrays that came, though a handler raised at some instant in NumPy's code."""
+
+    def handler(*_):
+        raise error("from the handler")
+
+    def profile(frame, event, _):
+        is_numpys = frame.f_globals.get("__name__") == "numpy.ma.core"
+        if event in ("call", "c_return") and is_numpys and next(looks) == count:
+            signals.append(count)
+            signal_now()
+
+    signal.signal(signal.SIGUSR1, handler)
+    arrays, signals = [], []
+    with worker.put(np.ma.array([1.0, 2.0], mask=[0, 1], fill_value=-9)) as handle:
+        for count in itertools.count():
+            looks = itertools.count()
+            sys.setprofile(profile)
+            try:
+                with contextlib.suppress(TypeError, ValueError, np.ma.MaskError):
+                    arrays.append(handle.fetch())
+            finally:
+                sys.setprofile(None)
+            if count not in signals:
+                assert signals
+                return arrays[:-1]
+
+
+@pytest.mark.parametrize("error", [TypeError, ValueError])
+def test_a_signal_does_not_change_a_fill_value(a, error):
+    assert all(array.filled().tolist() == [1, -9] for array in fetches_that_swallow(a, error))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 224")

@@ -47,10 +47,11 @@ class Driver:
                 self._running -= 1
                 if not self._running and self._worker and not self._worker.alive:
                     self._move_to(None)
-            return call.result
         except BaseException:
             call.close()
             raise
+        # This closes it. An error can be a result too, such as the one report of a lost message.
+        return call.result
 
     async def _pause(
         self, loop: asyncio.AbstractEventLoop, call: _native.Call[Any], seconds: float

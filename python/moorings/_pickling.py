@@ -1,6 +1,5 @@
 """Pickles whose handles travel beside them, and so need no ticket."""
 
-import contextlib
 import copy
 import copyreg
 import io
@@ -92,10 +91,16 @@ def masked(data: Any, mask: Any, fill_value: Any, is_hard: bool) -> Any:
     mask = numpy.ma.nomask if mask is None else mask
     array: Any = numpy.ma.MaskedArray(data, mask, hard_mask=is_hard, keep_mask=False)
     if fill_value is not None:
-        # NumPy invents defaults that it then refuses, such as "?" for times in steps of 6 hours.
-        with contextlib.suppress(TypeError), numpy.errstate(over="ignore"):
-            # A copy, as a masked array changes its fill value in place.
-            array.fill_value = numpy.array(fill_value)
+        try:
+            with numpy.errstate(over="ignore"):
+                # A copy, as a masked array changes its fill value in place.
+                array.fill_value = numpy.array(fill_value)
+        except TypeError as error:
+            # NumPy invents defaults that it then refuses, such as "?" for times in 6-hour steps.
+            # It also turns a handler's `ValueError` into such a refusal.
+            for suspect in filter(None, [error, error.__cause__]):
+                if is_from_handler(suspect):
+                    raise suspect from None
     return array
 
 

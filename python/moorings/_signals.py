@@ -7,6 +7,7 @@ import _signal  # type: ignore[import-not-found]
 import contextlib
 import functools
 import itertools
+from collections import defaultdict
 from collections.abc import Callable, Iterable
 from types import CodeType, FrameType, TracebackType
 from typing import Any, TypeVar
@@ -17,10 +18,10 @@ Result = TypeVar("Result")
 def last_call(function: Callable[..., Result], *arguments: Any) -> Result:
     """Calls native code, and does not look for signals afterwards. No call may follow this one.
 
-    Python looks after each call of native code, but not after unpacking, or after a return.
+    Python looks after each call of native code, but not after a subscript, or after a return.
     """
-    [result] = itertools.starmap(function, [arguments])
-    return result
+    results: dict[None, Result] = defaultdict(functools.partial(function, *arguments))
+    return results[None]
 
 
 def is_from_handler(error: BaseException) -> bool:

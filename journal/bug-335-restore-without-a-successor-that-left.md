@@ -12,4 +12,8 @@
 
 **Test.** `test_a_restore_without_a_successors_host_believes_that_it_gave_the_name_up` in `tests/test_restore_races.py`.
 
-**Attacked.** Not yet: the tester who found it made the fix. By reading, a second restore could still give the name back in the 0.4 s between that host's going and the old worker's being told.
+**Still open.** Once that host has gone, a restore leaves nobody out. If it comes before the old worker's node has checked its names, it gives the name back for good. That is 0.4 s, or longer if the node is slow to read the registry.
+`test_a_restore_just_after_a_successors_host_has_gone_gives_no_name_back` is expected to fail. No fix has been tried. A node could keep the names that it doubts apart, and a restore of a sound registry could pass over those.
+
+**Attacked.** A tester reran the first case, which passes. Repeating the same restore for two seconds gave the name back in 3 runs of 3, on real nodes.
+By reading, so does a first restore that removes any forged record.

@@ -12,4 +12,8 @@
 
 **Test.** `test_a_take_over_that_was_lost_and_then_overtaken_is_told_so` in `tests/test_restore_races.py`.
 
-**Attacked.** Not yet: the tester who found it made the fix.
+**Still open.** If the successor's node misses that one hearing, the first worker's node takes the successor's claim for one that may yet be called off, and waits for an announcement that has already come.
+Both workers then say that they have the name, until the successor goes. Only the successor can publish. `test_an_overtaken_take_over_is_told_so_though_its_successor_was_paused` is expected to fail.
+No fix has been tried. The node could ask again for as long as it is in doubt.
+
+**Attacked.** A tester reran the first case, which passes. On real nodes, a successor that had closed left the name to the first worker, as it should. One whose node was paused for two seconds left it untold.

@@ -13,4 +13,5 @@
 **Test.** `test_an_unpublish_that_straddles_a_restore_is_made` in `tests/test_restore_races.py`.
 With this and the later mend of bug 305, that load had no wrong answer in 39,377 calls beside 223 restores.
 
-**Attacked.** Not yet: the tester who found it made the fix.
+**Attacked.** A tester reran the first case, which passes. On real nodes, a removal that others had seen was still undone until the second try, and that try could remove a newer object as well: [bug 370](bug-370-a-seen-removal-is-undone.md).
+A second try whose caller has given up was only read.

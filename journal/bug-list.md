@@ -205,9 +205,11 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [290](bug-290-two-silent-hosts-hold-up-names.md) | Two silent hosts hold up calls about names that they never kept | **partly open** |
 | [300](bug-300-suspension-after-a-cut.md) | A suspension ended a host that had lost the registry for less than 30 s | fixed |
 | [301](bug-301-healed-cut-holds-back-detours.md) | A cut that had healed held back the detours round the next | fixed |
-| [335](bug-335-restore-without-a-successor-that-left.md) | A restore of a sound registry gave a name back to the old worker, if its successor had closed | fixed |
-| [336](bug-336-overtaken-take-over-is-never-told.md) | A take-over that was lost and then overtaken was never told | fixed |
+| [335](bug-335-restore-without-a-successor-that-left.md) | A restore of a sound registry gave a name back to the old worker, if its successor had closed | **partly open** |
+| [336](bug-336-overtaken-take-over-is-never-told.md) | A take-over that was lost and then overtaken was never told | **partly open** |
 | [337](bug-337-three-lost-take-overs.md) | Three take-overs that the registry loses can leave the name with none | **open** |
 | [338](bug-338-unpublish-straddles-a-restore.md) | An `unpublish` that straddled a restore returned, and the name stayed | fixed |
 | [339](bug-339-pause-just-after-an-outage.md) | A host can survive a pause of just over 30 s that follows an outage of the registry | **open** |
 | [345](bug-345-ended-stranding-shortens-the-next.md) | A stranding that had ended shortened the next | fixed |
+| [370](bug-370-a-seen-removal-is-undone.md) | A restore undoes a removal that others have seen, and the `unpublish` can take effect twice | **open** |
+| [371](bug-371-publish-across-two-restores.md) | A restore removes the object of a `publish` that straddled two others | **open** |

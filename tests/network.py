@@ -88,7 +88,7 @@ def add_host(number):
 class Hosts:
     """Nodes, each with a worker. With an `attacker`, all between them goes through it."""
 
-    def __init__(self, directory, attacker=None, flags=(), count=HOSTS):
+    def __init__(self, directory, attacker=None, flags=(), count=HOSTS, registries=None):
         self.directory, self.addresses, self.nodes = directory, [], []
         (directory / "secret").touch(0o600)
         (directory / "secret").write_text(os.urandom(32).hex())
@@ -96,7 +96,8 @@ class Hosts:
             address, enter = add_host(number)
             self.addresses.append((address, PORT))
             words = [*enter, "prlimit", "--nofile=512", MOORINGS, "node", "--memory=512MiB", *flags]
-            words += [f"--listen={address}:{PORT}", f"--registry=file://{directory}/registry"]
+            registry = registries[number] if registries else f"file://{directory}/registry"
+            words += [f"--listen={address}:{PORT}", f"--registry={registry}"]
             words += [f"--socket=/run/{number}.sock", f"--secret-file={directory}/secret"]
             if attacker:
                 port = attacker.stand_before(lambda address=address: (address, PORT))

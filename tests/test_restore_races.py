@@ -13,8 +13,8 @@ from functools import partial
 import pytest
 
 import moorings
-from faults import paused
-from network import Hosts, isolated
+from faults import Etcd, paused
+from network import SWITCH, Hosts, isolated
 from support import command, eventually
 from test_old_registry import go_back, listed, restore, stalls
 from test_registry_tampering import SEAL_BYTES, Intruder
@@ -25,12 +25,12 @@ pytestmark = pytest.mark.slow
 class Gate:
     """A way to etcd on which one request can be held up."""
 
-    def __init__(self, disk, also=()):
+    def __init__(self, disk, also=(), host="127.0.0.1"):
         """Requests with the keys `also` wait behind that one."""
         self.disk, self.awaited, self.also = disk, [], also
         self.reached, self.opened = threading.Event(), threading.Event()
-        self.listener = socket.create_server(("127.0.0.1", 0))
-        self.url = f"etcd://127.0.0.1:{self.listener.getsockname()[1]}{disk.prefix}"
+        self.listener = socket.create_server((host, 0))
+        self.url = f"etcd://{host}:{self.listener.getsockname()[1]}{disk.prefix}"
         threading.Thread(target=self.serve, daemon=True).start()
 
     def add_node(self, cluster):
@@ -45,6 +45,13 @@ class Gate:
             yield self.reached
         finally:
             self.opened.set()
+
+    def move_to(self, *keys):
+        """Lets go of what it is holding, and holds up the last of these keys instead."""
+        opened, self.reached, self.opened = self.opened, threading.Event(), threading.Event()
+        self.awaited, self.also = [key.encode() for key in keys], keys[-1:]
+        opened.set()
+        return self.reached
 
     def close(self):
         with self.listener:
@@ -355,6 +362,76 @@ def test_an_unpublish_outlives_an_edition_that_a_restore_discarded(start, connec
     assert worker.published(timeout=20) == []
 
 
+def look_up(worker):
+    with contextlib.suppress(moorings.NotFound):
+        return worker.lookup("state")
+
+
+@pytest.fixture
+def unswept(start, connect, disk, gate):
+    """A worker that has published, and one behind the gate. No sweep comes for over a minute."""
+    cluster = start(2, registry=disk.url, expel_after=600)
+    other = connect(in_order(cluster)[0])
+    other.publish("state", "day 1")
+    worker = connect(gate.add_node(cluster))
+    assert worker.lookup("state", timeout=20) == "day 1"
+    return other, worker
+
+
+@contextlib.contextmanager
+def unpublishing_across_a_restore(disk, gate, other, worker):
+    """The removal is seen, and then lost before the members have been told of it."""
+    gate.also = ["leases/"]
+    with ThreadPoolExecutor() as pool, gate.holding(*["published/state"] * 5, "leases/") as reached:
+        unpublishing = pool.submit(worker.unpublish, "state", timeout=60)
+        assert reached.wait(20)
+        eventually(lambda: look_up(other) is None)
+        disk.empty()
+        restore(other)
+        yield
+    assert unpublishing.result()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 370")
+def test_a_removal_that_was_seen_outlives_a_restore(unswept, disk, gate):
+    other, worker = unswept
+    with unpublishing_across_a_restore(disk, gate, other, worker):
+        if look_up(other):
+            pytest.fail("the name is back")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 370")
+def test_an_unpublish_that_straddles_a_restore_takes_effect_once(unswept, disk, gate):
+    other, worker = unswept
+    with unpublishing_across_a_restore(disk, gate, other, worker):
+        # The commit of its second try.
+        assert gate.move_to(*["published/state"] * 6).wait(20)
+        other.publish("state", "day 2", timeout=20)
+    if look_up(other) != "day 2":
+        pytest.fail("it has removed day 2 as well")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 371")
+def test_a_publish_that_straddles_two_restores_outlives_a_third(unswept, disk, gate):
+    other, worker = unswept
+    gate.also = ["published/state"]
+    # Day 2 is saved, and its commit is held up.
+    with ThreadPoolExecutor() as pool, gate.holding(*["published/state"] * 4) as reached:
+        publishing = pool.submit(worker.publish, "state", "day 2", timeout=60)
+        assert reached.wait(20)
+        backup = disk.read()
+        disk.empty()
+        restore(other)
+        assert other.unpublish("state", timeout=20)
+        go_back(disk, backup)
+        restore(other)
+    publishing.result()
+    assert look_up(other) == "day 2"
+    restore(other)
+    if look_up(other) != "day 2":
+        pytest.fail("the restore has removed it")
+
+
 def test_an_unpublished_name_stays_so_though_its_keeper_dies(start, connect, disk):
     home, keeper = in_order(start(2, registry=disk.url, copies=1))
     publish_on(keeper, connect)
@@ -423,6 +500,27 @@ def test_a_take_over_that_was_lost_and_then_overtaken_is_told_so(start, disk, ga
         with take_over(home) as successor, joining.result(30) as first:
             eventually(lambda: None in (first.name, successor.name))
             (first if first.name else successor).publish("state", 1, timeout=20)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 336")
+def test_an_overtaken_take_over_is_told_so_though_its_successor_was_paused(start, disk, gate):
+    cluster = start(3, registry=disk.url)
+    home, _, far = in_order(cluster)
+    slow, gate.also = gate.add_node(cluster), ["names/member"]
+    with ThreadPoolExecutor() as pool, gate.holding(*NUMBERING) as reached:
+        joining = pool.submit(take_over, slow)
+        assert reached.wait(20)
+        disk.empty()
+        restore(home)
+        successor = take_over(far)
+        with paused(far.pid):
+            gate.opened.set()
+            first = joining.result(30)
+    with first, successor:
+        # Several times the time between a node's looks at the names.
+        time.sleep(3)
+        if first.name and successor.name:
+            pytest.fail("both have the name")
 
 
 @pytest.mark.xfail(strict=True, raises=moorings.Refused, reason="bug 337")
@@ -500,6 +598,35 @@ def test_a_restore_without_a_successors_host_believes_that_it_gave_the_name_up(t
     restore(old, without=["n2"])
     with pytest.raises(moorings.Refused):
         old.publish("state", "stale", timeout=20)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 335")
+@isolated
+def test_a_restore_just_after_a_successors_host_has_gone_gives_no_name_back(tmp_path):
+    with Etcd(tmp_path, 1) as etcd:
+        disk = Intruder(etcd.clients[0])
+        gate, clear = Gate(disk, also=["names/"], host=SWITCH), Gate(disk, host=SWITCH)
+        hosts = Hosts(tmp_path, flags=["--copies=1"], registries=[clear.url, gate.url, clear.url])
+        home, slow, far = hosts.workers
+        old = moorings.connect(slow.address, name="member")
+
+        def restores():
+            """It fails if this new etcd is slow to write."""
+            return command("restore", "--without=n3", node=home, check=False).returncode == 0
+
+        with hosts.losing((0, 2), (2, 0), (1, 2), (2, 1)):
+            moorings.connect(far.address, name="member", replace=True, timeout=20).close()
+            eventually(lambda: "names/member" not in disk.read())
+            hosts.nodes[2].kill()
+            hosts.nodes[2].wait()
+            # The old worker's node is slow to check its names.
+            with gate.holding("names/") as reached:
+                eventually(restores, 30)
+                assert reached.wait(20)
+                eventually(lambda: "n3" not in home.stats()["hosts"], 30)
+                eventually(restores, 30)
+            with pytest.raises(moorings.Refused):
+                old.publish("state", "stale", timeout=20)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 240")

@@ -1,0 +1,14 @@
+# Bug 370: a restore undoes a removal that others have seen, and the `unpublish` can take effect twice
+
+**How it showed.** While an `unpublish` was under way, another worker's `lookup` raised `NotFound`, and its own `unpublish` returned `False`. The registry was then lost and restored, and `lookup` gave the old object again.
+If that worker published a new object just then, the first `unpublish` removed that too, though the `publish` had returned. The answers fit no order.
+
+**Found by.** A tester of the fix for [bug 338](bug-338-unpublish-straddles-a-restore.md), by holding up requests to the registry.
+
+**Cause.** Others can read a removal from its commit on, but a restore respects it only once the members have been told. That is older than the fix of bug 338.
+The second try came with that fix, and removes whatever is current by its commit. The `publish` must fall between that and the read which found the old edition back.
+
+**Still open.** No fix has been tried. The second try could remove only the edition that the first did, and return `True` if another has replaced it. Whoever reads an unfinished removal could tell the members before answering.
+The fix of bug 338 stays, since what it mends is likelier: that needs no second caller, and showed under load.
+
+**Test.** `test_a_removal_that_was_seen_outlives_a_restore` and `test_an_unpublish_that_straddles_a_restore_takes_effect_once` in `tests/test_restore_races.py` are expected to fail.

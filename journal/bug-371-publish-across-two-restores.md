@@ -1,0 +1,14 @@
+# Bug 371: a restore removes the object of a `publish` that straddled two others
+
+**How it showed.** A `publish` was held up before its commit. The registry was emptied and restored, and the name was unpublished. The registry then went back to a backup from the middle of that `publish`, and was restored again.
+The `publish` returned, and `lookup` gave its object. A further restore, of a sound registry, removed the name.
+
+**Found by.** A tester of the second fix for [bug 305](bug-305-unpublish-without-its-keepers.md), by holding up requests to the registry.
+
+**Cause.** The first restore discarded the new ticket. Since that fix, an `unpublish` tells the members of every ticket that a restore has discarded, as if each were an earlier edition. The backup let this one commit after all, and the members still had it as unpublished.
+All this must come before the next sweep, which ends the ticket within about 4 s, unless the first node is held up too.
+
+**Still open.** No fix has been tried. An `unpublish` could name only the discards that were confirmed editions, or a `publish` could fail if the members have its ticket as unpublished.
+The fix of bug 305 stays, since what it mends is likelier: that needs no backup from the middle of a call.
+
+**Test.** `test_a_publish_that_straddles_two_restores_outlives_a_third` in `tests/test_restore_races.py` is expected to fail.

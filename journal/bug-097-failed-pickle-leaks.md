@@ -13,7 +13,7 @@ the same from inside, and may have written the ticket before it fails. [The othe
 
 **Test.** `test_a_plain_pickle_that_fails_keeps_nothing` in `tests/test_unfinished_tickets.py` is expected to fail.
 
-**Still open.** Any plain pickling that fails after it has reached a handle.
+**Given up.** Any plain pickling that fails after it has reached a handle.
 
 **Attacked.** A second reader checked the argument, and agrees. `test_what_a_failed_pickler_has_written_is_still_its_readers_to_load_or_cancel` shows a failed pickler whose ticket must stay. Only `pickle.dumps` is sure to have sent nothing, and being written in C,
 it leaves no frame by which a handle could know it.

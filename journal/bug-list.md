@@ -1,6 +1,6 @@
 # The numbered bugs
 
-Reviews of f7ed91f found the first 111. The rest were found in mending those, or by the audit, and their numbers have gaps.
+Reviews of f7ed91f found the first 111. The rest were found in mending those, by testers or by the audit, and their numbers have gaps.
 Each page says how the bug showed, its cause, the fix, its cost and its test. [The README](../README.md#known-issues) describes what is open.
 
 | bug | what went wrong | state |
@@ -10,7 +10,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [3](bug-003-step-from-a-later-view.md) | One host's death aborted a second, healthy node | fixed |
 | [4](bug-004-replaced-node-wakes.md) | A replaced node that woke had its live successor declared dead | fixed |
 | [5](bug-005-silence-in-an-idle-cluster.md) | A silent keeper that nobody was talking to went unnoticed | fixed |
-| [6](bug-006-failed-expel-strikes-later.md) | An `expel --dead` that had failed was carried out later, on hosts that were back | **partly open** |
+| [6](bug-006-failed-expel-strikes-later.md) | An `expel --dead` that had failed was carried out later, on hosts that were back | **part given up** |
 | [7](bug-007-cut-off-host-calls-others-dead.md) | A cut-off host offered `expel --dead` for healthy hosts, and did not refuse it | fixed |
 | [8](bug-008-no-threads.md) | At the limit on threads, one put aborted each backup that it tried | fixed |
 | [9](bug-009-read-errors.md) | One second of read errors destroyed sound spilled copies | fixed |
@@ -24,18 +24,17 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [17](bug-017-warning-signal.md) | A batch system's warning killed the nodes of a one-machine job | fixed |
 | [18](bug-018-publish-loses-last-copy.md) | A failed `publish` made the last copy of a lost value unreadable | fixed |
 | [19](bug-019-the-guides-save.md) | The guide's `save` let a paused process spoil its successor's file | fixed |
-| [20](bug-020-node-starts-on-an-old-registry.md) | A node that started on an old or empty registry answered and voted at once | **partly open** |
+| [20](bug-020-node-starts-on-an-old-registry.md) | A node that started on an old or empty registry answered and voted at once | **part given up** |
 | [21](bug-021-view-of-another-history.md) | A view of another history was obeyed, and saved values were wiped | fixed |
 | [22](bug-022-restore-without-the-keepers.md) | A restore freed a checkpoint whose body was on hosts that were away | fixed |
 | [23](bug-023-restore-and-replaced-workers.md) | A restore gave a name back to a worker that had been replaced | fixed |
 | [24](bug-024-restore-of-many-handles.md) | A restore never succeeded with many published handles | fixed |
-| [25](bug-025-short-rollback.md) | A rollback of under a second undid a publish, and nobody noticed | **partly open** |
-| [350](bug-350-expelling-one-of-a-quorum.md) | Expelling one of a quorum lets the rest undo what it knew | **partly open** |
+| [25](bug-025-short-rollback.md) | A rollback of under a second undid a publish, and nobody noticed | **part given up** |
 | [26](bug-026-restore-brings-names-back.md) | A restore of a sound registry brought back names that had been unpublished | fixed |
 | [27](bug-027-old-record-of-a-publish.md) | One old record that was put back freed a published object | fixed |
 | [28](bug-028-too-many-names.md) | Past 16 MiB of names, the sweep and restore stopped | fixed |
 | [29](bug-029-view-grows-with-restarts.md) | The view outgrew etcd after many restarts | fixed |
-| [30](bug-030-fortran-argument-forms.md) | Fortran saved other elements than it was given | **partly open** |
+| [30](bug-030-fortran-argument-forms.md) | Fortran saved other elements than it was given | **part given up** |
 | [31](bug-031-print-into-the-store.md) | A forked child's `print` overwrote another worker's value | fixed |
 | [32](bug-032-closed-descriptors.md) | A child that closed its descriptors read another value's bytes | fixed |
 | [33](bug-033-fork-at-the-nodes-limit.md) | A fork beside a node with no descriptors left expelled the worker, and spoiled the child's array | fixed |
@@ -59,12 +58,12 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [51](bug-051-late-message-and-names.md) | `recv(sender=name)` gave a replaced worker's late message | fixed |
 | [52](bug-052-recv-misses-next-holder.md) | A waiting `recv(sender=name)` missed the name's next holder | fixed |
 | [53](bug-053-workers-leaves-out-a-host.md) | `workers()` left out the live workers of a paused host | fixed |
-| [54](bug-054-a-lost-checkpoint-was-not-counted.md) | `status`, `ls` and the metrics did not count a lost or unavailable checkpoint | **partly open** |
+| [54](bug-054-a-lost-checkpoint-was-not-counted.md) | `status`, `ls` and the metrics did not count a lost or unavailable checkpoint | **part given up** |
 | [55](bug-055-dask-and-the-users-worker.md) | Closing a worker freed a queued Dask task's argument | fixed |
-| [56](bug-056-dask-in-threads.md) | With Dask in threads, dropping your handle dropped Dask's | **partly open** |
+| [56](bug-056-dask-in-threads.md) | With Dask in threads, dropping your handle dropped Dask's | **part given up** |
 | [57](bug-057-dask-datasets.md) | A Dask dataset's second reader got `HandleExpired` | fixed |
 | [58](bug-058-handle-in-an-inner-pickle.md) | A container did not hold a handle that `__getstate__` pickled | **partly open** |
-| [59](bug-059-stranded-worker-keeps-its-handles.md) | An expelled, stranded worker's handles worked for 29 s more | **partly open** |
+| [59](bug-059-stranded-worker-keeps-its-handles.md) | An expelled, stranded worker's handles worked for 29 s more | **part given up** |
 | [60](bug-060-a-childs-sealed-draft.md) | A forked child's copy of a sealed draft's array had other numbers | fixed |
 | [61](bug-061-registered-buffers.md) | Io_uring wrote to a draft after `seal`, so its two copies differed | fixed |
 | [62](bug-062-check-runs-another-users-code.md) | `moorings check` ran another user's code | fixed |
@@ -79,11 +78,9 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [71](bug-071-long-inventories.md) | After a short pause, a long inventory aborted each keeper in turn | fixed |
 | [72](bug-072-unread-log.md) | An unread standard error froze the node until it was expelled | fixed |
 | [73](bug-073-abort-at-exit.md) | A program that ends normally dies of SIGABRT | fixed |
-| [75](bug-075-body-larger-than-the-store.md) | A body that was larger than its receiver's store stopped all its mail, with no error | fixed |
 | [74](bug-074-forks-beside-threads.md) | A child that was forked beside other threads hung | fixed |
+| [75](bug-075-body-larger-than-the-store.md) | A body that was larger than its receiver's store stopped all its mail, with no error | fixed |
 | [76](bug-076-long-messages-deadlock.md) | Long messages to a full host deadlocked | fixed |
-| [203](bug-203-half-arrived-message.md) | A message that had half arrived stopped every fetch on a nearly full host | **partly open** |
-| [342](bug-342-messages-that-share-values.md) | Messages that share carried values deadlock | **open** |
 | [77](bug-077-long-frame-on-a-slow-link.md) | A message that needed over 2 s to cross was started again for ever | fixed |
 | [78](bug-078-path-that-loses-large-packets.md) | A path that lost only large packets stopped messages for good | fixed |
 | [79](bug-079-thin-part-of-a-spilled-array.md) | A face of a large spilled array never arrived | fixed |
@@ -102,10 +99,9 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [92](bug-092-fragmented-addresses.md) | A nearly empty store refused a large value for good | fixed |
 | [93](bug-093-a-fork-stops-freeing.md) | After one fork, nothing that a worker put or fetched was freed | fixed |
 | [94](bug-094-a-killed-nodes-memory.md) | A killed node's whole store stayed beside a paused worker or a forked child | **partly open** |
-| [298](bug-298-fork-after-the-nodes-death.md) | A fork stopped a worker from freeing its dead node's memory | fixed |
 | [95](bug-095-many-arrays.md) | An expelled worker with over 8,191 arrays kept a fetch's room | fixed |
-| [96](bug-096-node-dies-in-ticket-call.md) | A node that dies in `dumps` or `loads` leaves a ticket for good | **partly open** |
-| [97](bug-097-failed-pickle-leaks.md) | A plain `pickle.dumps` that fails keeps its values for good | **open** |
+| [96](bug-096-node-dies-in-ticket-call.md) | A node that dies in `dumps` or `loads` leaves a ticket for good | **part given up** |
+| [97](bug-097-failed-pickle-leaks.md) | A plain `pickle.dumps` that fails keeps its values for good | **given up** |
 | [98](bug-098-cancelled-hand-over-leaks.md) | A cancelled call with another worker's handle leaks the value | fixed |
 | [99](bug-099-room-after-a-fork-or-a-close.md) | A freed value's memory stayed after a fork during `put_async`, or a `close` during `fetch_async` | fixed |
 | [100](bug-100-mpi-gather-leak.md) | One bad part of an MPI `gather` leaked the later parts | fixed |
@@ -121,7 +117,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [110](bug-110-time-namespaces.md) | A worker in a time namespace connected, but could never put | fixed |
 | [111](bug-111-benchmarks-gate.md) | The benchmark's memory gate blamed the store for a late worker | fixed |
 | [137](bug-137-sender-that-cannot-learn-of-a-take-over.md) | A sender that can't learn of a take-over still reached the old holder | fixed |
-| [140](bug-140-names-on-an-old-registry.md) | On an emptied registry a live worker's name was "gone", and was given to another | **partly open** |
+| [140](bug-140-names-on-an-old-registry.md) | On an emptied registry a live worker's name was "gone", and was given to another | **part given up** |
 | [150](bug-150-reused-descriptor-numbers.md) | A worker whose descriptors were closed harmed whatever took their numbers | fixed |
 | [155](bug-155-sixty-nodes-on-four-cores-congest.md) | Sixty nodes that were restarted together on four cores kept each other busy | **partly open** |
 | [165](bug-165-enclosures-fill-a-full-node.md) | Small values that were sent to a full host took its node far past `--memory` | fixed |
@@ -129,87 +125,91 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [170](bug-170-repairs-move-in-a-herd.md) | Repairs that each had room kept choosing the same host | fixed |
 | [180](bug-180-closed-in-dumps.md) | Closing a worker in the middle of `dumps` leaves a ticket for good | fixed |
 | [185](bug-185-handles-in-dtype-metadata.md) | An array with a handle in its dtype's metadata was saved, but soon could not be fetched | fixed |
+| [200](bug-200-late-retirement.md) | After a drain was undone, a late step wiped a group that had new values | fixed |
 | [201](bug-201-replaced-worker-is-never-told.md) | A replaced worker was never told, if its successor's node went first | fixed |
-| [240](bug-240-restore-after-a-pause-unfences-a-worker.md) | A restore gave a name back to a worker that was replaced while its host was paused | **partly open** |
+| [202](bug-202-signal-in-the-wrapper-of-dumps.md) | A signal in the wrapper of `dumps` left a ticket for good | fixed |
+| [203](bug-203-half-arrived-message.md) | A message that had half arrived stopped every fetch on a nearly full host | **partly open** |
+| [220](bug-220-dask-dataset-of-a-result.md) | A Dask dataset did not hold another task's result | fixed |
+| [221](bug-221-dask-array-of-handles.md) | An array of handles held nothing on its way through Dask | fixed |
+| [222](bug-222-c-load-spends-ticket.md) | A load that failed in C or Fortran spent its ticket | fixed |
+| [223](bug-223-flush-hides-a-loss.md) | A flush confirmed a lost message, because another flush had been told of the loss | fixed |
+| [224](bug-224-aio-recv-many-interrupted.md) | An interrupted asyncio `recv_many` lost the earlier messages of its batch | **partly open** |
+| [225](bug-225-handler-not-recognised.md) | A handler that changed its arguments made `recv` discard a message | fixed |
+| [226](bug-226-send-swallows-a-signal.md) | `send` swallowed the exception of a signal's handler | fixed |
+| [227](bug-227-mpi-bad-message-leaks.md) | An MPI message that could not be read kept its values | fixed |
+| [228](bug-228-second-pickling-leaks.md) | A message that was pickled twice left a ticket for good | **partly open** |
+| [229](bug-229-notebook-class-refilled.md) | Receiving an instance of a notebook's class changed what older ones computed | fixed |
+| [230](bug-230-pool-results-die-with-another-worker.md) | Closing an unrelated worker freed a process pool's results | fixed |
+| [231](bug-231-xarray-backward-slices.md) | An empty backward slice of a stored xarray gave the whole axis | fixed |
+| [232](bug-232-pickled-arrays-change.md) | Arrays that are pickled lost their byte order or their hard mask | fixed |
+| [233](bug-233-dask-failed-scatter.md) | A Dask `scatter` that failed left a ticket for good | fixed |
+| [234](bug-234-signal-in-the-tail-of-recv.md) | A signal near the end of `recv` lost the message | fixed |
+| [235](bug-235-aio-sends-overtake.md) | An asyncio send by id overtook an earlier one by name | fixed |
+| [236](bug-236-ctrl-c-in-plain-pickle-loads.md) | A signal late in a plain `pickle.loads` spent its tickets | fixed |
+| [237](bug-237-signal-in-the-tail-of-send.md) | A signal near the end of `send` was raised though the message had gone | fixed |
+| [238](bug-238-notebook-class-that-uses-a-worker.md) | A notebook's class that used a worker was taken for a later one | fixed |
+| [239](bug-239-two-needless-errors.md) | A path that is not UTF-8, or `-fno-automatic`, made puts fail | fixed |
+| [240](bug-240-restore-after-a-pause-unfences-a-worker.md) | A restore gave a name back to a worker that was replaced while its host was paused | **part given up** |
 | [241](bug-241-replaced-keeper-brings-back-a-name.md) | A restore brought back an unpublished name from a keeper that had been replaced | fixed |
 | [242](bug-242-restore-frees-a-republished-checkpoint.md) | A restore freed a checkpoint that had been unpublished and published anew | **partly open** |
+| [243](bug-243-three-copies-confirmed-with-two.md) | With `--copies 3`, a put returned with two copies | fixed |
 | [244](bug-244-restore-names-a-waiting-connect.md) | A restore gave a live worker's name to a `connect` that was waiting for it | fixed |
 | [245](bug-245-claim-numbers-need-the-clock.md) | After a clock step and a restore, `recv` kept to a replaced sender | fixed |
 | [246](bug-246-lost-moment-of-an-unpublish.md) | A rollback of just an `unpublish` brought the name back, and nobody stalled | fixed |
+| [247](bug-247-annals-lost-with-the-registry.md) | Keepers that were away through 300 views and a restore could never return | fixed |
 | [248](bug-248-sound-restore-unfences-a-worker.md) | A restore of a sound registry gave a name back to a worker that was replaced while it ran | fixed |
 | [249](bug-249-paused-restore-goes-on.md) | A restore that was paused went on with its old plan | fixed |
 | [250](bug-250-old-edition-ends-before-the-new-is-confirmed.md) | A sweep freed the old edition though the new one was never confirmed | fixed |
 | [251](bug-251-lookup-straddles-a-restore.md) | A lookup that straddled a restore called a name unknown | fixed |
 | [252](bug-252-expelled-publisher-is-refused.md) | An expelled publisher was told that its name had been taken | fixed |
 | [253](bug-253-left-out-host-keeps-a-name.md) | A restore left a name with a worker of the host that it left out | fixed |
+| [260](bug-260-rdma-registrations-outlive-their-pages.md) | An RDMA registration could outlive its pages | fixed |
+| [261](bug-261-fork-at-the-limit-on-mappings.md) | A fork at the limit on mappings aborted its parent | fixed |
+| [270](bug-270-newcomers-old-spilled-copy.md) | A newcomer's old, damaged copy replaced the last good one | fixed |
+| [271](bug-271-mended-copy-given-up.md) | With three copies, a value was called lost though one had been mended | fixed |
+| [275](bug-275-dask-scheduler-never-reconnects.md) | Dask's scheduler held no result once its node had restarted | fixed |
+| [280](bug-280-failed-disk-beside-an-absent-keeper.md) | Beside an absent keeper, a failed disk still kept a group from its backup | fixed |
+| [281](bug-281-status-hides-a-value-without-bytes.md) | `status` counted no loss where a keeper had only a value's record | fixed |
+| [282](bug-282-a-few-pages-too-large.md) | A parcel that outgrew a store by a few pages stopped its sender's mail | fixed |
+| [285](bug-285-recv-discards-a-body-that-waited.md) | `recv` discarded a message whose own code had waited in vain | fixed |
+| [290](bug-290-two-silent-hosts-hold-up-names.md) | Two silent hosts hold up calls about names that they never kept | **partly open** |
+| [298](bug-298-fork-after-the-nodes-death.md) | A fork stopped a worker from freeing its dead node's memory | fixed |
+| [300](bug-300-suspension-after-a-cut.md) | A suspension ended a host that had lost the registry for less than 30 s | fixed |
+| [301](bug-301-healed-cut-holds-back-detours.md) | A cut that had healed held back the detours round the next | fixed |
 | [305](bug-305-unpublish-without-its-keepers.md) | A restore brought back a name that was unpublished while its keepers were away | **partly open** |
 | [306](bug-306-restore-forgets-a-lost-name.md) | After a restore, a name whose object was lost is called unknown | **open** |
 | [307](bug-307-connect-straddles-a-restore.md) | A `connect` that straddled a restore returned without its name | fixed |
 | [308](bug-308-two-take-overs-replace-each-other.md) | Two take-overs beside a slow registry left the name with neither | fixed |
 | [309](bug-309-restore-without-a-successors-host.md) | A restore of a sound registry without a successor's host gave the name back to the old worker | fixed |
-| [200](bug-200-late-retirement.md) | After a drain was undone, a late step wiped a group that had new values | fixed |
-| [223](bug-223-flush-hides-a-loss.md) | A flush confirmed a lost message, because another flush had been told of the loss | fixed |
-| [243](bug-243-three-copies-confirmed-with-two.md) | With `--copies 3`, a put returned with two copies | fixed |
-| [247](bug-247-annals-lost-with-the-registry.md) | Keepers that were away through 300 views and a restore could never return | fixed |
+| [310](bug-310-a-task-is-not-told-of-its-loss.md) | A task's flush confirmed a lost message, because another task had flushed first | fixed |
 | [311](bug-311-two-drains-of-one-host.md) | Of two drains of one host, one could wait for ever | fixed |
 | [312](bug-312-restore-returns-before-the-annals.md) | A restore returned before the annals were back | fixed |
-| [310](bug-310-a-task-is-not-told-of-its-loss.md) | A task's flush confirmed a lost message, because another task had flushed first | fixed |
-| [270](bug-270-newcomers-old-spilled-copy.md) | A newcomer's old, damaged copy replaced the last good one | fixed |
-| [271](bug-271-mended-copy-given-up.md) | With three copies, a value was called lost though one had been mended | fixed |
-| [280](bug-280-failed-disk-beside-an-absent-keeper.md) | Beside an absent keeper, a failed disk still kept a group from its backup | fixed |
-| [281](bug-281-status-hides-a-value-without-bytes.md) | `status` counted no loss where a keeper had only a value's record | fixed |
-| [282](bug-282-a-few-pages-too-large.md) | A parcel that outgrew a store by a few pages stopped its sender's mail | fixed |
+| [315](bug-315-python-runs-out-of-tracing.md) | On Python 3.13, a process could load only eight million plain pickles | fixed |
+| [317](bug-317-interrupted-after-an-inner-pickle.md) | An interrupted `pickle.loads` spent the tickets of the pickles inside it | **partly open** |
+| [319](bug-319-a-profiler-in-c.md) | Under `line_profiler` 4, `pickle.loads` of a handle raised `TypeError` | **partly open** |
+| [321](bug-321-functools-caches-do-not-travel.md) | A notebook's cached function did not travel with its definition | fixed |
+| [323](bug-323-dask-worker-dies-in-run.md) | A Dask worker that dies as it answers `run` leaves a ticket | **open** |
 | [325](bug-325-two-brief-read-errors.md) | Two brief read errors destroyed a sound spilled copy | fixed |
 | [326](bug-326-rejoined-newcomers-old-copy.md) | A host that rejoined confirmed its old, damaged copy | fixed |
 | [327](bug-327-surplus-keeper-in-another-rack.md) | A group with a keeper too many dropped its only one in another rack | fixed |
 | [328](bug-328-a-backup-that-lacks-a-value-is-not-drained.md) | A backup that lacks a value can't be drained | **open** |
 | [329](bug-329-a-full-owner-that-lacks-a-value.md) | Values that a full owner lacked never got their second copy | fixed |
-| [360](bug-360-a-bad-block-that-fails-slowly.md) | A bad block that was slow to fail was never given up | fixed |
-| [361](bug-361-a-newcomer-sleeps-through-its-promotion.md) | A newcomer that slept through its promotion confirms its old, damaged copy | **open** |
-| [220](bug-220-dask-dataset-of-a-result.md) | A Dask dataset did not hold another task's result | fixed |
-| [221](bug-221-dask-array-of-handles.md) | An array of handles held nothing on its way through Dask | fixed |
-| [233](bug-233-dask-failed-scatter.md) | A Dask `scatter` that failed left a ticket for good | fixed |
-| [230](bug-230-pool-results-die-with-another-worker.md) | Closing an unrelated worker freed a process pool's results | fixed |
-| [222](bug-222-c-load-spends-ticket.md) | A load that failed in C or Fortran spent its ticket | fixed |
-| [227](bug-227-mpi-bad-message-leaks.md) | An MPI message that could not be read kept its values | fixed |
-| [239](bug-239-two-needless-errors.md) | A path that is not UTF-8, or `-fno-automatic`, made puts fail | fixed |
-| [231](bug-231-xarray-backward-slices.md) | An empty backward slice of a stored xarray gave the whole axis | fixed |
-| [232](bug-232-pickled-arrays-change.md) | Arrays that are pickled lost their byte order or their hard mask | fixed |
-| [229](bug-229-notebook-class-refilled.md) | Receiving an instance of a notebook's class changed what older ones computed | fixed |
-| [238](bug-238-notebook-class-that-uses-a-worker.md) | A notebook's class that used a worker was taken for a later one | fixed |
-| [321](bug-321-functools-caches-do-not-travel.md) | A notebook's cached function did not travel with its definition | fixed |
-| [323](bug-323-dask-worker-dies-in-run.md) | A Dask worker that dies as it answers `run` leaves a ticket | **open** |
-| [275](bug-275-dask-scheduler-never-reconnects.md) | Dask's scheduler held no result once its node had restarted | fixed |
-| [202](bug-202-signal-in-the-wrapper-of-dumps.md) | A signal in the wrapper of `dumps` left a ticket for good | fixed |
-| [224](bug-224-aio-recv-many-interrupted.md) | An interrupted asyncio `recv_many` lost the earlier messages of its batch | **partly open** |
-| [225](bug-225-handler-not-recognised.md) | A handler that changed its arguments made `recv` discard a message | fixed |
-| [226](bug-226-send-swallows-a-signal.md) | `send` swallowed the exception of a signal's handler | fixed |
-| [228](bug-228-second-pickling-leaks.md) | A message that was pickled twice left a ticket for good | **partly open** |
-| [234](bug-234-signal-in-the-tail-of-recv.md) | A signal near the end of `recv` lost the message | fixed |
-| [235](bug-235-aio-sends-overtake.md) | An asyncio send by id overtook an earlier one by name | fixed |
-| [236](bug-236-ctrl-c-in-plain-pickle-loads.md) | A signal late in a plain `pickle.loads` spent its tickets | fixed |
-| [237](bug-237-signal-in-the-tail-of-send.md) | A signal near the end of `send` was raised though the message had gone | fixed |
-| [285](bug-285-recv-discards-a-body-that-waited.md) | `recv` discarded a message whose own code had waited in vain | fixed |
 | [330](bug-330-cached-inner-pickle-in-an-array.md) | A message that was pickled twice lost a ticket that it carried | fixed |
 | [331](bug-331-put-swallows-a-signal.md) | `put` swallowed the exception of a signal's handler | fixed |
 | [332](bug-332-signal-in-the-last-step.md) | A signal in the last step of a short call parted the program from its result | **partly open** |
-| [355](bug-355-stop-iteration-became-value-error.md) | A `StopIteration` came out of a call as `ValueError` | fixed |
-| [357](bug-357-a-handler-that-leaves-no-trace.md) | `put` and `send` swallow the exception of a handler that leaves no trace | **open** |
-| [358](bug-358-interrupted-flush-forgets-a-loss.md) | An interrupted asyncio flush forgot a loss, and the next one confirmed the message | fixed |
-| [359](bug-359-a-signal-changes-a-fill-value.md) | A signal could give a masked array the wrong fill value | fixed |
-| [319](bug-319-a-profiler-in-c.md) | Under `line_profiler` 4, `pickle.loads` of a handle raised `TypeError` | **partly open** |
-| [315](bug-315-python-runs-out-of-tracing.md) | On Python 3.13, a process could load only eight million plain pickles | fixed |
-| [317](bug-317-interrupted-after-an-inner-pickle.md) | An interrupted `pickle.loads` spent the tickets of the pickles inside it | **partly open** |
-| [260](bug-260-rdma-registrations-outlive-their-pages.md) | An RDMA registration could outlive its pages | fixed |
-| [261](bug-261-fork-at-the-limit-on-mappings.md) | A fork at the limit on mappings aborted its parent | fixed |
-| [290](bug-290-two-silent-hosts-hold-up-names.md) | Two silent hosts hold up calls about names that they never kept | **partly open** |
-| [300](bug-300-suspension-after-a-cut.md) | A suspension ended a host that had lost the registry for less than 30 s | fixed |
-| [301](bug-301-healed-cut-holds-back-detours.md) | A cut that had healed held back the detours round the next | fixed |
 | [335](bug-335-restore-without-a-successor-that-left.md) | A restore of a sound registry gave a name back to the old worker, if its successor had closed | **partly open** |
 | [336](bug-336-overtaken-take-over-is-never-told.md) | A take-over that was lost and then overtaken was never told | **partly open** |
 | [337](bug-337-three-lost-take-overs.md) | Three take-overs that the registry loses can leave the name with none | **open** |
 | [338](bug-338-unpublish-straddles-a-restore.md) | An `unpublish` that straddled a restore returned, and the name stayed | fixed |
 | [339](bug-339-pause-just-after-an-outage.md) | A host can survive a pause of just over 30 s that follows an outage of the registry | **open** |
+| [342](bug-342-messages-that-share-values.md) | Messages that share carried values deadlock | **open** |
 | [345](bug-345-ended-stranding-shortens-the-next.md) | A stranding that had ended shortened the next | fixed |
+| [350](bug-350-expelling-one-of-a-quorum.md) | Expelling one of a quorum lets the rest undo what it knew | **partly open** |
+| [355](bug-355-stop-iteration-became-value-error.md) | A `StopIteration` came out of a call as `ValueError` | fixed |
+| [357](bug-357-a-handler-that-leaves-no-trace.md) | `put` and `send` swallow the exception of a handler that leaves no trace | **open** |
+| [358](bug-358-interrupted-flush-forgets-a-loss.md) | An interrupted asyncio flush forgot a loss, and the next one confirmed the message | fixed |
+| [359](bug-359-a-signal-changes-a-fill-value.md) | A signal could give a masked array the wrong fill value | fixed |
+| [360](bug-360-a-bad-block-that-fails-slowly.md) | A bad block that was slow to fail was never given up | fixed |
+| [361](bug-361-a-newcomer-sleeps-through-its-promotion.md) | A newcomer that slept through its promotion confirms its old, damaged copy | **open** |
 | [370](bug-370-a-seen-removal-is-undone.md) | A restore undoes a removal that others have seen, and the `unpublish` can take effect twice | **open** |
 | [371](bug-371-publish-across-two-restores.md) | A restore removes the object of a `publish` that straddled two others | **open** |

@@ -23,3 +23,21 @@ True: questions went only to members. It was mended with [bug 7](bug-007-cut-off
 ## Closing a worker in the middle of ticket calls left a few open tickets
 
 True of `dumps`, and not of `loads`: [bug 180](bug-180-closed-in-dumps.md), which is mended. `test_a_worker_that_is_closed_in_dumps_leaves_no_ticket_but_those_it_gave` shows it.
+
+## Not settled
+
+Testers had no time for these. Each comes from reading, unless it says otherwise.
+
+- One open ticket was left over in a run of random faults with no death. A stress that was aimed at it left none.
+- `gather(send, flush)` can let the flush overtake a send that has not returned.
+- A forged entry of the annals would stop a node from copying older ones. No fault was injected while a restore files them.
+- A restart in place of `expel --dead` probably leads to [bug 350](bug-350-expelling-one-of-a-quorum.md) too. The quorum that is told of a change counts nodes that have ended as agreeing.
+- A firewall that rejects connections may be taken for a node that has ended.
+- One dead member of etcd, with slow reads, may keep `published` unavailable.
+- `status` misses a value that several backups lack while its owner is silent.
+- A message of many carried values may starve under a steady stream of puts.
+- An outer handle that fails to load with an ordinary error may still spend the tickets of inner pickles.
+- `mpi4py.futures` probably loads results on a thread of its own, as in [bug 230](bug-230-pool-results-die-with-another-worker.md).
+- Two cases of `tests/test_paused_workers.py` failed once, with 14 tests on four cores. The cause is not known.
+
+The simulator never rolls the registry back, stalls a pull, undoes a drain or suspends a whole job, and its oracle would not catch the chain of cuts in [bug 345](bug-345-ended-stranding-shortens-the-next.md).

@@ -7,21 +7,24 @@ Nothing was tuned afterwards. [Each bug's page](bug-list.md) has its own cost, a
 `moorings bench counts --duration 30 --seed 1`: 60 nodes, 1,000 workers and 200,000 handoffs a second, on one 32-core machine, which that load fills.
 The two commits ran in turn, three times each. Each cell has the three runs, in order.
 
-| | f7ed91f | c9b0fa5 |
+| | f7ed91f | 7ce6f3e |
 | --- | --- | --- |
-| 1 MB exchange, p50, ms | 28, 19, 17 | 43, 27, 40 |
-| the same, p99 | 108, 59, 43 | 160, 100, 152 |
-| plain sockets beside it, p99 | 15, 11, 10 | 29, 18, 24 |
-| any handoff, p99 | 39, 25, 21 | 67, 42, 63 |
-| the slowest exchange through three relays, s | 4.8, 0.5, 0.1 | 13.1, 3.0, 12.6 |
-| handoffs a second, thousands | 197.6, 199.9, 199.9 | 194.0, 197.8, 194.3 |
-| node memory for each handle, bytes | 93, 92, 92 | 99, 100, 103 |
+| 1 MB exchange, p99, ms | 69, 62, 47 | 135, 122, 110 |
+| the same through three relays | 93, 89, 68 | 223, 198, 146 |
+| plain sockets beside it, p99 | 14, 11, 11 | 34, 32, 30 |
+| any handoff, p99 | 28, 26, 20 | 58, 50, 38 |
+| the slowest of the load's puts, from when it was due, s | 1.5, 1.3, 0.3 | 19.7, 17.1, 12.1 |
+| handoffs a second, thousands | 199.8, 199.6, 199.9 | 192.6, 193.7, 195.5 |
+| the busiest node's cores | 0.38, 0.39, 0.40 | 0.92, 0.94, 0.93 |
+| node memory for each handle, bytes | 92, 93, 91 | 98, 103, 104 |
 
-So the median p99 is 2.6 times what it was, and every run fell 1 to 3% short of the rate, where one did before. Plain sockets slowed nearly as much, which suggests that the machine is fuller.
-No run had an error, and all passed the memory gate. We have not found which fixes cost that.
+So the median p99 is twice what it was, and **every run fell 2 to 4% short of the rate**, where none did before. The busiest owner no longer keeps up with its puts, and the busiest node takes nearly a whole core.
+Plain sockets slowed as much, which suggests that the machine is fuller. No run had an error, and all passed the memory gate. We have not found which fixes cost that.
 
-The slowest exchanges are very likely the benchmark's own queue, and no stall. An exchange is timed from when it was due, and the busiest owner has 16 ms for each of its puts, [which it can miss](separate-machines.md).
-It then starts its exchanges late, and the rate falls short, as it did here. These runs' records were not kept, so we made that happen with 6 nodes and 30 workers on two cores, at `--puts` 500 and 800.
+A series on c9b0fa5, before the bugs from 200 on were found, had a p99 of 160, 100 and 152 ms against 108, 59 and 43. Its slowest exchanges through three relays took 3 to 13 s.
+
+The slowest exchanges are the benchmark's own queue, and no stall: on 7ce6f3e it reported that the busiest owner had started them up to 8, 16 and 19 s late. An exchange is timed from when it was due, and the busiest owner has 16 ms for each of its puts, [which it can miss](separate-machines.md).
+It then starts its exchanges late, and the rate falls short, as it did here. We also made that happen with 6 nodes and 30 workers on two cores, at `--puts` 500 and 800.
 The slowest exchanges took 4.30 and 10.23 s, and the busiest owner had started them up to 4.29 and 10.21 s late. No timed handoff or fetch took over 0.14 s.
 
 An earlier series, on a6d06c5, which lacks most of the second readers' mends, had a p99 of 112, 89 and 97 ms against 44, 70 and 35.

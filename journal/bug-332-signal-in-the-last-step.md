@@ -21,3 +21,5 @@ Blocking signals from the last look until the pending call might cover a program
 `test_a_signal_after_the_last_look_of_an_indirect_call_does_not_lose_the_message` is expected to fail.
 
 **Attacked.** A tester reran the first case, and measured what is still open. Direct calls, also of a method kept in a variable, had no fault in over 10,000 alarms on Python 3.11. The wrappers had brought [bug 355](bug-355-stop-iteration-became-value-error.md).
+After that mend, another tester's direct calls had no fault in over 14,000 alarms on Python 3.12.1, or in 7,376 on 3.13.0.
+On 3.13.0 the loop had to move into a function of its own: there a handler's exception can escape the `try` round a `while`, even without Moorings.

@@ -7,7 +7,7 @@ The first host gave the older edition, called a new name `NotFound`, left it out
 
 **Cause.** Two quorums overlap only if they are of the same members. The earlier members were counted only while a group was down, and a group is not down while one of its keepers is a member, however silent.
 
-**Fix.** They are counted while any group has no keeper that is heard. Without a quorum of them, only what was published since the last expulsion is served. Nobody else has tested this.
+**Fix.** They are counted while any group has no keeper that is heard. Without a quorum of them, only what was published since the last expulsion is served.
 
 **Still open.** Both cases take a rollback, a cut and the loss of a host.
 
@@ -20,3 +20,6 @@ The first host gave the older edition, called a new name `NotFound`, left it out
 
 **Test.** `test_expelling_one_of_a_quorum_makes_no_name_unknown_or_older` in `tests/test_unnoticed_rollbacks.py`.
 `test_the_death_of_one_of_a_quorum_makes_no_name_unknown` and `test_expelling_one_of_a_quorum_frees_no_workers_name` show what is open.
+
+**Attacked.** A tester reran these three tests on real nodes, with the results that are expected, and otherwise only read the fix. It only adds refusals.
+By reading, it counts from the last barrier, which a change of any group's owner moves too. So an edition from after the expulsion can also raise `Unavailable`, once an owner has changed since.

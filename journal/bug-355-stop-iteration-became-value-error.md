@@ -6,8 +6,10 @@
 
 **Cause.** `last_call` made its call by unpacking an iterator, which took the exception for its end.
 
-**Fix.** It makes the call by a subscript, after which Python does not look for signals either. This fix has had no tester, and has run only on Python 3.11.
+**Fix.** It makes the call by a subscript, after which Python does not look for signals either.
 
 **Cost.** About 0.3 µs for each such call.
 
 **Test.** `test_a_stop_iteration_comes_out_of_a_call_as_it_is` in `tests/test_signals.py`.
+
+**Attacked.** A tester reran the first case and `tests/test_signals.py` on Python 3.12.1 and 3.13.0, and found nothing. The subscript did not bring [bug 332](bug-332-signal-in-the-last-step.md) back on either.

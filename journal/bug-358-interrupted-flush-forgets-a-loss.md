@@ -6,8 +6,10 @@
 
 **Cause.** A call that had failed was closed once more, and Python looked for signals after that. The handler's exception replaced `PeerGone`, which is raised only once.
 
-**Fix.** Nothing looks between a call's last step and its error, just as for its result (`_driver.py`). The same alarms then hid no loss. This fix has had no tester.
+**Fix.** Nothing looks between a call's last step and its error, just as for its result (`_driver.py`). The same alarms then hid no loss.
 
 **Cost.** None.
 
 **Test.** `test_a_signal_at_any_instant_of_a_flush_on_a_loop_hides_no_loss` in `tests/test_signals.py`.
+
+**Attacked.** A tester reran the first case and the test on Python 3.12.1 and 3.13.0. None of 1,207 interrupted asyncio flushes hid a loss, nor did 628 blocking ones. No new case was tried.

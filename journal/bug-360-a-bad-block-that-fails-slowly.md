@@ -10,4 +10,7 @@
 
 **Cost.** Such a block is given up later than `expel_after`.
 
-**Test.** `test_a_bad_block_that_is_slow_to_fail_is_given_up_too`. The fix has had no tester.
+**Test.** `test_a_bad_block_that_is_slow_to_fail_is_given_up_too`.
+
+**Attacked.** A tester reran this test and bug 325's. On a real node with `--expel-after=8`, a block failed eight reads, one of which hung for 12 s, and then healed. The value was kept, and came back whole.
+A block that went on failing was given up. A pause of the node itself, and tries that overlap, were only read.

@@ -672,3 +672,7 @@ It had had no cause to try that host, and began to replace it 2.3 s later. That 
 
 An aimed group may now change later, but only while it names a follower that is cut off from its owner, and only within the 5 s of a repair from the first time that this owner had that follower in any group.
 So each pair is excused once, and an owner that aims across the same cut again is still caught. All else is as it was. At 6d877da, the seed passes with this change alone.
+
+A tester read the change, and agrees that the old demand was wrong. Ordinary groups, pauses and crashes are judged as before, and so are the deposing of an owner and repeated tries of one newcomer.
+The excuse is bounded, but in two ways it is wider than it need be. It covers any change to the group in that time, and not only a step towards replacing that follower. And an owner has met a cut only once it has had that follower,
+so its first aim is excused even if it knew of the cut in another way. Both bear on progress alone. The seed passes, as do 1,000 new ones. No flawed build was run against the new check.

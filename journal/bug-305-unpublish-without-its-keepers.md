@@ -17,6 +17,6 @@ An `unpublish` that waited for the keepers would close that, and has not been tr
 
 **Attacked.** A tester reran the first case, which passes, and ran `publish`, `unpublish` and `lookup` on real nodes beside restores of sound, old and emptied registries.
 An `unpublish` was undone by a restore that came before the members had been told: [bug 338](bug-338-unpublish-straddles-a-restore.md). The limit of 4,096 was only read.
-And an older edition came back, which one restore had discarded and no sweep had yet ended when the registry was lost again. The members are now told of those too.
-`test_an_unpublish_outlives_an_edition_that_a_restore_discarded` shows it.
-Another tester reran that, which passes, and found on real nodes that they can now be told of a `publish` that is still under way: [bug 371](bug-371-publish-across-two-restores.md).
+And an older edition came back, which one restore had discarded and no sweep had yet ended when the registry was lost again.
+Telling the members of those too lost a `publish` that was still under way, which is [bug 371](bug-371-publish-across-two-restores.md), so that was undone.
+This case is open, and `test_an_unpublish_outlives_an_edition_that_a_restore_discarded` is expected to fail. An `unpublish` could name only the discards that were confirmed editions.

@@ -8,7 +8,11 @@ If that worker published a new object just then, the first `unpublish` removed t
 **Cause.** Others can read a removal from its commit on, but a restore respects it only once the members have been told. That is older than the fix of bug 338.
 The second try came with that fix, and removes whatever is current by its commit. The `publish` must fall between that and the read which found the old edition back.
 
-**Still open.** No fix has been tried. The second try could remove only the edition that the first did, and return `True` if another has replaced it. Whoever reads an unfinished removal could tell the members before answering.
-The fix of bug 338 stays, since what it mends is likelier: that needs no second caller, and showed under load.
+**Fix.** The second try removes only the edition that the first did. If another has replaced it, the `unpublish` withdraws and returns `True`, as if it had come just before that `publish`.
 
-**Test.** `test_a_removal_that_was_seen_outlives_a_restore` and `test_an_unpublish_that_straddles_a_restore_takes_effect_once` in `tests/test_restore_races.py` are expected to fail.
+**Cost.** None.
+
+**Test.** `test_an_unpublish_that_straddles_a_restore_takes_effect_once` in `tests/test_restore_races.py` fails without the fix.
+
+**Still open.** Until the second try, the old object is back for those who had found it gone. `test_a_removal_that_was_seen_outlives_a_restore` is expected to fail.
+Whoever reads an unfinished removal could tell the members before answering, which has not been tried.

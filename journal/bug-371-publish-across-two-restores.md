@@ -8,7 +8,8 @@ The `publish` returned, and `lookup` gave its object. A further restore, of a so
 **Cause.** The first restore discarded the new ticket. Since that fix, an `unpublish` tells the members of every ticket that a restore has discarded, as if each were an earlier edition. The backup let this one commit after all, and the members still had it as unpublished.
 All this must come before the next sweep, which ends the ticket within about 4 s, unless the first node is held up too.
 
-**Still open.** No fix has been tried. An `unpublish` could name only the discards that were confirmed editions, or a `publish` could fail if the members have its ticket as unpublished.
-The fix of bug 305 stays, since what it mends is likelier: that needs no backup from the middle of a call.
+**Fix.** That second fix of bug 305 is undone. It had traded a wrong answer for lost data, and both need the registry to be lost twice.
 
-**Test.** `test_a_publish_that_straddles_two_restores_outlives_a_third` in `tests/test_restore_races.py` is expected to fail.
+**Cost.** That part of bug 305 is open again.
+
+**Test.** `test_a_publish_that_straddles_two_restores_outlives_a_third` in `tests/test_restore_races.py` fails without the fix.

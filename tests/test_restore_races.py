@@ -344,6 +344,7 @@ def test_an_unpublish_that_straddles_a_restore_is_made(start, connect, disk, gat
     eventually(lambda: listed(home) == [], 30)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 305")
 def test_an_unpublish_outlives_an_edition_that_a_restore_discarded(start, connect, disk, gate):
     cluster = start(2, registry=disk.url)
     home, worker = cluster.nodes[0], connect(gate.add_node(cluster))
@@ -400,7 +401,6 @@ def test_a_removal_that_was_seen_outlives_a_restore(unswept, disk, gate):
             pytest.fail("the name is back")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 370")
 def test_an_unpublish_that_straddles_a_restore_takes_effect_once(unswept, disk, gate):
     other, worker = unswept
     with unpublishing_across_a_restore(disk, gate, other, worker):
@@ -411,7 +411,6 @@ def test_an_unpublish_that_straddles_a_restore_takes_effect_once(unswept, disk, 
         pytest.fail("it has removed day 2 as well")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 371")
 def test_a_publish_that_straddles_two_restores_outlives_a_third(unswept, disk, gate):
     other, worker = unswept
     gate.also = ["published/state"]

@@ -266,12 +266,6 @@ impl Record {
         self.committed().filter_map(|id| Some(self.attempts[&id].discard()?.id))
     }
 
-    /// The tickets that a restore has discarded, among which may be earlier editions.
-    pub(super) fn left_by_restores(&self) -> impl Iterator<Item = TicketId> {
-        let made_up = self.attempts.iter().filter(|(id, _)| id.maker.node == NodeId(0));
-        made_up.filter_map(|(_, attempt)| Some(attempt.discard()?.id))
-    }
-
     pub(super) fn intending(&self, id: TicketId, intent: Attempt, view: u64) -> Self {
         let revision = self.revision.max(first_revision(view));
         Self { revision, ..self.clone() }.with(id, intent)

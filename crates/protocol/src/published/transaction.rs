@@ -35,8 +35,8 @@ pub struct Transaction {
     has_committed: bool,
     /// A commit got no answer, so a sweep may have finished it.
     may_have_committed: bool,
-    /// It has begun again after the members noted its removal, which a restore may act on yet.
-    is_second_try: bool,
+    /// It has begun again, since a restore brought this edition back. Another may yet remove it.
+    restored: Option<TicketId>,
     settings: Settings,
 }
 
@@ -128,7 +128,7 @@ impl Transaction {
             is_past_undoing: false,
             has_committed: false,
             may_have_committed: false,
-            is_second_try: false,
+            restored: None,
             settings,
         }
     }
@@ -147,7 +147,7 @@ impl Transaction {
     /// It never changes once there is one. The transaction may have more to do.
     pub fn verdict(&self) -> Option<Result<bool, Failure>> {
         match self.verdict {
-            Some(Err(_)) if self.is_second_try => Some(Err(Failure::Unknown)),
+            Some(Err(_)) if self.restored.is_some() => Some(Err(Failure::Unknown)),
             verdict => verdict,
         }
     }
@@ -165,7 +165,7 @@ impl Transaction {
     /// The editions that its record has replaced, if that leaves the name meaning nothing.
     pub fn unpublished(&self) -> Vec<TicketId> {
         let record = self.record.iter().filter(|record| record.current().is_none());
-        record.flat_map(|record| record.replaced().chain(record.left_by_restores())).collect()
+        record.flat_map(Record::replaced).collect()
     }
 
     /// Takes a record that was read after the members had noted [`Self::unpublished`]. If a restore
@@ -176,7 +176,7 @@ impl Transaction {
         }
         if self.failure.is_none() {
             *self = Self::new(self.id, self.proposal.clone(), &self.settings);
-            self.is_second_try = true;
+            self.restored = record.current().map(|edition| edition.ticket.id);
         } else {
             self.verdict = Some(Err(Failure::Unknown));
             self.on_reply(Reply::Record(record));
@@ -275,6 +275,10 @@ impl Transaction {
                 self.stage = if is_open { Stage::Close } else { Stage::Done };
             }
         }
+        if self.stage == Stage::Commit && self.would_remove_a_second_edition() {
+            self.verdict.get_or_insert(Ok(true));
+            self.stage = Stage::Withdraw;
+        }
         if let Some(failure) = self.failure {
             match self.stage {
                 Stage::Intend { may_turn_up: false } => self.finish(failure),
@@ -286,6 +290,12 @@ impl Transaction {
             self.verdict.get_or_insert(Err(Failure::Unknown));
             self.stage = Stage::Done;
         }
+    }
+
+    /// A publish has replaced the edition that came back, and so has done a second try's work.
+    fn would_remove_a_second_edition(&self) -> bool {
+        let current = self.record.as_ref().and_then(Record::current);
+        self.restored.zip(current).is_some_and(|(restored, it)| it.ticket.id != restored)
     }
 
     /// By a record that shows this attempt as never committed, or after its publisher has heard of success.

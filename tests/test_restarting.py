@@ -5,6 +5,7 @@ import contextlib
 import json
 import os
 import signal
+import subprocess
 import threading
 import time
 
@@ -434,3 +435,20 @@ def test_workers_lists_those_of_a_host_that_its_node_has_yet_to_hear_of(cluster,
                 asking = pool.submit(a.workers)
                 time.sleep(0.1)
             assert newcomer.id in {worker.id for worker in asking.result(60)}
+
+
+@pytest.mark.xfail(strict=True, raises=moorings.PeerGone, reason="bug 365")
+@isolated
+def test_a_host_that_is_cut_off_does_not_call_a_new_hosts_worker_gone(tmp_path):
+    hosts = Hosts(tmp_path, count=3)
+    sender, old = hosts.workers[0], hosts.nodes[2]
+    on_its_host = f"nsenter --target {hosts.nodes[0].pid} --mount"
+    with hosts.losing((0, 1), (1, 0), (0, 2), (2, 0)):
+        shell(f"{on_its_host} mount -t tmpfs none {tmp_path}")
+        shell(f"{on_its_host} touch {tmp_path}/registry")  # Every read of it now fails.
+        old.kill()
+        old.wait()
+        assert subprocess.Popen(old.args, stdout=subprocess.PIPE).stdout.readline()
+        new = moorings.connect("/run/2.sock")
+        with contextlib.suppress(moorings.Timeout, moorings.Unavailable):
+            sender.send(new.id, "for a live worker", timeout=1)

@@ -19,5 +19,4 @@ Whoever reads an unfinished removal could tell the members before answering, whi
 
 **Attacked.** A tester held up each request of the second try on real nodes, in 18 cases: beside a `publish`, a further restore or a take-over, with named workers, and with a caller that gave up. None lost the new object or hung.
 Only a further restore left a ticket behind, which a sweep ended.
-One wrong answer is open, and has no test yet. If a second restore, even of a sound registry, comes before the second try's commit, it removes the name itself. The `unpublish` then returns `False`, though no other call removed the name (3 runs of 3, and none of 3 without that restore).
-It also returned `False` when the name was published and unpublished meanwhile. By the code, both are older than this fix. A second try that succeeds could always return `True`.
+That tester also found [bug 380](bug-380-second-try-returns-false.md).

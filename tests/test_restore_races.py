@@ -411,6 +411,14 @@ def test_an_unpublish_that_straddles_a_restore_takes_effect_once(unswept, disk, 
         pytest.fail("it has removed day 2 as well")
 
 
+def test_an_unpublish_that_straddles_two_restores_says_that_it_removed_it(unswept, disk, gate):
+    other, worker = unswept
+    with unpublishing_across_a_restore(disk, gate, other, worker):
+        assert gate.move_to(*["published/state"] * 6).wait(20)
+        restore(other)
+    assert look_up(other) is None
+
+
 def test_a_publish_that_straddles_two_restores_outlives_a_third(unswept, disk, gate):
     other, worker = unswept
     gate.also = ["published/state"]

@@ -148,6 +148,7 @@ impl Transaction {
     pub fn verdict(&self) -> Option<Result<bool, Failure>> {
         match self.verdict {
             Some(Err(_)) if self.restored.is_some() => Some(Err(Failure::Unknown)),
+            Some(Ok(_)) if self.restored.is_some() => Some(Ok(true)),
             verdict => verdict,
         }
     }

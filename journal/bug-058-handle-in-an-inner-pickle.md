@@ -34,7 +34,7 @@ Nor can a worker that is killed while it pickles, which left nothing before the 
 
 **A cached pickle.** An object that cached its pickle gave it to a second put, which never met the handle. So the second container did not hold the value, and its first fetch raised `HandleExpired`.
 Now a mark has a cancelled ticket in it, which can be loaded while anything holds the value, and spends nothing. A process that has made an inner pickle, or read an outer one that has any, searches each later pickle for marks that are not its own.
-The container, ticket, name or message holds those values too. A carried value is saved anew for its pickle, so that copy can be gone though the program still has the handle. Then the call raises `HandleExpired`. Any other mark that has expired, or is malformed, is passed over, and it is the pickle's load that raises. A message now holds its own inner handles in that way as well, beside their tickets, as another copy may be loaded first.
+The container, ticket, name or message holds those values too. A carried value is saved anew for its pickle, so that copy can be gone though the program still has the handle. Then the call raises `HandleExpired`, as below. A malformed mark is passed over. A message now holds its own inner handles in that way as well, beside their tickets, as another copy may be loaded first.
 
 That costs such a process a search of the long strings and the arrays in all that it pickles, with their compressed pickles unpacked in memory. Each mark that is found costs a load by the process's newest worker, within the call's `timeout`.
 A message's inner handle takes two tickets. The search is no better than the first: it can't see through an encoding of the object's own, or into bytes that are stored or sent without pickle.
@@ -61,9 +61,25 @@ A tester of the search of tries that are thrown away reran the first case, and a
 
 **A pickle that an object was read from.** A tester found that `publish` confirmed an object that gave back the state it had been read from, after its value had become carried and the stored copy had gone. Nobody could load it.
 Only a handle that had been pickled counted as one that the program still has. Now one that a mark has given does too, so the call raises `HandleExpired` and the name stays as it was.
-`test_an_expired_pickle_that_an_object_was_read_from_is_not_published` fails without that. **Still open:** a `copy.copy` of such a handle is not known, and that case of the test is expected to fail. The worker could be asked whether it holds the value.
-Nor is the put refused if the program has dropped the handle, since such a pickle looks like old bytes that nobody will load. `test_a_cached_pickle_whose_value_has_gone_is_not_put` is expected to fail.
+`test_an_expired_pickle_that_an_object_was_read_from_is_not_published` fails without that.
 
 **Attacked again.** A tester of that mend reran the case of bug 524, and saw its three tests fail without it. The put beside 4 MiB of compressed data now takes 0.03 s and no more memory. But the error needs the very handle that was pickled: if an object keeps the state that it was read from, and its value is carried, `publish` confirms an object that nobody can load, as it did before the search was added (bug 582). A send of a cached pickle between two sound hosts now raises `Timeout` while the node of the process's newest worker is paused, so the call's `timeout` does limit that load.
 
 **Attacked again.** A tester reran the script of bug 582 once, and it passes. The mend was otherwise only read.
+
+## An expired pickle
+
+**How it showed.** A `put` or `publish` still returned, and could not be read, if the program had dropped the handle, or had only a `copy.copy` of it.
+
+**Cause.** An expired mark was refused only if a list of this process's handles had a live one for it. That guessed at whether the object needs its pickle.
+
+**Fix.** The list has gone. An expired mark is refused wherever a load would give it to a class or a function, as a dropped handle is. Only what lies in plain lists, tuples, sets and dicts passes, since it comes back as the bytes that it is.
+To tell which, the outer pickle is read with an inert class in place of all that it names. That is done only once a mark has expired, and if it fails, the call is refused.
+A process that has loaded an inner pickle from a plain one now searches too. Its containers did not hold such a pickle's value.
+
+**Cost.** An object that keeps an expired pickle, and would never load it, is refused again, which was part of bug 524. A checkpoint that is replaced by one that nobody can read is worse.
+
+**Test.** `test_a_cached_pickle_whose_value_has_gone_is_not_put`, the case `[copied]` above, `test_a_pickle_that_has_expired_unread_replaces_no_checkpoint` and the test after it failed before.
+
+**Given up: a needless error.** Take two classes with the same `__getstate__`, which gives a new pickle and an expired one. The `__setstate__` of one loads both, and that of the other only the first. One put must raise and the other return.
+Only running that code tells them apart, and it may run much later, or delete a file. So both raise. `test_an_object_that_never_loads_its_expired_pickle_is_put` is expected to fail.

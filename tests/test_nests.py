@@ -16,6 +16,8 @@ import time
 import tracemalloc
 import weakref
 import zlib
+from functools import partial
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -545,7 +547,6 @@ def test_a_cached_pickle_whose_copy_of_a_carried_value_has_gone_is_not_put(start
             a.put(cached)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 58")
 def test_a_cached_pickle_whose_value_has_gone_is_not_put(a):
     with a.put(b"tide") as handle:
         a.put(cached := Cached(handle)).drop()
@@ -560,16 +561,7 @@ class Remembering(Cached):
         super().__setstate__(state)
 
 
-@pytest.mark.parametrize(
-    "how",
-    [
-        "loaded",
-        pytest.param(
-            "copied",
-            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 58"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("how", ["loaded", "copied"])
 def test_an_expired_pickle_that_an_object_was_read_from_is_not_published(start, connect, how):
     a = connect(start(3).nodes[0])
     with a.put(b"tide") as handle, a.put(Remembering(handle)) as container:
@@ -582,6 +574,61 @@ def test_an_expired_pickle_that_an_object_was_read_from_is_not_published(start, 
     await_stats(a, values=0)
     with pytest.raises(moorings.HandleExpired, match="earlier pickle"):
         a.publish("checkpoint", read)
+
+
+def test_a_pickle_that_has_expired_unread_replaces_no_checkpoint(a):
+    """No handle is left in the program, and the same bytes are also there as plain data."""
+    with a.put(b"tide") as handle:
+        a.put(cached := Cached(handle)).drop()
+    del handle, cached.sst
+    await_empty(a)
+    a.publish("checkpoint", "good")
+    shared = [cached.state]
+    for state in cached, [cached.state, cached, lambda: 1], [shared, SimpleNamespace(old=shared)]:
+        for call in a.put, a.dumps, partial(a.send, a), partial(a.publish, "checkpoint"):
+            with pytest.raises(moorings.HandleExpired, match="earlier pickle"):
+                call(state)
+    assert a.lookup("checkpoint") == "good"
+
+
+def test_a_process_that_has_read_a_cached_pickle_from_a_plain_one_holds_its_value(cluster, a):
+    code = """
+        import pickle, sys, types, moorings
+
+        worker = moorings.connect(sys.argv[1])
+        state = bytes.fromhex(input())
+        with pickle.loads(state):
+            worker.publish("second", types.SimpleNamespace(state=state))
+    """
+    with a.put(b"tide") as handle:
+        first = a.put(journalled := Journalled(handle, is_in_state=True))
+    with first, script(code, cluster.nodes[0].address) as relay:
+        relay.communicate(journalled.pickles[0].hex(), timeout=30)
+    time.sleep(SETTLE_SECONDS)
+    assert pickle.loads(a.lookup("second").state).fetch() == b"tide"
+
+
+class Versioned:
+    """Keeps its last state too, and never loads that."""
+
+    def __init__(self, sst):
+        self.sst, self.state = sst, None
+
+    def __getstate__(self):
+        last, self.state = self.state, pickle.dumps(self.sst)
+        return self.state, last
+
+    def __setstate__(self, states):
+        self.sst, self.state = pickle.loads(states[0]), None
+
+
+@pytest.mark.xfail(strict=True, raises=moorings.HandleExpired, reason="bug 58")
+def test_an_object_that_never_loads_its_expired_pickle_is_put(a):
+    with a.put(b"tide") as handle:
+        a.put(versioned := Versioned(handle)).drop()
+    await_empty(a)
+    versioned.sst = a.put(b"ebb")
+    assert a.put(versioned).fetch().sst.fetch() == b"ebb"
 
 
 def test_an_old_pickle_of_a_dropped_handle_is_put_as_any_bytes_are(a):

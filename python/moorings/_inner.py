@@ -7,14 +7,17 @@ A pickling that fails, or is thrown away, ends only the tickets that are found i
 
 An object may keep such a pickle, and give it to a later outer one, which never meets the handle.
 So a mark says how to hold its value again, and an outer pickle holds all whose marks are in it.
+If such a value has gone, the outer pickle is refused, as one with a dropped handle is.
 """
 
 import binascii
+import copyreg
 import importlib
+import io
 import itertools
 import math
+import pickle
 import re
-import weakref
 import zlib
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NamedTuple
@@ -24,7 +27,7 @@ from ._signals import Suppress, handlers, is_from_handler
 from .errors import BadHandle, HandleExpired
 
 # Text is written in the same way by every protocol.
-# It has a cluster's id, a key of `_origins`, and a cancelled ticket, which can be loaded while
+# It has a cluster's id, the value's id, and a cancelled ticket, which can be loaded while
 # the value is held.
 MARK = re.compile(rb"moorings-inner-[0-9a-f]{16}(?:-(?:[0-9a-f]{2})++){2};")
 BASE64 = re.compile(rb"[A-Za-z0-9+/=\n]{64}")
@@ -34,10 +37,6 @@ ZLIB, GZIP, BZIP2, XZ = b"x", b"\x1f\x8b", b"BZh", b"\xfd7zXZ"
 LEAST_PATIENCE_SECONDS = 1.0
 MOST_LAYERS = 32
 PEEK_BYTES = 1 << 16
-
-# The handles that each mark was made from, or has given. A carried value needs no stored copy, so
-# that can go while the handle lasts.
-_origins: weakref.WeakValueDictionary[tuple[str, int], Handle] = weakref.WeakValueDictionary()
 
 
 class InnerHandle(NamedTuple):
@@ -68,20 +67,36 @@ class InnerHandles:
         """Gives its place in `all`."""
         InnerHandles.are_about = True
         saved, cancelled, ticket, address = self._wait_for(handle._saved_with_ticket)
-        cluster, origin = saved.holder.partition("-")[0], f"{handle.id} {id(handle)}".encode().hex()
-        mark = f"moorings-inner-{cluster}-{origin}-{cancelled.hex()};"
-        note_origin(mark, handle)
+        cluster = saved.holder.partition("-")[0]
+        mark = f"moorings-inner-{cluster}-{handle.id.encode().hex()}-{cancelled.hex()};"
         self._tickets[mark.encode()] = saved, ticket
         self.all.append(InnerHandle(saved, ticket, address, mark))
         return len(self.all) - 1
 
-    def hold_earlier_ones_in(self, strings: list[Any]) -> list[Handle]:
-        """Their tickets are left as they are."""
-        parts = _strings_of(strings) if self.are_about else ()
-        marks = {mark.decode() for part in parts for mark in marks_in(memoryview(part), PEEK_BYTES)}
-        earlier = marks - {inner.mark for inner in self.all}
-        held = [self._wait_for(_hold, mark) for mark in earlier]
-        return [handle for handle in held if handle is not None]
+    def hold_earlier_ones_in(
+        self, data: bytes, buffers: Iterable[Any], strings: list[Any]
+    ) -> list[Handle]:
+        """`strings` are those that `data` has in it. Their tickets are left as they are."""
+        if not self.are_about:
+            return []
+        held, expired = [], set()
+        for mark in _marks_among(strings) - {inner.mark for inner in self.all}:
+            try:
+                held += self._wait_for(_hold, mark)
+            except HandleExpired as error:
+                if is_from_handler(error, self.handlers):
+                    raise
+                expired.add(mark)
+        if expired and (given := _given_to_code(data, buffers)) is not None:
+            expired &= _marks_among(given)
+        if expired:
+            value_id = bytes.fromhex(min(expired).split("-")[-2]).decode(errors="replace")
+            raise HandleExpired(
+                f"this object has an earlier pickle of a handle to {value_id}, which has expired; "
+                "leave that out, or have __getstate__ pickle the handle each time, "
+                "or keep the container that it came in"
+            )
+        return held
 
     def _wait_for(self, call: Callable[..., Any], *arguments: Any) -> Any:
         """All such calls share one timeout, of which the pickling itself uses nothing."""
@@ -111,27 +126,52 @@ class InnerHandles:
         self._tickets.clear()
 
 
-def note_origin(mark: str, handle: Handle) -> Handle:
-    _origins[mark.split("-")[-2], id(handle)] = handle
-    return handle
-
-
-def _hold(mark: str, timeout: float) -> Handle | None:
-    """None if it is no mark, or the program has already let its value go."""
+def _hold(mark: str, timeout: float) -> list[Handle]:
+    """Nothing if it only looks like a mark."""
     from ._worker import _programs_worker_in
 
-    *_, cluster, origin, ticket = mark.removesuffix(";").split("-")
-    try:
-        return _programs_worker_in(cluster, "").loads(bytes.fromhex(ticket), timeout=timeout)
-    except BadHandle:
-        return None
-    except HandleExpired as error:
-        if all(handle.dropped for (key, _), handle in _origins.copy().items() if key == origin):
-            return None
-        raise HandleExpired(
-            "this object has an earlier pickle of a handle, whose value has been freed; "
-            "have __getstate__ pickle the handle each time, or keep the container that it came in"
-        ) from error
+    *_, cluster, _, ticket = mark.removesuffix(";").split("-")
+    with Suppress(BadHandle):
+        return [_programs_worker_in(cluster, "").loads(bytes.fromhex(ticket), timeout=timeout)]
+    return []
+
+
+def _given_to_code(data: bytes, buffers: Iterable[Any]) -> list[Any] | None:
+    """What a load of this pickle would pass to any class or function, if that can be told.
+
+    The rest lies in plain lists and the like, and comes back as the bytes that it is.
+    """
+    given: list[Any] = []
+
+    class Inert:
+        """Stands for each of them, and for what they make, so that none is run."""
+
+        def __new__(cls, /, *arguments: Any, **keywords: Any) -> Any:
+            given.append((arguments, keywords))
+            return super().__new__(cls)
+
+        def __call__(self, *arguments: Any) -> Any:
+            return Inert(*arguments)
+
+        __setitem__ = __setstate__ = extend = __call__
+
+    class Reader(pickle.Unpickler):
+        persistent_load = Inert
+
+        def find_class(self, _: str, name: str) -> Any:
+            return type(name, (Inert,), {})
+
+    # All unpicklers share what they find for an extension code.
+    if not vars(copyreg)["_extension_registry"]:
+        with Suppress(pickle.UnpicklingError, TypeError):  # as for a class that the pickle defines
+            Reader(io.BytesIO(data), buffers=buffers).load()
+            return given
+    return None
+
+
+def _marks_among(things: list[Any]) -> set[str]:
+    parts = map(memoryview, _strings_of(things))
+    return {mark.decode() for part in parts for mark in marks_in(part, PEEK_BYTES)}
 
 
 def _strings_of(memo: Any) -> Iterator[Any]:
@@ -141,8 +181,8 @@ def _strings_of(memo: Any) -> Iterator[Any]:
         if id(item := left.pop()) in seen:
             continue
         seen[id(item)] = item
-        if type(item) in (dict, list, tuple):
-            left += item.values() if type(item) is dict else item
+        if type(item) in (dict, list, tuple, set, frozenset):
+            left += [*item, *item.values()] if type(item) is dict else item
         elif type(item) is str:
             yield item.encode("latin-1", "ignore")
         else:

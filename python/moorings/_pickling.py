@@ -12,7 +12,7 @@ from contextvars import ContextVar, copy_context
 from typing import Any
 
 from . import _notebook
-from ._inner import InnerHandles, note_origin
+from ._inner import InnerHandles
 from ._native import Collector, Handle, Unpickling
 from ._signals import handlers, handlers_code, is_from_handler, is_handler
 from .errors import Refused
@@ -225,7 +225,8 @@ def _dump_and_hold(
     value: object, buffers: list[pickle.PickleBuffer] | None, inner: InnerHandles
 ) -> tuple[bytes, list[Handle]]:
     data, (handles, strings) = copy_context().run(_dump, value, buffers, inner)
-    held = inner.hold_earlier_ones_in(strings) + [each.saved for each in reversed(inner.all)]
+    held = inner.hold_earlier_ones_in(data, buffers or (), strings)
+    held += [each.saved for each in reversed(inner.all)]
     return (data + HAS_INNER, handles + held) if held else (data, handles)
 
 
@@ -318,6 +319,7 @@ def load_inner_handle(value_id: str, index: int, ticket: bytes, address: str, ma
 
     After the outer pickle has been read, the ticket serves for as long as the value is held.
     """
+    InnerHandles.are_about = True
     read, written = _reading.get() or [], _writing.get()
     candidates = [read[-1 - index]] if index < len(read) else []
     if written and index < len(written.all):
@@ -325,9 +327,8 @@ def load_inner_handle(value_id: str, index: int, ticket: bytes, address: str, ma
     for handle in candidates:
         if handle.id == value_id and not handle.dropped:
             handle._withdraw(ticket)
-            return note_origin(mark, copy.copy(handle))
-    loaded = Unpickling()(ticket, address)
-    return note_origin(mark, loaded) if isinstance(loaded, Handle) else loaded
+            return copy.copy(handle)
+    return Unpickling()(ticket, address)
 
 
 def load(data: bytes | memoryview, handles: list[Handle], buffers: Iterable[Any] = ()) -> Any:

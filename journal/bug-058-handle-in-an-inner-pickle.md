@@ -42,11 +42,8 @@ And a pickle has one ticket, however many messages it is in. A receiver that kee
 
 `test_each_container_holds_an_inner_pickle_that_its_object_has_cached` and the three after it show it.
 
-At first that search unpacked all compressed data, and any mark that had expired refused the put (bug 524). Now it unpacks only 64 KiB of what does not begin as a pickle of protocol 2 or later does, or as a further encoding, and it stops at 32 layers.
+At first that search unpacked all compressed data, and any mark that had expired refused the put (bug 524). Now it unpacks in pieces what does not begin as a pickle of protocol 2 or later does, or as a further encoding, and it stops at 32 layers.
 `test_a_put_does_not_unpack_compressed_data_that_is_no_pickle`, `test_an_old_pickle_of_a_dropped_handle_is_put_as_any_bytes_are` and `test_what_only_looks_like_an_inner_pickle_is_put` show that.
-
-**Still open: an early free.** So a cached pickle is missed if it is compressed behind a header or is of protocol 0 or 1, and its handle lies beyond those 64 KiB. The whole search found it, but took 3 s and 2 GiB for 4 MiB of unrelated data.
-`test_each_container_holds_a_cached_pickle_of_much_data[Headed]` is expected to fail. A search in pieces would bound the memory but not the time, and is untried.
 
 **Attacked.** A second reader found two faults that the fix had brought. A pickle made by a signal's handler or a finalizer during a put, or later in a copy of its context, was taken for an
 inner one, and could never be loaded. Those get their own tickets again. And an object that unpickles its state on first use could not be read at all.
@@ -83,3 +80,20 @@ A process that has loaded an inner pickle from a plain one now searches too. Its
 
 **Given up: a needless error.** Take two classes with the same `__getstate__`, which gives a new pickle and an expired one. The `__setstate__` of one loads both, and that of the other only the first. One put must raise and the other return.
 Only running that code tells them apart, and it may run much later, or delete a file. So both raise. `test_an_object_that_never_loads_its_expired_pickle_is_put` is expected to fail.
+
+## A long pickle that does not begin as one
+
+**How it showed.** A second container did not hold the value of a cached pickle that was compressed behind a header, or of protocol 0 or 1, with its handle over 64 KiB into it.
+
+**Cause.** The search that ended the ticket read all of such data. The one that should hold the value again read only the first 64 KiB, since bug 524.
+
+**Fix.** They are now one search, which reads such data to its end, 64 KiB at a time.
+
+**Cost.** A process that has made or read an inner pickle unpacks all compressed data that it pickles. A GiB of zeros took 2.5 s from zlib, and 128 MiB took 0.7 s from bz2, on a busy machine.
+That counts against the call's `timeout`, so the put in the case of bug 524 now raises `Timeout` after a second, and needs no more memory.
+
+**Test.** The case `[Headed]` of `test_each_container_holds_a_cached_pickle_of_much_data`, and the two tests after it, failed before.
+
+**Given up: an early free.** No search sees through an encoding of the object's own. Take two objects that encrypt their pickle, of which one caches it. Each is put, and its container is read and dropped. We have been shown the same of both.
+The one value must now be freed, and the other must stay for a second put, which meets no handle and shows only random bytes. To take the late side would keep every such value for good.
+`test_each_container_holds_a_cached_pickle_that_cannot_be_seen` is expected to fail. The fetch raises `HandleExpired`, and never gives wrong data.

@@ -62,7 +62,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [55](bug-055-dask-and-the-users-worker.md) | Closing a worker freed a queued Dask task's argument | fixed |
 | [56](bug-056-dask-in-threads.md) | With Dask in threads, dropping your handle dropped Dask's | **part given up** |
 | [57](bug-057-dask-datasets.md) | A Dask dataset's second reader got `HandleExpired` | fixed |
-| [58](bug-058-handle-in-an-inner-pickle.md) | A container did not hold a handle that `__getstate__` pickled | **partly open** |
+| [58](bug-058-handle-in-an-inner-pickle.md) | A container did not hold a handle that `__getstate__` pickled | **part given up** |
 | [59](bug-059-stranded-worker-keeps-its-handles.md) | An expelled, stranded worker's handles worked for 29 s more | **part given up** |
 | [60](bug-060-a-childs-sealed-draft.md) | A forked child's copy of a sealed draft's array had other numbers | fixed |
 | [61](bug-061-registered-buffers.md) | Io_uring wrote to a draft after `seal`, so its two copies differed | fixed |

@@ -672,7 +672,7 @@ class Headed(Cached):
         self.sst = pickle.loads(zlib.decompress(state)[2:])
 
 
-@pytest.mark.parametrize("kind", [Cached, pytest.param(Headed, marks=GIVEN_UP)])
+@pytest.mark.parametrize("kind", [Cached, Headed])
 def test_each_container_holds_a_cached_pickle_of_much_data(a, kind):
     with a.put(b"tide") as handle:
         cached = kind([bytes(2 * MB), handle])
@@ -680,6 +680,53 @@ def test_each_container_holds_a_cached_pickle_of_much_data(a, kind):
     first.drop()
     time.sleep(SETTLE_SECONDS)
     assert second.fetch().sst[1].fetch() == b"tide"
+
+
+@pytest.mark.parametrize("codec", ["zlib", "gzip", "bz2", "lzma"])
+def test_a_later_container_holds_every_handle_in_a_long_pickle_of_protocol_0(a, codec):
+    """There are enough for the search to cut some in two."""
+
+    class Old(Cached):
+        def __getstate__(self):
+            self.state = self.state or CODECS[codec][0](pickle.dumps(self.sst, 0))
+            return self.state
+
+    handles = numbered(a, 500)
+    old = Old([("~" * 1000 + str(n), handle) for n, handle in enumerate(handles)])
+    with a.put(old):
+        second = a.put(SimpleNamespace(state=old.state))
+    del handles, old
+    await_stats(a, values=501, handles=501)
+    loaded = pickle.loads(CODECS[codec][1](second.fetch().state))
+    assert [bytes(handle.fetch()) for _, handle in loaded] == [b"%d" % n for n in range(500)]
+
+
+def test_the_search_of_much_compressed_data_ends_by_the_timeout(a):
+    a.put(Compressed(a.put(b"tide"))).drop()
+    terabyte = bz2.compress(bytes(32 * MB)) * 32768
+    began = time.monotonic()
+    with pytest.raises(moorings.Timeout, match="compressed"):
+        a.put([terabyte, range(3)], timeout=1)
+    assert time.monotonic() - began < 10
+
+
+class CachedInItsOwnWay(Encoded):
+    state = None
+
+    def __getstate__(self):
+        self.state = self.state or super().__getstate__()
+        return self.state
+
+
+@GIVEN_UP
+def test_each_container_holds_a_cached_pickle_that_cannot_be_seen(a):
+    with a.put(b"tide") as handle:
+        cached = CachedInItsOwnWay("its own", handle)
+        first, second = a.put(cached), a.put(cached)
+    with first:
+        first.fetch()
+    time.sleep(SETTLE_SECONDS)
+    assert second.fetch().sst.fetch() == b"tide"
 
 
 def test_a_process_that_passes_on_an_unread_pickle_holds_its_value(cluster, a):

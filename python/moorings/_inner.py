@@ -11,6 +11,7 @@ If such a value has gone, the outer pickle is refused, as one with a dropped han
 """
 
 import binascii
+import contextlib
 import copyreg
 import importlib
 import io
@@ -19,24 +20,26 @@ import math
 import pickle
 import re
 import zlib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from typing import Any, NamedTuple
 
 from ._native import Handle, awake_seconds
 from ._signals import Suppress, handlers, is_from_handler
-from .errors import BadHandle, HandleExpired
+from .errors import BadHandle, HandleExpired, Timeout
 
 # Text is written in the same way by every protocol.
 # It has a cluster's id, the value's id, and a cancelled ticket, which can be loaded while
 # the value is held.
 MARK = re.compile(rb"moorings-inner-[0-9a-f]{16}(?:-(?:[0-9a-f]{2})++){2};")
+MARKS_START = re.compile(rb"moorings-inner-[0-9a-f-]*+\Z")
 BASE64 = re.compile(rb"[A-Za-z0-9+/=\n]{64}")
 PICKLE = b"\x80\x02", b"\x80\x03", b"\x80\x04", b"\x80\x05"
 ZLIB, GZIP, BZIP2, XZ = b"x", b"\x1f\x8b", b"BZh", b"\xfd7zXZ"
+ZLIB_OR_GZIP = 32 + zlib.MAX_WBITS
 # A send with `timeout=0` must not fail only because a ticket takes a round trip.
 LEAST_PATIENCE_SECONDS = 1.0
 MOST_LAYERS = 32
-PEEK_BYTES = 1 << 16
+PIECE_BYTES = 1 << 16
 
 
 class InnerHandle(NamedTuple):
@@ -80,7 +83,7 @@ class InnerHandles:
         if not self.are_about:
             return []
         held, expired = [], set()
-        for mark in _marks_among(strings) - {inner.mark for inner in self.all}:
+        for mark in self._wait_for(_marks_among, strings) - {inner.mark for inner in self.all}:
             try:
                 held += self._wait_for(_hold, mark)
             except HandleExpired as error:
@@ -88,7 +91,7 @@ class InnerHandles:
                     raise
                 expired.add(mark)
         if expired and (given := _given_to_code(data, buffers)) is not None:
-            expired &= _marks_among(given)
+            expired &= self._wait_for(_marks_among, given)
         if expired:
             value_id = bytes.fromhex(min(expired).split("-")[-2]).decode(errors="replace")
             raise HandleExpired(
@@ -169,9 +172,9 @@ def _given_to_code(data: bytes, buffers: Iterable[Any]) -> list[Any] | None:
     return None
 
 
-def _marks_among(things: list[Any]) -> set[str]:
-    parts = map(memoryview, _strings_of(things))
-    return {mark.decode() for part in parts for mark in marks_in(part, PEEK_BYTES)}
+def _marks_among(things: list[Any], timeout: float) -> set[str]:
+    parts, deadline = _strings_of(things), awake_seconds() + timeout
+    return {mark.decode() for part in parts for mark in marks_in(memoryview(part), deadline)}
 
 
 def _strings_of(memo: Any) -> Iterator[Any]:
@@ -195,45 +198,76 @@ def _strings_of(memo: Any) -> Iterator[Any]:
             yield view
 
 
-def marks_in(data: bytes | memoryview, peek: int = 0, layer: int = 0) -> Iterator[bytes]:
+def marks_in(
+    data: bytes | memoryview, deadline: float = math.inf, layer: int = 0
+) -> Iterator[bytes]:
     """It sees through the standard library's compression, and base 64. Nothing is run.
 
-    Given `peek`, it unpacks only so many bytes of what does not begin as a pickle may.
+    The search that ends a ticket and the one that holds its value again must see the same.
     """
     yield from MARK.findall(data)
-    for content in _contents(data, peek) if layer < MOST_LAYERS else ():
-        yield from marks_in(content, peek, layer + 1)
+    for content in _contents(data, deadline) if layer < MOST_LAYERS else ():
+        yield from marks_in(content, deadline, layer + 1)
 
 
 def _may_be_pickle(start: bytes) -> bool:
     return start.startswith((*PICKLE, ZLIB, GZIP, BZIP2, XZ)) or bool(BASE64.match(start))
 
 
-def _contents(data: bytes | memoryview, peek: int) -> Iterable[bytes]:
+def _contents(data: bytes | memoryview, deadline: float) -> Iterable[bytes]:
+    """Of compressed data that is no pickle, only the marks."""
     start = bytes(data[:8])
     if start.startswith(PICKLE):
         return strings_in(bytes(data))
     if start.startswith((ZLIB, GZIP)):
+        if (marks := _marks_unless_pickle(_zlib_pieces(data), deadline)) is not None:
+            return marks
         with Suppress(zlib.error):
-            either = 32 + zlib.MAX_WBITS
-            if peek and not _may_be_pickle(
-                head := zlib.decompressobj(either).decompress(data, peek)
-            ):
-                return [head]
-            return [zlib.decompress(data, either)]
+            return [zlib.decompress(data, ZLIB_OR_GZIP)]
     if start.startswith((BZIP2, XZ)):
         with Suppress(ImportError):
-            is_bzip2 = start.startswith(BZIP2)
-            codec = importlib.import_module("bz2" if is_bzip2 else "lzma")
-            reader = codec.BZ2Decompressor() if is_bzip2 else codec.LZMADecompressor()
-            with Suppress(ValueError, getattr(codec, "LZMAError", OSError)):
-                if peek and not _may_be_pickle(head := reader.decompress(data, peek)):
-                    return [head]
+            codec = importlib.import_module("bz2" if start.startswith(BZIP2) else "lzma")
+            errors = ValueError, EOFError, getattr(codec, "LZMAError", OSError)
+            if (marks := _marks_unless_pickle(_pieces(data, codec, errors), deadline)) is not None:
+                return marks
+            with Suppress(*errors):
                 return [codec.decompress(data)]
     if BASE64.match(data):
         with Suppress(binascii.Error):
             return [binascii.a2b_base64(data)]
     return []
+
+
+def _zlib_pieces(data: bytes | memoryview) -> Generator[bytes, None, None]:
+    reader, file = zlib.decompressobj(ZLIB_OR_GZIP), io.BytesIO(data)
+    with Suppress(zlib.error):
+        while not reader.eof and (packed := reader.unconsumed_tail or file.read(PIECE_BYTES)):
+            yield reader.decompress(packed, PIECE_BYTES)
+        yield reader.flush()
+
+
+def _pieces(data: bytes | memoryview, codec: Any, errors: Any) -> Generator[bytes, None, None]:
+    with Suppress(*errors), codec.open(io.BytesIO(data)) as file:
+        while piece := file.read(PIECE_BYTES):
+            yield piece
+
+
+def _marks_unless_pickle(
+    pieces: Generator[bytes, None, None], deadline: float
+) -> list[bytes] | None:
+    # Python would ignore a signal's exception if it closed the generator by itself.
+    with contextlib.closing(pieces):
+        if _may_be_pickle(head := next(pieces, b"")):
+            return None
+        marks, rest = [], b""
+        for piece in itertools.chain([head], pieces):
+            if awake_seconds() > deadline:
+                raise Timeout("timed out looking for handles in compressed data; allow more time")
+            text = rest + piece
+            marks += MARK.findall(text)
+            unfinished = MARKS_START.search(text)
+            rest = unfinished[0] if unfinished else text[-len("moorings-inner") :]
+        return marks
 
 
 def strings_in(data: bytes) -> Iterator[bytes]:

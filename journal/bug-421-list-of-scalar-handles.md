@@ -6,19 +6,20 @@
 
 **Cause.** In a list, NumPy takes only the dtype from an item whose array has no dimensions. For the element it calls `bool`, `str` or `float` on the item.
 
-**Fix.** A handle answers `bool`, `str` and `complex` with its element, but only to an instruction that has asked it for its array. So `if handle:` and `print(handle)` mean what they did, and fetch nothing. An element that no Python scalar carries exactly, such as a long double or a record, raises `Refused`.
+**Fix.** One rule, whoever asks: a handle to an array of no dimensions gives its element to `bool`, `str` and `complex`, as that array does. An element that the answer can't carry exactly, such as a record or a masked one, raises `Refused`.
+
+At first only an instruction that had asked for the array got the element. But `flags[i] = handle` asks for none, and so stored true. And a call site that had once asked got the element ever after. `flags[i] = handle` and `if handle:` make the same call of the handle, so they can't have different answers. The reference promises the first, and never promised the second.
 
 **Tried, and undone.** It answered `int` and `float` too. That made `PyNumber_Check` true of every handle, so pandas took each for a scalar, and `pd.isna(handle)` was false for an array with NaNs. This was bug 560, a wrong answer in plain use, where the old fault was an error.
 
-**Cost.** An element that NumPy would misread raises `Refused`.
+**Cost.** For an array of no dimensions, `if handle:` and `print(handle)` fetch, can wait or raise, and tell of the element. Other handles, and `repr`, are as they were.
 
-**Still open.** Give NumPy `handle.fetch()` in these cases, which all concern arrays of no dimensions.
+**Given up.** A list of such handles raises NumPy's `TypeError` or `ValueError` for integers, reals and times, and `Refused` for records and non-ASCII bytes. Give NumPy `handle.fetch()`. No answer is wrong.
 
-- A list of handles to integers, reals or times raises NumPy's `TypeError` or `ValueError`, as before. One with a record or non-ASCII bytes raises `Refused`.
-- `flags[i] = handle` asks for no array, so NumPy takes the handle for any other object, which is true.
-- The fix remembers an instruction for the handle's life. So one call site that does `np.asarray(handle)`, and later `bool(handle)` or `str(handle)`, gets the element. The fix caused this. It stays, because `np.all` of such a list is the likelier use.
+- Integers and reals need `__int__` and `__float__`. On every handle those caused bug 560. A class that has them only for a single element was tried too, as a model: `pd.isna` of its NaN is false, and true without them. So an error would again become a wrong answer. A model that is also a sequence satisfies pandas, but NumPy then refuses to set a text element from it, which works now.
+- For the rest no fix is possible. NumPy takes such an element exactly only from its own arrays and scalars, or from `bytes`, a tuple or a date, and asks no other object for one.
 
-**Test.** `test_a_list_of_handles_to_single_elements_is_their_data` and the next in `tests/test_numpy.py`, and `test_pandas_takes_a_handle_for_its_array` for bug 560. Those that are marked `not_taken` or `misread` are expected to fail.
+**Test.** In `tests/test_numpy.py`, from `test_a_list_of_handles_to_single_elements_is_their_data` to `test_pandas_takes_a_handle_for_its_array`. Those that are marked `not_taken` are expected to fail.
 
 **Attacked.** A tester reran the case, and saw its tests fail without the fix. Of 2,601 lists of two such handles, with nine dtypes, those of one kind or with no dtype given were compared with the arrays' own, and no result differed, though some raise. But the fix made pandas take every handle for a scalar, so `pd.isna(handle)` was false for an array with NaNs: bug 560.
 

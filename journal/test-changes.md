@@ -758,6 +758,10 @@ A tester compared the two, and only the name differs.
 A tester who did not write them found the changed tests of bugs 338, 370 and 380 as strict as before: each fails in a build with its rule taken out.
 The restart test of bug 350, which was moved into a function that two tests share, keeps its faults and demands.
 
+## The truth of a handle to a single element (bug 421)
+
+Two expected failures demanded opposite answers of one call: false for `flags[0] = handle`, and true for `bool(handle)`. The first stays as it was. `test_a_handle_is_true_to_a_caller_that_has_also_asked_for_its_array` is replaced by `test_what_a_handle_answers_does_not_depend_on_who_has_asked_for_its_array`, which demands the element before, at and after that call site. The line of `test_a_list_of_handles_to_single_elements_is_their_data` that demanded a true handle went for the same reason. A new test demands that of every other kind of handle.
+
 ## A shuffle's tickets (bug 425)
 
 The fix [was undone](bug-425-dask-shuffle-leaves-tickets.md), so the `cancelled` and `killed` cases of `test_a_shuffle_holds_its_handles_and_leaves_nothing` are now `test_an_abandoned_shuffle_leaves_nothing`. They demand the same, and only the leak is expected.

@@ -149,7 +149,6 @@ def test_a_pickled_array_keeps_its_byte_order_and_its_hard_mask(a, array):
 
 
 not_taken = pytest.mark.xfail(strict=True, reason="bug 421", raises=(TypeError, ValueError))
-misread = pytest.mark.xfail(strict=True, reason="bug 421", raises=AssertionError)
 REALS = 2.5, np.float32(0.1), -7, np.uint64(2**64 - 1)
 
 
@@ -164,8 +163,7 @@ def test_a_list_of_handles_to_single_elements_is_their_data(a, element):
     assert (got.dtype, got.tolist()) == (arrays[0].dtype, np.array(arrays).tolist())
     assert np.all(handles) == np.all(arrays)
     assert np.array([handles, arrays], bool).tolist() == [[bool(element)] * 2] * 2
-    # To anybody else it is still a handle.
-    assert handles[0] and str(handles[0]) == repr(handles[0])
+    assert repr(handles[0]).startswith("<Handle")
     with pytest.raises(TypeError):
         float(handles[0])
 
@@ -188,17 +186,45 @@ def test_a_list_of_handles_to_rarer_single_elements_is_their_data(a, element):
     assert np.array([a.put(np.array(element))])[0] == element
 
 
-@misread
 def test_a_handle_that_is_assigned_to_one_element_is_its_data(a):
     flags = np.ones(1, bool)
     flags[0] = a.put(np.array(False))
     assert not flags[0]
 
 
-@misread
-def test_a_handle_is_true_to_a_caller_that_has_also_asked_for_its_array(a):
+@pytest.mark.parametrize("dtype", [bool, "U40", "S40"])
+@pytest.mark.parametrize(
+    "element",
+    [False, 0, -7, np.float32(0.1), np.longdouble(0), 0j, "", "sea", b"sea", np.datetime64(5, "D")],
+    ids=repr,
+)
+def test_every_way_to_set_one_element_takes_a_handle_for_its_data(a, element, dtype):
+    array = np.array(element)
+    got = np.ones(3, dtype)
+    got[0] = a.put(array)
+    got.flat[1] = a.put(array)
+    got[2:].fill(a.put(array))
+    assert got.tolist() == [array.astype(dtype).item()] * 3
+
+
+def test_a_masked_element_is_refused(a):
+    with pytest.raises(moorings.Refused, match="masked"):
+        np.ones(1, bool)[0] = a.put(np.ma.array(True, mask=True))
+
+
+def test_what_a_handle_answers_does_not_depend_on_who_has_asked_for_its_array(a):
     handle = a.put(np.array(0.0))
-    assert [use(handle) for use in (np.asarray, bool)][1]
+    before = bool(handle), str(handle)
+    _, *after = [use(handle) for use in (np.asarray, bool, str)]
+    assert before == tuple(after) == (bool(handle), str(handle)) == (False, "0.0")
+
+
+@pytest.mark.parametrize(
+    "value", [np.zeros(1), np.zeros(0), np.ma.zeros(1), b"", 0, None], ids=repr
+)
+def test_any_other_handle_is_true_and_prints_as_a_handle_without_a_fetch(a, value):
+    (handle := a.put(value)).drop()
+    assert handle and str(handle) == repr(handle)
 
 
 def test_pandas_takes_a_handle_for_its_array(a):

@@ -1,51 +1,28 @@
-"""Handles to arrays of no dimensions, in a list that NumPy converts.
+"""A handle to an array of no dimensions stands for its element in `bool`, `str` and `complex`.
 
-NumPy asks such an item for its array, and takes only the dtype from that. For the element it calls
-`bool`, `str` or `complex` on the handle itself. But a handle is true, and prints as a handle.
-So it answers with its element only to an instruction that has asked it for its array.
-It has no `__int__` or `__float__`, since pandas would then take every handle for a scalar.
+Where NumPy wants one element, as in a list or in `flags[i] = handle`, it calls those on the handle
+itself. A handle has no `__int__` or `__float__`, since pandas would then take it for a scalar.
 """
 
-import functools
-import sys
-import weakref
-from types import CodeType, FrameType
 from typing import Any
 
 from ._native import Handle
 from .errors import Refused
 
-Instruction = tuple[CodeType, int] | None
-
-asked: dict[int, tuple[weakref.ref[Handle], set[Instruction]]] = {}
-"""By each handle's `id`, since equal handles have lives of their own."""
-
-
-def _instruction(frame: FrameType | None) -> Instruction:
-    return (frame.f_code, frame.f_lasti) if frame else None
-
-
-def note_request(handle: Handle, caller: FrameType | None) -> None:
-    # A callback in Python would swallow what a signal's handler raises.
-    life = weakref.ref(handle, functools.partial(asked.pop, id(handle)))
-    asked.setdefault(id(handle), (life, set()))[1].add(_instruction(caller))
-
 
 def convert(handle: Handle, kind: type) -> Any:
-    """None unless it is NumPy that asks."""
-    if _instruction(sys._getframe().f_back) not in asked[id(handle)][1]:
-        return None
     import numpy
 
-    array = numpy.asarray(handle.fetch())
-    is_exact = array.dtype.kind in "biufcSU" and array.dtype.char not in "gG"
-    element = array.item() if is_exact else None
-    if isinstance(element, bytes):
-        element = element.decode() if element.isascii() else None
-    if element is None:
-        raise Refused(
-            f"NumPy can't take this {array.dtype} from {handle.id} inside a list; "
-            "give it handle.fetch()"
-        )
-    # An array's own scalar prints with its own precision.
-    return str(array[()]) if kind is str and array.dtype.kind in "fc" else kind(element)
+    array = numpy.asarray(handle)
+    dtype = array.dtype
+    if kind is bool and dtype.kind != "V":
+        return bool(array)
+    if kind is str and dtype.kind == "S" and array.item().isascii():
+        return array.item().decode()
+    if kind is str and dtype.kind not in "SV":
+        return str(array[()])
+    if kind is complex and dtype.kind in "biufcU" and dtype.char not in "gG":
+        return complex(array.item())
+    raise Refused(
+        f"no {kind.__name__} can stand for the {dtype} in {handle.id}; use handle.fetch()"
+    )

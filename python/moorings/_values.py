@@ -14,7 +14,6 @@ import functools
 import math
 import pickle
 import struct
-import sys
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
 from . import _elements, _native, _pickling, _slabs
@@ -208,11 +207,14 @@ def as_array(handle: Handle, meta: bytes, dtype: Any, copy: bool | None) -> NDAr
             "value, or dtype=object for an array of handles"
         )
     array = _unmasked(handle, handle.fetch())
-    if not array.ndim:
-        _elements.note_request(handle, sys._getframe().f_back)
     if copy is None:
         return numpy.asanyarray(array, dtype)
     return numpy.array(array, dtype, copy=copy, subok=True)
+
+
+def as_element(handle: Handle, meta: bytes, kind: type) -> Any:
+    """None unless the value is an array of no dimensions."""
+    return _elements.convert(handle, kind) if layout(meta).shape == () else None
 
 
 def _unmasked(handle: Handle, array: Any) -> Any:

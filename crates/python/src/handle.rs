@@ -23,6 +23,9 @@ use crate::{
 /// It is dropped by `drop`, at the end of `with handle:`, by garbage collection, or when its worker
 /// leaves. Handles to the same value are equal. `copy.copy` makes another, with a life of its own.
 ///
+/// A handle to an array of no dimensions gives its element to `bool`, `str` and `complex`, as that
+/// array would. Any other is true.
+///
 /// `pickle.dumps` makes an open ticket, as `Worker.dumps` does: the value stays alive until the
 /// first `pickle.loads`, so don't pickle a handle that nobody will load.
 // With `mapping`, Python and NumPy don't take it for a sequence, and fetch it row by row.
@@ -288,14 +291,18 @@ pub fn slab(start: u64, run_bytes: u64, axes: Vec<(u64, u64)>) -> PyResult<Slab>
     slab.ok_or_else(|| Refused::new_err("no array has these strides"))
 }
 
-/// The value's one element, if it is NumPy that asks for it: see `moorings._elements`.
+/// The value's one element, if it is an array of no dimensions: see `moorings._elements`.
 fn element<'py, T: PyTypeInfo>(handle: &Bound<'py, Handle>) -> PyResult<Option<Bound<'py, PyAny>>> {
-    let py = handle.py();
-    let elements = values(py)?.getattr("_elements")?;
-    if !elements.getattr("asked")?.contains(handle.as_ptr().addr())? {
+    let (py, meta) = (handle.py(), handle.get().0.meta());
+    // Most handles are answered without running Python.
+    let may_be_one = match crate::read_description(meta)? {
+        (Some((_, shape, _)), _) => shape.is_empty(),
+        (None, pickled_layout) => !pickled_layout.is_empty(),
+    };
+    if !may_be_one {
         return Ok(None);
     }
-    let element = elements.call_method1("convert", (handle, py.get_type::<T>()))?;
+    let element = values(py)?.call_method1("as_element", (handle, meta, py.get_type::<T>()))?;
     Ok(Some(element).filter(|element| !element.is_none()))
 }
 

@@ -8,10 +8,10 @@
 
 **Fix.** All of a collective's MPI calls are one step, in which Python does not look for signals. If anything is raised after it, a thread declines all the tickets that came, and tries again while their keepers are away. `connect` closes its worker.
 
-**Cost.** A thread for each collective that fails.
+A signal at the very start was still raised before the rank had taken part (bug 563), because Python looks for signals as it enters a function. So each collective, and `connect`, now has a native entry. If its Python is interrupted before the MPI calls, it is called again, and raises that interruption where a failure still takes part.
 
-**Still open.** A signal at the very start of a collective, before the rank begins to make its part, is raised though the rank has not taken part (bug 563). The program can't tell. If it goes on, its next `bcast` gives the value of the one that it missed, or the job hangs. Python looks for signals as it enters a function, so the entry would have to be native. That is untried.
+**Cost.** A thread for each collective that fails. Each collective reads the signals' handlers first, which takes a few microseconds. A rank that is interrupted at the start waits for the others before it raises.
 
-**Test.** `test_a_signal_loses_no_message_and_puts_no_rank_out_of_step` in `tests/test_mpi.py`: `collectives` and `connect`. `test_a_signal_at_the_start_of_a_collective_puts_no_rank_out_of_step` is expected to fail.
+**Test.** `test_a_signal_loses_no_message_and_puts_no_rank_out_of_step` in `tests/test_mpi.py`: `collectives`, `connect` and `anywhere`. For bug 563 also `test_a_signal_at_the_start_of_a_collective_puts_no_rank_out_of_step`.
 
 **Attacked.** A tester reran the case, and saw its test fail without the fix. Two signals during each of the four collectives left the ranks in step, and no value behind. But of 1,672 signals in a broadcast's first 100 µs, 241 were raised before the rank had taken part, which the guide denied and a program can't tell: bug 563.

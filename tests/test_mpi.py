@@ -31,7 +31,7 @@ def test_python_ranks(tools, cluster, a, scene):
     await_empty(a)
 
 
-@pytest.mark.parametrize("what", ["wait", "load", "send", "collectives", "connect"])
+@pytest.mark.parametrize("what", ["wait", "load", "send", "collectives", "connect", "anywhere"])
 def test_a_signal_loses_no_message_and_puts_no_rank_out_of_step(tools, cluster, what):
     output = tools.run("mpirun", "--timeout", 60, *python_ranks(4, f"interrupted_{what}", cluster))
     assert sorted(output.splitlines()) == ALL_PASSED
@@ -58,17 +58,9 @@ with moorings.mpi.connect(address=sys.argv[1]) as team:
 """
 
 
-class OutOfStep(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, reason="bug 423", raises=OutOfStep)
 def test_a_signal_at_the_start_of_a_collective_puts_no_rank_out_of_step(tools, cluster):
     ranks = ["-n", 2, sys.executable, "-m", "mpi4py", "-c", EARLY_SIGNAL, cluster.nodes[0].address]
-    got = tools.run("mpirun", "--timeout", 60, *ranks).strip()
-    if got == "first":
-        raise OutOfStep
-    assert got == "second"
+    assert tools.run("mpirun", "--timeout", 60, *ranks).strip() == "second"
 
 
 def test_fortran_and_python_ranks_in_one_communicator(tools, cluster, a, tmp_path):

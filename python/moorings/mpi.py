@@ -14,17 +14,18 @@ as iterators of native calls, by `_later`, and all taken at once, as in `[*steps
 from __future__ import annotations
 
 import _thread
+import functools
 import itertools
 import os
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from typing import Any, Self
+from typing import Any, Self, TypeVar, cast
 
 import numpy
 from mpi4py import MPI
 
 from . import _values, _worker
-from ._native import Handle
+from ._native import Collective, Handle, raise_early_interruption, take_part
 from ._signals import handlers, is_from_handler
 from ._worker import Worker
 from .errors import Error, Refused, StoreFull, Timeout, Unavailable
@@ -38,7 +39,15 @@ FAILED = b""
 # A load that fails with one of these may succeed later.
 PASSING = Timeout, Unavailable, StoreFull
 
+Function = TypeVar("Function", bound=Callable[..., Any])
 
+
+def _never_missed(function: Function) -> Function:
+    """It is called again if it is interrupted before `_taking_part`: see `collective.rs`."""
+    return cast(Function, functools.update_wrapper(Collective(function), function))
+
+
+@_never_missed
 def connect(
     comm: MPI.Intracomm = MPI.COMM_WORLD,
     address: str | os.PathLike[str] | None = None,
@@ -53,9 +62,10 @@ def connect(
     if comm.Is_inter():
         raise Refused("this is an intercommunicator; connect the result of its Merge()")
     worker, id, table = None, bytearray(b" " * ID_BYTES), bytearray(ID_BYTES * comm.size)
-    exchange = _later(comm.Allgather, [id, MPI.BYTE], [table, MPI.BYTE])
+    exchange = _taking_part(_later(comm.Allgather, [id, MPI.BYTE], [table, MPI.BYTE]))
     try:
         try:
+            raise_early_interruption()
             worker = _worker.connect(address, name=name, timeout=timeout)
             id[:] = worker.id.ljust(ID_BYTES).encode()
         finally:
@@ -141,6 +151,7 @@ class Team:
         finally:
             _ = [*waiting]
 
+    @_never_missed
     def bcast(self, obj: object = None, root: int = 0) -> Any:
         ticket, nbytes, is_root = bytearray(), numpy.array(0, numpy.int64), self.rank == root
         steps = itertools.chain(
@@ -156,6 +167,7 @@ class Team:
         # The steps give only `None`.
         return self._collective(make, itertools.chain(filter(None, steps), [ticket]))[0]
 
+    @_never_missed
     def gather(self, obj: object, root: int = 0) -> list[Any] | None:
         own = [FAILED]
 
@@ -166,6 +178,7 @@ class Team:
         received = self._collective(make, itertools.chain.from_iterable(gathered))
         return received if self.rank == root else None
 
+    @_never_missed
     def allgather(self, obj: object) -> list[Any]:
         own = [FAILED]
 
@@ -174,6 +187,7 @@ class Team:
 
         return self._collective(make, itertools.chain.from_iterable(map(self.comm.allgather, own)))
 
+    @_never_missed
     def scatter(self, objs: Iterable[object] | None = None, root: int = 0) -> Any:
         tickets = [FAILED] * self.size
 
@@ -244,8 +258,10 @@ class Team:
     def _collective(self, make: Callable[[], None], exchange: Iterator[Any]) -> list[Any]:
         """`exchange` sends what `make` has made, or `FAILED`, and gives the tickets that come."""
         tickets: list[bytes | bytearray] = []
+        exchange = _taking_part(exchange)
         try:
             try:
+                raise_early_interruption()
                 make()
             finally:
                 tickets += exchange
@@ -260,6 +276,10 @@ class Team:
 def _later(function: Callable[..., Any], *arguments: Any) -> Iterator[Any]:
     """Makes the call when it is iterated over."""
     return itertools.starmap(function, [arguments])
+
+
+def _taking_part(exchange: Iterator[Any]) -> Iterator[Any]:
+    return itertools.chain(filter(None, _later(take_part)), exchange)
 
 
 def _resize(buffer: bytearray, nbytes: Iterable[Any]) -> Iterator[None]:

@@ -12,6 +12,7 @@
 //! | `hand_over` | using the handle of another worker in this process |
 //! | `errors`, `exit` | waiting without the GIL, exceptions, and closing workers at exit |
 //! | `tail`, `held_signals` | ending a call so that a signal can't part the program from its result |
+//! | `collective` | entering one of MPI's so that a signal can't make a rank miss it |
 //! | `forks` | forking beside other threads |
 //! | `tls` | the encrypted connections of `moorings run` |
 
@@ -21,6 +22,7 @@ mod buffers;
 mod call;
 mod caller;
 mod classes;
+mod collective;
 mod errors;
 mod exit;
 mod forks;
@@ -55,6 +57,7 @@ mod _native {
         body::Collector,
         buffers::{Buffer, Draft},
         call::Call,
+        collective::{Collective, raise_early_interruption, take_part},
         default_address, describe_array, describe_pickle,
         handle::{Handle, shared_handles},
         is_id,

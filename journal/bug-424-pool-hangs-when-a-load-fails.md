@@ -8,10 +8,10 @@
 
 **Fix.** Such a load never raises an error of ours. It is tried again for 10 s while the node or the keepers are away. Then the pool gets a stand-in that has the ticket, and tries to load it at each use. So the error comes from the task, or to whoever uses the result, and a result is still there when the node is back. A stand-in that is let go of has its ticket spent by a thread, once a node answers.
 
-**Cost.** A pool waits for up to 10 s where it hung, or an executor broke. The stand-in is no instance of `Handle`, and as a dictionary's key it is found only by iterating. If its process ends while the node is still away, its ticket stays, as that of any pickle that was never loaded.
+A restart in the middle of one pickle still left tickets for good (bug 561). A plain pickle's loads are final only at its end, so that a retry finds them all, and the node's death took them back. But a pool has thrown the bytes away, and never retries. So in a pool's read each load is now final at once. Such a handle is then like any that its process holds: it raises `Expelled` once its node has died, whether that was a moment before the pickle's end or a moment after.
 
-**Still open.** The node restarts while a pool is reading a task or a result, after one of its handles has loaded (bug 561). That handle raises `Expelled`, and its ticket stays until `moorings cancel`. A load is final only at the pickle's end, and the pool has thrown the bytes away by then. Untried: in a pool's read, make each load final at once, and give a ticket whose worker has died to the thread that spends those of stand-ins.
+**Cost.** A pool waits for up to 10 s where it hung, or an executor broke. The stand-in is no instance of `Handle`, and as a dictionary's key it is found only by iterating. If its process ends while the node is still away, its ticket stays, as that of any pickle that was never loaded. Each handle in a plain pickle takes one more look up the stack.
 
-**Test.** `test_a_restart_between_two_handles_of_a_result_costs_neither` is expected to fail. For the fix, `test_a_child_waits_for_its_node_to_restart`, `test_a_child_whose_node_stays_away_fails_its_tasks`, `test_a_handle_that_cannot_be_loaded_stops_no_pool` and `test_a_result_that_comes_while_the_node_is_away_is_kept` in `tests/test_pools.py`.
+**Test.** For bug 561, `test_a_restart_while_a_result_is_read_leaves_no_ticket`. For the rest, `test_a_child_waits_for_its_node_to_restart`, `test_a_child_whose_node_stays_away_fails_its_tasks`, `test_a_handle_that_cannot_be_loaded_stops_no_pool` and `test_a_result_that_comes_while_the_node_is_away_is_kept` in `tests/test_pools.py`.
 
 **Attacked.** A tester reran the case, and saw its four tests fail without the fix. Two pools and an executor ran 5,100 tasks while their parent's node was killed three times, with two clear errors, no hang and nothing left. A stand-in raised `BadHandle` in a forked child, and worked in a `put`, a message and another task; `fetch_many` raises `TypeError` for one. A restart between two handles of one pickle voids the first and leaves its ticket: bug 561.

@@ -223,7 +223,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [421](bug-421-list-of-scalar-handles.md) | NumPy read a list of handles to single elements as the handles themselves | **partly open** |
 | [422](bug-422-mpi-recv-interrupted.md) | A signal while `team.recv` waited lost the message | fixed |
 | [423](bug-423-mpi-bcast-interrupted.md) | A signal in `team.bcast` put a rank out of step, and the job hung | fixed |
-| [424](bug-424-pool-hangs-when-a-load-fails.md) | A node's restart hung `multiprocessing.Pool` | **partly open** |
+| [424](bug-424-pool-hangs-when-a-load-fails.md) | A node's restart hung `multiprocessing.Pool` | fixed |
 | [425](bug-425-dask-shuffle-leaves-tickets.md) | Dask's peer-to-peer shuffle left tickets after a cancel or a killed worker | **open** |
 | [426](bug-426-dask-dataset-replaced-on-its-way.md) | A Dask dataset that was replaced on its way to a reader arrived as a `LostHandle` | fixed |
 | [427](bug-427-dask-scatter-that-cannot-be-pickled.md) | A Dask `scatter` with an item that can't be pickled left a ticket | fixed |

@@ -762,6 +762,10 @@ The restart test of bug 350, which was moved into a function that two tests shar
 
 Two expected failures demanded opposite answers of one call: false for `flags[0] = handle`, and true for `bool(handle)`. The first stays as it was. `test_a_handle_is_true_to_a_caller_that_has_also_asked_for_its_array` is replaced by `test_what_a_handle_answers_does_not_depend_on_who_has_asked_for_its_array`, which demands the element before, at and after that call site. The line of `test_a_list_of_handles_to_single_elements_is_their_data` that demanded a true handle went for the same reason. A new test demands that of every other kind of handle.
 
+## A restart while a pool reads (bug 424)
+
+`test_a_restart_between_two_handles_of_a_result_costs_neither` demanded that a handle outlive the node through which it had been loaded. No handle does: the same restart a moment later, with the result not yet collected, gives `Expelled` as promised. What was wrong was the ticket that stayed, which is all that the script of bug 561 checks. `test_a_restart_while_a_result_is_read_leaves_no_ticket` has the same fault, before, between and after the two handles. It demands `Expelled` of those that were read, the right bytes of the rest, and that nothing is left.
+
 ## A shuffle's tickets (bug 425)
 
 The fix [was undone](bug-425-dask-shuffle-leaves-tickets.md), so the `cancelled` and `killed` cases of `test_a_shuffle_holds_its_handles_and_leaves_nothing` are now `test_an_abandoned_shuffle_leaves_nothing`. They demand the same, and only the leak is expected.

@@ -10,38 +10,22 @@ import contextlib
 import operator
 import os
 import queue
-import sys
 import threading
 import time
 import weakref
 from typing import Any
 
 from ._native import Handle
-from ._worker import _POOL_READERS, _pools_worker, _programs_worker_in
+from ._worker import _is_pool_reading, _pools_worker, _programs_worker_in
 from .errors import BadHandle, Error, Expelled, HandleDropped, Unavailable
 
 PATIENCE_SECONDS = 10
 RETRY_SECONDS = 0.2
-# Where the children of `multiprocessing`, and of `concurrent.futures` and joblib, read tasks.
-TASK_READERS = "worker", "_process_worker"
-POOLS = "multiprocessing.pool", "concurrent.futures.process", "loky.process_executor"
-PIPES = "multiprocessing.connection", "multiprocessing.queues"
 
 Ticket = tuple[bytes, str, str]
 """With its cluster, and its maker's address."""
 
 _last_given_up = -float("inf")
-
-
-def is_reading() -> bool:
-    """Whether a pool is reading its pipe, rather than running a task or a callback."""
-    frame: Any = sys._getframe()
-    while caller := frame.f_back:
-        is_pools = caller.f_globals.get("__name__", "").endswith(POOLS)
-        if is_pools and caller.f_code.co_qualname in _POOL_READERS + TASK_READERS:
-            return frame.f_globals.get("__name__") in PIPES
-        frame = caller
-    return False
 
 
 def load_again(*ticket: Any) -> Handle | UnloadedHandle:
@@ -116,7 +100,7 @@ class UnloadedHandle:
 
     def __hash__(self) -> int:
         # As a key in the pool's pickle, it must not raise either.
-        return id(self) if is_reading() else hash(self._loaded())
+        return id(self) if _is_pool_reading() else hash(self._loaded())
 
     def __reduce__(self) -> Any:
         return operator.getitem, ((self._loaded(),), 0)

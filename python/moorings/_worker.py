@@ -32,6 +32,10 @@ _lock = threading.RLock()
 _pools_workers: dict[str, Worker] = {}
 # Where `multiprocessing`, and `concurrent.futures` and joblib, read results.
 _POOL_READERS = "Pool._handle_results", "_ExecutorManagerThread.wait_result_broken_or_wakeup"
+# Where their children read tasks.
+_TASK_READERS = "worker", "_process_worker"
+_POOLS = "multiprocessing.pool", "concurrent.futures.process", "loky.process_executor"
+_PIPES = "multiprocessing.connection", "multiprocessing.queues"
 
 
 def _after_fork() -> None:
@@ -384,6 +388,18 @@ def _is_loading_a_pools_result() -> bool:
     while frame and frame.f_code.co_qualname not in _POOL_READERS:
         frame = frame.f_back
     return frame is not None
+
+
+def _is_pool_reading() -> bool:
+    """Whether a pool is reading its pipe, rather than running a task or a callback."""
+    frame: Any = sys._getframe()
+    while caller := frame.f_back:
+        name = caller.f_code.co_qualname
+        is_reader = name in _POOL_READERS or name in _TASK_READERS
+        if is_reader and caller.f_globals.get("__name__", "").endswith(_POOLS):
+            return frame.f_globals.get("__name__") in _PIPES
+        frame = caller
+    return False
 
 
 def _programs_worker_in(cluster: str, makers_address: str) -> Worker:

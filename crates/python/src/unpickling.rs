@@ -207,6 +207,7 @@ fn load<'py>(
     let (py, data) = (ticket.py(), ticket.as_bytes());
     loads.check()?;
     let cluster = ticket_cluster(data).map_err(raise)?.to_string();
+    let is_for_pool = is_pool_reading(py)?;
     let workers = py.import("moorings._worker")?;
     let worker = workers.call_method1("_worker_in", (cluster, makers_address))?;
     let worker = &worker.cast::<Worker>()?.get().worker;
@@ -214,8 +215,17 @@ fn load<'py>(
         blocking(py, None, |wait| worker.begin_load(data, false, wait))?;
     let handle = body::decode(py, payload, &body::into_python(py, handles)?)?;
     py.check_signals()?;
-    loads.add([receipt]);
+    // A pool never reads a pickle again, so nobody would spend a ticket whose load was taken back.
+    if is_for_pool {
+        receipt.keep().map_err(raise)?;
+    } else {
+        loads.add([receipt]);
+    }
     Ok(handle)
+}
+
+fn is_pool_reading(py: Python) -> PyResult<bool> {
+    py.import("moorings._worker")?.call_method0("_is_pool_reading")?.is_truthy()
 }
 
 /// A process pool does not survive an error in its pipe, so it is given none of ours.
@@ -229,10 +239,10 @@ fn load_for_pool<'py>(
     let (true, Ok(cluster)) = (is_ours, ticket_cluster(ticket.as_bytes())) else {
         return Err(error);
     };
-    let pools = py.import("moorings._pools")?;
-    if !pools.call_method0("is_reading")?.is_truthy()? {
+    if !is_pool_reading(py)? {
         return Err(error);
     }
+    let pools = py.import("moorings._pools")?;
     pools.call_method1("load_again", (ticket, cluster.to_string(), makers_address))
 }
 

@@ -10,7 +10,10 @@
 
 **Cost.** None.
 
-**Still open.** The undefined pointer. The error and the guide now say to nullify it. A procedure for each kind and rank, 144 in all, would mend it, but a program could then no longer pass on an assumed-rank pointer of its own. That was not tried.
+**Given up.** The undefined pointer. The error and the guide say to nullify it. The wrong rank is written by the caller's compiler, before any code of ours runs. Both ways round that were tried with gfortran 12, on a small module with the same interface, and each broke programs that work now.
+
+- With `bind(c)` the caller passes the declared rank, and the fetch succeeds. But it then never fills in the pointer's own rank and type, even for one that was declared with `=> null()`. `cshift(p, 1)` of a fetched array stopped the program with "Argument 'DIM' is out of range".
+- With a procedure for each rank, a program that passes on an assumed-rank pointer of its own no longer compiles. Keeping the assumed-rank procedure beside them is refused as ambiguous.
 
 **Test.** `test_an_empty_draft_in_fortran_order_keeps_its_shape` and the expected failure `test_a_fetch_takes_a_pointer_that_is_undefined` in `tests/test_fortran_forms.py`, and `test_a_fortran_broadcast_in_place` in `tests/test_mpi.py`.
 

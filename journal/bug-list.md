@@ -224,7 +224,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [422](bug-422-mpi-recv-interrupted.md) | A signal while `team.recv` waited lost the message | fixed |
 | [423](bug-423-mpi-bcast-interrupted.md) | A signal in `team.bcast` put a rank out of step, and the job hung | fixed |
 | [424](bug-424-pool-hangs-when-a-load-fails.md) | A node's restart hung `multiprocessing.Pool` | fixed |
-| [425](bug-425-dask-shuffle-leaves-tickets.md) | Dask's peer-to-peer shuffle left tickets after a cancel or a killed worker | **open** |
+| [425](bug-425-dask-shuffle-leaves-tickets.md) | Dask's peer-to-peer shuffle left tickets after a cancel or a killed worker | fixed |
 | [426](bug-426-dask-dataset-replaced-on-its-way.md) | A Dask dataset that was replaced on its way to a reader arrived as a `LostHandle` | fixed |
 | [427](bug-427-dask-scatter-that-cannot-be-pickled.md) | A Dask `scatter` with an item that can't be pickled left a ticket | fixed |
 | [428](bug-428-fork-beside-a-class-being-made.md) | A child that was forked while another thread received a class hung | fixed |

@@ -828,11 +828,6 @@ def test_a_nodes_restart_in_a_shuffle_loses_nothing(cluster, a):
         assert all(map(is_right, future.result(SECONDS).flat, range(8)))
 
 
-class LeftBehind(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, reason="bug 425", raises=LeftBehind)
 @pytest.mark.parametrize("end", ["cancelled", "killed"])
 def test_an_abandoned_shuffle_leaves_nothing(cluster, a, end):
     with dask_on(cluster) as client:
@@ -845,10 +840,7 @@ def test_an_abandoned_shuffle_leaves_nothing(cluster, a, end):
         if end == "killed":
             assert all(map(is_right, future.result(SECONDS).flat, range(8)))
         del future
-        try:
-            await_empty(a)
-        except AssertionError as error:
-            raise LeftBehind from error
+        await_empty(a)
 
 
 def test_an_answer_to_run_outlives_its_worker(client, a):

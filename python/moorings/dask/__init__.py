@@ -24,7 +24,7 @@ from tornado.ioloop import PeriodicCallback
 
 from .. import Error, Handle, PeerGone, Worker, current_worker
 from .._worker import _current_worker
-from . import _pickles, _requests, _runs, _threads
+from . import _pickles, _requests, _runs, _shuffles, _threads
 from ._pickles import Anchor, LostHandle, own_worker
 
 __all__ = ["LostHandle", "attach"]
@@ -53,6 +53,7 @@ def attach(client: Client) -> None:
 def install(address: str) -> None:
     _pickles.install(address)
     _requests.install()
+    _shuffles.install()
     _threads.install()
 
 
@@ -160,6 +161,7 @@ class OnScheduler(SchedulerPlugin):
         self.handlers.replace("scatter", self.scatter_or_let_go)
         self.unread = _requests.UnreadAnswers(self.handlers)
         self.answers = _runs.SchedulersAnswers(self.handlers, self.unread)
+        self.shards = _shuffles.ShardsTickets(scheduler)
         # `connect` would make it the newest worker of what is often the user's own process.
         self.mailbox = Worker(address, None, None)
         self.closed = threading.Event()
@@ -236,12 +238,15 @@ class OnScheduler(SchedulerPlugin):
         if finish == "forgotten":
             # Work stealing can remember a cancelled task for ever, and with it its arguments.
             self.scheduler.tasks[key].run_spec = None
+            self.shards.forget(key)
 
     def restart(self, scheduler: Any) -> None:
         self.results.clear()
+        self.shards.forget_all()
 
     async def close(self) -> None:
         self.handlers.restore()
         self.unread.close()
+        self.shards.close()
         self.closed.set()
         self.mailbox.close()

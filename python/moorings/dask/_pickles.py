@@ -24,7 +24,7 @@ from distributed.protocol import dask_deserialize, register_serialization_family
 from distributed.protocol.serialize import dask_dumps, dask_loads, pickle_dumps, pickle_loads
 
 from .. import Error, Handle, NotSaved, StoreFull, Timeout, Unavailable, Worker, current_worker
-from .._pickling import pickling_module
+from .._pickling import LOAD_HANDLE, pickling_module
 
 # `anchors`, by value id, while this thread serializes something that may need a real ticket.
 # `may_raise` says whether a caller waits to be told of an error. `error` stands for any new anchor.
@@ -43,6 +43,8 @@ class Request(NamedTuple):
 request: ContextVar[Request | None] = ContextVar("request", default=None)
 # While this task answers `Client.run`: it has the answer's handles held, or says that it can't.
 hold_answer: ContextVar[Callable[[list[Anchor]], bool] | None] = ContextVar("hold", default=None)
+# While this task sends or writes the shards of a shuffle.
+note_shards_ticket: ContextVar[Callable[[bytes], None] | None] = ContextVar("note", default=None)
 
 
 # The key, in the header of a serialized value, of tickets that between them give all its handles.
@@ -124,8 +126,8 @@ def token(handle: Handle) -> tuple[str, str]:
 
 
 def reduce(handle: Handle) -> Any:
-    if pickling_module() != "distributed.protocol.pickle":
-        return handle.__reduce__()
+    if (module := pickling_module()) != "distributed.protocol.pickle":
+        return with_open_ticket(handle, module)
     anchors = getattr(_sending, "anchors", None)
     if anchors is not None and handle.id in anchors:
         return load, (anchors[handle.id].ticket,)
@@ -145,6 +147,14 @@ def reduce(handle: Handle) -> Any:
         # Like any other, this pickle must be good for as long as the handle lives.
         weakref.finalize(handle, id, anchor)
     return load, (anchor.ticket,)
+
+
+def with_open_ticket(handle: Handle, module: str) -> Any:
+    reduced: Any = handle.__reduce__()
+    is_shard = module.startswith("distributed.shuffle.") and reduced[0] is LOAD_HANDLE
+    if is_shard and (note := note_shards_ticket.get()):
+        note(reduced[1][0])
+    return reduced
 
 
 def in_an_answer(error: Error) -> Any:
@@ -230,6 +240,8 @@ def held_on_the_way(dumps: Any, with_ticket: Any, value: object, context: Any) -
             else:
                 if asking:
                     asking.tickets.append(tickets[-1])
+                    if asking.op == "shuffle_receive" and (note := note_shards_ticket.get()):
+                        note(tickets[-1])
                 header, frames = with_ticket(tickets[-1], (header, frames))
         return header | {TICKETS: tickets} if tickets else header, frames
     finally:

@@ -18,7 +18,9 @@ The first value should now be freed. The second must stay, for a retry that has 
 That a later call now [holds a cached pickle's value again](bug-058-handle-in-an-inner-pickle.md) does not help, as only the ticket holds it until then.
 `test_an_inner_pickle_ends_with_a_send_that_fails` is expected to fail.
 
-**Still open.** The Dask plugin finds the handles in an object by a pickling that it throws away, and those tickets stay too. A search that never calls `__getstate__` would make none, and is untried.
+**Given up: a late free in Dask.** The plugin finds the handles in an object by a pickling that it throws away, and those tickets stay too.
+A search that reads the attributes of an object with its own `__getstate__` or `__reduce__`, and calls neither, was tried. It left no ticket. But it missed a handle that `__getstate__` takes from a table beside the object.
+When Dask spilled that result, nothing held the value, and its next task raised `HandleExpired`. That is an early free, so it was undone. Nor can the search withdraw the tickets that it has caused, for the reason above.
 `test_a_result_that_pickles_its_own_handle_leaves_no_ticket` in `tests/test_dask.py` is expected to fail.
 
 **Attacked.** A tester reran the first case, and found that the fix could free a value early, which is [bug 330](bug-330-cached-inner-pickle-in-an-array.md).

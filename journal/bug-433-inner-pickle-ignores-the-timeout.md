@@ -10,7 +10,12 @@
 
 **Cost.** The timeout starts again once the object is pickled, so a call whose every step is slow can take a few times as long.
 
-**Still open.** With asyncio that wait is on the loop's own thread, so the loop stands still until it ends or times out. `__getstate__` can't be paused, so a fix would have to pickle on another thread, or twice.
+**Given up.** With asyncio that wait is on the loop's own thread, so the loop stands still until it ends or times out. `__getstate__` can't be paused, so a fix would have to pickle on another thread, or twice. Both were tried, for `put`.
+
+- On another thread. Nothing shows beforehand which objects need that, so all go there. One whose `__getstate__` reads an SQLite connection could then no longer be put.
+- Twice: the wait gives up after a second, and the loop runs before the next try. The test passed. But that hides an exception which has gone through `__getstate__`. An object that set an attribute aside while it pickled was saved without it, and the put returned.
+
+Each is worse than a loop that waits. Nor can the ticket be confirmed after the pickling, since the pickle may have left the process by then.
 
 **Test.** `test_a_call_keeps_its_timeout`, and the expected failure `test_the_loop_runs_while_an_inner_pickle_waits`, in `tests/test_inner_pickles_beside_faults.py`.
 

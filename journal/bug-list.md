@@ -137,7 +137,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [225](bug-225-handler-not-recognised.md) | A handler that changed its arguments made `recv` discard a message | fixed |
 | [226](bug-226-send-swallows-a-signal.md) | `send` swallowed the exception of a signal's handler | fixed |
 | [227](bug-227-mpi-bad-message-leaks.md) | An MPI message that could not be read kept its values | fixed |
-| [228](bug-228-second-pickling-leaks.md) | A message that was pickled twice left a ticket for good | **partly open** |
+| [228](bug-228-second-pickling-leaks.md) | A message that was pickled twice left a ticket for good | **part given up** |
 | [229](bug-229-notebook-class-refilled.md) | Receiving an instance of a notebook's class changed what older ones computed | fixed |
 | [230](bug-230-pool-results-die-with-another-worker.md) | Closing an unrelated worker freed a process pool's results | fixed |
 | [231](bug-231-xarray-backward-slices.md) | An empty backward slice of a stored xarray gave the whole axis | fixed |
@@ -185,7 +185,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [311](bug-311-two-drains-of-one-host.md) | Of two drains of one host, one could wait for ever | fixed |
 | [312](bug-312-restore-returns-before-the-annals.md) | A restore returned before the annals were back | fixed |
 | [315](bug-315-python-runs-out-of-tracing.md) | On Python 3.13, a process could load only eight million plain pickles | fixed |
-| [317](bug-317-interrupted-after-an-inner-pickle.md) | An interrupted `pickle.loads` spent the tickets of the pickles inside it | **partly open** |
+| [317](bug-317-interrupted-after-an-inner-pickle.md) | An interrupted `pickle.loads` spent the tickets of the pickles inside it | **part given up** |
 | [319](bug-319-a-profiler-in-c.md) | Under `line_profiler` 4, `pickle.loads` of a handle raised `TypeError` | fixed |
 | [321](bug-321-functools-caches-do-not-travel.md) | A notebook's cached function did not travel with its definition | fixed |
 | [323](bug-323-dask-worker-dies-in-run.md) | A Dask worker that dies as it answers `run` left a ticket | fixed |
@@ -232,7 +232,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [430](bug-430-dask-void-result-hangs-its-dependents.md) | A Dask result whose handle was void hung the tasks that needed it | fixed |
 | [431](bug-431-aio-after-a-closed-loop.md) | Calls that were left on a closed loop held up an asyncio worker's later ones | fixed |
 | [432](bug-432-small-numpy-and-xarray.md) | Two rare dtypes changed, and one element of a transposed xarray raised | fixed |
-| [433](bug-433-inner-pickle-ignores-the-timeout.md) | A handle in an inner pickle made a call ignore its timeout | **partly open** |
+| [433](bug-433-inner-pickle-ignores-the-timeout.md) | A handle in an inner pickle made a call ignore its timeout | **part given up** |
 | [440](bug-440-spilling-fills-the-registrys-disk.md) | Spilling filled the disk of a local cluster's registry, and every call hung | **partly open** |
 | [441](bug-441-status-with-a-host-behind.md) | `status` and `ls` left out the values of a host that was a view behind | fixed |
 | [442](bug-442-a-rejecting-firewall.md) | A firewall that rejected connections made live hosts count as ended | **partly open** |

@@ -50,6 +50,16 @@ True, and as [the reference](../docs/api.md) has always said. Their `timeout` is
 With their own node paused for 8 s and a `timeout` of 0.3 s, each took 8 s, and then gave the right answer. To raise `NotFound` or `PeerGone` sooner would be a guess.
 With another node paused, an unknown name took 0.3 s, and a known one's `lookup` 2.2 s, until its other keeper had taken over.
 
+## An outer handle that fails to load may spend the tickets of inner pickles
+
+It does if the pickle is damaged, or if its own code closes the worker. That is no bug: only a load that is interrupted, times out or raises `Unavailable` [can be tried again](../docs/api.md#tickets), and any other failure may have spent what it had reached.
+A restart of the node in the middle spends nothing, as `test_a_pickle_whose_node_restarts_has_not_spent_the_tickets_of_those_inside_it` shows.
+
+## `send(timeout=0)` with 6,000 handles in inner pickles raises `Timeout` on a healthy cluster
+
+It does, and that is no bug. Each such handle needs its tickets confirmed, which took about 1 ms on a busy machine, and a call must end by its timeout, or [a second](bug-433-inner-pickle-ignores-the-timeout.md).
+It raised after 1.2 s and had sent nothing. With no timeout it took 4.4 s. The 914 tickets that it had made stayed, as those of [any send that fails](bug-228-second-pickling-leaks.md) do.
+
 ## Not settled
 
 Testers had no time for these. Each comes from reading, unless it says otherwise.
@@ -60,11 +70,9 @@ Testers had no time for these. Each comes from reading, unless it says otherwise
 - Several late calls about one name, each landing during another pass of a restore, could outlast the four passes of [bug 518](bug-518-a-restore-passes-over-a-changed-name.md).
 - One dead member of etcd, with slow reads, may keep `published` unavailable.
 - `status` misses a value that several backups lack while its owner is silent.
-- An outer handle that fails to load with an ordinary error may still spend the tickets of inner pickles.
 - `mpi4py.futures` probably loads results on a thread of its own, as in [bug 230](bug-230-pool-results-die-with-another-worker.md).
 - Seen: a swapped long double comes back native in a message or a ticket, with the right numbers ([bug 432](bug-432-small-numpy-and-xarray.md)).
 - Seen: `fetch_many` raises `TypeError` for a pool's stand-in ([bug 424](bug-424-pool-hangs-when-a-load-fails.md)).
-- Seen: `send(timeout=0)` with 6,000 handles in inner pickles raises `Timeout` on a healthy cluster ([bug 433](bug-433-inner-pickle-ignores-the-timeout.md)).
 - Seen: the items of a Dask queue raise `Expelled` after the scheduler's node restarts ([bug 420](bug-420-dask-queue-frees-its-items.md)).
 - A Dask result that is spilled while its carried handle can't be saved may be written as a `LostHandle`, as in [bug 565](bug-430-dask-void-result-hangs-its-dependents.md).
 - A lossy newcomer that is promoted while it lacks a value may never be replaced, unless it is found slow.

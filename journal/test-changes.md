@@ -791,3 +791,8 @@ A tester who did not write them read the changes for bugs 425 and 421. The aband
 
 `test_an_unpublish_outlives_an_edition_that_a_restore_discarded` counts a node's requests, to stop a `publish` just after its commit. Under load it stopped it before, in 37 runs of 281, probably since the node's first put changes the view.
 That node now publishes another name first, as in the tests beside it, and it failed in none of 112. A second reader found that this comes before any fault, and that the faults and demands are as they were.
+
+## A retry that waited for its value to go
+
+`test_an_unpickler_with_its_own_table_has_not_spent_the_tickets_of_those_inside_it` waited for an empty store between the interrupted load and the retry. With [bug 317](bug-317-interrupted-after-an-inner-pickle.md) mended, the ticket would hold its value, and that wait would fail.
+It now waits as the test beside it does, fetches the value after the retry, and then demands an empty store. Both cases still fail as expected, and pass with an unpickler whose `find_class` calls its base's.

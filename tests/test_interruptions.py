@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import copy
 import ctypes
 import functools
 import gc
@@ -440,8 +441,24 @@ def test_an_unpickler_with_its_own_table_has_not_spent_the_tickets_of_those_insi
     with pytest.raises(Stop):
         Own(io.BytesIO(data)).load()
     gc.collect()
+    time.sleep(SETTLE_SECONDS)
+    with Own(io.BytesIO(data)).load()[0].content as handle:
+        assert handle.fetch() == VALUE
     await_empty(a)
-    Own(io.BytesIO(data)).load()
+
+
+def test_a_pickle_whose_node_restarts_has_not_spent_the_tickets_of_those_inside_it(cluster, a, b):
+    def restart(_):
+        cluster.nodes[1].restart()
+        eventually(lambda: not b.alive)
+
+    with a.put(VALUE) as inner, a.put(VALUE) as outer:
+        data = pickle.dumps([OwnState(inner), Hook(outer), copy.copy(outer)])
+    Hook.actions.append(restart)
+    with pytest.raises(moorings.Expelled):
+        pickle.loads(data)
+    time.sleep(SETTLE_SECONDS)
+    assert pickle.loads(data)[0].content.fetch() == VALUE
 
 
 NO_MEMO = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 317")

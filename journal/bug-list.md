@@ -289,3 +289,4 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [650](bug-650-an-edition-of-a-lost-view.md) | A lost edition of a lost view displaced a later, confirmed one | fixed |
 | [651](bug-650-an-edition-of-a-lost-view.md) | The same happened within one run | fixed |
 | [660](bug-650-an-edition-of-a-lost-view.md) | The same happened to an edition that a review had found | fixed |
+| [690](bug-690-many-whys-swamp-a-node.md) | Many `why` commands at once swamped their node | fixed |

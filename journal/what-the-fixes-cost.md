@@ -7,19 +7,22 @@ Nothing was tuned afterwards. [Each bug's page](bug-list.md) has its own cost, a
 `moorings bench counts --duration 30 --seed 1`: 60 nodes, 1,000 workers and 200,000 handoffs a second, on one 32-core machine, which that load fills.
 The two commits ran in turn, three times each. Each cell has the three runs, in order.
 
-| | f7ed91f | 7ce6f3e |
+| | f7ed91f | with the fixes up to bug 690 |
 | --- | --- | --- |
-| 1 MB exchange, p99, ms | 69, 62, 47 | 135, 122, 110 |
-| the same through three relays | 93, 89, 68 | 223, 198, 146 |
-| plain sockets beside it, p99 | 14, 11, 11 | 34, 32, 30 |
-| any handoff, p99 | 28, 26, 20 | 58, 50, 38 |
-| the slowest of the load's puts, from when it was due, s | 1.5, 1.3, 0.3 | 19.7, 17.1, 12.1 |
-| handoffs a second, thousands | 199.8, 199.6, 199.9 | 192.6, 193.7, 195.5 |
-| the busiest node's cores | 0.38, 0.39, 0.40 | 0.92, 0.94, 0.93 |
-| node memory for each handle, bytes | 92, 93, 91 | 98, 103, 104 |
+| 1 MB exchange, p99, ms | 91, 35, 37 | 2,456, 180, 137 |
+| the same through three relays | 138, 52, 55 | 3,113, 266, 184 |
+| plain sockets beside it, p99 | 15, 7, 8 | 60, 61, 41 |
+| any handoff, p99 | 37, 17, 18 | 1,327, 68, 49 |
+| the slowest of the load's puts, from when it was due, s | 6.7, 0.2, 0.2 | 24.8, 24.5, 18.6 |
+| the slowest free, as `why` saw it, s | 1.1, 1.0, 0.9 | 5.1, 3.9, 2.3 |
+| handoffs a second, thousands | 197.4, 200.0, 199.9 | 186.7, 189.1, 192.5 |
+| the busiest node's cores | 0.37, 0.41, 0.41 | 0.96, 0.97, 1.10 |
+| node memory for each handle, bytes | 93, 92, 92 | 97, 98, 96 |
 
-So the median p99 is twice what it was, and **every run fell 2 to 4% short of the rate**, where none did before. The busiest owner no longer keeps up with its puts, and the busiest node takes nearly a whole core.
-Plain sockets slowed as much, which suggests that the machine is fuller. No run had an error, and all passed the memory gate. We have not found which fixes cost that.
+So the median p99 is five times what it was, and **every run fell 4 to 7% short of the rate**. The busiest owner no longer keeps up with its puts, and the busiest node takes a whole core.
+Plain sockets slowed as much, which suggests that the machine is fuller. Other tenants disturbed the first pair. No run had an error, and all passed the memory gate. We have not found which fixes cost that.
+
+Before the fix of [bug 690](bug-690-many-whys-swamp-a-node.md), the p99 was 10 to 16 s and every run missed the gate. On 7ce6f3e, before the bugs from 400 on were found, it was 135, 122 and 110 ms against 69, 62 and 47.
 
 A series on c9b0fa5, before the bugs from 200 on were found, had a p99 of 160, 100 and 152 ms against 108, 59 and 43. Its slowest exchanges through three relays took 3 to 13 s.
 
@@ -29,7 +32,7 @@ The slowest exchanges took 4.30 and 10.23 s, and the busiest owner had started t
 
 An earlier series, on a6d06c5, which lacks most of the second readers' mends, had a p99 of 112, 89 and 97 ms against 44, 70 and 35.
 
-A small `send` or `recv` takes about 1.4 µs more, so that no signal can part the program from its result ([332](bug-332-signal-in-the-last-step.md), [355](bug-355-stop-iteration-became-value-error.md)). The runs above were made before that.
+A small `send` or `recv` takes about 1.4 µs more, so that no signal can part the program from its result ([332](bug-332-signal-in-the-last-step.md), [355](bug-355-stop-iteration-became-value-error.md)).
 
 A thread is traced from a plain pickle's first handle to the end of that load, so Python code that runs meanwhile is slower ([34](bug-034-interrupted-calls.md)). That was not measured.
 On Python 3.13 it stays traced once its process has made eight million such loads ([315](bug-315-python-runs-out-of-tracing.md)).
@@ -128,6 +131,7 @@ On Python 3.13 it stays traced once its process has made eight million such load
 - A `dumps` whose last backup dies while it waits raises `NotSaved` ([542](bug-542-a-waiting-dumps-is-confirmed-by-a-lone-host.md)).
 - A node that answers a restore drops the answer to its request in flight, and asks the registry again ([556](bug-556-a-restore-misses-a-late-answer.md)).
 - `moorings why` asks every host, and so waits 2 to 6 s for any that is silent. It calls no value freed while all the keepers of any group are. Saving a value again takes one more message to each backup, in wire version 31, and its call has one more id, in version 18 ([400](bug-400-why-calls-a-held-value-freed.md)).
+- A `why` that follows another on its node waits up to 100 ms more. Its question has a list of ids, in wire version 32 ([690](bug-690-many-whys-swamp-a-node.md)).
 - A replaced edition keeps its memory while all the keepers of its unconfirmed successor are away ([250](bug-250-old-edition-ends-before-the-new-is-confirmed.md)).
 - Spilling leaves 64 MiB of its disk free, or a sixteenth of a small one ([440](bug-440-spilling-fills-the-registrys-disk.md)).
 - A silent host is expelled half a second later on average, though no later at worst ([461](bug-461-a-cut-of-29-seconds-expels.md)).

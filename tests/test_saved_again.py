@@ -1,9 +1,13 @@
 """A carried value that is saved again has a new id, which its handles don't show."""
 
 import json
+import subprocess
+import time
+
+import psutil
 
 from faults import paused
-from support import await_stats, command, eventually
+from support import MOORINGS, await_stats, command, eventually
 
 
 def why(handle, node):
@@ -68,3 +72,43 @@ def test_why_does_not_call_it_freed_while_its_new_keepers_are_silent(start, conn
     with paused(keeper.pid):
         answer = command("why", handle.id, node=home, check=False)
     assert f"no answer from {keeper.id}" in answer.stderr, answer.stdout
+
+
+def test_many_whys_at_once_ask_a_bystander_only_ten_times_a_second(start, connect):
+    cluster = start(3, copies=1)
+    home, bystander = cluster.nodes[:2]
+    worker, handles = connect(home), []
+    for number in range(100):
+        with worker.put(b"tide" * 1000 + bytes(number)) as first:
+            handles.append(saved_again(worker, first))
+    await_stats(worker, values=len(handles))
+    node = psutil.Process(home.pid)
+    [port] = [
+        socket.laddr.port
+        for socket in psutil.Process(bystander.pid).net_connections("tcp")
+        if socket.status == psutil.CONN_LISTEN
+    ]
+
+    def dialled():
+        return {
+            it.laddr for it in node.net_connections("tcp") if it.raddr and it.raddr.port == port
+        }
+
+    def is_waiting(asker):
+        return psutil.Process(asker.pid).net_connections("unix")
+
+    with paused(bystander.pid):
+        with paused(home.pid):
+            before = dialled()
+            words = [MOORINGS, "why", "--json", "--node", home.address]
+            askers = [subprocess.Popen([*words, it.id], stdout=subprocess.PIPE) for it in handles]
+            eventually(lambda: all(map(is_waiting, askers)))
+            began = time.monotonic()
+        time.sleep(1)
+        questions, seconds = len(dialled() - before), time.monotonic() - began
+    answers = [json.loads(asker.communicate(timeout=30)[0]) for asker in askers]
+    # A few connections are the protocol's own.
+    assert questions <= 10 * seconds + 5
+    for handle, answer in zip(handles, answers, strict=True):
+        assert answer["value"]["first_id"] == handle.id
+        assert holders(answer) == [str(worker.id)]

@@ -51,6 +51,7 @@ pub struct Listener {
 struct Porter {
     inbox: Inbox,
     records: Records,
+    searches: operations::Searches,
     settings: Settings,
     carry_limit: u64,
     mailbox_bytes: u64,
@@ -77,6 +78,7 @@ impl Listener {
         let porter = Arc::new(Porter {
             inbox,
             records,
+            searches: Default::default(),
             settings: config.settings.clone(),
             carry_limit: config.carry_limit,
             mailbox_bytes: mailbox_carried_bytes(config.memory_bytes),
@@ -156,7 +158,8 @@ impl Porter {
         match postcard::from_bytes::<Hello>(&body).map_err(io::Error::other)?.purpose {
             Purpose::Operate(operation) => {
                 let is_awaited = || !has_hung_up(&stream);
-                let answer = operations::perform(&self.inbox, &self.records, operation, is_awaited);
+                let Self { inbox, records, searches, .. } = self;
+                let answer = operations::perform(inbox, records, searches, operation, is_awaited);
                 stream.write_all(&framed(&answer))
             }
             Purpose::Work { name, replace } => match self.admit(&stream, name, replace) {

@@ -30,6 +30,7 @@ use crate::{
         Member, OutOfReach, PAGE, Repair, Restored, Roll, Status, Ticket, Value, Why, page_of,
     },
     restore::Plan,
+    rounds::Rounds,
     spare_room,
     survey::{Cancellation, Question, Share, Topic},
 };
@@ -53,10 +54,20 @@ const EXPEL_WITHIN: Duration = Duration::from_secs(10);
 
 type Result<T> = std::result::Result<T, Failure>;
 
+/// The searches for values that were saved again from an id. Each names the members not to wait for.
+pub type Searches = Rounds<(ValueId, Vec<Missing>), Result<Arc<Search>>>;
+
+pub struct Search {
+    view: Arc<View>,
+    /// Each value is behind its first id and its own.
+    found: Surveyed<Vec<(ValueId, ValueId, Value)>>,
+}
+
 /// Gives the answer as JSON. `is_awaited` says whether whoever asked is still there.
 pub fn perform(
     inbox: &Inbox,
     records: &Records,
+    searches: &Searches,
     operation: Operation,
     is_awaited: impl Fn() -> bool,
 ) -> Result<String> {
@@ -74,7 +85,7 @@ pub fn perform(
         Operation::TicketsAfter { ticket } => {
             cluster.tickets_after(ticket.map(|id| cluster.parse(&id)).transpose()?).map(text)
         }
-        Operation::Why { value } => cluster.why(cluster.parse(&value)?).map(text),
+        Operation::Why { value } => cluster.why(cluster.parse(&value)?, searches).map(text),
         Operation::Holders { value } => {
             cluster.holders(cluster.parse(&value)?).map(|(why, _)| text(why))
         }
@@ -213,7 +224,7 @@ impl<'a> Cluster<'a> {
             let (nodes, unknown): (Vec<_>, _) = nodes.partition(|node| self.view.knows_node(*node));
             missing.extend(unknown.into_iter().map(|node| Missing { node, is_silent: false }));
             let question = Question::Survey {
-                topic,
+                topic: topic.clone(),
                 missing: missing.clone(),
                 view: newest,
                 common: common.clone(),
@@ -425,13 +436,15 @@ impl<'a> Cluster<'a> {
     }
 
     /// A handle shows the id that its value was first saved under, which may since have been freed.
-    fn why(&mut self, id: ValueId) -> Result<Why> {
+    fn why(&mut self, id: ValueId, searches: &Searches) -> Result<Why> {
         let (mut why, missing) = self.holders(id)?;
-        let Surveyed { findings, missing, is_of_one_view, .. } = self
-            .survey_without::<Vec<(ValueId, Value)>>(missing, Topic::SavedAgain(id), |_, _| true)?;
-        for (index, (id, mut value)) in findings.into_values().flatten().enumerate() {
+        let search = searches.share((id, missing), |askers| self.search(askers).map(Arc::new))?;
+        self.view = search.view.clone();
+        let Surveyed { findings, missing, is_of_one_view, .. } = &search.found;
+        let found = findings.values().flatten().filter(|(first, ..)| *first == id);
+        for (index, (_, id, mut value)) in found.cloned().enumerate() {
             if index < MOST_NAMED_VALUES {
-                self.complete_holders(id, &mut value, &missing);
+                self.complete_holders(id, &mut value, missing);
             }
             why.saved_again.push(value);
         }
@@ -441,10 +454,20 @@ impl<'a> Cluster<'a> {
             if !why.stored && !is_of_one_view {
                 return Err(no_agreement());
             } else if !why.stored {
-                self.check_every_group_answered(&missing)?;
+                self.check_every_group_answered(missing)?;
             }
         }
         Ok(why)
+    }
+
+    fn search(&mut self, askers: Vec<(ValueId, Vec<Missing>)>) -> Result<Search> {
+        let (ids, missing): (_, Vec<_>) = askers.into_iter().unzip();
+        let missing = BTreeMap::from_iter(missing.into_iter().flatten().map(|it| (it.node, it)));
+        // Another asker may have seen a later view.
+        *self = Self::reach(self.inbox)?;
+        let missing = missing.into_values().collect();
+        let found = self.survey_without(missing, Topic::SavedAgain(ids), |_, _| true)?;
+        Ok(Search { view: self.view.clone(), found })
     }
 
     /// A value may have been saved again in any group.

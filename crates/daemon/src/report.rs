@@ -229,7 +229,7 @@ pub struct Inventory {
     pub late_hosts: Vec<String>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Value {
     pub id: String,
     /// If it was saved again, the id that its handles show.
@@ -249,7 +249,7 @@ pub struct Value {
     pub holders: Vec<Holding>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Holding {
     pub kind: HolderKind,
     /// Of the worker or the ticket.

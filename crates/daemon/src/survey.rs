@@ -66,7 +66,7 @@ pub enum Question {
     Annals { except: BTreeSet<Digest> },
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Topic {
     /// `HostStatus`
     Status,
@@ -78,8 +78,9 @@ pub enum Topic {
     TicketsAfter(Option<TicketId>),
     /// `Option<Value>`
     Listing(ValueId),
-    /// `Vec<(ValueId, Value)>`: those whose handles show this id in place of their own.
-    SavedAgain(ValueId),
+    /// `Vec<(ValueId, ValueId, Value)>`: those whose handles show one of these ids in place of their
+    /// own. Each is behind that id and its own.
+    SavedAgain(BTreeSet<ValueId>),
 }
 
 /// One node's share of a survey. Shares add up to the whole only if they go by one view, and each is whole.
@@ -119,7 +120,7 @@ pub fn answer(
     let part = node.description(&[]);
     let survey = Survey { node, part, health: host.health(), workers, copies, transport, now };
     match *question {
-        Question::Survey { topic, ref missing, ref common, .. } => {
+        Question::Survey { ref topic, ref missing, ref common, .. } => {
             let part = Description { node, view: common.as_deref().unwrap_or(part.view), missing };
             Survey { part, ..survey }.share(topic, host.bookkeeping())
         }
@@ -188,7 +189,7 @@ struct Survey<'a> {
 }
 
 impl Survey<'_> {
-    fn share(&self, topic: Topic, traffic: Traffic) -> serde_json::Result<Vec<u8>> {
+    fn share(&self, topic: &Topic, traffic: Traffic) -> serde_json::Result<Vec<u8>> {
         let (view, is_whole) = (self.node.view().number, self.part.is_whole());
         let (out_of_reach, without_bytes) = match topic {
             Topic::Status | Topic::Inventory { .. } => {
@@ -196,7 +197,7 @@ impl Survey<'_> {
             }
             _ => Default::default(),
         };
-        let findings = match topic {
+        let findings = match *topic {
             Topic::Status => serde_json::to_value(self.status(traffic)),
             Topic::Inventory { limit } => serde_json::to_value(self.inventory(limit)),
             Topic::ValuesAfter(size, value) => {
@@ -205,10 +206,14 @@ impl Survey<'_> {
             }
             Topic::TicketsAfter(after) => serde_json::to_value(self.tickets_after(after)),
             Topic::Listing(value) => serde_json::to_value(self.describe(value, usize::MAX)),
-            Topic::SavedAgain(id) => {
-                let describe = |value| Some((value, self.describe(value, usize::MAX)?));
+            Topic::SavedAgain(ref ids) => {
+                let describe =
+                    |(value, first)| Some((first, value, self.describe(value, usize::MAX)?));
                 serde_json::to_value(Vec::from_iter(
-                    self.node.saved_again_from(id).filter_map(describe),
+                    self.node
+                        .saved_again()
+                        .filter(|(_, first)| ids.contains(first))
+                        .filter_map(describe),
                 ))
             }
         };

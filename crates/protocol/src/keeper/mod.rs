@@ -754,9 +754,9 @@ impl Keeper {
         self.replicas.get(&value.group())?.first_ids.get(&value).copied()
     }
 
-    pub fn saved_again_from(&self, id: ValueId) -> impl Iterator<Item = ValueId> {
+    pub fn saved_again(&self) -> impl Iterator<Item = (ValueId, ValueId)> {
         let pairs = self.replicas.values().flat_map(|replica| &replica.first_ids);
-        pairs.filter(move |(_, first)| **first == id).map(|(value, _)| *value)
+        pairs.map(|(value, first)| (*value, *first))
     }
 
     pub fn is_saving(&self, value: ValueId) -> bool {

@@ -91,9 +91,9 @@ impl Node {
         self.description(missing).listing(value)
     }
 
-    /// The values that this node keeps, and whose handles show this id in place of their own.
-    pub fn saved_again_from(&self, id: ValueId) -> impl Iterator<Item = ValueId> {
-        self.keeper.saved_again_from(id)
+    /// The values that this node keeps, and whose handles show another id, each before that id.
+    pub fn saved_again(&self) -> impl Iterator<Item = (ValueId, ValueId)> {
+        self.keeper.saved_again()
     }
 
     pub fn local_holds(&self, value: ValueId) -> Vec<LocalHold> {

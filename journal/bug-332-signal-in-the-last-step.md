@@ -36,11 +36,27 @@ If its caller is native code that goes on to wait or compute, a signal in the fi
 
 `test_a_message_is_put_back_though_calls_are_made_while_the_handler_runs`, `test_a_loop_in_c_that_times_out_puts_no_message_back` and `test_a_ticket_stays_spent_if_the_code_that_its_load_feeds_raises` show them.
 
-**Still open.** The signal is kept from one look only. A wrapper that is itself called indirectly can lose the result of a `send`, a `dumps` or a `loads` to the next, as it can any function's.
-`_thread.interrupt_main` passes no handler in C, and is not held. Nor is a signal that finds the thread stopped for over 0.1 s in the call's last step. `test_a_send_that_has_sent_is_not_raised_from` is expected to fail.
-From Python 3.13, a frame does not show whether its call went through native code, so `send`, `dumps` and `loads` through `functools.partial` are as they were. Those cases are expected to fail there.
-Until 3.13, a ticket that `map` loads is spent only as the next load begins or the instruction ends: `test_a_ticket_is_spent_before_the_code_that_its_load_feeds_returns` is expected to fail. To spend it as soon as any function but a handler runs is untried.
-If native code has had a load's result, and a signal stops it before any Python has run, that passes for the look at the load's end, and the ticket is open again. `test_a_ticket_stays_spent_if_a_signal_stops_the_native_code_that_its_load_feeds` is expected to fail.
+**On Python 3.13.** There a frame does not show whether its call went through native code, so 1,505 of 3,000 alarms made a `send` through `functools.partial` deliver twice.
+Now a call counts as indirect whenever it may be. Native code must have a reference to the method that it calls, so only a method that nothing else refers to is known to be called directly.
+None of 15,000 alarms was then raised from a `send` that had sent, on each of 3.11, 3.12 and 3.13: directly, by `partial`, by `methodcaller`, or from a variable.
+The cases `[partial]` of the three tests of an indirect load, `send` and `dumps` failed before on 3.13. `test_a_direct_call_is_not_traced` guards the usual call.
+
+That costs a program on 3.13 which keeps such a method, as in `send = worker.send`, or has another thread in it. Its main thread's calls are traced, and a `send` takes 35 µs for 8.
+After [eight million of them](bug-315-python-runs-out-of-tracing.md) the tracing stays on, and a recursive function ran 14 times slower. That is why not every call counts. The two late frees below now occur on 3.13 too.
+
+**Given up: sent twice.** `test_a_send_that_has_sent_is_not_raised_from` is expected to fail, in two cases.
+
+- A wrapper that is itself called indirectly can lose the result of a `send`, a `dumps` or a `loads`. No fix is possible: the call has returned to the wrapper, which may run on for any time, and whose own result is what is lost, as any function's can be.
+  To hold the signal until then would keep Ctrl-C from any program whose `main` is called through `*args`. For the same reason a signal is not held if it finds the thread stopped for over 0.1 s in the last step, as it would a native caller that waits.
+- `_thread.interrupt_main` passes no handler in C. Another thread can't call it in that instant, as it needs the GIL, and none of 9,000 such signals did harm. A finalizer that the call's arguments set off can.
+  A stand-in for the handler in Python was tried, and passed that case. But it must raise the signal again, which writes to the wake-up descriptor again: one signal ran an event loop's callback twice. That was undone.
+
+**Given up: two late frees.** Both must be told from a result that Python's look throws away, whose ticket a retry needs.
+
+- A ticket that `map` loads is spent only as the next load begins or the instruction ends. A function that `map` feeds begins under that instruction, but so does a finalizer that runs before the look, and neither need be given the result.
+  `test_a_ticket_is_spent_before_the_code_that_its_load_feeds_returns` is expected to fail.
+- If native code has had the result, and a signal stops it before any Python has run, the ticket is open again. Take `partial(loads, ticket)()`, and `deque(map(loads, [ticket]), 0)`, each with a signal at its end. Both free the result and raise at the instruction that called.
+  Only the first may be tried again. `test_a_ticket_stays_spent_if_a_signal_stops_the_native_code_that_its_load_feeds` is expected to fail.
 
 **Attacked.** A tester reran the first case, and measured what is still open. Direct calls, also of a method kept in a variable, had no fault in over 10,000 alarms on Python 3.11. The wrappers had brought [bug 355](bug-355-stop-iteration-became-value-error.md).
 After that mend, another tester's direct calls had no fault in over 14,000 alarms on Python 3.12.1, or in 7,376 on 3.13.0.

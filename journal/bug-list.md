@@ -196,7 +196,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [329](bug-329-a-full-owner-that-lacks-a-value.md) | Values that a full owner lacked never got their second copy | fixed |
 | [330](bug-330-cached-inner-pickle-in-an-array.md) | A message that was pickled twice lost a ticket that it carried | fixed |
 | [331](bug-331-put-swallows-a-signal.md) | `put` swallowed the exception of a signal's handler | fixed |
-| [332](bug-332-signal-in-the-last-step.md) | A signal in the last step of a short call parted the program from its result | **partly open** |
+| [332](bug-332-signal-in-the-last-step.md) | A signal in the last step of a short call parted the program from its result | **part given up** |
 | [335](bug-335-restore-without-a-successor-that-left.md) | A restore of a sound registry gave a name back to the old worker, if its successor had closed | fixed |
 | [336](bug-336-overtaken-take-over-is-never-told.md) | A take-over that was lost and then overtaken was never told | fixed |
 | [337](bug-337-three-lost-take-overs.md) | Three take-overs that the registry loses can leave the name with none | fixed |

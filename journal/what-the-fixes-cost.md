@@ -112,6 +112,7 @@ On Python 3.13 it stays traced once its process has made eight million such load
 - If a node and its worker's process die just after a load has returned, the ticket may be open again until it is cancelled. That is the price of never freeing its values early ([35](bug-035-failed-load-spends-ticket.md)).
 - A handle that `__getstate__` pickles, and then throws away or encodes in a way of its own, holds its value until that pickle is first loaded. That is the price of never freeing it early ([58](bug-058-handle-in-an-inner-pickle.md)).
 - A `send` or `recv` takes 1 to 2 µs more. A `send`, `dumps` or `loads` through `*args` or native code is traced, and such a `send` takes 20 to 50 µs. A ticket that `map` loads is spent only as the next load begins, or the loop ends ([332](bug-332-signal-in-the-last-step.md)).
+- From Python 3.13, a direct call of those three is traced too while the process keeps that method, or another thread is in it. After eight million traced calls the tracing stays on, and Python ran 14 times slower ([332](bug-332-signal-in-the-last-step.md)).
 - Each wait of an asyncio call has a second timer ([224](bug-224-aio-recv-many-interrupted.md)).
 - A body that has a class, or is pickled, takes a few microseconds more, to read the signals' handlers first ([357](bug-357-a-handler-that-leaves-no-trace.md)).
 - Importing Moorings adds an audit hook, which slows each audited event, such as `id`, by about 400 ns. A ticket that a plain pickle's own code loads is spent only as that pickle ends ([317](bug-317-interrupted-after-an-inner-pickle.md)).

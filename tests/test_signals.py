@@ -26,7 +26,7 @@ import pytest
 import moorings
 from faults import paused
 from moorings import aio
-from support import SETTLE_SECONDS, await_empty, await_stats
+from support import SETTLE_SECONDS, await_empty, await_stats, script
 
 VALUE = b"x" * 100_000
 PACKAGE = os.path.dirname(moorings.__file__)
@@ -322,15 +322,7 @@ def test_a_message_is_put_back_though_calls_are_made_while_the_handler_runs(a, b
     assert all_that_came(a, b) == ["tide"]
 
 
-UNSEEN = pytest.mark.xfail(
-    sys.version_info >= (3, 13),
-    strict=True,
-    raises=(moorings.HandleExpired, AssertionError),
-    reason="bug 332",
-)
-
-
-@pytest.mark.parametrize("through", ["**kwargs", pytest.param("partial", marks=UNSEEN)])
+@pytest.mark.parametrize("through", ["**kwargs", "partial"])
 def test_a_signal_after_the_last_look_of_an_indirect_load_spends_nothing(a, b, through):
     with a.put(VALUE) as handle:
         ticket, tracer = a.dumps(handle), sys.gettrace()
@@ -357,7 +349,7 @@ def test_a_ticket_stays_spent_if_the_code_that_its_load_feeds_raises(a, b, error
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(sys.version_info < (3, 13), strict=True, raises=AssertionError, reason="bug 332")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 332")
 def test_a_ticket_stays_spent_if_a_signal_stops_the_native_code_that_its_load_feeds(a, b):
     with a.put(VALUE) as handle:
         steps = [functools.partial(b.loads, a.dumps(handle))]
@@ -370,7 +362,7 @@ def test_a_ticket_stays_spent_if_a_signal_stops_the_native_code_that_its_load_fe
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(sys.version_info < (3, 13), strict=True, raises=AssertionError, reason="bug 332")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 332")
 def test_a_ticket_is_spent_before_the_code_that_its_load_feeds_returns(a, b):
     def work(handle):
         handle.drop()
@@ -403,14 +395,30 @@ def test_a_loop_in_c_spends_the_tickets_that_it_has_loaded(a, b):
     await_empty(a)
 
 
-@pytest.mark.parametrize("through", ["**kwargs", pytest.param("partial", marks=UNSEEN)])
+@pytest.mark.parametrize("through", ["**kwargs", "partial"])
 def test_a_signal_after_the_last_look_of_an_indirect_send_is_not_raised_from_it(a, b, through):
     assert indirectly(through, a.send, b, "tide", trip=KILL) == [None]
     assert all_that_came(a, b) == ["tide"]
 
 
-def test_a_signal_after_the_last_look_of_an_indirect_dumps_comes_after_the_ticket(a):
-    assert [a.loads(t) for t in indirectly("**kwargs", a.dumps, "tide", trip=KILL)] == ["tide"]
+@pytest.mark.parametrize("through", ["**kwargs", "partial"])
+def test_a_signal_after_the_last_look_of_an_indirect_dumps_comes_after_the_ticket(a, through):
+    assert [a.loads(t) for t in indirectly(through, a.dumps, "tide", trip=KILL)] == ["tide"]
+
+
+def test_a_direct_call_is_not_traced(a):
+    """Python 3.13 can turn tracing off only so many times."""
+    code = """
+        import sys, moorings
+
+        worker, events = moorings.connect(sys.argv[1]), []
+        sys.addaudithook(lambda event, _: events.append(event))
+        for _ in range(100):
+            worker.send(worker, worker.loads(worker.dumps("tide")), timeout=10)
+        print(events.count("sys.settrace"))
+    """
+    with script(code, a.address) as caller:
+        assert caller.stdout.readline() == "0\n"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 332")

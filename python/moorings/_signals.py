@@ -26,15 +26,27 @@ def last_call(function: Callable[..., Result], *arguments: Any) -> Result:
     return results[None]
 
 
-def indirect_caller() -> FrameType | None:
-    """The caller's caller, if it looks for signals before it has the result.
+class _Direct:
+    def references(self) -> int:
+        return sys.getrefcount(_Direct.references)
+
+
+# Those to a method that Python has called directly, and that nothing but its class has kept.
+LEAST_REFERENCES = _Direct().references()
+
+
+def indirect_caller(references: int) -> FrameType | None:
+    """The caller's caller, if it may look for signals before it has the result.
 
     A frame that calls a Python function directly has passed that instruction, until Python 3.13.
+    From then on any call may have gone through native code, but that must have one of the
+    `references` to the method.
     """
     if (frame := sys._getframe(1).f_back) is None:
         return None
     name = opcode.opname[frame.f_code.co_code[frame.f_lasti]]
-    is_native = name in ("CALL", "PRECALL") and sys.version_info < (3, 13)
+    may_be_native = sys.version_info < (3, 13) or references > LEAST_REFERENCES
+    is_native = may_be_native and name in ("CALL", "CALL_KW", "PRECALL")
     return frame if is_native or name == "CALL_FUNCTION_EX" else None
 
 

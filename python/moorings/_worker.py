@@ -146,7 +146,8 @@ class Worker(_native.Worker):
         sender arrive once and in order. It waits only for a slow receiver, or for a name that is
         not yet known, in which case it raises `PeerGone` in the end.
         """
-        last_call(self._send, to, body, tag, timeout, indirect_caller())
+        caller = indirect_caller(sys.getrefcount(Worker.send))
+        last_call(self._send, to, body, tag, timeout, caller)
 
     def recv(
         self,
@@ -194,7 +195,8 @@ class Worker(_native.Worker):
         `cancel` ends a ticket sooner, and so does a deadline of `ttl` seconds.
         """
         to, reusable, ttl = _terms(to, reusable, ttl)
-        return last_call(self._dumps, obj, to, reusable, ttl, timeout, indirect_caller())
+        caller = indirect_caller(sys.getrefcount(Worker.dumps))
+        return last_call(self._dumps, obj, to, reusable, ttl, timeout, caller)
 
     def loads(self, data: _Bytes, *, timeout: float | None = None) -> Any:
         """The object that `dumps` packed, with handles that are this worker's own.
@@ -202,7 +204,8 @@ class Worker(_native.Worker):
         Loading again gives valid handles or `HandleExpired`. A worker that was not addressed gets
         `BadHandle`. As with pickle, load only what you trust.
         """
-        return last_call(self._loads, data, timeout, indirect_caller())
+        caller = indirect_caller(sys.getrefcount(Worker.loads))
+        return last_call(self._loads, data, timeout, caller)
 
     def watch(self, worker: _Addressee, *, timeout: float | None = 0) -> Future[str]:
         """A future that gives that worker's id when it has left or been expelled.

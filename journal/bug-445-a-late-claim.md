@@ -13,14 +13,23 @@ Every name that is given back has a nonce too, so that no later claim brings bac
 **Bug 550.** A second take-over took the name from the first one's worker, whose call-off then found a third worker and did nothing. The second was called off too, and gave the name back to a worker that had gone.
 A call-off that finds a third worker now goes on looking, until the record names the claimant, the old holder or nobody.
 
-**Still open.** Only the claimant's node knows of the swap. If that node ends first, and the write is made after the others have seen it go, nobody calls it off or tells the holder.
-`test_a_write_that_outlives_its_node_leaves_the_name_to_its_holder_or_tells_it` shows it. Likewise the holder is refused for as long as that node alone can't reach the registry, until it is expelled.
-Untried: a `publish` that is refused could raise a doubt about the name, so that the holder is at least told.
+**A write that nobody calls off.** Only the claimant's node knows of the swap. If that node ended first, and the write was made after the others had seen it go, nobody called it off or told the holder.
+Likewise the holder was refused, and not told, for as long as that node alone could not reach the registry. And if the swap that gave a name back got no answer and was made, the holder was told that it was replaced
+while the registry named it, so a plain `connect` was refused until it went.
+
+The holder's own node now sees to it that the worker and the registry come to agree, whoever wrote what. A worker that has lost its name never has it again.
+
+- A `publish` or `unpublish` that finds another worker in the record tells its own that it was replaced, before it raises `Refused`.
+- Once a node has gone, each other one goes round its own workers' names, and reads one every 0.4 s. If the record names a worker of a node that has gone, the holder is told. That claim may have been final, so it is not undone.
+- It does the same for a worker that has lost its name, and removes a record that names it.
+- In each case it raises the claim number, so that senders forget the old holder.
 
 **Cost.** A name's record may end with a nonce, in version 31. Changing such a record takes a read and a second swap, and any swap that fails takes the read.
 A call-off that has found a third worker reads the record and a lease every 0.4 s, for as long as others have the name.
+A take-over that raised can still cost the holder its name, which is then free. A holder that does not publish hears of that after up to 0.4 s for each named worker on its host, and until then a `send` to the name may time out.
+The round takes each node two reads every 0.4 s. A `publish` that is refused takes two reads more.
 
-**Test.** `tests/test_late_claims.py`.
+**Test.** `tests/test_late_claims.py`. Its last four tests fail without the rules for a write that nobody calls off.
 
 **Checks replaced.** `test_a_take_over_that_gives_up_as_a_member_leaves_takes_nothing`, as [the list of changes](test-changes.md#a-name-that-is-given-back) says.
 

@@ -238,7 +238,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [442](bug-442-a-rejecting-firewall.md) | A firewall that rejected connections made live hosts count as ended | **partly open** |
 | [443](bug-443-a-respelled-registry.md) | A node forgot its last cluster if the registry was spelled otherwise | fixed |
 | [444](bug-444-run-tells-of-a-death-only-once.md) | `moorings run` gave up telling of a node's end | fixed |
-| [445](bug-445-a-late-claim.md) | The late write of a take-over that was given up left the name useless | **partly open** |
+| [445](bug-445-a-late-claim.md) | The late write of a take-over that was given up left the name useless | fixed |
 | [446](bug-446-too-many-names-for-moorings-run.md) | Across hosts, `moorings run` could not list some 90,000 published names | fixed |
 | [447](bug-447-a-drained-host-counts-as-a-backup.md) | Beside a drained host, a lone host confirmed an open ticket with one copy | fixed |
 | [448](bug-448-the-spill-directory-is-tidied-away.md) | A node never spilled again once its empty directory had been removed | fixed |

@@ -60,13 +60,16 @@ A restart of the node in the middle spends nothing, as `test_a_pickle_whose_node
 It does, and that is no bug. Each such handle needs its tickets confirmed, which took about 1 ms on a busy machine, and a call must end by its timeout, or [a second](bug-433-inner-pickle-ignores-the-timeout.md).
 It raised after 1.2 s and had sent nothing. With no timeout it took 4.4 s. The 914 tickets that it had made stayed, as those of [any send that fails](bug-228-second-pickling-leaks.md) do.
 
+## A name that is given back unanswered stays with a worker that was told it had lost it
+
+True, and mended with [bug 445](bug-445-a-late-claim.md). `test_a_name_is_free_once_it_is_given_back_unanswered_and_its_holder_told` shows it on real processes.
+
 ## Not settled
 
 Testers had no time for these. Each comes from reading, unless it says otherwise.
 
 - A forged entry of the annals would stop a node from copying older ones. No fault was injected while a restore files them.
 - A restart in place of `expel --dead` probably leads to [bug 350](bug-350-expelling-one-of-a-quorum.md) too. The quorum that is told of a change counts nodes that have ended as agreeing.
-- If the swap that gives a name back gets no answer and is made, the old worker is told that it was replaced, while the registry names it. A plain `connect` may then be refused until that worker goes.
 - Several late calls about one name, each landing during another pass of a restore, could outlast the four passes of [bug 518](bug-518-a-restore-passes-over-a-changed-name.md).
 - One dead member of etcd, with slow reads, may keep `published` unavailable.
 - `status` misses a value that several backups lack while its owner is silent.

@@ -11,7 +11,7 @@ import moorings
 from support import SETTLE_SECONDS, eventually
 from test_registry_tampering import Intruder
 from test_restore_races import SEAL_BYTES, Gate
-from test_unnoticed_rollbacks import WrongAnswer, demand
+from test_unnoticed_rollbacks import demand
 
 pytestmark = pytest.mark.slow
 
@@ -124,7 +124,6 @@ def test_two_take_overs_that_overlap_and_are_called_off_take_nothing(start, conn
         assert holder.recv(timeout=5).body == "hello"
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 445")
 def test_a_write_that_outlives_its_node_leaves_the_name_to_its_holder_or_tells_it(scene):
     holder, delay, node = scene
     give_up_a_take_over(delay, node)
@@ -136,3 +135,74 @@ def test_a_write_that_outlives_its_node_leaves_the_name_to_its_holder_or_tells_i
     except moorings.Refused as refusal:
         time.sleep(SETTLE_SECONDS)
         demand(holder.name is None, refusal)
+
+
+def is_free(node):
+    with contextlib.suppress(moorings.Refused), moorings.connect(node.address, name="member"):
+        return True
+    return False
+
+
+def test_a_holder_that_never_publishes_is_told_of_a_write_that_outlives_its_node(scene, connect):
+    holder, delay, node = scene
+    give_up_a_take_over(delay, node)
+    node.restart()
+    sender = connect(node)
+    sender.send("member", "hello", timeout=10)
+    assert holder.recv(timeout=5).body == "hello"
+    time.sleep(SETTLE_SECONDS)
+    delay.deliver()
+    eventually(lambda: holder.name is None)
+    # Senders have a second to switch, from when the holder's node has raised the number.
+    time.sleep(2)
+    with pytest.raises(moorings.PeerGone):
+        sender.send("member", "to nobody", timeout=10)
+    assert is_free(node)
+
+
+def test_a_holder_that_is_refused_is_told_and_is_not_given_the_name_back(scene):
+    holder, delay, node = scene
+    delay.is_down = True
+    with pytest.raises(moorings.Unavailable):
+        moorings.connect(node.address, name="member", replace=True)
+    delay.deliver()
+    with pytest.raises(moorings.Refused):
+        holder.publish("state", 1, timeout=20)
+    eventually(lambda: holder.name is None)
+    delay.is_down = False
+    eventually(lambda: KEY not in delay.disk.read())
+    assert is_free(node)
+
+
+class DeafToTheSecond(Gate):
+    """Holds up the first swap of the name, and passes on the second but not its answer."""
+
+    def __init__(self, disk):
+        super().__init__(disk)
+        self.swaps, self.unanswered = 0, None
+
+    def carry(self, source, sink, has_requests):
+        with contextlib.suppress(OSError), source:
+            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+            while data := source.recv(1 << 16):
+                if has_requests and data.count(KEY.encode()) == 2:
+                    self.swaps += 1
+                    if self.swaps == 1:
+                        self.reached.set()
+                        self.opened.wait()
+                    elif self.swaps == 2:
+                        self.unanswered = sink
+                if source is not self.unanswered:
+                    sink.sendall(data)
+            sink.shutdown(socket.SHUT_RDWR)
+
+
+def test_a_name_is_free_once_it_is_given_back_unanswered_and_its_holder_told(start, connect, etcd):
+    with contextlib.closing(DeafToTheSecond(Intruder(etcd))) as gate:
+        cluster = start(1, registry=gate.disk.url)
+        holder, node = connect(cluster.nodes[0], "member"), gate.add_node(cluster)
+        give_up_a_take_over(gate, node)
+        gate.opened.set()
+        eventually(lambda: holder.name is None)
+        assert gate.unanswered
+        eventually(lambda: is_free(node))

@@ -32,6 +32,11 @@ pub enum Input {
     NameChanged(Option<WorkerId>, String),
     /// The registry no longer gives this worker, which is of this host, its name.
     NameLost(WorkerId),
+    /// Whom the registry gives the name that this worker has claimed.
+    NameRechecked {
+        worker: WorkerId,
+        holder: WorkerId,
+    },
     /// So many more of the doubts about this worker's name are settled.
     DoubtsSettled(WorkerId, usize),
     /// Every change of a holder up to this time, by the host's clock, has been reported.

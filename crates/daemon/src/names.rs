@@ -7,10 +7,11 @@
 //! Nothing is looked up in a registry that has gone back, and nothing is claimed there but by a restore.
 //!
 //! An announcement can go with its sender. So a node checks its own workers' names in the registry
-//! whenever a member goes, or it hears of another claim of one.
+//! whenever a member goes, or it hears of another claim of one. A write can also outlive its sender, and be
+//! made at any time. So from then on it goes round those names, and reads one at each look.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     io,
     mem::take,
     str,
@@ -20,7 +21,7 @@ use std::{
 };
 
 use moorings_ipc::Holder;
-use moorings_protocol::{Host, Node, NodeId, Time, WorkerId};
+use moorings_protocol::{Host, Node, NodeId, Time, View, WorkerId};
 use moorings_registry::Error;
 use moorings_shm::boottime;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -197,6 +198,10 @@ enum Job {
     ReleaseAllOn(NodeId),
     CallOff(Abandoned),
     Doubt(Vec<(String, WorkerId)>, Option<WorkerId>),
+    /// Reads this name next, and then in its turn until the worker has gone.
+    Recheck(String, WorkerId),
+    StopRechecking(WorkerId),
+    RaiseClaimNumber,
 }
 
 #[derive(Default)]
@@ -219,6 +224,11 @@ struct Reader {
     doubted: FxHashMap<WorkerId, Doubt>,
     /// Until each has been called off.
     abandoned: Vec<Abandoned>,
+    /// This host's workers from which a late write may take a name, or to which it may give one back.
+    rechecked: BTreeMap<WorkerId, String>,
+    rechecked_next: Option<WorkerId>,
+    /// Senders may remember a holder that has lost its name to no numbered claim.
+    must_raise_claim_number: bool,
     last_forgery: Option<String>,
 }
 
@@ -237,12 +247,19 @@ impl Reader {
                 Ok(Job::CallOff(claim)) => self.abandoned.push(claim),
                 Ok(Job::Doubt(names, claimant)) => {
                     for (name, worker) in names {
+                        self.rechecked.insert(worker, name.clone());
                         let new = Doubt { name, ..Doubt::default() };
                         let doubt = self.doubted.entry(worker).or_insert(new);
                         doubt.claimants.extend(claimant);
                         doubt.times_raised += 1;
                     }
                 }
+                Ok(Job::Recheck(name, worker)) => {
+                    self.rechecked.insert(worker, name);
+                    self.rechecked_next = Some(worker);
+                }
+                Ok(Job::StopRechecking(worker)) => _ = self.rechecked.remove(&worker),
+                Ok(Job::RaiseClaimNumber) => self.must_raise_claim_number = true,
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
             }
@@ -250,6 +267,8 @@ impl Reader {
                 _ = self.call_off_claims();
                 _ = self.check_names();
                 _ = self.settle_doubts();
+                _ = self.tell_senders();
+                _ = self.recheck_one();
                 next_look = Instant::now() + LOOK_FOR_CLAIMS_EVERY;
             }
         }
@@ -313,6 +332,28 @@ impl Reader {
             self.inbox.send(Input::DoubtsSettled(*own, *times_raised));
             false
         });
+        Ok(())
+    }
+
+    fn tell_senders(&mut self) -> Result<(), Error> {
+        if self.must_raise_claim_number {
+            self.records.check_is_current()?;
+            raise_claim_number(&self.records)?;
+            self.must_raise_claim_number = false;
+        }
+        Ok(())
+    }
+
+    fn recheck_one(&mut self) -> Result<(), Error> {
+        let next = self.rechecked_next.and_then(|next| self.rechecked.range(next..).next());
+        let Some((&worker, name)) = next.or(self.rechecked.first_key_value()) else {
+            return Ok(());
+        };
+        self.rechecked_next = self.rechecked.range(worker..).nth(1).map(|(next, _)| *next);
+        if let Some(holder) = holder(&self.records, name)? {
+            self.records.check_is_current()?;
+            self.inbox.send(Input::NameRechecked { worker, holder });
+        }
         Ok(())
     }
 
@@ -388,6 +429,9 @@ impl Names {
             seen: 0,
             doubted: <_>::default(),
             abandoned: Vec::new(),
+            rechecked: BTreeMap::new(),
+            rechecked_next: None,
+            must_raise_claim_number: false,
             last_forgery: None,
         };
         thread::Builder::new().name("names".into()).spawn(move || reader.run(&pending))?;
@@ -421,7 +465,9 @@ impl Names {
     /// A worker on this host has gone.
     pub fn release(&mut self, worker: WorkerId, name: Option<String>) {
         self.watched.remove(&worker);
-        self.claims.remove(&worker);
+        if self.claims.remove(&worker).is_some() {
+            _ = self.jobs.send(Job::StopRechecking(worker));
+        }
         if let Some(name) = name {
             _ = self.jobs.send(Job::Release(name, worker));
         }
@@ -442,6 +488,27 @@ impl Names {
         }
     }
 
+    /// A worker here has lost its name for good. A take-over that is given up may yet write it back.
+    pub fn on_lost(&self, worker: WorkerId, is_announced: bool) {
+        if let Some(OwnClaim { name, .. }) = self.claims.get(&worker) {
+            _ = self.jobs.send(Job::Recheck(name.clone(), worker));
+        }
+        if !is_announced {
+            _ = self.jobs.send(Job::RaiseClaimNumber);
+        }
+    }
+
+    /// The registry gives `holder` the name that a worker here has claimed.
+    pub fn on_rechecked(&mut self, worker: WorkerId, holder: WorkerId, has_it: bool, view: &View) {
+        let Some(name) = self.claims.get(&worker).map(|claim| claim.name.clone()) else { return };
+        if has_it && view.has_expelled(holder.node) {
+            self.doubt(vec![(name, worker)], None);
+        } else if !has_it && holder == worker {
+            _ = self.jobs.send(Job::Release(name, worker));
+            _ = self.jobs.send(Job::RaiseClaimNumber);
+        }
+    }
+
     pub fn on_doubts_settled(&mut self, worker: WorkerId, count: usize) {
         if let Some(OwnClaim { status, .. }) = self.claims.get_mut(&worker) {
             status.doubts = status.doubts.saturating_sub(count);
@@ -457,7 +524,9 @@ impl Names {
         self.known.clear();
         self.in_hearing.clear();
         self.lookups.values_mut().for_each(|lookup| lookup.is_overtaken = lookup.due.is_none());
-        self.claims.clear();
+        for (worker, _) in self.claims.drain() {
+            _ = self.jobs.send(Job::StopRechecking(worker));
+        }
         self.watched.clear();
     }
 

@@ -159,11 +159,13 @@ impl Workers {
         self.sessions.entry(worker).and_modify(|session| session.is_claiming = false);
     }
 
-    /// Another has claimed the name that this worker had.
-    pub fn unname(&mut self, worker: WorkerId) {
-        if self.member(worker).and_then(|session| session.name.take()).is_some() {
+    /// Another has claimed the name that this worker had. Returns whether it still had it.
+    pub fn unname(&mut self, worker: WorkerId) -> bool {
+        let had_it = self.member(worker).and_then(|session| session.name.take()).is_some();
+        if had_it {
             self.notify(worker, &Notice::Replaced);
         }
+        had_it
     }
 
     /// Returns whether it was a member.

@@ -38,7 +38,17 @@ impl Dispatcher {
             Input::Registry(reply) => self.on_registry_reply(reply),
             Input::Name(name, holder) => self.call_handler().on_name(name, holder),
             Input::NameChanged(holder, name) => self.on_name_changed(&name, holder),
-            Input::NameLost(worker) => self.workers.unname(worker),
+            Input::NameLost(worker) => {
+                if self.workers.unname(worker) {
+                    self.names.on_lost(worker, false);
+                }
+            }
+            Input::NameRechecked { worker, holder } => {
+                let has_it = self.workers.name_of(worker).is_some();
+                if let Some(view) = &self.view {
+                    self.names.on_rechecked(worker, holder, has_it, view);
+                }
+            }
             Input::DoubtsSettled(worker, count) => self.names.on_doubts_settled(worker, count),
             Input::NamesChecked(at) => self.names.lease.renew(at),
             Input::Published(job, finding) => {

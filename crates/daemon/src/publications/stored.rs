@@ -176,9 +176,17 @@ impl Reader<'_> {
             Question::HasName(name, worker) if self.has_name(&name, worker)? => {
                 return Ok(Finding::Reply(Reply::HasName(true)));
             }
-            Question::HasName(..) => {
+            Question::HasName(name, worker) => {
+                // Before too, since a restore makes the lease good again.
+                self.check_lease()?;
+                let holder = names::holder(self.records, &name)?;
                 self.records.check_is_member(self.me)?;
-                Finding::Reply(Reply::HasName(false))
+                self.check_lease()?;
+                // A refusal is final, though the claimant may never announce its claim.
+                if holder.is_some_and(|holder| holder != worker) {
+                    self.inbox.send(Input::NameLost(worker));
+                }
+                return Ok(Finding::Reply(Reply::HasName(holder == Some(worker))));
             }
             Question::LookUp(name, heard) => {
                 let unsettled = mending::unsettled(self.records)?;

@@ -17,18 +17,19 @@ A tester of that fix then found two more:
   Now the mark, and the verdict on a lapse, go by all of the silence, as they used to. And an outage is excused only until a host has been silent for 2 s of sound time, in which it would have renewed.
 - **541, which it left.** A registry that hung for 1.9 s failed no request, so that time was blamed in full, and a pause of 28.9 s after it expelled its host.
 
-**Still open** is 541. One fix was tried: in the first 2 s of a silence, a late look counted for at most 1.25 s. It passed the test below and the simulator, but failed the model's `membership_and_silence`, with a pause and a rollback.
-The expulsion came one tick later, the registry was restored just after it, and the run ended with "host 0 is healthy, and has no new lease". Whether that is a real stall, or only the end of the model's 14 ticks, was not found out.
-Discounting only the time for which a request was under way is untried.
+For 541, a look that comes late in the first 2 s of a silence counts only up to those 2 s, or for 1.25 s if that is more. Looks that come on time count as before.
+An earlier try counted each such look for 1.25 s, which put off every expulsion in the model by one of its ticks, and failed `membership_and_silence`. This rule does not, and passes that check.
 
-So is a case that the test of 540 met as it was written: after four outages of 3.2 s, a pause of 30 s is survived. It is the same with all of this fix taken out, probably since the time between two looks counts for 3 s at most.
-`a_host_survives_no_pause_of_30_seconds_that_begins_with_four_outages` is expected to fail. No fix has been tried.
+The test of 540 met one more case: after four outages of 3.2 s, a pause of 30 s was survived. So was one with a single outage that was long, or late in it. The time between two looks counted for 3 s at most, and a failure set the count back to 20.5 s, so the lease was not marked in time.
+The mark now also goes by how long the watcher has run without seeing a renewal, failed requests included. It must have seen 2 s of sound silence, so that hosts don't all mark each other after an outage.
+An earlier mark is safe: it ends only a host whose own clock shows a pause of 30 s, and says no more than that a peer ran meanwhile. Nobody can write a mark during an outage, so one that lasts until the pause ends still spares the host.
 
-**Cost.** A silent host is expelled later by up to 3 s for each failure of the registry that comes before 2 s of sound time have passed. Its lease is marked as early as it used to be.
+**Cost.** A silent host is expelled later by up to 3 s for each failure of the registry that comes before 2 s of sound time have passed. It is expelled up to 1.75 s later if the registry hangs then. Its lease is marked as early as it used to be, or earlier.
 
 **Test.** `a_pause_of_29_seconds_is_survived_though_it_follows_an_outage`, in `crates/protocol/tests/hosts/membership.rs`, fails without the fix.
 So do that seed and `a_registry_that_fails_between_all_looks_hides_no_silence_and_expels_nobody`, in `silence.rs`, with only the first form of it.
-For 540, `a_host_survives_no_pause_of_30_seconds_that_begins_with_outages` and `only_the_first_outages_of_a_silence_put_off_an_expulsion` fail without its fix. For 541, `a_pause_of_29_seconds_is_survived_though_it_follows_a_hang` is expected to fail.
+For 540, `a_host_survives_no_pause_of_30_seconds_that_begins_with_outages` and `only_the_first_outages_of_a_silence_put_off_an_expulsion` fail without its fix. For 541, `a_pause_of_29_seconds_is_survived_though_it_follows_a_hang` does.
+So do `a_host_survives_no_pause_of_30_seconds_that_begins_with_four_outages` and `a_host_survives_no_pause_of_30_seconds_wherever_in_it_an_outage_falls`, without the rule for the mark.
 
 **Attacked.** A tester found that hosts now survive a pause of 29 s after an outage of 6 s, on real nodes with etcd. But the fix brought a worse fault. Each failure of the registry delays the expulsion, and the mark on the lease, by about 3 s. After three outages of 3.2 s, six hosts of six kept their handles through a pause of 35 s, and after five a silent host was expelled at 52 s, where it had been 35 s (bug 540). And a registry that hangs for 1.9 s, and so fails no request, still gets a host expelled for a pause of 28.9 s (bug 541).
 

@@ -243,7 +243,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [447](bug-447-a-drained-host-counts-as-a-backup.md) | Beside a drained host, a lone host confirmed an open ticket with one copy | fixed |
 | [448](bug-448-the-spill-directory-is-tidied-away.md) | A node never spilled again once its empty directory had been removed | fixed |
 | [449](bug-449-a-full-disk-counted-as-room.md) | `status` took any spill directory for endless room | fixed |
-| [460](bug-460-pause-of-29-seconds-after-an-outage.md) | A pause of 29 s that followed an outage of the registry expelled its host | **partly open** |
+| [460](bug-460-pause-of-29-seconds-after-an-outage.md) | A pause of 29 s that followed an outage of the registry expelled its host | fixed |
 | [461](bug-461-a-cut-of-29-seconds-expels.md) | A cut of 29 s that dropped packets could expel its host | fixed |
 | [465](bug-465-a-seen-edition-is-undone.md) | A restore undid a `publish` that others had seen | fixed |
 | [466](bug-466-two-unpublishes-remove-one-object.md) | Two `unpublish`es both said that they had removed one object | fixed |

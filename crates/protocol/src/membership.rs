@@ -508,6 +508,7 @@ impl Membership {
         self.planned.clear();
         self.next_round = now + self.settings.renew_every() / 4;
         self.stillness = None;
+        self.silence.note_try(now);
         if !self.settings.has(Flaw::CountOwnPause) {
             self.silence.excuse();
             self.utter_silence.excuse();

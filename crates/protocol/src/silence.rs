@@ -1,6 +1,6 @@
 //! Judges silence, of workers and of nodes alike, without blaming anyone for the judge's own pauses.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, mem::replace, time::Duration};
 
 use crate::{Flaw, Settings, Time};
 
@@ -13,7 +13,11 @@ pub struct Silence<K> {
     grace: Duration,
     /// The most that the time between two looks counts for.
     longest_step: Duration,
+    /// Whether looks and signs of life go through a registry, which can hold up both.
+    has_registry: bool,
     looked_at: Time,
+    /// The last look, or failure to look.
+    tried_at: Time,
     /// For how long the judge has looked without a pause of its own, or an excuse for all.
     unbroken: Option<Duration>,
     watched: BTreeMap<K, Watch>,
@@ -26,6 +30,8 @@ struct Watch {
     still: Duration,
     /// The part of that which was no outage, and so counts towards an expulsion.
     blamed: Duration,
+    /// How long the judge has run without seeing it move, with all of any outage.
+    awaited: Duration,
 }
 
 impl Watch {
@@ -43,7 +49,9 @@ impl<K: Copy + Ord> Silence<K> {
             limit: settings.expel_after + beat / 2,
             grace: Duration::ZERO,
             longest_step: if settings.has(Flaw::CountOwnPause) { Duration::MAX } else { beat * 3 },
+            has_registry: false,
             looked_at: Time::ZERO,
+            tried_at: Time::ZERO,
             unbroken: None,
             watched: BTreeMap::new(),
         }
@@ -58,7 +66,7 @@ impl<K: Copy + Ord> Silence<K> {
     /// For members' leases. The grace takes the place of the wait for the next look, so the judge
     /// must look at [`Self::next_due`].
     pub(crate) fn of_members(settings: &Settings) -> Self {
-        Self { grace: settings.renew_every(), ..Self::new(settings) }
+        Self { grace: settings.renew_every(), has_registry: true, ..Self::new(settings) }
     }
 
     /// For leases that are overdue after only `repair_after`, and so must be watched without a break.
@@ -71,16 +79,27 @@ impl<K: Copy + Ord> Silence<K> {
     pub fn observe(&mut self, now: Time, counters: impl IntoIterator<Item = (K, u64)>) {
         let step = now.saturating_sub(self.looked_at).min(self.longest_step);
         let follows_failure = self.unbroken.is_none();
+        self.note_try(now);
         (self.unbroken, self.looked_at) = (Some(self.unbroken_at(now)), now);
         self.watched = (counters.into_iter())
             .map(|(key, counter)| match self.watched.get(&key) {
-                Some(seen @ &Watch { counter: last, still, blamed }) if last == counter => {
+                Some(seen @ &Watch { counter: last, still, blamed, awaited })
+                    if last == counter =>
+                {
                     let blame = self.blame(seen, step, follows_failure);
-                    (key, Watch { counter, still: still + step, blamed: blamed + blame })
+                    (key, Watch { counter, still: still + step, blamed: blamed + blame, awaited })
                 }
                 _ => (key, Watch { counter, ..Watch::default() }),
             })
             .collect();
+    }
+
+    /// The judge is running, whether or not it gets to see the counters.
+    pub(crate) fn note_try(&mut self, now: Time) {
+        let step = now.saturating_sub(replace(&mut self.tried_at, now)).min(self.longest_step);
+        for seen in self.watched.values_mut() {
+            seen.awaited = seen.awaited.saturating_add(step).min(self.limit);
+        }
     }
 
     /// Those that have been silent for long enough to be expelled.
@@ -99,9 +118,13 @@ impl<K: Copy + Ord> Silence<K> {
     /// that was paused for less.
     pub(crate) fn nearly_overdue(&self) -> impl Iterator<Item = K> {
         let nearly = self.limit - self.beat * 4;
+        // After an outage, all have time to renew first.
+        let is_missed = move |seen: &Watch| {
+            seen.still >= nearly || seen.awaited >= nearly && seen.blamed >= self.beat * 2
+        };
         self.watched
             .iter()
-            .filter(move |(_, seen)| seen.still >= nearly && !self.time_left(seen).is_zero())
+            .filter(move |(_, seen)| is_missed(seen) && !self.time_left(seen).is_zero())
             .map(|(key, _)| *key)
     }
 
@@ -143,13 +166,20 @@ impl<K: Copy + Ord> Silence<K> {
         for (key, seen) in &mut self.watched {
             let confirmed = other.watched.get(key).map_or(Duration::ZERO, |seen| seen.blamed);
             seen.limit_to(most.max(confirmed));
+            seen.awaited = seen.awaited.min(most.max(confirmed));
         }
     }
 
     /// Nobody can show life in an outage, so a pause may have begun only as that ended. But one that
-    /// has let two sound beats pass was silent already.
+    /// has let two sound beats pass was silent already. A registry that hangs fails no request, and
+    /// only makes a look late. So no late look takes a silence far beyond those two beats.
     fn blame(&self, seen: &Watch, step: Duration, follows_failure: bool) -> Duration {
-        if follows_failure && seen.blamed < self.beat * 2 { Duration::ZERO } else { step }
+        match (self.beat * 2).saturating_sub(seen.blamed) {
+            Duration::ZERO => step,
+            _ if follows_failure => Duration::ZERO,
+            left if self.has_registry => step.min(left.max(self.beat * 5 / 4)),
+            _ => step,
+        }
     }
 
     fn time_left(&self, seen: &Watch) -> Duration {

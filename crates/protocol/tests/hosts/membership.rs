@@ -156,9 +156,8 @@ fn a_pause_of_29_seconds_is_survived_though_it_follows_an_outage() {
     }
 }
 
-/// What is left of bug 460: nothing fails, but everybody waits for the registry until the pause begins.
+/// Nothing fails, but everybody waits for the registry until the pause begins.
 #[test]
-#[should_panic(expected = "a hang is blamed")]
 fn a_pause_of_29_seconds_is_survived_though_it_follows_a_hang() {
     for offset in (0..40).map(|steps| STEP * steps) {
         let mut hosts = Hosts::new(3);
@@ -198,15 +197,30 @@ fn a_host_survives_no_pause_of_30_seconds_that_begins_with_outages() {
     }
 }
 
-/// What is left of bug 460: the time between two looks counts for 3 s at most.
 #[test]
-#[should_panic(expected = "a pause of 30 s is survived")]
 fn a_host_survives_no_pause_of_30_seconds_that_begins_with_four_outages() {
     for offset in (0..5).map(|steps| STEP * 8 * steps) {
         let mut hosts = pause_through_outages(4, offset, seconds(30));
         hosts.paused.clear();
         hosts.run(seconds(5));
         assert_eq!(hosts.all[1].expulsions, 1, "a pause of 30 s is survived");
+    }
+}
+
+#[test]
+fn a_host_survives_no_pause_of_30_seconds_wherever_in_it_an_outage_falls() {
+    for (before, outage) in [(0, 24), (3, 24), (10, 15), (22, 1), (22, 5), (25, 3)] {
+        for offset in (0..5).map(|steps| STEP * 8 * steps) {
+            let mut hosts = pause_through_outages(0, offset, seconds(before));
+            hosts.registry_is_down = true;
+            hosts.run(seconds(outage));
+            hosts.registry_is_down = false;
+            hosts.run(seconds(30 - before - outage));
+            hosts.paused.clear();
+            hosts.run(seconds(5));
+            let expulsions = Vec::from_iter(hosts.all.iter().map(|it| it.expulsions));
+            assert_eq!(expulsions, [0, 1, 0], "{outage} s after {before} s, {offset:?}");
+        }
     }
 }
 

@@ -233,7 +233,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [431](bug-431-aio-after-a-closed-loop.md) | Calls that were left on a closed loop held up an asyncio worker's later ones | fixed |
 | [432](bug-432-small-numpy-and-xarray.md) | Two rare dtypes changed, and one element of a transposed xarray raised | fixed |
 | [433](bug-433-inner-pickle-ignores-the-timeout.md) | A handle in an inner pickle made a call ignore its timeout | **part given up** |
-| [440](bug-440-spilling-fills-the-registrys-disk.md) | Spilling filled the disk of a local cluster's registry, and every call hung | **partly open** |
+| [440](bug-440-spilling-fills-the-registrys-disk.md) | Spilling filled the disk of a local cluster's registry, and every call hung | fixed |
 | [441](bug-441-status-with-a-host-behind.md) | `status` and `ls` left out the values of a host that was a view behind | fixed |
 | [442](bug-442-a-rejecting-firewall.md) | A firewall that rejected connections made live hosts count as ended | **partly open** |
 | [443](bug-443-a-respelled-registry.md) | A node forgot its last cluster if the registry was spelled otherwise | fixed |

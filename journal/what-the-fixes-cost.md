@@ -137,6 +137,7 @@ On Python 3.13 it stays traced once its process has made eight million such load
 - A `why` that follows another on its node waits up to 100 ms more. Its question has a list of ids, in wire version 32 ([690](bug-690-many-whys-swamp-a-node.md)).
 - A replaced edition keeps its memory while all the keepers of its unconfirmed successor are away ([250](bug-250-old-edition-ends-before-the-new-is-confirmed.md)).
 - Spilling leaves 64 MiB of its disk free, or a sixteenth of a small one ([440](bug-440-spilling-fills-the-registrys-disk.md)).
+- On a full disk, a short record of a registry in a directory is a symbolic link ([440](bug-440-spilling-fills-the-registrys-disk.md)).
 - A silent host is expelled half a second later on average, though no later at worst ([461](bug-461-a-cut-of-29-seconds-expels.md)).
 - On a full host where a message waits for room, a fetch that has room can wait 5 s, again and again ([481](bug-481-puts-starve-a-message.md)).
 - A supervisor of `moorings run` dials its launcher about once a second during a cut, and needs a round trip of under 2 s ([505](bug-505-a-supervisor-is-slow-to-call-again.md)).

@@ -55,7 +55,6 @@ def test_spilling_leaves_room_for_a_registry_on_the_same_disk(tmp_path, monkeypa
     use_a_full_disk(monkeypatch, has_another_writer=False)
 
 
-@pytest.mark.xfail(strict=True, raises=moorings.Timeout, reason="bug 440")
 @isolated
 def test_a_local_cluster_goes_on_though_another_program_fills_its_disk(tmp_path, monkeypatch):
     use_a_full_disk(monkeypatch, has_another_writer=True)

@@ -12,17 +12,22 @@
 //! Either that one has committed, and step 3 sees it, or it never will. So nothing changes between
 //! a winner's steps 3 and 4, however long it sleeps there. Step 2 also clears what the dead left.
 //!
+//! On a full disk a short value is written as the target of a symbolic link, which is kept in the inode
+//! and takes no block. So leases can still be renewed. No such link is ever followed.
+//!
 //! Nothing is synced to disk: the registry need not outlast the machine that its cluster runs on.
 //! A shared filesystem must be coherent. For NFS, that takes 4.1 or later with
 //! `noac,lookupcache=none`.
 
 use std::ffi::OsString;
 use std::fs::{self, DirBuilder, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+
+use rustix::{fs::OFlags, io::Errno};
 
 use crate::{Backend, Condition, Error, Key};
 
@@ -32,6 +37,9 @@ const KEY_SUFFIX: &[u8] = b".key";
 /// The two bytes that a file name can't hold, and stand-ins that UTF-8 never uses. Escapes of
 /// several bytes would overflow a file name.
 const STAND_INS: [(u8, u8); 2] = [(b'/', 0xff), (0, 0xfe)];
+
+/// Is set in every byte of a link's target, which can hold no zero.
+const TOP_BIT: u8 = 0x80;
 
 /// Attempts are counted rather than timed, so that a writer's own pause doesn't fail its swap.
 const MAX_ATTEMPTS: u32 = 64;
@@ -187,11 +195,7 @@ impl<'a> Proposal<'a> {
         let path = key_dir.join(format!("{:016x}{:016x}", random()?, random()?));
         let proposal = Proposal { key_dir, path };
         match new {
-            Some(bytes) => {
-                let mut options = File::options();
-                options.write(true).create_new(true).mode(0o600);
-                options.open(&proposal.path)?.write_all(bytes)?;
-            }
+            Some(bytes) => write_value(&proposal.path, bytes)?,
             None => ensure_dir(&proposal.path)?,
         }
         Ok(proposal)
@@ -210,7 +214,7 @@ impl Drop for Proposal<'_> {
 /// Once this returns, the proposal either has been committed or never will be.
 fn remove_proposal(path: &Path) -> io::Result<()> {
     let Some(metadata) = if_found(fs::symlink_metadata(path))? else { return Ok(()) };
-    if metadata.is_file() {
+    if !metadata.is_dir() {
         return if_found(fs::remove_file(path)).map(drop);
     }
     match if_found(fs::remove_dir(path)) {
@@ -222,8 +226,50 @@ fn remove_proposal(path: &Path) -> io::Result<()> {
     }
 }
 
+fn write_value(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let file = File::options().write(true).create_new(true).mode(0o600).open(path);
+    match file.and_then(|mut file| file.write_all(bytes)) {
+        Err(full) if matches!(full.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+            // If a rival has removed the file, the link is a new proposal, since step 2 is yet to come.
+            if_found(fs::remove_file(path))?;
+            symlink(to_target(bytes), path).map_err(|_| full)
+        }
+        written => written,
+    }
+}
+
 fn read_value(key_dir: &Path) -> io::Result<Option<Vec<u8>>> {
-    if_found(fs::read(key_dir.join(VALUE)))
+    let (path, mut bytes) = (key_dir.join(VALUE), Vec::new());
+    let no_links = OFlags::NOFOLLOW.bits().cast_signed();
+    loop {
+        match File::options().read(true).custom_flags(no_links).open(&path) {
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::LOOP) => {}
+            file => {
+                return if_found(file.and_then(|mut it| it.read_to_end(&mut bytes)).and(Ok(bytes)));
+            }
+        }
+        match fs::read_link(&path) {
+            // A file has just taken its place.
+            Err(error) if error.kind() == ErrorKind::InvalidInput => {}
+            target => return if_found(target.map(|it| from_target(it.as_os_str().as_bytes()))),
+        }
+    }
+}
+
+/// Each seven bytes follow one that has their top bits. A lease then fits the 59 that ext4 keeps in an inode.
+fn to_target(bytes: &[u8]) -> OsString {
+    let group = |bytes: &[u8]| {
+        let top_bits = bytes.iter().rev().fold(0, |bits, byte| bits << 1 | byte >> 7);
+        Vec::from_iter([top_bits].iter().chain(bytes).map(|byte| byte | TOP_BIT))
+    };
+    OsString::from_vec(bytes.chunks(7).flat_map(group).collect())
+}
+
+fn from_target(target: &[u8]) -> Vec<u8> {
+    let group = |group: &[u8]| {
+        Vec::from_iter((1..group.len()).map(|n| group[n] & !TOP_BIT | group[0] >> (n - 1) << 7))
+    };
+    target.chunks(8).flat_map(group).collect()
 }
 
 fn key_name(file_name: &[u8]) -> Option<String> {
@@ -247,4 +293,32 @@ fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 
 fn random() -> io::Result<u64> {
     getrandom::u64().map_err(|error| io::Error::other(error.to_string()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_value_in_a_link_is_read_and_replaced_like_any_other() {
+        let dir = tempfile::tempdir().unwrap();
+        let (registry, key) = (Directory { root: dir.path().into() }, Key::parse("key").unwrap());
+        let key_dir = registry.key_dir(key);
+        for first in 0..=u8::MAX {
+            let value = Vec::from_iter((0..=first % 51).map(|n| first.wrapping_mul(n)));
+            assert!(to_target(&value).len() < 60);
+            ensure_dir(&key_dir).unwrap();
+            for name in [VALUE, "a dead writer's proposal"] {
+                symlink(to_target(&value), key_dir.join(name)).unwrap();
+            }
+            assert_eq!(registry.get(key).unwrap().as_ref(), Some(&value));
+            if first % 2 == 0 {
+                assert!(registry.swap(key, Some(&value), Some(b"file")).unwrap());
+                assert!(registry.swap(key, Some(b"file"), None).unwrap());
+            } else {
+                assert!(registry.swap(key, Some(&value), None).unwrap());
+            }
+            assert!(!key_dir.exists());
+        }
+    }
 }

@@ -64,6 +64,10 @@ It raised after 1.2 s and had sent nothing. With no timeout it took 4.4 s. The 9
 
 True, and mended with [bug 445](bug-445-a-late-claim.md). `test_a_name_is_free_once_it_is_given_back_unanswered_and_its_holder_told` shows it on real processes.
 
+## Three hosts, of which one has been expelled, count as two for a take-over
+
+True: [bug 801](bug-801-an-absent-host-is-not-counted.md).
+
 ## Not settled
 
 Testers had no time for these. Each comes from reading, unless it says otherwise.
@@ -87,7 +91,6 @@ Testers had no time for these. Each comes from reading, unless it says otherwise
 - A handle in a Dask queue's item, or in a task's exception, becomes a lasting `LostHandle` after an error that would pass. That was seen, and once a value stayed stored afterwards.
 - A host that read a lost view, was left out of a restore and joins again still remembers its editions, and may bring [bug 650](bug-650-an-edition-of-a-lost-view.md) back.
 - A forged lease makes a restore take a claim for lost.
-- Three hosts, of which one has been expelled, count as two for a take-over, which then needs no quorum.
 - A read-only spill disk counts as room until a write fails, which was seen. A user's quota is probably not noticed either.
 - One long-lived value in each spill file could use up a node's descriptors.
 - Certificates for etcd are never read again. Two hosts with one name and `--listen 0.0.0.0` would strike each other.

@@ -78,6 +78,7 @@ On Python 3.13 it stays traced once its process has made eight million such load
 | A named `connect`, or the release of a name, takes a read and a swap more | The name was given back after a take-over, so its record has a nonce, in version 31. | [445](bug-445-a-late-claim.md) |
 | A node reads one of its workers' names, and its lease, every 0.4 s | A node has gone since that worker connected, or the worker has been replaced. | [445](bug-445-a-late-claim.md) |
 | A worker loses its name to a take-over that raised | It published while that one's write stood, or the write outlived its node. | [445](bug-445-a-late-claim.md) |
+| A `connect` with `replace` waits, or raises `Unavailable` | There are two members and an absent keeper, and the first member is silent. | [801](bug-801-an-absent-host-is-not-counted.md) |
 | A named `connect` asks every member a third time | Always. | [240](bug-240-restore-after-a-pause-unfences-a-worker.md) |
 | Calls that give a worker's name wait | The caller's node has been paused for a second; or the registry is out and a member is unheard or has just gone, which narrows promise P78. | [137](bug-137-sender-that-cannot-learn-of-a-take-over.md) |
 | A node's start waits | For 1 to 3 s if members are silent, and until a restore if the registry is an old one. One node's stall spreads to all. | [20](bug-020-node-starts-on-an-old-registry.md) |

@@ -8,7 +8,7 @@ import pytest
 import moorings
 from faults import Etcd, paused
 from network import isolated, shell
-from support import eventually
+from support import command, eventually
 from test_late_claims import Delay
 from test_old_registry import go_back, kill_and_forget
 from test_registry_tampering import Intruder
@@ -83,3 +83,24 @@ def test_a_restart_of_the_one_host_that_was_told_lets_no_replaced_worker_publish
             eventually(lambda: other.id in observer.stats()["hosts"], 20)
             with pytest.raises(moorings.Unavailable, match="hosts that don't answer"):
                 old.publish("state", "stale", timeout=10)
+
+
+@isolated
+def test_three_hosts_of_which_one_is_absent_need_a_quorum_for_a_take_over(start, connect, tmp_path):
+    with Etcd(tmp_path / "etcd", 1) as etcd:
+        disk = Intruder(etcd.clients[0])
+        first, second, third = start(3, registry=disk.url, copies=1).nodes
+        old = connect(first, "member")
+        with paused(third.pid):
+            command("expel", third.id, node=first)
+            # Until the first host has read two of these renewals, the expulsion holds up its names.
+            for _ in range(5):
+                lease = disk.read()[key := f"leases/{second.id}"]
+                eventually(lambda lease=lease, key=key: disk.read()[key] != lease)
+            cut_off([second], [first])
+            with paused(first.pid):
+                backup = settled(disk)
+                with pytest.raises(moorings.Unavailable, match="too few hosts"):
+                    moorings.connect(second.address, name="member", replace=True)
+                go_back(disk, backup)
+            old.publish("state", 1, timeout=20)

@@ -40,6 +40,7 @@ pub struct Heard {
     /// Without this, nothing may be answered or confirmed.
     pub has_quorum: bool,
     /// A quorum can be told of a take-over, or there are only two hosts, of which either must go on alone.
+    /// An absent keeper is one of the hosts.
     pub allows_take_over: bool,
     /// Of a quorum that may have been told of a take-over, some have gone and the rest are silent.
     pub may_miss_a_take_over: bool,
@@ -125,7 +126,7 @@ impl Tally {
         let has_quorum = self.has_quorum(subject, ended);
         Heard {
             has_quorum,
-            allows_take_over: self.view.members.len() <= 2
+            allows_take_over: self.view.members.len() + self.view.absent.len() <= 2
                 || (self.has_told_quorum(ended)
                     && (has_quorum || self.has_heard_one_of_two(ended))),
             may_miss_a_take_over: self.silent_may_know_better(2, ended),

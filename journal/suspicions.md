@@ -68,14 +68,29 @@ True, and mended with [bug 445](bug-445-a-late-claim.md). `test_a_name_is_free_o
 
 True: [bug 801](bug-801-an-absent-host-is-not-counted.md).
 
+## A worker whose node is stopped for part of its pause may not be expelled
+
+True: [bug 800](bug-800-a-nodes-pause-spares-its-worker.md).
+
+## A restart leads to bug 350, and a quorum counts ended nodes as agreeing
+
+Neither gave a wrong answer. Of three real hosts, one was cut off, the registry lost a `publish` on the other two, and one of those was killed and the other paused.
+The dead one was restarted once or twice, with its `.members` file or without, and once the paused one was expelled too. No `lookup` gave the older edition, on the first host or the new node, and no `unpublish` removed it. They timed out.
+
+A node that has ended counts only among those that are told of a change, never among those that are heard. So with one host of three dead and one silent, neither a `publish` nor a take-over went through, in four runs.
+One that ends between the two steps knows as little as one that was told and then killed, which is the case above.
+
+## One dead member of etcd, with slow reads, keeps `published` unavailable
+
+Not seen. With 300 names, the leader of three was killed or paused, and every answer of the others delayed by 0.1 s to 1 s. `published` took four times the delay, as it did with all three well.
+Only the first call after the loss took longer, 1.8 s at most. More names than fit one page were not tried.
+
 ## Not settled
 
 Testers had no time for these. Each comes from reading, unless it says otherwise.
 
 - A forged entry of the annals would stop a node from copying older ones. No fault was injected while a restore files them.
-- A restart in place of `expel --dead` probably leads to [bug 350](bug-350-expelling-one-of-a-quorum.md) too. The quorum that is told of a change counts nodes that have ended as agreeing.
 - Several late calls about one name, each landing during another pass of a restore, could outlast the four passes of [bug 518](bug-518-a-restore-passes-over-a-changed-name.md).
-- One dead member of etcd, with slow reads, may keep `published` unavailable.
 - `status` misses a value that several backups lack while its owner is silent.
 - `mpi4py.futures` probably loads results on a thread of its own, as in [bug 230](bug-230-pool-results-die-with-another-worker.md).
 - Seen: a swapped long double comes back native in a message or a ticket, with the right numbers ([bug 432](bug-432-small-numpy-and-xarray.md)).
@@ -84,7 +99,6 @@ Testers had no time for these. Each comes from reading, unless it says otherwise
 - A Dask result that is spilled while its carried handle can't be saved may be written as a `LostHandle`, as in [bug 565](bug-430-dask-void-result-hangs-its-dependents.md).
 - A lossy newcomer that is promoted while it lacks a value may never be replaced, unless it is found slow.
 - A `publish` may be confirmed while the owner is still finding out whether a damaged value is lost.
-- A worker that is paused for 35 s, and whose node is paused for 10 s of that, may not be expelled.
 - `restore` never asks absent keepers, so one that has joined again unseen could fork the history. An etcd that is split by `--force-new-cluster` was not tried.
 - A damaged name that a restore leaves out, because a host has just joined, may never be told to its worker.
 - A sweep may skip a confirmation if a discard's id is used again meanwhile. A restore that sees a ticket half saved may note only some of its groups.

@@ -153,3 +153,28 @@ def test_a_host_that_is_stopped_alone_survives_no_pause_of_over_the_limit(start,
     for handle in handles:
         with pytest.raises(moorings.Expelled):
             handle.fetch(timeout=20)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 800")
+def test_a_worker_is_expelled_though_its_node_was_stopped_for_part_of_its_pause(start):
+    program = """
+        import sys, moorings
+        handle = moorings.connect(sys.argv[1]).put(bytes(100_000))
+        print("ready")
+        input()
+        try:
+            print(len(handle.fetch(timeout=10)))
+        except moorings.Expelled:
+            print("expelled")
+    """
+    limit = 6
+    node = start(2, expel_after=limit).nodes[0]
+    with script(program, node.address) as worker:
+        assert worker.stdout.readline() == "ready\n"
+        with paused(worker.pid):
+            time.sleep(1)
+            with paused(node.pid):
+                time.sleep(3)
+            time.sleep(limit - 3)
+        if worker.communicate("\n")[0] != "expelled\n":
+            pytest.fail("a pause of over the limit is survived")

@@ -290,5 +290,8 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [651](bug-650-an-edition-of-a-lost-view.md) | The same happened within one run | fixed |
 | [660](bug-650-an-edition-of-a-lost-view.md) | The same happened to an edition that a review had found | fixed |
 | [690](bug-690-many-whys-swamp-a-node.md) | Many `why` commands at once swamped their node | fixed |
+| [740](bug-740-a-failed-command-strikes-later.md) | A `moorings unpublish` that had failed later removed a newer checkpoint | fixed |
+| [742](bug-742-a-renewed-certificate.md) | A renewed certificate for etcd was never read | fixed |
+| [744](bug-744-why-shows-no-holder.md) | `why` and `ls` said that a held value had no holder | fixed |
 | [800](bug-800-a-nodes-pause-spares-its-worker.md) | A worker survives a pause of over 30 s if its node is stopped for part of it | **open** |
 | [801](bug-801-an-absent-host-is-not-counted.md) | Three hosts, of which one was absent, needed no quorum for a take-over | fixed |

@@ -107,8 +107,7 @@ Testers had no time for these. Each comes from reading, unless it says otherwise
 - A forged lease makes a restore take a claim for lost.
 - A read-only spill disk counts as room until a write fails, which was seen. A user's quota is probably not noticed either.
 - One long-lived value in each spill file could use up a node's descriptors.
-- Certificates for etcd are never read again. Two hosts with one name and `--listen 0.0.0.0` would strike each other.
-- With the hosts of its owner and its holder paused, `why` lists no holder and gives no warning. That was seen.
+- Two hosts with one name and `--listen 0.0.0.0` would strike each other.
 - Each `aio.Worker(worker)` keeps a thread and descriptors. That was seen.
 - `os.system` in another thread can leave our stand-in for the handler of SIGINT in place. Ctrl-C still worked, 40 times of 40.
 - Half-written aimed puts may hold turns further down a line, as in [bug 106](bug-106-waiting-threads-take-the-gil.md).

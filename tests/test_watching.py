@@ -20,7 +20,7 @@ import recovery
 from prometheus_client.parser import text_string_to_metric_families
 
 import moorings
-from faults import Saved, keepers
+from faults import Saved, keepers, paused
 from support import MB, MOORINGS, await_empty, command, eventually, leave_out, noise, script
 
 MARKUP = "<img src=x onerror=document.title='taken'></script>"
@@ -361,3 +361,25 @@ def test_cancel_frees_a_forgotten_ticket(cluster, a, b, kind):
     with pytest.raises(moorings.HandleExpired):
         b.loads(data)
     assert "no host has ticket" in command("cancel", ticket["id"], node=node, check=False).stderr
+
+
+def test_a_new_owner_counts_no_holders_while_a_member_has_yet_to_report(start, connect):
+    cluster = start(5, carry_limit=1, expel_after=120)
+    owner, writer = cluster.nodes[0], connect(cluster.nodes[0])
+
+    def why(node):
+        return json.loads(command("why", value, "--json", node=node).stdout)["value"]
+
+    with writer.put(bytes(MB)) as handle:
+        value = handle.id
+        backups = why(owner)["backups"]
+        far, asked, _ = (node for node in cluster.nodes[1:] if node.id not in backups)
+        holder = connect(far)
+        writer.send(holder.id, handle)
+        held = holder.recv(timeout=10).body
+    eventually(lambda: [it["id"] for it in why(asked)["holders"]] == [str(holder.id)])
+    with paused(far.pid), paused(owner.pid):
+        eventually(lambda: why(asked)["owner"] != owner.id, 30)
+        assert why(asked)["holder_count"] is None
+    eventually(lambda: why(asked)["holder_count"] == 1)
+    assert held.fetch() == bytes(MB)

@@ -14,6 +14,7 @@ use moorings_protocol::{
 };
 
 use crate::{
+    commander::Commander,
     hearings::{Asker, Subject},
     names::Abandoned,
     poller::Source,
@@ -46,7 +47,7 @@ pub enum Input {
     /// What the registry has of all the published names.
     Reviewed(Vec<News>),
     /// Gets no reply while the node is not a member.
-    Unpublish(String, mpsc::Sender<Result<Outcome, Failure>>),
+    Unpublish(String, Commander, mpsc::Sender<Result<Outcome, Failure>>),
     /// Gets no reply while the node is not a member.
     Hear(Subject, Asker),
     /// Gives the count of a renewal of the lease that was sent from now on, once it is written.

@@ -15,6 +15,7 @@ mod asking;
 mod call_handler;
 mod calls;
 mod claim;
+mod commander;
 mod copies;
 mod daemon;
 mod dispatcher;

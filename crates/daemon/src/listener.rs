@@ -21,13 +21,13 @@ use std::{
 use moorings_ipc::{Failure, FailureKind, Hello, Purpose, VERSION, Welcome, frame};
 use moorings_protocol::Settings;
 use moorings_shm::{Doorbell, Store, awake_time, socket};
-use rustix::net::RecvFlags;
 use serde::Serialize;
 use tracing::warn;
 
 use crate::{
     Config,
     claim::{Claim, Request},
+    commander::Commander,
     failures::{not_a_member, refused},
     inbox::{Inbox, Input},
     operations,
@@ -157,10 +157,10 @@ impl Porter {
         }
         match postcard::from_bytes::<Hello>(&body).map_err(io::Error::other)?.purpose {
             Purpose::Operate(operation) => {
-                let is_awaited = || !has_hung_up(&stream);
+                let commander = Commander(Arc::new(stream));
                 let Self { inbox, records, searches, .. } = self;
-                let answer = operations::perform(inbox, records, searches, operation, is_awaited);
-                stream.write_all(&framed(&answer))
+                let answer = operations::perform(inbox, records, searches, operation, &commander);
+                (&*commander.0).write_all(&framed(&answer))
             }
             Purpose::Work { name, replace } => match self.admit(&stream, name, replace) {
                 Ok((attached, claim)) => self.welcome(&stream, attached, claim),
@@ -212,11 +212,6 @@ impl Porter {
             descriptors.iter().chain(&self.descriptors).map(AsFd::as_fd).collect();
         socket::send(stream, &framed(&Ok::<_, Failure>(welcome)), &descriptors).map(drop)
     }
-}
-
-fn has_hung_up(stream: &UnixStream) -> bool {
-    let peeked = rustix::net::recv(stream, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT);
-    matches!(peeked, Ok((0, _)))
 }
 
 /// The shutdown tells the loop too, if it has made a session for this socket.

@@ -20,6 +20,7 @@ use serde_json::json;
 
 use crate::{
     asking::{self, Answers},
+    commander::Commander,
     failures::{not_a_member, refused},
     inbox::{Inbox, Input},
     out_of_reach::{Held, Reach},
@@ -63,18 +64,19 @@ pub struct Search {
     found: Surveyed<Vec<(ValueId, ValueId, Value)>>,
 }
 
-/// Gives the answer as JSON. `is_awaited` says whether whoever asked is still there.
+/// Gives the answer as JSON.
 pub fn perform(
     inbox: &Inbox,
     records: &Records,
     searches: &Searches,
     operation: Operation,
-    is_awaited: impl Fn() -> bool,
+    commander: &Commander,
 ) -> Result<String> {
     fn text(answer: impl Serialize) -> String {
         serde_json::to_string(&answer).expect("reports are plain data")
     }
     let mut cluster = Cluster::reach(inbox)?;
+    commander.check_waits()?;
     match operation {
         Operation::Status => cluster.status(records).map(text),
         Operation::Workers => Ok(text(cluster.roll(records))),
@@ -93,9 +95,11 @@ pub fn perform(
         Operation::Drain => {
             cluster.drain().map(|()| text(json!({ "drained": cluster.me.to_string() })))
         }
-        Operation::Expel { node, is_dead } => cluster.expel(&node, is_dead, is_awaited).map(text),
-        Operation::Restore { without } => cluster.restore(records, &without).map(text),
-        Operation::Unpublish { name } => cluster.unpublish(name).map(text),
+        Operation::Expel { node, is_dead } => {
+            cluster.expel(&node, is_dead, || commander.waits()).map(text)
+        }
+        Operation::Restore { without } => cluster.restore(records, &without, commander).map(text),
+        Operation::Unpublish { name } => cluster.unpublish(name, commander).map(text),
     }
 }
 
@@ -602,9 +606,9 @@ impl<'a> Cluster<'a> {
         Err(Failure::new(FailureKind::Unavailable, message))
     }
 
-    fn unpublish(&self, name: String) -> Result<serde_json::Value> {
+    fn unpublish(&self, name: String, commander: &Commander) -> Result<serde_json::Value> {
         check_published_name(&name)?;
-        let answer = self.inbox.ask(|reply| Input::Unpublish(name, reply));
+        let answer = self.inbox.ask(|reply| Input::Unpublish(name, commander.clone(), reply));
         let was_published =
             matches!(answer.ok_or_else(not_a_member)??, Outcome::WasPublished(true));
         Ok(json!({ "unpublished": was_published }))
@@ -702,7 +706,12 @@ impl<'a> Cluster<'a> {
         Ok(Expulsion { expelled: node.to_string(), lost_groups })
     }
 
-    fn restore(&self, records: &Records, without: &[String]) -> Result<Restored> {
+    fn restore(
+        &self,
+        records: &Records,
+        without: &[String],
+        commander: &Commander,
+    ) -> Result<Restored> {
         let without = without.iter().map(|node| self.parse(node)).collect::<Result<Vec<_>>>()?;
         if without.contains(&self.me) {
             return Err(refused(format!("{} is this host; ask one that is to stay", self.me)));
@@ -710,7 +719,7 @@ impl<'a> Cluster<'a> {
         let nodes = self.view.members.keys().copied().filter(|node| !without.contains(node));
         let records = &records.for_a_restore().map_err(|error| refused(error.to_string()))?;
         Plan::new(self.ask(nodes.collect(), Question::Recollect), &without)
-            .and_then(|plan| plan.carry_out(records, self.inbox))
+            .and_then(|plan| plan.carry_out(records, self.inbox, commander))
             .map_err(|error| refused(error.to_string()))
     }
 

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     annals, asking,
+    commander::Commander,
     inbox::Inbox,
     names::{self, ClaimStatus, Names},
     operations,
@@ -93,7 +94,13 @@ impl Plan {
 
     /// The order matters. No view may be proposed that keeps a host that was left out, and no node
     /// may find its lease, and so go on, beside an older view or without the names and annals.
-    pub fn carry_out(self, records: &Records, inbox: &Inbox) -> Result<Restored> {
+    pub fn carry_out(
+        self,
+        records: &Records,
+        inbox: &Inbox,
+        commander: &Commander,
+    ) -> Result<Restored> {
+        self.check_is_meant(commander)?;
         let ours = records.of_this_cluster();
         let mut removed = records.root.remove_forgery(VIEW)?;
         let found = records.view()?;
@@ -142,6 +149,7 @@ impl Plan {
         written += annals::restore(ours, inbox, &asked)?;
         written += self.write_names(records, inbox, &asked, &leases)?;
         for &node in &self.left_out {
+            self.check_is_meant(commander)?;
             written += raise_lease(records, node, Lease::Expelled)?;
         }
         let has_rival = rival.is_some();
@@ -156,12 +164,18 @@ impl Plan {
                 written += 1;
             } else if registry::get(ours, &key)? < Some(lease) {
                 // This may not be the registry whose names were read, so it must not look sound yet.
-                let again = self.carry_out(records, inbox)?;
+                let again = self.carry_out(records, inbox, commander)?;
                 let (written, removed) = (written + again.written, removed + again.removed);
                 return Ok(Restored { written, removed, ..again });
             }
         }
         Ok(Restored { view: self.newest.view.number, written, removed })
+    }
+
+    /// A host that was gone when the command ran may be back by now. Without such hosts, it can only mend.
+    fn check_is_meant(&self, commander: &Commander) -> Result<()> {
+        let is_meant = self.left_out.is_empty() || commander.waits();
+        is_meant.then_some(()).ok_or_else(|| "the command has ended".into())
     }
 
     /// A worker gets its name back only if it had it both before and after the records were read, and no

@@ -346,8 +346,7 @@ impl Survey<'_> {
         });
         let mut holders: Vec<Holding> = listed.chain(open).collect();
         holders.sort_by(|a, b| b.age_s.total_cmp(&a.age_s));
-        let has_list = node.view().group_of(value).is_some_and(|g| g.owner == Some(node.id()));
-        let holder_count = has_list.then_some(holders.len());
+        let holder_count = listing.knows_all_holders.then_some(holders.len());
         holders.truncate(holders_shown);
         let origin = self.copies.origin(value);
         let keepers_where = |test: &dyn Fn(NodeId) -> bool| {

@@ -59,8 +59,8 @@ impl Dispatcher {
                 let news = news.into_iter().map(|it| it.as_heard_in(view)).collect();
                 self.hearings.past_names.review(news);
             }
-            Input::Unpublish(name, reply) => {
-                self.publish(|names, means| names.unpublish(name, reply, means));
+            Input::Unpublish(name, commander, reply) => {
+                self.publish(|names, means| names.unpublish(name, commander, reply, means));
             }
             Input::Hear(subject, asker) => {
                 self.hearings.begin((subject, asker), &mut self.host, &self.workers, self.now);

@@ -33,6 +33,7 @@ pub use self::{
 };
 use crate::{
     calls::{CallKey, TIME_TO_RECOVER},
+    commander::Commander,
     failures,
     hearings::{Asker, Heard, Subject},
     inbox::{Inbox, Input},
@@ -113,7 +114,7 @@ enum Work {
 
 enum Caller {
     Worker(CallKey),
-    Operator(mpsc::Sender<Answer>),
+    Operator(Commander, mpsc::Sender<Answer>),
 }
 
 /// What a step needs of the rest of the node.
@@ -181,11 +182,21 @@ impl Publications {
     }
 
     /// For an operator, who gets no reply if this node is not a member.
-    pub fn unpublish(&mut self, name: String, reply: mpsc::Sender<Answer>, means: &mut Means) {
+    pub fn unpublish(
+        &mut self,
+        name: String,
+        commander: Commander,
+        reply: mpsc::Sender<Answer>,
+        means: &mut Means,
+    ) {
         let Some(node) = means.host.node() else { return };
         let nobody = WorkerId { node: node.id(), index: NODE_ITSELF };
         let work = self.change(name, Proposal::default(), nobody);
-        self.begin(work, Some((Caller::Operator(reply), means.now + REGISTRY_WAIT)), means);
+        self.begin(
+            work,
+            Some((Caller::Operator(commander, reply), means.now + REGISTRY_WAIT)),
+            means,
+        );
     }
 
     pub fn abandon_calls(&mut self, test: impl Fn(CallKey) -> bool, means: &mut Means) {
@@ -406,6 +417,16 @@ impl Publications {
 
     /// Asks whatever the job needs next, or removes it.
     fn ask_next(&mut self, number: u64, means: &mut Means) {
+        // So a command changes only a record that was read while it still waited.
+        let has_gone = |caller: &Caller| matches!(caller, Caller::Operator(it, _) if !it.waits());
+        if self
+            .jobs
+            .get(&number)
+            .and_then(|job| job.caller.as_ref())
+            .is_some_and(|it| has_gone(&it.0))
+        {
+            self.abandon_where(|caller, _| has_gone(caller), means);
+        }
         let (Some(job), Some(node)) = (self.jobs.get(&number), means.host.node_mut()) else {
             return;
         };
@@ -533,7 +554,7 @@ impl Job {
             Some((Caller::Worker((worker, id)), _)) => {
                 means.workers.notify(worker, &Notice::Done(id, answer));
             }
-            Some((Caller::Operator(reply), _)) => _ = reply.send(answer),
+            Some((Caller::Operator(_, reply), _)) => _ = reply.send(answer),
             None => {}
         }
     }

@@ -117,6 +117,11 @@ impl Lists {
         group.is_some_and(|group| !group.is_incomplete && group.lists.get(&value).is_none())
     }
 
+    /// False for a value of a group that this node does not own, or has yet to hear every member about.
+    pub fn is_whole(&self, value: ValueId) -> bool {
+        self.groups.get(&value.group()).is_some_and(|group| !group.is_incomplete)
+    }
+
     /// Each holder, and how long it has been listed.
     pub fn holders(&self, cx: &Context, value: ValueId) -> Vec<(NodeId, Holder, Duration)> {
         let age = |since: u32| cx.now().saturating_sub(Duration::from_secs(since.into()));

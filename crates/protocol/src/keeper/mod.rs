@@ -767,6 +767,10 @@ impl Keeper {
         self.lists.holders(cx, value)
     }
 
+    pub fn knows_all_holders(&self, value: ValueId) -> bool {
+        self.lists.is_whole(value)
+    }
+
     pub fn tickets_of(&self, value: ValueId, now: Time) -> Vec<(TicketId, Duration)> {
         self.tickets.of(value).map(|(id, since)| (id, now.saturating_sub(since))).collect()
     }

@@ -81,6 +81,7 @@ impl Description<'_> {
             under_replicated: self.is_under_replicated(value),
             first_id: keeper.first_id(value),
             holders: keeper.holders(cx, value),
+            knows_all_holders: keeper.knows_all_holders(value),
             open_tickets: keeper.tickets_of(value, cx.now()),
         })
     }

@@ -44,6 +44,8 @@ pub struct Listing {
     pub first_id: Option<ValueId>,
     /// Each with how long it has been listed. Only the owner knows any.
     pub holders: Vec<(NodeId, Holder, Duration)>,
+    /// A new owner does not, until every member has reported.
+    pub knows_all_holders: bool,
     pub open_tickets: Vec<(TicketId, Duration)>,
 }
 

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
-use tokio_rustls::rustls::ClientConfig;
 
 use super::Location;
+use super::credentials::Credentials;
 use super::grpc::{Connection, Failure, TOO_MUCH};
 use super::messages::{Compact, Range, RangeResponse, Txn};
 use crate::Error;
@@ -27,7 +27,7 @@ const MIN_WRITE_TIMEOUT: Duration = Duration::from_millis(400);
 #[derive(Debug)]
 pub(super) struct Members {
     pub location: Location,
-    tls: Option<Arc<ClientConfig>>,
+    tls: Option<Arc<Credentials>>,
     /// The member that last won a read, and the connection that it won on.
     preferred: Mutex<(usize, Option<Connection>)>,
     /// The first key of each range that held too much when it was last read, and when to try again.
@@ -41,7 +41,7 @@ pub(super) struct Answer {
 }
 
 impl Members {
-    pub fn new(location: Location, tls: Option<Arc<ClientConfig>>) -> Members {
+    pub fn new(location: Location, tls: Option<Arc<Credentials>>) -> Members {
         let (preferred, overfull) = Default::default();
         Members { location, tls, preferred, overfull }
     }
@@ -133,7 +133,11 @@ impl Members {
         let connection = match kept {
             Some(connection) => connection,
             None => {
-                Connection::open(self.location.members[member].clone(), self.tls.clone()).await?
+                let tls = match &self.tls {
+                    Some(credentials) => Some(credentials.renewed().await),
+                    None => None,
+                };
+                Connection::open(self.location.members[member].clone(), tls).await?
             }
         };
         let response = connection.call(&range).await?;

@@ -1,5 +1,6 @@
 //! The registry in etcd, as blocking calls on top of a runtime of its own.
 
+mod credentials;
 mod grpc;
 mod location;
 mod members;
@@ -10,6 +11,7 @@ use std::time::Duration;
 
 use tokio::runtime::{self, Runtime};
 
+use self::credentials::Credentials;
 pub(crate) use self::location::Location;
 use self::members::Members;
 use self::messages::{KeyValue, Range, RangeResponse};
@@ -30,7 +32,7 @@ pub(crate) struct Etcd {
 
 impl Etcd {
     pub(crate) fn new(location: Location, tls: Option<Tls>) -> Result<Etcd, Error> {
-        let tls = tls.as_ref().map(grpc::tls_config).transpose()?;
+        let tls = tls.map(Credentials::read).transpose()?;
         let runtime = runtime::Builder::new_multi_thread()
             .worker_threads(1)
             .thread_name("registry-etcd")

@@ -220,3 +220,27 @@ fn tls_checks_both_sides() {
         assert!(matches!(Registry::open(&etcd.url(), Some(tls)), Err(Error::Invalid(_))));
     }
 }
+
+#[test]
+fn renewed_certificates_are_used_and_half_written_ones_are_not() {
+    let mut etcd = Etcd::plan(1);
+    let dir = tempfile::tempdir().unwrap();
+    let (server, client) = issue_certificates(dir.path(), &etcd.host);
+    let registry = Registry::open(&etcd.url(), Some(client.clone())).unwrap();
+    let restart = |etcd: &mut Etcd| {
+        etcd.members.clear();
+        let mut command = etcd.command(0, "https");
+        command.arg("--client-cert-auth").arg("--trusted-ca-file").arg(&server.ca);
+        command.arg("--cert-file").arg(&server.cert).arg("--key-file").arg(&server.key);
+        etcd.members.push(Process::start(&mut command));
+        etcd.wait_until_ready(Some(client.clone()));
+    };
+    // Another authority signs these, so the first ones are of no use.
+    issue_certificates(dir.path(), &etcd.host);
+    restart(&mut etcd);
+    registry.get("view").unwrap();
+
+    restart(&mut etcd);
+    fs::write(&client.key, KeyPair::generate().unwrap().serialize_pem()).unwrap();
+    registry.get("view").unwrap();
+}

@@ -5,8 +5,11 @@ Its `fetch` and `publish` then raised `ValueLost`, though [the promises](../docs
 
 **Found by.** A tester of the operator's tools.
 
-**Cause.** A newcomer that is told of a lost value discards any copy that it has (`Keeper::lose`), so as not to bring the value back for other hosts.
+**Cause.** A newcomer that was told of a lost value discarded any copy that it had (`Keeper::lose`), so as not to bring the value back for other hosts.
 
-**Still open.** No fix has been tried, for lack of time. The newcomer could keep the copy as a spare for its own workers, and serve no pull of it.
+**Fix.** It keeps a whole copy as a spare, and *withholds* it: peers are told that it lacks the value, in memory and on the disk, just as before. Its own workers can fetch it, and `publish` saves it again.
+A pull that is under way still starts over. The copy is served again if it becomes carried, or if a later owner never heard of the loss, so that no fetch was told of it.
 
-**Test.** `test_a_newcomer_keeps_its_own_copy_of_a_lost_value`, in `tests/test_spilling.py`, is expected to fail.
+**Cost.** None. It is a spare, and is evicted like any other.
+
+**Test.** `test_a_newcomer_keeps_its_own_copy_of_a_lost_value` and `test_it_serves_that_copy_to_no_other_host`, in `tests/test_spilling.py`, fail without the fix.

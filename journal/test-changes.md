@@ -796,3 +796,8 @@ That node now publishes another name first, as in the tests beside it, and it fa
 
 `test_an_unpickler_with_its_own_table_has_not_spent_the_tickets_of_those_inside_it` waited for an empty store between the interrupted load and the retry. With [bug 317](bug-317-interrupted-after-an-inner-pickle.md) mended, the ticket would hold its value, and that wait would fail.
 It now waits as the test beside it does, fetches the value after the retry, and then demands an empty store. Both cases still fail as expected, and pass with an unpickler whose `find_class` calls its base's.
+
+## The simulator's oracle and withheld copies
+
+The fix of [bug 543](bug-543-a-repair-throws-away-the-last-bytes.md) has a keeper withhold a copy that it used to discard. The oracle took any bytes on a keeper for a copy that it could give, so seeds 100155 and 100559 of `--damage --ambush --actions 1500` failed.
+It now judges the withholding exactly as it judged that discard, and counts such a copy as none until it is served again. The later discard must still not take bytes that a worker carries. The simulator's pulls get nothing from such a copy.

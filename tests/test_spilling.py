@@ -1,6 +1,7 @@
 """More live data than memory, and a disk that is full, slow or bad."""
 
 import contextlib
+import functools
 import json
 import subprocess
 import sys
@@ -215,7 +216,6 @@ def test_publishing_a_value_with_no_good_copy_saves_it_again_or_leaves_the_name(
     assert reader.lookup("state") == "the last good one"
 
 
-@pytest.mark.xfail(strict=True, raises=moorings.ValueLost, reason="bug 543")
 def test_a_newcomer_keeps_its_own_copy_of_a_lost_value(spilling, connect, directory):
     cluster = spilling(2)
     a, b = map(connect, cluster.nodes)
@@ -234,6 +234,35 @@ def test_a_newcomer_keeps_its_own_copy_of_a_lost_value(spilling, connect, direct
     command("drain", node=first_two[1])
     assert np.array_equal(read.fetch(timeout=10), array)
     reader.publish("again", read)
+
+
+def test_it_serves_that_copy_to_no_other_host(spilling, connect, directory):
+    cluster = spilling(2)
+    a, b = map(connect, first_two := list(cluster.nodes))
+    doomed = Saved.put(a, 2 * MB)
+    push_to_disk(a, b)
+    reader = connect(cluster.add_node())
+    a.send(reader.id, doomed.handle)
+    read = reader.recv(timeout=10).body
+    array = read.fetch(timeout=10)
+    for node in first_two:
+        disk.damage(node.pid, directory)
+    with pytest.raises(moorings.ValueLost):
+        doomed.handle.fetch(timeout=10)
+    command("drain", node=first_two[1])
+
+    for owner_leaves in (False, True):
+        far = connect(cluster.add_node())
+        if owner_leaves:
+            command("drain", node=first_two[0])
+        reader.send(far.id, read)
+        unread = far.recv(timeout=10).body
+        for attempt in (functools.partial(unread.__getitem__, slice(10)), unread.fetch):
+            with pytest.raises(moorings.ValueLost):
+                attempt()
+        assert np.array_equal(read.fetch(timeout=10), array)
+    reader.publish("again", read)
+    assert doomed.matches(far.lookup("again").fetch(timeout=10))
 
 
 @pytest.mark.parametrize("copies", [1, 2])

@@ -49,6 +49,8 @@ pub struct Copies {
     /// Only pins and calls share these `Arc`s, so a count of one means that no worker is using it.
     blobs: Table<ValueId, Arc<Blob>>,
     spills: Option<Spills>,
+    /// The transport has neither the blobs nor the files of these.
+    withheld: BTreeSet<ValueId>,
     origins: Table<ValueId, Origin>,
     wanted: FxHashMap<ValueId, Wanted>,
     wanted_bytes: u64,
@@ -93,6 +95,7 @@ impl Copies {
             spills,
             transport,
             blobs: Table::default(),
+            withheld: BTreeSet::new(),
             origins: Table::default(),
             wanted: FxHashMap::default(),
             wanted_bytes: 0,
@@ -201,12 +204,25 @@ impl Copies {
     pub fn discard(&mut self, value: ValueId) {
         self.transport.withdraw(value);
         self.blobs.remove(&value);
+        self.withheld.remove(&value);
         self.origins.remove(&value);
         if let Some(spills) = &mut self.spills {
             spills.forget(value);
             self.transport.set_spilled(value, None);
         }
         self.stop_wanting(value);
+    }
+
+    pub fn withhold(&mut self, value: ValueId) {
+        self.withheld.insert(value);
+        self.transport.withdraw(value);
+        self.transport.set_spilled(value, None);
+    }
+
+    pub fn serve(&mut self, value: ValueId) {
+        self.withheld.remove(&value);
+        self.blobs.get(&value).inspect(|blob| self.transport.publish(value, Blob::clone(blob)));
+        self.transport.set_spilled(value, self.spills().and_then(|it| it.file(value)).cloned());
     }
 
     /// Starts to get a value, or changes where from and why.
@@ -461,7 +477,9 @@ impl Copies {
     }
 
     fn publish(&mut self, value: ValueId, blob: Arc<Blob>, rank: Rank) {
-        self.transport.publish(value, Blob::clone(&blob));
+        if !self.withheld.contains(&value) {
+            self.transport.publish(value, Blob::clone(&blob));
+        }
         self.insert(value, blob, rank);
     }
 
@@ -603,7 +621,9 @@ impl Copies {
         match (event, node) {
             (DiskEvent::Written { value, outcome }, node) => {
                 let Some(spilled) = spills.on_written(value, outcome, now) else { return };
-                self.transport.set_spilled(value, Some(spilled));
+                if !self.withheld.contains(&value) {
+                    self.transport.set_spilled(value, Some(spilled));
+                }
                 let Some(node) = node else { return };
                 node.spilled(value);
                 if idle_blob(&self.blobs, value, node).is_some() {

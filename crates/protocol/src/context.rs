@@ -46,6 +46,8 @@ pub(crate) enum Signal {
     PullAgain(ValueId),
     /// Throw away whatever has come of this value's bytes, or is coming.
     StartOver(ValueId),
+    /// The same, but a whole copy stays for this host's own workers.
+    Withhold(ValueId),
     /// The last holder on this node has let go of it.
     Unheld(ValueId),
     CarriedBytesArrived(ValueId),

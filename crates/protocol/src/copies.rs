@@ -16,6 +16,7 @@
 //! Nor does a repair keep an old copy that is on the disk, since that may have gone bad unseen.
 //!
 //! Once this node has called a value lost, it fetches it for no listed handle, whatever bytes are here.
+//! A spare of a value that this node keeps as lost is *withheld*: it serves this host, and no other.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -62,6 +63,8 @@ struct LocalCopy {
     fits: bool,
     /// The driver has written these bytes to its disk.
     is_spilled: bool,
+    /// Only while the bytes are here, and are neither kept nor carried.
+    is_withheld: bool,
     keeping: Keeping,
     carriers: Entries,
     fetches: BTreeSet<CallKey>,
@@ -117,6 +120,12 @@ impl LocalCopy {
     fn may_be_carried(&self, cx: &Context) -> bool {
         self.carriers.is_held()
             || (self.bytes == Bytes::Here && self.size <= cx.settings().carry_limit)
+    }
+
+    fn serve(&mut self, cx: &mut Context, value: ValueId) {
+        if take(&mut self.is_withheld) {
+            cx.emit(Event::Serve(value));
+        }
     }
 
     fn cover_arriving(&mut self, cx: &mut Context) {
@@ -177,6 +186,7 @@ impl Copies {
         if purpose == Purpose::Repair && copy.is_spilled && copy.bytes == Bytes::Here {
             self.start_over(cx, handle.value);
         }
+        self.copy_of(handle).serve(cx, handle.value);
         self.set_keeping(handle.value, Keeping::Awaited(purpose));
         cx.signal(Signal::Review(handle.value));
     }
@@ -216,9 +226,11 @@ impl Copies {
         }
     }
 
-    pub fn acquire(&mut self, handle: Handle, holder: Holder, kind: HoldKind) {
+    pub fn acquire(&mut self, cx: &mut Context, handle: Handle, holder: Holder, kind: HoldKind) {
         debug_assert!(handle.carried);
-        self.copy_of(handle).carriers.add(holder, kind);
+        let copy = self.copy_of(handle);
+        copy.carriers.add(holder, kind);
+        copy.serve(cx, handle.value);
     }
 
     pub fn release(&mut self, cx: &mut Context, handle: Handle, holder: Holder, kind: HoldKind) {
@@ -293,6 +305,7 @@ impl Copies {
     fn set_bytes(&mut self, value: ValueId, bytes: Bytes) {
         let copy = self.copies.get_mut(&value).expect("the caller has seen it");
         copy.is_spilled = false;
+        copy.is_withheld &= bytes == Bytes::Here;
         self.enclosed_bytes += bytes.enclosed().unwrap_or(0);
         self.enclosed_bytes -= replace(&mut copy.bytes, bytes).enclosed().unwrap_or(0);
     }
@@ -372,6 +385,7 @@ impl Copies {
     pub fn unreadable(&mut self, cx: &mut Context, value: ValueId) {
         if let Some(copy) = self.copies.get_mut(&value).filter(|copy| copy.bytes == Bytes::Here) {
             copy.bytes = Bytes::Wanted;
+            copy.serve(cx, value);
             cx.signal(Signal::Review(value));
         }
     }
@@ -383,6 +397,19 @@ impl Copies {
             cx.emit(Event::Discard(value));
             cx.signal(Signal::Review(value));
         }
+    }
+
+    /// The value is lost, and this node, as its keeper, must not bring it back for other hosts.
+    pub fn withhold(&mut self, cx: &mut Context, value: ValueId) {
+        let is_spare = |copy: &LocalCopy| {
+            (&copy.bytes, copy.keeping) == (&Bytes::Here, Keeping::No) && !copy.may_be_carried(cx)
+        };
+        let Some(copy) = self.copies.get_mut(&value).filter(|copy| is_spare(copy)) else {
+            return self.start_over(cx, value);
+        };
+        (copy.is_withheld, copy.expected_from) = (true, None);
+        cx.emit(Event::Withhold(value));
+        cx.signal(Signal::Review(value));
     }
 
     /// A keeper has turned out to lack the value. Only the owner can say whether all of them do.
@@ -711,7 +738,7 @@ mod tests {
         let carried = |serial| Handle { carried: true, ..handle(serial) };
         let is_taken = |copies: &mut Copies, cx: &mut Context, serial| {
             let (handle, half) = (carried(serial), vec![0; MOST_ENCLOSED_BYTES / 2]);
-            copies.acquire(handle, Holder::Worker(1), HoldKind::Handle);
+            copies.acquire(cx, handle, Holder::Worker(1), HoldKind::Handle);
             let lane = (crate::WorkerId { node: A, index: 1 }, Holder::Worker(1));
             copies.on_handoff(cx, handle, (lane, serial), Some(half.into()));
             copies.review(cx, handle.value, || false);

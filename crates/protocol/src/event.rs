@@ -50,6 +50,10 @@ pub enum Event {
     },
     /// Stop pulling and serving the value. Its memory is free once no worker has it pinned.
     Discard(ValueId),
+    /// Tell peers that this host lacks the value, though its workers can still read it. That lasts
+    /// until `Serve` or `Discard`.
+    Withhold(ValueId),
+    Serve(ValueId),
 
     /// The sender should send no more to this receiver until `Resume`.
     Throttle {

@@ -85,6 +85,8 @@ impl Dispatcher {
             }
             Event::Unpack { value, bytes } => self.copies.unpack(value, bytes, &mut self.host),
             Event::Discard(value) => self.copies.discard(value),
+            Event::Withhold(value) => self.copies.withhold(value),
+            Event::Serve(value) => self.copies.serve(value),
             Event::Throttle { sender, receiver } => {
                 self.workers.notify(sender, &Notice::Throttle(receiver))
             }

@@ -574,7 +574,7 @@ impl Keeper {
         }
         if was.is_none_or(|stored| stored.bytes != Bytes::Lost) {
             cx.signal(Signal::Unkeep(value));
-            cx.signal(Signal::StartOver(value));
+            cx.signal(Signal::Withhold(value));
         }
     }
 

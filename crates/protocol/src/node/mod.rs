@@ -413,6 +413,7 @@ impl Node {
             Signal::Review(value) => self.copies.review(cx, value, || self.holdings.is_held(value)),
             Signal::PullAgain(value) => self.copies.pull_again(cx, value),
             Signal::StartOver(value) => self.copies.start_over(cx, value),
+            Signal::Withhold(value) => self.copies.withhold(cx, value),
             Signal::Unheld(value) => self.unexpect(value),
             Signal::CarriedBytesArrived(value) => {
                 self.mail.on_arrived(cx, value, |value| self.copies.has(value))
@@ -449,7 +450,7 @@ impl Node {
     /// A listed handle is a hold on the value, and a carried one on this host's copy.
     fn acquire(&mut self, handle: Handle, holder: Holder, kind: HoldKind) {
         match handle.carried {
-            true => self.copies.acquire(handle, holder, kind),
+            true => self.copies.acquire(&mut self.cx, handle, holder, kind),
             false => self.holdings.acquire(&self.cx, handle, holder, kind),
         }
     }

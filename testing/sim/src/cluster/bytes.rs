@@ -62,8 +62,10 @@ impl Cluster {
         values
     }
 
+    /// For a peer that asks.
     pub fn can_read(&self, machine: usize, value: ValueId) -> bool {
         let process = self.machines[machine].process.as_ref();
+        let process = process.filter(|process| !process.withheld.contains(&value));
         process.and_then(|p| p.store.get(&value)).is_some_and(|bytes| *bytes != DAMAGED)
     }
 
@@ -110,8 +112,12 @@ impl Cluster {
     pub(super) fn discard(&mut self, machine: usize, value: ValueId) {
         let process = self.process(machine);
         process.pulls.remove(&value);
+        let notice = match process.withheld.remove(&value) {
+            true => Notice::WithheldDiscarded { machine, value },
+            false => Notice::Discarded { machine, value },
+        };
         if process.store.remove(&value).is_some() {
-            self.notices.push_back(Notice::Discarded { machine, value });
+            self.notices.push_back(notice);
         }
     }
 
@@ -155,6 +161,7 @@ impl Cluster {
         let node = self.node(server).filter(|node| reached && node.id() == request.source);
         let is_serving = node.is_some();
         let answer = match is_serving {
+            true if self.process(server).withheld.contains(&request.value) => Answer::Lacking,
             true => self.read(server, request.value).map_or(Answer::Lacking, Answer::Bytes),
             false => Answer::None,
         };

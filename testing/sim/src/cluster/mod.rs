@@ -51,6 +51,16 @@ pub enum Notice {
     NotEnclosed(ValueId),
     /// A node has taken in the message with this body, which has carried handles.
     Arrived(Body),
+    /// It gives its copy to no peer any more.
+    Withheld {
+        machine: usize,
+        value: ValueId,
+    },
+    /// In place of `Discarded`, for such a copy.
+    WithheldDiscarded {
+        machine: usize,
+        value: ValueId,
+    },
     /// Its repair has had no bytes for a while, so it may become a keeper without them.
     Stalled {
         machine: usize,
@@ -130,6 +140,8 @@ pub struct Process {
     pub host: Host,
     pub lease_until: Time,
     pub store: FxHashMap<ValueId, Tag>,
+    /// Those in the store that no peer is given.
+    withheld: std::collections::BTreeSet<ValueId>,
     /// No other process has this number.
     id: u64,
     /// The last membership that the driver was told of.
@@ -381,6 +393,7 @@ impl Cluster {
             host: Host::new(self.settings.clone(), profile, ClusterId(self.rng.u64(..))),
             lease_until: Time::ZERO,
             store: FxHashMap::default(),
+            withheld: Default::default(),
             id,
             node: None,
             clock_ahead: Duration::from_millis(self.rng.u64(..1_000_000)),
@@ -512,6 +525,11 @@ impl Cluster {
             Event::Enclose { to, value } => self.enclose(machine, to, value),
             Event::Unpack { value, bytes } => self.unpack(machine, value, &bytes),
             Event::Discard(value) => self.discard(machine, value),
+            Event::Withhold(value) => {
+                self.process(machine).withheld.insert(value);
+                self.notices.push_back(Notice::Withheld { machine, value });
+            }
+            Event::Serve(value) => _ = self.process(machine).withheld.remove(&value),
             Event::Done { worker, call, ref result } => {
                 let process = self.process(machine);
                 process.drafts.remove(&(worker, call));

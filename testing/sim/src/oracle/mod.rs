@@ -166,6 +166,11 @@ impl Oracle {
                 self.remove_copy(machine, value);
                 self.check_discard(cluster, machine, value)?;
             }
+            Notice::Withheld { machine, value } => self.check_discard(cluster, machine, value)?,
+            Notice::WithheldDiscarded { machine, value } => {
+                self.remove_copy(machine, value);
+                self.check_not_carried(machine, value)?;
+            }
             Notice::Damaged { machine, value } | Notice::Stalled { machine, value } => {
                 self.on_damaged(cluster, machine, value)
             }

@@ -32,6 +32,10 @@ With four of them and 24 busy loops on one core, one case in eight failed: `test
 and `send` rightly raised `PeerGone` when Python took longer to start than a send waits for a name. [It now waits](test-changes.md#a-send-to-a-program-that-had-yet-to-connect).
 The file's other cases passed there, and with 28 loops on four cores. The first failures' output was not kept, so they may have had another cause.
 
+## A `publish` may be confirmed while the owner is finding out whether a value is lost
+
+True: [bug 790](bug-790-a-publish-during-an-inquiry.md).
+
 ## A fork at the limit on mappings aborted its parent once
 
 True: [bug 261](bug-261-fork-at-the-limit-on-mappings.md). It happened every time with 20,000 arrays and no mapping to spare, because the heap can't grow there.
@@ -98,7 +102,6 @@ Testers had no time for these. Each comes from reading, unless it says otherwise
 - Seen: the items of a Dask queue raise `Expelled` after the scheduler's node restarts ([bug 420](bug-420-dask-queue-frees-its-items.md)).
 - A Dask result that is spilled while its carried handle can't be saved may be written as a `LostHandle`, as in [bug 565](bug-430-dask-void-result-hangs-its-dependents.md).
 - A lossy newcomer that is promoted while it lacks a value may never be replaced, unless it is found slow.
-- A `publish` may be confirmed while the owner is still finding out whether a damaged value is lost.
 - `restore` never asks absent keepers, so one that has joined again unseen could fork the history. An etcd that is split by `--force-new-cluster` was not tried.
 - A damaged name that a restore leaves out, because a host has just joined, may never be told to its worker.
 - A sweep may skip a confirmation if a discard's id is used again meanwhile. A restore that sees a ticket half saved may note only some of its groups.

@@ -7,8 +7,9 @@ use std::{
 
 use moorings_model::profile;
 use moorings_protocol::{
-    CallId, Change, ClusterId, Event, Group, Handle, Health, Message, Node, NodeId, Outcome,
-    Settings, Step, Store, ValueId, View,
+    CallId, Change, ClusterId, Event, Group, Handle, Health, Message, NODE_ITSELF, Node, NodeId,
+    Outcome, Reason, Settings, Step, Store, TicketId, ValueId, View, WorkerId,
+    published::KeepersTask,
 };
 
 const O: NodeId = NodeId(1);
@@ -22,6 +23,8 @@ struct Nodes {
     /// The copies that no pull gets, though their hosts don't know why.
     stuck: BTreeSet<(NodeId, ValueId)>,
     handles: Vec<Handle>,
+    /// Of the nodes' own calls.
+    results: Vec<Result<Outcome, Reason>>,
 }
 
 impl Nodes {
@@ -30,9 +33,9 @@ impl Nodes {
         let joins = (1..=count).map(|n| Change::Join(profile(n)));
         let view = Arc::new(View::empty(ClusterId(1), &settings).after(joins));
         let node = |id: &NodeId| (*id, Node::new(*id, &view, settings.clone(), Store::default()));
-        let (links, pulls, stuck, handles) = Default::default();
+        let (links, pulls, stuck, handles, results) = Default::default();
         let all = view.members.keys().map(node).collect();
-        let mut k = Self { all, view, links, pulls, stuck, handles };
+        let mut k = Self { all, view, links, pulls, stuck, handles, results };
         k.settle();
         let worker = k.node(O).add_worker();
         let mut all_handles = Vec::new();
@@ -84,6 +87,7 @@ impl Nodes {
                     }
                     Event::Discard(value) => _ = self.pulls.remove(&(id, value)),
                     Event::Done { result: Ok(Outcome::Handle(h)), .. } => self.handles.push(h),
+                    Event::Done { result, .. } => self.results.push(result),
                     _ => {}
                 }
             }
@@ -494,4 +498,33 @@ fn its_replacement_is_not_dismissed_before_it_can_say_again_what_it_lacks() {
     k.install(O);
     let is_ours = |c: &Change| matches!(c, Change::Step { group, .. } if *group == v.group());
     assert_eq!(k.node(O).wanted_changes(&Health::default()).into_iter().find(is_ours), None);
+}
+
+/// The owner has found its copy damaged, and has heard nothing yet from the backup.
+fn publish_a_damaged_value(k: &mut Nodes) {
+    let handles = k.handles.clone();
+    k.node(O).unreadable(handles[0].value);
+    let id = TicketId { maker: WorkerId { node: O, index: NODE_ITSELF }, serial: 1 };
+    k.node(O).ask_keepers(CallId(1), "state", KeepersTask::Save { id, handles, required: 1 });
+    k.settle();
+}
+
+#[test]
+fn a_publish_is_not_confirmed_of_a_value_that_both_keepers_have_found_damaged() {
+    let mut k = Nodes::new(2, 2, 1);
+    let (v, b) = (k.handles[0].value, k.group().keepers[1]);
+    k.node(b).unreadable(v);
+    publish_a_damaged_value(&mut k);
+    assert_eq!(k.results, [Err(Reason::ValueLost)]);
+}
+
+#[test]
+fn a_publish_waits_until_the_owner_has_mended_its_copy() {
+    let mut k = Nodes::new(2, 2, 1);
+    k.stuck.insert((k.group().keepers[1], k.handles[0].value));
+    publish_a_damaged_value(&mut k);
+    assert_eq!(k.results, []);
+    k.stuck.clear();
+    k.settle();
+    assert_eq!(k.results, [Ok(Outcome::Nothing)]);
 }

@@ -365,11 +365,6 @@ impl Keeper {
             handles.iter().all(|handle| self.size_of(handle.value) == Some(handle.size));
         let (group, is_yes) = (handles[0].value.group(), op == TicketOp::Check && are_there);
         let named = || handles.iter().map(|handle| handle.value).collect();
-        let mut lost = Vec::new();
-        if matches!(op, TicketOp::Save(_, Term::Published(_))) {
-            let values = handles.iter().map(|handle| handle.value);
-            lost.extend(values.filter(|v| self.stored(*v).is_some_and(|s| s.bytes == Bytes::Lost)));
-        }
         let (op, values) = match op {
             TicketOp::Save(..) if are_there => (op, named()),
             TicketOp::End(_)
@@ -381,7 +376,7 @@ impl Keeper {
         };
         let has_ended = matches!(op, TicketOp::Reopen(id, _) if !self.tickets.has_any(id, &values));
         let Some(owner) = self.owner(group) else { return };
-        let answer = Message::Answer { token, are_there, lost };
+        let answer = Message::Answer { token, are_there, lost: Vec::new() };
         if has_ended {
             return cx.tell(asker, answer);
         }
@@ -394,10 +389,33 @@ impl Keeper {
             TicketOp::Save(id, Term::Open(_)) => {
                 owner.answer_saving(cx, asker, answer, Some((id, values.clone())))
             }
+            TicketOp::Save(_, Term::Published(_)) => {
+                owner.publishes.push((asker, token, values.clone()));
+                self.answer_publishes(cx, group);
+            }
             TicketOp::Reopen(id, _) => owner.answer_reopening(cx, asker, token, id),
             _ => owner.answer(cx, asker, answer),
         }
         self.apply(cx, &op, &values);
+    }
+
+    /// A publish ends the name's last object. So it is answered only when each of its values has been
+    /// mended, or is known to be lost.
+    fn answer_publishes(&mut self, cx: &mut Context, group: GroupId) {
+        let Some(Replica { role: Role::Owner(owner), values: stored, .. }) =
+            self.replicas.get_mut(&group)
+        else {
+            return;
+        };
+        let bytes_of = |value: &ValueId| stored.get(value).map(|stored| stored.bytes);
+        let is_settled = |(_, _, values): &mut (_, _, Vec<ValueId>)| {
+            values.iter().all(|value| bytes_of(value) != Some(Bytes::Unreadable))
+        };
+        for (asker, token, mut lost) in Vec::from_iter(owner.publishes.extract_if(.., is_settled)) {
+            let are_there = lost.iter().all(|value| bytes_of(value).is_some());
+            lost.retain(|value| bytes_of(value) == Some(Bytes::Lost));
+            owner.answer(cx, asker, Message::Answer { token, are_there, lost });
+        }
     }
 
     fn free_all_unheld(&mut self, cx: &mut Context) {
@@ -418,6 +436,7 @@ impl Keeper {
             owner.free(cx, value);
             cx.signal(Signal::Freed(Handle { value, size, carried: false }));
             self.forget(cx, value);
+            self.answer_publishes(cx, value.group());
         }
     }
 
@@ -435,6 +454,7 @@ impl Keeper {
         if let Some(stored) = self.stored(value) {
             stored.bytes = Bytes::Here;
             self.owner(value.group()).into_iter().for_each(|owner| owner.inquiries.close(value));
+            self.answer_publishes(cx, value.group());
             self.follower(value.group()).into_iter().for_each(|f| f.on_arrived(cx, value));
         }
     }
@@ -572,6 +592,7 @@ impl Keeper {
             Role::Follower(follower) => follower.stop_awaiting(cx, value),
             Role::None => {}
         }
+        self.answer_publishes(cx, value.group());
         if was.is_none_or(|stored| stored.bytes != Bytes::Lost) {
             cx.signal(Signal::Unkeep(value));
             cx.signal(Signal::Withhold(value));

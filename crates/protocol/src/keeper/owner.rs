@@ -19,6 +19,9 @@ pub(super) struct Owner {
     /// The open tickets that no answer has confirmed, with who asked and their values in this group.
     /// No worker has their bytes. That stays true in a later epoch only if this node still owns it.
     pub unconfirmed: BTreeMap<TicketId, (NodeId, Vec<ValueId>)>,
+    /// The published tickets that are saved here, and have a value that is being inquired into: who
+    /// asked, the token, and their values.
+    pub publishes: Vec<(NodeId, u64, Vec<ValueId>)>,
     group: GroupId,
     followers: Vec<Follower>,
     /// The puts that are not yet saved, and who has yet to confirm each.
@@ -84,6 +87,7 @@ impl Owner {
         let mut owner = Self {
             inquiries: Inquiries::default(),
             unconfirmed: BTreeMap::new(),
+            publishes: Vec::new(),
             group: id,
             followers: followers.collect(),
             puts: BTreeMap::new(),
@@ -320,6 +324,7 @@ impl Owner {
             + self.answers.values().map(Vec::len).sum::<usize>()
             + self.inquiries.len()
             + self.unconfirmed.len()
+            + self.publishes.len()
             + self.followers.iter().map(|follower| follower.lacks.len()).sum::<usize>()
     }
 

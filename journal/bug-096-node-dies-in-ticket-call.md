@@ -30,6 +30,10 @@ Both take the late side, as does a process that lives on but never has a worker 
 A tester killed a node eight times while three threads made open and addressed tickets and loaded others, in a process that had a worker elsewhere. All 2,123 tickets that `dumps` had given, or whose load had not returned, could still be loaded,
 and then nothing was left. By reading, too, a ticket is withdrawn only if its `dumps` has failed or its load is final. The tester sees no fix for what was given up.
 
-**Still open.** The check of the promises found a ticket left by a process that lived, and had other workers. Its node was killed while `dumps` waited for an owner that was paused for under a second.
-The process withdrew the ticket through another node. The owner woke, and read that before the dead node's request, and a withdrawal leaves no mark. It showed in four runs of four, and in none of five in which the withdrawal came second.
-`test_a_withdrawal_does_not_overtake_the_ticket_of_a_node_that_has_died` is expected to fail. The process could withdraw once more after the view has dropped that node, which has not been tried.
+**A withdrawal that overtakes its ticket (bug 620).** The check of the promises found a ticket left by a process that lived, and had other workers. Its node was killed while `dumps` waited for an owner that was paused for under a second.
+The process withdrew the ticket through another node. The owner woke, and read that before the dead node's request, and a withdrawal leaves no mark.
+
+Now the process withdraws such a ticket once more, when its new node says that the maker has gone (`client/session/orphans.rs`). Either the view has dropped the maker's node, and whoever takes that cancel has first cut that node off;
+or that node lives, and withdraws the ticket itself, on the ticket's own link. A worker that ends before then passes the duty on. It costs one more cancel, and such a ticket can hold until the dead node is expelled or restarted.
+A process that has no worker by then, and never again, counts as one that died with its host.
+`test_a_withdrawal_does_not_overtake_the_ticket_of_a_node_that_has_died` and `test_nor_if_the_worker_that_withdrew_it_is_closed_meanwhile` fail without this.

@@ -100,7 +100,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [93](bug-093-a-fork-stops-freeing.md) | After one fork, nothing that a worker put or fetched was freed | fixed |
 | [94](bug-094-a-killed-nodes-memory.md) | A killed node's whole store stayed beside a paused worker or a forked child | **partly open** |
 | [95](bug-095-many-arrays.md) | An expelled worker with over 8,191 arrays kept a fetch's room | fixed |
-| [96](bug-096-node-dies-in-ticket-call.md) | A node that dies in `dumps` or `loads` leaves a ticket for good | **partly open** |
+| [96](bug-096-node-dies-in-ticket-call.md) | A node that dies in `dumps` or `loads` leaves a ticket for good | **part given up** |
 | [97](bug-097-failed-pickle-leaks.md) | A plain `pickle.dumps` that fails keeps its values for good | **given up** |
 | [98](bug-098-cancelled-hand-over-leaks.md) | A cancelled call with another worker's handle leaks the value | fixed |
 | [99](bug-099-room-after-a-fork-or-a-close.md) | A freed value's memory stayed after a fork during `put_async`, or a `close` during `fetch_async` | fixed |
@@ -284,7 +284,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [604](bug-511-an-older-edition-for-a-lost-one.md) | A restore gives an older edition in place of a lost one that a reader has seen | **open** |
 | [605](bug-242-restore-frees-a-republished-checkpoint.md) | Hosts that are restarted in turn while the names are unsettled forget an `unpublish` | **open** |
 | [606](bug-513-a-failed-unpublish-strikes-later.md) | A host that joins makes what is left of bug 513 last longer | **open** |
-| [620](bug-096-node-dies-in-ticket-call.md) | A withdrawal overtakes the ticket of a node that has died, and the ticket stays | **open** |
+| [620](bug-096-node-dies-in-ticket-call.md) | A withdrawal overtakes the ticket of a node that has died, and the ticket stays | fixed |
 | [630](bug-481-puts-starve-a-message.md) | Fetches that have room wait 5 s again and again beside a waiting message | **open** |
 | [650](bug-650-an-edition-of-a-lost-view.md) | A lost edition of a lost view displaced a later, confirmed one | fixed |
 | [651](bug-650-an-edition-of-a-lost-view.md) | The same happened within one run | fixed |

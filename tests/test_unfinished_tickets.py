@@ -380,7 +380,6 @@ def test_a_ticket_that_is_given_up_while_its_keepers_are_away_ends_when_they_ret
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 96")
 def test_a_withdrawal_does_not_overtake_the_ticket_of_a_node_that_has_died(start, connect):
     """The order in which a node reads its links can only be made likely, hence five tries."""
     for _ in range(5):
@@ -403,3 +402,27 @@ def test_a_withdrawal_does_not_overtake_the_ticket_of_a_node_that_has_died(start
         for ticket in given:
             other.cancel(ticket)
         await_empty(other)
+
+
+@pytest.mark.slow
+def test_nor_if_the_worker_that_withdrew_it_is_closed_meanwhile(start, connect):
+    home, host, third = start(3, memory="64MiB", expel_after=4).nodes
+    maker, owner, other = connect(home), connect(host), connect(third)
+    owner.send(maker, [owner.put(bytes(100_000)) for _ in range(4)])
+    handles = maker.recv().body
+    time.sleep(0.5)
+    with ThreadPoolExecutor() as pool, paused(host.pid):
+        other.send(owner.id, "so that this link is read first")
+        time.sleep(0.05)
+        calls = [pool.submit(maker.dumps, handle) for handle in handles]
+        time.sleep(0.1)
+        home.kill()
+        given = [call.result() for call in calls if not call.exception()]
+        time.sleep(0.5)
+    time.sleep(0.5)
+    owner.close()
+    other.close()
+    last = connect(third)
+    for ticket in given:
+        last.cancel(ticket)
+    await_empty(last)

@@ -62,7 +62,9 @@ fn tend_withdrawals(session: &Session) {
     if session.ended().is_some() {
         lock(&session.notices).pass_on_withdrawals(session);
     } else if session.has_lease() {
-        orphans::take(session.welcome.cluster).into_iter().for_each(|t| session.withdraw(t));
+        for orphan in orphans::take(session.welcome.cluster) {
+            session.notices().adopt(orphan, session);
+        }
     }
 }
 

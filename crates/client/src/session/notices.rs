@@ -2,12 +2,15 @@
 
 use std::{collections::VecDeque, sync::atomic::Ordering::Relaxed};
 
-use moorings_ipc::{Call, Notice, Outcome, Request, frame};
+use moorings_ipc::{Address, Call, Notice, Outcome, Request, frame};
 use moorings_shm::Inlet;
 use moorings_types::{CallId, Ticket, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{End, Peers, Session, Undo, orphans};
+use super::{
+    End, Peers, Session, Undo,
+    orphans::{self, Orphan},
+};
 
 use crate::{ErrorKind, Result};
 
@@ -22,7 +25,10 @@ pub(crate) struct Notices {
     pub overdue: FxHashSet<CallId>,
     abandoned: FxHashMap<CallId, Undo>,
     /// The tickets whose withdrawal the node has yet to answer.
-    withdrawing: FxHashMap<CallId, Ticket>,
+    withdrawing: FxHashMap<CallId, Orphan>,
+    /// Those to withdraw again when their makers have gone, and the unanswered calls that ask about that.
+    awaiting_makers: FxHashMap<WorkerId, Vec<Ticket>>,
+    makers_asked_for: FxHashMap<CallId, WorkerId>,
     /// Calls that nobody waits for, before and after their answers.
     pub in_background: FxHashMap<CallId, Completion>,
     pub completed: VecDeque<(Completion, Result<Outcome>)>,
@@ -40,6 +46,8 @@ impl Notices {
             overdue: FxHashSet::default(),
             abandoned: FxHashMap::default(),
             withdrawing: FxHashMap::default(),
+            awaiting_makers: FxHashMap::default(),
+            makers_asked_for: FxHashMap::default(),
             in_background: FxHashMap::default(),
             completed: VecDeque::new(),
             watches: FxHashMap::default(),
@@ -80,6 +88,7 @@ impl Notices {
 
     pub(super) fn note_gone(&mut self, peer: WorkerId, session: &Session) {
         self.peers.forget(peer);
+        self.withdraw_again(peer, session);
         for call in self.watches.remove(&peer).unwrap_or_default() {
             self.note_answer(call, Ok(Outcome::Nothing), session);
         }
@@ -87,10 +96,19 @@ impl Notices {
 
     fn note_answer(&mut self, call: CallId, answer: Result<Outcome>, session: &Session) {
         self.overdue.remove(&call);
-        if let Some(ticket) = self.withdrawing.remove(&call)
+        if let Some(orphan) = self.withdrawing.remove(&call)
             && answer.as_ref().is_err_and(|error| error.kind == ErrorKind::Unavailable)
         {
-            orphans::add(session.welcome.cluster, ticket);
+            orphans::add(session.welcome.cluster, orphan);
+        }
+        match (self.makers_asked_for.remove(&call), &answer) {
+            (Some(maker), Err(error)) if error.kind == ErrorKind::PeerGone => {
+                self.withdraw_again(maker, session)
+            }
+            (Some(maker), Err(_)) => {
+                pass_on(self.awaiting_makers.remove(&maker).unwrap_or_default(), session)
+            }
+            _ => {}
         }
         // Noted here rather than by the caller, so that it can't overtake the peer's going.
         if let Ok(Outcome::Worker(peer)) = answer {
@@ -127,20 +145,61 @@ impl Notices {
             Undo::Nothing => {}
             Undo::Drop(handles) => session.drop_all(&handles),
             Undo::Cancel(ticket) => {
-                let id = session.new_call_id();
-                session.tell(&Request::Call(id, Call::Cancel(ticket.clone())), true);
-                self.abandoned.insert(id, Undo::Nothing);
-                self.withdrawing.insert(id, ticket);
-                self.pass_on_withdrawals(session);
+                self.withdraw(Orphan { ticket, may_be_overtaken: false }, session)
             }
         }
     }
 
+    /// Withdraws a ticket that another of this process's workers could not.
+    pub(super) fn adopt(&mut self, Orphan { ticket, may_be_overtaken }: Orphan, session: &Session) {
+        if may_be_overtaken {
+            let maker = ticket.id.maker;
+            if !self.awaiting_makers.contains_key(&maker) {
+                let id = self.call_unawaited(Call::Resolve(Address::Id(maker)), session);
+                self.makers_asked_for.insert(id, maker);
+            }
+            self.awaiting_makers.entry(maker).or_default().push(ticket.clone());
+        }
+        self.withdraw(Orphan { ticket, may_be_overtaken: false }, session);
+    }
+
+    fn withdraw_again(&mut self, maker: WorkerId, session: &Session) {
+        for ticket in self.awaiting_makers.remove(&maker).unwrap_or_default() {
+            // If this is passed on in turn, the next node may not know yet that the maker has gone.
+            self.withdraw(Orphan { ticket, may_be_overtaken: true }, session);
+        }
+    }
+
+    fn withdraw(&mut self, orphan: Orphan, session: &Session) {
+        let id = self.call_unawaited(Call::Cancel(orphan.ticket.clone()), session);
+        self.withdrawing.insert(id, orphan);
+        self.pass_on_withdrawals(session);
+    }
+
+    fn call_unawaited(&mut self, call: Call, session: &Session) -> CallId {
+        let id = session.new_call_id();
+        session.tell(&Request::Call(id, call), true);
+        self.abandoned.insert(id, Undo::Nothing);
+        id
+    }
+
     /// Leaves them to this process's other workers, if the node may never make them.
     pub(super) fn pass_on_withdrawals(&mut self, session: &Session) {
-        if matches!(session.ended(), Some(End::Expelled | End::Disconnected)) {
-            let tickets = self.withdrawing.drain().map(|(_, ticket)| ticket);
-            tickets.for_each(|ticket| orphans::add(session.welcome.cluster, ticket));
+        let Some(end) = session.ended() else { return };
+        pass_on(self.awaiting_makers.drain().flat_map(|(_, tickets)| tickets), session);
+        for (_, mut orphan) in self.withdrawing.drain() {
+            let has_lost_node = matches!(end, End::Expelled | End::Disconnected);
+            orphan.may_be_overtaken |=
+                has_lost_node && orphan.ticket.id.maker == session.welcome.worker;
+            if has_lost_node || orphan.may_be_overtaken {
+                orphans::add(session.welcome.cluster, orphan);
+            }
         }
+    }
+}
+
+fn pass_on(tickets: impl IntoIterator<Item = Ticket>, session: &Session) {
+    for ticket in tickets {
+        orphans::add(session.welcome.cluster, Orphan { ticket, may_be_overtaken: true });
     }
 }

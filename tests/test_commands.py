@@ -10,6 +10,7 @@ import sys
 import numpy
 import pytest
 
+from faults import paused
 from support import MB, MOORINGS, ROOT, await_stats, command, eventually, noise
 
 
@@ -144,3 +145,12 @@ def test_the_checker_is_not_taken_from_a_place_that_may_be_another_users(tmp_pat
     words = [sys.executable, "-S", "-m", "moorings.check"]
     done = subprocess.run(words, cwd=import_path, capture_output=True, text=True)
     assert not done.stdout and "`pip install ./testing/check`" in done.stderr
+
+
+@pytest.mark.slow
+def test_why_warns_of_silent_holders_of_a_value_that_is_unavailable(start, connect):
+    cluster = start(2, copies=1)
+    handle = connect(cluster.nodes[0]).put(bytes(100_000))
+    with paused(cluster.nodes[0].pid):
+        why = command("why", handle.id, node=cluster.nodes[1]).stdout
+    assert "is unavailable" in why and "it may have more holders" in why

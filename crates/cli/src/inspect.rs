@@ -310,6 +310,9 @@ pub fn list(target: &Target, limit: usize) -> Result<()> {
 
 pub fn why(target: &Target, value: String) -> Result<()> {
     target.print(Operation::Why { value }, |out, why: Why| {
+        let may_have_more_holders =
+            why.value.iter().chain(&why.saved_again).any(|value| value.holder_count.is_none())
+                || why.out_of_reach.as_ref().is_some_and(|it| it.may_have_more_holders);
         let mut holders = match (why.value, why.out_of_reach) {
             (Some(value), _) => {
                 let site = value.site.map(|site| format!(", put at {site}")).unwrap_or_default();
@@ -320,9 +323,6 @@ pub fn why(target: &Target, value: String) -> Result<()> {
                 if !value.silent_keepers.is_empty() {
                     let keepers = value.silent_keepers.join(", ");
                     writeln!(out, "short of a backup: no answer from {keepers}")?;
-                }
-                if value.holder_count.is_none() {
-                    writeln!(out, "it may have more holders, on hosts that are silent or late")?;
                 }
                 value.holders
             }
@@ -350,6 +350,9 @@ pub fn why(target: &Target, value: String) -> Result<()> {
         for value in why.saved_again {
             writeln!(out, "it has been saved again as {}, owned by {}", value.id, value.owner)?;
             holders.extend(value.holders);
+        }
+        if may_have_more_holders {
+            writeln!(out, "it may have more holders, on hosts that are silent or late")?;
         }
         writeln!(out, "\nHELD BY\tID\tNAME\tHOST\tFOR")?;
         for Holding { kind, id, name, host, address, age_s } in holders {

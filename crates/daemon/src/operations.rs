@@ -525,9 +525,10 @@ impl<'a> Cluster<'a> {
             return Err(Failure::new(FailureKind::Unavailable, message));
         } else if lost || !keepers.is_empty() && keepers.iter().all(is_out) {
             let mut holders = Vec::new();
-            self.name_holders(id, &mut holders, false, &missing);
+            let may_have_more_holders = !self.name_holders(id, &mut holders, false, &missing);
             let keepers = keepers.iter().map(NodeId::to_string).collect();
-            (why.stored, why.out_of_reach) = (!lost, Some(OutOfReach { lost, keepers, holders }));
+            (why.stored, why.out_of_reach) =
+                (!lost, Some(OutOfReach { lost, keepers, holders, may_have_more_holders }));
         } else if is_of_one_view {
             why.stored = false;
         } else {
@@ -541,14 +542,15 @@ impl<'a> Cluster<'a> {
     }
 
     /// The owner has only numbers, and is up to a window behind. Each holder's own node knows better.
-    /// Without the owner's list, any node may have holders.
+    /// Without the owner's list, any node may have holders. Returns whether none is silent or late.
     fn name_holders(
         &self,
         value: ValueId,
         holders: &mut Vec<Holding>,
         is_listed: bool,
         missing: &[Missing],
-    ) {
+    ) -> bool {
+        let mut have_all_answered = missing.is_empty();
         let is_on = |holder: &Holding, node: NodeId| {
             !matches!(holder.kind, HolderKind::OpenTicket | HolderKind::Published)
                 && holder.host == node.to_string()
@@ -559,6 +561,7 @@ impl<'a> Cluster<'a> {
         });
         let question = Question::Holdings(value);
         for (node, answer) in self.ask::<Vec<(String, Holding)>>(nodes.collect(), question) {
+            have_all_answered &= answer.is_some();
             let Some(answer) = answer else { continue };
             let listed: Vec<Holding> =
                 holders.extract_if(.., |holder| is_on(holder, node)).collect();
@@ -568,6 +571,7 @@ impl<'a> Cluster<'a> {
             }));
         }
         holders.sort_by(|a, b| b.age_s.total_cmp(&a.age_s));
+        have_all_answered
     }
 
     /// Ends only with a round in which no host had the ticket, since it may be moving between them.

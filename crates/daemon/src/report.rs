@@ -243,7 +243,8 @@ pub struct Value {
     /// The line of code that put it, and when. Only the host where it was put knows these.
     pub site: Option<String>,
     pub age_s: Option<f64>,
-    /// Absent while the owner, which alone has the list, is silent or late.
+    /// Absent while the owner, which alone has the list, is silent or late, or is new and has not heard from
+    /// every host.
     pub holder_count: Option<usize>,
     /// In an inventory, only the oldest few.
     pub holders: Vec<Holding>,
@@ -325,6 +326,8 @@ pub struct OutOfReach {
     pub keepers: Vec<String>,
     /// Those on the hosts that answered.
     pub holders: Vec<Holding>,
+    /// Some host did not.
+    pub may_have_more_holders: bool,
 }
 
 /// What `moorings expel` did.

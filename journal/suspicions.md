@@ -36,6 +36,8 @@ The file's other cases passed there, and with 28 loops on four cores. The first 
 
 True: [bug 790](bug-790-a-publish-during-an-inquiry.md).
 
+## `status` may miss a value that several backups lack
+True: [bug 792](bug-792-status-misses-what-every-backup-lacks.md).
 ## A fork at the limit on mappings aborted its parent once
 
 True: [bug 261](bug-261-fork-at-the-limit-on-mappings.md). It happened every time with 20,000 arrays and no mapping to spare, because the heap can't grow there.
@@ -95,7 +97,6 @@ Testers had no time for these. Each comes from reading, unless it says otherwise
 
 - A forged entry of the annals would stop a node from copying older ones. No fault was injected while a restore files them.
 - Several late calls about one name, each landing during another pass of a restore, could outlast the four passes of [bug 518](bug-518-a-restore-passes-over-a-changed-name.md).
-- `status` misses a value that several backups lack while its owner is silent.
 - `mpi4py.futures` probably loads results on a thread of its own, as in [bug 230](bug-230-pool-results-die-with-another-worker.md).
 - Seen: a swapped long double comes back native in a message or a ticket, with the right numbers ([bug 432](bug-432-small-numpy-and-xarray.md)).
 - Seen: `fetch_many` raises `TypeError` for a pool's stand-in ([bug 424](bug-424-pool-hangs-when-a-load-fails.md)).

@@ -435,6 +435,28 @@ def test_status_counts_a_value_of_which_a_keeper_has_only_the_record(tmp_path, d
         sees(values=1, unavailable=0, lost=0)
 
 
+@pytest.mark.slow
+def test_status_counts_a_value_that_every_backup_lacks_while_its_owner_is_silent(
+    spilling, connect, directory
+):
+    cluster = spilling(3, copies=3)
+    a, *others = map(connect, cluster.nodes)
+    value = Saved.put(a, 2 * MB)
+    for other in others:
+        a.send(other.id, value.handle)
+    handles = [other.recv(timeout=10).body for other in others]
+    push_to_disk(*others)
+    with paused(cluster.nodes[0].pid):
+        for node in cluster.nodes[1:]:
+            assert disk.damage(node.pid, directory)
+        for handle in handles:
+            with pytest.raises((moorings.Timeout, moorings.Unavailable)):
+                handle.fetch(timeout=0.5)
+        stats = others[0].stats()
+        assert (stats["damaged_copies"], stats["unavailable"]) == (2, 1)
+    await_stats(a, unavailable=0, under_replicated=0)
+
+
 def id_of_node(worker):
     return worker.id.split("-")[1].split(".")[0].replace("w", "n")
 

@@ -268,9 +268,16 @@ impl<'a> Cluster<'a> {
         let held = shares.values().flat_map(|share| &share.out_of_reach);
         let (mut lost, mut rest): (BTreeSet<_>, _) =
             held.partition(|value| self.view.lost.contains(&value.group()));
+        let mut lacking = BTreeMap::<ValueId, usize>::new();
         for &(value, is_lost) in shares.values().flat_map(|s| &s.without_bytes) {
-            if is_lost { &mut lost } else { &mut rest }.insert(value);
+            *lacking.entry(value).or_default() += 1;
+            lost.extend(is_lost.then_some(value));
         }
+        lacking.retain(|value, count| {
+            let keepers = self.view.group_of(*value).into_iter().flat_map(|group| &group.keepers);
+            !lost.contains(value) && keepers.filter(|k| shares.contains_key(k)).count() <= *count
+        });
+        rest.extend(lacking.into_keys());
         let (undescribed, unavailable) =
             rest.into_iter().partition(|value| self.has_late_keeper(*value, &missing));
         Surveyed {

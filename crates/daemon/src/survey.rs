@@ -93,7 +93,7 @@ pub struct Share<T> {
     /// The values that are held on this node, and that nobody describes. Only for a status and an
     /// inventory's first page.
     pub out_of_reach: Vec<ValueId>,
-    /// Likewise those that it describes and no keeper that answers can give, each with whether it is lost.
+    /// Likewise those that it keeps and can't give, each with whether it is lost.
     pub without_bytes: Vec<(ValueId, bool)>,
 }
 

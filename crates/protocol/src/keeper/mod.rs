@@ -756,12 +756,6 @@ impl Keeper {
         matches!(role, Some(Role::Owner(owner)) if owner.is_lacked_by_a_backup(value))
     }
 
-    /// The same of one follower.
-    pub fn is_lacked_by(&self, node: NodeId, value: ValueId) -> bool {
-        let role = self.replicas.get(&value.group()).map(|replica| &replica.role);
-        matches!(role, Some(Role::Owner(owner)) if owner.is_lacked_by(node, value))
-    }
-
     /// The values of a group that are or were here, in no order.
     pub fn values_in(&self, group: GroupId) -> impl Iterator<Item = (ValueId, u64)> {
         let values =

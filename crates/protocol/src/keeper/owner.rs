@@ -295,10 +295,6 @@ impl Owner {
         self.followers.iter().any(|follower| follower.is_keeper && follower.lacks.contains(&value))
     }
 
-    pub fn is_lacked_by(&self, node: NodeId, value: ValueId) -> bool {
-        self.followers.iter().any(|f| f.node == node && f.lacks.contains(&value))
-    }
-
     pub fn is_saving(&self, value: ValueId) -> bool {
         self.puts.contains_key(&value)
     }

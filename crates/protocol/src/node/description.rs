@@ -98,19 +98,11 @@ impl Description<'_> {
         self.node.holdings.held_where(|value| is_out(value.group()))
     }
 
-    /// The values that this node describes and no keeper that answers can give, each with whether it
-    /// is lost. Only an owner hears what the others lack.
+    /// The values that this node keeps and can't give, each with whether it is lost. Every keeper speaks
+    /// for itself, since only an owner hears what the others lack.
     pub fn without_bytes(self) -> Vec<(ValueId, bool)> {
-        let own = &self.node.keeper;
-        let without_bytes = self.group_ids().flat_map(|id| {
-            let is_lacked_by_all = move |value| {
-                let mut others = self.answering(&self.view.groups[&id]).skip(1);
-                others.all(|keeper| own.is_lacked_by(keeper, value))
-            };
-            let unreadable = own.unreadable_in(id);
-            unreadable.filter(move |&(value, is_lost)| is_lost || is_lacked_by_all(value))
-        });
-        without_bytes.collect()
+        let kept = self.view.groups.iter().filter(|(_, g)| g.keepers.contains(&self.node.id()));
+        kept.flat_map(|(id, _)| self.node.keeper.unreadable_in(*id)).collect()
     }
 
     fn group_ids(self) -> impl Iterator<Item = GroupId> {

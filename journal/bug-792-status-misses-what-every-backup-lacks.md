@@ -1,0 +1,13 @@
+# Bug 792: `status` missed a value that every backup lacked while its owner was silent
+
+**How it showed.** With `--copies 3`, both backups had found their copies of a value damaged, and its owner was paused. No fetch could have it, but `status` counted nothing as unavailable.
+
+**Found by.** A tester suspected it, and a developer showed it.
+
+**Cause.** One keeper spoke for each group, and only an owner hears what the others lack.
+
+**Fix.** Each keeper names the values that it can't give. One is unavailable if all its keepers that answer name it.
+
+**Cost.** For `status` and `ls`, a node also looks through the groups that it backs up. Its answer has that new meaning in wire version 32.
+
+**Test.** `test_status_counts_a_value_that_every_backup_lacks_while_its_owner_is_silent`, in `tests/test_spilling.py`, fails without the fix.

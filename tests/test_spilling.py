@@ -645,3 +645,17 @@ def test_status_counts_only_the_room_that_a_disk_has(
     stats = worker.stats()
     assert stats["values"] == len(held)
     assert set(stats["irreplaceable"]) == {node.id for node in cluster.nodes[:2] if not is_enough}
+
+
+@isolated
+def test_status_counts_no_room_on_a_disk_that_has_become_read_only(start, connect, tmp_path):
+    shell(f"mkdir {tmp_path}/disk; mount -t tmpfs -o size={64 * MB} none {tmp_path}/disk")
+    cluster = start(2, memory=4 * MEMORY)
+    worker = connect(cluster.nodes[0])
+    _held = put_many(worker, 2 * MEMORY)
+    cluster.add_node(memory=MEMORY, spill_directory=tmp_path / "disk")
+    eventually(lambda: not worker.stats()["irreplaceable"])
+    shell(f"mount -o remount,bind,ro {tmp_path}/disk")
+    eventually(lambda: len(worker.stats()["irreplaceable"]) == 2)
+    shell(f"mount -o remount,bind,rw {tmp_path}/disk")
+    eventually(lambda: not worker.stats()["irreplaceable"])

@@ -16,7 +16,8 @@ use std::{
 use moorings_shm::sums::CHUNK_BYTES;
 use rustix::{
     fs::{
-        Advice, FallocateFlags, OFlags, StatVfs, fadvise, fallocate, fcntl_setfl, fstatvfs, statvfs,
+        Access, Advice, FallocateFlags, OFlags, StatVfs, access, fadvise, fallocate, fcntl_setfl,
+        fstatvfs, statvfs,
     },
     io::Errno,
 };
@@ -96,9 +97,11 @@ impl Files {
         trial.is_ok_and(|new| new.write(0, &mut block).is_ok() && new.read(0, &mut block).is_ok())
     }
 
-    /// Beyond the margin.
+    /// Beyond the margin. `None` if no file could be made there.
     pub fn free_bytes(&self) -> Option<u64> {
-        room_beyond_margin(&statvfs(self.nearest_on_its_disk()?).ok()?)
+        let directory = self.nearest_on_its_disk()?;
+        access(&directory, Access::WRITE_OK).ok()?;
+        room_beyond_margin(&statvfs(directory).ok()?)
     }
 
     /// It always looks empty, so a cleaner may have removed it. But a disk that was unmounted is not

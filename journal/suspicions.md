@@ -40,6 +40,8 @@ True: [bug 790](bug-790-a-publish-during-an-inquiry.md).
 True: [bug 792](bug-792-status-misses-what-every-backup-lacks.md).
 ## A read-only spill disk may count as room
 True: [bug 793](bug-793-a-read-only-disk-counted-as-room.md).
+## Spill files may use up a node's descriptors
+True: [bug 794](bug-794-a-descriptor-for-each-spill-file.md).
 ## A fork at the limit on mappings aborted its parent once
 
 True: [bug 261](bug-261-fork-at-the-limit-on-mappings.md). It happened every time with 20,000 arrays and no mapping to spare, because the heap can't grow there.
@@ -112,7 +114,6 @@ Testers had no time for these. Each comes from reading, unless it says otherwise
 - A host that read a lost view, was left out of a restore and joins again still remembers its editions, and may bring [bug 650](bug-650-an-edition-of-a-lost-view.md) back.
 - A forged lease makes a restore take a claim for lost.
 - A user's quota on the spill disk is probably not noticed until a write fails.
-- One long-lived value in each spill file could use up a node's descriptors.
 - Two hosts with one name and `--listen 0.0.0.0` would strike each other.
 - Each `aio.Worker(worker)` keeps a thread and descriptors. That was seen.
 - `os.system` in another thread can leave our stand-in for the handler of SIGINT in place. Ctrl-C still worked, 40 times of 40.

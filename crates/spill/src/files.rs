@@ -20,12 +20,16 @@ use rustix::{
         fstatvfs, statvfs,
     },
     io::Errno,
+    process::{Resource, getrlimit},
 };
 
 /// Direct I/O needs offsets, lengths and addresses that are multiples of this.
 const BLOCK_BYTES: usize = 4096;
-/// A file takes no more stretches once it is this long.
+/// A file takes no more stretches once it is this long, holes included. One lasting stretch keeps a file
+/// open, so that length doubles for every few that are, up to a terabyte.
 const FILE_BYTES: u64 = 256 << 20;
+const FILES_PER_DOUBLING: usize = 8;
+const MOST_DOUBLINGS: usize = 12;
 /// Copies leave this much of the disk free, or a sixteenth of a small one. The registry may be there too.
 const MARGIN_BYTES: u64 = 64 << 20;
 
@@ -38,8 +42,8 @@ pub struct Files {
     /// Present only where the page cache can't be passed by. That reports a failed write once, to
     /// whoever syncs the file next, so the writers must take turns.
     turn: Option<Arc<Mutex<()>>>,
-    /// The file that takes the next stretch, and its length.
-    newest: Mutex<(Weak<File>, u64)>,
+    /// The files that may be open, and the length of the last, which takes the next stretch.
+    open: Mutex<(Vec<Weak<File>>, u64)>,
     to_free: mpsc::Sender<Place>,
 }
 
@@ -58,7 +62,7 @@ impl Files {
         let free = move || dropped.into_iter().for_each(|(file, range)| _ = punch(&file, &range));
         thread::Builder::new().name("spill-free".into()).spawn(free)?;
         let device = fs::metadata(&directory)?.dev();
-        Ok(Self { directory, device, turn, newest: Mutex::default(), to_free })
+        Ok(Self { directory, device, turn, open: Mutex::default(), to_free })
     }
 
     /// Takes all the room at once, so that a full disk fails before anything is written.
@@ -77,13 +81,20 @@ impl Files {
 
     fn next_stretch(&self, len: u64) -> io::Result<Stretch> {
         let len = len.next_multiple_of(BLOCK_BYTES as u64);
-        let mut newest = self.newest.lock().expect("nothing here panics");
-        let (file, start) = match newest.0.upgrade().filter(|_| newest.1 < FILE_BYTES) {
-            Some(file) => (file, newest.1),
-            None => (Arc::new(self.create()?), 0),
+        let mut open = self.open.lock().expect("nothing here panics");
+        let (files, end) = &mut *open;
+        let newest = files.last().and_then(Weak::upgrade);
+        let (file, start) = match newest.filter(|_| *end < full_length(files.len())) {
+            Some(file) => (file, *end),
+            None => {
+                let file = Arc::new(self.create()?);
+                files.retain(|file| file.strong_count() > 0);
+                files.push(Arc::downgrade(&file));
+                (file, 0)
+            }
         };
-        *newest = (Arc::downgrade(&file), start + len);
-        drop(newest);
+        *end = start + len;
+        drop(open);
         let (turn, to_free) = (self.turn.clone(), self.to_free.clone());
         Ok(Stretch { place: Some((file, start..start + len)), turn, to_free })
     }
@@ -125,6 +136,12 @@ impl Files {
         }
         Ok(file)
     }
+}
+
+/// To write beyond the limit on a file's size would end the node.
+fn full_length(open_files: usize) -> u64 {
+    let length = FILE_BYTES << (open_files / FILES_PER_DOUBLING).min(MOST_DOUBLINGS);
+    length.min(getrlimit(Resource::Fsize).current.map_or(u64::MAX, |most| FILE_BYTES.max(most / 2)))
 }
 
 /// `None` if not even the margin is free.
@@ -214,6 +231,23 @@ impl Buffer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn one_lasting_copy_in_every_256_mib_of_a_terabyte_needs_few_descriptors() {
+        let files = Files::new(std::env::temp_dir()).unwrap();
+        let mut lasting = Vec::new();
+        let mut descriptors = std::collections::BTreeSet::new();
+        for _ in 0..4096 {
+            let stretch = files.next_stretch(1).unwrap();
+            descriptors.insert(std::os::fd::AsRawFd::as_raw_fd(stretch.file()));
+            assert!(descriptors.len() < 100);
+            lasting.push(stretch);
+            files.next_stretch(256 << 20).unwrap();
+        }
+        let (last, mut chunk) = (lasting.last().unwrap(), Buffer::default());
+        chunk.resize(1);
+        last.write(0, &mut chunk).and_then(|()| last.read(0, &mut chunk)).unwrap();
+    }
 
     #[test]
     fn a_file_system_without_direct_io_will_do() {

@@ -1,0 +1,14 @@
+# Bug 794: spill files could use up a node's descriptors
+
+**How it showed.** One lasting copy among every 256 MiB that was ever spilled kept a file open: 4,096 for each terabyte written, however little of it was left. A node that runs out of descriptors can take no worker and no link.
+That was shown on the spill files alone, and not on a running node.
+
+**Found by.** A tester suspected it, and a developer showed it.
+
+**Cause.** A file took copies until it was 256 MiB long, and is closed only with its last.
+
+**Fix.** That length doubles for every eight files that are open, up to a terabyte, or half of the limit on a file's size. What has been freed is a hole, and takes no room. So a terabyte needs under a hundred.
+
+**Cost.** None. The first 2 GiB are laid out as before.
+
+**Test.** `one_lasting_copy_in_every_256_mib_of_a_terabyte_needs_few_descriptors`, in `crates/spill/src/files.rs`, fails without the fix.

@@ -17,11 +17,14 @@ A put whose claim lapses times out and is tried again. A message does not, so it
 **Attacked.** A tester saw the case with the smaller puts fail without the fix, and only read the claim's lapse and renewal. Ten runs of a minute with messages that waited for room, beside kills, expulsions and drains, lost no flushed message. The claim does not hold fetches back, and a stream of those starves a message in the same way (bug 532).
 
 **Fetches too (bug 532).** Since [bug 342's fix](bug-342-messages-that-share-values.md), a small message also needs all its room at once, and each bit that came free went to a fetch. Now fetches that begin after the claim give way to it,
-also those of slices and from the disk. They may be what a program needs before it lets go of anything, so they wait for only 1 s unless the parcel gains. Once it has, the claim lapses for them as it does for puts.
-So on a host with such a message, a fetch that needs room can wait for 1 s in every 30, and again for each new message that must wait. While the message gains, it waits until that has its room, or for 5 s after the last gain.
+also those of slices and from the disk. They may be what a program needs before it lets go of anything, so they wait for only 1 s unless the parcel gains.
 Both cases of `test_fetches_do_not_take_all_the_room_that_a_message_waits_for` fail without this. The tests of [bug 203](bug-203-half-arrived-message.md) guard the lapse.
 
 **Attacked again.** A tester reran the script of bug 532, which passes, and fetched and sliced beside a message that could not fit. While nothing was let go, two fetches in about 1,470 waited, for 1 s each, in each of three runs. But a loop that fetches one value and lets an older one go revives the claim with each gain, and waits 5 s each time: it made 16 fetches in 33 s, and `fetch(timeout=3)` raised `Timeout` where it had worked (bug 630). No data was lost, and the message came once it had room.
 
-**Still open.** The rule that holds fetches back brought a delay, which a tester found. Each gain revives a claim that had lapsed, so a loop that fetches one value and lets another go waits 5 s again and again.
-The rule stays, since without it the message waited for good. `test_a_waiting_message_does_not_hold_up_fetches_that_make_their_own_room` is expected to fail. No fetch need wait for over a second, but that has not been tried.
+**Fetches waited again and again (bug 630).** Each gain revived a claim that had lapsed. Now fetches give way only until a claim has once gone 1 s without a gain, and no later gain brings that back.
+That alone would let readers who each keep their array for a few seconds starve the message again. So if a claim has gained and the message still waits after its 30 s, the next claim allows 5 s for each gain, and also lapses once.
+
+So a fetch waits for 1 s after the last gain, once in 30 s, and for each new message that must wait. Beside a message that has waited for 30 s and is gaining, it is 5 s. No shorter time would do for both:
+until a reader lets go, a node can't tell one that will from one that first needs its fetch. A message behind such slow readers now takes 30 s longer.
+`test_a_waiting_message_does_not_hold_up_fetches_that_make_their_own_room` fails without this. The tests in `daemon/precedence.rs` guard the second claim.

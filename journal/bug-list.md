@@ -250,7 +250,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [467](bug-467-an-edition-confirmed-too-late.md) | The object of a failed `publish` came back after an `unpublish` | fixed |
 | [470](bug-470-a-successors-host-comes-and-goes.md) | A replaced worker was never told, if its successor's host came and went unseen | fixed |
 | [480](bug-480-a-withdrawal-is-forgotten.md) | A ticket that was given up while its keepers were away stayed for good | fixed |
-| [481](bug-481-puts-starve-a-message.md) | A stream of puts starved a message of many carried values | **partly open** |
+| [481](bug-481-puts-starve-a-message.md) | A stream of puts starved a message of many carried values | fixed |
 | [485](bug-485-a-slow-keepers-replacement-is-dismissed.md) | The replacement of a slow keeper was dismissed as soon as it was named | fixed |
 | [486](bug-486-a-first-keeper-with-no-rack.md) | A group whose first keeper had no rack was copied again without end | fixed |
 | [490](bug-490-dask-used-before-attach.md) | Dask datasets held nothing if one had been published before `attach` | fixed |
@@ -285,7 +285,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [605](bug-242-restore-frees-a-republished-checkpoint.md) | Hosts that are restarted in turn while the names are unsettled forget an `unpublish` | **open** |
 | [606](bug-513-a-failed-unpublish-strikes-later.md) | A host that joins makes what is left of bug 513 last longer | **open** |
 | [620](bug-096-node-dies-in-ticket-call.md) | A withdrawal overtakes the ticket of a node that has died, and the ticket stays | fixed |
-| [630](bug-481-puts-starve-a-message.md) | Fetches that have room wait 5 s again and again beside a waiting message | **open** |
+| [630](bug-481-puts-starve-a-message.md) | Fetches that have room wait 5 s again and again beside a waiting message | fixed |
 | [650](bug-650-an-edition-of-a-lost-view.md) | A lost edition of a lost view displaced a later, confirmed one | fixed |
 | [651](bug-650-an-edition-of-a-lost-view.md) | The same happened within one run | fixed |
 | [660](bug-650-an-edition-of-a-lost-view.md) | The same happened to an edition that a review had found | fixed |

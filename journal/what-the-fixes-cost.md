@@ -94,7 +94,7 @@ On Python 3.13 it stays traced once its process has made eight million such load
 | Puts and backups on a full host wait | A message there waits for room, and is getting nearer to it. Otherwise for up to 5 s in every 30. | [481](bug-481-puts-starve-a-message.md) |
 | `publish` waits | An owner has found its copy of one of the values damaged, and has yet to mend it or to find it lost. | [790](bug-790-a-publish-during-an-inquiry.md) |
 | A put takes up to 500 ms longer | Its worker wrote nothing of it for 250 ms. Pulls have a new word for that, in wire version 31. | [106](bug-106-waiting-threads-take-the-gil.md) |
-| A fetch that needs room on that host waits too | The same, or for 5 s after its last gain. If it gains nothing, for 1 s in every 30, and for each new such message. | [481](bug-481-puts-starve-a-message.md) |
+| A fetch that needs room on a full host waits | A message there waits for room. Until it has gone 1 s without a gain, once in 30 s and for each new such message. If it has waited for 30 s and is gaining, 5 s. | [481](bug-481-puts-starve-a-message.md) |
 | `numpy.asarray(handle)` raises `Refused` | The array has masked elements. | [41](bug-041-mask-ignored-through-a-handle.md) |
 | `seal` takes about as long as a `put`, and holds up an event loop while it moves the bytes | Always. It needs no more room or memory than before. | [61](bug-061-registered-buffers.md) |
 | `drop` does nothing, and the value stays until the handle is collected | With Dask in threads, the handle is inside an object that could not be copied. | [56](bug-056-dask-in-threads.md) |
@@ -141,7 +141,6 @@ On Python 3.13 it stays traced once its process has made eight million such load
 - Spilling leaves 64 MiB of its disk free, or a sixteenth of a small one ([440](bug-440-spilling-fills-the-registrys-disk.md)).
 - On a full disk, a short record of a registry in a directory is a symbolic link ([440](bug-440-spilling-fills-the-registrys-disk.md)).
 - A silent host is expelled half a second later on average, though no later at worst ([461](bug-461-a-cut-of-29-seconds-expels.md)).
-- On a full host where a message waits for room, a fetch that has room can wait 5 s, again and again ([481](bug-481-puts-starve-a-message.md)).
 - A supervisor of `moorings run` dials its launcher about once a second during a cut, and needs a round trip of under 2 s ([505](bug-505-a-supervisor-is-slow-to-call-again.md)).
 - An idle cluster is no longer silent: nodes probe each other once a second ([5](bug-005-silence-in-an-idle-cluster.md)), and workers beat eight times a second ([109](bug-109-pause-of-over-30-seconds.md)).
 - Each node has one more process ([94](bug-094-a-killed-nodes-memory.md)) and several more threads, and needs `/proc` ([32](bug-032-closed-descriptors.md)).

@@ -553,7 +553,6 @@ def test_long_bodies_for_a_paused_host_leave_room_in_the_senders_store(start, co
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=moorings.Timeout, reason="bug 481")
 def test_a_waiting_message_does_not_hold_up_fetches_that_make_their_own_room(start, connect):
     cluster = start(1, memory=512 * MB, copies=1)
     sender, full = connect(cluster.nodes[0]), cluster.add_node(memory=8 * MB)

@@ -382,16 +382,24 @@ def test_two_hosts_beyond_their_size_swap_small_messages(start, connect):
         check_carried(worker.recv(timeout=5).body, 50)
 
 
-OVER_32_MIB = pytest.mark.xfail(strict=True, raises=moorings.Timeout, reason="bug 530")
-
-
-@pytest.mark.parametrize("store_mb", [4, pytest.param(80, marks=OVER_32_MIB)])
+@pytest.mark.parametrize("store_mb", [4, 80])
 def test_two_hosts_swap_messages_that_nearly_fill_them(start, connect, store_mb):
     cluster = start(2, memory=store_mb * MB, copies=1)
     workers, count = [connect(node) for node in cluster.nodes], 60 * store_mb
     swap_carried_values(workers, [carried_values(worker, count) for worker in workers])
     for worker in workers:
         check_carried(worker.recv(timeout=5).body, count)
+
+
+def test_three_hosts_pass_such_messages_round(start, connect):
+    workers, count = [connect(node) for node in start(3, memory=80 * MB, copies=1).nodes], 4800
+    outgoing = [carried_values(worker, count) for worker in workers]
+    for index, worker in enumerate(workers):
+        worker.send(workers[index - 1], outgoing[index])
+    del outgoing
+    for worker in workers:
+        check_carried(worker.recv(timeout=10).body, count)
+    await_empty(worker)
 
 
 def test_a_message_that_had_arrived_outlives_its_senders_host_however_much_is_set_aside(

@@ -298,5 +298,6 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [792](bug-792-status-misses-what-every-backup-lacks.md) | `status` missed a value that every backup lacked while its owner was silent | fixed |
 | [793](bug-793-a-read-only-disk-counted-as-room.md) | A read-only spill disk counted as room | fixed |
 | [794](bug-794-a-descriptor-for-each-spill-file.md) | Spill files could use up a node's descriptors | fixed |
+| [795](bug-795-a-lossy-backup-is-never-replaced.md) | A lossy backup that lacked values was never replaced | fixed |
 | [800](bug-800-a-nodes-pause-spares-its-worker.md) | A worker survives a pause of over 30 s if its node is stopped for part of it | **open** |
 | [801](bug-801-an-absent-host-is-not-counted.md) | Three hosts, of which one was absent, needed no quorum for a take-over | fixed |

@@ -42,6 +42,8 @@ True: [bug 792](bug-792-status-misses-what-every-backup-lacks.md).
 True: [bug 793](bug-793-a-read-only-disk-counted-as-room.md).
 ## Spill files may use up a node's descriptors
 True: [bug 794](bug-794-a-descriptor-for-each-spill-file.md).
+## A lossy newcomer that is promoted while it lacks a value may never be replaced
+True: [bug 795](bug-795-a-lossy-backup-is-never-replaced.md).
 ## A fork at the limit on mappings aborted its parent once
 
 True: [bug 261](bug-261-fork-at-the-limit-on-mappings.md). It happened every time with 20,000 arrays and no mapping to spare, because the heap can't grow there.
@@ -106,7 +108,6 @@ Testers had no time for these. Each comes from reading, unless it says otherwise
 - Seen: `fetch_many` raises `TypeError` for a pool's stand-in ([bug 424](bug-424-pool-hangs-when-a-load-fails.md)).
 - Seen: the items of a Dask queue raise `Expelled` after the scheduler's node restarts ([bug 420](bug-420-dask-queue-frees-its-items.md)).
 - A Dask result that is spilled while its carried handle can't be saved may be written as a `LostHandle`, as in [bug 565](bug-430-dask-void-result-hangs-its-dependents.md).
-- A lossy newcomer that is promoted while it lacks a value may never be replaced, unless it is found slow.
 - `restore` never asks absent keepers, so one that has joined again unseen could fork the history. An etcd that is split by `--force-new-cluster` was not tried.
 - A damaged name that a restore leaves out, because a host has just joined, may never be told to its worker.
 - A sweep may skip a confirmation if a discard's id is used again meanwhile. A restore that sees a ticket half saved may note only some of its groups.

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
+    time::Duration,
 };
 
 use moorings_model::profile;
@@ -498,6 +499,45 @@ fn its_replacement_is_not_dismissed_before_it_can_say_again_what_it_lacks() {
     k.install(O);
     let is_ours = |c: &Change| matches!(c, Change::Step { group, .. } if *group == v.group());
     assert_eq!(k.node(O).wanted_changes(&Health::default()).into_iter().find(is_ours), None);
+}
+
+fn advance(k: &mut Nodes, seconds: u64) {
+    k.all.values_mut().for_each(|node| _ = node.advance(Duration::from_secs(seconds)));
+}
+
+#[test]
+fn a_backup_that_never_gets_a_value_is_replaced_though_it_is_not_found_slow() {
+    let mut k = Nodes::new(4, 2, 2);
+    let (lossy, v) = (stall_a_repair(&mut k), k.handles[0].value);
+    k.pulls.remove(&(lossy, v));
+    k.stuck.clear();
+    advance(&mut k, 29);
+    k.repair();
+    assert_eq!((&k.group().keepers[..], k.group().newcomer), (&[O, lossy][..], None));
+    advance(&mut k, 30);
+    k.repair();
+    assert!(!k.group().names(lossy) && k.hosts_with(v) == 2);
+}
+
+#[test]
+fn it_stays_if_no_other_gets_the_value_either() {
+    let mut k = Nodes::new(4, 2, 2);
+    let (backup, v) = (stall_a_repair(&mut k), k.handles[0].value);
+    advance(&mut k, 30);
+    k.repair();
+    let newcomer = k.group().newcomer.unwrap();
+    k.node(newcomer).stalled(v);
+    advance(&mut k, 300);
+    k.repair();
+    assert_eq!((&k.group().keepers[..], k.group().newcomer), (&[O, backup][..], Some(newcomer)));
+
+    k.step(Step::Recruit(Some(newcomer)));
+    k.install(O);
+    let is_ours = |c: &Change| matches!(c, Change::Step { group, .. } if *group == v.group());
+    assert_eq!(k.node(O).wanted_changes(&Health::default()).into_iter().find(is_ours), None);
+    k.stuck.clear();
+    k.repair();
+    assert_eq!((&k.group().keepers[..], k.group().newcomer), (&[O, backup][..], None));
 }
 
 /// The owner has found its copy damaged, and has heard nothing yet from the backup.

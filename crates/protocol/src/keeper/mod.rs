@@ -51,6 +51,9 @@ use crate::{
 /// How long an owner remembers that a member had no room for a group.
 const FULL_FOR: Duration = Duration::from_secs(60);
 
+/// A backup that gets none of the values that it lacks for this long may never get them.
+const STUCK_AFTER: Duration = Duration::from_secs(30);
+
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Keeper {
     replicas: BTreeMap<GroupId, Replica>,
@@ -69,6 +72,8 @@ struct Replica {
     /// When to forget that a member had no room for the group. One that the group names is here
     /// until it confirms an inventory, since it says so only once. A newcomer starts each epoch afresh.
     full_until: BTreeMap<NodeId, Time>,
+    /// When each follower that lacks values began to, or last got one. It stays until it says otherwise.
+    lacking_since: BTreeMap<NodeId, Time>,
 }
 
 #[derive(Clone, Copy, Debug, Hash)]
@@ -193,11 +198,14 @@ impl Keeper {
                     .iter()
                     .filter(|(node, until)| cx.now() < **until || group.names(**node));
                 let age = |until: &Time| FULL_FOR.saturating_sub(until.saturating_sub(cx.now()));
+                let stuck =
+                    replica.lacking_since.iter().filter(|it| *it.1 + STUCK_AFTER <= cx.now());
                 let situation = Situation {
                     is_empty: replica.values.is_empty(),
                     has_saved_values: replica.values.len() > owner.unsaved_puts(),
                     is_newcomer_ready: owner.is_newcomer_ready(),
                     lacking: owner.lacking().collect(),
+                    stuck: stuck.map(|(node, _)| *node).collect(),
                     informed: owner.informed().collect(),
                     leavers: owner.leavers(),
                     has_unreadable_values: owner.inquiries.len() > 0,
@@ -248,6 +256,7 @@ impl Keeper {
             let held = replica.values.values_mut().filter(|stored| stored.bytes == Bytes::Here);
             held.for_each(|stored| stored.bytes = Bytes::Awaited);
         }
+        replica.lacking_since.retain(|node, _| owner == cx.me() && group.names(*node));
         replica.full_until.retain(|node, until| {
             let is_recent = cx.now() < *until && group.newcomer != Some(*node);
             cx.is_member(*node) && (is_recent || group.keepers.contains(node))
@@ -615,10 +624,16 @@ impl Keeper {
             return;
         }
         match (&mut replica.role, message) {
-            (Role::Owner(owner), Message::Kept(value)) => owner.on_kept(cx, from, value),
+            (Role::Owner(owner), Message::Kept(value)) => {
+                let was_lacked = owner.on_kept(cx, from, value);
+                if was_lacked {
+                    replica.lacking_since.insert(from, cx.now());
+                }
+            }
             (Role::Owner(owner), Message::Synced(_)) => {
                 if owner.lacking().all(|node| node != from) {
                     replica.full_until.remove(&from);
+                    replica.lacking_since.remove(&from);
                 }
                 owner.on_synced(cx, from);
                 owner.ask_leavers_to_forgo(cx);
@@ -627,6 +642,7 @@ impl Keeper {
             (Role::Owner(owner), Message::Lacks(value))
                 if replica.values.get(&value).is_some_and(|stored| stored.bytes != Bytes::Lost) =>
             {
+                replica.lacking_since.entry(from).or_insert(cx.now());
                 owner.on_lacks(from, value);
                 owner.ask_leavers_to_forgo(cx);
             }

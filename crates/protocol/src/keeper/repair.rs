@@ -30,6 +30,8 @@ pub(super) struct Situation {
     pub is_newcomer_ready: bool,
     /// The followers that have only the records of some values, though they may be ready.
     pub lacking: Vec<NodeId>,
+    /// Those that have long got none of the values that they lack, in this epoch or in earlier ones.
+    pub stuck: Vec<NodeId>,
     /// The followers that have confirmed this epoch's inventory.
     pub informed: Vec<NodeId>,
     /// The backups that have been asked to pull some values no more, each with the followers that have
@@ -103,7 +105,8 @@ impl<'a> Repair<'a> {
         }
         if fit.len() >= view.copies {
             // A slow keeper may be why there is a newcomer, and says anew in each epoch what it lacks.
-            let is_untold = |k| self.cx.slow().contains(k) && !situation.informed.contains(k);
+            let is_untold =
+                |k| self.may_be_at_fault(k, group, situation) && !situation.informed.contains(k);
             if group.newcomer.is_some() && fit.iter().any(is_untold) {
                 return None;
             }
@@ -217,13 +220,22 @@ impl<'a> Repair<'a> {
     }
 
     /// A keeper can lack a value that an earlier owner freed. Answers wait until it has that again.
-    /// One that is slow may itself be why its repair has stalled.
     fn fit_keepers(&self, group: &Group, situation: &Situation) -> Vec<NodeId> {
-        let is_behind =
-            |keeper| situation.lacking.contains(keeper) && self.cx.slow().contains(keeper);
+        let is_behind = |keeper| {
+            situation.lacking.contains(keeper) && self.may_be_at_fault(keeper, group, situation)
+        };
         let is_fit =
             |keeper: &&NodeId| self.is_fit(**keeper) && !situation.full.contains_key(keeper);
         group.keepers.iter().filter(is_fit).filter(|keeper| !is_behind(*keeper)).copied().collect()
+    }
+
+    /// One that is slow or stuck may itself be why its repair has stalled. But a drain goes first, since
+    /// it can end though nobody gets the value.
+    fn may_be_at_fault(&self, keeper: &NodeId, group: &Group, situation: &Situation) -> bool {
+        let is_drained = |k: &NodeId| self.cx.is_member(*k) && !self.cx.view().is_staying(*k);
+        let may_be_had =
+            || !situation.has_unreadable_values && !group.keepers.iter().any(is_drained);
+        self.cx.slow().contains(keeper) || (situation.stuck.contains(keeper) && may_be_had())
     }
 
     /// An absent keeper goes first, then one that is unheard, then one that is full or being drained.

@@ -13,6 +13,7 @@ The backup may have an earlier edition than the one that was removed. So each ed
 An `unpublish` ends the run up to the edition that it removed, and the members remember that. A restore discards a lost edition of a run that has ended. It does not judge one that is kept by that.
 
 A finished removal is in no record, so a node that joins asks the three oldest members for theirs. It then outlives the restart of every host in turn.
+A node makes no review while the names are unsettled, so it was handed nothing then, and restarts in turn brought a name back (bug 605). It now asks those three at once for all that they remember, editions too.
 
 **Given up.** If no member remembers the `unpublish`, and the name was not published again, it comes back. It raises `ValueLost` until it is unpublished again. `a_restore_brings_back_no_unpublished_name_whose_keepers_have_died` shows it.
 No fix is possible. Take hosts A, B and C, a name whose object A and B keep, and a backup of the registry. C is cut off from everything for a few seconds.
@@ -23,16 +24,13 @@ No fix is possible. Take hosts A, B and C, a name whose object A and B keep, and
 C and the backup are all that is left, and are the same in both. The first needs `NotFound`. The second needs `ValueLost`, or a program would take a lost checkpoint for one that was never made, and start afresh.
 So a restore gives the answer that hides no loss.
 
-**Still open.** A node makes no review while the names are unsettled, so it is handed no removals (bug 605). If all who heard of an `unpublish` are restarted in turn before its keeper is back, the name gives its old object again.
-The argument above does not cover that. A node could ask for the removals apart from its review, which is untried.
-`test_an_unpublish_outlives_restarts_while_the_names_are_unsettled` in `tests/test_restore_races.py` is expected to fail.
-
-**Cost.** An edition and the note of an `unpublish` each have a new field. A node's first review waits for those three, or for their silence.
+**Cost.** An edition and the note of an `unpublish` each have a new field. A node's first review waits for those three, or for their silence. While the names are unsettled, it asks again every 4 s until all three have answered.
 
 **Test.** `a_restore_prefers_a_name_that_was_published_anew_to_its_lost_edition_in_a_backup` in `crates/protocol/tests/old_records.rs`.
 `test_an_unpublished_name_stays_so_though_its_keeper_dies` and `test_a_lost_edition_does_not_give_way_to_an_older_one_whose_keeper_returns` in `tests/test_restore_races.py`.
 `test_a_backup_with_an_earlier_lost_edition_undoes_no_unpublish` there fails without the rule about runs.
 `test_an_unpublish_outlives_the_restart_of_every_host_in_turn` in `tests/test_late_news.py` fails unless removals are handed on.
+For bug 605, `test_an_unpublish_outlives_restarts_while_the_names_are_unsettled` in `tests/test_restore_races.py` and `test_a_lost_name_outlives_restarts_while_the_names_are_unsettled` in `tests/test_repeated_restores.py` fail without the fix.
 
 **Attacked.** A tester reran the first case, which passes, and broke the fix on real processes. After a restore without the keeper of day 1, the keeper of day 2 died and the other came back.
 `lookup` gave day 1, where it had raised `ValueLost` before the fix. The tester added the rule for such keepers. Another read that rule and reran its test, and found nothing.

@@ -9,12 +9,13 @@
 **Fix.** A publisher that finds its edition confirmed and still current tells a quorum so, before it answers. A review that finds the change finished shows the same.
 A restore recalls such an edition in place of an earlier one of its run, so the name raises `ValueLost`. A lost edition whose `publish` never got that far still displaces nothing, so no confirmed object is freed for it.
 
-**Still open.** A reader may have been given such an edition (bug 604). If its keepers and its publisher's node then die as the registry is lost, the restore gives the one before.
-A reader whose second read still has the edition could tell a quorum once more, as the publisher does. That is untried.
-`test_a_lost_edition_that_was_seen_does_not_give_way_to_an_older_one` in `tests/test_restore_races.py` is expected to fail.
+A reader may be given an edition before its publisher gets that far (bug 604). So a reader that finds one unfinished now tells a quorum that it is **shown**, before it answers, and that counts as the publisher's word does.
+Either word names the edition that was replaced. That gives their order even to a member that [is a view behind](bug-650-an-edition-of-a-lost-view.md).
+And a restore that can't hear some keepers recalls the lost edition at once, if it would otherwise serve the one before.
 
-**Cost.** A `publish` takes one more round trip to the members.
+**Cost.** A `publish` takes one more round trip to the members. So does a node's first `lookup` or `published` that finds a given `publish` unfinished, and it raises `Unavailable` if no quorum can be told.
 
 **Test.** `test_a_lost_edition_outlives_the_registry_though_an_older_one_is_kept` in `tests/test_late_news.py` fails without the fix.
+For bug 604, `test_a_lost_edition_that_was_seen_does_not_give_way_to_an_older_one` in `tests/test_restore_races.py` does, and the three tests in `tests/test_repeated_restores.py` whose names start with `test_a_lost_edition`.
 
 **Attacked.** A tester reran the first case, which passes, and saw the test fail without the fix. By reading, the rule frees no kept edition but one that a confirmed `publish` had replaced. Day 1 still comes back in two cases, three times of three each, as it did before the fix: if day 2 was published while the names were unsettled, and so began a new run (bug 603), and if a reader was given day 2 before its publisher had finished (bug 604).

@@ -1,4 +1,4 @@
-# Bug 516: a second restore within seconds gives the object of a `publish` that had failed
+# Bug 516: a second restore within seconds gave the object of a `publish` that had failed
 
 **How it showed.** A `publish` of day 2 was under way across a loss of the registry and a restore, and raised `Unavailable`. `lookup` gave day 1. The registry was emptied again before the next sweep, within about 4 s.
 That restore gave day 2, and freed day 1.
@@ -7,6 +7,19 @@ That restore gave day 2, and freed day 1.
 
 **Cause.** The publisher confirms day 2 just after the first restore has discarded it. Only the record says so, and to the second restore it is the newest confirmed edition.
 
-**Still open.** A restore could tell the members which tickets it discards, and the next pass those over unless their publishers have since told of success. That is untried, and must not bring back [bug 371](bug-371-publish-across-two-restores.md).
+**Fix.** One rule mends this and bugs [513](bug-513-a-failed-unpublish-strikes-later.md), [602](bug-517-a-backup-of-an-undone-commit.md), 606 and [760](bug-760-a-left-out-host-overturns-a-restore.md):
+**no change from before a restore counts against what that restore left** (`protocol/src/published/evidence.rs`).
 
-**Test.** `test_a_publish_that_a_restore_undid_stays_undone_after_another` in `tests/test_restore_races.py` is expected to fail.
+- A restore of a registry that has lost something **vouches** for each edition that it lets readers have. It notes in the record the revision that it wrote, which is above all that were lost, and tells every member before the nodes go on. Reviews pass that on.
+- The next restore passes over a later edition of that run, or a removal, whose revision is lower. So it does if a backup has that edition as current, or as an intent.
+- Where the name meant nothing there is no edition to vouch for. The members are told which tickets were discarded, and that the restore heard every group.
+- Each new change counts on from the last restore's revision. So it never passes for an undone one, even if its record has gone back unnoticed.
+
+The rule frees no edition that is kept and whose publisher may have heard of success, so [bug 371](bug-371-publish-across-two-restores.md) stays mended.
+A restore vouches for nothing that keepers whom it could not hear may have replaced, and tells only of records that it has written.
+
+**Cost.** A restore of an old registry now writes every name, as one of an empty registry did, and so does the sweep that settles the names. It asks the members two more questions, and one for each 256 names.
+A record, a removal, a remembered edition and a member's word in a hearing have new formats.
+
+**Test.** `test_a_publish_that_a_restore_undid_stays_undone_after_another` in `tests/test_restore_races.py` fails without the fix. So do the six cases of `test_a_publish_that_a_restore_undid_stays_undone` in `tests/test_repeated_restores.py`.
+`test_an_unpublish_counts_though_the_registry_has_lost_a_restore_unnoticed` there fails without the last point.

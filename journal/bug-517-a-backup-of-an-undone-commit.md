@@ -9,12 +9,13 @@ After the restore `lookup` raised `NotFound`, though day 1 was confirmed and who
 
 **Fix.** If the keepers no longer have a record's current edition, what the record has replaced counts as it would in an emptied registry. The newest confirmed edition that was not unpublished stands.
 
-**Still open.** If the keepers of day 2 have died since, nobody can say that they no longer have it (bug 602). It stands as lost, so `lookup` raises `ValueLost`, and day 1 is freed.
-The untried fix of [bug 516](bug-516-a-failed-publish-comes-back.md) should mend this too. To prefer day 1 whenever day 2 is not known as published would widen what is left of [bug 511](bug-511-an-older-edition-for-a-lost-one.md).
-`test_a_backup_of_an_undone_commit_whose_keeper_died_drops_nothing` in `tests/test_restore_races.py` is expected to fail.
+If the keepers of day 2 had died since, nobody could say that they no longer had it. It stood as lost, and day 1 was freed (bug 602).
+The rule of [bug 516](bug-516-a-failed-publish-comes-back.md) mends that: the first restore has vouched for day 1, at a later revision than day 2's. That holds even if it never knew of day 2.
 
-**Cost.** None.
+**Cost.** That of bug 516.
 
 **Test.** `test_a_backup_of_a_commit_that_was_undone_drops_no_checkpoint` in `tests/test_late_news.py` fails without the fix.
+For bug 602, `test_a_backup_of_an_undone_commit_whose_keeper_died_drops_nothing` in `tests/test_restore_races.py` does, and in `tests/test_repeated_restores.py`,
+`test_a_backup_of_a_commit_that_no_restore_knew_of_drops_nothing` and `test_a_backup_of_a_first_commit_that_no_restore_knew_of_brings_no_name`.
 
 **Attacked.** A tester saw the test fail without the fix, and the same case on a script of their own. Day 1 also stood when its keeper was away during the restore (once), and when day 2's was (three times). If day 2's keeper has died by then, the restore still frees day 1 and the name raises `ValueLost`, three times of three, as it did before the fix (bug 602).

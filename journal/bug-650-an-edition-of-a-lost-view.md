@@ -9,7 +9,8 @@ After a restore, day 2 was published and looked up. When day 1's keeper was decl
 
 **Fix.** A member that is told of an edition of a later view than its own remembers it only as told, and not as published (`News::as_heard_in`). Such an edition, if it is lost, displaces nothing. The same goes for what a review finds, which was missed at first (bug 660). A review raises it once the member has that view.
 
-**Cost.** Until that review, bug 511 remains for an edition whose view none of the surviving members had read when they were told of it. That follows from the rule, and has no test of its own.
+**Cost.** Until that review, bug 511 remained for an edition whose view none of the surviving members had read when they were told of it. Such an edition now displaces the one that it names as replaced, and no other.
+`test_a_lost_edition_of_a_lost_view_gives_way_to_no_older_one` in `tests/test_repeated_restores.py` fails without that.
 
 **Test.** `test_an_edition_of_a_view_that_was_lost_displaces_no_later_one` and `test_an_edition_of_a_lost_view_displaces_no_later_one_of_its_run`, in `tests/test_restore_races.py`, fail without the fix.
 So does `test_nor_does_an_edition_of_a_lost_view_that_a_review_has_found`, for bug 660.

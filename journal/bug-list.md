@@ -151,7 +151,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [239](bug-239-two-needless-errors.md) | A path that is not UTF-8, or `-fno-automatic`, made puts fail | fixed |
 | [240](bug-240-restore-after-a-pause-unfences-a-worker.md) | A restore gave a name back to a worker that was replaced while its host was paused | **part given up** |
 | [241](bug-241-replaced-keeper-brings-back-a-name.md) | A restore brought back an unpublished name from a keeper that had been replaced | fixed |
-| [242](bug-242-restore-frees-a-republished-checkpoint.md) | A restore freed a checkpoint that had been unpublished and published anew | **partly open** |
+| [242](bug-242-restore-frees-a-republished-checkpoint.md) | A restore freed a checkpoint that had been unpublished and published anew | **part given up** |
 | [243](bug-243-three-copies-confirmed-with-two.md) | With `--copies 3`, a put returned with two copies | fixed |
 | [244](bug-244-restore-names-a-waiting-connect.md) | A restore gave a live worker's name to a `connect` that was waiting for it | fixed |
 | [245](bug-245-claim-numbers-need-the-clock.md) | After a clock step and a restore, `recv` kept to a replaced sender | fixed |
@@ -257,13 +257,13 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [491](bug-491-dask-queue-in-threads.md) | With Dask in threads, a queue had the caller's own handle | fixed |
 | [505](bug-505-a-supervisor-is-slow-to-call-again.md) | Under `moorings run`, a host lacked the registry for seconds after a cut had healed | fixed |
 | [510](bug-510-a-late-edition-drops-the-name.md) | A restore dropped a confirmed checkpoint for one that was confirmed too late | fixed |
-| [511](bug-511-an-older-edition-for-a-lost-one.md) | A restore gave an older edition in place of a lost one | **partly open** |
+| [511](bug-511-an-older-edition-for-a-lost-one.md) | A restore gave an older edition in place of a lost one | fixed |
 | [512](bug-512-late-news-displaces-an-edition.md) | A slow publisher made the members forget a later edition | fixed |
-| [513](bug-513-a-failed-unpublish-strikes-later.md) | A restore carried out an `unpublish` that had failed long before | **partly open** |
+| [513](bug-513-a-failed-unpublish-strikes-later.md) | A restore carried out an `unpublish` that had failed long before | fixed |
 | [514](bug-514-a-review-displaces-a-seen-edition.md) | A review made the members forget an edition that was seen | fixed |
 | [515](bug-515-an-outvoted-unpublish-is-undone.md) | A restore undid an `unpublish` on a host whose quorum was broken | fixed |
-| [516](bug-516-a-failed-publish-comes-back.md) | A second restore within seconds gives the object of a `publish` that had failed | **open** |
-| [517](bug-517-a-backup-of-an-undone-commit.md) | A backup of a commit that a restore had undone dropped a confirmed checkpoint | **partly open** |
+| [516](bug-516-a-failed-publish-comes-back.md) | A second restore within seconds gave the object of a `publish` that had failed | fixed |
+| [517](bug-517-a-backup-of-an-undone-commit.md) | A backup of a commit that a restore had undone dropped a confirmed checkpoint | fixed |
 | [518](bug-518-a-restore-passes-over-a-changed-name.md) | A restore passed over a name that a late write had changed | fixed |
 | [519](bug-519-a-sweep-closes-the-wrong-discard.md) | After a restore, the sweep left a ticket in force with no record of it | fixed |
 | [530](bug-530-two-full-hosts-swap-messages.md) | Two full hosts that swap carried values wait for each other | fixed |
@@ -279,11 +279,11 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [556](bug-556-a-restore-misses-a-late-answer.md) | A restore left the cluster stalled, if an answer of the lost registry was still on its way | fixed |
 | [600](bug-600-a-rollback-during-a-restore.md) | A rollback during a restore undid an `unpublish` for good | fixed |
 | [601](bug-601-a-name-comes-back-from-an-earlier-run.md) | A restore brought back an unpublished name, from an earlier run | fixed |
-| [602](bug-517-a-backup-of-an-undone-commit.md) | A backup of an undone commit drops a confirmed checkpoint, if that commit's keepers have died | **open** |
+| [602](bug-517-a-backup-of-an-undone-commit.md) | A backup of an undone commit dropped a confirmed checkpoint, if that commit's keepers had died | fixed |
 | [603](bug-601-a-name-comes-back-from-an-earlier-run.md) | A restore gave an older edition in place of a lost one of a new run | fixed |
-| [604](bug-511-an-older-edition-for-a-lost-one.md) | A restore gives an older edition in place of a lost one that a reader has seen | **open** |
-| [605](bug-242-restore-frees-a-republished-checkpoint.md) | Hosts that are restarted in turn while the names are unsettled forget an `unpublish` | **open** |
-| [606](bug-513-a-failed-unpublish-strikes-later.md) | A host that joins makes what is left of bug 513 last longer | **open** |
+| [604](bug-511-an-older-edition-for-a-lost-one.md) | A restore gave an older edition in place of a lost one that a reader had seen | fixed |
+| [605](bug-242-restore-frees-a-republished-checkpoint.md) | Hosts that were restarted in turn while the names were unsettled forgot an `unpublish` | fixed |
+| [606](bug-513-a-failed-unpublish-strikes-later.md) | A host that joined made what was left of bug 513 last longer | fixed |
 | [620](bug-096-node-dies-in-ticket-call.md) | A withdrawal overtakes the ticket of a node that has died, and the ticket stays | fixed |
 | [630](bug-481-puts-starve-a-message.md) | Fetches that have room wait 5 s again and again beside a waiting message | fixed |
 | [650](bug-650-an-edition-of-a-lost-view.md) | A lost edition of a lost view displaced a later, confirmed one | fixed |
@@ -293,6 +293,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [740](bug-740-a-failed-command-strikes-later.md) | A `moorings unpublish` that had failed later removed a newer checkpoint | fixed |
 | [742](bug-742-a-renewed-certificate.md) | A renewed certificate for etcd was never read | fixed |
 | [744](bug-744-why-shows-no-holder.md) | `why` and `ls` said that a held value had no holder | fixed |
+| [760](bug-760-a-left-out-host-overturns-a-restore.md) | A host that was left out of a restore made the next one free what the first had served | fixed |
 | [790](bug-790-a-publish-during-an-inquiry.md) | A `publish` was confirmed while the owner was finding out that its value was lost | fixed |
 | [791](bug-791-why-lists-no-holder.md) | `why` gave no warning that a value out of reach may have more holders | fixed |
 | [792](bug-792-status-misses-what-every-backup-lacks.md) | `status` missed a value that every backup lacked while its owner was silent | fixed |

@@ -112,7 +112,6 @@ Testers had no time for these. Each comes from reading, unless it says otherwise
 - A damaged name that a restore leaves out, because a host has just joined, may never be told to its worker.
 - A sweep may skip a confirmation if a discard's id is used again meanwhile. A restore that sees a ticket half saved may note only some of its groups.
 - A handle in a Dask queue's item, or in a task's exception, becomes a lasting `LostHandle` after an error that would pass. That was seen, and once a value stayed stored afterwards.
-- A host that read a lost view, was left out of a restore and joins again still remembers its editions, and may bring [bug 650](bug-650-an-edition-of-a-lost-view.md) back.
 - A forged lease makes a restore take a claim for lost.
 - A user's quota on the spill disk is probably not noticed until a write fails.
 - Two hosts with one name and `--listen 0.0.0.0` would strike each other.

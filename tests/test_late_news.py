@@ -114,16 +114,7 @@ def test_an_unpublish_that_timed_out_is_not_left_to_a_later_restore(day_1, disk,
     eventually(lambda: other.published(timeout=20) == ["other"])
 
 
-@pytest.mark.parametrize(
-    "registry",
-    [
-        "sound",
-        pytest.param(
-            "emptied",
-            marks=pytest.mark.xfail(strict=True, raises=moorings.NotFound, reason="bug 513"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("registry", ["sound", "emptied"])
 def test_a_restore_carries_out_no_unpublish_whose_node_has_died(day_1, disk, gate, registry):
     other, node, worker = day_1
     gone = node.id

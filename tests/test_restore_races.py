@@ -529,7 +529,6 @@ def test_an_unpublish_outlives_an_edition_that_was_confirmed_too_late(unswept, d
     assert name not in other.published(timeout=20)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 516")
 def test_a_publish_that_a_restore_undid_stays_undone_after_another(unswept, disk, gate):
     other, worker = unswept
     gate.also, keys = ["leases/"], [*["published/state"] * 5, "leases/"]
@@ -1021,7 +1020,6 @@ def committed_behind(gate, cluster, connect):
         yield node, publishing
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 517")
 def test_a_backup_of_an_undone_commit_whose_keeper_died_drops_nothing(start, connect, disk, gate):
     cluster = start(2, registry=disk.url, copies=1)
     home = in_order(cluster)[0]
@@ -1041,7 +1039,6 @@ def test_a_backup_of_an_undone_commit_whose_keeper_died_drops_nothing(start, con
     expect_state(reader, "day 1")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 511")
 def test_a_lost_edition_that_was_seen_does_not_give_way_to_an_older_one(start, connect, disk, gate):
     cluster = start(2, registry=disk.url, copies=1)
     home = in_order(cluster)[0]
@@ -1056,7 +1053,6 @@ def test_a_lost_edition_that_was_seen_does_not_give_way_to_an_older_one(start, c
     expect_state(reader, moorings.ValueLost)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 242")
 def test_an_unpublish_outlives_restarts_while_the_names_are_unsettled(start, connect, disk):
     *rest, keeper = in_order(start(4, registry=disk.url, copies=1))
     publish_on(keeper, connect)

@@ -46,6 +46,8 @@ pub enum Input {
     Published(u64, Result<Finding, String>),
     /// What the registry has of all the published names.
     Reviewed(Vec<News>),
+    /// What older members remember of published names.
+    Inherited(Vec<News>),
     /// Gets no reply while the node is not a member.
     Unpublish(String, Commander, mpsc::Sender<Result<Outcome, Failure>>),
     /// Gets no reply while the node is not a member.

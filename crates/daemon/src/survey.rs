@@ -5,7 +5,7 @@ use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
 use moorings_protocol::{
     Description, Digest, GroupSet, Health, Holder, Host, Missing, Node, NodeId, TicketId, Time,
     Traffic, ValueId, View, WorkerId,
-    published::{Place, Removal},
+    published::{News, Place, Removal},
 };
 use moorings_transport::Transport;
 use rustc_hash::FxHashMap;
@@ -60,6 +60,8 @@ pub enum Question {
     /// `u64`: the highest revision of this one's view that a restore may have written, which is now at
     /// least this one.
     Restoring(u64),
+    /// `()`: the node has noted what a restore has written.
+    Restored(Vec<News>),
     /// A slow reader asks that this name's replaced editions stay for so long. It needs no answer.
     Linger(String, Duration),
     /// `annals::Page`: some of the node's entries, or none if it has no others.
@@ -144,6 +146,10 @@ pub fn answer(
         }
         Question::Restoring(revision) => {
             serde_json::to_vec(&hearings.past_names.note_restored(revision))
+        }
+        Question::Restored(ref news) => {
+            hearings.past_names.note(news.iter().map(|it| it.clone().as_heard_in(node.view())));
+            serde_json::to_vec(&())
         }
         Question::Annals { ref except } => serde_json::to_vec(&names.records().annals.page(except)),
         Question::Recollect => {

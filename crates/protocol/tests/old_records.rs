@@ -76,7 +76,7 @@ fn a_restore_leaves_no_intent_of_an_edition_that_was_removed() {
     let (mut publish, _, intent) = confirmed();
     let view = View::empty(ClusterId(1), &Settings::default());
     let mut restored =
-        intent.without(&Removals::from_iter([Removal::Edition(ID, None)]), &[], &view);
+        intent.without(&Removals::from_iter([Removal::Edition(ID, None, 0)]), &[], &view);
     while step(&mut publish, &mut restored).is_some() {}
     assert!(restored.current().is_none() && restored.unpublished().eq([ID]));
 }
@@ -209,7 +209,7 @@ fn a_restore_ends_a_removed_edition_in_the_groups_of_all_its_keepers() {
         ticket: PublishedTicket { id: ID, groups: [GroupId(group)].into() },
         label: Label { name: "state".into(), confirmed: None },
     });
-    let removals = Removals::from_iter([Removal::Edition(ID, None)]);
+    let removals = Removals::from_iter([Removal::Edition(ID, None, 0)]);
     let record = Record::default().without(&removals, &found, &view);
     let mut sweep =
         Transaction::sweep(record.committed().next().unwrap(), &record, &Settings::default());

@@ -54,11 +54,8 @@ impl Dispatcher {
             Input::Published(job, finding) => {
                 self.publish(|names, means| names.on_finding(job, finding, means));
             }
-            Input::Reviewed(news) => {
-                let view = self.host.node().map_or(0, |node| node.view().number);
-                let news = news.into_iter().map(|it| it.as_heard_in(view)).collect();
-                self.hearings.past_names.review(news);
-            }
+            Input::Reviewed(news) => self.hearings.past_names.review(news),
+            Input::Inherited(news) => self.hearings.past_names.note(news),
             Input::Unpublish(name, commander, reply) => {
                 self.publish(|names, means| names.unpublish(name, commander, reply, means));
             }

@@ -266,7 +266,7 @@ impl Hearings {
 
     /// Notes what a restore must not undo.
     fn remember(&mut self, subject: &Subject, host: &Host) {
-        let view = host.node().map_or(0, |node| node.view().number);
+        let view = host.node().expect("only a member asks, or is asked").view();
         match subject {
             Subject::Claim { number, replaced } => self.past_claims.note(*number, replaced),
             Subject::Renewals(_, news) => {
@@ -289,6 +289,7 @@ impl Hearings {
         match subject {
             Subject::Published(start) | Subject::AllPublished(start) => {
                 (word.departures, word.former) = (self.departures.pending(), self.former.clone());
+                word.restored_at = self.past_names.restored_in(word.view);
                 word.leases = host.told_leases().clone();
                 word.leases.extend(host.seen().leases.remove_entry(&node.id()));
                 let is_wanted = |it: &&Sighting| match subject {

@@ -28,6 +28,8 @@ pub struct Word {
     pub leases: BTreeMap<NodeId, Lease>,
     pub editions: Vec<Sighting>,
     pub has_more: bool,
+    /// The highest revision of its view that a restore may have written.
+    pub restored_at: u64,
     /// Its own worker that has the name, and others' that may.
     pub workers: Vec<WorkerId>,
     pub departures: Vec<Departure>,
@@ -51,6 +53,8 @@ pub struct Heard {
     /// The least that the registry must show.
     pub leases: BTreeMap<NodeId, Lease>,
     pub editions: BTreeSet<Sighting>,
+    /// The highest revision of the asker's view that a restore may have written.
+    pub restored_at: u64,
     /// The worker that has the name, by its own node's word.
     pub holder: Option<WorkerId>,
 }
@@ -83,6 +87,9 @@ impl Tally {
     pub fn count(&mut self, member: NodeId, word: Word) -> Option<Sighting> {
         let last = word.editions.last().filter(|_| word.has_more).cloned();
         self.is_behind |= word.view > self.view.number;
+        if word.view == self.view.number {
+            self.heard.restored_at = self.heard.restored_at.max(word.restored_at);
+        }
         self.strangers.insert(member, word.strangers);
         for (node, lease) in word.leases {
             let least = self.heard.leases.entry(node).or_insert(lease);

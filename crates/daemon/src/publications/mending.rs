@@ -6,15 +6,16 @@
 //!   a newer edition, of which nobody else knows. So only what was published after it fell silent is
 //!   served. The first sweep that can hear it settles them.
 //! - A restore's revisions are above all that were lost, since the members know those of earlier restores.
+//! - The members are told what a restore has written before the nodes go on, so the next undoes none of it.
 //! - The sweep ends no orphan's ticket until its keepers have said that it was never confirmed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use moorings_protocol::{
-    Group, GroupId, Node, NodeId, TicketId, View,
+    Group, GroupId, GroupSet, Node, NodeId, TicketId, View,
     published::{
-        Edition, Kept, Label, PublishedTicket, Record, Remembered, Removal, Removals, Standing,
-        first_revision,
+        Edition, Evidence, Kept, Label, News, PublishedTicket, Record, Remembered, Removal,
+        Removals, Standing, first_revision,
     },
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -35,6 +36,12 @@ const PASSES: usize = 4;
 
 /// Far below what one answer may have.
 const PAGE_BYTES: usize = 256 << 10;
+
+/// Likewise, with the longest names.
+const NEWS_PER_QUESTION: usize = 256;
+
+/// Each name's record, and what its keepers have.
+type Names = BTreeMap<String, (Record, Vec<Kept>)>;
 
 /// Some of the published tickets in one node's store.
 #[derive(Serialize, Deserialize)]
@@ -134,8 +141,7 @@ fn mend(
     let early: BTreeSet<_> =
         ask_keepers(inbox, view, asked)?.iter().map(|kept| kept.ticket.id).collect();
     let found = stored::list(records)?.into_iter();
-    let mut names: BTreeMap<String, (Record, Vec<Kept>)> =
-        found.map(|(name, record)| (name, (record, Vec::new()))).collect();
+    let mut names: Names = found.map(|(name, record)| (name, (record, Vec::new()))).collect();
     for kept in ask_keepers(inbox, view, asked)? {
         let (record, tickets) = names.entry(kept.label.name.clone()).or_default();
         if !record.is_absent() || early.contains(&kept.ticket.id) {
@@ -152,21 +158,20 @@ fn mend(
 
     // Some may have missed a removal, or noted one that came to nothing. So what they remember doesn't
     // count against a sound registry.
-    let mut remembered = Vec::new();
+    let (mut remembered, mut evidence) = (Vec::new(), BTreeMap::new());
     if may_have_lost {
-        let unconfirmed = BTreeSet::from_iter(names.values().flat_map(|it| unconfirmed(&it.1)));
-        let question = |last: Option<&Remembered>| {
-            Question::Editions(view.lost.clone(), unconfirmed.clone(), last.map(Remembered::place))
-        };
-        remembered = ask_in_pages(inbox, asked, question)?;
+        remembered = ask_editions(inbox, view, asked, &unheard, &names, &removals)?;
+        evidence = weigh(&remembered, &names, &mut removals);
         remembered.retain(|it| !removals.has_ended(&it.edition));
     } else {
         names.values().filter_map(|(record, _)| record.current()).for_each(|it| removals.spare(it));
     }
+    let undone = BTreeSet::from_iter(evidence.values().flat_map(|it| it.undone(&removals, view)));
     let (mut lost, mut shown) = (BTreeMap::<String, Vec<Remembered>>::new(), BTreeSet::new());
     for it in remembered {
         let ((record, tickets), edition) = (names.entry(it.name.clone()).or_default(), &it.edition);
-        if record.has_discarded(edition.ticket.id) {
+        let id = edition.ticket.id;
+        if undone.contains(&id) || record.undoing(&undone).has_discarded(id) {
             continue;
         }
         if view.lost.contains(&edition.body.value.group()) {
@@ -174,27 +179,32 @@ fn mend(
         } else if it.standing >= Standing::Told
             && count_as_confirmed(edition, tickets, view, &unheard)
         {
-            shown.insert(edition.ticket.id);
+            shown.insert(id);
         }
     }
 
     let mut is_one_put_off = false;
     let restore = |(name, (found, mut tickets)): (String, (Record, Vec<Kept>))| {
+        let record = found.undoing(&undone);
         for kept in &mut tickets {
             kept.label.confirmed.take_if(|edition| {
                 let was_unheard = doubted.contains_key(&edition.body.value.group());
-                removals.has(edition.ticket.id) || was_unheard && found.was_restored_past(edition)
+                removals.has(edition.ticket.id)
+                    || undone.contains(&edition.ticket.id)
+                    || was_unheard && record.was_restored_past(edition)
             });
         }
         let restore =
             |it: &Record| it.without(&removals, &tickets, view).restored(&tickets, view, &unheard);
-        let mut restored = restore(&found);
+        let mut restored = restore(&record);
         let candidates = lost.get(&name).into_iter().flatten();
-        let forgotten =
-            candidates.filter(|it| it.outlasts(restored.current())).map(|it| &it.edition);
+        let forgotten = candidates
+            .filter(|it| it.outlasts(restored.current(), &evidence[&name]))
+            .map(|it| &it.edition);
         let forgotten = forgotten.max_by_key(|edition| edition.revision());
+        let would_serve = restored.current().is_some_and(|it| is_served(it, &unheard_since));
         match forgotten.map(|edition| found.recalling(edition, view)) {
-            Some(recalled) if unheard.is_empty() => restored = restore(&recalled),
+            Some(recalled) if unheard.is_empty() || would_serve => restored = restore(&recalled),
             // An object that is kept there must not find a lost one in its place.
             Some(_) => is_one_put_off = true,
             None => {}
@@ -206,50 +216,153 @@ fn mend(
         (name, restored, found)
     };
     let mut changes = Vec::from_iter(names.into_iter().map(restore));
+    // A change to it may have been lost, though the record looks the same.
+    let needs_vouching = |restored: &Record, found: &Record| {
+        restored.current().is_some_and(|it| {
+            is_served(it, &unheard_since)
+                && (!is_sound || !is_served(it, &doubted) || found.current() != Some(it))
+        })
+    };
     changes.retain(|(name, restored, found)| {
-        restored != found && only.as_ref().is_none_or(|only| only.contains(name))
+        (restored != found || needs_vouching(restored, found))
+            && only.as_ref().is_none_or(|only| only.contains(name))
     });
     let has_lost_a_name = doubted.is_empty()
         && changes.iter().any(|(_, restored, found)| restored.current() != found.current());
 
     if !changes.is_empty() {
         let earlier = tell_of_revision(inbox, asked, first_revision(view.number))?;
-        let mut highest = earlier;
-        for (_, restored, _) in &mut changes {
+        for (_, restored, found) in &mut changes {
             *restored = std::mem::take(restored).leaping_past(earlier);
-            highest = highest.max(restored.revision());
+            if needs_vouching(restored, found) {
+                *restored = std::mem::take(restored).vouching();
+            }
         }
-        tell_of_revision(inbox, asked, highest)?;
+        // A record that has an edition of a lost view counts on from that view.
+        let revisions = changes.iter().map(|(_, restored, _)| restored.revision());
+        let of_this_view = revisions.clone().filter(|it| *it < first_revision(view.number + 1));
+        for highest in BTreeSet::from_iter(of_this_view.max().into_iter().chain(revisions.max())) {
+            tell_of_revision(inbox, asked, highest)?;
+        }
     }
 
     // The doubt goes first, since the nodes need not be stalled.
     let mut widened = doubted.clone();
-    widened.extend(
-        unheard_since.into_iter().filter(|_| !is_sound || has_lost_a_name || is_one_put_off),
-    );
+    widened.extend(unheard_since.iter().filter(|_| !is_sound || has_lost_a_name || is_one_put_off));
     let mut written = swap_unsettled(records, &doubted, &widened)?;
-    let (mut is_mended, mut changed) = (true, BTreeSet::new());
+    let (mut is_mended, mut changed, mut news) = (true, BTreeSet::new(), Vec::new());
     for (name, restored, found) in changes {
         // A swap that was on its way when the registry was lost may have changed it since.
         let is_done = stored::swap(records, &name, &found, &restored)?;
         written += usize::from(is_done);
+        // Only what was written is told, or it could count against a change that came after it.
+        let is_served = restored.current().is_none_or(|it| is_served(it, &unheard_since));
+        news.extend(restored.news(&name).filter(|_| is_done && is_served));
         is_mended &= is_done || restored.current() == found.current();
         // Unsettled names are all mended again when they are settled.
         changed.extend((!is_done && widened.is_empty()).then_some(name));
+    }
+    if may_have_lost && unheard.is_empty() && is_mended {
+        news.push(News::Removed(Removal::Unknown(first_revision(view.number))));
+    }
+    for news in news.chunks(NEWS_PER_QUESTION) {
+        ask_all::<()>(inbox, asked, Question::Restored(news.to_vec()))?;
     }
     let mut rest = widened.clone();
     rest.retain(|group, _| unheard.contains(group) || !is_mended);
     Ok((written + swap_unsettled(records, &widened, &rest)?, changed))
 }
 
+/// Whether none of these groups can have a later edition.
+pub fn is_served(edition: &Edition, unsettled: &Unsettled) -> bool {
+    unsettled.values().all(|view| edition.is_since(*view))
+}
+
 /// Gives the highest revision of that view that these nodes have been told of.
 fn tell_of_revision(inbox: &Inbox, nodes: &BTreeSet<NodeId>, revision: u64) -> Result<u64> {
-    let all = nodes.iter().copied().collect();
-    let answers = asking::ask::<u64>(inbox, all, Question::Restoring(revision)).given;
-    nodes.iter().try_fold(revision, |highest, node| {
-        let answer = answers.get(node).ok_or(format!("{node} has stopped answering; try again"))?;
-        Ok(highest.max(*answer))
+    Ok(ask_all(inbox, nodes, Question::Restoring(revision))?.into_iter().fold(revision, u64::max))
+}
+
+fn ask_all<T: DeserializeOwned>(
+    inbox: &Inbox,
+    nodes: &BTreeSet<NodeId>,
+    question: Question,
+) -> Result<Vec<T>> {
+    let mut answers = asking::ask(inbox, nodes.iter().copied().collect(), question).given;
+    let answer = |node| {
+        Ok(answers.remove(node).ok_or(format!("{node} has stopped answering; try again"))?)
+    };
+    nodes.iter().map(answer).collect()
+}
+
+/// What the members remember of the editions that their keepers can't speak for, and of those that have
+/// a rival or a removal.
+fn ask_editions(
+    inbox: &Inbox,
+    view: &View,
+    asked: &BTreeSet<NodeId>,
+    unheard: &BTreeSet<GroupId>,
+    names: &Names,
+    removals: &Removals,
+) -> Result<Vec<Remembered>> {
+    let mut all = ask_editions_in(inbox, asked, view, unheard.iter().copied())?;
+    let (unkept, mut wanted) =
+        (BTreeSet::from_iter(all.iter().map(|it| &it.name)), BTreeSet::new());
+    for (name, (record, tickets)) in names {
+        let mut editions = shown_by(name, record, tickets).map(|it| it.edition);
+        let current = record.current().map(|it| it.ticket.id);
+        let ids = BTreeSet::from_iter(tickets.iter().map(|kept| kept.ticket.id).chain(current));
+        if ids.len() > 1 || unkept.contains(name) || editions.any(|it| removals.concerns(&it)) {
+            wanted.extend(ids);
+        }
+        wanted.extend(unconfirmed(tickets));
+    }
+    all.extend(ask_in_pages(inbox, asked, |last: Option<&Remembered>| {
+        Question::Editions(GroupSet::default(), wanted.clone(), last.map(Remembered::place))
+    })?);
+    Ok(all)
+}
+
+/// The editions that these nodes remember in those groups, or in lost ones.
+pub fn ask_editions_in(
+    inbox: &Inbox,
+    nodes: &BTreeSet<NodeId>,
+    view: &View,
+    groups: impl Iterator<Item = GroupId>,
+) -> Result<Vec<Remembered>> {
+    let mut wanted = view.lost.clone();
+    groups.for_each(|group| wanted.insert(group));
+    ask_in_pages(inbox, nodes, |last: Option<&Remembered>| {
+        Question::Editions(wanted.clone(), BTreeSet::new(), last.map(Remembered::place))
     })
+}
+
+/// The editions of which the record and the keepers know.
+fn shown_by(name: &str, record: &Record, tickets: &[Kept]) -> impl Iterator<Item = Remembered> {
+    let confirmed = tickets.iter().filter_map(|kept| kept.label.confirmed.clone());
+    let told = |edition| Remembered {
+        name: name.into(),
+        edition,
+        standing: Standing::Told,
+        restored_at: 0,
+        replaced: None,
+    };
+    confirmed.map(told).chain(record.remembered(name))
+}
+
+/// Puts together what is known of each name, and drops the removals that an earlier restore has undone.
+fn weigh(
+    remembered: &[Remembered],
+    names: &Names,
+    removals: &mut Removals,
+) -> BTreeMap<String, Evidence> {
+    let mut evidence = BTreeMap::<String, Evidence>::new();
+    let found = names.iter().flat_map(|(name, (record, tickets))| shown_by(name, record, tickets));
+    for it in found.chain(remembered.iter().cloned()) {
+        evidence.entry(it.name.clone()).or_default().add(it);
+    }
+    evidence.values().flat_map(Evidence::editions).for_each(|it| removals.spare_restored(it));
+    evidence
 }
 
 pub fn ask_removals(inbox: &Inbox, nodes: &BTreeSet<NodeId>) -> Result<Vec<Removal>> {

@@ -72,6 +72,8 @@ pub struct Publications {
     next_sweep: Time,
     next_review: Time,
     has_reviewed: bool,
+    /// The elders have handed on all that they remember, since unsettled names allow no review.
+    has_inherited: bool,
     /// What the last sweep found committed. What the next finds too has been held up.
     lately_committed: BTreeSet<TicketId>,
 }
@@ -95,7 +97,7 @@ enum Hearing {
     Due,
     Done,
     /// They are being told of the renewal that followed the commit, or of each later one until a quorum knows.
-    /// Or else of the edition that its keepers have confirmed.
+    /// Or else of the edition that its keepers have confirmed, or that a reader is about to be given.
     Telling,
     /// They have noted a removal, or what a reader found, and the record is being read to see that it still stands.
     Checking,
@@ -138,6 +140,7 @@ impl Publications {
             next_sweep: Time::ZERO,
             next_review: Time::ZERO,
             has_reviewed: false,
+            has_inherited: false,
             lately_committed: BTreeSet::new(),
         })
     }
@@ -237,7 +240,7 @@ impl Publications {
     pub fn forget_all(&mut self) {
         self.jobs.clear();
         self.awaiting_renewal.clear();
-        (self.next_review, self.has_reviewed) = (Time::ZERO, false);
+        (self.next_review, self.has_reviewed, self.has_inherited) = (Time::ZERO, false, false);
     }
 
     pub fn on_registry_reply(&mut self, means: &mut Means) {
@@ -266,6 +269,9 @@ impl Publications {
                 self.awaiting_renewal.insert((means.host.renewals() + 1, number));
                 return;
             }
+            if let Some(held) = job.held_back.take_if(|held| held.is_checked()) {
+                job.answer(Ok(self.told.release(*held)), means);
+            }
             let to_check = match &job.work {
                 Work::Change(name, _) if job.has_untold_removal() => Some(vec![name.clone()]),
                 _ => job.held_back.as_ref().map(|held| held.names()),
@@ -283,6 +289,9 @@ impl Publications {
         {
             change.on_heard(heard.is_conclusive.then_some(&heard.editions));
             return self.ask_next(number, means);
+        }
+        if let Work::Change(_, change) = &mut job.work {
+            change.follow_restore(heard.restored_at);
         }
         // The registry's word that the worker still has its name may be an old one.
         if matches!(&job.work, Work::Change(_, change) if change.is_by_name()) {
@@ -335,10 +344,8 @@ impl Publications {
             (_, finding) if job.hearing == Hearing::Checking => {
                 let held = job.held_back.take().expect("only an answer is checked");
                 job.hearing = Hearing::Due;
-                if let Ok(Finding::ReadAgain(records)) = finding
-                    && let Some(outcome) = self.told.release(*held, &records)
-                {
-                    job.answer(Ok(outcome), means);
+                if let Ok(Finding::ReadAgain(records)) = finding {
+                    job.held_back = held.check(&records);
                 }
             }
             (_, Ok(Finding::Outcome(outcome, records))) => {
@@ -354,6 +361,10 @@ impl Publications {
                 self.next_review = means.now + sweeps * BEATS_BETWEEN_SWEEPS * self.settings.beat();
                 self.has_reviewed = true;
                 self.inbox.send(Input::Reviewed(news));
+            }
+            (_, Ok(Finding::Inheritance { news, is_whole })) => {
+                self.has_inherited = is_whole;
+                self.inbox.send(Input::Inherited(news));
             }
             _ => {}
         }
@@ -382,7 +393,8 @@ impl Publications {
             (Work::Review, Some(node)) => {
                 let others = node.view().members.keys().copied().filter(|it| *it != node.id());
                 let count = if self.has_reviewed { 0 } else { ELDERS_ASKED };
-                Some(Question::Review(others.take(count).collect()))
+                let (view, elders) = (node.view().clone(), others.take(count).collect());
+                Some(Question::Review { view, elders, has_inherited: self.has_inherited })
             }
             _ => None,
         };
@@ -395,7 +407,9 @@ impl Publications {
 
     fn advance(&mut self, number: u64, means: &mut Means) {
         let Some(job) = self.jobs.get(&number) else { return };
-        if job.has_untold_removal()
+        if job.held_back.as_ref().is_some_and(|held| held.is_checked()) {
+            self.tell(number, means);
+        } else if job.has_untold_removal()
             || job.held_back.is_some()
             || matches!(&job.work, Work::Change(_, change) if change.is_about_to_confirm())
         {

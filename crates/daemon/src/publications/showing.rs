@@ -4,14 +4,15 @@
 //! reader tells them itself, as the change's node would, and waits for no publisher or keeper.
 //!
 //! Invariant: an answer is given only if a quorum had been told of each change that it shows, and the
-//! registry still had that change afterwards.
+//! registry still had that change afterwards. A quorum has then been told that each such edition is
+//! shown, so that no restore gives the one before it, even if its keepers die.
 
 use std::collections::BTreeSet;
 
 use moorings_ipc::Outcome;
 use moorings_protocol::{
     TicketId,
-    published::{News, Record},
+    published::{News, Record, Standing},
 };
 
 use super::stored::Named;
@@ -25,12 +26,14 @@ const TOLD_REMEMBERED: usize = 4096;
 #[derive(Default)]
 pub struct Told(BTreeSet<Change>);
 
-/// An edition, and whether it is current or removed.
-type Change = (TicketId, bool);
+/// An edition, whether it is current or removed, and the restore after which that came about.
+type Change = (TicketId, bool, u64);
 
 pub struct HeldBack {
     outcome: Outcome,
     records: Named,
+    /// The registry had its changes after the members were told, so it only remains to say that they are shown.
+    is_checked: bool,
 }
 
 impl Told {
@@ -41,32 +44,47 @@ impl Told {
         mut records: Named,
         heard: Option<&Heard>,
     ) -> Result<Outcome, Box<HeldBack>> {
+        records.retain(|(_, record)| changes(record).any(|change| !self.0.contains(&change)));
+        if records.is_empty() {
+            return Ok(outcome);
+        }
         // They are told before the keepers are.
         let sightings = heard.iter().flat_map(|heard| &heard.editions);
-        let confirmed = BTreeSet::from_iter(sightings.map(|seen| (seen.ticket, true)));
-        records.retain(|(_, record)| {
-            changes(record).any(|change| !self.0.contains(&change) && !confirmed.contains(&change))
-        });
-        if records.is_empty() { Ok(outcome) } else { Err(Box::new(HeldBack { outcome, records })) }
+        let confirmed = BTreeSet::from_iter(sightings.map(|seen| seen.ticket));
+        let is_checked = (records.iter().flat_map(|(_, record)| changes(record)))
+            .all(|(edition, is_current, _)| is_current && confirmed.contains(&edition));
+        Err(Box::new(HeldBack { outcome, records, is_checked }))
     }
 
-    /// Takes the records as they were read after the telling. Gives nothing if one may have gone back.
-    pub fn release(&mut self, held: HeldBack, later: &[Record]) -> Option<Outcome> {
-        let records = held.records.iter().map(|(_, record)| record);
-        if records.clone().zip(later).any(|(record, later)| record.is_undone_by(later)) {
-            return None;
-        }
+    /// Once a quorum has the [`HeldBack::news`] of one that is checked.
+    pub fn release(&mut self, held: HeldBack) -> Outcome {
+        assert!(held.is_checked, "the registry may have lost what this answer shows");
         if self.0.len() > TOLD_REMEMBERED {
             self.0.clear();
         }
-        self.0.extend(records.flat_map(changes));
-        Some(held.outcome)
+        self.0.extend(held.records.iter().flat_map(|(_, record)| changes(record)));
+        held.outcome
     }
 }
 
 impl HeldBack {
+    /// Takes the records as they were read after the telling. Gives nothing if one may have gone back.
+    pub fn check(mut self: Box<Self>, later: &[Record]) -> Option<Box<Self>> {
+        let mut pairs = self.records.iter().zip(later);
+        self.is_checked = !pairs.any(|((_, record), later)| record.is_undone_by(later));
+        self.is_checked.then_some(self)
+    }
+
+    pub fn is_checked(&self) -> bool {
+        self.is_checked
+    }
+
     pub fn news(&self) -> Vec<News> {
-        self.records.iter().flat_map(|(name, record)| record.news(name)).collect()
+        let all = self.records.iter();
+        if !self.is_checked {
+            return all.flat_map(|(name, record)| record.news(name)).collect();
+        }
+        all.filter_map(|(name, record)| record.showing(name, Standing::Shown)).collect()
     }
 
     pub fn names(&self) -> Vec<String> {
@@ -75,5 +93,5 @@ impl HeldBack {
 }
 
 fn changes(record: &Record) -> impl Iterator<Item = Change> {
-    record.unfinished().map(|edition| (edition, record.current().is_some()))
+    record.unfinished().map(|edition| (edition, record.current().is_some(), record.restored_at()))
 }

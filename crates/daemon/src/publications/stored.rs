@@ -62,8 +62,13 @@ pub enum Question {
     LookUp(String, Option<Arc<Heard>>),
     List(String, Arc<Heard>),
     Unfinished(Arc<View>),
-    /// The news of every record, and the removals that these members remember.
-    Review(Vec<NodeId>),
+    /// The news of every record, and the removals that the elders remember. The view is the one from
+    /// before any is read, since a restore may use a later one's number again.
+    Review {
+        view: Arc<View>,
+        elders: Vec<NodeId>,
+        has_inherited: bool,
+    },
 }
 
 pub enum Finding {
@@ -74,6 +79,11 @@ pub enum Finding {
     /// The records with attempts that may need a sweep, each with its orphans that are safe to finish.
     Unfinished(Vec<Unfinished>),
     Review(Vec<News>),
+    /// In place of a first review, while the names are unsettled: all that the elders remember.
+    Inheritance {
+        news: Vec<News>,
+        is_whole: bool,
+    },
 }
 
 /// A job's number, its question, the lease that must be there, of which a stalled node has none, and
@@ -203,8 +213,7 @@ impl Reader<'_> {
                         return Err(UNHEARD.into());
                     }
                 }
-                let may_be_outdone = |it: &Edition| !unsettled.values().all(|at| it.is_since(*at));
-                if record.current().is_some_and(may_be_outdone) {
+                if record.current().is_some_and(|it| !mending::is_served(it, &unsettled)) {
                     return Err(UNSETTLED.into());
                 }
                 heard.map_or(Ok(()), |heard| check_is_not_outvoted(&record, &heard))?;
@@ -230,18 +239,38 @@ impl Reader<'_> {
                 self.check_lease()?;
                 Finding::Unfinished(mending::prepare_sweep(self.records, self.inbox, &view)?)
             }
-            Question::Review(elders) => {
-                self.check_settled()?;
+            Question::Review { view, elders, has_inherited } => {
+                if !mending::unsettled(self.records)?.is_empty() {
+                    return if has_inherited {
+                        Err(UNSETTLED.into())
+                    } else {
+                        Ok(self.inherit(&view, &elders))
+                    };
+                }
                 let all = list(self.records)?;
                 self.check_against(&Heard { has_quorum: true, ..Heard::default() }, |_| None)?;
                 self.check_lease()?;
                 let ask = |elder| mending::ask_removals(self.inbox, &[elder].into()).ok();
                 let removals = elders.into_iter().filter_map(ask).flatten().map(News::Removed);
                 let news = all.iter().flat_map(|(name, record)| record.news(name));
+                let news = news.map(|it| it.as_heard_in(&view));
                 return Ok(Finding::Review(news.chain(removals).collect()));
             }
         };
         self.check_lease().map(|()| finding)
+    }
+
+    fn inherit(&self, view: &View, elders: &[NodeId]) -> Finding {
+        let ask = |elder: &NodeId| -> Result<Vec<News>> {
+            let (elder, groups) = ([*elder].into(), view.groups.keys().copied());
+            // In this order, so that no edition comes without its removal.
+            let editions = mending::ask_editions_in(self.inbox, &elder, view, groups)?;
+            let removals = mending::ask_removals(self.inbox, &elder)?.into_iter();
+            let editions = editions.into_iter().map(|it| News::Current(it).as_heard_in(view));
+            Ok(editions.chain(removals.map(News::Removed)).collect())
+        };
+        let answers = Vec::from_iter(elders.iter().filter_map(|elder| ask(elder).ok()));
+        Finding::Inheritance { is_whole: answers.len() == elders.len(), news: answers.concat() }
     }
 
     fn check_lease(&self) -> Result<()> {

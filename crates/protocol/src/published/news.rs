@@ -8,64 +8,96 @@
 //! - Nothing is forgotten until two reviews in a row have found that the registry no longer has it.
 //!   Only an edition that is [`Standing::Published`] lets those of earlier views, or earlier in its run, go sooner.
 //! - A remembered edition takes the place of one that is kept only if it is whole itself and
-//!   [`Standing::Told`], or is lost, [`Standing::Published`] and of a later view or later in their run.
+//!   [`Standing::Told`], or is lost, [`Standing::Shown`] and known to have come after it.
 //! - A removal is dropped once a sound registry has still had its edition a whole review later.
+//! - A removal does not count against an edition that a restore has put back since: see [`super::Evidence`].
 //! - The end of a run counts against no edition that is kept and confirmed.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Bound::{Excluded, Unbounded},
+    ops::{
+        Bound::{Excluded, Unbounded},
+        RangeInclusive,
+    },
 };
 
 use serde::{Deserialize, Serialize};
 
-use super::{Edition, record::view_of};
-use crate::{GroupSet, TicketId};
+use super::{Edition, Evidence, record::view_of};
+use crate::{GroupSet, TicketId, View};
 
 /// Besides those that the registry still has, for a backup. An `unpublish` makes two.
 const REMOVALS_REMEMBERED: usize = 8192;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum News {
-    Current(String, Edition),
-    /// It was still current after its keepers had confirmed it.
-    Published(String, Edition),
+    Current(Remembered),
     Removed(Removal),
 }
 
 impl News {
     /// What a member that has this view may take from it. A later view may yet be lost, and a restore
-    /// would use its number again, so an edition of that view can't be put in order.
+    /// would use its number again, and its nodes' ids. So its revisions give no order.
     #[must_use]
-    pub fn as_heard_in(self, view: u64) -> Self {
-        match self {
-            Self::Published(name, edition) if view_of(edition.revision()) > view => {
-                Self::Current(name, edition)
+    pub fn as_heard_in(mut self, view: &View) -> Self {
+        if let Self::Current(it) = &mut self {
+            if view_of(it.edition.revision()) > view.number {
+                it.standing = it.standing.min(Standing::Told);
             }
-            news => news,
+            if view_of(it.restored_at) > view.number {
+                it.restored_at = 0;
+            }
+            it.replaced.take_if(|ticket| !view.knows_node(ticket.maker.node));
         }
+        self
     }
 }
 
+/// Each has the revision of a record that showed it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Removal {
     /// With the `unpublish` whose commit found it current, if that is known.
-    Edition(TicketId, Option<TicketId>),
+    Edition(TicketId, Option<TicketId>, u64),
     Run(Run),
+    /// A restore has discarded this ticket, which nobody knew as an edition.
+    Undone(TicketId, u64),
+    /// A restore has heard every group, and told of all the editions that it left. It has its view's first revision.
+    Unknown(u64),
 }
 
 impl Removal {
-    /// Those that count against this edition. `from` gives all, in order, from the one that it is given.
+    /// Those that may count against this edition. `from` gives all, in order, from the one that it is given.
     fn against<'a, I: Iterator<Item = &'a Self>>(
         edition: &Edition,
         from: impl Fn(Self) -> I,
     ) -> Vec<Self> {
         let (ticket, run) = (edition.ticket.id, edition.run());
-        let own = from(Self::Edition(ticket, None))
-            .take_while(|it| matches!(it, Self::Edition(removed, _) if *removed == ticket));
+        let own = from(Self::Edition(ticket, None, 0))
+            .take_while(|it| matches!(it, Self::Edition(removed, ..) if *removed == ticket));
         let of_its_run = from(Self::Run(run))
             .take_while(|it| matches!(it, Self::Run(ended) if ended.first == run.first));
-        own.chain(of_its_run).copied().collect()
+        let undone = from(Self::Undone(ticket, 0))
+            .take_while(|it| matches!(it, Self::Undone(undone, _) if *undone == ticket));
+        own.chain(of_its_run).chain(undone).copied().collect()
+    }
+
+    fn revision(self) -> u64 {
+        match self {
+            Self::Edition(.., revision) | Self::Undone(_, revision) | Self::Unknown(revision) => {
+                revision
+            }
+            Self::Run(run) => run.revision,
+        }
+    }
+
+    /// The same, as records of any revision may show it.
+    fn repeats(self) -> RangeInclusive<Self> {
+        match self {
+            Self::Edition(id, by, _) => Self::Edition(id, by, 0)..=Self::Edition(id, by, u64::MAX),
+            Self::Undone(id, _) => Self::Undone(id, 0)..=Self::Undone(id, u64::MAX),
+            Self::Unknown(_) => Self::Unknown(0)..=Self::Unknown(u64::MAX),
+            Self::Run(_) => self..=self,
+        }
     }
 }
 
@@ -89,26 +121,48 @@ impl Removals {
     /// The `unpublish` that removed it. There are several if a restore brought it back in between.
     pub(super) fn sole_remover(&self, ticket: TicketId) -> Option<TicketId> {
         let mut removers = self.of(ticket).flatten();
-        removers.next().filter(|_| removers.next().is_none())
+        removers.next().filter(|first| removers.all(|other| other == *first))
     }
 
     fn of(&self, ticket: TicketId) -> impl Iterator<Item = Option<TicketId>> {
-        self.0.range(Removal::Edition(ticket, None)..).map_while(move |removal| match *removal {
-            Removal::Edition(removed, by) if removed == ticket => Some(by),
+        self.0.range(Removal::Edition(ticket, None, 0)..).map_while(move |removal| match *removal {
+            Removal::Edition(removed, by, _) if removed == ticket => Some(by),
             _ => None,
         })
     }
 
     /// Whether it was unpublished, or one that came after it in its run.
     pub fn has_ended(&self, edition: &Edition) -> bool {
-        !Removal::against(edition, |first| self.0.range(first..)).is_empty()
+        self.against(edition).iter().any(|it| !matches!(it, Removal::Undone(..)))
+    }
+
+    pub fn concerns(&self, edition: &Edition) -> bool {
+        !self.against(edition).is_empty()
+    }
+
+    /// Whether a restore of a later view than this revision's has heard every group.
+    pub(super) fn was_settled_after(&self, revision: u64) -> bool {
+        self.0.range(Removal::Unknown(0).repeats()).any(|it| it.revision() > revision)
+    }
+
+    pub(super) fn was_undone_after(&self, ticket: TicketId, revision: u64) -> bool {
+        self.0.range(Removal::Undone(ticket, 0).repeats()).any(|it| it.revision() > revision)
     }
 
     /// For an edition that is current in a registry that has lost nothing.
     pub fn spare(&mut self, edition: &Edition) {
-        for removal in Removal::against(edition, |first| self.0.range(first..)) {
-            self.0.remove(&removal);
-        }
+        self.against(edition).iter().for_each(|removal| _ = self.0.remove(removal));
+    }
+
+    /// Drops those that came to nothing, since a restore put this edition back after them.
+    pub fn spare_restored(&mut self, it: &Remembered) {
+        let undone =
+            self.against(&it.edition).into_iter().filter(|r| r.revision() < it.restored_at);
+        undone.for_each(|removal| _ = self.0.remove(&removal));
+    }
+
+    fn against(&self, edition: &Edition) -> Vec<Removal> {
+        Removal::against(edition, |first| self.0.range(first..))
     }
 }
 
@@ -124,15 +178,21 @@ pub enum Standing {
     Committed,
     /// A node has told of it, as it does before it confirms or shows one.
     Told,
+    /// A reader may have been given it.
+    Shown,
     /// Its publisher may have heard of success.
     Published,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Remembered {
     pub name: String,
     pub edition: Edition,
     pub standing: Standing,
+    /// It was current at or after this revision, which a restore wrote. Otherwise 0.
+    pub restored_at: u64,
+    /// The edition before it, if this one has been shown or published. That is so in any view.
+    pub replaced: Option<TicketId>,
 }
 
 /// The order in which editions are remembered.
@@ -144,8 +204,26 @@ impl Remembered {
     }
 
     /// Whether it is to be recalled, though it is lost, if a restore finds only that one.
-    pub fn outlasts(&self, found: Option<&Edition>) -> bool {
-        found.is_none_or(|it| self.standing == Standing::Published && self.edition.outdoes(it))
+    pub fn outlasts(&self, found: Option<&Edition>, evidence: &Evidence) -> bool {
+        found.is_none_or(|it| {
+            let restored_at = evidence.restored_at(it);
+            self.replaced == Some(it.ticket.id) && self.restored_at >= restored_at
+                || self.standing >= Standing::Shown
+                    && self.edition.outdoes(it)
+                    && self.last_current() > restored_at
+        })
+    }
+
+    /// The highest revision at which it is known to have been current.
+    pub(super) fn last_current(&self) -> u64 {
+        self.edition.revision().max(self.restored_at)
+    }
+
+    /// Adds what else is known of the same edition.
+    pub(super) fn merge(&mut self, known: &Self) {
+        self.standing = self.standing.max(known.standing);
+        self.restored_at = self.restored_at.max(known.restored_at);
+        self.replaced = self.replaced.or(known.replaced);
     }
 }
 
@@ -163,18 +241,15 @@ pub struct PastNames {
 
 impl PastNames {
     pub fn note(&mut self, news: impl IntoIterator<Item = News>) {
-        self.learn(news, Standing::Told);
-    }
-
-    fn learn(&mut self, news: impl IntoIterator<Item = News>, standing: Standing) {
         for news in news {
             self.notes += 1;
             match news {
-                News::Current(name, edition) => self.keep(Remembered { name, edition, standing }),
-                News::Published(name, edition) => {
-                    self.keep(Remembered { name, edition, standing: Standing::Published });
+                News::Current(edition) => self.keep(edition),
+                News::Removed(removal) => {
+                    let known = self.removals.range(removal.repeats()).next().map(|(it, _)| *it);
+                    known.into_iter().for_each(|known| _ = self.removals.remove(&known));
+                    self.removals.insert(known.map_or(removal, |it| it.max(removal)), self.notes);
                 }
-                News::Removed(removal) => _ = self.removals.insert(removal, self.notes),
             }
         }
     }
@@ -182,7 +257,7 @@ impl PastNames {
     fn keep(&mut self, mut new: Remembered) {
         let place = new.place();
         if let Some((known, _)) = self.editions.get(&place) {
-            new.standing = new.standing.max(known.standing);
+            new.merge(known);
         }
         if new.standing == Standing::Published {
             let is_of_its_name = |(other, _): &(&Place, _)| other.0 == new.name;
@@ -203,11 +278,19 @@ impl PastNames {
         *highest
     }
 
+    /// The highest revision of this view that a restore may have written, or 0.
+    pub fn restored_in(&self, view: u64) -> u64 {
+        self.restored.get(&view).copied().unwrap_or(0)
+    }
+
     /// Takes the news of every record, as a sound registry had them at some time since the last review.
-    pub fn review(&mut self, news: Vec<News>) {
+    pub fn review(&mut self, mut news: Vec<News>) {
         let stale = std::mem::replace(&mut self.reviewed_at, self.notes);
-        for news in &news {
-            let (News::Current(_, edition) | News::Published(_, edition)) = news else { continue };
+        for news in &mut news {
+            let News::Current(Remembered { edition, standing, .. }) = news else { continue };
+            if *standing == Standing::Told {
+                *standing = Standing::Committed;
+            }
             let from = |first| self.removals.range(first..).map(|(removal, _)| removal);
             for removal in Removal::against(edition, from) {
                 if self.removals[&removal] <= stale {
@@ -215,7 +298,7 @@ impl PastNames {
                 }
             }
         }
-        self.learn(news, Standing::Committed);
+        self.note(news);
         self.editions.retain(|_, (_, noted)| *noted > stale);
         if let Some(excess) = self.removals.len().checked_sub(REMOVALS_REMEMBERED + 1) {
             let mut counts = Vec::from_iter(self.removals.values().copied());
@@ -248,7 +331,7 @@ mod tests {
     use super::*;
     use crate::{
         GroupId, Handle, NodeId, ValueId, WorkerId,
-        published::{PublishedTicket, Record, record::Attempt},
+        published::{PublishedTicket, Record, first_revision, record::Attempt},
     };
 
     fn id(serial: u64) -> TicketId {
@@ -259,7 +342,7 @@ mod tests {
         let body = Handle { value: ValueId::new(GroupId(1), day), size: 0, carried: false };
         let ticket = Some(PublishedTicket { id: id(day), groups: [GroupId(1)].into() });
         let intent = Attempt::Intent { ticket, by_name: None };
-        record.intending(id(day), intent, 1).committing(id(day), Some(body))
+        record.intending(id(day), intent, first_revision(1)).committing(id(day), Some(body))
     }
 
     fn days(past: &PastNames) -> Vec<(u64, Standing)> {
@@ -290,7 +373,7 @@ mod tests {
     }
 
     fn removal(serial: u64) -> Removal {
-        Removal::Edition(id(serial), None)
+        Removal::Edition(id(serial), None, 0)
     }
 
     #[test]

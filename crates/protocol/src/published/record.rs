@@ -11,11 +11,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{News, Removal, Removals, Run};
+use super::{News, Remembered, Removal, Removals, Run, Standing};
 use crate::{GroupId, Handle, NodeId, TicketId, View, WorkerId};
 
 /// More changes than a record has between two commits, so a restored one repeats none that was lost.
 const LEAP: u64 = 1 << 16;
+
+/// The maker of a restore's attempts. No member has ever had the id 0, so the next sweep takes them.
+const NOBODY: WorkerId = WorkerId { node: NodeId(0), index: 0 };
 
 /// An absent record is the default one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -23,6 +26,8 @@ pub struct Record {
     /// Grows with every change, so that a swap which was held up finds nothing that it expects.
     revision: u64,
     current: Option<Edition>,
+    /// The revision at which a restore last left it to be served. See [`super::Evidence`].
+    restored_at: u64,
     /// The changes that are under way. The node in each one's id sees it through.
     attempts: BTreeMap<TicketId, Attempt>,
 }
@@ -148,11 +153,26 @@ impl Record {
 
     /// What the members are to remember of it.
     pub fn news(&self, name: &str) -> impl Iterator<Item = News> {
-        let current = self.current.clone().map(|edition| match self.attempt(edition.ticket.id) {
-            Some(_) => News::Current(name.into(), edition),
-            None => News::Published(name.into(), edition),
-        });
+        let current = self.remembered(name).map(News::Current);
         current.into_iter().chain(self.removals().map(News::Removed))
+    }
+
+    /// The current edition, as this record shows it.
+    pub fn remembered(&self, name: &str) -> Option<Remembered> {
+        let edition = self.current.clone()?;
+        let standing = match self.attempt(edition.ticket.id) {
+            Some(_) => Standing::Told,
+            None => Standing::Published,
+        };
+        let (name, restored_at) = (name.into(), self.restored_at);
+        Some(Remembered { name, edition, standing, restored_at, replaced: None })
+    }
+
+    /// The news that a reader or its publisher is about to be given the current edition.
+    pub fn showing(&self, name: &str, standing: Standing) -> Option<News> {
+        let it = self.remembered(name)?;
+        let replaced = self.attempt(it.edition.ticket.id).and_then(Attempt::discard);
+        Some(News::Current(Remembered { standing, replaced: replaced.map(|it| it.id), ..it }))
     }
 
     /// Those that it has yet to finish.
@@ -164,8 +184,14 @@ impl Record {
         let remover = |ticket| {
             self.committed().find(|id| self.removed_by(*id).is_some_and(|it| it.0 == ticket))
         };
-        let editions = self.unpublished().map(move |it| Removal::Edition(it, remover(it)));
-        editions.chain(runs.map(Removal::Run))
+        let removed = move |it| Removal::Edition(it, remover(it), self.revision);
+        let undone = self.attempts.iter().filter_map(|(id, attempt)| match attempt {
+            Attempt::Void { discard: Some(it) } if id.maker == NOBODY => {
+                Some(Removal::Undone(it.id, self.revision))
+            }
+            _ => None,
+        });
+        self.unpublished().map(removed).chain(runs.map(Removal::Run)).chain(undone)
     }
 
     /// What the commit of this `unpublish` found current.
@@ -260,6 +286,17 @@ impl Record {
         is_newer.then(|| Self { current: Some(edition.clone()), revision, ..next })
     }
 
+    /// Without the commits or intents of these editions, which an earlier restore has undone.
+    pub fn undoing(&self, undone: &BTreeSet<TicketId>) -> Self {
+        if self.current().is_some_and(|edition| undone.contains(&edition.ticket.id)) {
+            return Self { revision: self.revision, ..Self::default() };
+        }
+        // Or a sweep would find one confirmed, and commit it again.
+        let mut next = self.clone();
+        next.attempts.retain(|id, _| !undone.contains(id) || self.uncommitted(*id).is_none());
+        next
+    }
+
     /// Without the editions that are known to have been removed. Those that it has lost track of, but
     /// that are `found` with their keepers, become discards too.
     pub fn without(&self, removals: &Removals, found: &[Kept], view: &View) -> Self {
@@ -301,13 +338,22 @@ impl Record {
     /// With this edition, whose body is lost, as the current one.
     pub fn recalling(&self, edition: &Edition, view: &View) -> Self {
         let revision = self.revision.max(edition.revision).max(first_revision(view.number)) + LEAP;
-        Self { revision, current: Some(edition.clone()), attempts: BTreeMap::new() }
+        Self { revision, current: Some(edition.clone()), ..Self::default() }
     }
 
     /// A restore's record, past whatever a record that an earlier one left at `earlier` can have come
     /// to. That may be lost, with an edition that is yet to be confirmed, and a sweep may have leapt too.
     pub fn leaping_past(self, earlier: u64) -> Self {
         Self { revision: self.revision.max(earlier + LEAP) + LEAP, ..self }
+    }
+
+    /// A restore's record, once it has leapt, if readers may be given its current edition.
+    pub fn vouching(self) -> Self {
+        Self { restored_at: self.revision, ..self }
+    }
+
+    pub fn restored_at(&self) -> u64 {
+        self.restored_at
     }
 
     pub fn revision(&self) -> u64 {
@@ -374,7 +420,7 @@ impl Record {
 
         let mut restored = Self { current: current.cloned(), ..self.clone() };
         if restored.current != self.current {
-            restored.attempts.clear();
+            (restored.attempts, restored.restored_at) = Default::default();
         }
         for (id, groups) in kept.into_iter().filter(|_| unheard.is_empty()) {
             if !restored.mentions(id) {
@@ -401,8 +447,8 @@ impl Record {
         self.committed().filter_map(|id| Some(self.attempts[&id].discard()?.id))
     }
 
-    pub(super) fn intending(&self, id: TicketId, intent: Attempt, view: u64) -> Self {
-        let revision = self.revision.max(first_revision(view));
+    pub(super) fn intending(&self, id: TicketId, intent: Attempt, least: u64) -> Self {
+        let revision = self.revision.max(least);
         Self { revision, ..self.clone() }.with(id, intent)
     }
 
@@ -412,7 +458,8 @@ impl Record {
             panic!("only an intent can be committed")
         };
         let discard = self.current.clone().map(|edition| edition.ticket);
-        let ended = self.current().filter(|_| ticket.is_none()).map(Edition::run);
+        let run = |it: &Edition| Run { revision: it.revision.max(self.restored_at), ..it.run() };
+        let ended = self.current().filter(|_| ticket.is_none()).map(run);
         let next = self.with(id, Attempt::Committed { discard, ended });
         let (revision, first) = (next.revision, self.current().map_or(id, |it| it.first));
         let edition = |(ticket, body)| Edition { ticket, body, revision, first };
@@ -451,9 +498,8 @@ impl Record {
         self.attempts.insert(self.unused_orphan_id(), attempt);
     }
 
-    /// No member has ever had the id 0, so the next sweep takes this attempt.
     fn unused_orphan_id(&self) -> TicketId {
-        let maker = WorkerId { node: NodeId(0), index: 0 };
+        let maker = NOBODY;
         let serial = self.attempts.keys().filter(|id| id.maker == maker).map(|id| id.serial).max();
         TicketId { maker, serial: serial.map_or(0, |serial| serial + 1) }
     }

@@ -13,7 +13,7 @@
 use std::collections::BTreeSet;
 
 use super::{
-    Edition, News, PublishedTicket, Record, Removal, Sighting,
+    Edition, News, PublishedTicket, Record, Removal, Sighting, Standing, first_revision,
     record::Attempt::{self, Committed, Intent, Void},
 };
 use crate::{Flaw, Handle, Reason, Settings, TicketId, WorkerId};
@@ -41,6 +41,8 @@ pub struct Transaction {
     /// It has begun again, since a restore brought this edition back. Another may yet remove it.
     /// With it is whether the first try was the one that removed it.
     restored: Option<(Edition, bool)>,
+    /// The highest revision that a restore had written before it began.
+    restored_at: u64,
     settings: Settings,
 }
 
@@ -135,6 +137,7 @@ impl Transaction {
             has_committed: false,
             may_have_committed: false,
             restored: None,
+            restored_at: 0,
             settings,
         }
     }
@@ -165,6 +168,12 @@ impl Transaction {
         self.stage == (Stage::Intend { may_turn_up: false })
     }
 
+    /// Takes the highest revision that the members know a restore to have written. A record may be below
+    /// that, if it is new or has gone back unnoticed, and this change must not pass for one that was undone.
+    pub fn follow_restore(&mut self, revision: u64) {
+        self.restored_at = self.restored_at.max(revision);
+    }
+
     /// Whether it must fail if its worker has lost its name.
     pub fn is_by_name(&self) -> bool {
         self.proposal.by_name.is_some()
@@ -180,8 +189,8 @@ impl Transaction {
     pub fn news<'a>(&self, name: &str, kept: impl Iterator<Item = &'a Sighting>) -> Vec<News> {
         let Some(record) = &self.record else { return Vec::new() };
         let over = kept.filter(|it| record.current().is_none() && !record.has_replaced(it.ticket));
-        let over = over.map(|seen| News::Removed(Removal::Edition(seen.ticket, None)));
-        let published = self.published().map(|it| News::Published(name.into(), it.clone()));
+        let over = over.map(|seen| News::Removed(Removal::Edition(seen.ticket, None, u64::MAX)));
+        let published = self.published().and_then(|_| record.showing(name, Standing::Published));
         record.news(name).chain(over).chain(published).collect()
     }
 
@@ -259,7 +268,8 @@ impl Transaction {
             (_, None) | (Stage::Confirmed, _) => Action::Read,
             (Stage::Intend { .. }, Some(record)) => {
                 let intent = Intent { ticket: self.ticket(), by_name: by_name.clone() };
-                swap(record, record.intending(self.id, intent, view))
+                let least = first_revision(view).max(self.restored_at);
+                swap(record, record.intending(self.id, intent, least))
             }
             (Stage::Save, _) => {
                 let (id, handles, required) = (self.id, handles.clone(), *required);

@@ -1,0 +1,299 @@
+"""What one restore has left, and readers have been given, is not undone by the next."""
+
+import contextlib
+import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+import pytest
+
+import moorings
+from faults import paused
+from network import Hosts, isolated
+from support import command, eventually
+from test_late_news import PUBLISHING, UNPUBLISHING, day_1, disk, gate  # noqa: F401
+from test_old_registry import go_back, listed, restore, stalls
+from test_restore_races import (
+    committed_behind,
+    declare_dead,
+    empty,
+    expect_state,
+    in_order,
+    publish_on,
+    writes,
+)
+
+# ruff: noqa: F811
+pytestmark = pytest.mark.slow
+
+
+@pytest.mark.parametrize("backup_has", ["nothing", "the intent", "the commit"])
+@pytest.mark.parametrize("before", ["day 1", moorings.NotFound])
+def test_a_publish_that_a_restore_undid_stays_undone(day_1, disk, gate, before, backup_has):
+    other, _, worker = day_1
+    if before is moorings.NotFound:
+        other.unpublish("state")
+        eventually(lambda: "published/state" not in disk.read())
+    backups = {"nothing": {}}
+    with ThreadPoolExecutor() as pool, gate.holding(*PUBLISHING[:4]) as reached:
+        publishing = pool.submit(worker.publish, "state", "day 2", timeout=60)
+        assert reached.wait(20)
+        backups["the intent"], count = disk.read(), writes(disk)
+        assert gate.move_to("leases/").wait(20)
+        eventually(lambda: writes(disk) == count + 1)
+        backups["the commit"] = disk.read()
+        disk.empty()
+        restore(other)
+    assert isinstance(publishing.exception(), moorings.Unavailable)
+    expect_state(other, before)
+    go_back(disk, backups[backup_has])
+    restore(other)
+    expect_state(other, before)
+
+
+def test_a_backup_of_a_commit_that_no_restore_knew_of_drops_nothing(start, connect, disk, gate):
+    cluster = start(2, registry=disk.url, copies=1)
+    home = in_order(cluster)[0]
+    reader = connect(home)
+    with committed_behind(gate, cluster, connect) as (node, _):
+        backup, gone = disk.read(), node.id
+        node.kill()
+    disk.empty()
+    restore(home, without=[gone])
+    declare_dead(gone, home)
+    expect_state(reader, "day 1")
+    go_back(disk, backup)
+    restore(home)
+    expect_state(reader, "day 1")
+
+
+def test_a_backup_of_a_first_commit_that_no_restore_knew_of_brings_no_name(
+    start, connect, disk, gate
+):
+    cluster = start(2, registry=disk.url, copies=1)
+    home, node = in_order(cluster)[0], gate.add_node(cluster)
+    reader, worker, gone = connect(home), connect(node), node.id
+    worker.publish("other", 0)
+    with ThreadPoolExecutor() as pool, gate.holding(*PUBLISHING) as reached:
+        pool.submit(worker.publish, "state", "day 1", timeout=60)
+        assert reached.wait(20)
+        eventually(lambda: writes(disk) == 2)
+        backup = disk.read()
+        node.kill()
+    disk.empty()
+    restore(home, without=[gone])
+    declare_dead(gone, home)
+    expect_state(reader, moorings.NotFound)
+    go_back(disk, backup)
+    restore(home)
+    assert reader.published(timeout=20) == ["other"]
+
+
+@pytest.mark.parametrize("then", ["nothing", "a host joins"])
+def test_an_unpublish_that_a_backup_undid_stays_undone(start, connect, disk, gate, then):
+    cluster = start(2, registry=disk.url, expel_after=600)
+    other, node = connect(in_order(cluster)[0]), gate.add_node(cluster)
+    worker, gone = connect(node), node.id
+    other.publish("state", "day 1")
+    worker.publish("other", 0)
+    eventually(lambda: writes(disk) == writes(disk, "other") == 3)
+    backup = disk.read()
+    # So that the backup's leases are old ones.
+    other.publish("other", 1)
+    with ThreadPoolExecutor() as pool, gate.holding(*UNPUBLISHING) as reached:
+        pool.submit(worker.unpublish, "state", timeout=20)
+        assert reached.wait(20)
+        eventually(lambda: writes(disk) == 5)
+        go_back(disk, backup)
+        restore(other)
+        # It has told the members, and would now find the name back.
+        assert gate.move_to("published/state").wait(20)
+        node.kill()
+    declare_dead(gone, other)
+    expect_state(other, "day 1")
+    if then == "a host joins":
+        cluster.registry = disk.url
+        connect(cluster.add_node())
+        # For the review with which a member begins.
+        time.sleep(2)
+    disk.empty()
+    restore(other)
+    expect_state(other, "day 1")
+
+
+def test_a_name_that_a_restore_put_back_can_be_unpublished_for_good(start, connect, disk):
+    home, keeper, _ = in_order(start(3, registry=disk.url, copies=1))
+    worker = connect(home)
+    publish_on(keeper, connect)
+    disk.empty()
+    restore(home)
+    backup = disk.read()
+    with paused(keeper.pid):
+        command("expel", keeper.id, node=home)
+        assert worker.unpublish("state", timeout=20)
+        go_back(disk, backup)
+        restore(home)
+    expect_state(worker, moorings.NotFound)
+    eventually(lambda: listed(home) == [], 30)
+
+
+def test_an_unpublish_counts_though_the_registry_has_lost_a_restore_unnoticed(start, connect, disk):
+    home, keeper = in_order(start(2, registry=disk.url, copies=1))
+    worker, gone = connect(home), keeper.id
+    publish_on(keeper, connect)
+    keeper.kill()
+    declare_dead(gone, home)
+    expect_state(worker, moorings.ValueLost)
+    # For the views that follow a death.
+    time.sleep(1)
+    backup = disk.read()
+    disk.empty()
+    restore(home)
+    # No lease shows this, as none would in a backup that was made just before the loss.
+    disk.write({"published/state": backup["published/state"]})
+    assert worker.unpublish("state", timeout=20)
+    disk.empty()
+    restore(home)
+    expect_state(worker, moorings.NotFound)
+
+
+def test_a_lost_edition_that_was_confirmed_and_seen_gives_way_to_no_older_one(
+    start, connect, disk, gate
+):
+    cluster = start(2, registry=disk.url, copies=1)
+    home = in_order(cluster)[0]
+    reader = connect(home)
+    with committed_behind(gate, cluster, connect) as (node, _):
+        # Its keeper has confirmed it, and the record is to be read again.
+        assert gate.move_to("published/state").wait(20)
+        assert reader.lookup("state", timeout=20) == "day 2"
+        gone = node.id
+        node.kill()
+    disk.empty()
+    restore(home, without=[gone])
+    declare_dead(gone, home)
+    expect_state(reader, moorings.ValueLost)
+
+
+def test_a_lost_edition_of_a_lost_view_gives_way_to_no_older_one(start, connect, disk, gate):
+    cluster = start(1, registry=disk.url, copies=1)
+    ahead, home, _ = cluster.nodes[0], gate.add_node(cluster), gate.add_node(cluster)
+    first, second, gone = connect(ahead), connect(home), ahead.id
+    # The nodes then have their groups, which the others must have read of.
+    first.publish("one", 0)
+    second.publish("state", "day 0")
+    time.sleep(1)
+    cluster.registry, gate.also = disk.url, [""]
+    with gate.holding("leases/") as reached:
+        assert reached.wait(20)
+        newcomers = [cluster.add_node() for _ in range(2)]
+        first.publish("state", "day 1", timeout=20)
+        for node in ahead, *newcomers:
+            node.kill()
+        disk.empty()
+    restore(home, without=[gone])
+    declare_dead(gone, home)
+    expect_state(second, moorings.ValueLost)
+    second.publish("state", "day 2", timeout=20)
+    disk.empty()
+    restore(home)
+    expect_state(second, "day 2")
+
+
+def test_a_lost_edition_that_was_seen_stands_while_the_names_are_unsettled(
+    start, connect, disk, gate
+):
+    cluster = start(3, registry=disk.url, copies=1)
+    home, _, away = in_order(cluster)
+    reader = connect(home)
+    connect(away).publish("away", 0)
+    with paused(away.pid):
+        command("expel", away.id, node=home)
+        with committed_behind(gate, cluster, connect) as (node, _):
+            assert reader.lookup("state", timeout=20) == "day 2"
+            gone = node.id
+            node.kill()
+        # No sweep can then finish the change.
+        disk.write({"published/state": None})
+        declare_dead(gone, home)
+        disk.empty()
+        restore(home)
+        with pytest.raises(moorings.ValueLost):
+            reader.lookup("state", timeout=10)
+
+
+def test_a_lost_name_outlives_restarts_while_the_names_are_unsettled(start, connect, disk):
+    *rest, keeper, away = in_order(start(5, registry=disk.url, copies=1))
+    publish_on(keeper, connect)
+    connect(away).publish("other", 0)
+    gone = keeper.id
+    keeper.kill()
+    declare_dead(gone, rest[0])
+    with paused(away.pid):
+        command("expel", away.id, node=rest[0])
+        disk.empty()
+        restore(rest[0])
+        for node in rest:
+            node.restart()
+            connect(node)
+            # For the review with which a member begins.
+            time.sleep(2)
+        away.kill()
+        declare_dead(away.id, rest[0])
+    expect_state(connect(rest[0]), moorings.ValueLost)
+
+
+@isolated
+def test_a_host_that_was_left_out_of_a_restore_frees_nothing_by_what_it_remembers(tmp_path):
+    hosts = Hosts(tmp_path, count=3, flags=["--copies=1"])
+    home, _, far = hosts.workers
+    far.publish("other", 0)
+    home.publish("state", "day 1")
+    with hosts.losing((0, 1), (1, 0), (0, 2), (2, 0)):
+        # Only the second host hears of it.
+        far.publish("state", "day 2", timeout=20)
+        hosts.nodes[2].kill()
+        hosts.nodes[2].wait()
+        with paused(hosts.nodes[1].pid):
+            empty(tmp_path / "registry")
+            restore(home, without=["n2", "n3"])
+            declare_dead("n2", home)
+            declare_dead("n3", home)
+            expect_state(home, "day 1")
+    eventually(lambda: len(home.stats()["hosts"]) == 2, 30)
+    empty(tmp_path / "registry")
+    restore(home)
+    expect_state(home, "day 1")
+
+
+def test_a_host_that_has_read_a_lost_view_does_not_join_again(start, connect, disk, gate):
+    """Or it would bring editions of views whose numbers the restore has used again."""
+    cluster = start(2, registry=disk.url, copies=1)
+    (ahead, witness), home = in_order(cluster), gate.add_node(cluster)
+    first, second, gone = connect(ahead), connect(home), [ahead.id, witness.id]
+    first.publish("one", 0)
+    second.publish("other", 0)
+    time.sleep(1)
+    cluster.registry, gate.also = disk.url, [""]
+    with contextlib.ExitStack() as stack:
+        with gate.holding("leases/") as reached:
+            assert reached.wait(20)
+            newcomers = [cluster.add_node() for _ in range(3)]
+            first.publish("state", "day 1", timeout=20)
+            stack.enter_context(paused(witness.pid))
+            for node in ahead, *newcomers:
+                node.kill()
+            disk.empty()
+        restore(home, without=gone)
+        second.publish("state", "day 2", timeout=20)
+        for node in gone:
+            declare_dead(node, home)
+        # The numbers of the views overtake those that were lost.
+        node = cluster.add_node()
+        for _ in range(3):
+            node.restart()
+    eventually(partial(stalls, witness), 20)
+    assert len(second.stats()["hosts"]) == 2
+    disk.empty()
+    restore(home)
+    expect_state(second, "day 2")

@@ -302,3 +302,4 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [795](bug-795-a-lossy-backup-is-never-replaced.md) | A lossy backup that lacked values was never replaced | fixed |
 | [800](bug-800-a-nodes-pause-spares-its-worker.md) | A worker survives a pause of over 30 s if its node is stopped for part of it | **open** |
 | [801](bug-801-an-absent-host-is-not-counted.md) | Three hosts, of which one was absent, needed no quorum for a take-over | fixed |
+| [780](bug-780-a-passing-fault-loses-a-queues-item.md) | A passing fault lost a handle in a Dask queue | fixed |

@@ -97,6 +97,10 @@ One that ends between the two steps knows as little as one that was told and the
 Not seen. With 300 names, the leader of three was killed or paused, and every answer of the others delayed by 0.1 s to 1 s. `published` took four times the delay, as it did with all three well.
 Only the first call after the loss took longer, 1.8 s at most. More names than fit one page were not tried.
 
+## The items of a Dask queue raise `Expelled` after the scheduler's node restarts
+
+They do, and that is no bug. The scheduler holds them as any worker holds its handles, through its node, and the error is the promised one. [The guide](../docs/dask.md#limits) said so of datasets, and now names queues, variables and metadata too.
+
 ## Not settled
 
 Testers had no time for these. Each comes from reading, unless it says otherwise.
@@ -106,7 +110,6 @@ Testers had no time for these. Each comes from reading, unless it says otherwise
 - `mpi4py.futures` probably loads results on a thread of its own, as in [bug 230](bug-230-pool-results-die-with-another-worker.md).
 - Seen: a swapped long double comes back native in a message or a ticket, with the right numbers ([bug 432](bug-432-small-numpy-and-xarray.md)).
 - Seen: `fetch_many` raises `TypeError` for a pool's stand-in ([bug 424](bug-424-pool-hangs-when-a-load-fails.md)).
-- Seen: the items of a Dask queue raise `Expelled` after the scheduler's node restarts ([bug 420](bug-420-dask-queue-frees-its-items.md)).
 - A Dask result that is spilled while its carried handle can't be saved may be written as a `LostHandle`, as in [bug 565](bug-430-dask-void-result-hangs-its-dependents.md).
 - `restore` never asks absent keepers, so one that has joined again unseen could fork the history. An etcd that is split by `--force-new-cluster` was not tried.
 - A damaged name that a restore leaves out, because a host has just joined, may never be told to its worker.

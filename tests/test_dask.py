@@ -766,6 +766,52 @@ def test_a_result_that_is_copied_while_no_backup_can_be_made_is_kept(start, conn
         assert used.result(SECONDS)
 
 
+@contextlib.contextmanager
+def no_backup(cluster, user):
+    cluster.nodes[1].kill()
+    eventually(lambda: cannot_be_saved(user), SECONDS)
+    yield
+    cluster.nodes[1].restart()
+    eventually(lambda: not cannot_be_saved(user), SECONDS)
+
+
+@pytest.mark.parametrize("kind", ["queue", "variable", "metadata"])
+def test_an_item_whose_handle_cannot_be_saved_is_refused(start, connect, kind):
+    cluster = start(2, carry_limit=MB, expel_after=2)
+    user = connect(cluster.nodes[0])
+    with Client(n_workers=0, dashboard_address=":0") as client:
+        moorings.dask.attach(client)
+        with pass_on(make(1)) as handle:
+            with no_backup(cluster, user), pytest.raises(moorings.NotSaved):
+                offer(client, kind, [handle])
+            offer(client, kind, [handle])
+        assert is_right(ask(client, kind)[0], 1)
+        offer(client, kind, "the next")
+        await_empty(user)
+
+
+@pytest.mark.parametrize("batch", [False, 2])
+def test_an_item_stays_in_its_queue_while_its_readers_node_is_away(start, connect, batch):
+    def take():
+        taken = distributed.Queue("it", get_client()).get(batch=batch)
+        return is_right(taken[0] if batch else taken, 1)
+
+    cluster = start(3)
+    user = connect(cluster.nodes[0])
+    with dask_on(cluster) as client:
+        queue = distributed.Queue("it", client)
+        for item in make(1), "second", "third":
+            queue.put(item)
+        cluster.nodes[1].kill()
+        with pytest.raises((moorings.Unavailable, moorings.Expelled)):
+            client.submit(take, workers=["left"], pure=False).result(SECONDS)
+        assert queue.qsize() == 3
+        cluster.nodes[1].restart()
+        assert client.submit(take, workers=["left"], pure=False).result(SECONDS)
+        assert queue.get() == ("third" if batch else "second")
+        await_empty(user)
+
+
 def cannot_be_saved(worker):
     try:
         worker.cancel(worker.dumps(worker.put(1), reusable=True))

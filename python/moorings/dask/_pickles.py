@@ -23,7 +23,17 @@ from dask.tokenize import normalize_token
 from distributed.protocol import dask_deserialize, register_serialization_family
 from distributed.protocol.serialize import dask_dumps, dask_loads, pickle_dumps, pickle_loads
 
-from .. import Error, Handle, NotSaved, StoreFull, Timeout, Unavailable, Worker, current_worker
+from .. import (
+    Error,
+    Expelled,
+    Handle,
+    NotSaved,
+    StoreFull,
+    Timeout,
+    Unavailable,
+    Worker,
+    current_worker,
+)
 from .._pickling import LOAD_HANDLE, pickling_module
 
 # `anchors`, by value id, while this thread serializes something that may need a real ticket.
@@ -105,8 +115,16 @@ class LostHandle:
     To raise sooner would break the connection that the pickle came on, and unrelated tasks with it.
     """
 
-    def __init__(self, error: Error) -> None:
+    passing: weakref.WeakSet[LostHandle] = weakref.WeakSet()
+    """Those in this process that another try might not have made."""
+
+    def __init__(self, error: Error, may_pass: bool = False) -> None:
         self.error = type(error)(*error.args)
+        if may_pass or isinstance(error, PASSING):
+            self.passing.add(self)
+
+    def __reduce__(self) -> Any:
+        return LostHandle, (self.error, self in self.passing)
 
     def __repr__(self) -> str:
         return f"<LostHandle: {self.error}>"
@@ -173,7 +191,8 @@ def load(ticket: bytes) -> Any:
     try:
         return own_worker().loads(ticket)
     except Error as error:
-        return LostHandle(error)
+        # The worker that was expelled held nothing of this ticket's, and the next will do as well.
+        return LostHandle(error, may_pass=isinstance(error, Expelled))
 
 
 def serialize(value: object, context: Any = None) -> Any:
@@ -281,6 +300,7 @@ class Search(cloudpickle.Pickler):
     def __init__(self, value: object) -> None:
         super().__init__(Nowhere(), 5, lambda _buffer: None)
         self.handles: list[Handle] = []
+        self.lost: list[LostHandle] = []
         self.arrays: list[numpy.ndarray[Any, Any]] = []
         self.is_complete = False
         # What can't be pickled never leaves the process, where its handles hold themselves.
@@ -291,6 +311,8 @@ class Search(cloudpickle.Pickler):
     def reducer_override(self, value: Any) -> Any:
         if type(value) is Handle:
             self.handles.append(value)
+        elif type(value) is LostHandle:
+            self.lost.append(value)
         elif type(value) is numpy.ndarray and not value.dtype.hasobject:
             self.arrays.append(value)
         else:
@@ -305,3 +327,11 @@ class Nowhere:
 
 def handles_in(value: object) -> list[Handle]:
     return list({handle.id: handle for handle in Search(value).handles}.values())
+
+
+def passing_error_in(value: object) -> Error | None:
+    """Why a handle in it has not come, if that may pass."""
+    for lost in Search(value).lost if LostHandle.passing else ():
+        if lost in LostHandle.passing:
+            return type(lost.error)(*lost.error.args)
+    return None

@@ -2,6 +2,8 @@
 
 The scheduler may let go of an item as soon as it has answered with it, and the answer's pickle
 holds nothing. So it keeps each such answer until the asker has read it, or the connection closes.
+
+After an error that may pass, an item is neither stored nor taken: its request raises that error.
 """
 
 from __future__ import annotations
@@ -11,6 +13,7 @@ import inspect
 from typing import Any
 
 import distributed.core
+from distributed.core import error_message
 from distributed.core import send_recv as plain_send_recv
 from tornado.ioloop import PeriodicCallback
 
@@ -18,8 +21,11 @@ from . import _pickles
 
 # The requests that are answered with what the user has left on the scheduler.
 READS = "queue_get", "variable_get", "publish_get", "get_metadata"
+WRITES = "queue_put", "variable_set", "set_metadata"
 # It does nothing on a scheduler without the plugin, so it can be sent to any.
 HAS_READ = "echo"
+# With a queue's name, as the data of that request.
+PUT_BACK = "moorings-put-back"
 SWEEP_MS = 1000
 
 
@@ -31,7 +37,12 @@ async def send_recv(comm: Any, **request: Any) -> Any:
     asking = _pickles.Request(request.get("op"), [])
     earlier = _pickles.request.set(asking)
     try:
-        return await plain_send_recv(comm, **request)
+        answer = await plain_send_recv(comm, **request)
+        if asking.op == "queue_get" and (reason := _pickles.passing_error_in(answer)):
+            del answer  # The traceback would keep its other handles.
+            await plain_send_recv(comm, op=HAS_READ, data={PUT_BACK: request["name"]})
+            raise reason
+        return answer
     except Exception as error:
         # It was never sent, or has been refused. If its connection broke, it may yet take effect,
         # except that Dask makes no use of a direct scatter that has failed.
@@ -76,6 +87,8 @@ class UnreadAnswers:
         self.by_comm: dict[Any, object] = {}
         for op in READS:
             handlers.replace(op, self._keeping(op))
+        for op in WRITES:
+            handlers.replace(op, self._refusing(op))
         handlers.replace(HAS_READ, self._has_read)
         self.sweeper = PeriodicCallback(self._sweep, SWEEP_MS)
         self.sweeper.start()
@@ -95,9 +108,28 @@ class UnreadAnswers:
 
         return answer_and_keep
 
-    def _has_read(self, comm: Any, **request: Any) -> Any:
-        self.by_comm.pop(comm, None)
-        return self.handlers.plain[HAS_READ](**request)
+    def _refusing(self, op: str) -> Any:
+        async def store_or_refuse(**request: Any) -> Any:
+            if reason := _pickles.passing_error_in(request):
+                # If it were raised, the scheduler's log would keep the request's other handles.
+                return error_message(reason, "uncaught-error")
+            answer = self.handlers.plain[op](**request)
+            return await answer if inspect.isawaitable(answer) else answer
+
+        return store_or_refuse
+
+    def _has_read(self, comm: Any, data: Any = None) -> Any:
+        answer = self.by_comm.pop(comm, None)
+        if answer is not None and isinstance(data, dict) and PUT_BACK in data:
+            self._put_back(data[PUT_BACK], answer if isinstance(answer, list) else [answer])
+        return self.handlers.plain[HAS_READ](data=data)
+
+    def _put_back(self, name: str, records: list[Any]) -> None:
+        """At the front, even if the queue has filled up since. asyncio has no call for that."""
+        if queue := self.handlers.server.extensions["queues"].queues.get(name):
+            for record in reversed(records):
+                queue._queue.appendleft(record)
+                queue._wakeup_next(queue._getters)
 
     def _sweep(self) -> None:
         self.by_comm = {comm: kept for comm, kept in self.by_comm.items() if not comm.closed()}

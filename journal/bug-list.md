@@ -303,3 +303,4 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [800](bug-800-a-nodes-pause-spares-its-worker.md) | A worker survives a pause of over 30 s if its node is stopped for part of it | **open** |
 | [801](bug-801-an-absent-host-is-not-counted.md) | Three hosts, of which one was absent, needed no quorum for a take-over | fixed |
 | [780](bug-780-a-passing-fault-loses-a-queues-item.md) | A passing fault lost a handle in a Dask queue | fixed |
+| [781](bug-781-a-spilled-result-loses-its-handle.md) | A Dask result that was spilled lost a handle that could not be saved | fixed |

@@ -110,7 +110,6 @@ Testers had no time for these. Each comes from reading, unless it says otherwise
 - `mpi4py.futures` probably loads results on a thread of its own, as in [bug 230](bug-230-pool-results-die-with-another-worker.md).
 - Seen: a swapped long double comes back native in a message or a ticket, with the right numbers ([bug 432](bug-432-small-numpy-and-xarray.md)).
 - Seen: `fetch_many` raises `TypeError` for a pool's stand-in ([bug 424](bug-424-pool-hangs-when-a-load-fails.md)).
-- A Dask result that is spilled while its carried handle can't be saved may be written as a `LostHandle`, as in [bug 565](bug-430-dask-void-result-hangs-its-dependents.md).
 - `restore` never asks absent keepers, so one that has joined again unseen could fork the history. An etcd that is split by `--force-new-cluster` was not tried.
 - A damaged name that a restore leaves out, because a host has just joined, may never be told to its worker.
 - A sweep may skip a confirmation if a discard's id is used again meanwhile. A restore that sees a ticket half saved may note only some of its groups.

@@ -812,6 +812,36 @@ def test_an_item_stays_in_its_queue_while_its_readers_node_is_away(start, connec
         await_empty(user)
 
 
+@pytest.mark.parametrize("when", ["meanwhile", "afterwards"])
+def test_a_result_that_came_while_no_backup_could_be_made_may_be_spilled(start, connect, when):
+    def make_and_wait(made, go):
+        handle = pass_on(make(1))
+        made.set()
+        go.wait()
+        return handle
+
+    def spill_one(dask_worker):
+        dask_worker.data.evict()
+        gc.collect()
+
+    cluster = start(2, carry_limit=MB, expel_after=2)
+    user = connect(cluster.nodes[0])
+    with dask_on(cluster, hosts=(0, 0)) as client:
+        made, go, left = Event(), Event(), [address_of(client, "left")]
+        result = client.submit(make_and_wait, made, go, workers=["left"])
+        assert made.wait(SECONDS)
+        with no_backup(cluster, user):
+            go.set()
+            wait(result, SECONDS)
+            if when == "meanwhile":
+                client.run(spill_one, workers=left)
+        assert list(client.run(spill, workers=left).values()) == [1]
+        time.sleep(SETTLE_SECONDS)
+        assert is_right(result.result(SECONDS), 1)
+        del result
+        await_empty(user)
+
+
 def cannot_be_saved(worker):
     try:
         worker.cancel(worker.dumps(worker.put(1), reusable=True))

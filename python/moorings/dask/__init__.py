@@ -11,7 +11,6 @@ long as Dask has its key.
 
 from __future__ import annotations
 
-import contextlib
 import copy
 import gc
 import logging
@@ -79,6 +78,8 @@ class OnWorker(WorkerPlugin):
         self.address = address
         self.scheduler = scheduler
         self.results: dict[Any, list[Anchor]] = {}
+        # A pickle of one of these is good for as long as the handle itself lives.
+        self.unanchored: dict[Any, list[Handle]] = {}
         self.idle_ticks = 0
 
     def setup(self, worker: Any) -> None:
@@ -108,15 +109,19 @@ class OnWorker(WorkerPlugin):
         self.ticker.stop()
         self.handlers.restore()
         self.answers.unread.clear()
+        self.unanchored.clear()
         for key in list(self.results):
             self.release(key)
 
     def hold(self, key: Any) -> None:
         anchors = []
         for handle in _pickles.handles_in(self.worker.data[key]):
-            # A handle that can't be held says why to whoever uses it next.
-            with contextlib.suppress(Error):
+            try:
                 anchor = Anchor.of(handle)
+            except Error:
+                # If the reason lasts, the handle tells it to whoever uses it next.
+                self.unanchored.setdefault(key, []).append(handle)
+            else:
                 anchor.results += 1
                 anchors.append(anchor)
         if anchors:
@@ -139,6 +144,7 @@ class OnWorker(WorkerPlugin):
             self.answers.tell_all()
 
     def release(self, key: Any) -> None:
+        self.unanchored.pop(key, None)
         for anchor in self.results.pop(key, ()):
             anchor.results -= 1
 

@@ -13,7 +13,7 @@ import pickle
 import threading
 import weakref
 from collections.abc import Callable, Iterator
-from contextvars import ContextVar
+from contextvars import ContextVar, copy_context
 from typing import Any, NamedTuple, NoReturn
 
 import cloudpickle
@@ -53,6 +53,7 @@ class Request(NamedTuple):
 request: ContextVar[Request | None] = ContextVar("request", default=None)
 # While this task answers `Client.run`: it has the answer's handles held, or says that it can't.
 hold_answer: ContextVar[Callable[[list[Anchor]], bool] | None] = ContextVar("hold", default=None)
+_is_spilling = ContextVar("is_spilling", default=False)
 # While this task sends or writes the shards of a shuffle.
 note_shards_ticket: ContextVar[Callable[[bytes], None] | None] = ContextVar("note", default=None)
 
@@ -154,6 +155,8 @@ def reduce(handle: Handle) -> Any:
     try:
         anchor = Anchor.of(handle)
     except Error as error:
+        if isinstance(error, PASSING) and _is_spilling.get():
+            raise  # Dask then keeps the result in memory.
         if anchors is None:
             return LostHandle, (error,)
         if _sending.may_raise:
@@ -236,8 +239,11 @@ def held_on_the_way(dumps: Any, with_ticket: Any, value: object, context: Any) -
     """
     is_graph = isinstance(value, Expr)
     # With no connection as its context, anything else is a result that is being spilled.
-    is_spilled = context is None and not is_graph
-    if is_spilled or getattr(_sending, "anchors", None) is not None:
+    if context is None and not is_graph:
+        spilling = copy_context()
+        spilling.run(_is_spilling.set, getattr(_sending, "anchors", None) is None)
+        return spilling.run(dumps, value, context)
+    if getattr(_sending, "anchors", None) is not None:
         return dumps(value, context)
     anchors: dict[str, Anchor] = {}
     asking = request.get()

@@ -304,3 +304,4 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [801](bug-801-an-absent-host-is-not-counted.md) | Three hosts, of which one was absent, needed no quorum for a take-over | fixed |
 | [780](bug-780-a-passing-fault-loses-a-queues-item.md) | A passing fault lost a handle in a Dask queue | fixed |
 | [781](bug-781-a-spilled-result-loses-its-handle.md) | A Dask result that was spilled lost a handle that could not be saved | fixed |
+| [782](bug-782-a-result-is-copied-to-a-host-whose-node-is-away.md) | A Dask result that was copied to a worker whose node was away became a lasting stand-in | fixed |

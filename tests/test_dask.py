@@ -733,6 +733,27 @@ def test_a_result_whose_handle_is_void_fails_the_tasks_that_use_it(cluster, a, e
             result.result(SECONDS).fetch()
 
 
+def has_asked(dask_worker):
+    return any(event[0] in ("receive-dep", "gather-dep-failed") for event in dask_worker.state.log)
+
+
+def test_a_result_that_is_copied_while_its_receivers_node_is_away_is_kept(start, connect):
+    def use(handle, back):
+        back.wait()
+        return is_right(handle, 1)
+
+    cluster = start(3)
+    connect(cluster.nodes[0])
+    with dask_on(cluster) as client:
+        wait(result := client.submit(make, 1, workers=["left"]), SECONDS)
+        cluster.nodes[2].kill()
+        used = client.submit(use, result, back := Event(), workers=["right"])
+        eventually(lambda: any(client.run(has_asked).values()), SECONDS)
+        cluster.nodes[2].restart()
+        back.set()
+        assert used.result(SECONDS)
+
+
 def test_a_result_that_is_copied_while_no_backup_can_be_made_is_kept(start, connect):
     def make_and_wait(made, go):
         handle = pass_on(make(1))
@@ -743,11 +764,6 @@ def test_a_result_that_is_copied_while_no_backup_can_be_made_is_kept(start, conn
     def use(handle, back):
         back.wait()
         return is_right(handle, 1)
-
-    def has_asked(dask_worker):
-        return any(
-            event[0] in ("receive-dep", "gather-dep-failed") for event in dask_worker.state.log
-        )
 
     cluster = start(2, carry_limit=MB, expel_after=2)
     user = connect(cluster.nodes[0])

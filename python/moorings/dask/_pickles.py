@@ -148,8 +148,9 @@ def reduce(handle: Handle) -> Any:
     if (module := pickling_module()) != "distributed.protocol.pickle":
         return with_open_ticket(handle, module)
     anchors = getattr(_sending, "anchors", None)
+    loader = load if anchors is None or _sending.may_raise else load_or_ask_again
     if anchors is not None and handle.id in anchors:
-        return load, (anchors[handle.id].ticket,)
+        return loader, (anchors[handle.id].ticket,)
     if anchors is not None and _sending.error:
         return in_an_answer(_sending.error)
     try:
@@ -167,7 +168,7 @@ def reduce(handle: Handle) -> Any:
     elif handle.carried and not anchor.results:
         # Like any other, this pickle must be good for as long as the handle lives.
         weakref.finalize(handle, id, anchor)
-    return load, (anchor.ticket,)
+    return loader, (anchor.ticket,)
 
 
 def with_open_ticket(handle: Handle, module: str) -> Any:
@@ -196,6 +197,14 @@ def load(ticket: bytes) -> Any:
     except Error as error:
         # The worker that was expelled held nothing of this ticket's, and the next will do as well.
         return LostHandle(error, may_pass=isinstance(error, Expelled))
+
+
+def load_or_ask_again(ticket: bytes) -> Any:
+    """For the receiver of an answer, as `in_an_answer` is for its sender."""
+    loaded = load(ticket)
+    if isinstance(loaded, LostHandle) and loaded in LostHandle.passing:
+        ask_again(f"{type(loaded.error).__name__}: {loaded.error}")
+    return loaded
 
 
 def serialize(value: object, context: Any = None) -> Any:

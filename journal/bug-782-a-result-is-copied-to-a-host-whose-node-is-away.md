@@ -1,0 +1,13 @@
+# Bug 782: a Dask result that was copied to a worker whose node was away became a lasting stand-in
+
+**How it showed.** A task's input came while its worker's node was restarting. The task failed with `Unavailable`, though the node was back when it used the handle.
+
+**Found by.** A developer, in mending [bug 780](bug-780-a-passing-fault-loses-a-queues-item.md).
+
+**Cause.** [Bug 565](bug-430-dask-void-result-hangs-its-dependents.md) was mended only for the sender's errors. The receiver's still became a `LostHandle`, which Dask took for a good copy.
+
+**Fix.** In an answer, the receiver too raises `ConnectionError` for an error that may pass, so that Dask asks again.
+
+**Cost.** While a worker's node is away, its tasks wait for such inputs. While a client's is, `result()`, `gather` and `run` raise `ConnectionError` for a handle.
+
+**Test.** `test_a_result_that_is_copied_while_its_receivers_node_is_away_is_kept` in `tests/test_dask.py`.

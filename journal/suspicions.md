@@ -101,6 +101,10 @@ Only the first call after the loss took longer, 1.8 s at most. More names than f
 
 They do, and that is no bug. The scheduler holds them as any worker holds its handles, through its node, and the error is the promised one. [The guide](../docs/dask.md#limits) said so of datasets, and now names queues, variables and metadata too.
 
+## A passing error makes a lasting `LostHandle`
+
+True of a queue's item ([bug 780](bug-780-a-passing-fault-loses-a-queues-item.md)), a spilled result ([781](bug-781-a-spilled-result-loses-its-handle.md)), a result's receiver ([782](bug-782-a-result-is-copied-to-a-host-whose-node-is-away.md)) and a task's exception ([783](bug-783-a-handle-in-a-tasks-exception.md)). A value that once stayed stored afterwards was not seen again.
+
 ## Not settled
 
 Testers had no time for these. Each comes from reading, unless it says otherwise.
@@ -113,7 +117,6 @@ Testers had no time for these. Each comes from reading, unless it says otherwise
 - `restore` never asks absent keepers, so one that has joined again unseen could fork the history. An etcd that is split by `--force-new-cluster` was not tried.
 - A damaged name that a restore leaves out, because a host has just joined, may never be told to its worker.
 - A sweep may skip a confirmation if a discard's id is used again meanwhile. A restore that sees a ticket half saved may note only some of its groups.
-- A handle in a Dask queue's item, or in a task's exception, becomes a lasting `LostHandle` after an error that would pass. That was seen, and once a value stayed stored afterwards.
 - A forged lease makes a restore take a claim for lost.
 - A user's quota on the spill disk is probably not noticed until a write fails.
 - Two hosts with one name and `--listen 0.0.0.0` would strike each other.

@@ -858,6 +858,26 @@ def test_a_result_that_came_while_no_backup_could_be_made_may_be_spilled(start, 
         await_empty(user)
 
 
+@pytest.mark.xfail(strict=True, reason="bug 783", raises=moorings.NotSaved)
+def test_a_handle_in_an_exception_that_is_raised_while_no_backup_can_be_made(start, connect):
+    def fail(handle, fetched, go):
+        get_worker().kept = pass_on(handle)
+        fetched.set()
+        go.wait()
+        raise KeyError(handle)
+
+    cluster = start(2, carry_limit=MB, expel_after=2)
+    user = connect(cluster.nodes[0])
+    with dask_on(cluster, hosts=(0, 0)) as client, make(1) as handle:
+        failed = client.submit(fail, handle, fetched := Event(), go := Event())
+        assert fetched.wait(SECONDS)
+        with no_backup(cluster, user):
+            go.set()
+            wait(failed, SECONDS)
+        assert type(error := failed.exception()) is KeyError
+        assert is_right(error.args[0], 1)
+
+
 def cannot_be_saved(worker):
     try:
         worker.cancel(worker.dumps(worker.put(1), reusable=True))

@@ -63,6 +63,27 @@ def test_a_signal_at_the_start_of_a_collective_puts_no_rank_out_of_step(tools, c
     assert tools.run("mpirun", "--timeout", 60, *ranks).strip() == "second"
 
 
+EXECUTOR = """
+import sys, moorings
+from mpi4py.futures import MPICommExecutor
+
+def make():
+    return moorings.current_worker().put(b"tide" * 10_000)
+
+moorings.connect(sys.argv[1])
+with MPICommExecutor() as executor:
+    if executor:
+        with moorings.connect(sys.argv[1]):
+            handle = executor.submit(make).result()
+        print(bytes(handle[:4]).decode())
+"""
+
+
+def test_an_executors_result_outlives_a_worker_that_was_open_while_it_came(tools, cluster):
+    ranks = ["-n", 2, sys.executable, "-m", "mpi4py", "-c", EXECUTOR, cluster.nodes[0].address]
+    assert tools.run("mpirun", "--timeout", 60, *ranks) == "tide\n"
+
+
 def test_fortran_and_python_ranks_in_one_communicator(tools, cluster, a, tmp_path):
     program = tools.compile_fortran(PROGRAMS / "ranks.f90", tmp_path, mpi=True)
     fortran = [["-n", 1, program, node.address, ":"] for node in cluster.nodes[:2]]

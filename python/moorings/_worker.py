@@ -30,8 +30,12 @@ _lock = threading.RLock()
 
 # Those that hold the results of process pools, by their nodes' addresses.
 _pools_workers: dict[str, Worker] = {}
-# Where `multiprocessing`, and `concurrent.futures` and joblib, read results.
-_POOL_READERS = "Pool._handle_results", "_ExecutorManagerThread.wait_result_broken_or_wakeup"
+# Where `multiprocessing`, `concurrent.futures` and joblib, and `mpi4py.futures` read results.
+_POOL_READERS = (
+    "Pool._handle_results",
+    "_ExecutorManagerThread.wait_result_broken_or_wakeup",
+    "client_exec.<locals>.recv",
+)
 # Where their children read tasks.
 _TASK_READERS = "worker", "_process_worker"
 _POOLS = "multiprocessing.pool", "concurrent.futures.process", "loky.process_executor"

@@ -129,6 +129,7 @@ On Python 3.13 it stays traced once its process has made eight million such load
 - A void handle in a Dask result arrives as a `LostHandle`, where `result()` raised `TypeError`. After a passing error it raises `ConnectionError` ([430](bug-430-dask-void-result-hangs-its-dependents.md)).
 - A Dask worker that returns handles from `client.run` first waits for the scheduler's node ([323](bug-323-dask-worker-dies-in-run.md)).
 - A process pool waits for up to 10 s for a node that is away, and then gets a stand-in for the handle ([424](bug-424-pool-hangs-when-a-load-fails.md)).
+- `bool` and `str` of a pool's stand-in load it, and raise if they can't ([785](bug-785-stand-ins-are-not-taken-for-handles.md)).
 - A Dask task whose own node is away waits for an input with a handle in it, and such a client's `result()` raises `ConnectionError` ([782](bug-782-a-result-is-copied-to-a-host-whose-node-is-away.md)).
 - Dask can't spill a result whose carried handle can't be saved just then. It keeps it in memory, or fails its task if it is over the target by itself ([781](bug-781-a-spilled-result-loses-its-handle.md)).
 - A `put` or `get` of a Dask queue, and setting a variable or metadata, raise an error that may pass, where they stored or gave a `LostHandle` ([780](bug-780-a-passing-fault-loses-a-queues-item.md)).

@@ -731,6 +731,9 @@ def test_a_result_whose_handle_is_void_fails_the_tasks_that_use_it(cluster, a, e
         assert isinstance(used.exception(SECONDS / 3), error)
         with pytest.raises(error):
             result.result(SECONDS).fetch()
+        for use in np.all, lambda lost: a.fetch_many([lost]):
+            with pytest.raises(error):
+                use(result.result(SECONDS))
 
 
 def has_asked(dask_worker):

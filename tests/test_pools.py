@@ -1,5 +1,6 @@
 """Handles as the arguments and results of `multiprocessing` and `concurrent.futures`."""
 
+import asyncio
 import multiprocessing
 import os
 import pickle
@@ -11,6 +12,7 @@ import numpy as np
 import pytest
 
 import moorings
+import moorings.aio
 from support import MB, SETTLE_SECONDS, await_empty, eventually, noise
 
 SIZE = 100_000
@@ -203,6 +205,25 @@ def test_a_result_that_comes_while_the_node_is_away_is_kept(start, connect):
     with used:
         assert np.array_equal(pickle.loads(pickle.dumps(used)).fetch(), noise(SIZE, 1))
     await_empty(connect(cluster.nodes[0]))
+
+
+def test_a_stand_in_is_read_in_every_way_that_a_handle_is(start, connect):
+    async def on_a_loop(worker, handle):
+        [many], one = await worker.fetch_many([handle]), await worker.fetch(handle)
+        return many, one, await worker.fetch_slab(handle, np.s_[:])
+
+    cluster = start(3)
+    values = noise(SIZE, 1), np.array(False), np.ma.masked_equal([1, 2], 2)
+    data = list(map(pickle.dumps, map(connect(cluster.nodes[0]).put, values)))
+    with multiprocessing.get_context("spawn").Pool(1) as pool:
+        cluster.nodes[0].kill()
+        field, flag, masked = pool.map_async(Pickled, data).get(SECONDS / 2)
+    cluster.nodes[0].restart()
+    worker = connect(cluster.nodes[0])
+    assert not np.all([flag]) and np.ma.is_masked(masked)
+    awaited = asyncio.run(on_a_loop(moorings.aio.Worker(worker), field))
+    for got in *worker.fetch_many([field]), np.from_dlpack(field), *awaited:
+        assert np.array_equal(got, values[0])
 
 
 class Waits:

@@ -89,6 +89,27 @@ class UnloadedHandle:
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> Any:
         return self._loaded().__array__(dtype, copy)
 
+    def __dlpack__(self, **options: Any) -> Any:
+        return self._loaded().__dlpack__(**options)
+
+    def __dlpack_device__(self) -> tuple[int, int]:
+        return self._loaded().__dlpack_device__()
+
+    @property
+    def _mask(self) -> Any:
+        handle: Any = self._loaded()
+        return handle._mask
+
+    def __bool__(self) -> bool:
+        return _is_pool_reading() or bool(self._loaded())
+
+    def __str__(self) -> str:
+        return repr(self) if _is_pool_reading() else str(self._loaded())
+
+    def __complex__(self) -> complex:
+        handle: Any = self._loaded()
+        return complex(handle)
+
     def __enter__(self) -> Handle:
         return self._loaded()
 

@@ -211,6 +211,10 @@ class Worker(_native.Worker):
         caller = indirect_caller(sys.getrefcount(Worker.loads))
         return last_call(self._loads, data, timeout, caller)
 
+    def fetch_many(self, handles: Iterable[Handle], *, timeout: float | None = None) -> list[Any]:
+        """The values of all these handles, fetched in parallel."""
+        return super().fetch_many(map(_real, handles), timeout=timeout)
+
     def watch(self, worker: _Addressee, *, timeout: float | None = 0) -> Future[str]:
         """A future that gives that worker's id when it has left or been expelled.
 
@@ -238,6 +242,11 @@ class Worker(_native.Worker):
         import json
 
         return json.loads(self._stats(timeout))
+
+
+def _real(handle: Any) -> Any:
+    """What a pool's or Dask's stand-in stands for. It raises why, if it can't give that."""
+    return handle._loaded() if hasattr(type(handle), "_loaded") else handle
 
 
 def _as_list(workers: _Workers) -> list[_Addressee]:

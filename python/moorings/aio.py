@@ -23,7 +23,7 @@ from . import _native, _values, _worker
 from ._driver import Driver
 from ._native import Caller, Handle, Message
 from ._signals import handlers, is_from_handler, last_call
-from ._worker import WorkerInfo, _as_list, _site
+from ._worker import WorkerInfo, _as_list, _real, _site
 from .errors import PeerGone, Refused, Timeout, Unavailable
 
 if TYPE_CHECKING:
@@ -159,18 +159,19 @@ class Worker(_native.AsyncWorker):
 
     async def fetch(self, handle: Handle, *, timeout: float | None = None) -> Any:
         """The value, as `handle.fetch()` gives it."""
-        return (await self._run(self._fetch_many([handle], timeout)))[0]
+        return (await self._run(self._fetch_many([_real(handle)], timeout)))[0]
 
     async def fetch_many(
         self, handles: Iterable[Handle], *, timeout: float | None = None
     ) -> list[Any]:
         """The values of all these handles, fetched in parallel."""
-        return await self._run(self._fetch_many(list(handles), timeout))
+        return await self._run(self._fetch_many([*map(_real, handles)], timeout))
 
     async def fetch_slab(self, handle: Handle, index: Any, *, timeout: float | None = None) -> Any:
         """`handle[index]`, moving only that part."""
         deadline = _native.awake_seconds() + (math.inf if timeout is None else timeout)
         fetched: list[Any] = []
+        handle = _real(handle)
         while True:
             try:
                 replay: Any = _Replay(handle, fetched)

@@ -133,7 +133,14 @@ class LostHandle:
     def _fail(self, *_: object, **__: object) -> NoReturn:
         raise type(self.error)(*self.error.args)
 
-    fetch = fetch_rows = fetch_slab = __getitem__ = _fail
+    def __array__(self, dtype: Any = None, copy: bool | None = None) -> Any:
+        if dtype is None or numpy.dtype(dtype).kind != "O":
+            self._fail()
+        element = numpy.empty((), object)
+        element[()] = self
+        return element
+
+    fetch = fetch_rows = fetch_slab = __getitem__ = __dlpack__ = _loaded = _fail
     id = nbytes = shape = dtype = property(_fail)
 
     def drop(self) -> None:

@@ -308,3 +308,4 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [783](bug-783-a-handle-in-a-tasks-exception.md) | A passing fault makes a lasting stand-in of a handle in a Dask task's exception | **open** |
 | [784](bug-784-mpi4py-futures-results.md) | A result of `mpi4py.futures` died with another worker | fixed |
 | [785](bug-785-stand-ins-are-not-taken-for-handles.md) | A stand-in was not taken for its handle | fixed |
+| [786](bug-786-swapped-arrays-in-messages.md) | A swapped array came back native from a message or a ticket | fixed |

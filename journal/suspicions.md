@@ -111,7 +111,6 @@ Testers had no time for these. Each comes from reading, unless it says otherwise
 
 - A forged entry of the annals would stop a node from copying older ones. No fault was injected while a restore files them.
 - Several late calls about one name, each landing during another pass of a restore, could outlast the four passes of [bug 518](bug-518-a-restore-passes-over-a-changed-name.md).
-- Seen: a swapped long double comes back native in a message or a ticket, with the right numbers ([bug 432](bug-432-small-numpy-and-xarray.md)).
 - `restore` never asks absent keepers, so one that has joined again unseen could fork the history. An etcd that is split by `--force-new-cluster` was not tried.
 - A damaged name that a restore leaves out, because a host has just joined, may never be told to its worker.
 - A sweep may skip a confirmation if a discard's id is used again meanwhile. A restore that sees a ticket half saved may note only some of its groups.

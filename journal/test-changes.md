@@ -766,6 +766,10 @@ Two expected failures demanded opposite answers of one call: false for `flags[0]
 
 `test_a_restart_between_two_handles_of_a_result_costs_neither` demanded that a handle outlive the node through which it had been loaded. No handle does: the same restart a moment later, with the result not yet collected, gives `Expelled` as promised. What was wrong was the ticket that stayed, which is all that the script of bug 561 checks. `test_a_restart_while_a_result_is_read_leaves_no_ticket` has the same fault, before, between and after the two handles. It demands `Expelled` of those that were read, the right bytes of the rest, and that nothing is left.
 
+## An array in a message (bug 786)
+
+`test_an_array_inside_a_value_or_a_message_comes_out_as_it_went_in` compared a message's array with what plain pickle makes of it, and so demanded the lost byte order. It now compares it with the array that was sent, as it already did for a value. Its seeds and arrays are as they were.
+
 ## A shuffle's tickets (bug 425)
 
 The fix [was undone](bug-425-dask-shuffle-leaves-tickets.md), so the `cancelled` and `killed` cases of `test_a_shuffle_holds_its_handles_and_leaves_nothing` are now `test_an_abandoned_shuffle_leaves_nothing`. They demand the same, and only the leak is expected.

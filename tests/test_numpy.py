@@ -245,3 +245,12 @@ def test_swapped_long_doubles_in_an_object_stay_swapped(a, kind):
     for each in array, array.T, array[:, ::2]:
         [got] = a.put([each]).fetch()
         assert got.dtype == each.dtype and np.array_equal(got, each)
+
+
+@pytest.mark.parametrize("kind", "gGd")
+def test_swapped_numbers_in_a_message_or_a_ticket_stay_swapped(a, kind):
+    array = GRID.astype(np.dtype(kind).newbyteorder())
+    for each in array, array.T, array[:, ::2]:
+        a.send(a, each)
+        for got in a.recv().body, a.loads(a.dumps(each)), a.loads(a.dumps((each, lambda: 0)))[0]:
+            assert got.dtype == each.dtype and np.array_equal(got, each)

@@ -1,6 +1,5 @@
 """Seeded random arrays come out as they went in. NumPy and pickle are the judges."""
 
-import pickle
 import random
 
 import numpy as np
@@ -102,11 +101,7 @@ def test_an_array_inside_a_value_or_a_message_comes_out_as_it_went_in(a, b, seed
         array = random_array(rng)
         assert contents(a.put({"field": array}).fetch()["field"]) == contents(array)
         a.send("b", array)
-        body = b.recv(timeout=60).body
-        if array.dtype.names:  # Plain pickle can spoil the mask of some fields.
-            assert contents(body) == contents(array)
-        else:
-            assert contents(body) == contents(pickle.loads(pickle.dumps(array, 5)))
+        assert contents(b.recv(timeout=60).body) == contents(array)
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -67,7 +67,7 @@ class Pickler(cloudpickle.Pickler):
     def __init__(self, file: Any, buffer_callback: Any, collector: Collector) -> None:
         self.persistent_id = collector.persistent_id
         is_value = buffer_callback is not None
-        self.reduce_array = _pickling.reduce_array if is_value else _pickling.reduce_masked
+        self.reduce_array = _pickling.reduce_array if is_value else _pickling.reduce_faithfully
         super().__init__(file, 5, buffer_callback)
 
     def reducer_override(self, value: Any) -> Any:

@@ -180,7 +180,7 @@ def reduce_array(value: Any) -> Any:
 
 
 class BodyPickler(Pickler):
-    reducer_override = staticmethod(reduce_masked)
+    reducer_override = staticmethod(reduce_faithfully)
 
 
 class ValuePickler(Pickler):

@@ -105,6 +105,10 @@ They do, and that is no bug. The scheduler holds them as any worker holds its ha
 
 True of a queue's item ([bug 780](bug-780-a-passing-fault-loses-a-queues-item.md)), a spilled result ([781](bug-781-a-spilled-result-loses-its-handle.md)), a result's receiver ([782](bug-782-a-result-is-copied-to-a-host-whose-node-is-away.md)) and a task's exception ([783](bug-783-a-handle-in-a-tasks-exception.md)). A value that once stayed stored afterwards was not seen again.
 
+## Four doubts about the Python client
+
+Each was true: `mpi4py.futures` ([bug 784](bug-784-mpi4py-futures-results.md)), `fetch_many` of a stand-in ([785](bug-785-stand-ins-are-not-taken-for-handles.md)), a swapped long double ([786](bug-786-swapped-arrays-in-messages.md)), and the thread of each `aio.Worker(worker)` ([787](bug-787-an-asyncio-wrapper-keeps-a-thread.md)).
+
 ## Not settled
 
 Testers had no time for these. Each comes from reading, unless it says otherwise.
@@ -117,7 +121,6 @@ Testers had no time for these. Each comes from reading, unless it says otherwise
 - A forged lease makes a restore take a claim for lost.
 - A user's quota on the spill disk is probably not noticed until a write fails.
 - Two hosts with one name and `--listen 0.0.0.0` would strike each other.
-- Each `aio.Worker(worker)` keeps a thread and descriptors. That was seen.
 - `os.system` in another thread can leave our stand-in for the handler of SIGINT in place. Ctrl-C still worked, 40 times of 40.
 - Half-written aimed puts may hold turns further down a line, as in [bug 106](bug-106-waiting-threads-take-the-gil.md).
 

@@ -367,3 +367,17 @@ def test_calls_that_were_left_on_a_closed_loop_hold_up_no_others(cluster, is_mov
     with script(program, cluster.nodes[0].address, str(is_moved)) as process:
         assert process.communicate(timeout=60)[0] == "2 2\n3 3\n"
     assert process.returncode == 0
+
+
+@on_a_loop
+async def test_a_wrapper_that_is_let_go_of_keeps_no_thread_or_descriptor(a):
+    def counts():
+        return psutil.Process().num_threads(), psutil.Process().num_fds()
+
+    with a.put(b"tide") as handle:
+        handle.fetch()
+        threads, descriptors = counts()
+        for _ in range(20):
+            assert await aio.Worker(a).fetch(handle) == b"tide"
+    await asyncio.sleep(0)
+    eventually(lambda: counts()[0] <= threads and counts()[1] <= descriptors, explain=counts)

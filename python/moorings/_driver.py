@@ -8,6 +8,8 @@ result has been returned. The same goes for a signal: see `_signals.py`.
 from __future__ import annotations
 
 import asyncio
+import contextlib
+import weakref
 from collections.abc import Callable
 from typing import Any, TypeVar
 
@@ -61,6 +63,20 @@ class Driver:
     def leave_closed_loop(self) -> None:
         """Cancels the calls of the tasks that it left unfinished."""
         if self._loop and self._loop.is_closed():
+            self._move_to(None)
+
+    def end_with(self, user: object) -> None:
+        """Or the loop would keep the bell, which has a thread, for as long as it runs."""
+        weakref.finalize(user, Driver._leave_soon, weakref.ref(self)).atexit = False
+
+    @staticmethod
+    def _leave_soon(reference: weakref.ref[Driver]) -> None:
+        if (driver := reference()) and (loop := driver._loop):
+            with contextlib.suppress(RuntimeError):  # A closed loop has let go of it.
+                loop.call_soon_threadsafe(driver._leave_if_idle)
+
+    def _leave_if_idle(self) -> None:
+        if not self._running:
             self._move_to(None)
 
     async def _pause(

@@ -79,6 +79,7 @@ class Worker(_native.AsyncWorker):
         """The same worker, for threads."""
         self._driver = Driver(blocking)
         self._run = self._driver.run
+        self._driver.end_with(self)
         self._calls = 0
         # The sends that are waiting: those to names, and then those to ids.
         self._lines: tuple[_Lines, _Lines] = {}, {}

@@ -1,0 +1,13 @@
+# Bug 787: each `aio.Worker(worker)` kept a thread and two descriptors
+
+**How it showed.** A program that wrapped its worker for each request gained a thread and two descriptors each time, until its event loop was closed.
+
+**Found by.** A tester of the clients.
+
+**Cause.** The loop was still listening for that wrapper's wake-ups, and so kept what delivers them.
+
+**Fix.** A wrapper that is collected has the loop stop listening.
+
+**Cost.** None.
+
+**Test.** `test_a_wrapper_that_is_let_go_of_keeps_no_thread_or_descriptor` in `tests/test_aio.py`.

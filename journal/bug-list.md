@@ -310,3 +310,4 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [785](bug-785-stand-ins-are-not-taken-for-handles.md) | A stand-in was not taken for its handle | fixed |
 | [786](bug-786-swapped-arrays-in-messages.md) | A swapped array came back native from a message or a ticket | fixed |
 | [787](bug-787-an-asyncio-wrapper-keeps-a-thread.md) | Each `aio.Worker(worker)` kept a thread and two descriptors | fixed |
+| [788](bug-788-a-dropped-carried-handle-stays-saved.md) | A carried handle that Dask had pickled kept its value after `drop` | fixed |

@@ -103,7 +103,7 @@ They do, and that is no bug. The scheduler holds them as any worker holds its ha
 
 ## A passing error makes a lasting `LostHandle`
 
-True of a queue's item ([bug 780](bug-780-a-passing-fault-loses-a-queues-item.md)), a spilled result ([781](bug-781-a-spilled-result-loses-its-handle.md)), a result's receiver ([782](bug-782-a-result-is-copied-to-a-host-whose-node-is-away.md)) and a task's exception ([783](bug-783-a-handle-in-a-tasks-exception.md)). A value that once stayed stored afterwards was not seen again.
+True of a queue's item ([bug 780](bug-780-a-passing-fault-loses-a-queues-item.md)), a spilled result ([781](bug-781-a-spilled-result-loses-its-handle.md)), a result's receiver ([782](bug-782-a-result-is-copied-to-a-host-whose-node-is-away.md)) and a task's exception ([783](bug-783-a-handle-in-a-tasks-exception.md)). The value that once stayed stored afterwards was probably [bug 788](bug-788-a-dropped-carried-handle-stays-saved.md).
 
 ## Four doubts about the Python client
 

@@ -881,6 +881,16 @@ def test_a_handle_in_an_exception_that_is_raised_while_no_backup_can_be_made(sta
         assert is_right(error.args[0], 1)
 
 
+def test_a_carried_handle_that_dask_has_pickled_lets_go_when_it_is_dropped(start, connect):
+    user = connect(start(2, carry_limit=MB).nodes[0])
+    with Client(n_workers=0, dashboard_address=":0") as client:
+        moorings.dask.attach(client)
+        with pass_on(make(1)) as handle:
+            offer(client, "queue", handle)
+        assert is_right(ask(client, "queue"), 1)
+        await_empty(user)
+
+
 def cannot_be_saved(worker):
     try:
         worker.cancel(worker.dumps(worker.put(1), reusable=True))

@@ -10,7 +10,9 @@ import contextlib
 import copyreg
 import operator
 import pickle
+import queue
 import threading
+import time
 import weakref
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar, copy_context
@@ -41,6 +43,7 @@ from .._pickling import LOAD_HANDLE, pickling_module
 _sending = threading.local()
 # What fails with one of these may succeed later.
 PASSING = NotSaved, StoreFull, Timeout, Unavailable
+SWEEP_SECONDS = 1
 
 
 class Request(NamedTuple):
@@ -110,6 +113,37 @@ class Anchor:
         return anchor
 
 
+class UntilDropped:
+    """Calls the finalizers of handles that have been dropped, and are still referred to."""
+
+    latest: UntilDropped | None = None
+
+    def __init__(self) -> None:
+        self.new: queue.SimpleQueue[weakref.finalize[..., Handle]] = queue.SimpleQueue()
+        self.thread = threading.Thread(target=self._watch, name="moorings-anchors", daemon=True)
+        self.thread.start()
+
+    @classmethod
+    def add(cls, finalizer: weakref.finalize[..., Handle]) -> None:
+        if not cls.latest or not cls.latest.thread.is_alive():  # As in a forked child.
+            cls.latest = cls()
+        cls.latest.new.put(finalizer)
+
+    def _watch(self) -> None:
+        while True:
+            watched = [self.new.get()]
+            while watched:
+                time.sleep(SWEEP_SECONDS)
+                watched += [self.new.get() for _ in range(self.new.qsize())]
+                watched = list(filter(self._is_still_held, watched))
+
+    @staticmethod
+    def _is_still_held(finalizer: weakref.finalize[..., Handle]) -> bool:
+        if (pending := finalizer.peek()) and pending[0].dropped:
+            finalizer()
+        return finalizer.alive
+
+
 class LostHandle:
     """Stands in for a handle that Dask could not pass on. Using it raises the reason.
 
@@ -174,7 +208,7 @@ def reduce(handle: Handle) -> Any:
         anchors[handle.id] = anchor
     elif handle.carried and not anchor.results:
         # Like any other, this pickle must be good for as long as the handle lives.
-        weakref.finalize(handle, id, anchor)
+        UntilDropped.add(weakref.finalize(handle, id, anchor))
     return loader, (anchor.ticket,)
 
 

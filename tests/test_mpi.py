@@ -63,6 +63,26 @@ def test_a_signal_at_the_start_of_a_collective_puts_no_rank_out_of_step(tools, c
     assert tools.run("mpirun", "--timeout", 60, *ranks).strip() == "second"
 
 
+RECURSION = """
+import sys, moorings.mpi
+
+with moorings.mpi.connect(address=sys.argv[1]) as team:
+    def at_depth(depth):
+        return at_depth(depth - 1) if depth else team.bcast()
+    for depth in range(sys.getrecursionlimit() - 30, sys.getrecursionlimit()):
+        try:
+            at_depth(depth)
+        except (RecursionError, moorings.Error):
+            pass
+    print("ended")
+"""
+
+
+def test_a_collective_at_the_limit_of_recursion_raises(tools, cluster):
+    ranks = ["-n", 1, sys.executable, "-m", "mpi4py", "-c", RECURSION, cluster.nodes[0].address]
+    assert tools.run("mpirun", "--timeout", 20, *ranks) == "ended\n"
+
+
 EXECUTOR = """
 import sys, moorings
 from mpi4py.futures import MPICommExecutor

@@ -9,6 +9,7 @@
 use std::cell::RefCell;
 
 use pyo3::{
+    exceptions::{PyMemoryError, PyRecursionError},
     prelude::*,
     types::{PyDict, PyTuple},
 };
@@ -69,6 +70,7 @@ impl Collective {
             match result {
                 Err(error)
                     if !attempt.has_taken_part
+                        && !would_recur(py, &error)
                         && is_interruption(py, &error, error.traceback(py), &handlers) =>
                 {
                     interruption = Some(error);
@@ -77,6 +79,11 @@ impl Collective {
             }
         }
     }
+}
+
+/// These also stop the look at a traceback, and so would pass for interruptions at every attempt.
+fn would_recur(py: Python, error: &PyErr) -> bool {
+    error.is_instance_of::<PyRecursionError>(py) || error.is_instance_of::<PyMemoryError>(py)
 }
 
 /// Call this in the same step as the collective's MPI calls, with no look for signals between.

@@ -41,6 +41,10 @@ Each entry is one restart of all sixty. Cores were counted from 3 s to 5 s after
 **Still open.** The restart itself needs over 10,000 handshakes, which are not rationed, and about 20 processor seconds. On two cores some links wait more than 2 s for theirs, and count as stalled.
 `test_sixty_nodes_that_restart_together_on_two_cores_do_not_keep_each_other_busy` allows fewer than 60, and is expected to fail. Its mark is not strict, since that depends on how the cores are shared.
 
+One more fix was written, and not kept. About a third of the handshakes only open bulk connections ahead of need, so a node opened eight of those at once and the rest four a second.
+In four restarts each, taken in turn on a busy machine, 1, 31, 3,353 and 1 links stalled with it, and 623, 4,117, 3,606 and 2,089 without. The nodes still came to rest, in two runs.
+So it helps, but does not cure, and a first pull could need a handshake for 13 s after a join. It was not tried beside cuts, where both earlier fixes did harm. Rationing the dials of links too is untried.
+
 **Attacked.** That was the earlier fix. A second reader put a proxy before every node, and had it accept connections but pass nothing between one host and 13 of 15, 13 of 27 or 18 of 19 others. That host then sent to each of them.
 With the fix, the slowest message took 3.2 to 3.6 s in four runs of four, where 3 s is promised. Without it, the slowest of four runs took 1.7 s.
 The fix broke a promise and cured this bug only in part, so it was undone, with its test. That attack is not among the tests.

@@ -37,13 +37,21 @@ The file's other cases passed there, and with 28 loops on four cores. The first 
 True: [bug 790](bug-790-a-publish-during-an-inquiry.md).
 
 ## `status` may miss a value that several backups lack
+
 True: [bug 792](bug-792-status-misses-what-every-backup-lacks.md).
+
 ## A read-only spill disk may count as room
+
 True: [bug 793](bug-793-a-read-only-disk-counted-as-room.md).
+
 ## Spill files may use up a node's descriptors
+
 True: [bug 794](bug-794-a-descriptor-for-each-spill-file.md).
+
 ## A lossy newcomer that is promoted while it lacks a value may never be replaced
+
 True: [bug 795](bug-795-a-lossy-backup-is-never-replaced.md).
+
 ## A fork at the limit on mappings aborted its parent once
 
 True: [bug 261](bug-261-fork-at-the-limit-on-mappings.md). It happened every time with 20,000 arrays and no mapping to spare, because the heap can't grow there.

@@ -290,9 +290,13 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [651](bug-650-an-edition-of-a-lost-view.md) | The same happened within one run | fixed |
 | [660](bug-650-an-edition-of-a-lost-view.md) | The same happened to an edition that a review had found | fixed |
 | [690](bug-690-many-whys-swamp-a-node.md) | Many `why` commands at once swamped their node | fixed |
+| [723](bug-723-a-fork-at-exit.md) | A child that a C program forked at exit read another value's bytes | fixed |
 | [740](bug-740-a-failed-command-strikes-later.md) | A `moorings unpublish` that had failed later removed a newer checkpoint | fixed |
 | [742](bug-742-a-renewed-certificate.md) | A renewed certificate for etcd was never read | fixed |
+| [743](bug-743-a-namesake.md) | A new host with a member's host name had that member taken for dead | fixed |
 | [744](bug-744-why-shows-no-holder.md) | `why` and `ls` said that a held value had no holder | fixed |
+| [748](bug-748-a-backup-of-an-earlier-cluster.md) | A node joined a backup of an earlier cluster | fixed |
+| [749](bug-749-a-record-with-hosts-missing.md) | `moorings check judge` passed a record from which whole hosts were missing | fixed |
 | [760](bug-760-a-left-out-host-overturns-a-restore.md) | A host that was left out of a restore made the next one free what the first had served | fixed |
 | [790](bug-790-a-publish-during-an-inquiry.md) | A `publish` was confirmed while the owner was finding out that its value was lost | fixed |
 | [791](bug-791-why-lists-no-holder.md) | `why` gave no warning that a value out of reach may have more holders | fixed |

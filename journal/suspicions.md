@@ -128,7 +128,6 @@ Testers had no time for these. Each comes from reading, unless it says otherwise
 - A sweep may skip a confirmation if a discard's id is used again meanwhile. A restore that sees a ticket half saved may note only some of its groups.
 - A forged lease makes a restore take a claim for lost.
 - A user's quota on the spill disk is probably not noticed until a write fails.
-- Two hosts with one name and `--listen 0.0.0.0` would strike each other.
 - `os.system` in another thread can leave our stand-in for the handler of SIGINT in place. Ctrl-C still worked, 40 times of 40.
 - Half-written aimed puts may hold turns further down a line, as in [bug 106](bug-106-waiting-threads-take-the-gil.md).
 

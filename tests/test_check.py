@@ -175,6 +175,9 @@ def test_records_of_separate_machines_are_judged_by_a_list_of_faults(tmp_path):
     verdict = judge(tmp_path, "--faults", faults)
     assert (broken(verdict), verdict["untested"]) == ({}, [])
     assert "cause" in broken(judge(tmp_path)), "without the list, nothing explains the errors"
+    for path in tmp_path.rglob("host2-*"):
+        path.unlink()
+    assert "the record has nothing of host 2" in judge(tmp_path, "--faults", faults)["untested"]
 
 
 @pytest.mark.usefixtures("verdict_of")

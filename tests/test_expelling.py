@@ -76,6 +76,22 @@ def test_a_replaced_host_that_is_started_again_leaves_its_successor_alone(start)
     old.restart()
 
 
+@pytest.mark.parametrize("file", ["none", "from its image"])
+def test_a_namesake_that_finds_only_itself_at_a_members_address_leaves_it_alone(start, file):
+    cluster = start(2, expel_after=120)
+    clone = cluster.nodes[1]
+    clone.kill()
+    member = cluster.add_node(advertise=clone.listen)
+    own, members_own = (Path(f"{node.address}.members") for node in (clone, member))
+    own.unlink(missing_ok=True)
+    if file != "none":
+        eventually(members_own.exists)
+        own.write_bytes(members_own.read_bytes())
+    with pytest.raises(moorings.Error, match="has this one's address"):
+        clone.restart()
+    assert member.running and "this node was expelled" not in member.log.read_text()
+
+
 @isolated
 def test_a_host_that_is_cut_off_neither_offers_nor_agrees_to_call_the_others_dead(tmp_path):
     hosts = Hosts(tmp_path, flags=["--expel-after=120"])

@@ -675,3 +675,25 @@ def test_a_record_that_shows_a_finished_publish_as_under_way_frees_nothing(start
     node.restart()
     eventually(lambda: record().get("version") != "4")
     assert saved.matches(connect(home).lookup("checkpoint", timeout=10).fetch(timeout=10))
+
+
+def test_a_node_that_restarts_on_a_backup_of_an_earlier_cluster_waits(start, connect, disk):
+    earlier = start(1, registry=disk.url).nodes[0]
+    backup = disk.read()
+    earlier.kill()
+    go_back(disk, {})
+    *others, node = start(3, registry=disk.url).nodes
+    connect(others[0]).publish("checkpoint", "day 7")
+    eventually(lambda: all(other.listen in members_file(node) for other in others))
+    gone = node.id
+    node.kill()
+    with contextlib.ExitStack() as stack:
+        with paused(*(other.pid for other in others)):
+            go_back(disk, backup)
+            joined = stack.enter_context(restarting(node))
+            eventually(lambda: joined.done() or stalls(node))
+            assert not joined.done()
+        go_back(disk, {})
+        restore(others[0], without=[gone])
+        joined.result(30)
+    assert connect(node).lookup("checkpoint", timeout=10) == "day 7"

@@ -1,7 +1,9 @@
 //! Starting the node's threads, and the loop that sleeps between turns.
 
 use std::{
-    env, io,
+    env, fs,
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    io,
     mem::ManuallyDrop,
     net::SocketAddr,
     os::{
@@ -78,8 +80,9 @@ impl Daemon {
 
         let address = config.advertise.clone().unwrap_or_else(|| reachable(transport.local_addr()));
         let random = || getrandom::u64().map_err(|error| io::Error::other(error.to_string()));
-        let profile =
-            Profile { address, rack: config.rack.clone(), token: random()?, store: random()? };
+        let seat = seat(transport.local_addr()).or_else(|_| random())?;
+        let (rack, token, store_id) = (config.rack.clone(), random()?, random()?);
+        let profile = Profile { address, rack, token, store: store_id, seat };
         let start_spills = |directory| Spills::start(directory, &config, &inbox);
         let spills = config.spill_directory.as_deref().map(start_spills).transpose()?;
         let capacity = if spills.is_some() { u64::MAX } else { config.memory_bytes };
@@ -182,4 +185,11 @@ fn reachable(listening: SocketAddr) -> String {
     } else {
         listening.to_string()
     }
+}
+
+/// See [`Profile::seat`].
+fn seat(listening: SocketAddr) -> io::Result<u64> {
+    let boot = fs::read("/proc/sys/kernel/random/boot_id")?;
+    let network = fs::read_link("/proc/self/ns/net")?;
+    Ok(BuildHasherDefault::<DefaultHasher>::default().hash_one((boot, network, listening)))
 }

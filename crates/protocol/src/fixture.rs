@@ -23,8 +23,9 @@ pub fn handle(serial: u64) -> Handle {
 
 /// The context of one of four members.
 pub fn context(me: NodeId) -> Context {
-    let join =
-        |n: u64| Change::Join(Profile { address: n.to_string(), rack: None, token: n, store: n });
+    let join = |n: u64| {
+        Change::Join(Profile { address: n.to_string(), rack: None, token: n, store: n, seat: 0 })
+    };
     let view = View::empty(ClusterId(1), &Settings::default()).after((1..=4).map(join));
     assert_eq!(view.groups[&GROUP].keepers, [A, B]);
     Context::new(me, Arc::new(view), Settings::default())

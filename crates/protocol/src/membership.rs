@@ -281,7 +281,7 @@ impl Membership {
             me: None,
             rejoin: None,
             succession: Succession::default(),
-            vigil: None,
+            vigil: Some(Vigil::new(settings, None)),
             is_draining: false,
             leases: BTreeMap::new(),
             strangers: BTreeMap::new(),
@@ -304,7 +304,7 @@ impl Membership {
     }
 
     pub fn recall(&mut self, former: Acquaintances) {
-        self.vigil = Some(Vigil::new(&self.settings, former.store));
+        self.vigil = Some(Vigil::new(&self.settings, Some(former.store)));
         self.witnesses.recall(former);
     }
 

@@ -51,13 +51,14 @@ impl Succession {
     }
 }
 
-/// Watches a store that has this host's address, and is known not to be the one that the host last had.
+/// Watches a store that has this host's address, if it had another seat, or is known not to be the one
+/// that the host last had.
 ///
-/// The address was given away then, and a service manager may just have started the loser again. So that
-/// this process can listen there shows nothing, and only the lease can.
+/// The address may have been given away, or this host be a namesake. So that this process can listen
+/// there shows nothing, and only the lease can.
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Vigil {
-    former_store: u64,
+    former_store: Option<u64>,
     /// The other store's node, and its count at the last look.
     watched: Option<(NodeId, u64)>,
     renewals: u32,
@@ -65,7 +66,7 @@ pub(crate) struct Vigil {
 }
 
 impl Vigil {
-    pub fn new(settings: &Settings, former_store: u64) -> Self {
+    pub fn new(settings: &Settings, former_store: Option<u64>) -> Self {
         Self { former_store, watched: None, renewals: 0, stillness: Silence::brief(settings) }
     }
 
@@ -77,7 +78,10 @@ impl Vigil {
         leases: &BTreeMap<NodeId, Lease>,
     ) {
         let rival = view.rival_at(&own.address, own.store);
-        let watched = (rival.filter(|(_, other)| other.store != self.former_store))
+        let may_live = |other: &Profile| {
+            other.seat != own.seat || self.former_store.is_some_and(|store| store != other.store)
+        };
+        let watched = (rival.filter(|(_, other)| may_live(other)))
             .map(|(node, _)| (node, Lease::count(leases.get(&node))));
         self.renewals = match self.watched.zip(watched) {
             Some((last, this)) => self.renewals + u32::from(this > last),

@@ -51,6 +51,9 @@ pub struct Profile {
     pub token: u64,
     /// Random too, and the same for as long as the process lasts, through any expulsions.
     pub store: u64,
+    /// Stands for the port that it listens on, in that network of that machine until it boots again.
+    /// So no two processes that live have the same.
+    pub seat: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

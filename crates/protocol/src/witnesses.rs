@@ -40,8 +40,11 @@ impl Acquaintances {
         let has_lost_renewals = view.members.contains_key(&self.node)
             && self.renewals > 0
             && leases.get(&self.node) < Some(&Lease::Renewed(self.renewals));
+        // Another cluster may be an earlier one, from a backup.
         view.number == 0
-            || view.cluster == self.cluster && (view.number < self.view || has_lost_renewals)
+            || view.cluster != self.cluster
+            || view.number < self.view
+            || has_lost_renewals
     }
 }
 

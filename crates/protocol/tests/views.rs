@@ -12,7 +12,13 @@ use proptest::prelude::*;
 
 fn profile(number: usize) -> Profile {
     let number = number as u64;
-    Profile { address: format!("host{number}"), rack: None, token: number << 32, store: number }
+    Profile {
+        address: format!("host{number}"),
+        rack: None,
+        token: number << 32,
+        store: number,
+        seat: 0,
+    }
 }
 
 fn node(id: NodeId, view: &View) -> Node {

@@ -2,7 +2,8 @@
 
 use std::{
     cell::RefCell,
-    io, mem,
+    io,
+    mem::{self, ManuallyDrop},
     sync::{Arc, Mutex, MutexGuard, Once, PoisonError, Weak},
 };
 
@@ -37,7 +38,9 @@ struct Forking {
 }
 
 thread_local! {
-    static FORKING: RefCell<Option<Forking>> = const { RefCell::new(None) };
+    /// It has no destructor, since a thread can fork after those have run.
+    static FORKING: ManuallyDrop<RefCell<Option<Forking>>> =
+        const { ManuallyDrop::new(RefCell::new(None)) };
 }
 
 /// No thread forks while this lives, so whoever has it must not wait for anything.
@@ -73,11 +76,11 @@ extern "C" fn before() {
         (watcher, for_child)
     };
     let watchers = registered.iter().filter_map(Weak::upgrade).map(prepare).collect();
-    let _ = FORKING.try_with(|forking| forking.replace(Some(Forking { registered, watchers })));
+    FORKING.with(|forking| forking.replace(Some(Forking { registered, watchers })));
 }
 
 extern "C" fn in_parent() {
-    let Ok(Some(Forking { registered, watchers })) = FORKING.try_with(RefCell::take) else {
+    let Some(Forking { registered, watchers }) = FORKING.with(|forking| forking.take()) else {
         return;
     };
     let _ = headroom().fill();
@@ -87,7 +90,7 @@ extern "C" fn in_parent() {
 }
 
 extern "C" fn in_child() {
-    let Ok(Some(mut forking)) = FORKING.try_with(RefCell::take) else { return };
+    let Some(mut forking) = FORKING.with(|forking| forking.take()) else { return };
     // They are inert from here on, so the child's own forks need not hear of them.
     forking.registered.clear();
     forking.watchers.iter().for_each(|(watcher, _)| watcher.in_child());

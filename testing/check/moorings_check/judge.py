@@ -282,3 +282,5 @@ class Judge:
         verdict.untested = [
             f"the record has no {name}" for name in needed if not verdict.counts[name]
         ]
+        unrecorded = sorted(set(range(history.hosts)) - set(history.capacity))
+        verdict.untested += [f"the record has nothing of host {host}" for host in unrecorded]

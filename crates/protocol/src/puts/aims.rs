@@ -109,7 +109,13 @@ mod tests {
     #[test]
     fn a_consumer_that_keeps_no_group_gets_a_spare_copy_and_then_a_group() {
         let (mut aims, mut cx, consumer) = (Aims::default(), context(A), NodeId(5));
-        cx.change([Change::Join(Profile { address: "5".into(), rack: None, token: 5, store: 5 })]);
+        cx.change([Change::Join(Profile {
+            address: "5".into(),
+            rack: None,
+            token: 5,
+            store: 5,
+            seat: 0,
+        })]);
         aims.install(&cx);
         aims.deliver(&mut cx, handle(1), vec![consumer]);
         aims.withdraw(&mut cx, handle(1).value);

@@ -682,7 +682,7 @@ fn a_host_does_not_obey_a_later_view_that_gives_its_id_to_another() {
     fork.cluster = seen.cluster;
     for stranger in 10..14 {
         let address = format!("stranger-{stranger}");
-        let profile = Profile { address, rack: None, token: stranger, store: stranger };
+        let profile = Profile { address, rack: None, token: stranger, store: stranger, seat: 0 };
         fork = fork.after([Change::Join(profile)]);
     }
     fork.number += seen.number;

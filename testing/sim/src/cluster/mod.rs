@@ -386,8 +386,13 @@ impl Cluster {
         }
         let rack = self.machines[machine].rack.clone();
         let (id, store) = (self.rng.u64(..) >> REJOIN_BITS, self.rng.u64(..));
-        let profile =
-            Profile { address: machine.to_string(), rack, token: id << REJOIN_BITS, store };
+        let profile = Profile {
+            address: machine.to_string(),
+            rack,
+            token: id << REJOIN_BITS,
+            store,
+            seat: 0,
+        };
         self.machines[machine].life += 1;
         self.machines[machine].process = Some(Process {
             host: Host::new(self.settings.clone(), profile, ClusterId(self.rng.u64(..))),

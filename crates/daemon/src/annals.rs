@@ -98,6 +98,11 @@ impl Annals {
         Self { entries, ..Self::default() }
     }
 
+    pub fn clear(&mut self) {
+        self.entries.lock().clear();
+        (self.to_copy, self.missing) = Default::default();
+    }
+
     pub fn note_view(&mut self, view: &View) {
         // So whoever files an entry has it, however soon the registry loses it.
         self.entries.lock().extend(view.entry_for_annals());

@@ -147,7 +147,7 @@ fn swap_record(
     from: Option<WorkerId>,
     new: Option<String>,
 ) -> Result<bool, Error> {
-    let (ours, key) = (records.of_this_cluster(), format!("{FOLDER}/{name}"));
+    let (ours, key) = (&records.of_this_cluster(), format!("{FOLDER}/{name}"));
     let (plain, new) = (from.map(|it| it.to_string().into_bytes()), new.map(String::into_bytes));
     let is_done = ours.swap(&key, plain.as_deref(), new.as_deref())?;
     if is_done || from.is_none() {

@@ -12,7 +12,7 @@ use std::{
     collections::BTreeMap,
     error::Error,
     io,
-    sync::{Arc, Mutex, OnceLock, mpsc},
+    sync::{Arc, Mutex, mpsc},
     thread,
 };
 
@@ -51,8 +51,9 @@ pub type Result<T> = std::result::Result<T, Box<dyn Error>>;
 pub struct Records {
     /// For the view, whose seal covers no cluster's id.
     pub root: Sealed,
-    /// Set by the first view that this process reads. The protocol stalls on a view of any other.
-    this_cluster: Arc<OnceLock<Sealed>>,
+    /// Follows the views that this process reads, until it has written. The protocol then stalls on a
+    /// view of any other.
+    this_cluster: Arc<Mutex<Option<Arc<Sealed>>>>,
     standing: Arc<Mutex<Option<Standing>>>,
     pub annals: annals::Entries,
 }
@@ -71,16 +72,16 @@ impl Records {
     }
 
     /// For leases and names. Panics unless a view has been read.
-    pub fn of_this_cluster(&self) -> &Sealed {
-        self.this_cluster
-            .get()
-            .expect("only a member has a lease or workers, and it has read a view")
+    pub fn of_this_cluster(&self) -> Arc<Sealed> {
+        let found = self.this_cluster.lock().expect("a panic ends the node").clone();
+        found.expect("only a member has a lease or workers, and it has read a view")
     }
 
     /// For a restore, before it asks anybody anything. It writes no more once a later one has written.
     pub fn for_a_restore(&self) -> std::result::Result<Self, registry::Error> {
         let root = self.root.in_turn(RESTORE)?;
-        let this_cluster = Arc::new(self.of_this_cluster().beside(&root).into());
+        let this_cluster =
+            Arc::new(Mutex::new(Some(Arc::new(self.of_this_cluster().beside(&root)))));
         Ok(Self { root, this_cluster, ..self.clone() })
     }
 
@@ -165,7 +166,8 @@ fn decode_view(bytes: &[u8]) -> Result<View> {
 pub fn start(records: Records, inbox: Inbox) -> io::Result<mpsc::Sender<RegistryRequest>> {
     let (requests, pending) = mpsc::channel();
     let annals = Annals::new(records.annals.clone());
-    let mut executor = Executor { records, last_view: None, annals };
+    let mut executor =
+        Executor { records, last_view: None, annals, cluster: None, has_written: false };
     let mut health = Health::default();
     thread::Builder::new().name("registry".into()).spawn(move || {
         for request in pending {
@@ -236,19 +238,25 @@ struct Executor {
     /// It is never cleared, so it also shows whether a view has ever been read.
     last_view: Option<(Vec<u8>, Arc<View>)>,
     annals: Annals,
+    cluster: Option<ClusterId>,
+    has_written: bool,
 }
 
 impl Executor {
     fn carry_out(&mut self, request: RegistryRequest) -> Result<RegistryReply> {
+        self.has_written |=
+            matches!(request, RegistryRequest::SwapView { .. } | RegistryRequest::SwapLease { .. });
         match request {
             RegistryRequest::Read => self.read(),
             RegistryRequest::SwapLease { node, from, to } => {
-                swap(self.records.of_this_cluster(), &lease_key(node), from, to)
+                swap(&self.records.of_this_cluster(), &lease_key(node), from, to)
                     .map(RegistryReply::Swapped)
             }
             RegistryRequest::SwapView { from, to } => {
+                // A founder is of whichever cluster it reads next.
+                self.cluster = self.cluster.filter(|_| from.is_some());
                 if let Some((digest, lineage)) = from.as_ref().and_then(|v| v.entry_for_annals()) {
-                    annals::file(self.records.of_this_cluster(), digest, &lineage)?;
+                    annals::file(&self.records.of_this_cluster(), digest, &lineage)?;
                 }
                 self.records.swap_view(from.as_deref(), &to).map(RegistryReply::Swapped)
             }
@@ -261,9 +269,8 @@ impl Executor {
     fn read(&mut self) -> Result<RegistryReply> {
         let (view, mut leases) = (self.read_view()?, BTreeMap::new());
         if let Some(view) = &view {
-            let cluster = self.records.of(view.cluster);
-            leases = read_leases(&cluster)?;
-            let ours = self.records.this_cluster.get_or_init(|| cluster);
+            leases = read_leases(&self.records.of(view.cluster))?;
+            let ours = &self.records.of_this_cluster();
             let has_a_lease =
                 self.records.standing.lock().expect("a panic ends the node").is_some();
             // The lease does not depend on it, and the next beat tries again.
@@ -276,6 +283,12 @@ impl Executor {
         let Some(bytes) = self.records.root.get(VIEW)? else { return Ok(None) };
         if self.last_view.as_ref().is_none_or(|(last, _)| *last != bytes) {
             let view = Arc::new(decode_view(&bytes)?);
+            if self.cluster.is_none_or(|known| known != view.cluster && !self.has_written) {
+                self.cluster = Some(view.cluster);
+                self.annals.clear();
+                *self.records.this_cluster.lock().expect("a panic ends the node") =
+                    Some(Arc::new(self.records.of(view.cluster)));
+            }
             self.annals.note_view(&view);
             self.last_view = Some((bytes, view));
         }

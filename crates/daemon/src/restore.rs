@@ -101,7 +101,7 @@ impl Plan {
         commander: &Commander,
     ) -> Result<Restored> {
         self.check_is_meant(commander)?;
-        let ours = records.of_this_cluster();
+        let ours = &*records.of_this_cluster();
         let mut removed = records.root.remove_forgery(VIEW)?;
         let found = records.view()?;
         if let Some(other) = found.as_ref().filter(|v| v.cluster != self.newest.view.cluster) {
@@ -312,11 +312,11 @@ fn listed(nodes: &[NodeId]) -> String {
 fn raise_lease(records: &Records, node: NodeId, to: Lease) -> Result<usize> {
     let key = registry::lease_key(node);
     loop {
-        let found = registry::get(records.of_this_cluster(), &key)?;
+        let found = registry::get(&records.of_this_cluster(), &key)?;
         if found >= Some(to) {
             return Ok(0);
         }
-        if registry::swap(records.of_this_cluster(), &key, found, Some(to))? {
+        if registry::swap(&records.of_this_cluster(), &key, found, Some(to))? {
             return Ok(1);
         }
     }

@@ -233,7 +233,9 @@ pub(crate) struct Membership {
     /// From an expulsion until the next membership.
     rejoin: Option<Rejoin>,
     succession: Succession,
-    /// Until this process joins, if it knows which store its host last had.
+    /// Until this process first asks to join, the view from before it had read any.
+    blank: Option<Arc<View>>,
+    /// Until this process joins.
     vigil: Option<Vigil>,
     /// As of the last view that had this host as a member. An expulsion does not end a drain.
     is_draining: bool,
@@ -281,6 +283,7 @@ impl Membership {
             me: None,
             rejoin: None,
             succession: Succession::default(),
+            blank: Some(Arc::new(View::empty(cluster, settings))),
             vigil: Some(Vigil::new(settings, None)),
             is_draining: false,
             leases: BTreeMap::new(),
@@ -437,6 +440,7 @@ impl Membership {
     pub fn handle_reply(&mut self, now: Time, reply: RegistryReply) -> Option<Finding> {
         match (self.in_flight.take()?, reply) {
             (RegistryRequest::Read, RegistryReply::Read { view, leases }) => {
+                self.forget_foreign_view(view.as_deref());
                 if let Some(doubt) = self.find_fault(now, view.as_deref(), &leases) {
                     self.disbelieve(now, doubt);
                     if let (Stall::Untraced, Some(view)) = (doubt, view) {
@@ -512,6 +516,20 @@ impl Membership {
         if !self.settings.has(Flaw::CountOwnPause) {
             self.silence.excuse();
             self.utter_silence.excuse();
+        }
+    }
+
+    /// One that has only waited beside a cluster that was not its host's starts afresh once that has gone.
+    fn forget_foreign_view(&mut self, found: Option<&View>) {
+        let seen = self.view.cluster;
+        let has_gone = self.view.number > 0 && found.is_none_or(|view| view.cluster != seen);
+        if let Some(blank) = &self.blank
+            && has_gone
+            && self.witnesses.was_in_another_cluster_than(seen)
+        {
+            (self.view, self.traced, self.leases) = (blank.clone(), None, BTreeMap::new());
+            self.succession = Succession::Unknown;
+            self.witnesses.vet_again();
         }
     }
 
@@ -641,6 +659,7 @@ impl Membership {
             let silent = members.filter(|(_, it)| self.witnesses.is_silent(&it.profile.address));
             let away = silent.map(|(id, _)| id).chain(self.view.absent.keys());
             self.strangers = away.map(|id| (*id, Lease::count(self.leases.get(id)))).collect();
+            self.blank = None;
             let drain = self.is_draining.then(|| Change::Drain(self.view.next_joiner()));
             self.propose([Change::Join(self.profile.clone())].into_iter().chain(drain).collect());
         }

@@ -92,6 +92,14 @@ impl Witnesses {
         self.former = Some(former);
     }
 
+    pub fn was_in_another_cluster_than(&self, cluster: ClusterId) -> bool {
+        self.former.as_ref().is_some_and(|former| former.cluster != cluster)
+    }
+
+    pub fn vet_again(&mut self) {
+        self.vetting_since = None;
+    }
+
     /// Unless it has been asked lately.
     pub fn consult(&mut self, now: Time, address: &str) {
         let is_due = |witness: &Witness| witness.is_done_by(now, self.beat);

@@ -92,7 +92,7 @@ impl Page {
 type Unsettled = BTreeMap<GroupId, u64>;
 
 pub fn unsettled(records: &Records) -> Result<Unsettled> {
-    Ok(registry::get(records.of_this_cluster(), UNSETTLED)?.unwrap_or_default())
+    Ok(registry::get(&records.of_this_cluster(), UNSETTLED)?.unwrap_or_default())
 }
 
 /// Says how many records it wrote, and how many forgeries it removed. `is_sound` is asked once
@@ -104,7 +104,7 @@ pub fn restore(
     asked: BTreeSet<NodeId>,
     is_sound: impl Fn() -> Result<bool>,
 ) -> Result<(usize, usize)> {
-    let ours = records.of_this_cluster();
+    let ours = &*records.of_this_cluster();
     let removed = ours.remove_forgery(UNSETTLED)? + ours.remove_forgeries_in_pages(FOLDER)?;
     let (mut written, mut only) = (0, None);
     for _ in 0..PASSES {
@@ -398,7 +398,7 @@ fn count_as_confirmed(
 /// Says how many records it wrote.
 fn swap_unsettled(records: &Records, from: &Unsettled, to: &Unsettled) -> Result<usize> {
     let [from, to] = [from, to].map(|groups| Some(groups).filter(|groups| !groups.is_empty()));
-    if from != to && !registry::swap(records.of_this_cluster(), UNSETTLED, from, to)? {
+    if from != to && !registry::swap(&records.of_this_cluster(), UNSETTLED, from, to)? {
         return Err("another restore is under way; try again".into());
     }
     Ok(usize::from(from != to))

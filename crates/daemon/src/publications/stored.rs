@@ -274,7 +274,7 @@ impl Reader<'_> {
     }
 
     fn check_lease(&self) -> Result<()> {
-        let found = registry::get(self.records.of_this_cluster(), &registry::lease_key(self.me))?;
+        let found = registry::get(&self.records.of_this_cluster(), &registry::lease_key(self.me))?;
         match found {
             Some(Lease::Revoked(_) | Lease::Expelled) => Err("this host is being expelled".into()),
             _ if found < self.lease => Err(BEHIND.into()),
@@ -292,7 +292,7 @@ impl Reader<'_> {
             .all(|seen| record_of(&seen.name).is_some_and(|record| record.accounts_for(seen)));
         if is_whole {
             // A lease that is gone has been cleared away after an expulsion.
-            let leases = registry::read_leases(self.records.of_this_cluster())?;
+            let leases = registry::read_leases(&self.records.of_this_cluster())?;
             let least = |node| self.told.get(node).max(heard.leases.get(node));
             is_whole = leases.iter().all(|(node, lease)| Some(lease) >= least(node));
         }
@@ -348,12 +348,12 @@ pub fn editions(records: &Records) -> Result<Vec<(String, Edition)>> {
 }
 
 pub fn get(records: &Records, name: &str) -> Result<Record> {
-    Ok(registry::get(records.of_this_cluster(), &format!("{FOLDER}/{name}"))?.unwrap_or_default())
+    Ok(registry::get(&records.of_this_cluster(), &format!("{FOLDER}/{name}"))?.unwrap_or_default())
 }
 
 pub fn swap(records: &Records, name: &str, from: &Record, to: &Record) -> Result<bool> {
     let [from, to] = [from, to].map(|record| Some(record).filter(|record| !record.is_absent()));
-    registry::swap(records.of_this_cluster(), &format!("{FOLDER}/{name}"), from, to)
+    registry::swap(&records.of_this_cluster(), &format!("{FOLDER}/{name}"), from, to)
 }
 
 pub fn list(records: &Records) -> Result<Named> {

@@ -1,0 +1,13 @@
+# Bug 750: a node that had waited beside a second cluster never joined its own
+
+**How it showed.** A new host founded a second cluster on an emptied registry. An old host restarted, and rightly waited. The operator cleared that cluster away and restored, but the node stayed stalled until it was restarted.
+
+**Found by.** A tester of the operator's tools.
+
+**Cause.** A node kept for good to the cluster of the first view that it read.
+
+**Fix.** One that has not asked to join, and whose `.members` file names another cluster, forgets that view once the registry no longer has its cluster. It then hears the witnesses again, as a new process would.
+
+**Cost.** None.
+
+**Test.** The test of [bug 748](bug-748-a-backup-of-an-earlier-cluster.md) ends in this case, and fails there without this fix.

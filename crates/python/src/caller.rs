@@ -8,17 +8,25 @@
 //! can call nothing that it has not looked up, and an audit hook is told of that. So its caller is [`Tagged`],
 //! until the [`Lookup`] shows that it has ended.
 //!
+//! Python 3.11 reads a trace function, may then run a finalizer, and only then calls the function, with no
+//! reference of its own. That finalizer may come here. So none is freed for having been replaced.
+//!
 //! None of this is Python, so no signal's handler runs in the middle of it, but only once a watch is set.
 
 use std::{
     iter, mem, process,
     sync::{
         Arc, Mutex, Weak,
-        atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicI64, AtomicU32, AtomicU64, Ordering::Relaxed},
     },
 };
 
-use pyo3::{exceptions::PyTypeError, ffi, prelude::*, types::PyString};
+use pyo3::{
+    exceptions::{PyMemoryError, PyTypeError},
+    ffi,
+    prelude::*,
+    types::{PyDict, PyList, PyString},
+};
 
 use crate::{
     body,
@@ -123,10 +131,16 @@ impl<'py> Caller<'py> {
             return Ok(());
         }
         let local = frame.getattr(intern!(frame.py(), "f_trace"))?;
-        let previous = local.cast::<Tagged>().map_or(&local, |it| it.get().previous.bind(it.py()));
-        let (previous, instruction) = (previous.clone().unbind(), instruction_of(frame)?);
+        let (instruction, process) = (instruction_of(frame)?, process::id());
+        if let Ok(stale) = local.cast::<Tagged>().map(Bound::get) {
+            stale.instruction.store(instruction, Relaxed);
+            stale.process.store(process, Relaxed);
+            let _earlier = lock(&stale.latest).replace(lookup);
+            return Ok(());
+        }
+        let (instruction, process) = (instruction.into(), process.into());
         let latest = Arc::new(Mutex::new(Some(lookup)));
-        frame.setattr("f_trace", Tagged { previous, instruction, latest, process: process::id() })
+        frame.setattr("f_trace", Tagged { previous: local.unbind(), instruction, latest, process })
     }
 
     fn at_or_above(mut frame: Bound<'py, PyAny>) -> PyResult<Self> {
@@ -164,9 +178,9 @@ impl<'py> Caller<'py> {
         }
         let global = sys(py)?.call_method0("gettrace")?;
         let tracer = global.cast::<Tracer>().ok().map(Bound::get);
-        let in_use = tracer.and_then(|tracer| tracer.in_use.upgrade()).unwrap_or_default();
+        let in_use = tracer.and_then(|tracer| tracer.in_use().upgrade()).unwrap_or_default();
         let is_another_tracing = tracer.is_none() && !global.is_none();
-        let previous = tracer.map_or(&global, |tracer| tracer.previous.bind(py));
+        let previous = tracer.map_or_else(|| global.clone(), |tracer| tracer.previous(py));
         let latest = match Tagged::on(frame)? {
             Some(tag) => tag.get().latest.clone(),
             None => Arc::new(Mutex::new((!waiter.is_complete()).then(Lookup::default))),
@@ -180,12 +194,11 @@ impl<'py> Caller<'py> {
             waiters: Mutex::new(vec![waiter]),
             in_use: Mutex::new(Some(in_use.clone())),
         };
-        let tracer =
-            Tracer { previous: previous.clone().unbind(), in_use: Arc::downgrade(&in_use) };
+        let tracer = Tracer::spare(previous, Arc::downgrade(&in_use))?;
         // Python 3.12 looks at these as tracing starts.
         frame.setattr("f_trace", watch)?;
         frame.setattr("f_trace_opcodes", true)?;
-        sys(py)?.call_method1("settrace", (tracer,))?;
+        set_trace(&tracer)?;
         if is_another_tracing {
             // Only an event shows whether it can be called, and so whether it may be put back.
             py.import("moorings._signals")?.call_method0("do_nothing")?;
@@ -205,7 +218,8 @@ fn process_unpickling_in(frame: &Bound<PyAny>) -> PyResult<Option<u32>> {
 fn latest_lookup_in(frame: &Bound<PyAny>) -> PyResult<Option<(Latest, u32)>> {
     Ok(match frame.getattr(intern!(frame.py(), "f_trace"))?.cast::<Watch>() {
         Ok(watch) => Some((watch.get().latest.clone(), watch.get().process)),
-        Err(_) => Tagged::on(frame)?.map(|tag| (tag.get().latest.clone(), tag.get().process)),
+        Err(_) => Tagged::on(frame)?
+            .map(|tag| (tag.get().latest.clone(), tag.get().process.load(Relaxed))),
     })
 }
 
@@ -252,8 +266,8 @@ fn references_to(object: &Py<PyAny>) -> isize {
 #[pyclass(frozen, module = "moorings._native")]
 struct Tagged {
     previous: Py<PyAny>,
-    instruction: i64,
-    process: u32,
+    instruction: AtomicI64,
+    process: AtomicU32,
     latest: Latest,
 }
 
@@ -262,7 +276,7 @@ impl Tagged {
     fn on<'py>(frame: &Bound<'py, PyAny>) -> PyResult<Option<Bound<'py, Self>>> {
         let local = frame.getattr(intern!(frame.py(), "f_trace"))?;
         let Ok(tag) = local.cast_into::<Self>() else { return Ok(None) };
-        Ok((tag.get().instruction == instruction_of(frame)?).then_some(tag))
+        Ok((tag.get().instruction.load(Relaxed) == instruction_of(frame)?).then_some(tag))
     }
 }
 
@@ -312,8 +326,47 @@ pub fn tag_callers_from_now_on(py: Python) -> PyResult<()> {
 /// The thread's trace function, for as long as any of its frames is watched.
 #[pyclass(frozen, module = "moorings._native")]
 struct Tracer {
-    previous: Py<PyAny>,
-    in_use: Weak<()>,
+    previous: Mutex<Py<PyAny>>,
+    in_use: Mutex<Weak<()>>,
+}
+
+impl Tracer {
+    /// A thread keeps its own until it ends, and uses again one that nothing else refers to.
+    fn spare(previous: Bound<'_, PyAny>, in_use: Weak<()>) -> PyResult<Bound<'_, Self>> {
+        /// The list's, and ours.
+        const REFERENCES_TO_A_SPARE: isize = 2;
+        let py = previous.py();
+        let all = Self::all_of_this_thread(py)?;
+        let Some(spare) =
+            all.iter().find(|it| references_to(it.as_unbound()) == REFERENCES_TO_A_SPARE)
+        else {
+            let new = Self { previous: Mutex::new(previous.unbind()), in_use: Mutex::new(in_use) };
+            let new = Bound::new(py, new)?;
+            return all.append(&new).map(|()| new);
+        };
+        let spare = spare.cast_into::<Self>()?;
+        *lock(&spare.get().in_use) = in_use;
+        // It is freed outside the lock, since that may run Python.
+        let _earlier = mem::replace(&mut *lock(&spare.get().previous), previous.unbind());
+        Ok(spare)
+    }
+
+    #[allow(unsafe_code)]
+    fn all_of_this_thread(py: Python<'_>) -> PyResult<Bound<'_, PyList>> {
+        // SAFETY: this thread has the GIL, and the result is null or a borrowed dictionary.
+        let own = unsafe { Bound::from_borrowed_ptr_or_opt(py, ffi::PyThreadState_GetDict()) };
+        let own = own.ok_or_else(|| PyMemoryError::new_err(()))?.cast_into::<PyDict>()?;
+        let arguments = (intern!(py, "moorings.tracers"), PyList::empty(py));
+        Ok(own.call_method1(intern!(py, "setdefault"), arguments)?.cast_into()?)
+    }
+
+    fn previous<'py>(&self, py: Python<'py>) -> Bound<'py, PyAny> {
+        lock(&self.previous).bind(py).clone()
+    }
+
+    fn in_use(&self) -> Weak<()> {
+        lock(&self.in_use).clone()
+    }
 }
 
 #[pymethods]
@@ -325,7 +378,7 @@ impl Tracer {
         event: &Bound<'py, PyAny>,
         argument: &Bound<'py, PyAny>,
     ) -> PyResult<Option<Bound<'py, PyAny>>> {
-        let (py, previous) = (this.py(), this.get().previous.bind(this.py()));
+        let (py, previous) = (this.py(), this.get().previous(this.py()));
         let mut local = None;
         if !previous.is_none() {
             local = match previous.call1((frame, event, argument)) {
@@ -333,31 +386,45 @@ impl Tracer {
                 Err(error)
                     if error.is_instance_of::<PyTypeError>(py) && error.traceback(py).is_none() =>
                 {
-                    let alone = Self { previous: py.None(), in_use: this.get().in_use.clone() };
-                    sys(py)?.call_method1("settrace", (alone,))?;
+                    let alone = Self::spare(py.None().into_bound(py), this.get().in_use())?;
+                    set_trace(&alone)?;
                     None
                 }
                 local => Some(local?),
             };
             // One that is written in C puts itself back when it is called.
-            if sys(py)?.call_method0("gettrace")?.is(previous) {
-                sys(py)?.call_method1("settrace", (&this,))?;
+            if sys(py)?.call_method0("gettrace")?.is(&previous) {
+                set_trace(&this)?;
             }
         }
-        if this.get().in_use.strong_count() == 0 {
+        if this.get().in_use().strong_count() == 0 {
             stop_tracing_if_unused(py)?;
         }
         Ok(local)
     }
 }
 
+/// With no collection meanwhile: Python 3.11 would refuse its finalizers, and any other thread, a trace function.
+#[allow(unsafe_code)]
+fn set_trace(function: &Bound<PyAny>) -> PyResult<()> {
+    let sys = sys(function.py())?;
+    // SAFETY: this thread has the GIL.
+    let was_collecting = unsafe { ffi::PyGC_Disable() } != 0;
+    let set = sys.call_method1("settrace", (function,));
+    if was_collecting {
+        // SAFETY: as above.
+        unsafe { ffi::PyGC_Enable() };
+    }
+    set.map(drop)
+}
+
 fn stop_tracing_if_unused(py: Python) -> PyResult<()> {
     if let Ok(tracer) = sys(py)?.call_method0("gettrace")?.cast::<Tracer>()
-        && tracer.get().in_use.strong_count() == 0
-        && (!tracer.get().previous.is_none(py)
+        && tracer.get().in_use().strong_count() == 0
+        && (!tracer.get().previous(py).is_none()
             || STOPS_LEFT.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok())
     {
-        sys(py)?.call_method1("settrace", (&tracer.get().previous,))?;
+        set_trace(&tracer.get().previous(py))?;
     }
     Ok(())
 }

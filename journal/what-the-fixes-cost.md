@@ -104,6 +104,7 @@ On Python 3.13 it stays traced once its process has made eight million such load
 | `drop` does nothing, and the value stays until the handle is collected | With Dask in threads, the handle is inside an object that could not be copied. | [56](bug-056-dask-in-threads.md) |
 | `os.fork` imports NumPy first | The process has other threads or futures, and has not imported it. | [74](bug-074-forks-beside-threads.md) |
 | Loading a notebook's function or class raises | It uses a worker, a lock or a file, and the receiver's differs. | [238](bug-238-notebook-class-that-uses-a-worker.md) |
+| A write to what a lazy xarray has read raises `ValueError` | It was selected by a list, transposed, or has objects. Other reads always did. | [720](bug-720-deep-copies-of-a-lazy-xarray.md) |
 | A C call with a negative timeout other than -1 times out | Always. | [83](bug-083-negative-timeout-in-c.md) |
 | A call that gives an id which no node ever had raises `Unavailable`, and not `PeerGone` | The registry or a member has not been heard since it began. | [365](bug-365-a-new-hosts-worker-is-called-gone.md) |
 | A `send` on the main thread needs the GIL for its last step | It has had to wait. | [237](bug-237-signal-in-the-tail-of-send.md) |

@@ -224,3 +224,23 @@ def test_one_element_of_an_array_that_is_transposed_and_chunked(a):
     lazy = store(a, data).T.chunk(x=2)
     for x, y in itertools.product(range(-1, 4), range(3)):
         assert lazy.isel(x=x, y=y).compute() == data[y, x]
+
+
+@pytest.mark.parametrize("select", [lambda it: it, lambda it: it[:1], lambda it: it[:, [0, 2]]])
+def test_a_deep_copy_of_a_lazy_array_does_not_change_with_it(a, select):
+    state, history = store(a, xr.DataArray(np.zeros((2, 3)))), []
+    for day in range(4):
+        history.append(select(state).copy(deep=True))
+        state[0, 0] = day + 1
+    history[2][0, 0] = 9
+    assert [float(each[0, 0]) for each in (*history, state)] == [0, 1, 9, 3, 4]
+
+
+@pytest.mark.parametrize("dtype", [float, object])
+def test_a_write_to_what_a_lazy_array_has_read_is_refused_and_not_lost(a, dtype):
+    lazy = store(a, xr.DataArray(np.zeros((2, 3), dtype), dims=("y", "x")))
+    for part in lazy, lazy.isel(x=[0, 2]), lazy.T:
+        with pytest.raises(ValueError, match="read-only"):
+            part.values[0, 0] = 9
+        own = part.compute().copy()
+        own += 1

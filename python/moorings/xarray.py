@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 from collections.abc import Iterable, Iterator
 from typing import Any, TypeVar
 
@@ -40,7 +41,7 @@ def store(
         if variable.load().ndim and type(variable.data) is numpy.ndarray:
             stored = StoredArray(worker.put(variable.data, to=to, timeout=timeout))
             selectable: Any = Selection(stored)
-            variable.data = indexing.CopyOnWriteArray(selectable)
+            variable.data = Assignable(selectable)
     # What travels with it must not change with the original. Stored arrays are not copied.
     return lazy.copy(deep=True)
 
@@ -51,6 +52,21 @@ def _unindexed_variables(data: Any) -> Iterator[xarray.Variable]:
         data = data.coords
     for node in data.subtree if isinstance(data, xarray.DataTree) else [data]:
         yield from (each for name, each in node.variables.items() if name not in node.xindexes)
+
+
+class Assignable(indexing.CopyOnWriteArray):
+    """xarray's deep copy would share the array that the first assignment has brought here."""
+
+    __slots__ = ()
+
+    def __deepcopy__(self, memo: dict[int, Any]) -> Assignable:
+        array: Any = self.array
+        if isinstance(array, indexing.NumpyIndexingAdapter):
+            array = copy.deepcopy(array.array, memo)
+            duplicate = Assignable(array)
+            duplicate._copied = True
+            return duplicate
+        return Assignable(array)
 
 
 class Selection(indexing.LazilyIndexedArray):
@@ -106,7 +122,10 @@ class StoredArray(BackendArray):
         if isinstance(key, indexing.VectorizedIndexer) and all(map(_is_one_index, parts)):
             key = indexing.BasicIndexer(tuple(map(int, parts)))  # xarray fails to reshape it.
         basic = indexing.IndexingSupport.BASIC
-        return indexing.explicit_indexing_adapter(key, self.shape, basic, self._read)
+        selected = indexing.explicit_indexing_adapter(key, self.shape, basic, self._read)
+        if isinstance(selected, numpy.ndarray):
+            selected.flags.writeable = False  # The next read would know nothing of a write.
+        return selected
 
     def _read(self, index: tuple[Any, ...]) -> Any:
         # A whole fetch leaves one copy for all the workers on this host, and a part does not.

@@ -3,6 +3,7 @@
 import collections
 import dataclasses
 import re
+import subprocess
 import sys
 import textwrap
 
@@ -653,3 +654,77 @@ def test_an_enumeration_with_a_long_chain_beside_many_numbers_is_sent_in_good_ti
     """
     with script(program, cluster.nodes[0].address) as child:
         assert child.wait(60) == 0
+
+
+RANKS = """
+    import atexit, functools, sys, moorings
+
+    RANK = int(sys.argv[2])
+
+    def rank():
+        return RANK
+    @functools.cache
+    def cached(depth=1):
+        return cached(depth - 1) if depth else RANK
+    def with_worker():
+        return worker and RANK
+    class Model:
+        @staticmethod
+        def rank():
+            return RANK
+
+    def publish():
+        worker.publish("first", [lambda: rank() + cached(), rank, cached, Model.rank])
+        worker.publish("last", [rank, cached, Model.rank, lambda: rank() + cached()])
+        worker.publish("with a worker", [with_worker, lambda: 0])
+        worker.publish("plain", [rank])
+
+    worker = moorings.connect(sys.argv[1])
+    if RANK == 1:
+        if sys.argv[3] == "at once":
+            publish()
+        elif sys.argv[3] == "at exit":
+            atexit.register(publish)
+    else:
+        for name in "first", "last", "with a worker", "plain":
+            print(*(each() for each in worker.lookup(name)))
+"""
+
+
+@pytest.mark.parametrize("when", ["at once", "at exit"])
+def test_a_scripts_function_goes_by_name_whatever_goes_with_it(a, tmp_path, when):
+    """What a lambda calls is still a copy, and so is what the receiver lacks or has otherwise."""
+
+    def run(source, rank):
+        (path := tmp_path / "model.py").write_text(textwrap.dedent(source))
+        command = [sys.executable, path, a.address, str(rank), when]
+        return subprocess.check_output(command, text=True, timeout=60).splitlines()
+
+    run(RANKS, 1)
+    assert run(RANKS, 3) == ["2 3 3 3", "3 3 3 2", "3 0", "3"]
+    assert [each() for each in a.lookup("first")] == [2, 1, 1, 1]
+    assert run(RANKS.replace("  return RANK", "  return -RANK"), 3)[0] == "2 1 3 1"
+
+
+def test_and_so_does_that_of_a_spawned_child(a, tmp_path):
+    program = """
+        import functools, multiprocessing, sys, moorings
+
+        RANK = 0
+        def rank():
+            return RANK
+        @functools.cache
+        def cached():
+            return RANK
+        def child():
+            global RANK
+            RANK = 1
+            moorings.connect(sys.argv[1]).publish("job", [rank, cached, lambda: RANK + cached()])
+
+        if __name__ == "__main__":
+            process = multiprocessing.get_context("spawn").Process(target=child)
+            process.start(), process.join()
+            print(*(each() for each in moorings.connect(sys.argv[1]).lookup("job")))
+    """
+    (path := tmp_path / "model.py").write_text(textwrap.dedent(program))
+    assert subprocess.check_output([sys.executable, path, a.address], timeout=60) == b"0 0 2\n"

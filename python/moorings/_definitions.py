@@ -1,6 +1,6 @@
 """Pickles that include the definitions of the functions and classes that can't be imported.
 
-Three rules are added to cloudpickle's.
+Four rules are added to cloudpickle's.
 
 - If the sender's main module has a class under its own name, and the receiver's has one under that
   name, the receiver's is used, just as with plain pickle. cloudpickle would give a forked worker a
@@ -9,6 +9,8 @@ Three rules are added to cloudpickle's.
   methods and attributes when its instances came home.
 - A class is filled in once. If the sender's attributes, or the globals that its methods use, have
   changed since, that is another edition, and gets a class of its own.
+- A script's own function is the receiver's, if that has one of the same name and code. But where a
+  copied function has it as a global, it is copied too, like the other globals.
 """
 
 import contextlib
@@ -34,7 +36,7 @@ from cloudpickle.cloudpickle import (
     _make_skeleton_enum,
 )
 
-from . import _pickling
+from . import _notebook, _pickling
 from ._native import Collector, Handle
 from ._signals import handlers, is_from_handler
 
@@ -63,22 +65,56 @@ def _after_fork() -> None:
 os.register_at_fork(after_in_child=_after_fork)
 
 
+class Copied:
+    """Stands for a script's function where its definition is wanted, and not its name."""
+
+    def __init__(self, function: Any) -> None:
+        self.function = function
+
+
 class Pickler(cloudpickle.Pickler):
     def __init__(self, file: Any, buffer_callback: Any, collector: Collector) -> None:
         self.persistent_id = collector.persistent_id
         is_value = buffer_callback is not None
         self.reduce_array = _pickling.reduce_array if is_value else _pickling.reduce_faithfully
+        self.is_script = not _notebook.is_interactive()
+        self.copies: dict[Any, Copied] = {}
         super().__init__(file, 5, buffer_callback)
 
     def reducer_override(self, value: Any) -> Any:
         if (reduced := self.reduce_array(value)) is not NotImplemented:
             return reduced
+        if type(value) is Copied:
+            return self.reduce_definition(value.function)
+        if self.is_scripts_own(value):
+            name = value.__qualname__, code_of(value), class_of(value)
+            if unsendable := function_by_name(value):
+                return own_or_same_function, (*name, unsendable[1])
+            return own_or_copy, (*name, self.copied(value))
+        return self.reduce_definition(value)
+
+    def is_scripts_own(self, value: Any) -> bool:
+        """Of those that would be copied. cloudpickle names a spawned child's plain functions."""
+        if type(value) is CACHED:
+            is_copied = reduce_cache(value) is not None
+        else:
+            is_copied = type(value) is types.FunctionType and value.__module__ == "__main__"
+        return self.is_script and is_copied and in_main(value.__qualname__) is value
+
+    def copied(self, value: Any) -> Any:
+        return self.copies.setdefault(value, Copied(value)) if self.is_scripts_own(value) else value
+
+    def reduce_definition(self, value: Any) -> Any:
         if (reduced := reduce_cache(value)) is not None:
             return (type(value) is CACHED and function_by_name(value)) or reduced
         reduced = super().reducer_override(value)
         if reduced is NotImplemented or len(reduced) < 6:
             return reduced
         if not isinstance(value, type):
+            slots = reduced[2][1]
+            slots["__globals__"] = {
+                name: self.copied(used) for name, used in slots["__globals__"].items()
+            }
             return function_by_name(value) or reduced
         make, arguments, state, _, _, fill = reduced
         claimed = value.__module__, value.__qualname__, positions(value)
@@ -315,6 +351,39 @@ def own_function(name: str, text: str, reason: str) -> Any:
             f"and that one could not be sent: {reason}"
         )
     return function
+
+
+def code_of(function: Any) -> str:
+    """A digest of its code and of any that it wraps, wherever their files lie."""
+    functions, codes = [function], []
+    for each in functions:
+        codes += [each.__code__] if type(each) is types.FunctionType else []
+        wrapped = getattr(each, "__wrapped__", None)
+        if type(wrapped) in (types.FunctionType, CACHED) and wrapped not in functions:
+            functions.append(wrapped)
+    parts = []
+    for code in codes:
+        codes += [each for each in code.co_consts if type(each) is types.CodeType]
+        constants = [each for each in code.co_consts if type(each) is not types.CodeType]
+        parts.append((code.co_code, code.co_names, code.co_varnames, outline(constants)))
+    return digest_of(parts)
+
+
+def class_of(function: Any) -> Name:
+    """A method suits only the class that it was written for."""
+    name = function.__qualname__.rpartition(".")[0]
+    cls = in_main(name)
+    return ("__main__", name, positions(cls)) if isinstance(cls, type) else None
+
+
+def own_or_copy(name: str, code: str, cls: Name, copy: Any) -> Any:
+    function = in_main(name)
+    is_same = type(function) in (types.FunctionType, CACHED) and code_of(function) == code
+    return function if is_same and (cls is None or own_class(cls)) else copy
+
+
+def own_or_same_function(name: str, code: str, cls: Name, unsendable: tuple[str, str, str]) -> Any:
+    return own_or_copy(name, code, cls, None) or own_function(*unsendable)
 
 
 def own_class(name: Name, members: dict[str, Any] | None = None) -> type | None:

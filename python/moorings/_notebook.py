@@ -1,13 +1,16 @@
 """What differs when a program is typed in, and not run from a file."""
 
 import sys
+from importlib.machinery import SourceFileLoader, SourcelessFileLoader
 from typing import Any, NamedTuple
 
 
 def is_interactive() -> bool:
     """Whether the main module is one that no other process can have run."""
     names = vars(sys.modules["__main__"])
-    return "__file__" not in names or "get_ipython" in names or hasattr(sys, "ps1")
+    # Python removes `__file__` after a script's last line, though threads and exit hooks go on.
+    is_script = isinstance(names.get("__loader__"), SourceFileLoader | SourcelessFileLoader)
+    return not (is_script or "__file__" in names) or "get_ipython" in names or hasattr(sys, "ps1")
 
 
 class CellRun(NamedTuple):

@@ -3,6 +3,7 @@
 import copy
 import os
 import pickle
+import signal
 import time
 
 import numpy as np
@@ -122,3 +123,31 @@ def test_a_pickle_is_loaded_in_its_own_cluster_whatever_the_environment_names(a,
     for state in ("new", "connected"):
         with script(program, pickle.dumps(a.put(b"value")).hex(), state, env=environment) as child:
             assert (child.stdout.read(), child.wait()) == ("b'value'\n", 0)
+
+
+@pytest.mark.slow
+def test_a_load_that_returned_is_final_though_its_process_dies_with_a_full_ring(cluster, a):
+    """The node is stopped as the pickle ends, so only the ring's worth of requests leaves."""
+    program = """
+        import os, pickle, signal, sys, moorings
+
+        class Pauser:
+            def __reduce__(self):
+                return os.kill, (int(sys.argv[2]), signal.SIGSTOP)
+
+        worker = moorings.connect(sys.argv[1])
+        unfinished = worker.dumps(worker.put(b"never loaded"))
+        data = pickle.dumps([*(worker.put(bytes(100)) for _ in range(3000)), Pauser()])
+        handles = pickle.loads(data)
+        print(unfinished.hex(), flush=True)
+        os._exit(0)
+    """
+    node = cluster.nodes[1]
+    try:
+        with script(program, node.address, str(node.pid)) as child:
+            unfinished = bytes.fromhex(child.stdout.readline())
+            assert child.wait(60) == 0
+    finally:
+        os.kill(node.pid, signal.SIGCONT)
+    await_stats(a, values=1)
+    assert a.loads(unfinished).fetch() == b"never loaded"

@@ -4,7 +4,7 @@
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
-use moorings_ipc::{Call, Request};
+use moorings_ipc::Call;
 use moorings_types::{CallId, ClusterId, Ticket, TicketId, TicketKind, WorkerId};
 use serde::{Deserialize, Serialize};
 
@@ -74,7 +74,7 @@ impl Receipt {
     fn settle(&mut self, is_kept: bool) -> Result<()> {
         let Some((worker, load)) = self.load.take() else { return Ok(()) };
         worker.session().request(|outbox| {
-            outbox.push(&Request::Settle { load, is_kept }, true)?;
+            outbox.settle(load, is_kept)?;
             if outbox.was_cut_off() { worker.check() } else { Ok(()) }
         })
     }

@@ -230,7 +230,7 @@ impl CallHandler<'_> {
             self.with_publications(|all, means| all.abandon_calls(|key| key.0 == worker, means));
             self.names.release(worker, self.workers.claimed_name_of(worker));
             if let Some(node) = self.host.node_mut() {
-                self.calls.loads.take_back_all_of(worker, node);
+                self.calls.loads.settle_all_of(worker, self.workers.kept_loads_of(worker), node);
                 node.dismiss_worker(worker);
             }
         }

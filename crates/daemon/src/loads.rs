@@ -7,7 +7,7 @@
 //! Invariant: a load that has been answered has a second set of the ticket's handles, in its worker's
 //! name, until it is settled. So it can be taken back whatever has been done with the first.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
 use moorings_protocol::{CallId, Node, Ticket, TicketKind, WorkerId};
 
@@ -51,10 +51,18 @@ impl Loads {
         ticket.handles.into_iter().for_each(|handle| _ = node.drop_handle(worker, handle));
     }
 
-    pub fn take_back_all_of(&mut self, worker: WorkerId, node: &mut Node) {
-        let loads = self.0.range((worker, CallId(0))..=(worker, CallId(u64::MAX)));
-        for key in loads.map(|(key, _)| *key).collect::<Vec<_>>() {
-            self.settle(key, false, node);
+    /// Takes back all but those that it had `kept`, and had no room to say so.
+    pub fn settle_all_of(
+        &mut self,
+        worker: WorkerId,
+        kept: impl Iterator<Item = RangeInclusive<u64>>,
+        node: &mut Node,
+    ) {
+        for (calls, is_kept) in kept.map(|calls| (calls, true)).chain([(0..=u64::MAX, false)]) {
+            let [first, last] = [calls.start(), calls.end()].map(|&call| (worker, CallId(call)));
+            for key in self.0.range(first..=last).map(|(key, _)| *key).collect::<Vec<_>>() {
+                self.settle(key, is_kept, node);
+            }
         }
     }
 }

@@ -14,6 +14,7 @@ pub mod fork;
 #[cfg(test)]
 mod interleavings;
 pub mod janitor;
+mod kept_loads;
 mod mapping;
 mod marks;
 mod pin_table;

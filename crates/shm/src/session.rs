@@ -2,6 +2,7 @@
 
 use std::{
     io,
+    ops::RangeInclusive,
     os::fd::{BorrowedFd, OwnedFd},
     sync::{
         Arc,
@@ -12,6 +13,7 @@ use std::{
 
 use crate::{
     Bellpull, Corrupt, RING_BYTES, Signal, Wake, boottime_offset_ns,
+    kept_loads::KeptLoads,
     mapping::{READ_WRITE, Shareable, Shared},
     pins::PinsTaken,
     ring::Ring,
@@ -39,6 +41,7 @@ struct Layout {
     requests: Ring,
     to_worker: [Ring; 2],
     pins_taken: PinsTaken,
+    kept_loads: KeptLoads,
 }
 
 const DELIVERIES: usize = 0;
@@ -190,6 +193,11 @@ impl NodeSession {
     pub fn last_taken_in_slot_of(&self, pin: u64) -> u64 {
         self.shared.pins_taken.last_in_slot_of(pin)
     }
+
+    /// What [`Outlet::note_kept_load`] was given. Read it after the worker's last requests.
+    pub fn kept_loads(&self) -> impl Iterator<Item = RangeInclusive<u64>> {
+        self.shared.kept_loads.runs()
+    }
 }
 
 /// The worker's end of a session, apart from the positions in its rings.
@@ -301,6 +309,18 @@ impl Outlet {
     /// It raises the flag before its last look, so a write that finds the flag down does count.
     pub fn was_cut_off(&self) -> bool {
         (1..=self.written).contains(&self.session.shared.standing.expelled.load(Acquire))
+    }
+
+    /// For a load that is final, though the request that says so has found no room.
+    pub fn note_kept_load(&self, load: u64) {
+        self.session.shared.kept_loads.add(load);
+    }
+
+    /// Those requests have all been written now.
+    pub fn forget_kept_loads(&self) {
+        if !self.was_cut_off() {
+            self.session.shared.kept_loads.clear();
+        }
     }
 
     /// Makes all that has been written urgent.

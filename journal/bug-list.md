@@ -296,6 +296,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [720](bug-720-deep-copies-of-a-lazy-xarray.md) | Deep copies of a lazy xarray changed with it | fixed |
 | [728](bug-728-a-lambda-copies-a-scripts-function.md) | A lambda in a message made a script's function use the sender's globals | fixed |
 | [702](bug-702-an-exit-reopens-loads.md) | A process that ended just after a long load opened its tickets again | fixed |
+| [701](bug-701-a-closed-worker-drops-withdrawals.md) | A worker that was closed took its process's withdrawals with it | fixed |
 | [742](bug-742-a-renewed-certificate.md) | A renewed certificate for etcd was never read | fixed |
 | [743](bug-743-a-namesake.md) | A new host with a member's host name had that member taken for dead | fixed |
 | [744](bug-744-why-shows-no-holder.md) | `why` and `ls` said that a held value had no holder | fixed |

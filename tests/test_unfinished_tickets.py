@@ -426,3 +426,27 @@ def test_nor_if_the_worker_that_withdrew_it_is_closed_meanwhile(start, connect):
     for ticket in given:
         last.cancel(ticket)
     await_empty(last)
+
+
+@pytest.mark.parametrize("kind", ["addressed", "open"])
+@pytest.mark.parametrize("when", ["in dumps", "after it has raised"])
+def test_a_worker_that_is_closed_passes_on_the_withdrawals_that_its_node_has_not_made(
+    start, connect, kind, when
+):
+    scene = Scene(start, connect)
+    maker, to = connect(scene.home), [scene.reader] if kind == "addressed" else None
+    scene.hand_to(maker.id)
+    maker.send(scene.reader, "so that the call has nobody to look up")
+    call = moorings.aio.Worker(maker)._dumps(maker.recv().body, to, False, None, None)
+    with paused(scene.backup.pid):
+        call.resume()
+        time.sleep(0.5)
+        pause(scene.home.pid)
+    scene.await_ticket()
+    if when == "after it has raised":
+        call.close()
+    with ThreadPoolExecutor() as pool, contextlib.closing(call):
+        pool.submit(maker.close)
+        eventually(lambda: not maker.alive)
+        scene.home.kill()
+        await_empty(scene.reader)

@@ -210,16 +210,19 @@ impl Session {
 
     /// Ends the worker and tells the node, unless it has ended already.
     pub fn leave(&self, will_wait: bool) -> Option<CallId> {
-        let call = self.new_call_id();
+        let (call, mut unfinished) = (self.new_call_id(), Vec::new());
         let told = self.request(|outbox| {
             self.leaving.store(will_wait, SeqCst);
             self.finish(End::Closed);
             for ticket in mem::take(&mut outbox.unfinished_tickets).into_values() {
+                let cancel = Request::Call(self.new_call_id(), Call::Cancel(ticket.clone()));
                 // One that is too long to cancel was too long to make.
-                let _ = outbox.push(&Request::Call(self.new_call_id(), Call::Cancel(ticket)), true);
+                unfinished.extend(outbox.push(&cancel, true).ok().map(|()| ticket));
             }
             outbox.push(&Request::Call(call, Call::Leave), true)
         });
+        // The node may die before it reads those, or fail them.
+        notices::pass_on(unfinished, self);
         told.ok().map(|()| call)
     }
 

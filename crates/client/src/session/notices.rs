@@ -8,7 +8,7 @@ use moorings_types::{CallId, Ticket, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
-    End, Peers, Session, Undo,
+    Peers, Session, Undo,
     orphans::{self, Orphan},
 };
 
@@ -183,22 +183,20 @@ impl Notices {
         id
     }
 
-    /// Leaves them to this process's other workers, if the node may never make them.
+    /// Leaves them to this process's other workers, once this one has ended and so may hear no answer.
     pub(super) fn pass_on_withdrawals(&mut self, session: &Session) {
-        let Some(end) = session.ended() else { return };
+        if session.ended().is_none() {
+            return;
+        }
         pass_on(self.awaiting_makers.drain().flat_map(|(_, tickets)| tickets), session);
         for (_, mut orphan) in self.withdrawing.drain() {
-            let has_lost_node = matches!(end, End::Expelled | End::Disconnected);
-            orphan.may_be_overtaken |=
-                has_lost_node && orphan.ticket.id.maker == session.welcome.worker;
-            if has_lost_node || orphan.may_be_overtaken {
-                orphans::add(session.welcome.cluster, orphan);
-            }
+            orphan.may_be_overtaken |= orphan.ticket.id.maker == session.welcome.worker;
+            orphans::add(session.welcome.cluster, orphan);
         }
     }
 }
 
-fn pass_on(tickets: impl IntoIterator<Item = Ticket>, session: &Session) {
+pub(super) fn pass_on(tickets: impl IntoIterator<Item = Ticket>, session: &Session) {
     for ticket in tickets {
         orphans::add(session.welcome.cluster, Orphan { ticket, may_be_overtaken: true });
     }

@@ -1,4 +1,4 @@
-//! Tickets that a worker was to end when it lost its node: those that it had made and no program was
+//! Tickets that a worker was to end when it was closed or lost its node: those that it had made and no program was
 //! given, and those that it had loaded.
 //!
 //! No other host can tell such a ticket from one that is still to be loaded. This process can, so it

@@ -321,3 +321,4 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [786](bug-786-swapped-arrays-in-messages.md) | A swapped array came back native from a message or a ticket | fixed |
 | [787](bug-787-an-asyncio-wrapper-keeps-a-thread.md) | Each `aio.Worker(worker)` kept a thread and two descriptors | fixed |
 | [788](bug-788-a-dropped-carried-handle-stays-saved.md) | A carried handle that Dask had pickled kept its value after `drop` | fixed |
+| [820](bug-820-a-relative-socket-and-chdir.md) | A worker with a relative socket lost its node after `chdir` | fixed |

@@ -195,3 +195,16 @@ def test_a_worker_does_not_take_its_childrens_boot_clock_for_its_own(cluster):
     if said == "unable\n":
         pytest.skip("needs time namespaces")
     assert said == "1\n"
+
+
+@pytest.mark.parametrize("folder", ["short", "long" * 40], ids=["short", "long"])
+def test_a_worker_with_a_relative_address_finds_its_node_after_chdir(
+    cluster, tmp_path, monkeypatch, folder
+):
+    (tmp_path / folder).mkdir()
+    monkeypatch.chdir(tmp_path / folder)
+    os.symlink(cluster.nodes[0].address, "node.sock")
+    with moorings.connect("node.sock") as worker:
+        monkeypatch.chdir("/")
+        assert len(worker.workers()) == 1 and worker.stats()["values"] == 0
+        moorings.connect(worker.address).close()

@@ -2,7 +2,7 @@
 
 use std::{
     fmt,
-    path::{Path, PathBuf},
+    path::{self, Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
@@ -51,6 +51,8 @@ impl Worker {
             return Err(refused(format!("{name:?} looks like an id; pick another name")));
         }
         let address = address.map_or_else(default_address, Into::into);
+        // It is dialled again later, perhaps from another directory or process.
+        let absolute = path::absolute(&address).unwrap_or_else(|_| address.clone());
         let name = name.map(String::from);
         let Greeted::<Welcome> { connection, answer, descriptors } =
             connect::greet(&address, Purpose::Work { name: name.clone(), replace }, wait)?;
@@ -61,7 +63,13 @@ impl Worker {
             refused(format!("could not attach to the node ({error}); check `ulimit -a`"))
         })?;
         let id = session.qualify(session.welcome.worker);
-        Ok(Self(Arc::new(Member { session, id, name, address, completer: Completer::default() })))
+        Ok(Self(Arc::new(Member {
+            session,
+            id,
+            name,
+            address: absolute,
+            completer: Completer::default(),
+        })))
     }
 
     /// Unique for all time.

@@ -11,6 +11,8 @@ use std::{
 
 use rustix::{
     event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll},
+    fs::{self, Mode, OFlags},
+    io::Errno,
     net::{self, AddressFamily, Shutdown, SocketAddrUnix, SocketFlags, SocketType},
 };
 
@@ -34,7 +36,17 @@ impl Connection {
             })?;
             Ok(Self { socket: Opened::new(socket)?, nudge: Opened::new(nudge)? })
         })?;
-        net::connect(&*connection, &SocketAddrUnix::new(path)?)?;
+        match SocketAddrUnix::new(path) {
+            // As a relative path may be, once it has been made absolute.
+            Err(Errno::NAMETOOLONG) => {
+                let [file] = clear_of_streams(|| {
+                    Ok([fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?])
+                })?;
+                let short = format!("/proc/self/fd/{}", file.as_raw_fd());
+                net::connect(&*connection, &SocketAddrUnix::new(short)?)?
+            }
+            address => net::connect(&*connection, &address?)?,
+        }
         Ok(connection)
     }
 

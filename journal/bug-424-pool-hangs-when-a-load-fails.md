@@ -10,7 +10,7 @@
 
 A restart in the middle of one pickle still left tickets for good (bug 561). A plain pickle's loads are final only at its end, so that a retry finds them all, and the node's death took them back. But a pool has thrown the bytes away, and never retries. So in a pool's read each load is now final at once. Such a handle is then like any that its process holds: it raises `Expelled` once its node has died, whether that was a moment before the pickle's end or a moment after.
 
-**Cost.** A pool waits for up to 10 s where it hung, or an executor broke. The stand-in is no instance of `Handle`, and as a dictionary's key it is found only by iterating. If its process ends while the node is still away, its ticket stays, as that of any pickle that was never loaded. Each handle in a plain pickle takes one more look up the stack.
+**Cost.** A pool waits for up to 10 s where it hung, or an executor broke. The stand-in is no instance of `Handle`. If its process ends while the node is still away, its ticket stays, as that of any pickle that was never loaded. Each handle in a plain pickle takes one more look up the stack.
 
 **Test.** For bug 561, `test_a_restart_while_a_result_is_read_leaves_no_ticket`. For the rest, `test_a_child_waits_for_its_node_to_restart`, `test_a_child_whose_node_stays_away_fails_its_tasks`, `test_a_handle_that_cannot_be_loaded_stops_no_pool` and `test_a_result_that_comes_while_the_node_is_away_is_kept` in `tests/test_pools.py`.
 

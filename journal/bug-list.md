@@ -224,7 +224,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [422](bug-422-mpi-recv-interrupted.md) | A signal while `team.recv` waited lost the message | fixed |
 | [423](bug-423-mpi-bcast-interrupted.md) | A signal in `team.bcast` put a rank out of step, and the job hung | fixed |
 | [424](bug-424-pool-hangs-when-a-load-fails.md) | A node's restart hung `multiprocessing.Pool` | fixed |
-| [425](bug-425-dask-shuffle-leaves-tickets.md) | Dask's peer-to-peer shuffle left tickets after a cancel or a killed worker | fixed |
+| [425](bug-425-dask-shuffle-leaves-tickets.md) | Dask's peer-to-peer shuffle left tickets after a cancel or a killed worker | **partly open** |
 | [426](bug-426-dask-dataset-replaced-on-its-way.md) | A Dask dataset that was replaced on its way to a reader arrived as a `LostHandle` | fixed |
 | [427](bug-427-dask-scatter-that-cannot-be-pickled.md) | A Dask `scatter` with an item that can't be pickled left a ticket | fixed |
 | [428](bug-428-fork-beside-a-class-being-made.md) | A child that was forked while another thread received a class hung | fixed |
@@ -322,3 +322,11 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [787](bug-787-an-asyncio-wrapper-keeps-a-thread.md) | Each `aio.Worker(worker)` kept a thread and two descriptors | fixed |
 | [788](bug-788-a-dropped-carried-handle-stays-saved.md) | A carried handle that Dask had pickled kept its value after `drop` | fixed |
 | [820](bug-820-a-relative-socket-and-chdir.md) | A worker with a relative socket lost its node after `chdir` | fixed |
+| [721](bug-721-a-lost-handle-is-saved-as-data.md) | A `LostHandle` was saved in place of its value | fixed |
+| [722](bug-722-a-passing-fault-at-the-reader-lasts.md) | A passing fault where Dask loaded a handle made a lasting stand-in, and left a ticket | fixed |
+| [725](bug-725-a-result-that-could-not-be-held.md) | A Dask result that could not be held when it was made was freed at its spill | fixed |
+| [726](bug-726-stand-ins-as-keys-and-in-queues.md) | A pool's stand-in was not found as a key, and a queue lost its item | fixed |
+| [727](bug-727-a-void-anchor-is-reused.md) | Data that came to a Dask worker after its expulsion was freed at its spill | fixed |
+| [729](bug-729-a-pause-of-the-keepers-spoils-a-dask-result.md) | A pause of a value's keepers made a lasting stand-in of a Dask result | fixed |
+| [815](bug-815-a-lost-value-frees-the-rest-of-a-graph.md) | One lost value freed the other arguments of a Dask graph | fixed |
+| [816](bug-816-attach-to-a-second-cluster.md) | `attach` took a Dask cluster that was attached to another Moorings cluster | fixed |

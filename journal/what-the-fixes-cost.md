@@ -134,6 +134,10 @@ On Python 3.13 it stays traced once its process has made eight million such load
 - A Dask task whose own node is away waits for an input with a handle in it, and such a client's `result()` raises `ConnectionError` ([782](bug-782-a-result-is-copied-to-a-host-whose-node-is-away.md)).
 - Dask can't spill a result whose carried handle can't be saved just then. It keeps it in memory, or fails its task if it is over the target by itself ([781](bug-781-a-spilled-result-loses-its-handle.md)).
 - A `put` or `get` of a Dask queue, and setting a variable or metadata, raise an error that may pass, where they stored or gave a `LostHandle` ([780](bug-780-a-passing-fault-loses-a-queues-item.md)).
+- Pickling a `LostHandle` outside Dask raises the reason, and so does its `bool` ([721](bug-721-a-lost-handle-is-saved-as-data.md)).
+- A `get` or `recv` of `multiprocessing` waits for up to 10 s for a node that is away, and gives a stand-in where it raised ([726](bug-726-stand-ins-as-keys-and-in-queues.md)).
+- The reader of a Dask graph, or of scattered data, asks for each value by itself ([815](bug-815-a-lost-value-frees-the-rest-of-a-graph.md)).
+- `moorings.dask.attach` raises `Refused` if that Dask cluster is attached to another Moorings cluster ([816](bug-816-attach-to-a-second-cluster.md)).
 - A Dask shuffle tells the scheduler of the tickets in its shards, and the scheduler keeps them until it forgets that shuffle ([425](bug-425-dask-shuffle-leaves-tickets.md)).
 - A rank that is interrupted at the very start of a collective waits for the others before it raises ([423](bug-423-mpi-bcast-interrupted.md)).
 - Repairs get room before puts ([2](bug-002-starved-repairs.md)), and the guide asks for more memory ([14](bug-014-sizing-rule.md)).

@@ -7,6 +7,7 @@ import gc
 import os
 import pickle
 import signal
+import sys
 import threading
 import time
 import uuid
@@ -34,7 +35,7 @@ from distributed import (
 
 import moorings
 import moorings.dask
-from faults import pause
+from faults import keepers, pause, paused
 from support import (
     MB,
     SETTLE_SECONDS,
@@ -45,6 +46,7 @@ from support import (
     noise,
     script,
 )
+from test_lost_values import Doomed
 
 SIZE = 100_000
 SECONDS = 60
@@ -736,6 +738,150 @@ def test_a_result_whose_handle_is_void_fails_the_tasks_that_use_it(cluster, a, e
                 use(result.result(SECONDS))
 
 
+def test_a_lost_handle_is_not_saved_in_place_of_its_value(a, tmp_path):
+    def dropped():
+        with make(1) as handle:
+            return handle
+
+    uses = {
+        "save": lambda lost: np.save(tmp_path / "a.npy", lost),
+        "savez": lambda lost: np.savez(tmp_path / "a.npz", state={"sst": lost}),
+        "pickle": pickle.dumps,
+        "put": lambda lost: a.put({"sst": lost}),
+        "publish": lambda lost: a.publish("state", [lost]),
+        "bool": bool,
+        "mask": np.ma.is_masked,
+        "async": lambda lost: lost.fetch_async(),
+    }
+    with Client(n_workers=1, dashboard_address=":0") as client:
+        moorings.dask.attach(client)
+        lost = client.submit(dropped).result(SECONDS)
+        for use in uses.values():
+            with pytest.raises(moorings.HandleDropped):
+                use(lost)
+        assert client.submit(type, copy.deepcopy(lost)).result(SECONDS) is moorings.dask.LostHandle
+
+
+@pytest.mark.parametrize("way", ["by the scheduler", "direct", "straight to disk"])
+def test_data_that_is_scattered_while_its_receivers_node_is_away_is_kept(start, connect, way):
+    cluster = start(3)
+    user, backup = connect(cluster.nodes[1]), connect(cluster.nodes[0])
+    with dask_on(cluster) as client:
+        if way == "straight to disk":
+            client.run(spill_everything_at_once)
+        cluster.nodes[2].kill()
+        with user.put(noise(SIZE, 1), to=backup) as one, user.put(noise(SIZE, 2), to=backup) as two:
+            [data] = client.scatter([{one: two}], ["right"], direct=way == "direct")
+        client.run(spill)
+        cluster.nodes[2].restart()
+        time.sleep(SETTLE_SECONDS)
+
+        def check(box):
+            [(one, two)] = box.items()
+            return is_right(one, 1) and is_right(two, 2) and copy.copy(one) in box
+
+        for name in "right", "left":
+            assert client.submit(check, data, workers=[name], pure=False).result(SECONDS)
+        del data
+        await_empty(user)
+
+
+@contextlib.contextmanager
+def scheduler_stalled(client):
+    stalled, go = threading.Event(), threading.Event()
+    client.cluster.scheduler.loop.add_callback(lambda: (stalled.set(), go.wait(SECONDS)))
+    assert stalled.wait(SECONDS)
+    try:
+        yield
+    finally:
+        go.set()
+
+
+def is_right_when(back, handle, seed):
+    back.wait()
+    return is_right(handle, seed)
+
+
+def test_a_task_that_comes_while_the_schedulers_node_is_away_keeps_its_argument(start, connect):
+    cluster = start(3)
+    backup, user = connect(cluster.nodes[1]), connect(cluster.nodes[0])
+    with dask_on(cluster) as client:
+        back = Event()
+        with scheduler_stalled(client):
+            with user.put(noise(SIZE, 1), to=backup) as handle:
+                future = client.submit(is_right_when, back, handle, 1)
+            cluster.nodes[0].kill()
+        eventually(lambda: client.cluster.scheduler.tasks, SECONDS)
+        cluster.nodes[0].restart()
+        time.sleep(SETTLE_SECONDS)
+        back.set()
+        assert future.result(SECONDS)
+        del future
+        await_empty(backup)
+
+
+@pytest.mark.slow
+def test_a_result_that_is_copied_while_its_keepers_are_paused_is_kept(start, connect):
+    cluster = start(5, expel_after=2, carry_limit=1)
+    maker = connect(cluster.nodes[0])
+    away = keepers(first := maker.put(noise(SIZE, 1)), cluster)
+    rest = [index for index, node in enumerate(cluster.nodes) if node not in away]
+    maker.send(user := connect(cluster.nodes[rest[0]]), first)
+    with dask_on(cluster, hosts=rest[1:]) as client:
+        result = client.submit(copy.copy, user.recv(timeout=SECONDS).body, workers=["left"])
+        wait(result, SECONDS)
+        with paused(*(node.pid for node in away)):
+            used = client.submit(is_right_when, back := Event(), result, 1, workers=["right"])
+            eventually(lambda: any(client.run(has_asked).values()), SECONDS)
+        eventually(lambda: not user.stats()["absent"], SECONDS)
+        back.set()
+        assert used.result(SECONDS)
+
+
+def test_a_value_that_is_lost_on_its_way_to_the_scheduler_takes_no_other_with_it(start, connect):
+    value = Doomed(cluster := start(4, carry_limit=1), connect, SIZE)
+    host = next(i for i, node in enumerate(cluster.nodes) if node.address == value.other.address)
+    with dask_on(cluster, hosts=(host, host)) as client:
+        with scheduler_stalled(client):
+            with (sound := value.sound_value()).handle:
+                both = [value.unread.handle, sound.handle]
+                future = client.submit(lambda both: both, both)
+            value.lose()
+        lost, handle = future.result(SECONDS)
+        assert sound.matches(handle.fetch())
+        with pytest.raises(moorings.ValueLost):
+            lost.fetch()
+
+
+def test_data_that_is_scattered_to_a_worker_that_was_expelled_is_held(start, connect):
+    cluster = start(3, expel_after=2)
+    user = connect(cluster.nodes[0])
+    with dask_on(cluster) as client, make(1) as handle:
+        wait(old := client.submit(pass_on, handle, workers=["left"]), SECONDS)
+        left = address_of(client, "left")
+        with paused(client.run(os.getpid)[left]):
+            eventually(lambda: user.stats()["expelled"] >= 2, SECONDS)
+        new = client.scatter(handle, ["left"])
+        handle.drop()
+        del old
+        eventually(lambda: len(client.cluster.scheduler.tasks) == 1)
+        client.run(spill)
+        time.sleep(SETTLE_SECONDS)
+        assert client.submit(is_right, new, 1, workers=["left"]).result(SECONDS)
+        del new
+        await_empty(user)
+
+
+def test_a_dask_cluster_is_not_attached_to_a_second_cluster(start, connect):
+    first = connect(start(2).nodes[0])
+    with Client(n_workers=1, dashboard_address=":0") as client:
+        moorings.dask.attach(client)
+        with connect(start(2).nodes[0]), pytest.raises(moorings.Refused, match="new Dask cluster"):
+            moorings.dask.attach(client)
+        moorings.dask.attach(client)
+        assert client.submit(is_right, first.put(noise(SIZE, 1)), 1).result(SECONDS)
+
+
 def has_asked(dask_worker):
     return any(event[0] in ("receive-dep", "gather-dep-failed") for event in dask_worker.state.log)
 
@@ -966,6 +1112,34 @@ def test_an_abandoned_shuffle_leaves_nothing(cluster, a, end):
             assert all(map(is_right, future.result(SECONDS).flat, range(8)))
         del future
         await_empty(a)
+
+
+class KillsAShuffleOnce:
+    def __init__(self, path):
+        self.path = path
+
+    def __reduce__(self):
+        is_shard = sys._getframe(1).f_globals["__name__"].startswith("distributed.shuffle.")
+        if is_shard and not self.path.exists():
+            self.path.touch()
+            os.kill(os.getpid(), signal.SIGKILL)
+        return KillsAShuffleOnce, (self.path,)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 425", raises=AssertionError)
+def test_a_worker_that_is_killed_as_it_pickles_a_shard_leaves_nothing(start, connect, tmp_path):
+    def tile(seed):
+        cells = np.empty((1, 2), object)
+        cells[0, 0], cells[0, 1] = Opaque([make(seed), KillsAShuffleOnce(tmp_path / "died")]), 0
+        return cells
+
+    cluster = start(3)
+    user = connect(cluster.nodes[0])
+    with dask_on(cluster) as client:
+        blocks = [dask.array.from_delayed(dask.delayed(tile)(i), (1, 2), object) for i in (0, 1)]
+        wait(client.compute(dask.array.concatenate(blocks).rechunk((2, 1), method="p2p")), SECONDS)
+        (tmp_path / "died").stat()
+        await_empty(user)
 
 
 def test_an_answer_to_run_outlives_its_worker(client, a):

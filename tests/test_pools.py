@@ -226,6 +226,41 @@ def test_a_stand_in_is_read_in_every_way_that_a_handle_is(start, connect):
         assert np.array_equal(got, values[0])
 
 
+def keyed_by(data):
+    return {Pickled(each): index for index, each in enumerate(data)}
+
+
+def test_a_stand_in_is_found_as_a_key(start, connect):
+    cluster = start(3, carry_limit=MB)
+    user = connect(cluster.nodes[0])
+    keys = [user.put(noise(SIZE, 1)), user.put([user.put(1)]), user.put(2)]
+    keys[2].fetch()
+    data = list(map(pickle.dumps, keys))
+    with multiprocessing.get_context("spawn").Pool(1) as pool:
+        cluster.nodes[0].kill()
+        table = pool.apply_async(keyed_by, (data,)).get(SECONDS / 2)
+    assert not any(isinstance(key, moorings.Handle) for key in table)
+    assert [table[key] for key in keys] == [table[key] for key in table] == [0, 1, 2]
+    del table
+    cluster.nodes[0].restart()
+    await_empty(connect(cluster.nodes[0]))
+
+
+@pytest.mark.parametrize("kind", ["Queue", "Pipe"])
+def test_an_item_that_is_taken_while_the_node_is_away_is_kept(start, connect, kind):
+    cluster = start(3)
+    data = pickle.dumps(connect(cluster.nodes[0]).put(noise(SIZE, 1)))
+    ends = getattr(multiprocessing, kind)()
+    put, get = (ends[1].send, ends[0].recv) if kind == "Pipe" else (ends.put, ends.get)
+    put(Pickled(data))
+    cluster.nodes[0].kill()
+    item = get()
+    cluster.nodes[0].restart()
+    with item:
+        assert np.array_equal(item.fetch(), noise(SIZE, 1))
+    await_empty(connect(cluster.nodes[0]))
+
+
 class Waits:
     """Its unpickling makes the file `reading`, and lasts until there is a file `go`."""
 

@@ -1,7 +1,8 @@
-"""A pickled handle that a process pool fails to load.
+"""A pickled handle that a process pool, or a queue of `multiprocessing`, fails to load.
 
 An error there would end the child, or the parent's thread that reads results, and `Pool` would wait
-for ever. So the load is tried again for a while, and then put off until the handle is used.
+for ever. A queue's item would be gone. So the load is tried again for a while, and then put off
+until the handle is used.
 """
 
 from __future__ import annotations
@@ -15,7 +16,7 @@ import time
 import weakref
 from typing import Any
 
-from ._native import Handle
+from ._native import Handle, ticket_value
 from ._worker import _is_pool_reading, _pools_worker, _programs_worker_in
 from .errors import BadHandle, Error, Expelled, HandleDropped, Unavailable
 
@@ -56,6 +57,7 @@ class UnloadedHandle:
 
     def __init__(self, ticket: Ticket) -> None:
         self._ticket, self._pid = ticket, os.getpid()
+        self.id, self._hash = ticket_value(ticket[0])
         self._handle: Handle | None = None
         self._lock = threading.RLock()
         self._abandon = weakref.finalize(self, Abandoned.of_this_process().tickets.put, ticket)
@@ -117,11 +119,10 @@ class UnloadedHandle:
         self.drop()
 
     def __eq__(self, other: object) -> bool:
-        return self._loaded() == other
+        return isinstance(other, Handle | UnloadedHandle) and self.id == other.id
 
     def __hash__(self) -> int:
-        # As a key in the pool's pickle, it must not raise either.
-        return id(self) if _is_pool_reading() else hash(self._loaded())
+        return self._hash
 
     def __reduce__(self) -> Any:
         return operator.getitem, ((self._loaded(),), 0)

@@ -36,9 +36,6 @@ _POOL_READERS = (
     "_ExecutorManagerThread.wait_result_broken_or_wakeup",
     "client_exec.<locals>.recv",
 )
-# Where their children read tasks.
-_TASK_READERS = "worker", "_process_worker"
-_POOLS = "multiprocessing.pool", "concurrent.futures.process", "loky.process_executor"
 _PIPES = "multiprocessing.connection", "multiprocessing.queues"
 
 
@@ -407,14 +404,11 @@ def _is_loading_a_pools_result() -> bool:
 
 
 def _is_pool_reading() -> bool:
-    """Whether a pool is reading its pipe, rather than running a task or a callback."""
+    """Whether a pool, a queue or the like is reading its pipe. It can't read those bytes again."""
     frame: Any = sys._getframe()
-    while caller := frame.f_back:
-        name = caller.f_code.co_qualname
-        is_reader = name in _POOL_READERS or name in _TASK_READERS
-        if is_reader and caller.f_globals.get("__name__", "").endswith(_POOLS):
-            return frame.f_globals.get("__name__") in _PIPES
-        frame = caller
+    while frame := frame.f_back:
+        if frame.f_code.co_name in ("get", "recv") and frame.f_globals.get("__name__") in _PIPES:
+            return True
     return False
 
 

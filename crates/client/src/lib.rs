@@ -59,7 +59,7 @@ pub use select::Select;
 pub use send::Sending;
 pub use session::unflushed::Caller;
 pub use task::{Progress, Task};
-pub use ticket::{Loaded, Receipt, Terms, ticket_cluster, ticket_id};
+pub use ticket::{Loaded, Receipt, Terms, ticket_cluster, ticket_id, ticket_value};
 pub use wait::Wait;
 pub use watch::WorkerInfo;
 pub use worker::Worker;

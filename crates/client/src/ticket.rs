@@ -12,6 +12,8 @@ use crate::{
     Error, ErrorKind, Handle, Result, To, Wait, Worker,
     error::refused,
     handle::{labels_of, pack_nests, private_copies},
+    label::Label,
+    nest::Graph,
     session::Undo,
 };
 
@@ -143,6 +145,19 @@ pub fn ticket_id(data: &[u8]) -> Result<String> {
 /// The only cluster in which a ticket can be loaded.
 pub fn ticket_cluster(data: &[u8]) -> Result<ClusterId> {
     Ok(Envelope::open(data)?.cluster)
+}
+
+/// The [`Handle::id`] of the first handle that a ticket would give. No node is asked.
+pub fn ticket_value(data: &[u8]) -> Result<String> {
+    let Envelope { cluster, ticket, outer, labels, .. } = Envelope::open(data)?;
+    let labels = match outer < ticket.handles.len() {
+        true => Graph::read(&ticket.handles, labels).map(|(_, _, labels)| labels),
+        false => Some(labels),
+    };
+    let label = labels.and_then(|labels| postcard::from_bytes::<Label>(labels).ok());
+    let first = label.zip(ticket.handles.first());
+    let (label, held) = first.ok_or_else(|| bad("this ticket has no handle; load it instead"))?;
+    Ok(format!("{cluster}-{}", label.first_id(held.value)))
 }
 
 impl Worker {

@@ -267,8 +267,8 @@ impl Handle {
         self.0.id() == other.0.id()
     }
 
-    fn __hash__(&self) -> u64 {
-        FxBuildHasher.hash_one(self.0.id())
+    fn __hash__(&self) -> isize {
+        hash_of(&self.0.id())
     }
 
     fn __repr__(&self, py: Python) -> PyResult<String> {
@@ -276,6 +276,10 @@ impl Handle {
         let value = values(py)?.call_method1("summarize", (self.0.meta(), self.0.nbytes()))?;
         Ok(format!("<Handle to {}: {value}{state}>", self.0.id()))
     }
+}
+
+pub fn hash_of(id: &str) -> isize {
+    FxBuildHasher.hash_one(id) as isize
 }
 
 impl Handle {

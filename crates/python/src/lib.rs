@@ -62,7 +62,7 @@ mod _native {
         handle::{Handle, shared_handles},
         is_id,
         message::Message,
-        read_description, status,
+        read_description, status, ticket_value,
         tls::Tls,
         unpickling::Unpickling,
         worker::Worker,
@@ -95,6 +95,14 @@ fn default_address() -> PathBuf {
 #[pyfunction]
 fn is_id(text: &str) -> bool {
     moorings_client::To::Text(text).is_id()
+}
+
+/// The id and the hash of the handle that this ticket would give.
+#[pyfunction]
+fn ticket_value(ticket: &[u8]) -> PyResult<(String, isize)> {
+    let id = moorings_client::ticket_value(ticket).map_err(errors::raise)?;
+    let hash = handle::hash_of(&id);
+    Ok((id, hash))
 }
 
 /// The cluster's status as JSON, without becoming a worker.

@@ -11,6 +11,7 @@ long as Dask has its key.
 
 from __future__ import annotations
 
+import contextlib
 import copy
 import gc
 import logging
@@ -21,7 +22,7 @@ from typing import Any
 from distributed import Client, SchedulerPlugin, WorkerPlugin
 from tornado.ioloop import PeriodicCallback
 
-from .. import Error, Handle, PeerGone, Worker, current_worker
+from .. import Error, Handle, PeerGone, Refused, Worker, current_worker
 from .._worker import _current_worker
 from . import _pickles, _requests, _runs, _shuffles, _threads
 from ._pickles import Anchor, LostHandle, own_worker
@@ -43,7 +44,13 @@ def attach(client: Client) -> None:
     Call it in each client process before submitting handles. The scheduler and every worker need a
     node on their hosts: `$MOORINGS_NODE`, the usual socket, or the same path as this process uses.
     """
-    address = current_worker().address
+    worker = current_worker()
+    address, theirs = worker.address, client.run_on_scheduler(attached_cluster)
+    if theirs and theirs != cluster_of(worker):
+        raise Refused(
+            f"this Dask cluster is attached to the Moorings cluster {theirs}, and {worker.id} is "
+            "in another; connect to that one, or start a new Dask cluster"
+        )
     install(address)
     client.register_plugin(OnScheduler(address))
     client.register_plugin(OnWorker(address, client.run_on_scheduler(mailbox_id)))
@@ -54,6 +61,19 @@ def install(address: str) -> None:
     _requests.install()
     _shuffles.install()
     _threads.install()
+
+
+def cluster_of(worker: Worker) -> str:
+    return worker.id.partition("-")[0]
+
+
+def attached_cluster(dask_scheduler: Any) -> str | None:
+    if not (plugin := dask_scheduler.plugins.get(OnScheduler.name)):
+        return None
+    # A new cluster may have been started at the same address.
+    with contextlib.suppress(Error), Worker(plugin.mailbox.address, None, None) as worker:
+        return cluster_of(worker)
+    return cluster_of(plugin.mailbox)
 
 
 def mailbox_id(dask_scheduler: Any) -> str:
@@ -79,7 +99,7 @@ class OnWorker(WorkerPlugin):
         self.scheduler = scheduler
         self.results: dict[Any, list[Anchor]] = {}
         # A pickle of one of these is good for as long as the handle itself lives.
-        self.unanchored: dict[Any, list[Handle]] = {}
+        self.unanchored: dict[Any, list[Handle | LostHandle]] = {}
         self.idle_ticks = 0
 
     def setup(self, worker: Any) -> None:
@@ -115,7 +135,10 @@ class OnWorker(WorkerPlugin):
 
     def hold(self, key: Any) -> None:
         anchors = []
-        for handle in _pickles.handles_in(self.worker.data[key]):
+        found = _pickles.Search(self.worker.data[key])
+        if found.lost:
+            self.unanchored.setdefault(key, []).extend(found.lost)
+        for handle in {each.id: each for each in found.handles}.values():
             try:
                 anchor = Anchor.of(handle)
             except Error:
@@ -132,7 +155,8 @@ class OnWorker(WorkerPlugin):
                 self.worker.loop.add_callback(self.find_mailbox)
 
     def tell_scheduler(self, key: Any) -> None:
-        own_worker().send(self.scheduler, (key, [anchor.handle for anchor in self.results[key]]))
+        if handles := [anchor.handle for anchor in self.results[key] if anchor.worker.alive]:
+            own_worker().send(self.scheduler, (key, handles))
 
     async def find_mailbox(self) -> None:
         """The scheduler has a new one once its node has restarted, and holds nothing."""
@@ -198,7 +222,8 @@ class OnScheduler(SchedulerPlugin):
             return await self.handlers.plain["scatter"](data=data, **others)
         except Exception:
             for item in data.values():
-                _pickles.load_handles_in(item)
+                for ticket in _pickles.tickets_in(getattr(item, "header", {})):
+                    _pickles.cancel(ticket)
             raise
 
     def add_worker(self, scheduler: Any, worker: str) -> None:

@@ -8,7 +8,9 @@ from __future__ import annotations
 
 import contextlib
 import copyreg
+import functools
 import operator
+import os
 import pickle
 import queue
 import threading
@@ -26,23 +28,21 @@ from distributed.protocol import dask_deserialize, register_serialization_family
 from distributed.protocol.serialize import dask_dumps, dask_loads, pickle_dumps, pickle_loads
 
 from .. import (
+    BadHandle,
     Error,
-    Expelled,
     Handle,
-    NotSaved,
-    StoreFull,
-    Timeout,
-    Unavailable,
+    HandleDropped,
     Worker,
     current_worker,
 )
+from .._native import ticket_value
 from .._pickling import LOAD_HANDLE, pickling_module
+from ._retries import PASSING, PASSING_IN_A_LOAD, Retries, is_done
 
 # `anchors`, by value id, while this thread serializes something that may need a real ticket.
 # `may_raise` says whether a caller waits to be told of an error. `error` stands for any new anchor.
 _sending = threading.local()
-# What fails with one of these may succeed later.
-PASSING = NotSaved, StoreFull, Timeout, Unavailable
+_reading = threading.local()
 SWEEP_SECONDS = 1
 
 
@@ -82,7 +82,7 @@ def own_worker() -> Worker:
 def install(address: str) -> None:
     _own_workers[address] = _own_workers.pop(address, None)
     copyreg.pickle(Handle, reduce)
-    normalize_token.register(Handle, token)
+    normalize_token.register((Handle, LateHandle), token)
     register_serialization_family("pickle", serialize, pickle_loads)
     register_serialization_family("dask", serialize_by_type, dask_loads)
 
@@ -93,7 +93,7 @@ class Anchor:
     latest: weakref.WeakValueDictionary[str, Anchor] = weakref.WeakValueDictionary()
 
     def __init__(self, handle: Handle) -> None:
-        worker = own_worker()
+        self.worker = worker = own_worker()
         self.ticket = worker.dumps(handle, reusable=True)
         try:
             self.handle: Handle = worker.loads(self.ticket)
@@ -106,11 +106,26 @@ class Anchor:
     def of(cls, handle: Handle) -> Anchor:
         # A ticket saves a carried value anew. Pickles must name the copy that is being held.
         anchor = cls.latest.get(handle.id)
-        if not anchor or not (anchor.results or handle.carried):
+        if not anchor or not (anchor.results or handle.carried) or not anchor._holds():
             anchor = cls(handle)
-            if not getattr(cls.latest.get(handle.id), "results", 0):
+            if not (older := cls.latest.get(handle.id)) or not older._is_in_use():
                 cls.latest[handle.id] = anchor
         return anchor
+
+    def _is_in_use(self) -> bool:
+        return self.results > 0 and self.worker.alive
+
+    def _holds(self) -> bool:
+        """If its worker has ended, it takes hold again, unless that copy is gone."""
+        if not self.worker.alive:
+            try:
+                worker = own_worker()
+                self.handle, self.worker = worker.loads(self.ticket), worker
+            except PASSING_IN_A_LOAD:
+                raise
+            except Error:
+                return False
+        return True
 
 
 class UntilDropped:
@@ -150,38 +165,176 @@ class LostHandle:
     To raise sooner would break the connection that the pickle came on, and unrelated tasks with it.
     """
 
-    passing: weakref.WeakSet[LostHandle] = weakref.WeakSet()
-    """Those in this process that another try might not have made."""
+    passing: weakref.WeakValueDictionary[int, LostHandle] = weakref.WeakValueDictionary()
+    """Those in this process that another try might not have made, by their `id`."""
 
     def __init__(self, error: Error, may_pass: bool = False) -> None:
         self.error = type(error)(*error.args)
         if may_pass or isinstance(error, PASSING):
-            self.passing.add(self)
+            self.passing[id(self)] = self
+
+    def _loaded(self) -> Any:
+        raise type(self.error)(*self.error.args)
 
     def __reduce__(self) -> Any:
-        return LostHandle, (self.error, self in self.passing)
+        # Anyone else would take it for the value, and save that.
+        if not pickling_module().startswith(("dask.", "distributed.")):
+            self._loaded()
+        return LostHandle, (self.error, id(self) in self.passing)
+
+    def __deepcopy__(self, _memo: object = None) -> Any:
+        return self
+
+    def __copy__(self) -> Any:
+        return self.__deepcopy__()
 
     def __repr__(self) -> str:
         return f"<LostHandle: {self.error}>"
 
-    def _fail(self, *_: object, **__: object) -> NoReturn:
-        raise type(self.error)(*self.error.args)
+    def __getattr__(self, name: str) -> Any:
+        # Dask asks its arguments for many attributes that no handle has.
+        if not hasattr(Handle, name) or (name.startswith("_") and name != "_mask"):
+            raise AttributeError(name)
+        return getattr(self._loaded(), name)
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> Any:
         if dtype is None or numpy.dtype(dtype).kind != "O":
-            self._fail()
+            return self._loaded().__array__(dtype, copy)
         element = numpy.empty((), object)
         element[()] = self
         return element
 
-    fetch = fetch_rows = fetch_slab = __getitem__ = __dlpack__ = _loaded = _fail
-    id = nbytes = shape = dtype = property(_fail)
+    def __getitem__(self, index: Any) -> Any:
+        return self._loaded()[index]
+
+    def __dlpack__(self, **options: Any) -> Any:
+        return self._loaded().__dlpack__(**options)
+
+    def __dlpack_device__(self) -> Any:
+        return self._loaded().__dlpack_device__()
+
+    def __bool__(self) -> bool:
+        return bool(self._loaded())
+
+    def __complex__(self) -> complex:
+        return complex(self._loaded())
+
+    def __enter__(self) -> Any:
+        return self._loaded()
+
+    def __exit__(self, *_: object) -> None:
+        self.drop()
 
     def drop(self) -> None:
         """There is nothing to let go of."""
 
 
-def token(handle: Handle) -> tuple[str, str]:
+class LateHandle(LostHandle):
+    """One whose load has failed for a reason that may pass. Each use tries again, as a thread does.
+
+    Invariant: until it holds its value itself, it keeps whatever here held that for its pickle.
+    """
+
+    latest: weakref.WeakValueDictionary[bytes, LateHandle] = weakref.WeakValueDictionary()
+
+    def __init__(self, error: Error, ticket: bytes, keepers: object) -> None:
+        super().__init__(error, may_pass=True)
+        self.ticket, self._pid = ticket, os.getpid()
+        self.id, self._hash = ticket_value(ticket)
+        # Dask may spill one, read it back and let go of the first, before the plugin sees either.
+        self._keepers: object = keepers, getattr(self.latest.get(ticket), "_keepers", None)
+        self.latest[ticket] = self
+        self._handle: Handle | None = None
+        self._is_dropped = False
+        self._lock = threading.RLock()
+        Retries.add(functools.partial(self._hold, weakref.ref(self)))
+
+    @staticmethod
+    def _hold(reference: weakref.ref[LateHandle]) -> None:
+        if (late := reference()) is not None and not late._is_dropped:
+            held = own_worker().loads(late.ticket)
+            with late._lock:
+                # It is never fetched, so `ticket` stays good, as an anchor's does.
+                late._keepers = None if late._is_dropped else held
+            late.passing.pop(id(late), None)
+
+    def _loaded(self) -> Any:
+        if os.getpid() != self._pid:
+            raise BadHandle("this handle is the parent process's; pickle it for the child")
+        if self._handle is None and not self._is_dropped:
+            loaded = own_worker().loads(self.ticket)
+            with self._lock:
+                if self._handle is None and not self._is_dropped:
+                    self._handle = loaded
+            self.passing.pop(id(self), None)
+        if self._handle is None:
+            raise HandleDropped("this handle was dropped; drop it after its last use")
+        return self._handle
+
+    def __reduce__(self) -> Any:
+        is_dasks = pickling_module() == "distributed.protocol.pickle"
+        if is_dasks and getattr(_sending, "anchors", None) is None and not self._is_dropped:
+            return load, (self.ticket,)  # Like any other, it is good for as long as this lives.
+        try:
+            return operator.getitem, ((self._loaded(),), 0)
+        except Error as error:
+            if not is_dasks:
+                raise
+            return instead_of_handle(error)
+
+    def __deepcopy__(self, _memo: object = None) -> Any:
+        return self if self._is_dropped else LateHandle(self.error, self.ticket, self._keepers)
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Handle | LateHandle) and self.id == other.id
+
+    def __hash__(self) -> int:
+        return self._hash
+
+    def drop(self) -> None:
+        with self._lock:
+            self._is_dropped, self._keepers = True, None
+        if self._handle is not None:
+            self._handle.drop()
+
+
+class OpenTicket:
+    """Holds a pickle's handles while it is read, and afterwards for those that are late.
+
+    It is cancelled and not loaded, since one lost value would fail that load and free the others.
+    """
+
+    def __init__(self, ticket: bytes) -> None:
+        self.ticket, self.is_needed = ticket, False
+        # That is also how it ends if the rest of the pickle can't be read.
+        self._end = weakref.finalize(self, Retries.of_this_process().put, cancelling(ticket))
+        self._end.atexit = False
+        being_read().add(self)
+
+    def after(self, value: Any) -> Any:
+        being_read().discard(self)
+        if not self.is_needed:
+            cancel(self.ticket)
+            self._end.detach()
+        return value
+
+
+def being_read() -> weakref.WeakSet[OpenTicket]:
+    tickets: weakref.WeakSet[OpenTicket] = vars(_reading).setdefault("tickets", weakref.WeakSet())
+    return tickets
+
+
+def cancelling(ticket: bytes) -> Callable[[], None]:
+    return lambda: own_worker().cancel(ticket)
+
+
+def cancel(ticket: bytes) -> None:
+    """Now, or once that can be done."""
+    if not is_done(call := cancelling(ticket)):
+        Retries.add(call)
+
+
+def token(handle: Handle | LateHandle) -> tuple[str, str]:
     return "moorings.Handle", handle.id
 
 
@@ -197,19 +350,26 @@ def reduce(handle: Handle) -> Any:
     try:
         anchor = Anchor.of(handle)
     except Error as error:
-        if isinstance(error, PASSING) and _is_spilling.get():
-            raise  # Dask then keeps the result in memory.
-        if anchors is None:
-            return LostHandle, (error,)
-        if _sending.may_raise:
-            raise
-        return in_an_answer(error)
+        return instead_of_handle(error)
     if anchors is not None:
         anchors[handle.id] = anchor
     elif handle.carried and not anchor.results:
         # Like any other, this pickle must be good for as long as the handle lives.
         UntilDropped.add(weakref.finalize(handle, id, anchor))
     return loader, (anchor.ticket,)
+
+
+def instead_of_handle(error: Error) -> Any:
+    try:
+        if isinstance(error, PASSING) and _is_spilling.get():
+            raise error  # Dask then keeps the result in memory.
+        if getattr(_sending, "anchors", None) is None:
+            return LostHandle, (error,)
+        if _sending.may_raise:
+            raise error
+        return in_an_answer(error)
+    finally:
+        del error  # Its traceback has this frame, and the cycle would keep handles alive.
 
 
 def with_open_ticket(handle: Handle, module: str) -> Any:
@@ -232,29 +392,34 @@ def ask_again(reason: str) -> NoReturn:
     raise ConnectionError(f"a handle can't be passed on just now; {reason}")
 
 
-def load(ticket: bytes) -> Any:
+def load_or_lose(ticket: bytes) -> Any:
     try:
         return own_worker().loads(ticket)
     except Error as error:
-        # The worker that was expelled held nothing of this ticket's, and the next will do as well.
-        return LostHandle(error, may_pass=isinstance(error, Expelled))
+        return LostHandle(error, may_pass=isinstance(error, PASSING_IN_A_LOAD))
+
+
+def load(ticket: bytes) -> Any:
+    if id(loaded := load_or_lose(ticket)) not in LostHandle.passing:
+        return loaded
+    for each in (tickets := list(being_read())):
+        each.is_needed = True
+    return LateHandle(loaded.error, ticket, (tickets, Anchor.latest.get(ticket_value(ticket)[0])))
 
 
 def load_or_ask_again(ticket: bytes) -> Any:
     """For the receiver of an answer, as `in_an_answer` is for its sender."""
-    loaded = load(ticket)
-    if isinstance(loaded, LostHandle) and loaded in LostHandle.passing:
+    if id(loaded := load_or_lose(ticket)) in LostHandle.passing:
         ask_again(f"{type(loaded.error).__name__}: {loaded.error}")
     return loaded
 
 
 def serialize(value: object, context: Any = None) -> Any:
-    """Dask's "pickle" family, with an open ticket that loading spends."""
+    """Dask's "pickle" family, with an open ticket that loading ends."""
 
     def with_ticket(ticket: bytes, _serialized: Any) -> Any:
-        # The ticket comes first, so it is spent even if the rest can't be unpickled.
-        pair = Call(load, ticket), value
-        return pickle_dumps(Call(operator.getitem, pair, 1), context)
+        # The ticket comes first, so it ends even if the rest can't be unpickled.
+        return pickle_dumps(Call(OpenTicket.after, Call(OpenTicket, ticket), value), context)
 
     return held_on_the_way(pickle_dumps, with_ticket, value, context)
 
@@ -277,8 +442,11 @@ class Ticketed:
 @dask_deserialize.register(Ticketed)
 def load_ticketed(header: tuple[bytes, Any], frames: Any) -> Any:
     ticket, inner = header
-    _held_meanwhile = load(ticket)
-    return dask_loads(inner, frames)
+    held = OpenTicket(ticket)
+    try:
+        return dask_loads(inner, frames)
+    finally:
+        held.after(None)
 
 
 def held_on_the_way(dumps: Any, with_ticket: Any, value: object, context: Any) -> Any:
@@ -332,12 +500,13 @@ def tickets_in(header: dict[str, Any]) -> Iterator[bytes]:
 
 def load_handles_in(serialized: object) -> list[Any]:
     """For the scheduler, which does not unpickle data. This spends any open ticket."""
-    return list(map(load, tickets_in(getattr(serialized, "header", {}))))
+    return list(map(load_or_lose, tickets_in(getattr(serialized, "header", {}))))
 
 
 def refuse_lost(loaded: list[Any]) -> None:
-    if lost := next((each for each in loaded if isinstance(each, LostHandle)), None):
-        lost.fetch()
+    for each in loaded:
+        if isinstance(each, LostHandle):
+            each.fetch()
 
 
 class Call:
@@ -367,7 +536,7 @@ class Search(cloudpickle.Pickler):
     def reducer_override(self, value: Any) -> Any:
         if type(value) is Handle:
             self.handles.append(value)
-        elif type(value) is LostHandle:
+        elif type(value) in (LostHandle, LateHandle):
             self.lost.append(value)
         elif type(value) is numpy.ndarray and not value.dtype.hasobject:
             self.arrays.append(value)
@@ -388,6 +557,6 @@ def handles_in(value: object) -> list[Handle]:
 def passing_error_in(value: object) -> Error | None:
     """Why a handle in it has not come, if that may pass."""
     for lost in Search(value).lost if LostHandle.passing else ():
-        if lost in LostHandle.passing:
+        if id(lost) in LostHandle.passing:
             return type(lost.error)(*lost.error.args)
     return None

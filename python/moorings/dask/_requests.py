@@ -48,7 +48,7 @@ async def send_recv(comm: Any, **request: Any) -> Any:
         # except that Dask makes no use of a direct scatter that has failed.
         if not isinstance(error, OSError) or asking.op == "update_data":
             for ticket in asking.tickets:
-                _pickles.load(ticket)
+                _pickles.cancel(ticket)
         raise
     finally:
         _pickles.request.reset(earlier)

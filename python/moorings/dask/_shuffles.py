@@ -16,8 +16,9 @@ from typing import Any
 from distributed.shuffle._core import ShuffleRun, barrier_key
 from distributed.shuffle._disk import DiskShardsBuffer
 
-from .. import Error, Expelled
+from .. import Error
 from . import _pickles
+from ._retries import PASSING_IN_A_LOAD
 
 RETRY_SECONDS = 1
 
@@ -102,5 +103,5 @@ class ShardsTickets:
         try:
             _pickles.own_worker().cancel(ticket)
         except Error as error:
-            return not isinstance(error, (*_pickles.PASSING, Expelled))
+            return not isinstance(error, PASSING_IN_A_LOAD)
         return True

@@ -44,9 +44,10 @@ def with_own_handles(part: Any) -> Any:
     shared: list[Any] = []
     if not (found := Search(part.data)).is_complete:
         found = SearchAround(part.data, shared)
-    if not found.handles and not shared:
+    if not found.handles and not found.lost and not shared:
         return part
     own = {id(handle): another(handle) for handle in found.handles}
+    own |= {id(lost): copy.copy(lost) for lost in found.lost}
     stand_ins: dict[int, Any] = {id(each): each for each in found.arrays + shared}
     data = copied(part.data, stand_ins | own) if own else part.data
     new = set(map(id, own.values()))

@@ -297,12 +297,14 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [728](bug-728-a-lambda-copies-a-scripts-function.md) | A lambda in a message made a script's function use the sender's globals | fixed |
 | [702](bug-702-an-exit-reopens-loads.md) | A process that ended just after a long load opened its tickets again | fixed |
 | [701](bug-701-a-closed-worker-drops-withdrawals.md) | A worker that was closed took its process's withdrawals with it | fixed |
+| [741](bug-741-a-host-that-cannot-be-dialled.md) | A host that couldn't be dialled counted as a backup | **partly open** |
 | [742](bug-742-a-renewed-certificate.md) | A renewed certificate for etcd was never read | fixed |
 | [743](bug-743-a-namesake.md) | A new host with a member's host name had that member taken for dead | fixed |
 | [744](bug-744-why-shows-no-holder.md) | `why` and `ls` said that a held value had no holder | fixed |
 | [748](bug-748-a-backup-of-an-earlier-cluster.md) | A node joined a backup of an earlier cluster | fixed |
 | [749](bug-749-a-record-with-hosts-missing.md) | `moorings check judge` passed a record from which whole hosts were missing | fixed |
 | [750](bug-750-waiting-beside-a-second-cluster.md) | A node that had waited beside a second cluster never joined its own | fixed |
+| [747](bug-747-a-host-that-cannot-pull.md) | A host that couldn't pull was chosen for every repair | **partly open** |
 | [760](bug-760-a-left-out-host-overturns-a-restore.md) | A host that was left out of a restore made the next one free what the first had served | fixed |
 | [790](bug-790-a-publish-during-an-inquiry.md) | A `publish` was confirmed while the owner was finding out that its value was lost | fixed |
 | [791](bug-791-why-lists-no-holder.md) | `why` gave no warning that a value out of reach may have more holders | fixed |

@@ -18,6 +18,7 @@ mod claim;
 mod commander;
 mod copies;
 mod daemon;
+mod dial_backs;
 mod dispatcher;
 mod failures;
 mod hearings;

@@ -90,6 +90,7 @@ pub(crate) struct Context {
     signals: VecDeque<Signal>,
     is_view_wanted: bool,
     slow: BTreeSet<NodeId>,
+    shut_off: BTreeSet<NodeId>,
 }
 
 /// For the parts.
@@ -121,6 +122,11 @@ impl Context {
     /// The members that the driver has found far slower than others. Any choice is safe without them.
     pub fn slow(&self) -> &BTreeSet<NodeId> {
         &self.slow
+    }
+
+    /// The members that say they can't dial others or be dialled. Their copies don't count.
+    pub fn shut_off(&self) -> &BTreeSet<NodeId> {
+        &self.shut_off
     }
 
     pub fn worker(&self, index: u32) -> WorkerId {
@@ -158,8 +164,9 @@ impl Context {
 /// For the node.
 impl Context {
     pub fn new(me: NodeId, view: Arc<View>, settings: Settings) -> Self {
-        let (events, signals, slow) = Default::default();
-        Self { me, view, settings, now: Time::ZERO, events, signals, is_view_wanted: false, slow }
+        let (events, signals, slow, shut_off) = Default::default();
+        let (now, is_view_wanted) = (Time::ZERO, false);
+        Self { me, view, settings, now, events, signals, is_view_wanted, slow, shut_off }
     }
 
     pub fn set_time(&mut self, now: Time) {
@@ -175,9 +182,14 @@ impl Context {
         }
     }
 
+    pub fn set_shut_off(&mut self, member: NodeId, is_shut_off: bool) {
+        _ = if is_shut_off { self.shut_off.insert(member) } else { self.shut_off.remove(&member) };
+    }
+
     pub fn replace_view(&mut self, view: Arc<View>) -> Arc<View> {
         assert!(view.number > self.view.number && view.members.contains_key(&self.me));
         self.slow.retain(|peer| view.members.contains_key(peer));
+        self.shut_off.retain(|member| view.members.contains_key(member));
         std::mem::replace(&mut self.view, view)
     }
 

@@ -177,6 +177,11 @@ impl Host {
         self.links.get(&peer)?.awaited_after()
     }
 
+    /// How many messages this peer has acknowledged.
+    pub fn acknowledged_by(&self, peer: NodeId) -> u64 {
+        self.links.get(&peer).map_or(0, Link::acknowledged)
+    }
+
     /// Gives every other member something to acknowledge.
     pub fn call_roll(&mut self) -> Option<RollCall> {
         let (me, view) = self.node.as_ref().map(|node| (node.id(), node.view().clone()))?;

@@ -149,6 +149,9 @@ pub enum Message {
     },
     Mirrored(GroupId),
 
+    /// To every member: whether the sender is shut off, so that its copies don't count.
+    ShutOff(bool),
+
     // Hosts handle the rest, whatever their views, and their nodes never see them.
     /// From a host that is behind and can't reach the registry.
     AskView,

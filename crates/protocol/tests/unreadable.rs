@@ -519,6 +519,44 @@ fn a_backup_that_never_gets_a_value_is_replaced_though_it_is_not_found_slow() {
     assert!(!k.group().names(lossy) && k.hosts_with(v) == 2);
 }
 
+/// Bug 747: its dial-backs succeed, so it is not shut off.
+#[test]
+#[should_panic(expected = "a second death would lose it")]
+fn a_backup_that_gets_nothing_is_replaced_before_a_second_host_may_die() {
+    let mut k = Nodes::new(4, 2, 2);
+    let (lossy, v) = (stall_a_repair(&mut k), k.handles[0].value);
+    k.pulls.remove(&(lossy, v));
+    k.stuck.clear();
+    advance(&mut k, 8);
+    k.repair();
+    assert_eq!(k.hosts_with(v), 2, "a second death would lose it");
+}
+
+#[test]
+fn a_backup_that_is_shut_off_is_replaced_before_an_owner_that_is_drained() {
+    let mut k = Nodes::new(3, 2, 1);
+    let backup = k.group().keepers[1];
+    let third = *k.all.keys().find(|node| !k.group().names(**node)).unwrap();
+    k.node(backup).set_shut_off(true);
+    k.change(Change::Drain(O));
+    k.repair();
+    assert_eq!((&k.group().keepers[..], k.group().newcomer), (&[O, third][..], None));
+    k.node(backup).set_shut_off(false);
+    k.repair();
+    assert!(!k.group().names(O));
+}
+
+#[test]
+fn a_node_that_joins_is_told_who_is_shut_off() {
+    let mut k = Nodes::new(3, 2, 1);
+    k.node(O).set_shut_off(true);
+    k.change(Change::Join(profile(4)));
+    let joiner = NodeId(4);
+    k.all.insert(joiner, Node::new(joiner, &k.view, Settings::default(), Store::default()));
+    k.settle();
+    assert!(k.node(joiner).is_shut_off(O));
+}
+
 #[test]
 fn it_stays_if_no_other_gets_the_value_either() {
     let mut k = Nodes::new(4, 2, 2);

@@ -16,7 +16,7 @@ use tokio::{
 };
 
 use crate::{
-    Event, Shared, forward,
+    Event, Shared, dial_back, forward,
     handshake::{self, Failure, Purpose},
     path,
     peers::Lane,
@@ -114,6 +114,9 @@ async fn admit(
             tokio::spawn(question::testify(shared, session.into_channel()));
         }
         Purpose::Probe => {}
+        Purpose::DialBack => {
+            tokio::spawn(dial_back::answer(shared, membership, session.into_channel(), greeting));
+        }
         Purpose::ProbeOf(member) => {
             tokio::spawn(path::probe_for_caller(
                 shared,

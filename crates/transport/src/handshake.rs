@@ -32,7 +32,7 @@ use crate::{
 
 /// Covers all that nodes say to each other, on links and through the registry too.
 pub const VERSION: u16 = 32;
-const TIME_LIMIT: Duration = Duration::from_secs(3);
+pub const TIME_LIMIT: Duration = Duration::from_secs(3);
 const COMPLAINT_GAP: Duration = Duration::from_secs(10);
 /// Ours are a few hundred bytes at most, so a longer one is not worth waiting for.
 const LONGEST_RECORD_BYTES: usize = 2048;
@@ -59,6 +59,8 @@ pub enum Purpose {
     },
     /// Asks what the node has seen of the registry, whoever it is and whether or not it is a member.
     Consult,
+    /// The acceptor probes the dialer, and says how that went.
+    DialBack,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -69,6 +71,14 @@ pub struct Greeting {
     pub purpose: Purpose,
     pub is_forwarded: bool,
     encrypts_values: bool,
+}
+
+impl Greeting {
+    pub fn new(shared: &Shared, membership: &Membership, to: NodeId, purpose: Purpose) -> Self {
+        let (cluster, from) = (membership.cluster, membership.me);
+        let encrypts_values = shared.encrypts_values;
+        Self { cluster, from, to, purpose, is_forwarded: false, encrypts_values }
+    }
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -196,12 +206,8 @@ pub async fn dial_through(
     purpose: Purpose,
 ) -> Result<Session, Failure> {
     let greeting = |to, purpose, is_forwarded| Greeting {
-        cluster: membership.cluster,
-        from: membership.me,
-        to,
-        purpose,
         is_forwarded,
-        encrypts_values: shared.encrypts_values,
+        ..Greeting::new(shared, membership, to, purpose)
     };
     let directly = async |to: &Peer, purpose| {
         let began = Instant::now();
@@ -221,18 +227,8 @@ pub async fn dial_through(
 }
 
 async fn greet(shared: &Shared, socket: TcpStream, greeting: Greeting) -> Result<Session, Failure> {
-    let mut session = Session { socket, tls: Box::new(shared.endpoint.dial()?) };
-    while session.tls.is_handshaking() {
-        session.flush().await?;
-        session.read_record().await?;
-    }
-    session.send(&greeting).await?;
-    session.receive::<Verdict>().await?.into_result()?;
-    if let Purpose::Probe = greeting.purpose {
-        let mut padding = vec![0; PADDING_BYTES];
-        session.socket.write_all(&padding).await?;
-        session.socket.read_exact(&mut padding).await?;
-    }
+    let mut session = Session::open(shared, socket, greeting).await?;
+    session.pad_if_probe(greeting.purpose).await?;
     Ok(session)
 }
 
@@ -284,6 +280,31 @@ pub struct Session {
 }
 
 impl Session {
+    /// The dialer's side, as far as the verdict.
+    pub async fn open(
+        shared: &Shared,
+        socket: TcpStream,
+        greeting: Greeting,
+    ) -> Result<Self, Failure> {
+        let mut session = Self { socket, tls: Box::new(shared.endpoint.dial()?) };
+        while session.tls.is_handshaking() {
+            session.flush().await?;
+            session.read_record().await?;
+        }
+        session.send(&greeting).await?;
+        session.receive::<Verdict>().await?.into_result()?;
+        Ok(session)
+    }
+
+    pub async fn pad_if_probe(&mut self, purpose: Purpose) -> io::Result<()> {
+        if let Purpose::Probe = purpose {
+            let mut padding = vec![0; PADDING_BYTES];
+            self.socket.write_all(&padding).await?;
+            self.socket.read_exact(&mut padding).await?;
+        }
+        Ok(())
+    }
+
     pub fn into_link(self) -> io::Result<LinkStream> {
         Ok(LinkStream::new(self.socket.into_std()?, self.tls))
     }

@@ -15,6 +15,7 @@ mod accept;
 mod ahead;
 mod channel;
 mod congestion;
+mod dial_back;
 mod forward;
 mod handshake;
 mod line;
@@ -52,6 +53,14 @@ use tokio::{
     sync::watch,
 };
 
+pub use crate::{
+    dial_back::DialBack,
+    handshake::VERSION,
+    link::LinkStream,
+    pace::{Stopwatch, paces::Pace},
+    pull::{Pull, PullId},
+    question::{Answerer, Consulted},
+};
 use crate::{
     forward::Forwarded,
     handshake::{Complaints, Purpose},
@@ -60,13 +69,6 @@ use crate::{
     path::Pathfinder,
     peers::{Lane, Membership},
     pull::Place,
-};
-pub use crate::{
-    handshake::VERSION,
-    link::LinkStream,
-    pace::{Stopwatch, paces::Pace},
-    pull::{Pull, PullId},
-    question::{Answerer, Consulted},
 };
 
 pub struct Config {
@@ -105,6 +107,12 @@ pub enum Event {
     /// It has answered a [`Transport::seek`].
     Reached {
         peer: NodeId,
+    },
+    /// The end of a [`Transport::dial_back`].
+    DialledBack {
+        me: NodeId,
+        peer: NodeId,
+        outcome: DialBack,
     },
     /// Every byte has arrived and been checked. This can cross with a cancellation.
     Pulled {
@@ -381,6 +389,17 @@ impl Transport {
             if path::could_reach(&shared, &nobody, &peer, thirds).await {
                 (shared.on_event)(Event::Reached { peer: peer.node });
             }
+        });
+    }
+
+    /// Dials a member, which dials this node in turn. It leads to one [`Event::DialledBack`].
+    pub fn dial_back(&self, peer: &Peer) {
+        let Some(membership) = self.shared.membership() else { return };
+        let (shared, peer) = (self.shared.clone(), peer.clone());
+        self.shared.long_runtime.spawn(async move {
+            let outcome = dial_back::ask(&shared, &membership, &peer).await;
+            let (me, peer) = (membership.me, peer.node);
+            (shared.on_event)(Event::DialledBack { me, peer, outcome });
         });
     }
 

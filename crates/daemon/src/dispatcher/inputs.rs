@@ -125,6 +125,9 @@ impl Dispatcher {
             transport::Event::NewPath { peer } => {
                 self.links.on_new_path(peer, &self.host, self.now)
             }
+            transport::Event::DialledBack { me, peer, outcome } => {
+                self.dial_backs.on_outcome([me, peer], outcome, &mut self.host, self.now);
+            }
             transport::Event::Reached { peer } => self.host.on_reached(peer),
             transport::Event::Testify(answer) => {
                 answer.send(postcard::to_stdvec(&self.host.seen()).expect("a view is plain data"));

@@ -28,6 +28,7 @@ use crate::{
     call_handler::CallHandler,
     calls::Calls,
     copies::Copies,
+    dial_backs::DialBacks,
     failures,
     hearings::Hearings,
     heirs::Heirs,
@@ -74,6 +75,7 @@ pub struct Dispatcher {
     renewals_at_drop: Option<u64>,
     questions: Questions,
     steering: Steering,
+    dial_backs: DialBacks,
     /// The view that everything outside the protocol has been brought up to.
     view: Option<Arc<View>>,
     /// Stands still while the process is suspended, so that nothing which waits then runs out of time.
@@ -113,6 +115,7 @@ impl Dispatcher {
             workers: Workers::new(&config.settings, config.memory_bytes, poller)?,
             calls: Calls::new(config.settings.expel_after),
             steering: Steering::new(transport.clone()),
+            dial_backs: DialBacks::new(transport.clone()),
             hearings: Hearings::new(transport.clone()),
             renewing: Vec::new(),
             is_reply_outdated: false,
@@ -178,7 +181,7 @@ impl Dispatcher {
         let chores = chores.max(self.after_chores.until);
         let timers =
             [self.host.next_tick(), self.stop_at, self.next_release(), self.next_roll_call()];
-        timers.into_iter().flatten().fold(chores, Time::min)
+        timers.into_iter().flatten().chain(self.dial_backs.next_at()).fold(chores, Time::min)
     }
 
     pub fn take_turn(&mut self, events: &Events, inputs: &mpsc::Receiver<Input>) {
@@ -202,6 +205,7 @@ impl Dispatcher {
         if self.next_release().is_some_and(|at| at <= self.now) {
             self.after_release = Rest::after(|| self.step(Step::ReleaseDeparted));
         }
+        self.step(Step::DialBack);
         self.answer_questions();
         if self.hearings.is_waiting() {
             self.step(Step::ConcludeHearings);
@@ -342,6 +346,9 @@ impl Dispatcher {
 
     /// A repair takes the room that was made for it at once, or a fetch or a put would.
     fn start_repairs(&mut self) {
+        if !self.dial_backs.has_verdict() {
+            return;
+        }
         self.step(Step::StartRepairs);
         if let Some(shortfall) = self.copies.take_shortfall_of_repairs(self.now) {
             self.free_memory(shortfall);

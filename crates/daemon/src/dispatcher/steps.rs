@@ -33,6 +33,7 @@ pub(super) enum Step<'a> {
     ConcludeHearings,
     TendNameLease,
     Steer,
+    DialBack,
     Evict(ValueId),
 }
 
@@ -91,6 +92,7 @@ impl Dispatcher {
             Step::ConcludeHearings => self.conclude_hearings(),
             Step::TendNameLease => self.names.lease.tend(host, boottime()),
             Step::Steer => self.steering.advise(host),
+            Step::DialBack => self.dial_backs.tend(host, now),
             Step::Evict(value) => host.node_mut().into_iter().for_each(|node| node.evict(value)),
         }
         Ok(())

@@ -127,7 +127,10 @@ impl Description<'_> {
 
     fn is_under_replicated(self, value: ValueId) -> bool {
         let (view, keeper) = (self.view, &self.node.keeper);
-        let counts = |&node: &NodeId| !self.missing.contains(&Missing { node, is_silent: true });
+        let counts = |&node: &NodeId| {
+            !self.missing.contains(&Missing { node, is_silent: true })
+                && !self.node.is_shut_off(node)
+        };
         let copies = self.members_keeping(&view.groups[&value.group()]).filter(counts).count();
         let is_lacked = keeper.is_unreadable(value) || keeper.is_lacked_by_a_backup(value);
         !keeper.is_saving(value) && (copies < view.copies || is_lacked)

@@ -101,6 +101,11 @@ impl Node {
         let (old, cx) = (self.cx.replace_view(view), &mut self.cx);
         // First, so that the reports go ahead of all else that is said in this view.
         self.holdings.install(cx, &old);
+        if cx.shut_off().contains(&cx.me()) {
+            for joiner in cx.view().clone().members.keys().filter(|n| !old.knows_node(**n)) {
+                cx.tell(*joiner, Message::ShutOff(true));
+            }
+        }
         self.mail.install(
             cx,
             |value| self.copies.has(value),
@@ -116,6 +121,8 @@ impl Node {
 
     /// The changes to the present view that this node knows to be safe, and believes to be useful.
     pub fn wanted_changes(&self, health: &Health) -> Vec<Change> {
+        // One that is shut off is as unfit to keep anything. But it can still own, and hand over.
+        let health = &Health { unheard: &health.unheard | self.cx.shut_off(), ..health.clone() };
         [self.keeper.wanted_changes(&self.cx, health), self.puts.wanted_changes(&self.cx, health)]
             .concat()
     }
@@ -259,6 +266,27 @@ impl Node {
         self.route_signals();
     }
 
+    /// The driver has found that this host can't dial others or be dialled, or that it can again. Owners
+    /// hear that before anything that it confirms later.
+    pub fn set_shut_off(&mut self, is_shut_off: bool) {
+        let (me, view) = (self.id(), self.view().clone());
+        for peer in view.members.keys().filter(|peer| **peer != me) {
+            self.cx.tell(*peer, Message::ShutOff(is_shut_off));
+        }
+        self.note_shut_off(me, is_shut_off);
+        self.route_signals();
+    }
+
+    pub fn is_shut_off(&self, member: NodeId) -> bool {
+        self.cx.shut_off().contains(&member)
+    }
+
+    fn note_shut_off(&mut self, member: NodeId, is_shut_off: bool) {
+        self.cx.set_shut_off(member, is_shut_off);
+        self.cx.want_view();
+        self.puts.install(&mut self.cx);
+    }
+
     /// A transfer with this peer has stalled. For this long, new puts prefer others if all else is equal.
     pub fn shun(&mut self, peer: NodeId, time: Duration) {
         self.puts.shun(peer, self.cx.now() + time);
@@ -317,6 +345,7 @@ impl Node {
             Message::Expect(handle) => self.copies.expect(cx, handle, from),
             Message::Unexpect(value) => self.unexpect(value),
             Message::Lost(value) => self.copies.on_lost(cx, value),
+            Message::ShutOff(is_shut_off) => self.note_shut_off(from, is_shut_off),
             Message::Pulling => self.puts.on_pulling(cx, from),
             Message::NoRoom(value) => self.puts.on_no_room(cx, from, value),
             Message::FoundRoom(value) => self.puts.on_found_room(from, value),

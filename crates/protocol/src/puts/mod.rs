@@ -93,6 +93,7 @@ impl Put {
 fn can_save(cx: &Context, group: &Group) -> bool {
     group.keepers.len() >= cx.view().copies
         && group.keepers.iter().all(|keeper| cx.is_member(*keeper))
+        && group.keepers.iter().all(|keeper| *keeper == cx.me() || !cx.shut_off().contains(keeper))
 }
 
 impl Puts {

@@ -1,0 +1,27 @@
+# Bug 741: a host that couldn't be dialled counted as a backup
+
+**How it showed.** A host was added with its port closed, or with a wrong `--advertise`. It dialled the others, so its links worked and puts were confirmed on it. But nobody could pull from it.
+One sound host then restarted, and 10 of 30 saved values raised `Timeout`, and `ValueLost` once the address had been corrected. Drains onto two such hosts said "drained", with the same result.
+
+**Found by.** A tester of operations.
+
+**Cause.** Fitness was judged only by acknowledgements on links. A link is one connection that either end may have opened, and a pull needs a new one to the keeper.
+
+**Fix.** Every 4 s each node asks one member to dial it back, in `daemon/dial_backs.rs`. That takes a new connection and full packets each way. If it fails the node asks the next member, one a second.
+After three failures with members that answered on their links meanwhile, it is *shut off*. It warns in its log and tells every member. It is then unfit, like one that is unheard: no put is saved on it, no repair
+chooses it, it is replaced before a keeper that is being drained, and `status` does not count its copies. One success ends that. Nobody is expelled for it, and it loses its place only to a replacement that has everything.
+A node pulls no repair before its first verdict, so a drain that was waiting for a new host can't end on it meanwhile.
+
+A first version counted any try that had not succeeded within a second. When sixty nodes restarted on two cores, dozens were shut off for a moment, and the cluster did not come to rest.
+So a try now *fails* only in ways that a busy processor does not cause: no connection opens, something else answers, or full packets stall after a prompt handshake. Others are *unclear*, and it takes twelve of those.
+In two such restarts since, with over 1,000 stalled links each, nobody was shut off.
+
+**Cost.** Two handshakes and 20 kB for each node every 4 s, and one more message and kind of connection, in wire version 32. A new node's repairs start after one dial-back, and up to 2 s later for each silent member that it asks first.
+Puts raise `NotSaved` if the only possible backup is shut off, and so do those of a shut-off host once its groups have moved. A sound host whose only peers are shut off can't tell whose fault it is, and takes itself for shut off too.
+A false alarm costs copying.
+
+**Test.** `tests/test_shut_off_hosts.py`: the tests of a closed port, a drain and a put fail without the fix. In `crates/protocol/tests/unreadable.rs`, `a_backup_that_is_shut_off_is_replaced_before_an_owner_that_is_drained` and `a_node_that_joins_is_told_who_is_shut_off`.
+
+**Still open.** The verdict takes 3 to 9 s (up to a minute if connections open and then pass nothing), and the copying follows. If the other keeper dies or finishes a drain before then, the values are only on a host that can't serve them. They come back when its port is opened,
+but are lost if its node is restarted, as it must be to correct `--advertise`. An untried fix is a pull over a connection that the keeper dials.
+`test_a_value_outlives_its_owner_just_after_its_backups_port_is_closed` is expected to fail.

@@ -1,0 +1,18 @@
+# Bug 747: a host that couldn't pull was chosen for every repair
+
+**How it showed.** One host of five answered on its links, but its firewall stopped outgoing connections, it couldn't look up the others' names, or its link lost large packets.
+A sound host died, and every repair chose that host as the least loaded. A second died 30 s later, and 20 of 60 saved values raised `ValueLost`.
+
+**Found by.** A tester of operations.
+
+**Cause.** As in [bug 741](bug-741-a-host-that-cannot-be-dialled.md), fitness came only from the links. The fix of [bug 795](bug-795-a-lossy-backup-is-never-replaced.md) replaces such a backup only after 30 s, only once, and not in a drain.
+
+**Fix.** That of bug 741. A dial-back fails in all three cases, so the host is shut off within seconds, whether or not a repair has tried it. Any number of such hosts are passed over, in drains too.
+
+**Cost.** See bug 741. The workers of a host that only can't dial out could put before, and now can't.
+
+**Test.** `test_two_hosts_can_die_10_s_apart_beside_two_that_cannot_pull`, in `tests/test_shut_off_hosts.py`, fails without the fix.
+
+**Still open.** A link that loses most large packets, but not all, may let a dial-back through now and then, and no value. Such a backup is replaced only after the 30 s of bug 795, and not if its replacement is as lossy.
+A drain onto it waits. A shorter wait was not tried: the owner hears nothing of a repair until a whole value has arrived, so it would replace sound hosts that are pulling long values.
+`a_backup_that_gets_nothing_is_replaced_before_a_second_host_may_die`, in `crates/protocol/tests/unreadable.rs`, is expected to fail.

@@ -1,0 +1,163 @@
+"""A host whose links work, but which can't dial or be dialled, counts for no copy."""
+
+import subprocess
+import time
+
+import pytest
+
+import moorings
+from faults import paused
+from network import isolated, shell
+from support import MOORINGS, command, eventually
+from test_unnoticed_rollbacks import WrongAnswer, demand
+from toolchain import need
+
+pytestmark = pytest.mark.slow
+
+OPENS = "tcp flags & (syn | ack) == syn"
+CLOSED_PORT = [f"ip daddr HOST {OPENS} reject with icmp type host-prohibited"]
+NO_WAY_OUT = [f"ip saddr HOST {OPENS} drop"]
+WRONG_MTU = [f"ip {end} HOST meta length > 4000 drop" for end in ("saddr", "daddr")]
+VALUES = [bytes([n]) * 100_000 for n in range(12)]
+
+
+def afflict(host, rules):
+    """Connections that are open already stay so, as when a firewall is reloaded."""
+    need("nft")
+    shell("nft 'add table ip t; add chain ip t c { type filter hook input priority 0; }'")
+    for rule in rules:
+        shell(f"nft 'add rule ip t c {rule.replace('HOST', host)}'")
+
+
+def add_afflicted(cluster, rules):
+    network, _, last = cluster.nodes[-1].host.rpartition(".")
+    host = f"{network}.{int(last) + 1}"
+    afflict(host, rules)
+    node = cluster.add_node()
+    assert node.host == host
+    return node
+
+
+def await_warning(node):
+    eventually(lambda: "could dial it back" in node.log.read_text(), 15)
+
+
+def save(writer, reader):
+    for value in VALUES:
+        writer.send(reader.id, writer.put(value, timeout=20))
+    return [reader.recv(timeout=10).body for _ in VALUES]
+
+
+def bury(node, witness):
+    node.kill()
+    command("expel", node.id, "--dead", node=witness)
+
+
+def copies_on(node):
+    with moorings.connect(node.address) as worker:
+        return worker.stats()["hosts"][node.id]["stored_bytes"] // len(VALUES[0])
+
+
+def demand_all(handles):
+    for handle, value in zip(handles, VALUES, strict=True):
+        try:
+            demand(handle.fetch(timeout=5) == value, "a value has changed")
+        except (moorings.Timeout, moorings.ValueLost) as error:
+            raise WrongAnswer(error) from error
+
+
+@isolated
+def test_two_hosts_can_die_10_s_apart_beside_two_that_cannot_pull(start, connect, tmp_path):
+    cluster = start(2, carry_limit=1)
+    first, second = cluster.nodes
+    writer = connect(first)
+    kept = [writer.put(value) for value in VALUES]
+    sound = [cluster.add_node() for _ in range(2)]
+    reader = connect(sound[0])
+    writer.send(reader.id, kept)
+    handles = reader.recv(timeout=10).body
+    for rules in NO_WAY_OUT, WRONG_MTU:
+        add_afflicted(cluster, rules)
+    died_at = time.monotonic()
+    bury(first, sound[0])
+    time.sleep(max(0, died_at + 10 - time.monotonic()))
+    bury(second, sound[0])
+    demand_all(handles)
+
+
+@isolated
+def test_copies_leave_a_host_whose_port_is_closed_and_return_when_it_is_open(
+    start, connect, tmp_path
+):
+    cluster = start(2, carry_limit=1)
+    owner, closed = cluster.nodes
+    writer = connect(owner)
+    kept = [writer.put(value) for value in VALUES]
+    other = cluster.add_node()
+    reader = connect(other)
+    writer.send(reader.id, kept)
+    handles = list(reader.recv(timeout=10).body)
+    assert copies_on(closed) == len(handles)
+    afflict(closed.host, CLOSED_PORT)
+    eventually(lambda: copies_on(closed) == 0, 15)
+    handles += save(writer, reader)
+    assert copies_on(closed) == 0
+
+    bury(owner, other)
+    eventually(lambda: reader.stats()["under_replicated"] == len(handles))
+    shell("nft flush ruleset")
+    eventually(lambda: copies_on(closed) == len(handles))
+    assert [handle.fetch(timeout=5) for handle in handles] == VALUES * 2
+
+
+@isolated
+def test_no_drain_ends_on_a_host_that_cannot_be_dialled(start, connect, tmp_path):
+    cluster = start(2, carry_limit=1)
+    staying, leaving = cluster.nodes
+    writer = connect(staying)
+    handles = [writer.put(value) for value in VALUES]
+    closed = add_afflicted(cluster, CLOSED_PORT)
+    with subprocess.Popen([MOORINGS, "drain", "--node", leaving.address]) as drain:
+        try:
+            with pytest.raises(subprocess.TimeoutExpired):
+                drain.wait(6)
+            await_warning(closed)
+            shell("nft flush ruleset")
+            assert drain.wait(15) == 0
+        finally:
+            drain.kill()
+    assert copies_on(closed) == len(handles)
+
+
+@isolated
+def test_no_put_is_saved_on_one(start, connect, tmp_path):
+    cluster = start(1, carry_limit=1)
+    add_afflicted(cluster, CLOSED_PORT)
+    writer = connect(cluster.nodes[0])
+    with pytest.raises(moorings.NotSaved):
+        eventually(lambda: time.sleep(0.2) or writer.put(VALUES[0], timeout=1) is None, 15)
+    shell("nft flush ruleset")
+    writer.put(VALUES[0], timeout=10)
+
+
+def test_a_pause_shuts_nobody_off(start):
+    nodes = start(3).nodes
+    with paused(nodes[0].pid), paused(nodes[1].pid):
+        time.sleep(8)
+    time.sleep(2)
+    assert not any("could dial it back" in node.log.read_text() for node in nodes)
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 741")
+@isolated
+def test_a_value_outlives_its_owner_just_after_its_backups_port_is_closed(start, connect, tmp_path):
+    cluster = start(2, carry_limit=1)
+    owner, backup = cluster.nodes
+    writer = connect(owner)
+    kept = [writer.put(value) for value in VALUES]
+    afflict(backup.host, CLOSED_PORT)
+    reader = connect(cluster.add_node())
+    writer.send(reader.id, kept)
+    handles = reader.recv(timeout=10).body
+    bury(owner, backup)
+    demand_all(handles)

@@ -382,12 +382,12 @@ for process in [subprocess.Popen(words) for words in hosts]:
 
 
 @contextlib.contextmanager
-def job_in(base):
+def job_in(base, *options):
     """Gives the launcher, its port and its nodes' sockets."""
     (base / "srun").write_text(SRUN.format(python=sys.executable, base=base))
     (base / "srun").chmod(0o755)
     words = [f"--launcher={base}/srun", "--interface=lo", "--memory=64MiB", "sh", "-c", "echo; cat"]
-    with launched(*words, env=os.environ | {"SLURM_JOB_NUM_NODES": "3"}) as launcher:
+    with launched(*options, *words, env=os.environ | {"SLURM_JOB_NUM_NODES": "3"}) as launcher:
         assert launcher.stdout.readline(), launcher.stderr.read()
         yield launcher, int((base / "port").read_text()), sorted(base.glob("?/node.sock"))
 
@@ -470,3 +470,35 @@ def test_a_launcher_answers_again_after_a_moment_without_threads(tmp_path):
         with paused(launcher.pid):  # So that every supervisor calls again.
             time.sleep(ANSWER_SECONDS + 2)
         moorings.connect(nodes[0], name="claimed through the launcher")
+
+
+def nodes_at(launcher, sockets):
+    flags = {f"--socket={socket}" for socket in sockets}
+    return [process for process in descendants(launcher) if flags & set(process.cmdline())]
+
+
+@pytest.mark.parametrize("ending", [signal.SIGTERM, signal.SIGKILL])
+def test_a_node_that_ends_with_its_supervisor_is_said_to_be_dead(tmp_path_factory, ending):
+    with job_in(tmp_path_factory.mktemp("t"), "--expel-after=6") as (launcher, _, nodes):
+        worker = moorings.connect(nodes[0])
+        worker.publish("checkpoint", worker.put(b"day 7" * MB))
+        for node in nodes_at(launcher, nodes[1:]):
+            node.parent().send_signal(ending)
+        eventually(lambda: len((it := worker.stats())["hosts"]) == 1 and not it["absent"], 30)
+        assert worker.lookup("checkpoint").fetch() == b"day 7" * MB
+        launcher.communicate("", timeout=60)
+
+
+def test_a_node_that_outlives_its_supervisor_is_not_yet_said_to_be_dead(tmp_path_factory):
+    with job_in(tmp_path_factory.mktemp("t"), "--expel-after=3") as (launcher, _, nodes):
+        worker = moorings.connect(nodes[0])
+        _kept = worker.put(bytes(MB))
+        others = nodes_at(launcher, nodes[1:])
+        with paused(*(node.pid for node in others)):
+            for node in others:
+                node.parent().kill()
+            eventually(lambda: len(worker.stats()["hosts"]) == 1, 30)
+            time.sleep(2)
+            assert worker.stats()["absent"]
+        eventually(lambda: not worker.stats()["absent"], 30)
+        launcher.communicate("", timeout=60)

@@ -191,6 +191,9 @@ class Job:
                 match channel.receive():
                     case {"dead": listen}:
                         self._dead.append(listen)
+                    case {"ended": listen}:  # From a mourner, which has then done its work.
+                        self._dead.append(listen)
+                        channel.send(STOP)
                     case dict(news):
                         self._news.put((channel, news))
                     case request:

@@ -49,7 +49,8 @@ class Launcher:
 
     def __init__(self, host: str, port: int, secret: str) -> None:
         self._address, self._secret = (host, port), secret
-        self.channel = self._call(0, CALL_SECONDS)
+        self._mourner: subprocess.Popen[bytes] | None = None
+        self.channel = call(self._address, secret, 0, CALL_SECONDS)
 
     def receive(self) -> Any:
         if (message := self.channel.receive()) == STOP:
@@ -61,37 +62,69 @@ class Launcher:
         self.channel.stream.close()
         while True:
             try:
-                self.channel = self._call(REFUSED_SECONDS, UNREACHABLE_SECONDS)
+                self.channel = call(
+                    self._address, self._secret, REFUSED_SECONDS, UNREACHABLE_SECONDS
+                )
                 return say(f"{HOST} has reconnected to the launcher: {why}")
             except OSError:
                 if os.getppid() != PARENT:
                     raise Stopped from None
                 time.sleep(0.1)
 
-    def _call(self, refused_seconds: float, unreachable_seconds: float) -> Channel:
-        began = unrefused_at = time.monotonic()
-        dial_seconds = itertools.cycle(DIAL_SECONDS)
-        while True:
-            channel, has_answered = Channel(socket.socket(), self._secret, accepted=False), False
-            try:
-                channel.stream.settimeout(next(dial_seconds))
-                channel.stream.connect(self._address)
-                channel.stream.settimeout(CALL_SECONDS)
-                has_answered = True
-                channel.shake_hands()
-                return channel
-            except OSError as error:
-                channel.stream.close()
-                now = time.monotonic()
-                if not isinstance(error, ConnectionRefusedError):
-                    unrefused_at = now
-                elif now - unrefused_at >= refused_seconds:
-                    raise
-                if has_answered and isinstance(error, TimeoutError):
-                    began = now  # It is only paused.
-                elif now - began >= unreachable_seconds:
-                    raise
-            time.sleep(0.1)
+    def start_mourner(self, output: IO[bytes], listen: str) -> None:
+        """It outlives this process, unless the job is over."""
+        words = [sys.executable, "-P", "-m", "moorings.run.mourner", *map(str, self._address)]
+        # It inherits the mask, and so outlasts a signal to all of this host's processes.
+        mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+        try:
+            self._mourner = subprocess.Popen(
+                [*words, listen],
+                env=os.environ | {SECRET_VARIABLE: self._secret},
+                stdin=output,
+                stdout=subprocess.DEVNULL,
+                stderr=subprocess.DEVNULL,
+                start_new_session=True,
+            )
+        finally:
+            signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+
+    def stop_mourner(self) -> None:
+        if self._mourner:
+            self._mourner.kill()
+
+    def await_mourner(self) -> None:
+        """A batch system may kill whatever a supervisor leaves behind."""
+        if self._mourner:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                self._mourner.wait(ANSWER_SECONDS)
+
+
+def call(
+    address: tuple[str, int], secret: str, refused_seconds: float, unreachable_seconds: float
+) -> Channel:
+    began = unrefused_at = time.monotonic()
+    dial_seconds = itertools.cycle(DIAL_SECONDS)
+    while True:
+        channel, has_answered = Channel(socket.socket(), secret, accepted=False), False
+        try:
+            channel.stream.settimeout(next(dial_seconds))
+            channel.stream.connect(address)
+            channel.stream.settimeout(CALL_SECONDS)
+            has_answered = True
+            channel.shake_hands()
+            return channel
+        except OSError as error:
+            channel.stream.close()
+            now = time.monotonic()
+            if not isinstance(error, ConnectionRefusedError):
+                unrefused_at = now
+            elif now - unrefused_at >= refused_seconds:
+                raise
+            if has_answered and isinstance(error, TimeoutError):
+                began = now  # It is only paused.
+            elif now - began >= unreachable_seconds:
+                raise
+        time.sleep(0.1)
 
 
 @contextlib.contextmanager
@@ -143,7 +176,9 @@ def serve(launcher: Launcher, registry: socket.socket, output: IO[bytes], direct
         pass
     if not (line := output.readline()):
         raise Refused("the node could not start; it says why above, or in its log")
-    launcher.channel.send(joined := json.loads(line))
+    joined = json.loads(line)
+    launcher.start_mourner(output, joined["listen"])
+    launcher.channel.send(joined)
     watched = [output]
     while True:
         launcher.channel.stream.settimeout(ANSWER_SECONDS)
@@ -186,13 +221,18 @@ def keep_node(launcher: Launcher, directory: Path, secret: str, interface: str |
     except OSError as error:
         raise Refused(f"{error}; give a --directory that each host has to itself") from None
     with contextlib.ExitStack() as stack:
+        stack.callback(launcher.await_mourner)
         stack.callback(shutil.rmtree, directory, ignore_errors=True)
         registry = stack.enter_context(socket.socket(socket.AF_UNIX))
         registry.bind(f"{directory}/registry.sock")
         registry.listen(4096)
         launcher.channel.send({"host": HOST, "address": address})
         output = stack.enter_context(node(directory, secret, **launcher.receive()))
-        serve(launcher, registry, output, directory)
+        try:
+            serve(launcher, registry, output, directory)
+        except Stopped:
+            launcher.stop_mourner()
+            raise
 
 
 def main(host: str, port: str, directory: str, interface: str | None = None) -> None:

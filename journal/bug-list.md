@@ -306,6 +306,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [749](bug-749-a-record-with-hosts-missing.md) | `moorings check judge` passed a record from which whole hosts were missing | fixed |
 | [750](bug-750-waiting-beside-a-second-cluster.md) | A node that had waited beside a second cluster never joined its own | fixed |
 | [747](bug-747-a-host-that-cannot-pull.md) | A host that couldn't pull was chosen for every repair | **partly open** |
+| [751](bug-751-a-disk-that-cannot-take-the-value.md) | `status` saw room on a spilling host whose memory was smaller than the value | fixed |
 | [760](bug-760-a-left-out-host-overturns-a-restore.md) | A host that was left out of a restore made the next one free what the first had served | fixed |
 | [790](bug-790-a-publish-during-an-inquiry.md) | A `publish` was confirmed while the owner was finding out that its value was lost | fixed |
 | [791](bug-791-why-lists-no-holder.md) | `why` gave no warning that a value out of reach may have more holders | fixed |

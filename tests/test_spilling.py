@@ -647,6 +647,19 @@ def test_status_counts_only_the_room_that_a_disk_has(
     assert set(stats["irreplaceable"]) == {node.id for node in cluster.nodes[:2] if not is_enough}
 
 
+@pytest.mark.parametrize(("size", "fits"), [(MEMORY // 2, True), (MEMORY + MB, False)])
+def test_status_counts_no_room_on_a_host_whose_memory_is_smaller_than_a_value(
+    start, connect, tmp_path, size, fits
+):
+    cluster = start(2, memory=4 * MEMORY)
+    worker = connect(cluster.nodes[0])
+    _held = [worker.put(bytes(size)), *put_many(worker, MEMORY)]
+    small = cluster.add_node(memory=MEMORY, spill_directory=tmp_path / "disk")
+    eventually(lambda: small.id in worker.stats()["hosts"])
+    expected = {node.id for node in cluster.nodes[:2] if not fits}
+    assert set(worker.stats()["irreplaceable"]) == expected
+
+
 @isolated
 def test_status_counts_no_room_on_a_disk_that_has_become_read_only(start, connect, tmp_path):
     shell(f"mkdir {tmp_path}/disk; mount -t tmpfs -o size={64 * MB} none {tmp_path}/disk")

@@ -265,6 +265,7 @@ impl Survey<'_> {
             finds_slow: self.transport.slow_peers().iter().map(NodeId::to_string).collect(),
             spare_room: Some(SpareRoom {
                 bytes: self.node.room_to_keep(self.copies.spills().map_or(0, Spills::capacity)),
+                memory_bytes: usage.capacity,
                 groups: self.part.groups().collect(),
             }),
             ..HostStatus::default()

@@ -1,9 +1,9 @@
 # Bug 794: spill files could use up a node's descriptors
 
 **How it showed.** One lasting copy among every 256 MiB that was ever spilled kept a file open: 4,096 for each terabyte written, however little of it was left. A node that runs out of descriptors can take no worker and no link.
-That was shown on the spill files alone, and not on a running node.
+That was first shown on the spill files alone. As bug 746, a running node with a limit of 64 raised `StoreFull` after 9 GB of puts, with 130 MB alive.
 
-**Found by.** A tester suspected it, and a developer showed it.
+**Found by.** A tester suspected it, and a developer showed it. A tester of the operator's tools found it too, as bug 746.
 
 **Cause.** A file took copies until it was 256 MiB long, and is closed only with its last.
 

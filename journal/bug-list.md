@@ -302,6 +302,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [743](bug-743-a-namesake.md) | A new host with a member's host name had that member taken for dead | fixed |
 | [744](bug-744-why-shows-no-holder.md) | `why` and `ls` said that a held value had no holder | fixed |
 | [745](bug-745-a-node-that-ends-with-its-supervisor.md) | `moorings run` told nobody of a node that ended with its supervisor | fixed |
+| [746](bug-794-a-descriptor-for-each-spill-file.md) | Small, lasting values made a spilling node run out of open files. It is bug 794 | fixed |
 | [748](bug-748-a-backup-of-an-earlier-cluster.md) | A node joined a backup of an earlier cluster | fixed |
 | [749](bug-749-a-record-with-hosts-missing.md) | `moorings check judge` passed a record from which whole hosts were missing | fixed |
 | [750](bug-750-waiting-beside-a-second-cluster.md) | A node that had waited beside a second cluster never joined its own | fixed |

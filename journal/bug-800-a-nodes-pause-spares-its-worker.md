@@ -1,15 +1,24 @@
 # Bug 800: a worker survives a pause of over 30 s if its node is stopped for part of it
 
 **How it showed.** With `--expel-after 6`, a worker was paused for 7 s, and its node for 3 s of those. Its handle still worked, and gave the right bytes. It breaks promise P59.
+As bug 700, a worker survived 40 s with the default settings, its node being stopped for 15 s, and its watcher was never told.
 
-**Found by.** A developer who tried one of [the suspicions](suspicions.md).
+**Found by.** A developer who tried one of [the suspicions](suspicions.md). A tester of the core found it too, as bug 700.
 
-**Cause.** A node does not count the time for which it is stopped itself, so that a job which is suspended with its nodes loses nothing. The worker is expelled once its node has run for 30 s of its silence.
+**Cause.** A node did not count the time for which it was stopped itself, so that a job which is suspended with its nodes loses nothing. The worker was expelled once its node had run for 30 s of its silence.
+
+**Fix,** where other hosts run on. A node notes its own stops. If a worker has been silent since one, and still is a second after it, the node asks its peers in turn for how long they have run without a stop.
+The part of its stop that a peer ran through, and that came after the worker's last heartbeat, is added to the worker's silence. Their leases would not say, since claims and publishes hurry a renewal.
+
+So a worker is never blamed for more than its true silence, nor for a time in which no host ran. A suspended job is blamed at most for the 26 s by which its hosts may differ.
+
+**Cost.** A heartbeat is now a time, in version 19 of what a worker and its node say. There is one more question in wire version 32. A node asks it only after a stop, while a worker stays silent, and of at most 16 peers a second.
 
 **Given up** where no other host runs on. Say that a worker stops at 0 s, all the nodes at 12 s, and that these go on at 22 s and the worker at 35 s. That is a pause of 35 s, which must not be survived.
 It is also a job that is suspended, and whose processes [stop and go on within 26 s of each other](../docs/cluster.md#when-a-job-is-suspended), which must lose nothing. The error stays on the side of the living worker.
 
-**Still open** where other hosts run on, as in the test. No fix has been tried. The node would have to learn from its peers for how long they ran, and hold the worker's calls back until it knew.
-Their leases don't say, since claims and publishes hurry a renewal.
+**Still open** for a worker that goes on before its node does, or before that has its answer. After so long a pause the worker would have to hold back its own calls until its node had asked. That has not been tried.
+A peer also speaks only of the time since its own last stop, so a stop is still excused if every peer has had one since.
 
-**Test.** `test_a_worker_is_expelled_though_its_node_was_stopped_for_part_of_its_pause`, in `tests/test_suspension.py`, is expected to fail.
+**Test.** In `tests/test_suspension.py`, `test_a_worker_is_expelled_though_its_node_was_stopped_for_part_of_its_pause` fails without the fix. The two tests after it show that no worker is expelled too soon.
+`test_a_worker_is_expelled_though_it_goes_on_before_its_node` is expected to fail.

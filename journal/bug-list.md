@@ -290,6 +290,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [651](bug-650-an-edition-of-a-lost-view.md) | The same happened within one run | fixed |
 | [660](bug-650-an-edition-of-a-lost-view.md) | The same happened to an edition that a review had found | fixed |
 | [690](bug-690-many-whys-swamp-a-node.md) | Many `why` commands at once swamped their node | fixed |
+| [700](bug-800-a-nodes-pause-spares-its-worker.md) | A pause of its node sheltered a silent worker from expulsion. It is bug 800 | **partly open** |
 | [723](bug-723-a-fork-at-exit.md) | A child that a C program forked at exit read another value's bytes | fixed |
 | [740](bug-740-a-failed-command-strikes-later.md) | A `moorings unpublish` that had failed later removed a newer checkpoint | fixed |
 | [724](bug-724-a-finalizer-frees-the-tracer.md) | A finalizer in the middle of a load freed the trace function in use | fixed |
@@ -315,7 +316,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [793](bug-793-a-read-only-disk-counted-as-room.md) | A read-only spill disk counted as room | fixed |
 | [794](bug-794-a-descriptor-for-each-spill-file.md) | Spill files could use up a node's descriptors | fixed |
 | [795](bug-795-a-lossy-backup-is-never-replaced.md) | A lossy backup that lacked values was never replaced | fixed |
-| [800](bug-800-a-nodes-pause-spares-its-worker.md) | A worker survives a pause of over 30 s if its node is stopped for part of it | **open** |
+| [800](bug-800-a-nodes-pause-spares-its-worker.md) | A worker survives a pause of over 30 s if its node is stopped for part of it | **partly open** |
 | [801](bug-801-an-absent-host-is-not-counted.md) | Three hosts, of which one was absent, needed no quorum for a take-over | fixed |
 | [780](bug-780-a-passing-fault-loses-a-queues-item.md) | A passing fault lost a handle in a Dask queue | fixed |
 | [781](bug-781-a-spilled-result-loses-its-handle.md) | A Dask result that was spilled lost a handle that could not be saved | fixed |

@@ -158,6 +158,7 @@ On Python 3.13 it stays traced once its process has made eight million such load
 - A silent host is expelled half a second later on average, though no later at worst ([461](bug-461-a-cut-of-29-seconds-expels.md)).
 - A supervisor of `moorings run` dials its launcher about once a second during a cut, and needs a round trip of under 2 s ([505](bug-505-a-supervisor-is-slow-to-call-again.md)).
 - Each host of a job has one more Python process, which tells of its node's end ([745](bug-745-a-node-that-ends-with-its-supervisor.md)).
+- After a stop, a node asks its peers for how long they have run, while one of its workers stays silent. A heartbeat is a time, in version 19 of what a worker and its node say ([800](bug-800-a-nodes-pause-spares-its-worker.md)).
 - An idle cluster is no longer silent: nodes probe each other once a second ([5](bug-005-silence-in-an-idle-cluster.md)), and workers beat eight times a second ([109](bug-109-pause-of-over-30-seconds.md)).
 - Each worker maps 16 MiB more of addresses, where it notes the loads that it has kept while its ring is full, in version 19 of what a worker and its node say ([702](bug-702-an-exit-reopens-loads.md)).
 - Each node has itself dialled back every 4 s, and pulls no repair before the first verdict. Puts raise `NotSaved` on a host that can't dial or be dialled, and where it is the only backup. That takes one more message, in wire version 32 ([741](bug-741-a-host-that-cannot-be-dialled.md), [747](bug-747-a-host-that-cannot-pull.md)).

@@ -1,6 +1,7 @@
 """A job that a batch scheduler stops and continues. `moorings check` does that for 60 s."""
 
 import ast
+import contextlib
 import time
 
 import pytest
@@ -155,26 +156,69 @@ def test_a_host_that_is_stopped_alone_survives_no_pause_of_over_the_limit(start,
             handle.fetch(timeout=20)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 800")
+SLEEPER = """
+    import sys, moorings
+    handle = moorings.connect(sys.argv[1]).put(bytes(100_000))
+    print("ready")
+    input()
+    try:
+        print(len(handle.fetch(timeout=10)))
+    except moorings.Expelled:
+        print("expelled")
+"""
+
+
 def test_a_worker_is_expelled_though_its_node_was_stopped_for_part_of_its_pause(start):
-    program = """
-        import sys, moorings
-        handle = moorings.connect(sys.argv[1]).put(bytes(100_000))
-        print("ready")
-        input()
-        try:
-            print(len(handle.fetch(timeout=10)))
-        except moorings.Expelled:
-            print("expelled")
-    """
     limit = 6
     node = start(2, expel_after=limit).nodes[0]
-    with script(program, node.address) as worker:
+    with script(SLEEPER, node.address) as worker:
         assert worker.stdout.readline() == "ready\n"
         with paused(worker.pid):
             time.sleep(1)
             with paused(node.pid):
                 time.sleep(3)
             time.sleep(limit - 3)
+        if worker.communicate("\n")[0] != "expelled\n":
+            pytest.fail("a pause of over the limit is survived")
+
+
+def test_a_worker_is_blamed_for_no_more_of_its_nodes_stop_than_it_was_paused_for(start):
+    node = start(2, expel_after=6).nodes[0]
+    with script(SLEEPER, node.address) as worker, contextlib.ExitStack() as pause:
+        assert worker.stdout.readline() == "ready\n"
+        with paused(node.pid):
+            time.sleep(2.5)
+            pause.enter_context(paused(worker.pid))
+            time.sleep(1.5)
+        time.sleep(3.5)
+        pause.close()
+        assert worker.communicate("\n")[0] == "100000\n"
+
+
+def test_a_suspended_worker_may_go_on_after_its_node_and_that_after_another(start):
+    own, other = start(2, expel_after=6).nodes
+    with script(SLEEPER, own.address) as worker:
+        assert worker.stdout.readline() == "ready\n"
+        with paused(worker.pid):
+            with paused(own.pid):
+                with paused(other.pid):
+                    time.sleep(5)
+                time.sleep(1.5)
+            time.sleep(2)
+        assert worker.communicate("\n")[0] == "100000\n"
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 800")
+def test_a_worker_is_expelled_though_it_goes_on_before_its_node(start):
+    node = start(2, expel_after=6).nodes[0]
+    with script(SLEEPER, node.address) as worker, contextlib.ExitStack() as pause:
+        assert worker.stdout.readline() == "ready\n"
+        with paused(worker.pid):
+            time.sleep(4)
+            pause.enter_context(paused(node.pid))
+            time.sleep(3)
+        time.sleep(0.2)
+        pause.close()
+        time.sleep(1)
         if worker.communicate("\n")[0] != "expelled\n":
             pytest.fail("a pause of over the limit is survived")

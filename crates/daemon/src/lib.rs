@@ -51,6 +51,7 @@ mod spare_room;
 mod spill_order;
 mod spills;
 mod steering;
+mod stops;
 mod survey;
 mod waker;
 mod workers;

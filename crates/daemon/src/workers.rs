@@ -21,6 +21,7 @@ use crate::{
     heirs::Heirs,
     poller::{Poller, Source},
     session::{PinUse, Session, Staged},
+    stops::Stops,
     waker::Waker,
 };
 
@@ -51,6 +52,7 @@ pub struct Newcomer {
 pub struct Workers {
     pub tally: Tally,
     pub heirs: Heirs,
+    pub stops: Stops,
     settings: Settings,
     poller: Poller,
     waker: Waker,
@@ -87,6 +89,7 @@ impl Workers {
             name_lease: Duration::ZERO,
             written_to: Vec::new(),
             heirs: Heirs::new()?,
+            stops: Stops::new(settings),
         })
     }
 
@@ -243,7 +246,15 @@ impl Workers {
             return Vec::new();
         }
         self.next_look = now + self.settings.heartbeat();
-        self.silence.observe(now, members.map(|(id, s)| (*id, s.shared.heartbeat())));
+        let heartbeats = Vec::from_iter(members.map(|(id, s)| (*id, s.shared.heartbeat())));
+        let counter = |at: Option<Duration>| at.map_or(0, |at| at.as_nanos() as u64);
+        self.silence.observe(now, heartbeats.iter().map(|(id, at)| (*id, counter(*at))));
+        let heartbeats = heartbeats.iter().filter_map(|(id, at)| Some((*id, (*at)?)));
+        for stop in self.stops.look(heartbeats.clone().map(|(_, at)| at).min()) {
+            for (worker, at) in heartbeats.clone() {
+                self.silence.add(worker, stop.end.saturating_sub(stop.start.max(at)));
+            }
+        }
         self.silence.overdue().filter(|_| !self.settings.has(Flaw::NeverExpel)).collect()
     }
 

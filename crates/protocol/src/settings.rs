@@ -72,6 +72,11 @@ impl Settings {
         self.beat() / 8
     }
 
+    /// The most that the time between two looks at a lease or a heartbeat counts for.
+    pub fn longest_step(&self) -> Duration {
+        self.beat() * 3
+    }
+
     /// How often a node renews its lease and reads its peers'. However late they would expel it, the
     /// lease is how they tell that it is not dead.
     pub(crate) fn renew_every(&self) -> Duration {

@@ -48,7 +48,11 @@ impl<K: Copy + Ord> Silence<K> {
             // A pause can begin a whole beat after the last sign of life.
             limit: settings.expel_after + beat / 2,
             grace: Duration::ZERO,
-            longest_step: if settings.has(Flaw::CountOwnPause) { Duration::MAX } else { beat * 3 },
+            longest_step: if settings.has(Flaw::CountOwnPause) {
+                Duration::MAX
+            } else {
+                settings.longest_step()
+            },
             has_registry: false,
             looked_at: Time::ZERO,
             tried_at: Time::ZERO,
@@ -99,6 +103,13 @@ impl<K: Copy + Ord> Silence<K> {
         let step = now.saturating_sub(replace(&mut self.tried_at, now)).min(self.longest_step);
         for seen in self.watched.values_mut() {
             seen.awaited = seen.awaited.saturating_add(step).min(self.limit);
+        }
+    }
+
+    /// Counts time that the looks left out, since the judge was paused.
+    pub fn add(&mut self, key: K, time: Duration) {
+        if let Some(seen) = self.watched.get_mut(&key) {
+            (seen.still, seen.blamed) = (seen.still + time, seen.blamed + time);
         }
     }
 

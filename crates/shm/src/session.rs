@@ -12,7 +12,7 @@ use std::{
 };
 
 use crate::{
-    Bellpull, Corrupt, RING_BYTES, Signal, Wake, boottime_offset_ns,
+    Bellpull, Corrupt, RING_BYTES, Signal, Wake, boottime, boottime_offset_ns,
     kept_loads::KeptLoads,
     mapping::{READ_WRITE, Shareable, Shared},
     pins::PinsTaken,
@@ -27,7 +27,7 @@ struct Standing {
     /// By the host's own clock, since each side may be in a time namespace.
     lease_boottime_ns: AtomicU64,
     name_lease_boottime_ns: AtomicU64,
-    heartbeat: AtomicU64,
+    heartbeat_boottime_ns: AtomicU64,
     /// Zero, or one more than the bytes of requests that the node had read when it expelled.
     expelled: AtomicU64,
     /// For those who wait for a delivery or a notice, whichever comes first.
@@ -163,9 +163,10 @@ impl NodeSession {
         written.saturating_sub((crate::RING_BYTES - room) as u64)
     }
 
-    /// Changes for as long as the worker's process runs.
-    pub fn heartbeat(&self) -> u64 {
-        self.shared.standing.heartbeat.load(Relaxed)
+    /// When the worker's process last showed that it runs, by [`boottime`], if it ever has.
+    pub fn heartbeat(&self) -> Option<Duration> {
+        let nanos = self.shared.standing.heartbeat_boottime_ns.load(Relaxed);
+        (nanos > 0).then(|| Duration::from_nanos(nanos.saturating_add_signed(self.clock_offset_ns)))
     }
 
     /// Lets the worker use its handles until [`boottime`](crate::boottime) reaches `deadline`.
@@ -232,7 +233,8 @@ impl WorkerSession {
     }
 
     pub fn beat(&self) {
-        self.shared.standing.heartbeat.fetch_add(1, Relaxed);
+        let nanos = (boottime().as_nanos() as u64).saturating_add_signed(-self.clock_offset_ns);
+        self.shared.standing.heartbeat_boottime_ns.store(nanos, Relaxed);
     }
 
     pub fn is_expelled(&self) -> bool {

@@ -221,6 +221,14 @@ impl Dispatcher {
         }
     }
 
+    pub(super) fn ask_who_ran_on(&mut self) {
+        let Some(node) = self.host.node() else { return };
+        let peers = node.view().members.keys().copied().filter(|peer| *peer != node.id());
+        if let Some((peer, reply)) = self.workers.stops.next_question(peers) {
+            self.ask(&[peer], &Question::RunningFor, &reply);
+        }
+    }
+
     fn ask(&mut self, nodes: &[NodeId], question: &Question, reply: &mpsc::Sender<Answer>) {
         let me = self.host.node().map(Node::id);
         let text = serde_json::to_vec(question).expect("questions are plain data");

@@ -297,6 +297,7 @@ impl Dispatcher {
         for worker in self.workers.look(self.now) {
             self.expel(worker, "has been silent for too long");
         }
+        self.ask_who_ran_on();
         // Saved values come first, since one death would lose those that are being repaired.
         self.start_repairs();
         self.copies.allocator.precedence.forget_unless(|call| self.calls.is_open(call));

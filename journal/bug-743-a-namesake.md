@@ -7,7 +7,8 @@
 **Cause.** The joiner asked who answers at its address, and found only itself. It watched the other's lease only if its `.members` file named another store ([bug 4](bug-004-replaced-node-wakes.md)).
 
 **Fix.** Each member has a *seat*, which stands for its port, in that network of that machine until it boots again. A joiner with the same seat knows that the other has ended.
-Any other watches the lease first, and exits if it is renewed twice. A member that is paused, or lacks the registry, for those 2 s is still replaced, as a restart is promised to do.
+Any other watches the lease first, and exits if it is renewed twice. A member that is paused or cut off for those 2 s is still replaced, as a restart is promised to do.
+So was one that only lacked the registry, which is [bug 864](bug-864-a-namesake-strikes-a-host-that-answers.md), and partly open.
 
 **Cost.** A node joins 2 s later after its machine has booted, or on a new machine with an old address. The view has one more number for each host, in wire version 32.
 

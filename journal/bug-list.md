@@ -300,7 +300,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [701](bug-701-a-closed-worker-drops-withdrawals.md) | A worker that was closed took its process's withdrawals with it | fixed |
 | [741](bug-741-a-host-that-cannot-be-dialled.md) | A host that couldn't be dialled counted as a backup | **partly open** |
 | [742](bug-742-a-renewed-certificate.md) | A renewed certificate for etcd was never read | fixed |
-| [743](bug-743-a-namesake.md) | A new host with a member's host name had that member taken for dead | fixed |
+| [743](bug-743-a-namesake.md) | A new host with a member's host name had that member taken for dead | fixed, but for bug 864 |
 | [744](bug-744-why-shows-no-holder.md) | `why` and `ls` said that a held value had no holder | fixed |
 | [745](bug-745-a-node-that-ends-with-its-supervisor.md) | `moorings run` told nobody of a node that ended with its supervisor | fixed |
 | [746](bug-794-a-descriptor-for-each-spill-file.md) | Small, lasting values made a spilling node run out of open files. It is bug 794 | fixed |
@@ -336,3 +336,4 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [729](bug-729-a-pause-of-the-keepers-spoils-a-dask-result.md) | A pause of a value's keepers made a lasting stand-in of a Dask result | fixed |
 | [815](bug-815-a-lost-value-frees-the-rest-of-a-graph.md) | One lost value freed the other arguments of a Dask graph | fixed |
 | [816](bug-816-attach-to-a-second-cluster.md) | `attach` took a Dask cluster that was attached to another Moorings cluster | fixed |
+| [864](bug-864-a-namesake-strikes-a-host-that-answers.md) | A namesake struck a member that answered its peers, but lacked the registry | **partly open** |

@@ -153,7 +153,11 @@ impl Host {
     }
 
     pub fn seen(&self) -> Seen {
-        self.membership.seen()
+        let answers = |node: &Node, peer| peer != node.id() && !self.reach.doubts().contains(&peer);
+        let answering = self.node.iter().flat_map(|node| {
+            node.view().members.keys().copied().filter(move |peer| answers(node, *peer))
+        });
+        self.membership.seen(answering.collect())
     }
 
     /// Each open ticket of each value in this host's store, whether or not it is a member.

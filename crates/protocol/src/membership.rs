@@ -173,6 +173,8 @@ pub struct Seen {
     pub leases: BTreeMap<NodeId, Lease>,
     /// The node has also been shown another view with this one's number.
     pub is_disputed: bool,
+    /// The other members that have not failed to answer it.
+    pub answering: BTreeSet<NodeId>,
 }
 
 impl Seen {
@@ -366,13 +368,14 @@ impl Membership {
         self.stall
     }
 
-    pub fn seen(&self) -> Seen {
+    pub fn seen(&self, answering: BTreeSet<NodeId>) -> Seen {
         let leases = self.least_leases().into_iter().chain(self.awaited_lease()).collect();
         Seen {
             store: self.profile.store,
             view: self.view.clone(),
             leases,
             is_disputed: self.is_disputed(),
+            answering,
         }
     }
 
@@ -652,9 +655,11 @@ impl Membership {
             return Some(Finding::Stranded);
         }
         let have_spoken = self.witnesses.have_spoken(now, &self.view, &self.leases);
+        let rival = self.vigil.as_ref().and_then(Vigil::watched);
+        let is_vouched_for = rival.is_some_and(|rival| self.witnesses.vouch_for(now, rival));
         if self.witnesses.await_former(now, &self.view, &self.leases) {
             self.stall = self.witnesses.has_waited_long(now).then_some(Stall::BehindPredecessor);
-        } else if have_spoken && self.vigil.as_ref().is_none_or(Vigil::is_over) {
+        } else if have_spoken && !is_vouched_for && self.vigil.as_ref().is_none_or(Vigil::is_over) {
             let members = self.view.members.iter();
             let silent = members.filter(|(_, it)| self.witnesses.is_silent(&it.profile.address));
             let away = silent.map(|(id, _)| id).chain(self.view.absent.keys());

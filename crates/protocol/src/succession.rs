@@ -55,7 +55,7 @@ impl Succession {
 /// that the host last had.
 ///
 /// The address may have been given away, or this host be a namesake. So that this process can listen
-/// there shows nothing, and only the lease can.
+/// there shows nothing. Only the lease can, and the members to which that store answers.
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Vigil {
     former_store: Option<u64>,
@@ -89,6 +89,10 @@ impl Vigil {
         };
         self.watched = watched;
         self.stillness.observe(now, watched);
+    }
+
+    pub fn watched(&self) -> Option<NodeId> {
+        self.watched.map(|(node, _)| node)
     }
 
     /// One renewal may have landed after its process died.

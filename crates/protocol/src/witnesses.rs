@@ -67,6 +67,8 @@ pub(crate) struct Witnesses {
 struct Witness {
     asked_at: Time,
     is_awaited: bool,
+    /// It gave no answer to the last question.
+    has_fallen_silent: bool,
     /// It came after the latest read began.
     fresh: Option<Seen>,
     /// It stands while the witness is silent, since a pause makes the registry no newer.
@@ -118,6 +120,7 @@ impl Witnesses {
     pub fn hear(&mut self, address: &str, testimony: Testimony, cluster: ClusterId) -> bool {
         let Some(witness) = self.by_address.get_mut(address) else { return false };
         witness.is_awaited = false;
+        witness.has_fallen_silent = matches!(testimony, Testimony::Silent);
         let is_ours = |id| id == cluster || self.former.as_ref().is_some_and(|f| f.cluster == id);
         match testimony {
             Testimony::Seen(seen) if address == self.own_address => {
@@ -212,6 +215,22 @@ impl Witnesses {
         let unheard = Vec::from_iter(unheard.cloned());
         unheard.iter().for_each(|address| self.consult(now, address));
         !unheard.is_empty()
+    }
+
+    /// Whether a witness says that this member answers it. Each that does is asked again, until it is silent.
+    pub fn vouch_for(&mut self, now: Time, member: NodeId) -> bool {
+        let mut is_vouched_for = false;
+        for (address, witness) in self.by_address.iter_mut().filter(|w| !w.1.has_fallen_silent) {
+            let word = witness.fresh.as_ref().or(witness.standing.as_ref());
+            if word.is_some_and(|seen| seen.answering.contains(&member)) {
+                is_vouched_for = true;
+                if !witness.is_awaited && witness.asked_at + self.beat / 2 <= now {
+                    (witness.asked_at, witness.is_awaited) = (now, true);
+                    self.to_consult.push(address.clone());
+                }
+            }
+        }
+        is_vouched_for
     }
 
     fn consult_former(&mut self, now: Time) {

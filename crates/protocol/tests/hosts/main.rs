@@ -41,6 +41,8 @@ struct Hosts {
     stalled: BTreeSet<(usize, usize)>,
     registry_is_down: bool,
     cut_from_registry: BTreeSet<usize>,
+    /// Those that find nobody at their own address, each with the host that is really there.
+    namesakes: BTreeMap<usize, usize>,
     /// The sources of each pull of each host.
     pulls: BTreeMap<(usize, ValueId), Vec<NodeId>>,
     are_pulls_held: bool,
@@ -63,6 +65,7 @@ impl Hosts {
             stalled,
             registry_is_down,
             cut_from_registry: BTreeSet::new(),
+            namesakes: BTreeMap::new(),
             pulls,
             are_pulls_held,
         };
@@ -132,6 +135,7 @@ impl Hosts {
     fn consult(&mut self, index: usize) {
         for address in self.all[index].consulting.as_mut().map(std::mem::take).unwrap_or_default() {
             let testimony = match (0..self.all.len()).find(|n| profile(n + 1).address == address) {
+                Some(other) if self.namesakes.get(&index) == Some(&other) => Testimony::Nobody,
                 Some(other) if self.paused.contains(&other) => Testimony::Silent,
                 Some(other) => Testimony::Seen(self.all[other].host.seen()),
                 None => Testimony::Nobody,

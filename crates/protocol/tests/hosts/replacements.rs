@@ -90,3 +90,54 @@ fn a_join_that_lands_after_its_process_has_died_does_not_stop_the_next() {
     hosts.run(seconds(1));
     assert_eq!((hosts.members(), hosts.all[new].id()), (vec![1, 2, 3, 5], Some(NodeId(5))));
 }
+
+/// Starts a process with that address on another machine. It has the members to ask, and finds only itself there.
+fn start_namesake(hosts: &mut Hosts, old: usize) -> usize {
+    let (address, index) = (profile(old + 1).address, hosts.all.len());
+    let new = Profile { address, seat: 1, ..profile(index + 100) };
+    hosts.all.push(Station::with_profile(new, &Settings::default()));
+    hosts.all[index].consulting = Some(Vec::new());
+    hosts.namesakes.insert(index, old);
+    index
+}
+
+fn assert_outlasts_a_namesake(without_registry: Duration, namesake_after: Duration) {
+    let mut hosts = Hosts::new(3);
+    let value = hosts.put(1);
+    hosts.cut_from_registry.insert(1);
+    hosts.run(namesake_after);
+    let new = start_namesake(&mut hosts, 1);
+    hosts.run(without_registry - namesake_after);
+    hosts.cut_from_registry.clear();
+    hosts.run(seconds(5));
+    assert_eq!(hosts.all[1].mismatch, None, "a host that answers is struck");
+    assert_eq!(hosts.all[new].mismatch, Some(Mismatch::Replaced));
+    assert!(hosts.all[1].id().is_some() && !hosts.group(value).keepers.is_empty());
+}
+
+#[test]
+fn a_namesake_leaves_a_member_that_answers_its_peers_and_lacks_the_registry() {
+    for (outage, start) in [(4, 0), (20, 0), (20, 10)] {
+        assert_outlasts_a_namesake(seconds(outage), seconds(start));
+    }
+}
+
+/// What is left of bug 864: nobody has a link to a host that has been expelled.
+#[test]
+#[should_panic(expected = "a host that answers is struck")]
+fn a_namesake_leaves_a_host_that_has_lacked_the_registry_until_it_was_expelled() {
+    assert_outlasts_a_namesake(seconds(45), seconds(40));
+}
+
+#[test]
+fn a_silent_member_is_replaced_from_another_machine_though_a_witness_falls_silent_too() {
+    for pauses_witness in [false, true] {
+        let mut hosts = Hosts::new(5);
+        hosts.paused.insert(1);
+        let new = start_namesake(&mut hosts, 1);
+        hosts.run(STEP * 8);
+        hosts.paused.extend(pauses_witness.then_some(3));
+        hosts.run(seconds(5));
+        assert_eq!((hosts.members(), hosts.all[new].id()), (vec![1, 3, 4, 5, 6], Some(NodeId(6))));
+    }
+}

@@ -337,3 +337,4 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [815](bug-815-a-lost-value-frees-the-rest-of-a-graph.md) | One lost value freed the other arguments of a Dask graph | fixed |
 | [816](bug-816-attach-to-a-second-cluster.md) | `attach` took a Dask cluster that was attached to another Moorings cluster | fixed |
 | [864](bug-864-a-namesake-strikes-a-host-that-answers.md) | A namesake struck a member that answered its peers, but lacked the registry | **partly open** |
+| [863](bug-863-a-pause-that-begins-with-a-long-outage.md) | A host survived a pause of 45 s that began with a long outage | fixed |

@@ -225,6 +225,26 @@ fn a_host_survives_no_pause_of_30_seconds_wherever_in_it_an_outage_falls() {
 }
 
 #[test]
+fn a_host_survives_no_pause_of_30_seconds_whose_last_renewal_is_read_after_an_outage() {
+    for offset in (0..5).map(|steps| STEP * 8 * steps) {
+        let mut hosts = Hosts::new(3);
+        hosts.run(offset);
+        let lease = hosts.store.leases[&node(1)];
+        hosts.paused.extend([0, 2]);
+        while hosts.store.leases[&node(1)] == lease {
+            hosts.run(STEP);
+        }
+        (hosts.paused, hosts.registry_is_down) = ([1].into(), true);
+        hosts.run(seconds(24));
+        hosts.registry_is_down = false;
+        hosts.pause_for([1], seconds(6));
+        hosts.run(seconds(5));
+        let expulsions = Vec::from_iter(hosts.all.iter().map(|it| it.expulsions));
+        assert_eq!(expulsions, [0, 1, 0], "{offset:?}");
+    }
+}
+
+#[test]
 fn only_the_first_outages_of_a_silence_put_off_an_expulsion() {
     for offset in (0..5).map(|steps| STEP * 8 * steps) {
         assert_eq!(pause_through_outages(4, offset, seconds(42)).members(), [1, 3], "{offset:?}");

@@ -19,9 +19,9 @@ while the registry named it, so a plain `connect` was refused until it went.
 
 The holder's own node now sees to it that the worker and the registry come to agree, whoever wrote what. A worker that has lost its name never has it again.
 
-- A `publish` or `unpublish` that finds another worker in the record tells its own that it was replaced, before it raises `Refused`.
-- Once a node has gone, each other one goes round its own workers' names, and reads one every 0.4 s. If the record names a worker of a node that has gone, the holder is told. That claim may have been final, so it is not undone.
-- It does the same for a worker that has lost its name, and removes a record that names it.
+- A `publish` or `unpublish` that finds another worker in the record tells its own that it was replaced, if it raises `Refused`. Since [bug 861](bug-861-an-old-name-record.md) it first waits for that claim to be decided.
+- Once a node has gone, each other one goes round its own workers' names, and reads one every 0.4 s. If the record names a worker of a node that has gone, the holder is told. That claim may have been final, so it is not undone. Since [bug 860](bug-860-a-late-write-is-tidied-away.md) it is also told if the record has gone.
+- It does the same for a worker that has lost its name, and removes a record that names it. That took too long, which is [bug 862](bug-862-a-name-goes-back-to-a-worker-that-lost-it.md).
 - In each case it raises the claim number, so that senders forget the old holder.
 
 **Cost.** A name's record may end with a nonce, in version 31. Changing such a record takes a read and a second swap, and any swap that fails takes the read.
@@ -29,7 +29,7 @@ A call-off that has found a third worker reads the record and a lease every 0.4 
 A take-over that raised can still cost the holder its name, which is then free. A holder that does not publish hears of that after up to 0.4 s for each named worker on its host, and until then a `send` to the name may time out.
 The round takes each node two reads every 0.4 s. A `publish` that is refused takes two reads more.
 
-**Test.** `tests/test_late_claims.py`. Its last four tests fail without the rules for a write that nobody calls off.
+**Test.** `tests/test_late_claims.py`. Four of its tests failed without the rules for a write that nobody calls off.
 
 **Checks replaced.** `test_a_take_over_that_gives_up_as_a_member_leaves_takes_nothing`, as [the list of changes](test-changes.md#a-name-that-is-given-back) says.
 

@@ -805,3 +805,8 @@ It now waits as the test beside it does, fetches the value after the retry, and 
 
 The fix of [bug 543](bug-543-a-repair-throws-away-the-last-bytes.md) has a keeper withhold a copy that it used to discard. The oracle took any bytes on a keeper for a copy that it could give, so seeds 100155 and 100559 of `--damage --ambush --actions 1500` failed.
 It now judges the withholding exactly as it judged that discard, and counts such a copy as none until it is served again. The later discard must still not take bytes that a worker carries. The simulator's pulls get nothing from such a copy.
+
+## A holder that is refused
+
+`test_a_holder_that_is_refused_is_told_and_is_not_given_the_name_back` demanded `Refused` of a holder whose rival had already given up. That cost a sound worker its name, which is [bug 861](bug-861-an-old-name-record.md).
+In that case `test_a_holder_that_publishes_keeps_its_name_through_a_take_over_that_was_given_up` now demands that the `publish` succeeds. The old test makes all its demands while the rival is still trying, beside 60 other names, and allows 5 s for the name to be freed.

@@ -80,7 +80,10 @@ On Python 3.13 it stays traced once its process has made eight million such load
 | A node reads a name's record every 0.4 s, until the name is free or given back | It gave up a take-over whose swap got no answer, and a third worker has the name. | [550](bug-445-a-late-claim.md) |
 | A named `connect`, or the release of a name, takes a read and a swap more | The name was given back after a take-over, so its record has a nonce, in version 31. | [445](bug-445-a-late-claim.md) |
 | A node reads one of its workers' names, and its lease, every 0.4 s | A node has gone since that worker connected, or the worker has been replaced. | [445](bug-445-a-late-claim.md) |
-| A worker loses its name to a take-over that raised | It published while that one's write stood, or the write outlived its node. | [445](bug-445-a-late-claim.md) |
+| A worker loses its name to a take-over that raised | It published while that one's write stood, and the claimant went on for 2 s more or a reader met that `publish`. Or the write outlived its node. | [445](bug-445-a-late-claim.md) |
+| A named worker's `publish` or `unpublish` waits | The registry gives its name to another, which has not announced a take-over. | [861](bug-861-an-old-name-record.md) |
+| A worker loses its name | Its record is deleted, and a node has gone since it connected. | [860](bug-860-a-late-write-is-tidied-away.md) |
+| A node reads a name every 0.4 s | Its worker has lost it to a claim that was not announced. | [862](bug-862-a-name-goes-back-to-a-worker-that-lost-it.md) |
 | A `connect` with `replace` waits, or raises `Unavailable` | There are two members and an absent keeper, and the first member is silent. | [801](bug-801-an-absent-host-is-not-counted.md) |
 | A named `connect` asks every member a third time | Always. | [240](bug-240-restore-after-a-pause-unfences-a-worker.md) |
 | Calls that give a worker's name wait | The caller's node has been paused for a second; or the registry is out and a member is unheard or has just gone, which narrows promise P78. | [137](bug-137-sender-that-cannot-learn-of-a-take-over.md) |

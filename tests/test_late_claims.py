@@ -4,14 +4,16 @@ import contextlib
 import socket
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import moorings
 from support import SETTLE_SECONDS, eventually
+from test_old_registry import restore
 from test_registry_tampering import Intruder
 from test_restore_races import SEAL_BYTES, Gate
-from test_unnoticed_rollbacks import demand
+from test_unnoticed_rollbacks import WrongAnswer, demand
 
 pytestmark = pytest.mark.slow
 
@@ -160,18 +162,116 @@ def test_a_holder_that_never_publishes_is_told_of_a_write_that_outlives_its_node
     assert is_free(node)
 
 
-def test_a_holder_that_is_refused_is_told_and_is_not_given_the_name_back(scene):
+@pytest.mark.parametrize("publishes", [False, True])
+def test_a_holder_is_told_of_a_late_write_that_was_tidied_away(scene, publishes):
     holder, delay, node = scene
-    delay.is_down = True
-    with pytest.raises(moorings.Unavailable):
-        moorings.connect(node.address, name="member", replace=True)
-    delay.deliver()
-    with pytest.raises(moorings.Refused):
-        holder.publish("state", 1, timeout=20)
-    eventually(lambda: holder.name is None)
-    delay.is_down = False
-    eventually(lambda: KEY not in delay.disk.read())
+    node.restart()
+    time.sleep(SETTLE_SECONDS)
+    # All that the holder's node sees of such a write, if the first member is quicker.
+    delay.disk.write({KEY: None})
+    if publishes:
+        with pytest.raises(moorings.Refused):
+            holder.publish("state", 1, timeout=20)
+    eventually(lambda: holder.name is None, 5)
     assert is_free(node)
+
+
+class Severed(Delay):
+    """Passes on no answer either, while it is down."""
+
+    def carry(self, source, sink, has_requests):
+        if has_requests:
+            return super().carry(source, sink, has_requests)
+        with contextlib.suppress(OSError):
+            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+            while data := source.recv(1 << 16):
+                if not (self.is_down and self.reached.is_set()):
+                    sink.sendall(data)
+
+
+@pytest.fixture
+def severed(start, connect, etcd):
+    """As `scene`, with the holder's node too."""
+    with contextlib.closing(Severed(Intruder(etcd))) as delay:
+        cluster = start(1, registry=delay.disk.url)
+        yield connect(cluster.nodes[0], "member"), delay, delay.add_node(cluster), cluster.nodes[0]
+
+
+def test_a_holder_that_publishes_keeps_its_name_through_a_take_over_that_was_given_up(severed):
+    holder, delay, node, _ = severed
+    delay.is_down = True
+    give_up_a_take_over(delay, node)
+    delay.deliver()
+    with ThreadPoolExecutor() as pool:
+        publishing = pool.submit(holder.publish, "state", 1, timeout=30)
+        time.sleep(4)
+        assert not publishing.done()
+        delay.is_down = False
+        publishing.result()
+    assert holder.name == "member" and not is_free(node)
+
+
+def test_a_holder_whose_publish_a_reader_fences_off_is_told(severed, connect):
+    holder, delay, node, home = severed
+    holder.publish("state", 0, timeout=20)
+    delay.is_down = True
+    give_up_a_take_over(delay, node)
+    delay.deliver()
+    with ThreadPoolExecutor() as pool:
+        publishing, reader = pool.submit(holder.publish, "state", 1, timeout=30), connect(home)
+        eventually(lambda: reader.lookup("state", timeout=20) == 0 and publishing.done())
+        with pytest.raises(moorings.Refused):
+            publishing.result()
+    eventually(lambda: holder.name is None, 5)
+
+
+def test_a_holder_that_is_refused_is_told_and_is_not_given_the_name_back(severed, connect):
+    holder, delay, node, home = severed
+    with ThreadPoolExecutor() as pool:
+        # After the restart their node goes round all these names, which takes 24 s.
+        for number in range(60):
+            connect(home, f"other-{number}")
+        node.restart()
+        delay.is_down = True
+        taking = pool.submit(moorings.connect, node.address, name="member", replace=True)
+        assert delay.reached.wait(20)
+        delay.deliver()
+        with pytest.raises(moorings.Refused):
+            holder.publish("state", 1, timeout=20)
+        eventually(lambda: holder.name is None)
+        with pytest.raises(moorings.Unavailable):
+            taking.result()
+        delay.is_down = False
+        eventually(lambda: KEY not in delay.disk.read(), 5)
+        assert is_free(node)
+
+
+STILL_OPEN = pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 861")
+
+
+@pytest.mark.parametrize("end", ["closed", "replaced", pytest.param("killed", marks=STILL_OPEN)])
+def test_an_earlier_holders_record_that_is_put_back_costs_no_name(start, connect, etcd, end):
+    disk = Intruder(etcd)
+    home, other = start(2, registry=disk.url).nodes
+    earlier = connect(other, "member")
+    record = disk.read()[KEY]
+    if end == "closed":
+        earlier.close()
+    elif end == "killed":
+        other.restart()
+    if end != "replaced":
+        eventually(lambda: KEY not in disk.read())
+    holder = moorings.connect(home.address, name="member", replace=True)
+    with holder:
+        if end == "replaced":
+            earlier.close()
+        time.sleep(SETTLE_SECONDS)
+        disk.write({KEY: record})
+        with pytest.raises(moorings.Error):
+            holder.publish("state", 1, timeout=3)
+        restore(home)
+        demand(holder.name == "member", "an old record has cost the holder its name")
+        holder.publish("state", 2, timeout=20)
 
 
 class DeafToTheSecond(Gate):

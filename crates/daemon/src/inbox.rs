@@ -17,6 +17,7 @@ use crate::{
     commander::Commander,
     hearings::{Asker, Subject},
     names::Abandoned,
+    names::Verdict,
     poller::Source,
     publications::Finding,
     spills::DiskEvent,
@@ -36,7 +37,13 @@ pub enum Input {
     /// Whom the registry gives the name that this worker has claimed.
     NameRechecked {
         worker: WorkerId,
-        holder: WorkerId,
+        holder: Option<WorkerId>,
+    },
+    /// A change to a published name has found that the registry does not give this worker its own.
+    WeighName {
+        worker: WorkerId,
+        holder: Option<WorkerId>,
+        reply: mpsc::Sender<Verdict>,
     },
     /// So many more of the doubts about this worker's name are settled.
     DoubtsSettled(WorkerId, usize),

@@ -9,6 +9,9 @@
 //! An announcement can go with its sender. So a node checks its own workers' names in the registry
 //! whenever a member goes, or it hears of another claim of one. A write can also outlive its sender, and be
 //! made at any time. So from then on it goes round those names, and reads one at each look.
+//!
+//! A record that names another worker is no proof by itself: that claim may be given back, or be an old one.
+//! See [`Names::weigh`].
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -45,6 +48,9 @@ const LEAP: u64 = 1 << 16;
 
 /// Senders must switch to a name's new holder within a second.
 const LOOK_FOR_CLAIMS_EVERY: Duration = Duration::from_millis(400);
+
+/// How long a live claimant has to announce its claim or give it back, before it is believed unheard.
+const CLAIM_DECIDED_WITHIN: Duration = Duration::from_secs(2);
 
 /// The registry may still name a worker that has gone, so this many are remembered. A message to
 /// one that has been forgotten bounces, and it is remembered again.
@@ -200,6 +206,8 @@ enum Job {
     Doubt(Vec<(String, WorkerId)>, Option<WorkerId>),
     /// Reads this name next, and then in its turn until the worker has gone.
     Recheck(String, WorkerId),
+    /// Reads this name at every look, until it is free or there is another job about the worker.
+    AwaitGiveBack(String, WorkerId),
     StopRechecking(WorkerId),
     RaiseClaimNumber,
 }
@@ -227,6 +235,8 @@ struct Reader {
     /// This host's workers from which a late write may take a name, or to which it may give one back.
     rechecked: BTreeMap<WorkerId, String>,
     rechecked_next: Option<WorkerId>,
+    /// Those of them that have lost their names to claims which may not be final.
+    lost_unannounced: BTreeMap<WorkerId, String>,
     /// Senders may remember a holder that has lost its name to no numbered claim.
     must_raise_claim_number: bool,
     last_forgery: Option<String>,
@@ -257,8 +267,16 @@ impl Reader {
                 Ok(Job::Recheck(name, worker)) => {
                     self.rechecked.insert(worker, name);
                     self.rechecked_next = Some(worker);
+                    self.lost_unannounced.remove(&worker);
                 }
-                Ok(Job::StopRechecking(worker)) => _ = self.rechecked.remove(&worker),
+                Ok(Job::AwaitGiveBack(name, worker)) => {
+                    self.rechecked.insert(worker, name.clone());
+                    self.lost_unannounced.insert(worker, name);
+                }
+                Ok(Job::StopRechecking(worker)) => {
+                    self.rechecked.remove(&worker);
+                    self.lost_unannounced.remove(&worker);
+                }
                 Ok(Job::RaiseClaimNumber) => self.must_raise_claim_number = true,
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
@@ -269,6 +287,7 @@ impl Reader {
                 _ = self.settle_doubts();
                 _ = self.tell_senders();
                 _ = self.recheck_one();
+                _ = self.undo_give_backs();
                 next_look = Instant::now() + LOOK_FOR_CLAIMS_EVERY;
             }
         }
@@ -350,9 +369,24 @@ impl Reader {
             return Ok(());
         };
         self.rechecked_next = self.rechecked.range(worker..).nth(1).map(|(next, _)| *next);
-        if let Some(holder) = holder(&self.records, name)? {
-            self.records.check_is_current()?;
-            self.inbox.send(Input::NameRechecked { worker, holder });
+        let holder = holder(&self.records, name)?;
+        self.records.check_is_current()?;
+        self.inbox.send(Input::NameRechecked { worker, holder });
+        Ok(())
+    }
+
+    fn undo_give_backs(&mut self) -> Result<(), Error> {
+        for (worker, name) in self.lost_unannounced.clone() {
+            match holder(&self.records, &name)? {
+                None => _ = self.lost_unannounced.remove(&worker),
+                Some(holder) if holder == worker => {
+                    self.records.check_is_current()?;
+                    self.must_raise_claim_number = true;
+                    swap(&self.records, &name, Some(worker), None)?;
+                    self.tell_senders()?;
+                }
+                Some(_) => {}
+            }
         }
         Ok(())
     }
@@ -390,6 +424,28 @@ struct OwnClaim {
     name: String,
     from: Option<WorkerId>,
     status: ClaimStatus,
+    /// A node has gone since, or another claim was heard of. So the record may have been taken and tidied away.
+    was_doubted: bool,
+    /// The last other worker that a `publish` found in the record, and since when.
+    challenger: Option<(WorkerId, Time)>,
+}
+
+impl OwnClaim {
+    /// Whether such a record may be of a later claim that nobody is left to announce or give back.
+    fn is_lost_to(&self, holder: Option<WorkerId>, view: &View) -> bool {
+        holder.map_or(self.was_doubted, |it| Some(it) != self.from && view.has_expelled(it.node))
+    }
+}
+
+/// What it means that the registry does not give a worker here its name.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Verdict {
+    Lost,
+    /// Nobody can have taken the name, so its record was deleted. A restore mends that.
+    Deleted,
+    Undecided,
+    /// It is lost, unless the other worker is known to have gone.
+    Overdue,
 }
 
 /// What tells a restore whether a worker's record was lost, or taken from it.
@@ -431,6 +487,7 @@ impl Names {
             abandoned: Vec::new(),
             rechecked: BTreeMap::new(),
             rechecked_next: None,
+            lost_unannounced: BTreeMap::new(),
             must_raise_claim_number: false,
             last_forgery: None,
         };
@@ -481,7 +538,10 @@ impl Names {
     /// Leads to an [`Input::NameLost`] for each of these workers that the registry no longer names.
     pub fn doubt(&mut self, own: Vec<(String, WorkerId)>, claimant: Option<WorkerId>) {
         for (_, worker) in &own {
-            self.claims.entry(*worker).and_modify(|claim| claim.status.doubts += 1);
+            if let Some(claim) = self.claims.get_mut(worker) {
+                claim.status.doubts += 1;
+                claim.was_doubted = true;
+            }
         }
         if !own.is_empty() {
             _ = self.jobs.send(Job::Doubt(own, claimant));
@@ -491,7 +551,8 @@ impl Names {
     /// A worker here has lost its name for good. A take-over that is given up may yet write it back.
     pub fn on_lost(&self, worker: WorkerId, is_announced: bool) {
         if let Some(OwnClaim { name, .. }) = self.claims.get(&worker) {
-            _ = self.jobs.send(Job::Recheck(name.clone(), worker));
+            let job = if is_announced { Job::Recheck } else { Job::AwaitGiveBack };
+            _ = self.jobs.send(job(name.clone(), worker));
         }
         if !is_announced {
             _ = self.jobs.send(Job::RaiseClaimNumber);
@@ -499,13 +560,42 @@ impl Names {
     }
 
     /// The registry gives `holder` the name that a worker here has claimed.
-    pub fn on_rechecked(&mut self, worker: WorkerId, holder: WorkerId, has_it: bool, view: &View) {
-        let Some(name) = self.claims.get(&worker).map(|claim| claim.name.clone()) else { return };
-        if has_it && view.has_expelled(holder.node) {
+    pub fn on_rechecked(
+        &mut self,
+        worker: WorkerId,
+        holder: Option<WorkerId>,
+        has_it: bool,
+        view: &View,
+    ) {
+        let Some(claim) = self.claims.get(&worker) else { return };
+        let name = claim.name.clone();
+        if has_it && claim.is_lost_to(holder, view) {
             self.doubt(vec![(name, worker)], None);
-        } else if !has_it && holder == worker {
+        } else if !has_it && holder == Some(worker) {
             _ = self.jobs.send(Job::Release(name, worker));
             _ = self.jobs.send(Job::RaiseClaimNumber);
+        }
+    }
+
+    /// For a worker here that has yet to be told of a successor, although the registry names `holder`.
+    pub fn weigh(
+        &mut self,
+        worker: WorkerId,
+        holder: Option<WorkerId>,
+        view: &View,
+        now: Time,
+    ) -> Verdict {
+        let Some(claim) = self.claims.get_mut(&worker) else { return Verdict::Lost };
+        match holder {
+            _ if claim.is_lost_to(holder, view) => Verdict::Lost,
+            None => Verdict::Deleted,
+            _ if holder == claim.from => Verdict::Undecided,
+            Some(holder) => {
+                claim.challenger.take_if(|(last, _)| *last != holder);
+                let (_, since) = *claim.challenger.get_or_insert((holder, now));
+                let is_overdue = since + CLAIM_DECIDED_WITHIN <= now;
+                if is_overdue { Verdict::Overdue } else { Verdict::Undecided }
+            }
         }
     }
 
@@ -579,7 +669,8 @@ impl Names {
         match node.has_worker(worker) {
             true => {
                 let status = ClaimStatus { renewals, doubts: 0 };
-                self.claims.entry(worker).or_insert(OwnClaim { name, from, status }).from = from;
+                let new = OwnClaim { name, from, status, was_doubted: false, challenger: None };
+                self.claims.entry(worker).or_insert(new).from = from;
             }
             // It gave up waiting, and was released before it had the name.
             false => self.release(worker, Some(name)),

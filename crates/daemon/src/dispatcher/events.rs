@@ -100,9 +100,8 @@ impl Dispatcher {
             Event::Gone(worker) => self.on_gone(worker),
             Event::Claimed { name, worker, from } => {
                 if let Some(from) = from {
-                    if self.workers.unname(from) {
-                        self.names.on_lost(from, true);
-                    }
+                    self.workers.unname(from);
+                    self.names.on_lost(from, true);
                     self.hearings.forget(from);
                 }
                 let others = self.workers.names().into_iter().filter(|own| own.1 != worker);

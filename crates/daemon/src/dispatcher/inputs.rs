@@ -12,6 +12,7 @@ use crate::{
     asking::ANSWER_WITHIN,
     hearings::Asker,
     inbox::{Answer, Input},
+    names::Verdict,
     pacing::Share,
     peers, registry, report,
     survey::{self, Question},
@@ -48,6 +49,11 @@ impl Dispatcher {
                 if let Some(view) = &self.view {
                     self.names.on_rechecked(worker, holder, has_it, view);
                 }
+            }
+            Input::WeighName { worker, holder, reply } => {
+                let view = self.view.as_ref().filter(|_| self.workers.name_of(worker).is_some());
+                let verdict = view.map(|view| self.names.weigh(worker, holder, view, self.now));
+                _ = reply.send(verdict.unwrap_or(Verdict::Lost));
             }
             Input::DoubtsSettled(worker, count) => self.names.on_doubts_settled(worker, count),
             Input::NamesChecked(at) => self.names.lease.renew(at),

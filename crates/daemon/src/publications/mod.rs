@@ -332,10 +332,18 @@ impl Publications {
             }
             (Work::Change(_, transaction), finding) => {
                 let was_decided = transaction.verdict().is_some();
+                let had_failed = transaction.has_failed();
                 transaction.on_reply(match finding {
                     Ok(Finding::Reply(reply)) => reply,
                     _ => Reply::Failed,
                 });
+                // A reader has fenced it off, and a refusal is final.
+                if let Some((Caller::Worker((worker, _)), _)) = job.caller
+                    && !had_failed
+                    && transaction.verdict() == Some(Err(published::Failure::Fenced))
+                {
+                    self.inbox.send(Input::NameLost(worker));
+                }
                 if !was_decided && transaction.published().is_some() {
                     return self.tell(number, means);
                 }

@@ -26,7 +26,8 @@ use super::mending;
 use crate::{
     hearings::Heard,
     inbox::{Inbox, Input},
-    names,
+    names::{self, Verdict},
+    operations,
     registry::{self, Records, Result},
 };
 
@@ -39,6 +40,9 @@ const THREADS: usize = 4;
 const PAUSE_AFTER_A_FAILURE: Duration = Duration::from_millis(50);
 
 const BEHIND: &str = "the registry has lost what it held; run `moorings restore`";
+
+const CONTESTED: &str = "the registry gives this worker's name to another, which has not taken it \
+    over; if that lasts, run `moorings restore`";
 
 const UNSETTLED: &str = "the registry was restored while some hosts were away, and only they may know \
     of a name; bring back the absent keepers that `moorings status` lists, or `moorings expel --dead` them";
@@ -192,9 +196,8 @@ impl Reader<'_> {
                 let holder = names::holder(self.records, &name)?;
                 self.records.check_is_member(self.me)?;
                 self.check_lease()?;
-                // A refusal is final, though the claimant may never announce its claim.
-                if holder.is_some_and(|holder| holder != worker) {
-                    self.inbox.send(Input::NameLost(worker));
+                if holder != Some(worker) {
+                    self.decide_to_refuse(worker, holder)?;
                 }
                 return Ok(Finding::Reply(Reply::HasName(holder == Some(worker))));
             }
@@ -310,6 +313,21 @@ impl Reader<'_> {
 
     fn has_name(&self, name: &str, worker: WorkerId) -> Result<bool> {
         Ok(names::holder(self.records, name)? == Some(worker))
+    }
+
+    /// Fails while the worker may yet turn out to have its name.
+    fn decide_to_refuse(&self, worker: WorkerId, holder: Option<WorkerId>) -> Result<()> {
+        let may_be_alive = |it| operations::may_be_alive(self.inbox, it);
+        match self.inbox.ask(|reply| Input::WeighName { worker, holder, reply }) {
+            Some(Verdict::Deleted) => return Ok(()),
+            Some(Verdict::Lost) => {}
+            // The node of one that has gone will announce its claim, give it back, or go too.
+            Some(Verdict::Overdue) if holder.is_some_and(may_be_alive) => {}
+            _ => return Err(CONTESTED.into()),
+        }
+        // A refusal is final, though the claimant may never announce its claim.
+        self.inbox.send(Input::NameLost(worker));
+        Ok(())
     }
 
     /// The record, once no worker that has lost its name can change it any more.

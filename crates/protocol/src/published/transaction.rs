@@ -254,6 +254,10 @@ impl Transaction {
         }
     }
 
+    pub fn has_failed(&self) -> bool {
+        self.failure.is_some()
+    }
+
     /// Nobody waits any more, so no further commit is tried.
     pub fn abandon(&mut self) {
         self.failure.get_or_insert(Failure::Abandoned);

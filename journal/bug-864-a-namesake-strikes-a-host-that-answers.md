@@ -9,7 +9,7 @@
 **Fix.** A member that is consulted also says which members answer it. A joiner that watches a lease does not join while any says that of its rival, and asks those again each second. The word of one that has fallen silent no longer counts.
 Members try each other even when idle, so all soon doubt a host that is dead or paused. A joiner with its predecessor's seat and `.members` file watches nothing, as before.
 
-**Still open.** Nobody has a link to a host that has been expelled, as one is after 30 s without the registry, and a lone member has nobody to speak for it. A namesake that starts then still has it taken for dead.
+**Still open.** Nobody has a link to a host that has been expelled, as one is after 30 s without the registry, and a lone member has nobody to speak for it. A namesake that starts then, or is still waiting, has it taken for dead.
 Untried: the members could dial that address, as they do for `expel --dead`.
 
 **Cost.** A node on another machine that replaces a host which fell silent a moment ago joins after up to 5 s, where it was 2 s. If a member has not heard that the host is doubted, it waits for as long as that lasts, or until the expulsion.

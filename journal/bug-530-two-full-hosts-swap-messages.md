@@ -12,11 +12,10 @@
 
 **Test.** `test_two_hosts_swap_messages_that_nearly_fill_them` in `tests/test_waiting_for_room.py`. Its case with stores of 4 MiB fails without the fix.
 
+**Still open.** A host takes only 32 MiB of enclosures beside its store. If neither message fits even when that much has left each sender, both wait until a worker makes room. The test's case with stores of 80 MiB shows it, and is expected to fail.
+By reading, that includes a case that ended before bug 342's fix: messages of over 32 MiB but under a quarter of the store, between hosts that held fetches have taken beyond their size.
+That fix stays, since what it mended could happen with far fewer values. Untried: let a sender move the values that only its outgoing parcels hold out of its store, and serve them from there.
+
+**Tried and undone.** A host that waited for a peer to take its own values pulled a waiting message's, and set them aside. That mended two hosts and a ring of three, but not [all to all](bug-840-full-hosts-that-all-send-to-all.md), and [broke the bound on memory](bug-841-set-aside-values-and-fetches-add-up.md).
+
 **Attacked.** A tester reran the first script, which passes. In seven runs with covered bytes beside a full store, and their sender killed, drained or closed, no message that had arrived was lost. The swap of over 32 MiB each way was not tried.
-
-**Over 32 MiB.** A host takes only 32 MiB of enclosures beside its store. If neither message fitted even when that much had left each sender, both still waited.
-Now a host whose message has lacked room for 250 ms, and whose own carried values a peer has yet to take, pulls that message's values a few at a time and sets them aside (`daemon/copies.rs`).
-Every host in such a circle is one of those, and each value that it takes frees its sender's room. Those of the peers that it waits for go first.
-
-It costs memory: the store and what is beside it can come to 2.25 times `--memory`, besides the 32 MiB. That is enough for any two stores' worth in a circle, but other senders' messages share it.
-While they pass, those values take a sixteenth of the store from the room for fetches. The test's case with stores of 80 MiB, and `test_three_hosts_pass_such_messages_round`, fail without this.

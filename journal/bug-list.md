@@ -266,7 +266,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [517](bug-517-a-backup-of-an-undone-commit.md) | A backup of a commit that a restore had undone dropped a confirmed checkpoint | fixed |
 | [518](bug-518-a-restore-passes-over-a-changed-name.md) | A restore passed over a name that a late write had changed | fixed |
 | [519](bug-519-a-sweep-closes-the-wrong-discard.md) | After a restore, the sweep left a ticket in force with no record of it | fixed |
-| [530](bug-530-two-full-hosts-swap-messages.md) | Two full hosts that swap carried values wait for each other | fixed |
+| [530](bug-530-two-full-hosts-swap-messages.md) | Two full hosts that swap carried values wait for each other | **partly open** |
 | [542](bug-542-a-waiting-dumps-is-confirmed-by-a-lone-host.md) | A `dumps` that waited for a dead backup was confirmed by a lone host | fixed |
 | [543](bug-543-a-repair-throws-away-the-last-bytes.md) | A repair throws away the last good bytes of a lost value | fixed |
 | [550](bug-445-a-late-claim.md) | Two take-overs that were both called off left the name with a worker that had gone | fixed |
@@ -341,3 +341,5 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [860](bug-860-a-late-write-is-tidied-away.md) | A late write that was tidied away left the holder refused, and never told | fixed |
 | [861](bug-861-an-old-name-record.md) | One name's old record cost a live worker its name for good | **partly open** |
 | [862](bug-862-a-name-goes-back-to-a-worker-that-lost-it.md) | A worker that was told it was replaced got the name's messages for seconds | fixed |
+| [840](bug-840-full-hosts-that-all-send-to-all.md) | Full hosts that all send to all wait for each other | **open** |
+| [841](bug-841-set-aside-values-and-fetches-add-up.md) | A node took 4.5 times `--memory` | fixed |

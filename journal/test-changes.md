@@ -810,3 +810,8 @@ It now judges the withholding exactly as it judged that discard, and counts such
 
 `test_a_holder_that_is_refused_is_told_and_is_not_given_the_name_back` demanded `Refused` of a holder whose rival had already given up. That cost a sound worker its name, which is [bug 861](bug-861-an-old-name-record.md).
 In that case `test_a_holder_that_publishes_keeps_its_name_through_a_take_over_that_was_given_up` now demands that the `publish` succeeds. The old test makes all its demands while the rival is still trying, beside 60 other names, and allows 5 s for the name to be freed.
+
+## Swaps of over 32 MiB (bug 530)
+
+The second fix [was undone](bug-841-set-aside-values-and-fetches-add-up.md), so the case of `test_two_hosts_swap_messages_that_nearly_fill_them` with stores of 80 MiB is expected to fail again, as it was before.
+`test_three_hosts_pass_such_messages_round` came with that fix and went with it. A test of five hosts that all send to all is expected to fail in its place.

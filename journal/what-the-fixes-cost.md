@@ -98,7 +98,6 @@ On Python 3.13 it stays traced once its process has made eight million such load
 | A message that carries values, or has a long body, takes up to 20 ms longer | Its host awaits one whose carried values need over a quarter of the store. That one waits until there is room for all of them. | [203](bug-203-half-arrived-message.md) |
 | The same, and values that were in the store wait in memory beside it, even beyond 32 MiB | Its host awaits any message that has no room for all its values. | [342](bug-342-messages-that-share-values.md) |
 | Puts and backups on a full host wait | A message there waits for room, and is getting nearer to it. Otherwise for up to 5 s in every 30. | [481](bug-481-puts-starve-a-message.md) |
-| A host keeps more than 32 MiB of carried values beside its store, up to 2.25 times `--memory` with it | A message there has no room, and a peer has yet to take this host's own carried values. | [530](bug-530-two-full-hosts-swap-messages.md) |
 | `publish` waits | An owner has found its copy of one of the values damaged, and has yet to mend it or to find it lost. | [790](bug-790-a-publish-during-an-inquiry.md) |
 | A put takes up to 500 ms longer | Its worker wrote nothing of it for 250 ms. Pulls have a new word for that, in wire version 31. | [106](bug-106-waiting-threads-take-the-gil.md) |
 | A fetch that needs room on a full host waits | A message there waits for room. Until it has gone 1 s without a gain, once in 30 s and for each new such message. If it has waited for 30 s and is gaining, 5 s. | [481](bug-481-puts-starve-a-message.md) |

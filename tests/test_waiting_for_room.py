@@ -7,6 +7,7 @@ import itertools
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -382,7 +383,10 @@ def test_two_hosts_beyond_their_size_swap_small_messages(start, connect):
         check_carried(worker.recv(timeout=5).body, 50)
 
 
-@pytest.mark.parametrize("store_mb", [4, 80])
+OVER_32_MIB = pytest.mark.xfail(strict=True, raises=moorings.Timeout, reason="bug 530")
+
+
+@pytest.mark.parametrize("store_mb", [4, pytest.param(80, marks=OVER_32_MIB)])
 def test_two_hosts_swap_messages_that_nearly_fill_them(start, connect, store_mb):
     cluster = start(2, memory=store_mb * MB, copies=1)
     workers, count = [connect(node) for node in cluster.nodes], 60 * store_mb
@@ -391,15 +395,45 @@ def test_two_hosts_swap_messages_that_nearly_fill_them(start, connect, store_mb)
         check_carried(worker.recv(timeout=5).body, count)
 
 
-def test_three_hosts_pass_such_messages_round(start, connect):
-    workers, count = [connect(node) for node in start(3, memory=80 * MB, copies=1).nodes], 4800
-    outgoing = [carried_values(worker, count) for worker in workers]
-    for index, worker in enumerate(workers):
-        worker.send(workers[index - 1], outgoing[index])
+@pytest.mark.xfail(strict=True, raises=moorings.Timeout, reason="bug 840")
+def test_five_hosts_each_send_such_a_message_to_all(start, connect):
+    workers, count = [connect(node) for node in start(5, memory=80 * MB, copies=1).nodes], 4800
+    outgoing = {worker: carried_values(worker, count) for worker in workers}
+    for sender, receiver in itertools.permutations(workers, 2):
+        sender.send(receiver, outgoing[sender])
     del outgoing
-    for worker in workers:
-        check_carried(worker.recv(timeout=10).body, count)
-    await_empty(worker)
+
+    def take_all(worker):
+        for _ in workers[1:]:
+            check_carried(worker.recv(timeout=10).body, count)
+
+    with ThreadPoolExecutor(len(workers)) as pool:
+        list(pool.map(take_all, workers))
+
+
+def heap_bytes(node):
+    status = Path(f"/proc/{node.pid}/status").read_text()
+    return int(status.partition("RssAnon:")[2].split()[0]) << 10
+
+
+def test_a_host_that_waits_for_a_peer_takes_no_more_beside_its_store(start, connect):
+    cluster = start(2, memory=512 * MB, copies=1, expel_after=60)
+    sender, peer = map(connect, cluster.nodes)
+    worker, count = connect(node := cluster.add_node(memory=128 * MB)), 7300
+    mine, own = carried_values(worker, 1), worker.put(bytes(64 * MB))
+    worker.send(peer, "opens the link")
+    peer.recv(timeout=10)
+    before = heap_bytes(node)
+    with paused(cluster.nodes[1].pid):
+        worker.send(peer.id, mine)
+        for _ in range(3):
+            sender.send(worker, carried_values(sender, count))
+        with pytest.raises(moorings.Timeout):
+            worker.recv(timeout=4)
+        # There are 32 MiB of enclosures and the records. Fetches may yet take the store to 2.25.
+        assert heap_bytes(node) - before < 96 * MB
+    own.drop()
+    check_carried(worker.recv(timeout=20).body, count)
 
 
 def test_a_message_that_had_arrived_outlives_its_senders_host_however_much_is_set_aside(

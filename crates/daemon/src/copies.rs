@@ -40,11 +40,6 @@ const LEAST_REPORTED_BYTES: u64 = 64 << 10;
 /// A repair goes on without a value that has given no bytes for this long.
 const STALLED_PULL: Duration = Duration::from_secs(2);
 
-/// A parcel must have lacked room for this long before its values are pulled to be set aside.
-const PASS_THROUGH_AFTER: Duration = Duration::from_millis(250);
-/// They take at most this share of the store on their way, and one value more.
-const PASSING_SHARE: u64 = 16;
-
 /// How many of the largest copies are remembered.
 const LARGEST: usize = 3;
 
@@ -68,8 +63,6 @@ pub struct Copies {
     /// The carried values that go without room until the next chores. It is absent unless those found
     /// some, or a bulky parcel has been held back since.
     postponed: Option<BTreeSet<ValueId>>,
-    /// Those that are pulled though their parcels have no room, and are then set aside.
-    passing: Vec<ValueId>,
     /// Being pulled for other hosts' puts, or lately so, each with when that began.
     backups: Vec<(ValueId, Instant)>,
     repairs: Repairs,
@@ -110,7 +103,6 @@ impl Copies {
             without_room: Vec::new(),
             has_fetch_waiting: false,
             postponed: None,
-            passing: Vec::new(),
             backups: Vec::new(),
             repairs: Repairs::default(),
             largest: OnceCell::new(),
@@ -328,7 +320,7 @@ impl Copies {
         let Some(node) = is_short.then(|| host.node_mut()).flatten() else {
             return self.allocator.precedence.note_parcel(None, now);
         };
-        let RoomPlan { admitted, mut postponed, shortage } = self.make_plan(node);
+        let RoomPlan { admitted, postponed, shortage } = self.make_plan(node);
         self.allocator.note_shortfall(shortage.map_or(0, |shortage| shortage.missing_bytes));
         self.allocator.precedence.note_parcel(shortage, now);
         self.put_in_order(&admitted);
@@ -337,42 +329,11 @@ impl Copies {
         if !movable.is_empty() {
             node.set_aside(&movable, |value| self.blobs[&value].as_slice().into());
         }
-        let is_any_postponed = !postponed.is_empty();
-        if shortage.is_some() {
-            self.let_some_pass(&mut postponed, node);
-        }
-        if node.holds_back_bulky_parcel() || is_any_postponed {
+        if node.holds_back_bulky_parcel() || !postponed.is_empty() {
             self.postponed = Some(postponed);
             // Backups go last, or they could take the room that a parcel has just been given.
             let purpose = |value: &_| self.wanted.get(value).map(|wanted| wanted.purpose);
             self.without_room.sort_by_key(|value| purpose(value) == Some(Purpose::Backup));
-        }
-    }
-
-    /// The room that a parcel lacks may be that of this host's own outgoing values, whose receiver waits in
-    /// the same way. Taking some of the parcel's values frees their sender's room.
-    fn let_some_pass(&mut self, postponed: &mut BTreeSet<ValueId>, node: &Node) {
-        self.passing.retain(|value| self.wanted.get(value).is_some_and(|it| it.pull.is_some()));
-        let (now, usage) = (awake_time(), self.allocator.usage());
-        let is_due = |(_, wanted): &(ValueId, &Wanted)| {
-            wanted.enclosed.is_none() && wanted.since + PASS_THROUGH_AFTER <= now
-        };
-        let wanted = postponed.iter().filter_map(|value| Some((*value, self.wanted.get(value)?)));
-        let mut due = Vec::from_iter(wanted.filter(is_due));
-        let owed = if due.is_empty() { Vec::new() } else { node.peers_owed_bytes() };
-        if owed.is_empty() {
-            return;
-        }
-        due.sort_by_key(|(_, wanted)| !wanted.sources.iter().any(|source| owed.contains(source)));
-        let mut passing_bytes: u64 = self.passing.iter().map(|value| self.wanted[value].size).sum();
-        let mut room = node.room_beside_store(usage.used);
-        for (value, &Wanted { size, .. }) in due {
-            if passing_bytes >= usage.capacity / PASSING_SHARE || size > room {
-                break;
-            }
-            (passing_bytes, room) = (passing_bytes + size, room - size);
-            postponed.remove(&value);
-            self.passing.push(value);
         }
     }
 

@@ -605,11 +605,6 @@ impl Copies {
         self.kept_bytes
     }
 
-    /// What waits beside the store, less what any host allows for enclosures.
-    pub fn bytes_beyond_enclosures(&self) -> u64 {
-        self.enclosed_bytes.saturating_sub(MOST_ENCLOSED_BYTES) as u64
-    }
-
     pub fn spares(&self) -> Vec<ValueId> {
         self.copies.keys_where(|_, copy| !copy.is_needed())
     }

@@ -5,8 +5,7 @@
 //!
 //! Invariant: a parcel that can't have room for all of its values keeps none, and neither do the parcels
 //! that are held back behind it. So no parcel waits for room that only a waiting parcel on its host has.
-//! A sender's room is free only once its values are at hand here. So a host that itself waits for a peer to
-//! take its values brings them beside its store, or hosts could wait for each other.
+//! A sender's room is free only once its values are at hand here (bug 530).
 
 use std::{collections::BTreeSet, mem::replace};
 
@@ -18,11 +17,6 @@ const LEAST_SLOT_BYTES: u64 = 64;
 /// A fetch is let in unless the store has more than this.
 pub(crate) fn limit_for_fetches(store_bytes: u64) -> u64 {
     store_bytes.saturating_add(store_bytes / 4)
-}
-
-/// No value is pulled to be set aside once the store and what is beside it have this much.
-pub(crate) fn most_with_set_aside(store_bytes: u64) -> u64 {
-    limit_for_fetches(store_bytes).saturating_add(store_bytes)
 }
 
 pub(crate) fn room_for_all<'a>(handles: impl IntoIterator<Item = &'a Handle>) -> u64 {

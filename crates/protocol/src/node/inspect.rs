@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{Description, Node};
 use crate::{
     Handle, Holder, LocalHold, NodeId, RoomPlan, TicketId, ValueId, Whereabouts,
-    copies::keepers_to_ask, room::most_with_set_aside,
+    copies::keepers_to_ask,
 };
 
 /// A member that has not answered the caller, so that another keeper must describe its groups.
@@ -152,19 +152,6 @@ impl Node {
     /// Which of the held-back parcels' values get room, if the store has so many bytes in use.
     pub fn plan_room(&self, used_bytes: u64, find: impl Fn(ValueId) -> Whereabouts) -> RoomPlan {
         RoomPlan::among(self.mail.queues(), self.cx.settings().store_bytes, used_bytes, find)
-    }
-
-    /// The peers that have yet to take some of this host's carried values. Takes time in proportion to
-    /// the handoffs that are not yet covered.
-    pub fn peers_owed_bytes(&self) -> Vec<NodeId> {
-        let owes = |peer: &NodeId| *peer != self.id() && self.owes_bytes(*peer, u64::MAX);
-        self.view().members.keys().copied().filter(owes).collect()
-    }
-
-    /// How much more may be set aside, if the store has so many bytes in use.
-    pub fn room_beside_store(&self, used_bytes: u64) -> u64 {
-        let most = most_with_set_aside(self.cx.settings().store_bytes);
-        most.saturating_sub(used_bytes.saturating_add(self.copies.bytes_beyond_enclosures()))
     }
 
     /// How many handles this node has handed to a peer.

@@ -1,0 +1,14 @@
+# Bug 841: a node took 4.5 times `--memory`
+
+**How it showed.** A half full host of 128 MiB had sent one small carried value to a paused peer. Three large messages from a third host waited for room, and it took 265 MiB of them beside its store.
+A worker then fetched two arrays, and the node had 4.5 times `--memory`. P37 allows 2.25.
+
+**Found by.** A tester of the second fix for [bug 530](bug-530-two-full-hosts-swap-messages.md), which brought it.
+
+**Cause.** That fix counted the store only at the moment when it set a value aside. Puts and fetches never count what is beside the store, so they could fill it afterwards.
+
+**Fix.** That fix is undone. A full store, the quarter for fetches and one value come to 2.25 times already. So whatever is set aside either breaks the bound, or makes a fetch wait that P37 says is let in.
+
+**Cost.** Bug 530 is partly open again. That hang is the lesser bug: it needs full hosts in a circle, and a node that runs out of memory dies with its copies.
+
+**Test.** `test_a_host_that_waits_for_a_peer_takes_no_more_beside_its_store` in `tests/test_waiting_for_room.py` fails without the fix.

@@ -10,7 +10,7 @@ The host with the good copy was then drained, the former keeper took its place a
 **Fix.** The driver tells the protocol which copies it has written to its disk. A repair keeps no such copy, but pulls the value again, which reads and checks a keeper's.
 A keeper that has slept through its replacement, and wakes as the newcomer, treats its copies in the same way.
 
-**Cost.** Those values are copied again. The spare goes first, as it would if memory were short, so it can no longer rescue a value whose keepers' copies are all bad.
+**Cost.** Those values are copied again. The spare can no longer mend keepers whose copies are all bad, though [it stays for its own host](bug-842-a-former-keeper-throws-away-the-last-bytes.md).
 A copy that goes bad just after its repair is still not noticed until it is read.
 
 **Test.** `test_a_newcomers_old_spilled_copy_does_not_replace_the_last_good_one` in `tests/test_spilling.py`, and `a_keeper_that_is_named_again_as_the_newcomer_confirms_no_copy_on_its_disk` in `crates/protocol/tests/unreadable.rs`.

@@ -343,3 +343,4 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [862](bug-862-a-name-goes-back-to-a-worker-that-lost-it.md) | A worker that was told it was replaced got the name's messages for seconds | fixed |
 | [840](bug-840-full-hosts-that-all-send-to-all.md) | Full hosts that all send to all wait for each other | **open** |
 | [841](bug-841-set-aside-values-and-fetches-add-up.md) | A node took 4.5 times `--memory` | fixed |
+| [842](bug-842-a-former-keeper-throws-away-the-last-bytes.md) | A repair threw away the last good bytes before the damage had been found | fixed |

@@ -815,3 +815,8 @@ In that case `test_a_holder_that_publishes_keeps_its_name_through_a_take_over_th
 
 The second fix [was undone](bug-841-set-aside-values-and-fetches-add-up.md), so the case of `test_two_hosts_swap_messages_that_nearly_fill_them` with stores of 80 MiB is expected to fail again, as it was before.
 `test_three_hosts_pass_such_messages_round` came with that fix and went with it. A test of five hosts that all send to all is expected to fail in its place.
+
+## A fetched copy that a repair has no room for (bug 842)
+
+`a_repair_keeps_a_fetched_copy_only_within_the_capacity` demanded the discard that was the bug. It now demands that the copy is withheld, and served when its replacement has come. It still demands the pull, and that the copy does not count before.
+The drivers of the protocol's tests and of the simulator end a pull on `Withhold`, as the daemon does.

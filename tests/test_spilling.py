@@ -236,6 +236,62 @@ def test_a_newcomer_keeps_its_own_copy_of_a_lost_value(spilling, connect, direct
     reader.publish("again", read)
 
 
+@pytest.mark.parametrize("is_in_memory", [True, False])
+def test_a_newcomer_keeps_its_once_spilled_copy_until_another_has_come(
+    spilling, connect, directory, is_in_memory
+):
+    cluster = spilling(3)
+    workers = {node: connect(node) for node in cluster.nodes}
+    value = Saved.put(putter := workers[cluster.nodes[0]], 2 * MB)
+    owner, former = keepers(value.handle, cluster)
+    (third,) = set(cluster.nodes) - {owner, former}
+    putter.send(workers[former].id, value.handle)
+    mine = workers[former].recv(timeout=10).body
+    push_to_disk(workers[former])
+    _array = mine.fetch(timeout=10) if is_in_memory else None
+    with paused(former.pid):
+        eventually(lambda: third in keepers(value.handle, cluster), 20)
+    eventually(lambda: workers[former].stats()["view"] == putter.stats()["view"])
+    for node in owner, third:
+        push_to_disk(workers[node])
+        assert disk.damage(node.pid, directory)
+    command("drain", node=third)
+
+    with pytest.raises(moorings.ValueLost):
+        value.handle.fetch(timeout=10)
+    assert value.matches(mine.fetch(timeout=10))
+    workers[former].publish("again", mine)
+    assert value.matches(putter.lookup("again").fetch(timeout=10))
+
+
+def test_so_does_one_that_has_no_room_to_keep_it(spilling, connect, directory):
+    cluster = spilling(2)
+    a, b = map(connect, first_two := list(cluster.nodes))
+    value = Saved.put(a, 2 * MB)
+    reader = connect(cluster.add_node(spill_directory=None))
+    a.send(reader.id, value.handle)
+    mine = reader.recv(timeout=10).body
+    own = [reader.put(bytes(MB)) for _ in range(15)]
+    _array = mine.fetch(timeout=10)
+    push_to_disk(a, b)
+    for node in first_two:
+        assert disk.damage(node.pid, directory)
+    with subprocess.Popen([MOORINGS, "drain", "--node", first_two[1].address]) as drain:
+        try:
+            with pytest.raises(subprocess.TimeoutExpired):
+                drain.wait(3)
+            del own
+            assert drain.wait(30) == 0
+        finally:
+            drain.kill()
+
+    with pytest.raises(moorings.ValueLost):
+        value.handle.fetch(timeout=10)
+    assert value.matches(mine.fetch(timeout=10))
+    reader.publish("again", mine)
+    assert value.matches(a.lookup("again").fetch(timeout=10))
+
+
 def test_it_serves_that_copy_to_no_other_host(spilling, connect, directory):
     cluster = spilling(2)
     a, b = map(connect, first_two := list(cluster.nodes))

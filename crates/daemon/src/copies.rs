@@ -217,6 +217,7 @@ impl Copies {
         self.withheld.insert(value);
         self.transport.withdraw(value);
         self.transport.set_spilled(value, None);
+        self.stop_wanting(value);
     }
 
     pub fn serve(&mut self, value: ValueId) {
@@ -291,6 +292,9 @@ impl Copies {
     }
 
     pub fn on_pulled(&mut self, value: ValueId, blob: Blob, host: &mut Host) {
+        if self.withheld.contains(&value) {
+            self.spills.iter_mut().for_each(|spills| spills.forget(value));
+        }
         // A fetched copy ranks as used once it is lent.
         let is_expected = self.wanted.get(&value).is_some_and(|w| w.purpose == Purpose::Prefetch);
         self.publish(value, Arc::new(blob), if is_expected { Rank::Used } else { Rank::Backup });

@@ -44,10 +44,8 @@ pub(crate) enum Signal {
     Review(ValueId),
     /// A repair has no room for this fetched copy, and its fetches have been answered.
     PullAgain(ValueId),
-    /// Throw away whatever has come of this value's bytes, or is coming.
+    /// Throw away what is coming of this value's bytes. A whole copy stays for this host's own workers.
     StartOver(ValueId),
-    /// The same, but a whole copy stays for this host's own workers.
-    Withhold(ValueId),
     /// The last holder on this node has let go of it.
     Unheld(ValueId),
     CarriedBytesArrived(ValueId),

@@ -14,9 +14,10 @@
 //! A repair keeps a fetched copy only within the host's capacity. The room beyond that is for fetches,
 //! and a kept copy would never leave it. But one that a worker carries, or may be about to, can't go.
 //! Nor does a repair keep an old copy that is on the disk, since that may have gone bad unseen.
+//! Either may be the last good one, so it stays as a spare until its *replacement* has come.
 //!
 //! Once this node has called a value lost, it fetches it for no listed handle, whatever bytes are here.
-//! A spare of a value that this node keeps as lost is *withheld*: it serves this host, and no other.
+//! A spare that a keeper may not count, or whose value is lost, is *withheld*: it serves only this host.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -65,6 +66,8 @@ struct LocalCopy {
     is_spilled: bool,
     /// Only while the bytes are here, and are neither kept nor carried.
     is_withheld: bool,
+    /// The bytes that are to be kept. Present exactly while those are awaited beside withheld ones.
+    replacement: Option<Bytes>,
     keeping: Keeping,
     carriers: Entries,
     fetches: BTreeSet<CallKey>,
@@ -112,6 +115,10 @@ impl LocalCopy {
         self.keeping != Keeping::No || self.is_awaited_by_a_worker()
     }
 
+    fn is_spare(&self) -> bool {
+        (self.keeping == Keeping::No || self.is_withheld) && !self.is_awaited_by_a_worker()
+    }
+
     fn is_awaited_by_a_worker(&self) -> bool {
         self.carriers.is_held() || !self.fetches.is_empty()
     }
@@ -125,6 +132,20 @@ impl LocalCopy {
     fn serve(&mut self, cx: &mut Context, value: ValueId) {
         if take(&mut self.is_withheld) {
             cx.emit(Event::Serve(value));
+        }
+    }
+
+    fn withhold(&mut self, cx: &mut Context, value: ValueId) {
+        (self.is_withheld, self.fits) = (true, false);
+        self.replacement = matches!(self.keeping, Keeping::Awaited(_)).then_some(Bytes::Wanted);
+        cx.emit(Event::Withhold(value));
+    }
+
+    fn stop_replacing(&mut self, cx: &mut Context, value: ValueId) {
+        if self.replacement.take().is_some() {
+            self.fits = false;
+            cx.emit(Event::Withhold(value));
+            cx.signal(Signal::Review(value));
         }
     }
 
@@ -183,16 +204,20 @@ impl Copies {
     /// Leads to [`Signal::Arrived`].
     pub fn keep(&mut self, cx: &mut Context, handle: Handle, purpose: Purpose) {
         let copy = self.copy_of(handle);
-        if purpose == Purpose::Repair && copy.is_spilled && copy.bytes == Bytes::Here {
+        if copy.replacement.is_none() {
+            copy.serve(cx, handle.value);
+        }
+        let is_unread = copy.is_spilled && copy.bytes == Bytes::Here && copy.replacement.is_none();
+        self.set_keeping(handle.value, Keeping::Awaited(purpose));
+        if purpose == Purpose::Repair && is_unread {
             self.start_over(cx, handle.value);
         }
-        self.copy_of(handle).serve(cx, handle.value);
-        self.set_keeping(handle.value, Keeping::Awaited(purpose));
         cx.signal(Signal::Review(handle.value));
     }
 
     pub fn unkeep(&mut self, cx: &mut Context, value: ValueId) {
         self.set_keeping(value, Keeping::No);
+        self.copies.get_mut(&value).into_iter().for_each(|copy| copy.stop_replacing(cx, value));
         cx.signal(Signal::Review(value));
     }
 
@@ -230,6 +255,7 @@ impl Copies {
         debug_assert!(handle.carried);
         let copy = self.copy_of(handle);
         copy.carriers.add(holder, kind);
+        copy.stop_replacing(cx, handle.value);
         copy.serve(cx, handle.value);
     }
 
@@ -304,7 +330,7 @@ impl Copies {
 
     fn set_bytes(&mut self, value: ValueId, bytes: Bytes) {
         let copy = self.copies.get_mut(&value).expect("the caller has seen it");
-        copy.is_spilled = false;
+        (copy.is_spilled, copy.replacement) = (false, None);
         copy.is_withheld &= bytes == Bytes::Here;
         self.enclosed_bytes += bytes.enclosed().unwrap_or(0);
         self.enclosed_bytes -= replace(&mut copy.bytes, bytes).enclosed().unwrap_or(0);
@@ -331,8 +357,13 @@ impl Copies {
     }
 
     pub fn pulled(&mut self, cx: &mut Context, value: ValueId) {
-        match self.copies.get(&value) {
-            Some(_) => self.set_bytes(value, Bytes::Here),
+        match self.copies.get_mut(&value) {
+            Some(copy) => {
+                if copy.replacement.is_some() {
+                    copy.serve(cx, value);
+                }
+                self.set_bytes(value, Bytes::Here);
+            }
             None => cx.emit(Event::Discard(value)),
         }
         cx.signal(Signal::Review(value));
@@ -343,13 +374,19 @@ impl Copies {
         let has_gone = |node| !cx.is_member(node) && !cx.has(Flaw::ExpectFromExpelled);
         let orphans = self.copies.keys_where(|_, copy| copy.expected_from.is_some_and(has_gone));
         orphans.iter().for_each(|value| self.unexpect(*value));
-        let incomplete = self.copies.keys_where(|_, copy| copy.bytes != Bytes::Here);
+        let incomplete = self
+            .copies
+            .keys_where(|_, copy| copy.bytes != Bytes::Here || copy.replacement.is_some());
         orphans.into_iter().chain(incomplete).for_each(|value| cx.signal(Signal::Review(value)));
     }
 
     /// Discards a copy if it is a spare, or is only expected.
     pub fn evict(&mut self, cx: &mut Context, value: ValueId) {
         self.unexpect(value);
+        if self.copies.get(&value).is_some_and(|c| c.replacement.is_some() && c.is_spare()) {
+            self.set_bytes(value, Bytes::Wanted);
+            cx.emit(Event::Discard(value));
+        }
         self.review(cx, value, || false);
     }
 
@@ -365,14 +402,13 @@ impl Copies {
         cx.signal(Signal::Review(value));
     }
 
-    /// Gives up a fetched copy, so that its repair waits for room like any other.
+    /// Withholds a fetched copy, so that its repair waits for room like any other.
     pub fn pull_again(&mut self, cx: &mut Context, value: ValueId) {
         if let Some(copy) = self.copies.get_mut(&value)
             && (&copy.bytes, copy.keeping) == (&Bytes::Here, Keeping::Awaited(Purpose::Repair))
             && !copy.is_awaited_by_a_worker()
         {
-            copy.bytes = Bytes::Wanted;
-            cx.emit(Event::Discard(value));
+            copy.withhold(cx, value);
             self.seek(cx, value);
         }
     }
@@ -384,31 +420,25 @@ impl Copies {
     /// The driver has lost the bytes. Whatever reasons there are for having them now call for a pull.
     pub fn unreadable(&mut self, cx: &mut Context, value: ValueId) {
         if let Some(copy) = self.copies.get_mut(&value).filter(|copy| copy.bytes == Bytes::Here) {
-            copy.bytes = Bytes::Wanted;
+            copy.bytes = copy.replacement.take().unwrap_or_default();
+            copy.is_spilled = false;
             copy.serve(cx, value);
             cx.signal(Signal::Review(value));
         }
     }
 
+    /// From now on peers find that this host lacks the value, and no pull from before still arrives.
     pub fn start_over(&mut self, cx: &mut Context, value: ValueId) {
-        if let Some(copy) = self.copies.get_mut(&value).filter(|copy| !copy.may_be_carried(cx)) {
-            copy.expected_from = None;
+        let Some(copy) = self.copies.get_mut(&value).filter(|copy| !copy.may_be_carried(cx)) else {
+            return;
+        };
+        copy.expected_from = None;
+        if copy.bytes == Bytes::Here && copy.keeping != Keeping::Kept {
+            copy.withhold(cx, value);
+        } else {
             self.set_bytes(value, Bytes::Wanted);
             cx.emit(Event::Discard(value));
-            cx.signal(Signal::Review(value));
         }
-    }
-
-    /// The value is lost, and this node, as its keeper, must not bring it back for other hosts.
-    pub fn withhold(&mut self, cx: &mut Context, value: ValueId) {
-        let is_spare = |copy: &LocalCopy| {
-            (&copy.bytes, copy.keeping) == (&Bytes::Here, Keeping::No) && !copy.may_be_carried(cx)
-        };
-        let Some(copy) = self.copies.get_mut(&value).filter(|copy| is_spare(copy)) else {
-            return self.start_over(cx, value);
-        };
-        (copy.is_withheld, copy.expected_from) = (true, None);
-        cx.emit(Event::Withhold(value));
         cx.signal(Signal::Review(value));
     }
 
@@ -447,11 +477,12 @@ impl Copies {
 
     fn serve_waiting(&mut self, cx: &mut Context, value: ValueId) {
         let copy = &self.copies[&value];
+        let is_being_replaced = copy.replacement.is_some();
         let lacks_room = copy.keeping == Keeping::Awaited(Purpose::Repair)
             && !copy.fits
             && !copy.may_be_carried(cx)
             && self.kept_bytes.saturating_add(copy.size) > cx.settings().capacity;
-        if matches!(copy.keeping, Keeping::Awaited(_)) && !lacks_room {
+        if matches!(copy.keeping, Keeping::Awaited(_)) && !lacks_room && !is_being_replaced {
             self.set_keeping(value, Keeping::Kept);
             cx.signal(Signal::Arrived(value));
         }
@@ -463,7 +494,9 @@ impl Copies {
         for key in take(&mut copy.fetches) {
             self.end_fetch(cx, key, Ok(Outcome::Fetched(value)));
         }
-        if lacks_room {
+        if is_being_replaced {
+            self.seek(cx, value);
+        } else if lacks_room {
             cx.signal(Signal::PullAgain(value));
         }
     }
@@ -500,11 +533,15 @@ impl Copies {
             _ => Purpose::Prefetch,
         };
         let pulling = Bytes::Pulling(sources.clone(), purpose);
-        if copy.bytes != pulling {
+        let sought = copy.replacement.as_ref().unwrap_or(&copy.bytes);
+        if *sought != pulling {
             // A pull that changes its purpose may have its room already.
-            copy.fits = purpose == Purpose::Repair && (copy.fits || copy.bytes == Bytes::Wanted);
+            copy.fits = purpose == Purpose::Repair && (copy.fits || *sought == Bytes::Wanted);
             cx.emit(Event::Pull { value, size: copy.size, sources, purpose });
-            self.set_bytes(value, pulling);
+            match &mut copy.replacement {
+                Some(replacement) => *replacement = pulling,
+                None => self.set_bytes(value, pulling),
+            }
         }
     }
 
@@ -606,7 +643,7 @@ impl Copies {
     }
 
     pub fn spares(&self) -> Vec<ValueId> {
-        self.copies.keys_where(|_, copy| !copy.is_needed())
+        self.copies.keys_where(|_, copy| copy.is_spare())
     }
 
     /// The size of each whose bytes are here, in no order.
@@ -685,10 +722,27 @@ mod tests {
         let pull = Event::Pull { value, size: 100, sources, purpose: Purpose::Repair };
         assert_eq!(
             fetch_and_keep(&mut copies, handle(2)),
-            (false, vec![Event::Discard(value), pull])
+            (false, vec![Event::Withhold(value), pull])
         );
         copies.unkeep(&mut context(D), handle(1).value);
-        assert_eq!(fetch_and_keep(&mut copies, handle(2)), (true, vec![]));
+        assert_eq!(fetch_and_keep(&mut copies, handle(2)), (true, vec![Event::Serve(value)]));
+    }
+
+    #[test]
+    fn a_copy_that_awaits_its_replacement_is_a_spare_and_never_counts() {
+        let (mut copies, mut cx, value) = (Copies::default(), context(D), handle(1).value);
+        let pull = Event::Pull { value, size: 100, sources: vec![A, B], purpose: Purpose::Repair };
+        copies.adopt(handle(1));
+        copies.spilled(value);
+        for _ in 0..2 {
+            copies.keep(&mut cx, handle(1), Purpose::Repair);
+            copies.review(&mut cx, value, || true);
+        }
+        assert_eq!(cx.events(), [Event::Withhold(value), pull.clone()]);
+        assert_eq!((copies.has(value), copies.spares()), (true, vec![value]));
+        copies.evict(&mut cx, value);
+        assert_eq!(cx.events(), [Event::Discard(value), pull]);
+        assert!(!cx.signals().contains(&Signal::Arrived(value)));
     }
 
     fn with_settings(settings: Settings) -> Context {

@@ -50,8 +50,8 @@ pub enum Event {
     },
     /// Stop pulling and serving the value. Its memory is free once no worker has it pinned.
     Discard(ValueId),
-    /// Tell peers that this host lacks the value, though its workers can still read it. That lasts
-    /// until `Serve` or `Discard`.
+    /// Stop any pull, and tell peers that this host lacks the value, though its workers can still read
+    /// it. That lasts until `Serve` or `Discard`. What a later `Pull` brings replaces it, file and all.
     Withhold(ValueId),
     Serve(ValueId),
 

@@ -86,7 +86,9 @@ impl Nodes {
                     Event::Pull { value, sources, .. } => {
                         self.pulls.insert((id, value), sources);
                     }
-                    Event::Discard(value) => _ = self.pulls.remove(&(id, value)),
+                    Event::Discard(value) | Event::Withhold(value) => {
+                        _ = self.pulls.remove(&(id, value))
+                    }
                     Event::Done { result: Ok(Outcome::Handle(h)), .. } => self.handles.push(h),
                     Event::Done { result, .. } => self.results.push(result),
                     _ => {}

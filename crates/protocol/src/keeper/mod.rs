@@ -604,7 +604,7 @@ impl Keeper {
         self.answer_publishes(cx, value.group());
         if was.is_none_or(|stored| stored.bytes != Bytes::Lost) {
             cx.signal(Signal::Unkeep(value));
-            cx.signal(Signal::Withhold(value));
+            cx.signal(Signal::StartOver(value));
         }
     }
 

@@ -442,7 +442,6 @@ impl Node {
             Signal::Review(value) => self.copies.review(cx, value, || self.holdings.is_held(value)),
             Signal::PullAgain(value) => self.copies.pull_again(cx, value),
             Signal::StartOver(value) => self.copies.start_over(cx, value),
-            Signal::Withhold(value) => self.copies.withhold(cx, value),
             Signal::Unheld(value) => self.unexpect(value),
             Signal::CarriedBytesArrived(value) => {
                 self.mail.on_arrived(cx, value, |value| self.copies.has(value))

@@ -117,7 +117,9 @@ impl Hosts {
                 Event::Pull { value, sources, .. } => {
                     _ = self.pulls.insert((index, value), sources)
                 }
-                Event::Discard(value) => _ = self.pulls.remove(&(index, value)),
+                Event::Discard(value) | Event::Withhold(value) => {
+                    _ = self.pulls.remove(&(index, value))
+                }
                 other => station.events.push(other),
             }
         }

@@ -531,6 +531,7 @@ impl Cluster {
             Event::Unpack { value, bytes } => self.unpack(machine, value, &bytes),
             Event::Discard(value) => self.discard(machine, value),
             Event::Withhold(value) => {
+                self.process(machine).pulls.remove(&value);
                 self.process(machine).withheld.insert(value);
                 self.notices.push_back(Notice::Withheld { machine, value });
             }

@@ -8,6 +8,7 @@ A worker then fetched two arrays, and the node had 4.5 times `--memory`. P37 all
 **Cause.** That fix counted the store only at the moment when it set a value aside. Puts and fetches never count what is beside the store, so they could fill it afterwards.
 
 **Fix.** That fix is undone. A full store, the quarter for fetches and one value come to 2.25 times already. So whatever is set aside either breaks the bound, or makes a fetch wait that P37 says is let in.
+That case now has 2.17 times in its store, and 60 MiB of enclosures and records beside it, as it had before that fix.
 
 **Cost.** Bug 530 is partly open again. That hang is the lesser bug: it needs full hosts in a circle, and a node that runs out of memory dies with its copies.
 

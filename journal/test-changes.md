@@ -804,7 +804,14 @@ It now waits as the test beside it does, fetches the value after the retry, and 
 ## The simulator's oracle and withheld copies
 
 The fix of [bug 543](bug-543-a-repair-throws-away-the-last-bytes.md) has a keeper withhold a copy that it used to discard. The oracle took any bytes on a keeper for a copy that it could give, so seeds 100155 and 100559 of `--damage --ambush --actions 1500` failed.
-It now judges the withholding exactly as it judged that discard, and counts such a copy as none until it is served again. The later discard must still not take bytes that a worker carries. The simulator's pulls get nothing from such a copy.
+It now judges the withholding exactly as it judged that discard. The later discard must still not take bytes that a worker carries. The simulator's pulls get nothing from such a copy.
+A second reader found that `check_is_kept` and `check_mended` still counted a withheld copy as present. They now count it as none until it is served again, and both seeds are kept. Seeds seldom serve a copy again, so they don't test that.
+
+## The simulator's oracle and stalled repairs
+
+With `--slow`, a keeper may lack a value whose repair has stalled there ([bug 403](bug-403-a-slow-keeper-as-its-own-newcomer.md)). A second reader found that excuse too wide: an owner that replaced a living keeper with a newcomer that lacked values passed 1,000 seeds.
+Now no view may leave a held value with fewer copies on living keepers than it had good ones, up to `copies`. That catches the same fault in 10 of 200 seeds of `--slow --ambush --actions 1000`.
+A newcomer that once had the value counts though it has just died or been called dead, since its owner can't know (seed 48, with `--damage`).
 
 ## A holder that is refused
 

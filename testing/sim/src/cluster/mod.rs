@@ -284,6 +284,12 @@ impl Cluster {
         self.machines[machine].process.as_ref().is_some_and(|p| p.store.contains_key(&value))
     }
 
+    /// The same, unless it is withheld.
+    pub fn offers(&self, machine: usize, value: ValueId) -> bool {
+        let process = self.machines[machine].process.as_ref();
+        self.has(machine, value) && process.is_some_and(|p| !p.withheld.contains(&value))
+    }
+
     /// Whether the process that joined as this node still runs, as that member or not.
     pub fn is_alive(&self, node: NodeId) -> bool {
         let process = self.machines[self.registry.machine_of(node)].process.as_ref();

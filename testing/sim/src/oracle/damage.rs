@@ -4,8 +4,9 @@
 //!    had a good one since some moment.
 //! 2. A fetch fails for good only while no living keeper has a good copy, and then none ever has.
 //! 3. Once the hosts are healthy, a keeper that has found its damage has a good copy again, if any has.
+//! 4. No step of the view leaves a held value fewer copies than it had good ones, up to `copies`.
 
-use moorings_protocol::{Handle, Node, ValueId, View};
+use moorings_protocol::{Handle, Node, NodeId, ValueId, View};
 
 use super::{Oracle, Verdict, ensure, keeping::living_keepers, roots::Certainty};
 use crate::cluster::Cluster;
@@ -73,9 +74,30 @@ impl Oracle {
     pub(super) fn check_mended(&self, cluster: &Cluster) -> Verdict {
         let held = self.trace(cluster.now, Certainty::Must);
         for &id in self.damaged.iter().filter(|id| held.contains(id)) {
-            let lacking = living_keepers(cluster, id).find(|machine| !cluster.has(*machine, id));
+            let lacking = living_keepers(cluster, id).find(|machine| !cluster.offers(*machine, id));
             let is_due = lacking.is_some() && has_good_copy(cluster, id);
             ensure!(!is_due, Progress, "machine {lacking:?} has not mended {id}");
+        }
+        Ok(())
+    }
+
+    /// Statement 4. Nobody can know of damage that has not been read, or that the newcomer has just
+    /// died or been called dead. So those copies count after the step.
+    pub(super) fn check_none_left_behind(&self, cluster: &Cluster, before: &View) -> Verdict {
+        let machine = |keeper: &NodeId| cluster.registry.machine_of(*keeper);
+        let is_alive = |keeper: &&NodeId| !self.is_dead(cluster, **keeper);
+        for &id in &self.damaged {
+            let [old, new] = [before, &cluster.registry.view]
+                .map(|view| view.group_of(id).map_or(&[][..], |group| &group.keepers));
+            let had = old.iter().filter(is_alive).filter(|k| cluster.can_read(machine(k), id));
+            let has = new.iter().filter(|k| match self.is_dead(cluster, **k) {
+                true => !old.contains(k) && self.values[&id].ever_stored_on & 1 << machine(k) != 0,
+                false => cluster.offers(machine(k), id),
+            });
+            let (had, has) = (had.count(), has.count());
+            let is_short = has < had.min(cluster.settings.copies)
+                && self.trace(cluster.now, Certainty::Must).contains(&id);
+            ensure!(!is_short, Saved, "{id} went from {had} good copies to {has}");
         }
         Ok(())
     }

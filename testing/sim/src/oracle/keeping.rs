@@ -87,7 +87,7 @@ impl Oracle {
         let is_retired = !has_group && !self.lost_groups.contains(&id.group());
         ensure!(!is_retired, NotFreedEarly, "{id} is held, and its group has been retired");
         self.check_stays_lost(cluster, id)?;
-        let lacks = |machine: &usize| !cluster.has(*machine, id) && !self.may_lack(*machine, id);
+        let lacks = |machine: &usize| !cluster.offers(*machine, id) && !self.may_lack(*machine, id);
         for machine in living_keepers(cluster, id).filter(lacks) {
             let had_it = self.values[&id].ever_stored_on & 1 << machine != 0;
             ensure!(had_it, Saved, "{id} is held, and its keeper on {machine} never had it");

@@ -188,6 +188,7 @@ impl Oracle {
                 self.check_members(cluster, &before)?;
                 self.check_keepers(cluster, &before)?;
                 self.note_clean_up(cluster, &before);
+                self.check_none_left_behind(cluster, &before)?;
                 self.note_doomed(cluster, &before);
                 self.check_all_is_kept(cluster)?;
             }

@@ -826,4 +826,4 @@ The second fix [was undone](bug-841-set-aside-values-and-fetches-add-up.md), so 
 ## A fetched copy that a repair has no room for (bug 842)
 
 `a_repair_keeps_a_fetched_copy_only_within_the_capacity` demanded the discard that was the bug. It now demands that the copy is withheld, and served when its replacement has come. It still demands the pull, and that the copy does not count before.
-The drivers of the protocol's tests and of the simulator end a pull on `Withhold`, as the daemon does.
+The drivers of the protocol's tests and of the simulator end a pull on `Withhold`, as the daemon does. The simulator's also ends one whose old copy it evicts: it used to finish that before taking the `Discard` (seed 5186 of `--aimed --tight`).

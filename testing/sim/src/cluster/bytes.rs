@@ -186,10 +186,16 @@ impl Cluster {
         let has_stalled = self.reports_stalls
             && purpose == Purpose::Repair
             && heard_until + STALLED_AFTER <= self.now;
+        let has_copy = |cluster: &Self| cluster.node(machine).is_some_and(|n| n.has_copy(value));
+        let had_copy = has_copy(self);
         // A prefetch took its room when it began.
         let lacks_room = matches!(answer, Answer::Bytes(_))
             && purpose != Purpose::Prefetch
             && !self.has_room(machine, request.size, purpose);
+        // The copy that this was to replace has been evicted, which ends the pull and starts another.
+        if had_copy && !has_copy(self) {
+            return;
+        }
         let has_disks = self.has_disks;
         let process = self.process(machine);
         let Some(node) = process.host.node_mut() else { return };

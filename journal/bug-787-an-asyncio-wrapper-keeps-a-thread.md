@@ -8,6 +8,6 @@
 
 **Fix.** A wrapper that is collected has the loop stop listening.
 
-**Cost.** None.
+**Cost.** At first it swallowed signals, which was [bug 851](bug-851-a-wrappers-end-swallows-a-signal.md).
 
 **Test.** `test_a_wrapper_that_is_let_go_of_keeps_no_thread_or_descriptor` in `tests/test_aio.py`.

@@ -344,3 +344,4 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [840](bug-840-full-hosts-that-all-send-to-all.md) | Full hosts that all send to all wait for each other | **open** |
 | [841](bug-841-set-aside-values-and-fetches-add-up.md) | A node took 4.5 times `--memory` | fixed |
 | [842](bug-842-a-former-keeper-throws-away-the-last-bytes.md) | A repair threw away the last good bytes before the damage had been found | fixed |
+| [851](bug-851-a-wrappers-end-swallows-a-signal.md) | The end of an `aio.Worker` swallowed what a signal's handler raised | fixed |

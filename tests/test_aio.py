@@ -7,6 +7,7 @@ import gc
 import inspect
 import itertools
 import random
+import sys
 import time
 
 import numpy as np
@@ -380,4 +381,24 @@ async def test_a_wrapper_that_is_let_go_of_keeps_no_thread_or_descriptor(a):
         for _ in range(20):
             assert await aio.Worker(a).fetch(handle) == b"tide"
     await asyncio.sleep(0)
+    eventually(lambda: counts()[0] <= threads and counts()[1] <= descriptors, explain=counts)
+
+
+@on_a_loop
+async def test_the_end_of_a_wrapper_runs_no_python_that_could_swallow_a_signal(a):
+    def counts():
+        return psutil.Process().num_threads(), psutil.Process().num_fds()
+
+    (threads, descriptors), called = counts(), []
+    wrapper = aio.Worker(a)
+    with pytest.raises(moorings.Timeout):
+        await wrapper.recv(timeout=0.05)
+    gc.collect()
+    gc.disable()
+    sys.setprofile(lambda frame, event, _: event == "call" and called.append(frame.f_code))
+    del wrapper
+    sys.setprofile(None)
+    gc.enable()
+    assert not called
+    await asyncio.sleep(0.01)
     eventually(lambda: counts()[0] <= threads and counts()[1] <= descriptors, explain=counts)

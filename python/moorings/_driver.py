@@ -8,7 +8,6 @@ result has been returned. The same goes for a signal: see `_signals.py`.
 from __future__ import annotations
 
 import asyncio
-import contextlib
 import weakref
 from collections.abc import Callable
 from typing import Any, TypeVar
@@ -28,6 +27,8 @@ class Driver:
         """With no worker, calls are resumed by their timers alone."""
         self._worker = worker
         self._bell: _native.Bell | None = None
+        self._is_listening = False
+        self._user: weakref.ref[object] | None = None
         self._loop: asyncio.AbstractEventLoop | None = None
         # Each loop has its own of these, as a closed one's tasks may be collected at any time.
         self._running: dict[_native.Call[Any], None] = {}
@@ -67,21 +68,21 @@ class Driver:
 
     def end_with(self, user: object) -> None:
         """Or the loop would keep the bell, which has a thread, for as long as it runs."""
-        weakref.finalize(user, Driver._leave_soon, weakref.ref(self)).atexit = False
+        self._user = weakref.ref(user)
 
-    @staticmethod
-    def _leave_soon(reference: weakref.ref[Driver]) -> None:
-        if (driver := reference()) and (loop := driver._loop):
-            with contextlib.suppress(RuntimeError):  # A closed loop has let go of it.
-                loop.call_soon_threadsafe(driver._leave_if_idle)
-
-    def _leave_if_idle(self) -> None:
-        if not self._running:
-            self._move_to(None)
+    def _listen(self, loop: asyncio.AbstractEventLoop) -> None:
+        """Until a call has paused, the loop keeps nothing of ours."""
+        if self._bell and not self._is_listening:
+            if self._user and (user := self._user()):
+                # A callback in Python would swallow whatever a signal's handler raised in it.
+                self._user = weakref.ref(user, self._bell.ring)
+            loop.add_reader(self._bell, self._on_bell, self._bell)
+            self._is_listening = True
 
     async def _pause(
         self, loop: asyncio.AbstractEventLoop, call: _native.Call[Any], seconds: float
     ) -> None:
+        self._listen(loop)
         woken = loop.create_future()
         timers = [loop.call_later(seconds + more, self._wake, call, woken) for more in _RETRIES]
         paused = self._paused
@@ -99,15 +100,21 @@ class Driver:
         for left in self._running:
             left.close()
         self._running, self._paused = {}, {}
+        self._is_listening = False
+        if self._user and (user := self._user()):
+            self.end_with(user)  # The earlier reference would keep the bell.
         if self._loop and self._bell and not self._loop.is_closed():
             self._loop.remove_reader(self._bell)
         self._loop = self._bell = None
         if loop and self._worker:
             self._bell = _native.Bell(self._worker)
-            loop.add_reader(self._bell, self._on_bell, self._bell)
         self._loop = loop
 
     def _on_bell(self, bell: _native.Bell) -> None:
+        # Before the bell is silenced, so that it rings again if a signal stops this.
+        if self._user and self._user() is None and not self._running:
+            self._move_to(None)
+            return
         try:
             bell.silence()
             for call, woken in self._paused.items():

@@ -9,6 +9,7 @@ use std::{
         fd::{AsFd, BorrowedFd},
         unix::net::UnixStream,
     },
+    process,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::SeqCst},
@@ -23,6 +24,8 @@ use crate::{Error, ErrorKind, Result, Worker};
 /// A descriptor that becomes readable when a task may be due.
 pub struct Bell {
     heard: UnixStream,
+    rung: Arc<UnixStream>,
+    process: u32,
     is_dropped: Arc<AtomicBool>,
     shared: Arc<WorkerSession>,
 }
@@ -39,7 +42,8 @@ impl Bell {
         let pair = || UnixStream::pair().map(|(heard, rung)| [heard.into(), rung.into()]);
         let [heard, rung] = clear_of_streams(pair)?.map(UnixStream::from);
         heard.set_nonblocking(true).and(rung.set_nonblocking(true))?;
-        let bell = Self { heard, is_dropped: Arc::default(), shared: shared.clone() };
+        let (rung, process, is_dropped) = (Arc::new(rung), process::id(), Arc::default());
+        let bell = Self { heard, rung: rung.clone(), process, is_dropped, shared: shared.clone() };
         let (is_dropped, mut count) = (bell.is_dropped.clone(), shared.news_signal().wake_count());
         thread::Builder::new().name("moorings-bell".into()).spawn(move || {
             while !is_dropped.load(SeqCst) {
@@ -49,6 +53,13 @@ impl Bell {
             }
         })?;
         Ok(bell)
+    }
+
+    /// Makes it readable. A forked child may have put the descriptor to another use, and does nothing.
+    pub fn ring(&self) {
+        if self.process == process::id() {
+            _ = socket::send(&self.rung, &[0], &[]);
+        }
     }
 
     /// Call this before asking the tasks whether they are due.

@@ -54,6 +54,11 @@ impl Bell {
     fn silence(&self) {
         self.0.silence();
     }
+
+    /// The callback of a weak reference.
+    fn ring(&self, _reference: &Bound<PyAny>) {
+        self.0.ring();
+    }
 }
 
 /// Stands for one task, whose flush tells it of its own lost messages.

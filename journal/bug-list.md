@@ -345,3 +345,4 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [841](bug-841-set-aside-values-and-fetches-add-up.md) | A node took 4.5 times `--memory` | fixed |
 | [842](bug-842-a-former-keeper-throws-away-the-last-bytes.md) | A repair threw away the last good bytes before the damage had been found | fixed |
 | [851](bug-851-a-wrappers-end-swallows-a-signal.md) | The end of an `aio.Worker` swallowed what a signal's handler raised | fixed |
+| [852](bug-852-mpi-connect-cannot-be-pickled.md) | `moorings.mpi.connect` could not be pickled | fixed |

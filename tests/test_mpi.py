@@ -104,6 +104,22 @@ def test_an_executors_result_outlives_a_worker_that_was_open_while_it_came(tools
     assert tools.run("mpirun", "--timeout", 60, *ranks) == "tide\n"
 
 
+COPIED_COLLECTIVES = """
+import copy, pickle, weakref
+from moorings.mpi import Team, connect
+
+for function in connect, Team.bcast:
+    assert pickle.loads(pickle.dumps(function)) is function
+    assert copy.deepcopy(function) is weakref.ref(function)() is function
+print("same")
+"""
+
+
+def test_a_collective_is_pickled_and_copied_as_a_function_is(tools):
+    rank = ["-n", 1, sys.executable, "-c", COPIED_COLLECTIVES]
+    assert tools.run("mpirun", "--timeout", 60, *rank).strip() == "same"
+
+
 def test_fortran_and_python_ranks_in_one_communicator(tools, cluster, a, tmp_path):
     program = tools.compile_fortran(PROGRAMS / "ranks.f90", tmp_path, mpi=True)
     fortran = [["-n", 1, program, node.address, ":"] for node in cluster.nodes[:2]]

@@ -31,7 +31,7 @@ thread_local! {
 }
 
 /// Wraps a function or a method. No Python runs between the program's call and this.
-#[pyclass(frozen, dict, module = "moorings._native")]
+#[pyclass(frozen, dict, weakref, module = "moorings._native")]
 pub struct Collective(Py<PyAny>);
 
 #[pymethods]
@@ -52,6 +52,11 @@ impl Collective {
             Some(instance) => method.call1((this, instance)),
             None => Ok(this.into_any()),
         }
+    }
+
+    /// By name, as a function is.
+    fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        self.0.bind(py).getattr("__qualname__")
     }
 
     #[pyo3(signature = (*arguments, **keywords))]

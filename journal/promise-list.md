@@ -54,7 +54,7 @@ And the brief's account of what breaks at scale:
 - **P15.** Nothing is freed early because a host or the registry is silent. [promises]
   - **Held** on `b3f7996`. Load: outages of the registry and of its members, beside other faults.
 - **P16.** A call with a `timeout` ends by it, not counting time for which its process was stopped. A waiting call releases the GIL and answers Ctrl-C. [api]
-  - **Broken** in a known case by bug [433](bug-433-inner-pickle-ignores-the-timeout.md), by which one asyncio call holds up the whole loop, and so the others' timeouts. It is also narrowed: since bugs [38](bug-038-long-send-lost.md) and [137](bug-137-sender-that-cannot-learn-of-a-take-over.md), a long `send` or a call by name may overrun by 0.1 s, and since bug [433](bug-433-inner-pickle-ignores-the-timeout.md) an inner pickle may take a second. Otherwise held on `b3f7996`. Load: calls with a timeout, allowing 2 s for each. Spot: Ctrl-C in waiting calls.
+  - **Broken** in a known case by bug [433](bug-433-inner-pickle-ignores-the-timeout.md), by which one asyncio call holds up the whole loop, and so the others' timeouts. It is also narrowed: since bugs [38](bug-038-long-send-lost.md) and [137](bug-137-sender-that-cannot-learn-of-a-take-over.md), a long `send` or a call by name may overrun by 0.1 s, and since bug [433](bug-433-inner-pickle-ignores-the-timeout.md) an inner pickle may take a second, as may the search for one, which can also hold up the loop (bug [853](bug-853-the-search-stops-the-loop.md)). Otherwise held on `b3f7996`. Load: calls with a timeout, allowing 2 s for each. Spot: Ctrl-C in waiting calls.
 - **P17.** With no timeout, a wait for room ends after 20 s, for the registry's names after 10 s, for a name's holder after 30 s, and for another host after 45 s plus the bytes at 5 MiB/s.
   Only `recv`, a `send` to a slow receiver, and calls on a node that has lost its registry wait without end. [api]
   - **Held** on `b3f7996`. Load. Spot: the wait for room, and all keepers paused.

@@ -129,6 +129,7 @@ On Python 3.13 it stays traced once its process has made eight million such load
 - A body that has a class, or is pickled, takes a few microseconds more, to read the signals' handlers first ([357](bug-357-a-handler-that-leaves-no-trace.md)).
 - Importing Moorings adds an audit hook, which slows each audited event, such as `id`, by about 400 ns. A ticket that a plain pickle's own code loads is spent only as that pickle ends ([317](bug-317-interrupted-after-an-inner-pickle.md)).
 - A process that has made or read such a pickle searches all that it pickles later, and unpacks all the compressed data in it, at about 2.5 s for each GiB of zlib's. It raises `Timeout` if that outlasts its `timeout`, and a second. A call raises `HandleExpired` if it finds one that has expired in any object's state, even one that the object would never load. The form of such a pickle has changed, and the outer one ends with one more byte ([58](bug-058-handle-in-an-inner-pickle.md)).
+- An asyncio call whose unpacking takes over 20 ms starts a thread for it, and any search unpacks a compressed pickle twice ([853](bug-853-the-search-stops-the-loop.md)).
 - A read of a Dask queue, variable, dataset or metadata sends one more message, and the scheduler keeps its answer until then ([420](bug-420-dask-queue-frees-its-items.md)).
 - A void handle in a Dask result arrives as a `LostHandle`, where `result()` raised `TypeError`. After a passing error it raises `ConnectionError` ([430](bug-430-dask-void-result-hangs-its-dependents.md)).
 - A Dask worker that returns handles from `client.run` first waits for the scheduler's node ([323](bug-323-dask-worker-dies-in-run.md)).

@@ -1,7 +1,9 @@
 """Whoever holds a container holds every value that can be reached from it."""
 
+import asyncio
 import base64
 import bz2
+import collections
 import concurrent.futures
 import contextlib
 import contextvars
@@ -12,6 +14,7 @@ import json
 import lzma
 import pickle
 import signal
+import threading
 import time
 import tracemalloc
 import weakref
@@ -24,6 +27,7 @@ import pytest
 
 import moorings
 from faults import Saved, keepers, paused
+from moorings import aio
 from support import (
     MB,
     RECLAIM_SECONDS,
@@ -708,6 +712,96 @@ def test_the_search_of_much_compressed_data_ends_by_the_timeout(a):
     with pytest.raises(moorings.Timeout, match="compressed"):
         a.put([terabyte, range(3)], timeout=1)
     assert time.monotonic() - began < 10
+
+
+ASYNCIO_CALLS = {
+    "put": lambda worker, value: worker.put(value),
+    "send": lambda worker, value: worker.send(worker, value),
+    "dumps": lambda worker, value: worker.dumps(value),
+    "publish": lambda worker, value: worker.publish("mask", value),
+}
+
+
+@pytest.mark.parametrize("head", [b"", b"\x80\x04"], ids=["data", "pickle"])
+@pytest.mark.parametrize("call", ASYNCIO_CALLS)
+def test_the_loop_runs_during_a_long_search_and_can_cancel_it(a, call, head):
+    async def cancel_it():
+        task = asyncio.create_task(ASYNCIO_CALLS[call](aio.Worker(a), SimpleNamespace(m=mask)))
+        await asyncio.sleep(0)
+        assert time.monotonic() - began < 1 and task.cancel()
+        await asyncio.wait([task])
+        assert task.cancelled()
+
+    a.put(Compressed(a.put(b"tide"))).drop()
+    mask = bz2.compress(head) + bz2.compress(bytes(8 * MB)) * 128
+    threads, began = set(threading.enumerate()), time.monotonic()
+    asyncio.run(cancel_it())
+    for thread in set(threading.enumerate()) - threads:
+        thread.join(1)
+        assert not thread.is_alive()
+    await_empty(a)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 853")
+def test_the_loop_runs_during_the_search_of_an_object_that_pickles_a_handle(a):
+    async def put_briefly(value):
+        task = asyncio.create_task(aio.Worker(a).put(value, timeout=1))
+        await asyncio.sleep(0)
+        waited = time.monotonic() - began
+        task.cancel()
+        await asyncio.gather(task, return_exceptions=True)
+        return waited
+
+    value = [Journalled(a.put(b"tide"), is_in_state=True), bz2.compress(bytes(8 * MB)) * 48]
+    began = time.monotonic()
+    assert asyncio.run(put_briefly(value)) < 0.3
+
+
+@pytest.mark.parametrize("call", ASYNCIO_CALLS)
+def test_a_long_search_of_an_asyncio_call_holds_what_it_finds(a, call):
+    async def make_and_send_another():
+        worker = aio.Worker(a)
+        made, _ = await asyncio.gather(ASYNCIO_CALLS[call](worker, value), worker.send(a, "next"))
+        return made
+
+    with a.put(b"tide") as handle:
+        first = a.put(journalled := Journalled(handle, is_in_state=True))
+    value = [bz2.compress(bytes(8 * MB)) * 8, journalled.pickles[0], np.arange(9999)]
+    value.append(SimpleNamespace())  # So that every call pickles it.
+    with first:
+        made = asyncio.run(make_and_send_another())
+    time.sleep(SETTLE_SECONDS)
+    if call == "send":
+        got = (message := a.recv()).body
+        assert message.sender == a.id
+    else:
+        got = made.fetch() if call == "put" else a.loads(made) if made else a.lookup("mask")
+    assert a.recv().body == "next" and np.array_equal(got[2], value[2])
+    assert got[:2] == value[:2]
+    if call in ("put", "publish"):  # The others hold it only while they are being read.
+        assert pickle.loads(got[1]).fetch() == b"tide"
+
+
+@pytest.mark.parametrize(
+    "contain",
+    [
+        lambda old: collections.OrderedDict(old=old),
+        lambda old: collections.defaultdict(list, old=old),
+        lambda old: collections.Counter([old]),
+        lambda old: collections.deque([old], 5),
+        lambda old: [np.frombuffer(old, "u1")],
+    ],
+    ids=["OrderedDict", "defaultdict", "Counter", "deque", "array"],
+)
+def test_an_expired_pickle_in_an_inert_container_is_refused_only_in_an_object(a, contain):
+    with a.put(b"tide") as handle:
+        a.put(journalled := Journalled(handle, is_in_state=True)).drop()
+    await_empty(a)
+    container = contain(journalled.pickles[0])
+    for call in a.put, partial(a.send, a):
+        call(container)
+        with pytest.raises(moorings.HandleExpired, match="earlier pickle"):
+            call(SimpleNamespace(state=container))
 
 
 class CachedInItsOwnWay(Encoded):

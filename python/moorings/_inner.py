@@ -20,6 +20,7 @@ import math
 import pickle
 import re
 import zlib
+from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable, Generator, Iterable, Iterator
 from typing import Any, NamedTuple
 
@@ -40,6 +41,20 @@ ZLIB_OR_GZIP = 32 + zlib.MAX_WBITS
 LEAST_PATIENCE_SECONDS = 1.0
 MOST_LAYERS = 32
 PIECE_BYTES = 1 << 16
+LOOP_SECONDS = 0.02
+# Stand-ins for what runs none of the program's code, and only keeps what it is given.
+CONTAINERS: dict[tuple[str, str], Any] = {
+    ("collections", "Counter"): dict,
+    ("collections", "OrderedDict"): OrderedDict,
+    ("collections", "defaultdict"): defaultdict,
+    ("collections", "deque"): deque,
+    ("numpy._core.numeric", "_frombuffer"): lambda *parts: parts,
+    ("numpy.core.numeric", "_frombuffer"): lambda *parts: parts,
+}
+
+
+class LongSearch(Exception):
+    """An event loop's thread has unpacked for `LOOP_SECONDS`, and leaves the search to another."""
 
 
 class InnerHandle(NamedTuple):
@@ -55,7 +70,8 @@ class InnerHandles:
     are_about = False
     """Whether this process has made or read any. If not, no pickle is searched for earlier ones."""
 
-    def __init__(self, timeout: float | None) -> None:
+    def __init__(self, timeout: float | None, is_on_loop: bool = False) -> None:
+        self.is_on_loop, self.is_cancelled = is_on_loop, False
         self._patience = max(LEAST_PATIENCE_SECONDS, math.inf if timeout is None else timeout)
         self.handlers = handlers()
         """As they were before the pickling."""
@@ -83,7 +99,7 @@ class InnerHandles:
         if not self.are_about:
             return []
         held, expired = [], set()
-        for mark in self._wait_for(_marks_among, strings) - {inner.mark for inner in self.all}:
+        for mark in self._wait_for(self._marks_among, strings) - {inner.mark for inner in self.all}:
             try:
                 held += self._wait_for(_hold, mark)
             except HandleExpired as error:
@@ -91,7 +107,7 @@ class InnerHandles:
                     raise
                 expired.add(mark)
         if expired and (given := _given_to_code(data, buffers)) is not None:
-            expired &= self._wait_for(_marks_among, given)
+            expired &= self._wait_for(self._marks_among, given)
         if expired:
             value_id = bytes.fromhex(min(expired).split("-")[-2]).decode(errors="replace")
             raise HandleExpired(
@@ -100,6 +116,18 @@ class InnerHandles:
                 "or keep the container that it came in"
             )
         return held
+
+    def _marks_among(self, things: list[Any], timeout: float) -> set[str]:
+        def check() -> None:
+            seconds = awake_seconds() - began
+            if self.is_cancelled or seconds > timeout:
+                raise Timeout("timed out looking for handles in compressed data; allow more time")
+            # Tickets that this pickling has made must be ended before it returns or raises.
+            if self.is_on_loop and seconds > LOOP_SECONDS and not self.all:
+                raise LongSearch
+
+        parts, began = _strings_of(things), awake_seconds()
+        return {mark.decode() for part in parts for mark in marks_in(memoryview(part), check)}
 
     def _wait_for(self, call: Callable[..., Any], *arguments: Any) -> Any:
         """All such calls share one timeout, of which the pickling itself uses nothing."""
@@ -161,8 +189,8 @@ def _given_to_code(data: bytes, buffers: Iterable[Any]) -> list[Any] | None:
     class Reader(pickle.Unpickler):
         persistent_load = Inert
 
-        def find_class(self, _: str, name: str) -> Any:
-            return type(name, (Inert,), {})
+        def find_class(self, module: str, name: str) -> Any:
+            return CONTAINERS.get((module, name)) or type(name, (Inert,), {})
 
     # All unpicklers share what they find for an extension code.
     if not vars(copyreg)["_extension_registry"]:
@@ -172,11 +200,6 @@ def _given_to_code(data: bytes, buffers: Iterable[Any]) -> list[Any] | None:
     return None
 
 
-def _marks_among(things: list[Any], timeout: float) -> set[str]:
-    parts, deadline = _strings_of(things), awake_seconds() + timeout
-    return {mark.decode() for part in parts for mark in marks_in(memoryview(part), deadline)}
-
-
 def _strings_of(memo: Any) -> Iterator[Any]:
     """A pickler that fails has not written all that it has met, but it remembers it."""
     left, seen, earlier = [memo.copy()], {}, handlers()
@@ -184,8 +207,10 @@ def _strings_of(memo: Any) -> Iterator[Any]:
         if id(item := left.pop()) in seen:
             continue
         seen[id(item)] = item
-        if type(item) in (dict, list, tuple, set, frozenset):
-            left += [*item, *item.values()] if type(item) is dict else item
+        if type(item) in (list, tuple, set, frozenset, deque):
+            left += item
+        elif type(item) in (dict, OrderedDict, defaultdict):
+            left += [*item, *item.values(), *getattr(item, "__dict__", {}).values()]
         elif type(item) is str:
             yield item.encode("latin-1", "ignore")
         else:
@@ -199,28 +224,29 @@ def _strings_of(memo: Any) -> Iterator[Any]:
 
 
 def marks_in(
-    data: bytes | memoryview, deadline: float = math.inf, layer: int = 0
+    data: bytes | memoryview, check: Callable[[], None] = lambda: None, layer: int = 0
 ) -> Iterator[bytes]:
     """It sees through the standard library's compression, and base 64. Nothing is run.
 
     The search that ends a ticket and the one that holds its value again must see the same.
+    `check` is called for each piece that is unpacked, and may raise.
     """
     yield from MARK.findall(data)
-    for content in _contents(data, deadline) if layer < MOST_LAYERS else ():
-        yield from marks_in(content, deadline, layer + 1)
+    for content in _contents(data, check) if layer < MOST_LAYERS else ():
+        yield from marks_in(content, check, layer + 1)
 
 
 def _may_be_pickle(start: bytes) -> bool:
     return start.startswith((*PICKLE, ZLIB, GZIP, BZIP2, XZ)) or bool(BASE64.match(start))
 
 
-def _contents(data: bytes | memoryview, deadline: float) -> Iterable[bytes]:
+def _contents(data: bytes | memoryview, check: Callable[[], None]) -> Iterable[bytes]:
     """Of compressed data that is no pickle, only the marks."""
     start = bytes(data[:8])
     if start.startswith(PICKLE):
         return strings_in(bytes(data))
     if start.startswith((ZLIB, GZIP)):
-        if (marks := _marks_unless_pickle(_zlib_pieces(data), deadline)) is not None:
+        if (marks := _marks_unless_pickle(_zlib_pieces(data), check)) is not None:
             return marks
         with Suppress(zlib.error):
             return [zlib.decompress(data, ZLIB_OR_GZIP)]
@@ -228,7 +254,7 @@ def _contents(data: bytes | memoryview, deadline: float) -> Iterable[bytes]:
         with Suppress(ImportError):
             codec = importlib.import_module("bz2" if start.startswith(BZIP2) else "lzma")
             errors = ValueError, EOFError, getattr(codec, "LZMAError", OSError)
-            if (marks := _marks_unless_pickle(_pieces(data, codec, errors), deadline)) is not None:
+            if (marks := _marks_unless_pickle(_pieces(data, codec, errors), check)) is not None:
                 return marks
             with Suppress(*errors):
                 return [codec.decompress(data)]
@@ -253,16 +279,19 @@ def _pieces(data: bytes | memoryview, codec: Any, errors: Any) -> Generator[byte
 
 
 def _marks_unless_pickle(
-    pieces: Generator[bytes, None, None], deadline: float
+    pieces: Generator[bytes, None, None], check: Callable[[], None]
 ) -> list[bytes] | None:
     # Python would ignore a signal's exception if it closed the generator by itself.
     with contextlib.closing(pieces):
+        check()
         if _may_be_pickle(head := next(pieces, b"")):
+            # It is about to be unpacked whole, which nothing can stop. This shows if there is time.
+            for _ in pieces:
+                check()
             return None
         marks, rest = [], b""
         for piece in itertools.chain([head], pieces):
-            if awake_seconds() > deadline:
-                raise Timeout("timed out looking for handles in compressed data; allow more time")
+            check()
             text = rest + piece
             marks += MARK.findall(text)
             unfinished = MARKS_START.search(text)

@@ -1,5 +1,6 @@
 """Pickles whose handles travel beside them, and so need no ticket."""
 
+import contextlib
 import copy
 import copyreg
 import io
@@ -12,7 +13,7 @@ from contextvars import ContextVar, copy_context
 from typing import Any
 
 from . import _notebook
-from ._inner import InnerHandles
+from ._inner import InnerHandles, LongSearch
 from ._native import Collector, Handle, Unpickling
 from ._signals import handlers, handlers_code, is_from_handler, is_handler
 from .errors import Refused
@@ -192,10 +193,13 @@ class Unpickler(pickle.Unpickler):
 
 
 def dump(
-    value: object, timeout: float | None = None, buffers: list[pickle.PickleBuffer] | None = None
+    value: object,
+    timeout: float | None = None,
+    buffers: list[pickle.PickleBuffer] | None = None,
+    is_on_loop: bool = False,
 ) -> tuple[bytes, list[Handle]]:
     """Given a list, it keeps arrays out of band and adds them to that."""
-    inner = InnerHandles(timeout)
+    inner = InnerHandles(timeout, is_on_loop)
     try:
         data, handles = _dump_and_hold(value, buffers, inner)
         if inner.all:
@@ -208,9 +212,11 @@ def dump(
     return data, handles
 
 
-def dump_message(body: object, timeout: float | None) -> tuple[bytes, list[Handle]]:
+def dump_message(
+    body: object, timeout: float | None, is_on_loop: bool = False
+) -> tuple[bytes, list[Handle]]:
     """A message is loaded once, so inner pickles keep their tickets, and can be loaded later."""
-    inner = InnerHandles(timeout)
+    inner = InnerHandles(timeout, is_on_loop)
     try:
         data, handles = _dump_and_hold(body, None, inner)
         if len(inner.tries) > 1:
@@ -221,13 +227,50 @@ def dump_message(body: object, timeout: float | None) -> tuple[bytes, list[Handl
     return data, handles
 
 
+def dump_on_loop(
+    value: object, timeout: float | None, buffers: list[pickle.PickleBuffer] | None = None
+) -> tuple[bytes, list[Handle]]:
+    """It may raise `LongSearch` with a `Search`, which is to be run and given as the value."""
+    return value.result() if type(value) is Search else dump(value, timeout, buffers, True)
+
+
+def dump_message_on_loop(body: object, timeout: float | None) -> tuple[bytes, list[Handle]]:
+    return body.result() if type(body) is Search else dump_message(body, timeout, True)
+
+
+class Search:
+    """What is left to do once an object has been pickled. It runs none of the program's code."""
+
+    def __init__(
+        self, data: bytes, buffers: list[Any], collected: Collected, inner: InnerHandles
+    ) -> None:
+        self.inner, self._data, self._buffers = inner, data, buffers
+        self._handles, self._strings = collected
+        self._held: list[Handle] | None = None
+
+    def run(self) -> None:
+        held = self.inner.hold_earlier_ones_in(self._data, self._buffers, self._strings)
+        self._held = held + [each.saved for each in reversed(self.inner.all)]
+
+    def result(self) -> tuple[bytes, list[Handle]]:
+        if self._held is None:
+            raise LongSearch(self)
+        return self._data + HAS_INNER if self._held else self._data, self._handles + self._held
+
+    def dump(self, _: object, __: float | None, buffers: list[Any]) -> tuple[bytes, list[Handle]]:
+        """Stands for `dump`, of the same value."""
+        buffers += self._buffers
+        return self.result()
+
+
 def _dump_and_hold(
     value: object, buffers: list[pickle.PickleBuffer] | None, inner: InnerHandles
 ) -> tuple[bytes, list[Handle]]:
-    data, (handles, strings) = copy_context().run(_dump, value, buffers, inner)
-    held = inner.hold_earlier_ones_in(data, buffers or (), strings)
-    held += [each.saved for each in reversed(inner.all)]
-    return (data + HAS_INNER, handles + held) if held else (data, handles)
+    data, collected = copy_context().run(_dump, value, buffers, inner)
+    search = Search(data, buffers or [], collected, inner)
+    with contextlib.suppress(LongSearch):
+        search.run()
+    return search.result()
 
 
 def _dump(

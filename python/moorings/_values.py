@@ -25,6 +25,8 @@ if TYPE_CHECKING:
 
     from numpy.typing import NDArray
 
+    Dump = Callable[[Any, float | None, list[Any]], tuple[bytes, list[Handle]]]
+
 ALIGNMENT = 64
 
 
@@ -104,30 +106,32 @@ def _read_layout(meta: bytes) -> Layout:
     return Layout(tuple(shape), dtype, "F" if fortran else "C")
 
 
-def pack(value: Any, timeout: float | None) -> tuple[list[Any], list[Handle], bytes]:
+def pack(
+    value: Any, timeout: float | None, dump: Dump = _pickling.dump
+) -> tuple[list[Any], list[Handle], bytes]:
     """The value's contiguous parts, the handles in it, and its meta."""
     if type(value) in (bytes, bytearray):
         return [value], [], b""
     if type(value) is memoryview:
         return [value.cast("B") if value.c_contiguous and value.nbytes else bytes(value)], [], b""
     if not isinstance(value, _pickling.array_type() or ()):
-        return *pack_pickle(value, timeout), _native.describe_pickle()
+        return *pack_pickle(value, timeout, dump), _native.describe_pickle()
     import numpy
 
     if holds_handles(value.dtype):
-        return pack_pickled_array(value, without_metadata(value.dtype), timeout)
+        return pack_pickled_array(value, without_metadata(value.dtype), timeout, dump)
     if _pickling.is_plainly_masked(value):
         return pack_masked(value)
     if type(value) not in (numpy.ndarray, numpy.memmap) or value.dtype.hasobject:
-        return pack_pickled_array(value, value.dtype, timeout)
+        return pack_pickled_array(value, value.dtype, timeout, dump)
     fortran = _pickling.in_fortran_order(value)
     return bytes_of(value, "F" if fortran else "C"), [], describe(value.shape, value.dtype, fortran)
 
 
 def pack_pickled_array(
-    value: Any, dtype: Any, timeout: float | None
+    value: Any, dtype: Any, timeout: float | None, dump: Dump
 ) -> tuple[list[Any], list[Handle], bytes]:
-    return *pack_pickle(value, timeout), _native.describe_pickle() + pickle.dumps(
+    return *pack_pickle(value, timeout, dump), _native.describe_pickle() + pickle.dumps(
         (value.shape, dtype), 5
     )
 
@@ -148,9 +152,9 @@ def pack_masked(value: Any) -> tuple[list[Any], list[Handle], bytes]:
     )
 
 
-def pack_pickle(value: Any, timeout: float | None) -> tuple[list[Any], list[Handle]]:
+def pack_pickle(value: Any, timeout: float | None, dump: Dump) -> tuple[list[Any], list[Handle]]:
     buffers: list[pickle.PickleBuffer] = []
-    data, handles = _pickling.dump(value, timeout, buffers)
+    data, handles = dump(value, timeout, buffers)
     pieces: list[Any] = [data, *(buffer.raw() for buffer in buffers)]
     parts = [struct.pack(f"<{len(pieces) + 1}Q", len(pieces), *map(len, pieces))]
     offset = len(parts[0])

@@ -17,10 +17,12 @@ import json
 import math
 import threading
 import weakref
-from typing import TYPE_CHECKING, Any, Literal, NoReturn, Self, TypeAlias
+from concurrent.futures import ThreadPoolExecutor
+from typing import TYPE_CHECKING, Any, Literal, NoReturn, Self, TypeAlias, TypeVar
 
-from . import _native, _values, _worker
+from . import _native, _pickling, _values, _worker
 from ._driver import Driver
+from ._inner import LongSearch
 from ._native import Caller, Handle, Message
 from ._signals import handlers, is_from_handler, last_call
 from ._worker import WorkerInfo, _as_list, _real, _site
@@ -28,7 +30,7 @@ from .errors import PeerGone, Refused, Timeout, Unavailable
 
 if TYPE_CHECKING:
     import os
-    from collections.abc import AsyncIterator, Coroutine, Iterable
+    from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
 
     from numpy.typing import DTypeLike, NDArray
 
@@ -36,6 +38,8 @@ if TYPE_CHECKING:
     from ._worker import _Workers
 
 __all__ = ["Draft", "Worker", "connect"]
+
+Result = TypeVar("Result")
 
 # Sends and receives seldom have to wait, so after this many the loop's other tasks get a turn.
 _CALLS_IN_A_TURN = 128
@@ -136,9 +140,13 @@ class Worker(_native.AsyncWorker):
         site = _site()
 
         async def put() -> Handle:
-            return await self._run(
-                self._put((*_values.pack(value, timeout), site, _as_list(to)), timeout)
-            )
+            try:
+                packed = _values.pack(value, timeout, _pickling.dump_on_loop)
+            except LongSearch as long:
+                packed = _values.pack(value, timeout, (await _finished(*long.args)).dump)
+            call = self._put((*packed, site, _as_list(to)), timeout)
+            del packed  # Or a traceback would keep its handles.
+            return await self._run(call)
 
         return put()
 
@@ -215,12 +223,15 @@ class Worker(_native.AsyncWorker):
         self._forget_closed_loop()
         lines, others = self._lines[is_id], self._lines[not is_id]
         is_behind = text in lines or bool(others)
-        if not (
-            is_turn_over
-            or is_behind
-            or (call := last_call(self._send, caller, to, body, tag, timeout))
-        ):
-            return
+        try:
+            if not (
+                is_turn_over
+                or is_behind
+                or (call := last_call(self._send, caller, to, body, tag, timeout))
+            ):
+                return
+        except LongSearch as long:
+            (body,) = long.args  # It first takes its place in the line.
         deadline = _native.awake_seconds() + (math.inf if timeout is None else timeout)
         turn = _Turn(lines.get(text))
         line = lines[text] = lines.get(text, {})
@@ -232,7 +243,13 @@ class Worker(_native.AsyncWorker):
                 await asyncio.sleep(0)
             left = None if timeout is None else deadline - _native.awake_seconds()
             turn.may_end_now()
-            if call := call or last_call(self._send, caller, to, body, tag, left):
+            try:
+                call = call or last_call(self._send, caller, to, body, tag, left)
+            except LongSearch as long:
+                body = await _finished(*long.args)
+                turn.may_end_now()
+                call = last_call(self._send, caller, to, body, tag, left)
+            if call:
                 await self._run(call, turn.may_end_now)
         except BaseException:
             turn.may_end_now()
@@ -329,7 +346,8 @@ class Worker(_native.AsyncWorker):
         timeout: float | None = None,
     ) -> bytes:
         """Packs an object with handles in it as a ticket, for your own channel and then `loads`."""
-        return await self._run(self._dumps(obj, *_worker._terms(to, reusable, ttl), timeout))
+        terms = _worker._terms(to, reusable, ttl)
+        return await self._run(await _start(lambda obj: self._dumps(obj, *terms, timeout), obj))
 
     async def loads(self, data: _Bytes, *, timeout: float | None = None) -> Any:
         """The object that `dumps` packed. If this is cancelled, it can be tried again."""
@@ -341,7 +359,7 @@ class Worker(_native.AsyncWorker):
 
     async def publish(self, name: str, obj: object, *, timeout: float | None = None) -> None:
         """Gives a name to an object. If this is cancelled, it means the old object or the new."""
-        await self._run(self._publish(name, obj, timeout))
+        await self._run(await _start(lambda obj: self._publish(name, obj, timeout), obj))
 
     async def lookup(self, name: str, *, timeout: float | None = 0) -> Any:
         """The object under this name, with new handles, or after `timeout`, `NotFound`."""
@@ -397,6 +415,26 @@ class Draft(_worker._Unsealed):
             )
 
         return seal()
+
+
+async def _start(
+    call: Callable[[object], _native.Call[Result]], obj: object
+) -> _native.Call[Result]:
+    try:
+        return call(obj)
+    except LongSearch as long:
+        return call(await _finished(*long.args))
+
+
+async def _finished(search: _pickling.Search) -> _pickling.Search:
+    """On a thread of its own, as the loop's may all be busy."""
+    search.inner.is_on_loop, thread = False, ThreadPoolExecutor(1, "moorings-search")
+    try:
+        await asyncio.get_running_loop().run_in_executor(thread, search.run)
+        return search
+    finally:
+        search.inner.is_cancelled = True
+        thread.shutdown(wait=False)
 
 
 def _caller() -> Caller:

@@ -94,7 +94,8 @@ impl AsyncWorker {
         timeout: Option<f64>,
     ) -> PyResult<Option<Call>> {
         let (py, worker, tag) = (body.py(), self.worker(), tag.map(message::tag).transpose()?);
-        let (addressee, (bytes, handles)) = (addressee(to)?, body::encode_message(body, timeout)?);
+        let addressee = addressee(to)?;
+        let (bytes, handles) = body::encode_with(body, "dump_message_on_loop", timeout)?;
         let try_send = |handles: &[&client::Handle]| {
             tail::last_look(py)?;
             let send = || worker.try_send(addressee, tag.as_ref(), &bytes, handles);
@@ -224,7 +225,7 @@ impl AsyncWorker {
         timeout: Option<f64>,
     ) -> PyResult<Call> {
         let (to, ttl) = (to.as_deref().map(texts_of).transpose()?, duration(ttl)?);
-        let (bytes, handles) = body::encode(object, timeout)?;
+        let (bytes, handles) = body::encode_with(object, "dump_on_loop", timeout)?;
         let worker = self.worker().clone();
         let run = move |handles: &Vec<Py<Handle>>, wait: Wait| {
             with_own_in_task(&worker, handles, wait, |handles| {
@@ -265,7 +266,7 @@ impl AsyncWorker {
         object: &Bound<PyAny>,
         timeout: Option<f64>,
     ) -> PyResult<Call> {
-        let (bytes, handles) = body::encode(object, timeout)?;
+        let (bytes, handles) = body::encode_with(object, "dump_on_loop", timeout)?;
         self.with_handles(handles, timeout, move |worker, handles, wait| {
             worker.publish(&name, &bytes, handles, wait)
         })

@@ -45,7 +45,7 @@ pub fn encode_message<'py>(
 }
 
 /// `dump` names the function of `moorings._pickling` for what is not plain.
-fn encode_with<'py>(
+pub fn encode_with<'py>(
     body: &Bound<'py, PyAny>,
     dump: &str,
     timeout: Option<f64>,

@@ -12,9 +12,9 @@ At first only an instruction that had asked for the array got the element. But `
 
 **Tried, and undone.** It answered `int` and `float` too. That made `PyNumber_Check` true of every handle, so pandas took each for a scalar, and `pd.isna(handle)` was false for an array with NaNs. This was bug 560, a wrong answer in plain use, where the old fault was an error.
 
-**Cost.** For an array of no dimensions, `if handle:` and `print(handle)` fetch, can wait or raise, and tell of the element. Other handles, and `repr`, are as they were.
+**Cost.** For an array of no dimensions, `if handle:` and `print(handle)` fetch, can wait or raise, and tell of the element. `repr` is as it was.
 
-**Given up.** A list of such handles raises NumPy's `TypeError` or `ValueError` for integers, reals and times, and `Refused` for records and non-ASCII bytes. Give NumPy `handle.fetch()`. No answer is wrong.
+**Given up.** A list of such handles raises NumPy's `TypeError` or `ValueError` for integers, reals and times, and `Refused` for records and non-ASCII bytes. Give NumPy `handle.fetch()`. Handles to other values can still be misread as one element: see [bug 856](bug-856-a-handle-to-a-numpy-scalar-is-true.md).
 
 - Integers and reals need `__int__` and `__float__`. On every handle those caused bug 560. A class that has them only for a single element was tried too, as a model: `pd.isna` of its NaN is false, and true without them. So an error would again become a wrong answer. A model that is also a sequence satisfies pandas, but NumPy then refuses to set a text element from it, which works now.
 - For the rest no fix is possible. NumPy takes such an element exactly only from its own arrays and scalars, or from `bytes`, a tuple or a date, and asks no other object for one.

@@ -22,7 +22,7 @@ The hook stays for all its cost, since it is what keeps these values from being 
 
 **Given up: an early free.** The hook can't hear of what was looked up before Moorings was imported. So if the outer load itself is what imports it, only `__setstate__` is known, until the next look-up.
 `test_a_pickle_that_imports_moorings_has_not_spent_the_tickets_of_those_inside_it` is expected to fail. By reading, the same goes for an unpickler that is used again from another line, and remembers the function from its last pickle.
-Nor does it hear of a `find_class` that never calls its base's: `test_an_unpickler_with_its_own_table_has_not_spent_the_tickets_of_those_inside_it` is expected to fail.
+Nor does it hear of a `find_class` that never calls its base's: that case of `test_an_unpickler_with_its_own_table_has_not_spent_the_tickets_of_those_inside_it` is expected to fail.
 
 **Given up: a late free.** The end of an unpickler is not seen if its pickle is optimized or of protocol 3 or less, if its last look-up imported the module, if it is kept, or if it has a `find_class` in Python.
 Then a function that is called next from the same instruction, as by `map`, has its loads become final only as that instruction ends. That is the late side, and the case `[protocol 2]` is expected to fail.
@@ -33,10 +33,12 @@ Only the 24 with a decorator failed.
 
 A tester saw seven cases of the test fail without the audit hook. On Python 3.11, 3.12 and 3.13, a trace function, `pdb` and `coverage` saw the same of a small program as before. An unpickler with its own `find_class`, such as dill's, still has the bug (bug 523). And the hook brought a new one: in `list(map(work, map(pickle.loads, jobs)))` no ticket that `work` loads is spent until the end, which filled the store (bug 522).
 
-**Given up, too.** A tester found that a `find_class` with a decorator, or one that calls its base's from another method, hides the outer pickle. The hook tags the nearest frame that is not named `find_class`, which ends at once.
-That case of `test_an_unpickler_with_its_own_table_has_not_spent_the_tickets_of_those_inside_it` is expected to fail. To tag the caller of the nearest `find_class` would only move the mistake, as that may be the decorator's frame.
+**A wrapped `find_class`.** A tester found that a `find_class` with a decorator, or one that calls its base's from another method, hid the outer pickle (bug 583). The hook tagged the nearest frame that is not named `find_class`, which ends at once.
+Now that method's first argument shows the unpickler, and the hook tags the caller of the frame that runs what its class has as `find_class`. Each look-up of any unpickler's reads up to eight frames for that.
+The cases `[True]` and `[decorated]` of `test_an_unpickler_with_its_own_table_has_not_spent_the_tickets_of_those_inside_it` failed before.
+By reading, it still misses a decorator that is no Python function, a method that was defined under another name, and a base that is called from more than eight frames down.
 
-**Attacked again.** A tester of these mends reran the cases of bugs 522 and 523, and saw four cases of the tests fail without them. On Python 3.11, 1,350 pickles were interrupted and retried: nine ways to load, six to dump, and five kinds of inner handle, behind other inner pickles. The tag never ended too soon, and no ticket was left. All 144 that failed had a `find_class` with a decorator, or one that calls its base's from a helper, which still has the bug (bug 583).
+**Attacked again.** A tester of these mends reran the cases of bugs 522 and 523, and saw four cases of the tests fail without them. On Python 3.11, 1,350 pickles were interrupted and retried: nine ways to load, six to dump, and five kinds of inner handle, behind other inner pickles. The tag never ended too soon, and no ticket was left. All 144 that failed had a `find_class` with a decorator, or one that calls its base's from a helper, which then still had the bug (bug 583).
 
 **The attempt that failed.** In all three early frees, the only trace of the outer unpickler is a frame that has called native code. So every such call was taken for an unpickler, which needs no hook.
 The pickle that imports Moorings then kept its ticket. But Python calls a class's `__init__` in that way too. A loop in one, which put, loaded and dropped a MiB at a time, raised `StoreFull` after 64 turns, as none of its tickets was spent.

@@ -423,8 +423,10 @@ def test_a_pickle_that_imports_moorings_has_not_spent_the_tickets_of_those_insid
         assert loader.communicate(data.hex(), timeout=30)[0] == f"{len(VALUE)}\n"
 
 
-@pytest.mark.xfail(strict=True, raises=moorings.HandleExpired, reason="bug 317")
-@pytest.mark.parametrize("asks_its_base", [False, True])
+UNHEARD = pytest.mark.xfail(strict=True, raises=moorings.HandleExpired, reason="bug 317")
+
+
+@pytest.mark.parametrize("asks_its_base", [pytest.param(False, marks=UNHEARD), True, "decorated"])
 def test_an_unpickler_with_its_own_table_has_not_spent_the_tickets_of_those_inside_it(
     a, asks_its_base
 ):
@@ -434,6 +436,10 @@ def test_an_unpickler_with_its_own_table_has_not_spent_the_tickets_of_those_insi
 
         def ask(self, module, name):
             return super().find_class(module, name)
+
+    if asks_its_base == "decorated":
+        undecorated = Own.find_class
+        Own.find_class = lambda *arguments: undecorated(*arguments)
 
     with a.put(VALUE) as handle:
         data = pickle.dumps([OwnReduction(handle), Hook()])

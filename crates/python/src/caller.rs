@@ -310,12 +310,40 @@ fn audit_hook(event: &Bound<PyString>, arguments: &Bound<PyAny>) -> PyResult<()>
     let py = event.py();
     let Ok(mut frame) = sys(py)?.call_method0("_getframe") else { return Ok(()) };
     let mut module = Some(module.into_any().unbind());
+    if let Ok(Some(entry)) = entry_to_find_class(&frame) {
+        (frame, module) = (entry.getattr(intern!(py, "f_back"))?, None);
+    }
     // Such a frame ends at once, and has references of its own.
     while !frame.is_none() && name_of(&frame)?.eq(intern!(py, "find_class"))? {
         (frame, module) = (frame.getattr(intern!(py, "f_back"))?, None);
     }
     let module = module.filter(|module| references_to(module) > REFERENCES_WITHOUT_MEMO);
     Caller::at_or_above(frame)?.tag(Lookup { module, is_of_loads })
+}
+
+/// The frame of what an unpickler has called as its `find_class`, if this frame is that or works for it.
+///
+/// With a decorator it has another name, but the method that it wraps shows whose it is.
+fn entry_to_find_class<'py>(frame: &Bound<'py, PyAny>) -> PyResult<Option<Bound<'py, PyAny>>> {
+    /// Every look-up of every unpickler pays for these.
+    const MOST_FRAMES: usize = 8;
+    let (py, mut frame, mut entry) = (frame.py(), frame.clone(), None);
+    for _ in 0..MOST_FRAMES {
+        if frame.is_none() {
+            break;
+        }
+        let code = frame.getattr(intern!(py, "f_code"))?;
+        if entry.is_none() && name_of(&frame)?.eq(intern!(py, "find_class"))? {
+            let first = code.getattr("co_varnames")?.get_item(0)?;
+            let unpickler = frame.getattr("f_locals")?.get_item(first)?;
+            entry = Some(unpickler.get_type().getattr("find_class")?.getattr("__code__")?);
+        }
+        if entry.as_ref().is_some_and(|entry| entry.is(&code)) {
+            return Ok(Some(frame));
+        }
+        frame = frame.getattr(intern!(py, "f_back"))?;
+    }
+    Ok(None)
 }
 
 pub fn tag_callers_from_now_on(py: Python) -> PyResult<()> {

@@ -827,7 +827,6 @@ The second fix [was undone](bug-841-set-aside-values-and-fetches-add-up.md), so 
 
 `a_repair_keeps_a_fetched_copy_only_within_the_capacity` demanded the discard that was the bug. It now demands that the copy is withheld, and served when its replacement has come. It still demands the pull, and that the copy does not count before.
 The drivers of the protocol's tests and of the simulator end a pull on `Withhold`, as the daemon does. The simulator's also ends one whose old copy it evicts: it used to finish that before taking the `Discard` (seed 5186 of `--aimed --tight`).
-It now judges the withholding exactly as it judged that discard, and counts such a copy as none until it is served again. The later discard must still not take bytes that a worker carries. The simulator's pulls get nothing from such a copy.
 
 ## An array of one element that had to be true
 

@@ -8,12 +8,12 @@
 
 **Tried, and undone.** The shards' pickles held nothing, like Dask's others. The sender held a shard's handles until the receiver had answered, and the receiver until the shuffle ended. That left no tickets, but it caused bug 562, which lost data. A shard on disk was held only through its worker's node, and Dask does not start a shuffle again when only a node restarts. So a rechunk ended well with 6 of its 16 handles void. A leak is the lesser harm, so the tickets are back.
 
-**Fix.** The shards keep their open tickets, which no node's death ends. A worker tells the scheduler of each, with its shuffle. The scheduler cancels them all once Dask has forgotten that shuffle's barrier task, on which all its outputs depend. A fault can lose such a report, which leaves a ticket as before, but it can't bring a cancellation forward.
+**Fix.** Each batch of shards is held by an open ticket, which no node's death ends. The scheduler makes it, before the batch is pickled, so a worker that is killed leaves none that the scheduler doesn't know of. The worker cancels it when it closes that run ([855](bug-855-a-shard-is-read-twice.md)). The scheduler cancels them all once Dask has forgotten that shuffle's barrier task, on which all its outputs depend.
 
-**Cost.** One more request for each batch of shards with handles in it. The scheduler keeps two tickets' bytes for each such handle, and cancels them one by one on a thread, though most are spent. A run that is started again keeps its first try's values until the shuffle is forgotten.
+If the scheduler's node can't make the ticket, the worker does, and then tells the scheduler. Only a kill at that moment, on top of the first fault, leaves a ticket for `moorings cancel`. No fault can bring a cancellation forward.
 
-**Still open.** A worker that is killed between pickling a shard and its report still leaves those tickets, as a client does that is killed just after it submits. The scheduler would have to know of a ticket before it is made. That has not been tried.
+**Cost.** Each batch of shards with handles in it waits for the scheduler, which loads them on a thread, both when it is sent and when it is written. If the scheduler's node is paused, that takes 5 s or more each time. What a killed worker had moved stays until the shuffle is forgotten.
 
-**Test.** `test_an_abandoned_shuffle_leaves_nothing` in `tests/test_dask.py`. `test_a_nodes_restart_in_a_shuffle_loses_nothing` failed with the first fix, and passes with this one. `test_a_worker_that_is_killed_as_it_pickles_a_shard_leaves_nothing` is expected to fail.
+**Test.** `test_an_abandoned_shuffle_leaves_nothing`, `test_a_worker_that_is_killed_as_it_pickles_a_shard_leaves_nothing` and `test_a_shuffle_goes_on_without_the_schedulers_node` in `tests/test_dask.py`. `test_a_nodes_restart_in_a_shuffle_loses_nothing` failed with the first fix, and passes with this one.
 
 **Attacked.** A tester reran the case, and saw its test leave values without the fix, after a cancel and after a kill. A worker that was killed in the middle of a rechunk cost nothing, with or without its node. But a restart of the node alone lost 6 of 16 values, which had all survived before the fix: bug 562.

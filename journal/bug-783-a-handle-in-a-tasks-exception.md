@@ -1,11 +1,15 @@
-# Bug 783: a passing fault makes a lasting stand-in of a handle in a Dask task's exception
+# Bug 783: a passing fault made a lasting stand-in of a handle in a Dask task's exception
 
 **How it showed.** A task raised an exception with a carried handle in it, while no backup could be made. The client got a `LostHandle`, which raises `NotSaved` for ever. The exception does not hold its value in any case, so whoever does still has it.
 
 **Found by.** A tester of the clients.
 
-**Cause.** Dask pickles an exception once, on the worker's event loop, and keeps the bytes. A carried handle has no ticket until its value has been saved anew.
+**Cause.** Dask pickles an exception once, and keeps the bytes. A carried handle has no ticket until its value has been saved anew.
 
-**Given up.** Dask never asks for that pickle again. To raise the error from it was tried: Dask then replaces the task's exception by a bare `Exception` with its text, so the program loses the type and all the other arguments too. To wait would stop that worker's event loop for as long as the fault lasts.
+**Tried first.** To raise the error from the pickle: Dask then replaces the task's exception by a bare `Exception` with its text. A tester then saw that the task itself can wait, though the event loop can't.
 
-**Test.** `test_a_handle_in_an_exception_that_is_raised_while_no_backup_can_be_made` in `tests/test_dask.py` is expected to fail.
+**Fix.** A task whose exception has handles in it does not end until that has been pickled with no stand-in for a passing fault. It tries twice a second, off the event loop, and stops when its worker closes. That also goes for an `async` task.
+
+**Cost.** Such a task keeps its thread for as long as the fault lasts, even if it is cancelled.
+
+**Test.** `test_a_handle_in_an_exception_that_is_raised_while_no_backup_can_be_made` in `tests/test_dask.py`. It [no longer demands](test-changes.md#a-tasks-exception-bug-783) that the task ends during the fault.

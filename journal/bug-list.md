@@ -224,7 +224,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [422](bug-422-mpi-recv-interrupted.md) | A signal while `team.recv` waited lost the message | fixed |
 | [423](bug-423-mpi-bcast-interrupted.md) | A signal in `team.bcast` put a rank out of step, and the job hung | fixed |
 | [424](bug-424-pool-hangs-when-a-load-fails.md) | A node's restart hung `multiprocessing.Pool` | fixed |
-| [425](bug-425-dask-shuffle-leaves-tickets.md) | Dask's peer-to-peer shuffle left tickets after a cancel or a killed worker | **partly open** |
+| [425](bug-425-dask-shuffle-leaves-tickets.md) | Dask's peer-to-peer shuffle left tickets after a cancel or a killed worker | fixed |
 | [426](bug-426-dask-dataset-replaced-on-its-way.md) | A Dask dataset that was replaced on its way to a reader arrived as a `LostHandle` | fixed |
 | [427](bug-427-dask-scatter-that-cannot-be-pickled.md) | A Dask `scatter` with an item that can't be pickled left a ticket | fixed |
 | [428](bug-428-fork-beside-a-class-being-made.md) | A child that was forked while another thread received a class hung | fixed |
@@ -321,7 +321,10 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [780](bug-780-a-passing-fault-loses-a-queues-item.md) | A passing fault lost a handle in a Dask queue | fixed |
 | [781](bug-781-a-spilled-result-loses-its-handle.md) | A Dask result that was spilled lost a handle that could not be saved | fixed |
 | [782](bug-782-a-result-is-copied-to-a-host-whose-node-is-away.md) | A Dask result that was copied to a worker whose node was away became a lasting stand-in | fixed |
-| [783](bug-783-a-handle-in-a-tasks-exception.md) | A passing fault makes a lasting stand-in of a handle in a Dask task's exception | **open** |
+| [783](bug-783-a-handle-in-a-tasks-exception.md) | A passing fault made a lasting stand-in of a handle in a Dask task's exception | fixed |
+| [850](bug-850-a-lost-handle-is-true.md) | A Dask `LostHandle` was true, and had a text, where its handle would give its element | fixed |
+| [854](bug-854-a-closed-shuffle-keeps-its-handles.md) | A cancelled peer-to-peer rechunk kept its values in the Dask workers | fixed |
+| [855](bug-855-a-shard-is-read-twice.md) | An output of a peer-to-peer rechunk could not be computed twice | fixed |
 | [784](bug-784-mpi4py-futures-results.md) | A result of `mpi4py.futures` died with another worker | fixed |
 | [785](bug-785-stand-ins-are-not-taken-for-handles.md) | A stand-in was not taken for its handle | fixed |
 | [786](bug-786-swapped-arrays-in-messages.md) | A swapped array came back native from a message or a ticket | fixed |

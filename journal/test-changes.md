@@ -801,6 +801,11 @@ That node now publishes another name first, as in the tests beside it, and it fa
 `test_an_unpickler_with_its_own_table_has_not_spent_the_tickets_of_those_inside_it` waited for an empty store between the interrupted load and the retry. With [bug 317](bug-317-interrupted-after-an-inner-pickle.md) mended, the ticket would hold its value, and that wait would fail.
 It now waits as the test beside it does, fetches the value after the retry, and then demands an empty store. Both cases still fail as expected, and pass with an unpickler whose `find_class` calls its base's.
 
+## A task's exception (bug 783)
+
+`test_a_handle_in_an_exception_that_is_raised_while_no_backup_can_be_made` waited for the task to end while no backup could be made. No promise says that it does, and the fix has it wait.
+The test now lets the fault last for 3 s after the task has raised, demands that the workers answer meanwhile, and makes the same demands of the exception. It has a second case, an `async` task. Both fail without the fix.
+
 ## The simulator's oracle and withheld copies
 
 The fix of [bug 543](bug-543-a-repair-throws-away-the-last-bytes.md) has a keeper withhold a copy that it used to discard. The oracle took any bytes on a keeper for a copy that it could give, so seeds 100155 and 100559 of `--damage --ambush --actions 1500` failed.

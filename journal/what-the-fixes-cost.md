@@ -143,7 +143,8 @@ On Python 3.13 it stays traced once its process has made eight million such load
 - A `get` or `recv` of `multiprocessing` waits for up to 10 s for a node that is away, and gives a stand-in where it raised ([726](bug-726-stand-ins-as-keys-and-in-queues.md)).
 - The reader of a Dask graph, or of scattered data, asks for each value by itself ([815](bug-815-a-lost-value-frees-the-rest-of-a-graph.md)).
 - `moorings.dask.attach` raises `Refused` if that Dask cluster is attached to another Moorings cluster ([816](bug-816-attach-to-a-second-cluster.md)).
-- A Dask shuffle tells the scheduler of the tickets in its shards, and the scheduler keeps them until it forgets that shuffle ([425](bug-425-dask-shuffle-leaves-tickets.md)).
+- A Dask shuffle searches each batch of shards for handles, and waits for the scheduler to hold them ([425](bug-425-dask-shuffle-leaves-tickets.md)). They stay until its last output is made ([855](bug-855-a-shard-is-read-twice.md)).
+- A Dask task whose exception has a handle that can't be passed on just now waits until it can ([783](bug-783-a-handle-in-a-tasks-exception.md)). `str` of a `LostHandle` raises ([850](bug-850-a-lost-handle-is-true.md)).
 - A rank that is interrupted at the very start of a collective waits for the others before it raises ([423](bug-423-mpi-bcast-interrupted.md)).
 - Repairs get room before puts ([2](bug-002-starved-repairs.md)), and the guide asks for more memory ([14](bug-014-sizing-rule.md)).
 - A newcomer that slept through being dismissed and named again copies its spilled values again. For that the view has one more number for each group, in wire version 31 ([361](bug-361-a-newcomer-sleeps-through-its-promotion.md)).

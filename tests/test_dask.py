@@ -1,5 +1,6 @@
 """Handles in dask.distributed, with a process for each Dask worker, each on a node of its own."""
 
+import asyncio
 import contextlib
 import copy
 import functools
@@ -1007,24 +1008,48 @@ def test_a_result_that_came_while_no_backup_could_be_made_may_be_spilled(start, 
         await_empty(user)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 783", raises=moorings.NotSaved)
-def test_a_handle_in_an_exception_that_is_raised_while_no_backup_can_be_made(start, connect):
-    def fail(handle, fetched, go):
+@pytest.mark.parametrize("is_async", [False, True])
+def test_a_handle_in_an_exception_that_is_raised_while_no_backup_can_be_made(
+    start, connect, tmp_path, is_async
+):
+    def fail(handle):
         get_worker().kept = pass_on(handle)
-        fetched.set()
-        go.wait()
+        (tmp_path / "fetched").touch()
+        eventually((tmp_path / "go").exists, SECONDS)
+        (tmp_path / "raised").touch()
         raise KeyError(handle)
+
+    async def fail_on_the_loop(handle):
+        await asyncio.to_thread(fail, handle)
 
     cluster = start(2, carry_limit=MB, expel_after=2)
     user = connect(cluster.nodes[0])
     with dask_on(cluster, hosts=(0, 0)) as client, make(1) as handle:
-        failed = client.submit(fail, handle, fetched := Event(), go := Event())
-        assert fetched.wait(SECONDS)
+        failed = client.submit(fail_on_the_loop if is_async else fail, handle)
+        eventually((tmp_path / "fetched").exists, SECONDS)
         with no_backup(cluster, user):
-            go.set()
-            wait(failed, SECONDS)
-        assert type(error := failed.exception()) is KeyError
+            (tmp_path / "go").touch()
+            eventually((tmp_path / "raised").exists, SECONDS)
+            # The task may wait for the fault to pass, but its worker must not.
+            with contextlib.suppress(TimeoutError):
+                wait(failed, 2 * SETTLE_SECONDS)
+            assert len(client.run(os.getpid)) == 2
+        assert type(error := failed.exception(SECONDS)) is KeyError
         assert is_right(error.args[0], 1)
+
+
+def test_a_lost_handle_has_no_truth_or_text_and_may_be_in_an_exception(start, connect):
+    def fail(handle):
+        raise ValueError(handle)
+
+    connect(start(2).nodes[0])
+    lost = moorings.dask.LostHandle(moorings.Expelled("its node has restarted"))
+    for convert in (bool, str, complex, "{}".format):
+        with pytest.raises(moorings.Expelled):
+            convert(lost)
+    with Client(n_workers=1, processes=False, dashboard_address=":0") as client:
+        moorings.dask.attach(client)
+        assert type(client.submit(fail, lost, pure=False).exception(SECONDS)) is ValueError
 
 
 def test_a_carried_handle_that_dask_has_pickled_lets_go_when_it_is_dropped(start, connect):
@@ -1099,6 +1124,40 @@ def test_a_nodes_restart_in_a_shuffle_loses_nothing(cluster, a):
         assert all(map(is_right, future.result(SECONDS).flat, range(8)))
 
 
+class WaitsToBeWritten:
+    """Its first load on a receiver of shards lasts until the test says so."""
+
+    def __init__(self, folder, is_load=False):
+        self.folder = folder
+        if is_load and not (folder / "received").exists():
+            (folder / "received").touch()
+            eventually((folder / "restarted").exists, SECONDS)
+
+    def __reduce__(self):
+        is_shard = sys._getframe(1).f_globals["__name__"] == "distributed.shuffle._core"
+        return WaitsToBeWritten, (self.folder, is_shard)
+
+
+def test_a_nodes_restart_before_a_shard_is_written_loses_nothing(cluster, a, tmp_path):
+    def tile(seed):
+        cells = np.empty((1, 2), object)
+        cells[0, 0], cells[0, 1] = Opaque([make(seed), WaitsToBeWritten(tmp_path)]), 0
+        return cells
+
+    with dask_on(cluster, hosts=(1, 1)) as client:
+        first = client.submit(tile, 0)
+        plain = dask.array.from_array(np.zeros((1, 2), object), chunks=(1, 2))
+        block = dask.array.from_delayed(dask.delayed(first), (1, 2), object)
+        future = client.compute(
+            dask.array.concatenate([block, plain]).rechunk((2, 1), method="p2p")
+        )
+        del first, block
+        eventually((tmp_path / "received").exists, SECONDS)
+        cluster.nodes[1].restart()
+        (tmp_path / "restarted").touch()
+        assert is_right(future.result(SECONDS)[0, 0].handle[0], 0)
+
+
 @pytest.mark.parametrize("end", ["cancelled", "killed"])
 def test_an_abandoned_shuffle_leaves_nothing(cluster, a, end):
     with dask_on(cluster) as client:
@@ -1114,6 +1173,48 @@ def test_an_abandoned_shuffle_leaves_nothing(cluster, a, end):
         await_empty(a)
 
 
+def test_an_output_of_a_shuffle_can_be_computed_twice(client, a):
+    blocks = [dask.array.from_delayed(dask.delayed(tiles)(i), (2, 2), object) for i in (0, 4)]
+    columns = dask.array.concatenate(blocks).rechunk((4, 1), method="p2p")
+    graph, first = dict(columns.dask), (columns.name, 0, 0)
+    # This keeps the barrier in memory, as an output that waits for a busy worker would.
+    wait(barriers := client.get(graph, [key for key in graph if "barrier" in str(key)], sync=False))
+    for _ in range(2):
+        assert all(map(is_right, client.get(graph, first).flat, range(0, 8, 2)))
+        eventually(lambda: client.cluster.scheduler.tasks.get(first) is None)
+        time.sleep(SETTLE_SECONDS)
+    del barriers
+
+
+def test_a_finished_shuffle_holds_nothing_though_dask_remembers_it(client, a):
+    blocks = [dask.array.from_delayed(dask.delayed(tiles)(i), (2, 2), object) for i in (0, 4)]
+    columns = dask.array.concatenate(blocks).rechunk((4, 1), method="p2p")
+    zeros = columns.map_blocks(lambda cells: np.zeros(cells.shape), dtype=float).persist()
+    wait(zeros, SECONDS)
+    assert any("barrier" in str(key) for key in list(client.cluster.scheduler.tasks))
+    await_empty(a)
+
+
+def test_a_shuffle_goes_on_without_the_schedulers_node(start, connect):
+    cluster = start(3, expel_after=2)
+    connect(cluster.nodes[0])
+    with dask_on(cluster) as client:
+        cluster.nodes[0].kill()
+        blocks = [dask.array.from_delayed(dask.delayed(tiles)(i), (2, 2), object) for i in (0, 4)]
+        columns = dask.array.concatenate(blocks).rechunk((4, 1), method="p2p")
+        firsts = columns.map_blocks(np.vectorize(lambda it: it.fetch()[0]), meta=np.empty((0, 0)))
+        assert list(client.compute(firsts).result(SECONDS).flat) == [
+            noise(SIZE, i)[0] for i in range(8)
+        ]
+
+
+def test_a_cancelled_shuffle_in_memory_leaves_nothing(cluster, a):
+    with dask.config.set({"distributed.p2p.storage.disk": False}), dask_on(cluster) as client:
+        half_done_shuffle(client, go := Event()).cancel()
+        go.set()
+        await_empty(a)
+
+
 class KillsAShuffleOnce:
     def __init__(self, path):
         self.path = path
@@ -1126,7 +1227,6 @@ class KillsAShuffleOnce:
         return KillsAShuffleOnce, (self.path,)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 425", raises=AssertionError)
 def test_a_worker_that_is_killed_as_it_pickles_a_shard_leaves_nothing(start, connect, tmp_path):
     def tile(seed):
         cells = np.empty((1, 2), object)

@@ -36,7 +36,7 @@ from .. import (
     current_worker,
 )
 from .._native import ticket_value
-from .._pickling import LOAD_HANDLE, pickling_module
+from .._pickling import pickling_module
 from ._retries import PASSING, PASSING_IN_A_LOAD, Retries, is_done
 
 # `anchors`, by value id, while this thread serializes something that may need a real ticket.
@@ -57,8 +57,10 @@ request: ContextVar[Request | None] = ContextVar("request", default=None)
 # While this task answers `Client.run`: it has the answer's handles held, or says that it can't.
 hold_answer: ContextVar[Callable[[list[Anchor]], bool] | None] = ContextVar("hold", default=None)
 _is_spilling = ContextVar("is_spilling", default=False)
-# While this task sends or writes the shards of a shuffle.
-note_shards_ticket: ContextVar[Callable[[bytes], None] | None] = ContextVar("note", default=None)
+# Set when a pickle gets a `LostHandle` that another try might not give it.
+is_spoilt = ContextVar("is_spoilt", default=False)
+# While this task sends or writes the shards of a shuffle: how to reduce a handle in them.
+reduce_in_shard: ContextVar[Callable[[Handle], Any] | None] = ContextVar("shard", default=None)
 
 
 # The key, in the header of a serialized value, of tickets that between them give all its handles.
@@ -216,6 +218,10 @@ class LostHandle:
     def __bool__(self) -> bool:
         return bool(self._loaded())
 
+    def __str__(self) -> str:
+        # Dask measures the text of a task's exception, where nobody would catch an error.
+        return repr(self) if pickling_module().startswith("distributed.") else str(self._loaded())
+
     def __complex__(self) -> complex:
         return complex(self._loaded())
 
@@ -340,7 +346,8 @@ def token(handle: Handle | LateHandle) -> tuple[str, str]:
 
 def reduce(handle: Handle) -> Any:
     if (module := pickling_module()) != "distributed.protocol.pickle":
-        return with_open_ticket(handle, module)
+        in_shard = reduce_in_shard.get() if module.startswith("distributed.shuffle.") else None
+        return in_shard(handle) if in_shard else handle.__reduce__()
     anchors = getattr(_sending, "anchors", None)
     loader = load if anchors is None or _sending.may_raise else load_or_ask_again
     if anchors is not None and handle.id in anchors:
@@ -364,20 +371,14 @@ def instead_of_handle(error: Error) -> Any:
         if isinstance(error, PASSING) and _is_spilling.get():
             raise error  # Dask then keeps the result in memory.
         if getattr(_sending, "anchors", None) is None:
+            if isinstance(error, PASSING):
+                is_spoilt.set(True)
             return LostHandle, (error,)
         if _sending.may_raise:
             raise error
         return in_an_answer(error)
     finally:
         del error  # Its traceback has this frame, and the cycle would keep handles alive.
-
-
-def with_open_ticket(handle: Handle, module: str) -> Any:
-    reduced: Any = handle.__reduce__()
-    is_shard = module.startswith("distributed.shuffle.") and reduced[0] is LOAD_HANDLE
-    if is_shard and (note := note_shards_ticket.get()):
-        note(reduced[1][0])
-    return reduced
 
 
 def in_an_answer(error: Error) -> Any:
@@ -483,8 +484,6 @@ def held_on_the_way(dumps: Any, with_ticket: Any, value: object, context: Any) -
             else:
                 if asking:
                     asking.tickets.append(tickets[-1])
-                    if asking.op == "shuffle_receive" and (note := note_shards_ticket.get()):
-                        note(tickets[-1])
                 header, frames = with_ticket(tickets[-1], (header, frames))
         return header | {TICKETS: tickets} if tickets else header, frames
     finally:

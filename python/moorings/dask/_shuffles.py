@@ -1,66 +1,149 @@
-"""The tickets in the shards of a peer-to-peer shuffle.
+"""The handles in the shards of a peer-to-peer shuffle.
 
-A shuffle pickles its shards itself, so each handle in one has an open ticket, which no fault ends.
-An abandoned shuffle's shards are never read. So the scheduler is told of each such ticket.
+A shuffle pickles its shards itself, and may read them many times or never. So those pickles hold
+nothing. Each batch is first given an open ticket, which no fault ends and nobody loads. The
+scheduler makes it, so a worker that is killed leaves none that the scheduler doesn't know of.
 
-Invariant: it cancels one only once Dask has forgotten that shuffle, and wants none of its shards.
+Invariant: a ticket is cancelled only once its worker has closed that run of the shuffle, or Dask
+has forgotten the shuffle. Either way, none of those shards is wanted again.
 """
 
 from __future__ import annotations
 
+import asyncio
 import contextlib
 import queue
 import threading
+import weakref
+from collections.abc import AsyncIterator, Callable
+from types import SimpleNamespace
 from typing import Any
 
+from distributed.shuffle import _core
 from distributed.shuffle._core import ShuffleRun, barrier_key
 from distributed.shuffle._disk import DiskShardsBuffer
 
-from .. import Error
+from .. import Error, Expelled, Handle
 from . import _pickles
-from ._retries import PASSING_IN_A_LOAD
+from ._pickles import Anchor, LateHandle, own_worker
+from ._retries import PASSING_IN_A_LOAD, Retries
 
 RETRY_SECONDS = 1
+HOLD_SECONDS = 5
 
 _plain_send: Any = ShuffleRun.send
+_plain_close: Any = ShuffleRun.close
+_plain_capture_metrics: Any = ShuffleRun._capture_metrics
 _plain_write: Any = DiskShardsBuffer._process
+_plain_mean_size: Any = _core._mean_shard_size
+
+# The open tickets of each run on this worker.
+_tickets: weakref.WeakKeyDictionary[Any, list[bytes]] = weakref.WeakKeyDictionary()
+# The cancelled ticket that each handle came by from a sender, by the handle's `id`.
+_received: dict[int, bytes] = {}
 
 
 def install() -> None:
     ShuffleRun.send = send  # type: ignore[method-assign]
+    ShuffleRun.close = close  # type: ignore[method-assign]
+    ShuffleRun._capture_metrics = capture_metrics  # type: ignore[method-assign]
     DiskShardsBuffer._process = write  # type: ignore[method-assign]
+    _core._mean_shard_size = mean_size
 
 
-async def send(self: ShuffleRun[Any, Any], *arguments: Any, **keywords: Any) -> Any:
-    return await Report(self).during(_plain_send(self, *arguments, **keywords))
+async def send(self: ShuffleRun[Any, Any], address: str, shards: Any) -> Any:
+    async with held(self, shards, receive):
+        return await _plain_send(self, address, shards)
 
 
-async def write(self: Any, *arguments: Any, **keywords: Any) -> Any:
-    return await Report(self._read.__self__).during(_plain_write(self, *arguments, **keywords))
+async def write(self: Any, id: str, shards: Any) -> Any:
+    async with held(self._read.__self__, shards, load):
+        return await _plain_write(self, id, shards)
 
 
-class Report:
-    """Tells the scheduler of a worker's tickets, as soon as the loop is free."""
+def mean_size(shards: Any) -> Any:
+    """Dask sends large shards as it does other data, which would give them a ticket of its own."""
+    return 0 if _pickles.reduce_in_shard.get() else _plain_mean_size(shards)
 
-    def __init__(self, run: ShuffleRun[Any, Any]) -> None:
-        self.shuffle, self.scheduler, self.loop = run.id, run.scheduler, run._loop
-        self.tickets: queue.SimpleQueue[bytes] = queue.SimpleQueue()
 
-    async def during(self, pickling: Any) -> Any:
-        earlier = _pickles.note_shards_ticket.set(self._note)
-        try:
-            return await pickling
-        finally:
-            _pickles.note_shards_ticket.reset(earlier)
+def capture_metrics(self: ShuffleRun[Any, Any], where: str) -> Any:
+    """Its callback outlasts the run in copies of the context, so it must not refer to the run."""
+    needed = SimpleNamespace(span_id=self.span_id, digest_metric=self.digest_metric)
+    return _plain_capture_metrics(needed, where)
 
-    def _note(self, ticket: bytes) -> None:
-        self.tickets.put(ticket)
-        self.loop.add_callback(self._tell)
 
-    async def _tell(self) -> None:
-        if tickets := [self.tickets.get() for _ in range(self.tickets.qsize())]:
-            with contextlib.suppress(OSError):
-                await self.scheduler.moorings_shards(shuffle=self.shuffle, tickets=tickets)
+async def close(self: Any) -> None:
+    await _plain_close(self)
+    for ticket in _tickets.pop(self, ()):
+        Retries.add(_pickles.cancelling(ticket))
+    # A closed run is cyclic garbage. These have shards, and need not wait to be collected.
+    getattr(self._disk_buffer, "_shards", {}).clear()
+    for part in (self, self._comm_buffer, self._disk_buffer):
+        if part._exception is not None:
+            part._exception.__traceback__ = None
+
+
+@contextlib.asynccontextmanager
+async def held(run: Any, shards: Any, loader: Callable[[bytes], Handle]) -> AsyncIterator[None]:
+    """Inside it, the shards' handles are pickled as cancelled tickets."""
+    found = _pickles.Search(shards)
+    handles: list[Any] = found.handles + [it for it in found.lost if isinstance(it, LateHandle)]
+    if not handles:
+        yield
+        return
+    # The sender's ticket holds those that were received, even if this host's node has restarted.
+    tickets = {it.id: _received[id(it)] for it in handles if loader is load and id(it) in _received}
+    anchors = await asyncio.to_thread(anchors_of, [it for it in handles if it.id not in tickets])
+    tickets |= {id_: anchor.ticket for id_, anchor in anchors.items()}
+    await hold(run, list(tickets.values()))
+
+    def reduce(handle: Handle) -> Any:  # A copy of the context may keep it, so it has no handle.
+        return (loader, (tickets[handle.id],)) if handle.id in tickets else handle.__reduce__()
+
+    earlier = _pickles.reduce_in_shard.set(reduce)
+    try:
+        yield
+    finally:
+        _pickles.reduce_in_shard.reset(earlier)
+
+
+def anchors_of(handles: list[Any]) -> dict[str, Anchor]:
+    distinct = {each.id: each for each in handles}
+    return {
+        id_: Anchor.of(each._loaded() if isinstance(each, LateHandle) else each)
+        for id_, each in distinct.items()
+    }
+
+
+async def hold(run: ShuffleRun[Any, Any], cancelled: list[bytes]) -> None:
+    ticket = None
+    with contextlib.suppress(OSError):
+        ticket = await run.scheduler.moorings_hold_shards(shuffle=run.id, cancelled=cancelled)
+    if not ticket:  # The shuffle does not depend on the scheduler's node.
+        ticket = await asyncio.to_thread(open_ticket, cancelled)
+        with contextlib.suppress(OSError):
+            await run.scheduler.moorings_shards(shuffle=run.id, ticket=ticket)
+    _tickets.setdefault(run, []).append(ticket)
+
+
+def open_ticket(cancelled: list[bytes], timeout: float | None = None) -> bytes:
+    worker = own_worker()
+    handles = [worker.loads(each, timeout=timeout) for each in cancelled]
+    return worker.dumps(handles, timeout=timeout)
+
+
+def load(ticket: bytes) -> Any:
+    """It makes no stand-in, which could outlast the run's ticket."""
+    with contextlib.suppress(Expelled):  # This may be how the process learns of a restart.
+        return own_worker().loads(ticket)
+    return own_worker().loads(ticket)
+
+
+def receive(ticket: bytes) -> Any:
+    handle = load(ticket)
+    _received[id(handle)] = ticket
+    weakref.finalize(handle, _received.pop, id(handle), None).atexit = False
+    return handle
 
 
 class ShardsTickets:
@@ -72,6 +155,7 @@ class ShardsTickets:
         self.closed = threading.Event()
         self.unwanted: queue.SimpleQueue[bytes] = queue.SimpleQueue()
         scheduler.handlers["moorings_shards"] = self._add
+        scheduler.handlers["moorings_hold_shards"] = self._hold
         threading.Thread(target=self._cancel, name="moorings-shuffles", daemon=True).start()
 
     def forget(self, key: Any) -> None:
@@ -87,9 +171,17 @@ class ShardsTickets:
         self.closed.set()
         self.unwanted.put(b"")
 
-    def _add(self, shuffle: Any, tickets: list[bytes]) -> None:
+    async def _hold(self, shuffle: Any, cancelled: list[bytes]) -> bytes | None:
+        try:
+            ticket = await asyncio.to_thread(open_ticket, cancelled, HOLD_SECONDS)
+        except Error:
+            return None
+        self._add(shuffle, ticket)
+        return ticket
+
+    def _add(self, shuffle: Any, ticket: bytes) -> None:
         key = barrier_key(shuffle)
-        self.by_barrier.setdefault(key, []).extend(tickets)
+        self.by_barrier.setdefault(key, []).append(ticket)
         if key not in self.scheduler.tasks:
             self.forget(key)
 
@@ -101,7 +193,7 @@ class ShardsTickets:
 
     def _try_to_cancel(self, ticket: bytes) -> bool:
         try:
-            _pickles.own_worker().cancel(ticket)
+            own_worker().cancel(ticket)
         except Error as error:
             return not isinstance(error, PASSING_IN_A_LOAD)
         return True

@@ -1,0 +1,13 @@
+# Bug 854: a cancelled peer-to-peer rechunk kept its values in the Dask workers
+
+**How it showed.** After 150 cancelled rechunks, 10 values stayed. With Dask's shards in memory, one cancel kept them all. They were live handles, so `moorings cancel` could not free them.
+
+**Found by.** A tester of the clients.
+
+**Cause.** Dask puts a callback for metrics in a context, whose copies outlast the shuffle's run. The callback referred to the run, and that to its shards in memory, and to tracebacks with shards in their frames.
+
+**Fix.** The callback no longer refers to the run. A run that closes also lets go of its shards and tracebacks at once.
+
+**Cost.** The error that a closed run keeps has no traceback until it is raised again.
+
+**Test.** `test_a_cancelled_shuffle_in_memory_leaves_nothing` in `tests/test_dask.py`. The case on disk depends on the moment of the cancel. The tester's 150 cancels now left nothing, in one run.

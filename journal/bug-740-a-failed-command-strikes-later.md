@@ -7,7 +7,7 @@ An interrupted `moorings restore --without n4` likewise expelled a healthy host 
 
 **Cause.** Only `expel` looked at whether its command was still there ([bug 6](bug-006-failed-expel-strikes-later.md)).
 
-**Fix.** No command begins once it has hung up. An `unpublish` looks again before each step, and is then called off as a worker's call is. So it can swap only a record that it read while the command waited.
+**Fix.** No command begins once it has hung up. An `unpublish` looks again before each step, and is then called off as a worker's call is. So it can swap only a record that it read while the command waited. At first it looked one step late ([bug 834](bug-834-a-hung-up-unpublish-still-commits.md)).
 A restore that leaves hosts out looks again once it has heard the members, and before it expels each host. A write that is already on its way may still land, as in bug 6.
 
 **Cost.** An interrupted `restore --without` must be given again.

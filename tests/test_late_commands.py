@@ -11,7 +11,9 @@ import pytest
 from faults import Etcd, paused
 from network import members
 from support import MOORINGS, command, eventually
+from test_restore_races import disk, gate, writes  # noqa: F401
 
+# ruff: noqa: F811
 pytestmark = pytest.mark.slow
 
 
@@ -48,6 +50,22 @@ def test_nor_does_one_that_was_waiting_for_the_registry(start, connect, tmp_path
             pass
         time.sleep(3)
         assert worker.lookup("checkpoint") == "old"
+
+
+def test_nor_does_one_whose_intent_was_on_its_way(start, connect, disk, gate):
+    cluster = start(2, registry=disk.url)
+    worker, asked = connect(cluster.nodes[0]), gate.add_node(cluster)
+    worker.publish("checkpoint", "old")
+    eventually(lambda: writes(disk, "checkpoint") == 3)
+    gate.also = ["published/checkpoint"]
+    with gate.holding(*gate.also * 2) as reached:
+        words = [MOORINGS, "unpublish", "checkpoint", "--node", asked.address]
+        with subprocess.Popen(words) as process:
+            assert reached.wait(20)
+            process.kill()
+    # The intent, what became of it, and the removal of its note.
+    eventually(lambda: "published/checkpoint" not in disk.read() or writes(disk, "checkpoint") == 6)
+    assert worker.published() == ["checkpoint"]
 
 
 def test_nor_does_a_cancel(start, connect):

@@ -314,6 +314,16 @@ impl Publications {
     }
 
     pub fn on_finding(&mut self, number: u64, finding: Result<Finding, String>, means: &mut Means) {
+        // Before the next step is chosen, so a command changes only a record that was read while it still waited.
+        let has_gone = |caller: &Caller| matches!(caller, Caller::Operator(it, _) if !it.waits());
+        if self
+            .jobs
+            .get(&number)
+            .and_then(|job| job.caller.as_ref())
+            .is_some_and(|it| has_gone(&it.0))
+        {
+            self.abandon_where(|caller, _| has_gone(caller), means);
+        }
         let Some(job) = self.jobs.get_mut(&number) else { return };
         job.trouble = finding.as_ref().err().cloned();
         if finding.is_err() && job.hearing == Hearing::Done {
@@ -439,16 +449,6 @@ impl Publications {
 
     /// Asks whatever the job needs next, or removes it.
     fn ask_next(&mut self, number: u64, means: &mut Means) {
-        // So a command changes only a record that was read while it still waited.
-        let has_gone = |caller: &Caller| matches!(caller, Caller::Operator(it, _) if !it.waits());
-        if self
-            .jobs
-            .get(&number)
-            .and_then(|job| job.caller.as_ref())
-            .is_some_and(|it| has_gone(&it.0))
-        {
-            self.abandon_where(|caller, _| has_gone(caller), means);
-        }
         let (Some(job), Some(node)) = (self.jobs.get(&number), means.host.node_mut()) else {
             return;
         };

@@ -351,4 +351,5 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [852](bug-852-mpi-connect-cannot-be-pickled.md) | `moorings.mpi.connect` could not be pickled | fixed |
 | [853](bug-853-the-search-stops-the-loop.md) | The search of compressed data stopped the event loop, and inert containers were refused | **partly open** |
 | [856](bug-856-a-handle-to-a-numpy-scalar-is-true.md) | `flags[i] = handle` stored true for a NumPy scalar that was false | **part given up** |
+| [830](bug-830-a-backup-of-an-undone-unpublish.md) | A backup of an `unpublish` that a restore had undone freed the checkpoint | fixed |
 | [834](bug-834-a-hung-up-unpublish-still-commits.md) | An interrupted `moorings unpublish` still sent its commit | fixed |

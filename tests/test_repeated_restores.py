@@ -297,3 +297,21 @@ def test_a_host_that_has_read_a_lost_view_does_not_join_again(start, connect, di
     disk.empty()
     restore(home)
     expect_state(second, "day 2")
+
+
+def test_a_backup_of_an_unpublish_that_a_restore_undid_frees_nothing(day_1, disk, gate):
+    other, node, worker = day_1
+    gone = node.id
+    with ThreadPoolExecutor() as pool, gate.holding(*UNPUBLISHING) as reached:
+        pool.submit(worker.unpublish, "state", timeout=20)
+        assert reached.wait(20)
+        eventually(lambda: writes(disk) == 5)
+        backup = disk.read()
+        node.kill()
+        disk.empty()
+    restore(other, without=[gone])
+    declare_dead(gone, other)
+    expect_state(other, "day 1")
+    go_back(disk, backup)
+    restore(other)
+    expect_state(other, "day 1")

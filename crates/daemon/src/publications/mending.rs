@@ -171,7 +171,8 @@ fn mend(
     for it in remembered {
         let ((record, tickets), edition) = (names.entry(it.name.clone()).or_default(), &it.edition);
         let id = edition.ticket.id;
-        if undone.contains(&id) || record.undoing(&undone).has_discarded(id) {
+        if undone.contains(&id) || record.undoing(&undone, evidence.get(&it.name)).has_discarded(id)
+        {
             continue;
         }
         if view.lost.contains(&edition.body.value.group()) {
@@ -185,7 +186,7 @@ fn mend(
 
     let mut is_one_put_off = false;
     let restore = |(name, (found, mut tickets)): (String, (Record, Vec<Kept>))| {
-        let record = found.undoing(&undone);
+        let record = found.undoing(&undone, evidence.get(&name));
         for kept in &mut tickets {
             kept.label.confirmed.take_if(|edition| {
                 let was_unheard = doubted.contains_key(&edition.body.value.group());

@@ -12,7 +12,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Edition, Remembered, Removals, Standing};
+use super::{Edition, Record, Remembered, Removals, Standing};
 use crate::{TicketId, View};
 
 #[derive(Default)]
@@ -32,6 +32,13 @@ impl Evidence {
     /// The revision at which a restore last left this edition current, or 0.
     pub fn restored_at(&self, edition: &Edition) -> u64 {
         self.0.get(&edition.ticket.id).map_or(0, |it| it.restored_at)
+    }
+
+    /// Whether this record, which must be from a backup, discards an edition that a restore has put back since.
+    pub fn contradicts(&self, record: &Record) -> bool {
+        self.editions().any(|it| {
+            it.restored_at > record.revision() && record.has_discarded(it.edition.ticket.id)
+        })
     }
 
     /// Those after whose commits a restore left the name with an earlier edition, or with none of their run.

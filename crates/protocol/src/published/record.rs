@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{News, Remembered, Removal, Removals, Run, Standing};
+use super::{Evidence, News, Remembered, Removal, Removals, Run, Standing};
 use crate::{GroupId, Handle, NodeId, TicketId, View, WorkerId};
 
 /// More changes than a record has between two commits, so a restored one repeats none that was lost.
@@ -286,9 +286,12 @@ impl Record {
         is_newer.then(|| Self { current: Some(edition.clone()), revision, ..next })
     }
 
-    /// Without the commits or intents of these editions, which an earlier restore has undone.
-    pub fn undoing(&self, undone: &BTreeSet<TicketId>) -> Self {
-        if self.current().is_some_and(|edition| undone.contains(&edition.ticket.id)) {
+    /// Without the commits or intents of these editions, which an earlier restore has undone. If it shows a
+    /// change that was undone, it counts as if there were no record.
+    pub fn undoing(&self, undone: &BTreeSet<TicketId>, evidence: Option<&Evidence>) -> Self {
+        if self.current().is_some_and(|edition| undone.contains(&edition.ticket.id))
+            || evidence.is_some_and(|it| it.contradicts(self))
+        {
             return Self { revision: self.revision, ..Self::default() };
         }
         // Or a sweep would find one confirmed, and commit it again.

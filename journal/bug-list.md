@@ -352,4 +352,5 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [853](bug-853-the-search-stops-the-loop.md) | The search of compressed data stopped the event loop, and inert containers were refused | **partly open** |
 | [856](bug-856-a-handle-to-a-numpy-scalar-is-true.md) | `flags[i] = handle` stored true for a NumPy scalar that was false | **part given up** |
 | [830](bug-830-a-backup-of-an-undone-unpublish.md) | A backup of an `unpublish` that a restore had undone freed the checkpoint | fixed |
+| [831](bug-831-restarts-forget-that-an-edition-was-published.md) | After a restart, a restore gave an older edition in place of a lost one | fixed |
 | [834](bug-834-a-hung-up-unpublish-still-commits.md) | An interrupted `moorings unpublish` still sent its commit | fixed |

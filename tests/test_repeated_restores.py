@@ -315,3 +315,21 @@ def test_a_backup_of_an_unpublish_that_a_restore_undid_frees_nothing(day_1, disk
     go_back(disk, backup)
     restore(other)
     expect_state(other, "day 1")
+
+
+def test_a_lost_edition_gives_way_to_no_older_one_after_a_restart(start, connect, disk):
+    home, first, second = in_order(start(3, registry=disk.url, copies=1))
+    publish_on(first, connect)
+    gone = second.id
+    with paused(first.pid):
+        command("expel", first.id, node=home)
+        connect(second).publish("state", 2, timeout=20)
+        home.restart()
+        reader = connect(home)
+        # For the review with which a member begins.
+        time.sleep(2)
+        second.kill()
+        disk.empty()
+        restore(home, without=[gone])
+        declare_dead(gone, home)
+    expect_state(reader, moorings.ValueLost)

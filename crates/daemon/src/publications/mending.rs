@@ -39,6 +39,7 @@ const PAGE_BYTES: usize = 256 << 10;
 
 /// Likewise, with the longest names.
 const NEWS_PER_QUESTION: usize = 256;
+const TICKETS_PER_QUESTION: usize = 4096;
 
 /// Each name's record, and what its keepers have.
 type Names = BTreeMap<String, (Record, Vec<Kept>)>;
@@ -318,9 +319,23 @@ fn ask_editions(
         }
         wanted.extend(unconfirmed(tickets));
     }
-    all.extend(ask_in_pages(inbox, asked, |last: Option<&Remembered>| {
-        Question::Editions(GroupSet::default(), wanted.clone(), last.map(Remembered::place))
-    })?);
+    all.extend(ask_editions_with(inbox, asked, &wanted)?);
+    Ok(all)
+}
+
+/// The editions with these tickets that these nodes remember.
+pub fn ask_editions_with(
+    inbox: &Inbox,
+    nodes: &BTreeSet<NodeId>,
+    tickets: &BTreeSet<TicketId>,
+) -> Result<Vec<Remembered>> {
+    let mut all = Vec::new();
+    for some in Vec::from_iter(tickets.iter().copied()).chunks(TICKETS_PER_QUESTION) {
+        all.extend(ask_in_pages(inbox, nodes, |last: Option<&Remembered>| {
+            let tickets = some.iter().copied().collect();
+            Question::Editions(GroupSet::default(), tickets, last.map(Remembered::place))
+        })?);
+    }
     Ok(all)
 }
 

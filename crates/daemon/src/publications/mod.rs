@@ -373,12 +373,13 @@ impl Publications {
                 }
             }
             (_, Ok(Finding::Unfinished(records))) => self.sweep(records, means),
-            (_, Ok(Finding::Review(news))) => {
+            (_, Ok(Finding::Review { news, editions })) => {
                 let members = means.host.node().map_or(0, |node| node.view().members.len());
                 let sweeps = members.max(SWEEPS_BETWEEN_REVIEWS) as u32;
                 self.next_review = means.now + sweeps * BEATS_BETWEEN_SWEEPS * self.settings.beat();
                 self.has_reviewed = true;
                 self.inbox.send(Input::Reviewed(news));
+                self.inbox.send(Input::Inherited(editions));
             }
             (_, Ok(Finding::Inheritance { news, is_whole })) => {
                 self.has_inherited = is_whole;

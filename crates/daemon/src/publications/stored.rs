@@ -66,7 +66,7 @@ pub enum Question {
     LookUp(String, Option<Arc<Heard>>),
     List(String, Arc<Heard>),
     Unfinished(Arc<View>),
-    /// The news of every record, and the removals that the elders remember. The view is the one from
+    /// The news of every record, and what only the elders remember. The view is the one from
     /// before any is read, since a restore may use a later one's number again.
     Review {
         view: Arc<View>,
@@ -82,7 +82,11 @@ pub enum Finding {
     ReadAgain(Vec<Record>),
     /// The records with attempts that may need a sweep, each with its orphans that are safe to finish.
     Unfinished(Vec<Unfinished>),
-    Review(Vec<News>),
+    Review {
+        news: Vec<News>,
+        /// What the elders remember of the editions whose commits are unfinished.
+        editions: Vec<News>,
+    },
     /// In place of a first review, while the names are unsettled: all that the elders remember.
     Inheritance {
         news: Vec<News>,
@@ -253,11 +257,19 @@ impl Reader<'_> {
                 let all = list(self.records)?;
                 self.check_against(&Heard { has_quorum: true, ..Heard::default() }, |_| None)?;
                 self.check_lease()?;
+                // Only the members know whether such an edition has been shown or published.
+                let in_flux =
+                    all.iter().flat_map(|(_, record)| record.editions_in_flux()).collect();
+                let ask = |it: &NodeId| {
+                    mending::ask_editions_with(self.inbox, &[*it].into(), &in_flux).ok()
+                };
+                let editions = elders.iter().filter_map(ask).flatten();
+                let editions = editions.map(|it| News::Current(it).as_heard_in(&view)).collect();
                 let ask = |elder| mending::ask_removals(self.inbox, &[elder].into()).ok();
                 let removals = elders.into_iter().filter_map(ask).flatten().map(News::Removed);
                 let news = all.iter().flat_map(|(name, record)| record.news(name));
                 let news = news.map(|it| it.as_heard_in(&view));
-                return Ok(Finding::Review(news.chain(removals).collect()));
+                return Ok(Finding::Review { news: news.chain(removals).collect(), editions });
             }
         };
         self.check_lease().map(|()| finding)

@@ -207,6 +207,11 @@ impl Record {
         self.replaced().filter(|_| self.current.is_none())
     }
 
+    /// The editions whose standing it does not show: those of commits that are unfinished.
+    pub fn editions_in_flux(&self) -> impl Iterator<Item = TicketId> {
+        self.unfinished().chain(self.replaced())
+    }
+
     /// The changes that it shows, and of which the members may have yet to be told: the current
     /// edition's own, or else the removals. Each is named by its edition.
     pub fn unfinished(&self) -> impl Iterator<Item = TicketId> {

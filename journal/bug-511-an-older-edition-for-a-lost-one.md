@@ -12,6 +12,7 @@ A restore recalls such an edition in place of an earlier one of its run, so the 
 A reader may be given an edition before its publisher gets that far (bug 604). So a reader that finds one unfinished now tells a quorum that it is **shown**, before it answers, and that counts as the publisher's word does.
 Either word names the edition that was replaced. That gives their order even to a member that [is a view behind](bug-650-an-edition-of-a-lost-view.md).
 And a restore that can't hear some keepers recalls the lost edition at once, if it would otherwise serve the one before.
+Bugs [831](bug-831-restarts-forget-that-an-edition-was-published.md) and [833](bug-833-an-edition-in-a-group-of-a-lost-view.md) were left. Part of the second has no fix.
 
 **Cost.** A `publish` takes one more round trip to the members. So does a node's first `lookup` or `published` that finds a given `publish` unfinished, and it raises `Unavailable` if no quorum can be told.
 

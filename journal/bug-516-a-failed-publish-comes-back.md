@@ -17,6 +17,7 @@ That restore gave day 2, and freed day 1.
 
 The rule frees no edition that is kept and whose publisher may have heard of success, so [bug 371](bug-371-publish-across-two-restores.md) stays mended.
 A restore vouches for nothing that keepers whom it could not hear may have replaced, and tells only of records that it has written.
+At first neither held after lost views ([bug 832](bug-832-a-lost-views-revisions-free-a-checkpoint.md)), and a backup's `unpublish` still counted ([bug 830](bug-830-a-backup-of-an-undone-unpublish.md)).
 
 **Cost.** A restore of an old registry now writes every name, as one of an empty registry did, and so does the sweep that settles the names. It asks the members two more questions, and one for each 256 names.
 A record, a removal, a remembered edition and a member's word in a hearing have new formats.

@@ -353,4 +353,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [856](bug-856-a-handle-to-a-numpy-scalar-is-true.md) | `flags[i] = handle` stored true for a NumPy scalar that was false | **part given up** |
 | [830](bug-830-a-backup-of-an-undone-unpublish.md) | A backup of an `unpublish` that a restore had undone freed the checkpoint | fixed |
 | [831](bug-831-restarts-forget-that-an-edition-was-published.md) | After a restart, a restore gave an older edition in place of a lost one | fixed |
+| [832](bug-832-a-lost-views-revisions-free-a-checkpoint.md) | A lost view's revisions made a restore free a confirmed checkpoint | fixed |
+| [833](bug-833-an-edition-in-a-group-of-a-lost-view.md) | A confirmed edition in a group of a lost view gave way to the one before | **part given up** |
 | [834](bug-834-a-hung-up-unpublish-still-commits.md) | An interrupted `moorings unpublish` still sent its commit | fixed |
+| [870](bug-870-a-lost-nodes-id-is-given-out-again.md) | A node that is given the id of one from a lost view is not heard | **open** |

@@ -9,7 +9,7 @@ import pytest
 
 import moorings
 from faults import paused
-from network import Hosts, isolated
+from network import Hosts, isolated, members
 from support import command, eventually
 from test_late_news import PUBLISHING, UNPUBLISHING, day_1, disk, gate  # noqa: F401
 from test_old_registry import go_back, listed, restore, stalls
@@ -297,6 +297,125 @@ def test_a_host_that_has_read_a_lost_view_does_not_join_again(start, connect, di
     disk.empty()
     restore(home)
     expect_state(second, "day 2")
+
+
+@contextlib.contextmanager
+def losing_views(cluster, connect, disk, gate, expelled=()):
+    """The nodes behind the gate miss some joins, and the registry is lost with all who read them.
+
+    Gives a worker on the first host, and a newcomer. Those who are `expelled` are told of nothing.
+    """
+    ahead, *behind = cluster.nodes
+    first = connect(ahead)
+    # The node then has its group, which the others must have read of.
+    first.publish("one", 0)
+    time.sleep(1)
+    cluster.registry, gate.also = disk.url, [""]
+    with gate.holding() as is_shut:
+        # Or their calls to the registry could time out, and they would ask a peer for its view.
+        with paused(behind[0].pid), paused(behind[1].pid):
+            newcomers = cluster._add_nodes([cluster._settings] * 5)
+            for node in expelled:
+                command("expel", node, node=ahead)
+            is_shut.set()
+        yield first, newcomers[0]
+        for node in ahead, *newcomers:
+            node.kill()
+        disk.empty()
+
+
+def test_what_replaces_an_edition_of_a_lost_view_outlives_a_backup(start, connect, disk, gate):
+    cluster = start(1, registry=disk.url, copies=1)
+    home, keeper = gate.add_node(cluster), gate.add_node(cluster)
+    reader = connect(home)
+    reader.publish("state", "day 0")
+    gone = cluster.nodes[0].id
+    with losing_views(cluster, connect, disk, gate) as (first, _):
+        first.publish("state", "day 1", timeout=20)
+    restore(home, without=[gone])
+    declare_dead(gone, home)
+    expect_state(reader, moorings.ValueLost)
+    expect_day_2_to_outlive_a_backup(reader, home, keeper, connect, disk)
+
+
+def test_so_it_does_if_only_a_host_that_was_left_out_remembers_that_view(
+    start, connect, disk, gate
+):
+    cluster = start(1, registry=disk.url, copies=1)
+    home, keeper = gate.add_node(cluster), gate.add_node(cluster)
+    reader, gone = connect(home), cluster.nodes[0].id
+    reader.publish("state", "day 0")
+    with losing_views(cluster, connect, disk, gate, expelled=[home.id]) as (first, _):
+        first.publish("state", "day 1", timeout=20)
+    with paused(keeper.pid):
+        restore(home, without=[gone, keeper.id])
+        eventually(lambda: len(members(reader)) == 1, 30)
+    eventually(lambda: len(members(reader)) == 2, 30)
+    declare_dead(gone, home)
+    expect_state(reader, moorings.ValueLost)
+    expect_day_2_to_outlive_a_backup(reader, home, keeper, connect, disk)
+
+
+def expect_day_2_to_outlive_a_backup(reader, home, keeper, connect, disk):
+    backup = disk.read()
+    connect(keeper).publish("state", "day 2", timeout=20)
+    [host] = members(reader) - {home.id}
+    with paused(keeper.pid):
+        go_back(disk, backup)
+        restore(home, without=[host])
+        with pytest.raises((moorings.Unavailable, moorings.Timeout)):
+            reader.lookup("state", timeout=2)
+    expect_state(reader, "day 2")
+
+
+def test_a_lost_edition_in_a_group_of_a_lost_view_gives_way_to_no_older_one(
+    start, connect, disk, gate
+):
+    cluster = start(1, registry=disk.url, copies=1)
+    home, _ = gate.add_node(cluster), gate.add_node(cluster)
+    reader = connect(home)
+    reader.publish("state", "day 0")
+    gone = cluster.nodes[0].id
+    with losing_views(cluster, connect, disk, gate) as (first, newcomer):
+        connect(newcomer).publish("state", "day 1", timeout=20)
+        # This tells the nodes behind the gate, which don't listen to a newcomer.
+        assert first.lookup("state", timeout=20) == "day 1"
+    restore(home, without=[gone])
+    declare_dead(gone, home)
+    expect_state(reader, moorings.ValueLost)
+    # These would have had the ids of the lost nodes and groups.
+    for _ in range(3):
+        connect(cluster.add_node()).publish("other", "not day 1", timeout=20)
+    expect_state(reader, moorings.ValueLost)
+
+
+@pytest.mark.xfail(strict=True, raises=moorings.Timeout, reason="bug 870")
+def test_a_node_that_has_the_id_of_one_of_a_lost_view_is_heard(start, connect, disk, gate):
+    cluster = start(1, registry=disk.url, copies=1)
+    home, _ = gate.add_node(cluster), gate.add_node(cluster)
+    connect(home).publish("state", "day 0")
+    gone = cluster.nodes[0].id
+    # After an expulsion every node reports to the others, and those behind the gate put that by.
+    with losing_views(cluster, connect, disk, gate, expelled=["n8"]):
+        time.sleep(0.3)
+    restore(home, without=[gone])
+    declare_dead(gone, home)
+    assert connect(cluster.add_node()).lookup("state", timeout=5) == "day 0"
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 833")
+def test_a_publish_outlives_the_registry_and_all_who_heard_of_it(start, connect, disk):
+    keeper, node = in_order(start(2, registry=disk.url, copies=1))
+    publish_on(keeper, connect)
+    gone = node.id
+    with paused(keeper.pid):
+        command("expel", keeper.id, node=node)
+        connect(node).publish("state", 2, timeout=20)
+        node.kill()
+        disk.empty()
+    restore(keeper, without=[gone])
+    declare_dead(gone, keeper)
+    expect_state(connect(keeper), moorings.ValueLost)
 
 
 def test_a_backup_of_an_unpublish_that_a_restore_undid_frees_nothing(day_1, disk, gate):

@@ -39,6 +39,11 @@ pub fn file(registry: &Sealed, digest: Digest, entry: &Lineage) -> Result<()> {
     swap(registry, &key(digest), None, Some(entry)).map(drop)
 }
 
+/// What is due before a view that follows this one is written.
+pub fn file_for(registry: &Sealed, view: &View) -> Result<()> {
+    view.entry_for_annals().map_or(Ok(()), |(digest, entry)| file(registry, digest, &entry))
+}
+
 fn key(digest: Digest) -> String {
     format!("{FOLDER}/{:016x}", u64::from_le_bytes(digest))
 }

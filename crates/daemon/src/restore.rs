@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use moorings_protocol::{Host, Lease, NodeId, Profile, Seen, View, WorkerId};
+use moorings_protocol::{Change, Host, Lease, NodeId, Profile, Seen, View, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -138,10 +138,16 @@ impl Plan {
         let later = found.as_ref().filter(|_| has_gone_on && !self.newest.is_disputed);
         let asked = newest.members.keys().copied().filter(|node| !self.left_out.contains(node));
         let asked = BTreeSet::from_iter(asked);
+        let view = later.unwrap_or(newest);
+        let next = match is_sound {
+            true => None,
+            false => publications::past_lost_views(records, inbox, view, found.as_ref(), &asked)?,
+        };
         let (mut written, forged) = publications::restore(
             records,
             inbox,
-            later.unwrap_or(newest),
+            view,
+            next.as_ref(),
             asked.clone(),
             is_still_sound,
         )?;
@@ -153,10 +159,12 @@ impl Plan {
             written += raise_lease(records, node, Lease::Expelled)?;
         }
         let has_rival = rival.is_some();
-        if later.is_none() {
-            written += self.write_view(records, found)?;
-        }
-        for (&node, &lease) in &self.newest.leases {
+        // What those hosts sent in the lost views must not pass for being of the skipped ones.
+        next.iter().try_for_each(|view| annals::file_for(ours, view))?;
+        let next = next.map(|view| view.after(self.left_out.iter().copied().map(Change::Expel)));
+        written += write_view(records, found.as_ref(), next.as_ref().unwrap_or(view))?;
+        for (&node, &lease) in self.newest.leases.iter().filter(|it| !self.left_out.contains(it.0))
+        {
             let (key, before) = (registry::lease_key(node), leases.get(&node).copied());
             if has_rival {
                 written += raise_lease(records, node, lease)?;
@@ -169,7 +177,7 @@ impl Plan {
                 return Ok(Restored { written, removed, ..again });
             }
         }
-        Ok(Restored { view: self.newest.view.number, written, removed })
+        Ok(Restored { view: next.as_ref().unwrap_or(newest).number, written, removed })
     }
 
     /// A host that was gone when the command ran may be back by now. Without such hosts, it can only mend.
@@ -258,16 +266,15 @@ impl Plan {
         !self.left_out.is_empty()
             && rival.members.values().all(|m| is_ours(&m.profile) || is_left_out(&m.profile))
     }
+}
 
-    fn write_view(&self, records: &Records, found: Option<View>) -> Result<usize> {
-        let newest = &*self.newest.view;
-        if found.as_ref() == Some(newest) {
-            return Ok(0);
-        }
-        match records.swap_view(found.as_ref(), newest)? {
-            true => Ok(1),
-            false => Err("the registry's view changed meanwhile; try again".into()),
-        }
+fn write_view(records: &Records, found: Option<&View>, view: &View) -> Result<usize> {
+    if found == Some(view) {
+        return Ok(0);
+    }
+    match records.swap_view(found, view)? {
+        true => Ok(1),
+        false => Err("the registry's view changed meanwhile; try again".into()),
     }
 }
 

@@ -3,8 +3,8 @@
 use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
 
 use moorings_protocol::{
-    Description, Digest, GroupSet, Health, Holder, Host, Missing, Node, NodeId, TicketId, Time,
-    Traffic, ValueId, View, WorkerId,
+    Description, Digest, GroupSet, Health, Holder, Horizon, Host, Missing, Node, NodeId, TicketId,
+    Time, Traffic, ValueId, View, WorkerId,
     published::{News, Place, Removal},
 };
 use moorings_transport::Transport;
@@ -62,6 +62,8 @@ pub enum Question {
     /// `u64`: the highest revision of this one's view that a restore may have written, which is now at
     /// least this one.
     Restoring(u64),
+    /// `Horizon`: of all that it remembers of published names, and of its links.
+    Horizon,
     /// `()`: the node has noted what a restore has written.
     Restored(Vec<News>),
     /// A slow reader asks that this name's replaced editions stay for so long. It needs no answer.
@@ -146,6 +148,9 @@ pub fn answer(
         Question::Removals(after) => first_page(hearings.past_names.removals(after)),
         Question::Editions(ref groups, ref tickets, ref after) => {
             first_page(hearings.past_names.editions(groups, tickets, after.clone()))
+        }
+        Question::Horizon => {
+            serde_json::to_vec(&Horizon::of_all([host.horizon(), hearings.past_names.horizon()]))
         }
         Question::Restoring(revision) => {
             serde_json::to_vec(&hearings.past_names.note_restored(revision))

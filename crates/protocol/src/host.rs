@@ -10,9 +10,9 @@ use std::{
 };
 
 use crate::{
-    Acquaintances, Change, ClusterId, Event, Flaw, Health, Lease, LinkError, Message, Mismatch,
-    Node, NodeId, Profile, RegistryReply, RegistryRequest, Seen, Settings, Stall, Store, Testimony,
-    TicketId, Time, ValueId, View,
+    Acquaintances, Change, ClusterId, Event, Flaw, Health, Horizon, Lease, LinkError, Message,
+    Mismatch, Node, NodeId, Profile, RegistryReply, RegistryRequest, Seen, Settings, Stall, Store,
+    Testimony, TicketId, Time, ValueId, View,
     change_requests::ChangeRequests,
     context::QUEUE_KEPT,
     deaths::{Deaths, Evidence, Objection},
@@ -559,6 +559,14 @@ impl Host {
     fn note_relief(&mut self, peer: NodeId, was_full: bool) {
         if let (true, Some(node)) = (was_full, &mut self.node) {
             node.set_link_full(peer, self.links[&peer].is_full());
+        }
+    }
+
+    /// Of the nodes that it has links with, some of which may have joined in views that it has not read.
+    pub fn horizon(&self) -> Horizon {
+        Horizon {
+            peer: self.links.keys().map(|node| node.0).max().unwrap_or(0),
+            ..Horizon::default()
         }
     }
 

@@ -15,7 +15,9 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, GroupId, GroupSet, NodeId, Settings, ValueId, lineage::Lineage, placement};
+use crate::{
+    ClusterId, GroupId, GroupSet, Horizon, NodeId, Settings, ValueId, lineage::Lineage, placement,
+};
 
 /// How many stretches of retired groups a view tells apart from the lost ones around them.
 const GAPS_KEPT: usize = 64;
@@ -280,6 +282,18 @@ impl View {
         }
         next.shorten_lost(self);
         next.assert_invariants();
+        next
+    }
+
+    /// The next view, as if the nodes up to the horizon had joined and died, with all their groups.
+    pub(crate) fn skipping(&self, horizon: &Horizon) -> View {
+        let mut next = self.after([]);
+        next.barrier = next.number;
+        next.next_node = next.next_node.max(horizon.node.max(horizon.peer) + 1);
+        while next.next_group <= horizon.group {
+            let id = next.new_group_id();
+            next.lost.insert(id);
+        }
         next
     }
 

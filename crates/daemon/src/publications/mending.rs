@@ -6,13 +6,14 @@
 //!   a newer edition, of which nobody else knows. So only what was published after it fell silent is
 //!   served. The first sweep that can hear it settles them.
 //! - A restore's revisions are above all that were lost, since the members know those of earlier restores.
+//! - No view number or id that a member remembers from a lost view is given out after it has been heard.
 //! - The members are told what a restore has written before the nodes go on, so the next undoes none of it.
 //! - The sweep ends no orphan's ticket until its keepers have said that it was never confirmed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use moorings_protocol::{
-    Group, GroupId, GroupSet, Node, NodeId, TicketId, View,
+    Group, GroupId, GroupSet, Horizon, Node, NodeId, TicketId, View,
     published::{
         Edition, Evidence, Kept, Label, News, PublishedTicket, Record, Remembered, Removal,
         Removals, Standing, first_revision,
@@ -22,7 +23,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::stored::{self, FOLDER, Unfinished};
 use crate::{
-    asking,
+    annals, asking,
     inbox::Inbox,
     registry::{self, Records, Result},
     survey::{Question, REMEMBERED_PER_PAGE},
@@ -96,20 +97,48 @@ pub fn unsettled(records: &Records) -> Result<Unsettled> {
     Ok(registry::get(&records.of_this_cluster(), UNSETTLED)?.unwrap_or_default())
 }
 
+/// The view to write in place of this one, if these members were told of later ones that are lost.
+/// `found` is what the registry has.
+pub fn past_lost_views(
+    records: &Records,
+    inbox: &Inbox,
+    view: &View,
+    found: Option<&View>,
+    asked: &BTreeSet<NodeId>,
+) -> Result<Option<View>> {
+    let horizon = Horizon::of_all(ask_all(inbox, asked, Question::Horizon)?);
+    // A view is written before anybody is told of it, so only now is it known to be lost.
+    if horizon.is_beyond(view) && records.view()?.as_ref() != found {
+        return Err("the registry's view changed meanwhile; try again".into());
+    }
+    let mut last = None;
+    for next in horizon.views_after(view) {
+        annals::file_for(&records.of_this_cluster(), last.as_ref().unwrap_or(view))?;
+        last = Some(next);
+    }
+    Ok(last)
+}
+
 /// Says how many records it wrote, and how many forgeries it removed. `is_sound` is asked once
 /// the records are read, and is false if the registry is known to have lost something.
+/// `next` is what [`past_lost_views`] gave, which is yet to be written.
 pub fn restore(
     records: &Records,
     inbox: &Inbox,
     view: &View,
+    next: Option<&View>,
     asked: BTreeSet<NodeId>,
     is_sound: impl Fn() -> Result<bool>,
 ) -> Result<(usize, usize)> {
     let ours = &*records.of_this_cluster();
     let removed = ours.remove_forgery(UNSETTLED)? + ours.remove_forgeries_in_pages(FOLDER)?;
+    // The members would take no revision of a view that they have yet to read.
+    let mut basis = next.unwrap_or(view).clone();
+    let last_view = std::mem::replace(&mut basis.number, view.number);
     let (mut written, mut only) = (0, None);
     for _ in 0..PASSES {
-        let (count, changed) = mend(records, inbox, view, &asked, &is_sound, removed, only)?;
+        let (count, changed) =
+            mend(records, inbox, (&basis, last_view), &asked, &is_sound, removed, only)?;
         written += count;
         if changed.is_empty() {
             break;
@@ -120,11 +149,11 @@ pub fn restore(
 }
 
 /// One pass, over all names or `only` those. Says how many records it wrote, and which need another
-/// because they changed after it had read them.
+/// because they changed after it had read them. No view, even a lost one, is known to be after `last_view`.
 fn mend(
     records: &Records,
     inbox: &Inbox,
-    view: &View,
+    (view, last_view): (&View, u64),
     asked: &BTreeSet<NodeId>,
     is_sound: impl Fn() -> Result<bool>,
     forgeries: usize,
@@ -132,7 +161,7 @@ fn mend(
 ) -> Result<(usize, BTreeSet<String>)> {
     let groups = view.groups.iter();
     let unheard = groups.filter(|(_, group)| group.keepers.iter().all(|k| !asked.contains(k)));
-    let since = |group: &Group| group.owner.map_or(group.owner_since, |_| view.number + 1);
+    let since = |group: &Group| group.owner.map_or(group.owner_since, |_| last_view + 1);
     let unheard_since: Unsettled = unheard.map(|(id, it)| (*id, since(it))).collect();
     let unheard: BTreeSet<GroupId> = unheard_since.keys().copied().collect();
     let doubted = unsettled(records)?;
@@ -420,17 +449,20 @@ fn swap_unsettled(records: &Records, from: &Unsettled, to: &Unsettled) -> Result
     Ok(usize::from(from != to))
 }
 
+/// A host that was left out of the restore may remember lost views. Then a later sweep settles the names.
+fn settle(records: &Records, inbox: &Inbox, view: &View) -> Result<()> {
+    let all = view.members.keys().copied().collect();
+    match past_lost_views(records, inbox, view, Some(view), &all)? {
+        Some(next) => records.swap_view(Some(view), &next).map(drop),
+        None => restore(records, inbox, view, None, all, || Ok(true)).map(drop),
+    }
+}
+
 /// Settles the names if that is now possible, and finds what there is to sweep.
 pub fn prepare_sweep(records: &Records, inbox: &Inbox, view: &View) -> Result<Vec<Unfinished>> {
     if unsettled(records)?.keys().any(|group| !view.is_down(*group)) {
         // If some member is silent, the next sweep tries again.
-        _ = restore(
-            &records.for_a_restore()?,
-            inbox,
-            view,
-            view.members.keys().copied().collect(),
-            || Ok(true),
-        );
+        _ = settle(&records.for_a_restore()?, inbox, view);
     }
     let mut confirmations = Confirmations { inbox, view, by_owner: BTreeMap::new() };
     let mut unfinished = Vec::new();

@@ -28,7 +28,7 @@ use self::{
     stored::{Question, Readers},
 };
 pub use self::{
-    mending::{Page, restore},
+    mending::{Page, past_lost_views, restore},
     stored::{FOLDER, Finding, editions},
 };
 use crate::{

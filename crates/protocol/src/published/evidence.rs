@@ -8,7 +8,8 @@
 //! Invariants:
 //!
 //! - No change from before a restore counts against what that restore left.
-//! - No edition is undone that is kept, if its publisher may have heard of success.
+//! - No edition is undone that is kept, if a reader may have been given it, or its publisher may have heard
+//!   of success.
 
 use std::collections::BTreeMap;
 
@@ -51,7 +52,7 @@ impl Evidence {
             let was_discarded = |id| removals.was_undone_after(id, last_current);
             let is_lost = view.lost.contains(&edition.body.value.group());
             let is_unseen = it.standing < Standing::Shown && it.replaced.is_none();
-            (is_lost || it.standing < Standing::Published)
+            (is_lost || is_unseen)
                 && (self.editions().any(is_back)
                     || was_discarded(edition.ticket.id) && was_discarded(edition.run().first)
                     || is_lost && is_unseen && removals.was_settled_after(last_current))

@@ -1,0 +1,41 @@
+//! The highest view number and ids that a node has been told of, though it may not have read their views.
+//!
+//! If those views are lost with all who read them, the next would give out the same numbers, and what is
+//! remembered of the one history would pass for part of the other. So a restore skips them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{GroupId, NodeId, View};
+
+/// Each is 0 if nothing has been told of.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Horizon {
+    pub(crate) view: u64,
+    pub(crate) node: u32,
+    pub(crate) group: u32,
+    /// The highest node that has a link. That alone is no reason to skip, since it may be alive.
+    pub(crate) peer: u32,
+}
+
+impl Horizon {
+    pub fn of_all(all: impl IntoIterator<Item = Self>) -> Self {
+        all.into_iter().fold(Self::default(), |one, other| Self {
+            view: one.view.max(other.view),
+            node: one.node.max(other.node),
+            group: one.group.max(other.group),
+            peer: one.peer.max(other.peer),
+        })
+    }
+
+    /// The views that lead from this one to past the horizon, if that is beyond it.
+    pub fn views_after(self, view: &View) -> impl Iterator<Item = View> {
+        let first = self.is_beyond(view).then(|| view.skipping(&self));
+        std::iter::successors(first, move |it| (it.number <= self.view).then(|| it.after([])))
+    }
+
+    pub fn is_beyond(&self, view: &View) -> bool {
+        self.view > view.number
+            || !view.knows_node(NodeId(self.node))
+            || !view.knows_group(GroupId(self.group))
+    }
+}

@@ -1,0 +1,21 @@
+# Bug 833: a confirmed edition in a group of a lost view gave way to the one before
+
+**How it showed.** With `--copies 1`, a host joined while two others lacked the registry, and published day 1. A reader on an older host looked it up. Those that had read the new views died as the registry was emptied. After the restore `lookup` gave day 0.
+
+**Found by.** A tester of the fix for [bug 511](bug-511-an-older-edition-for-a-lost-one.md).
+
+**Cause.** The reader had told the two of day 1. But a restore recalled only editions in lost groups, and their view did not know of this group at all.
+
+**Fix.** The rule of [bug 832](bug-832-a-lost-views-revisions-free-a-checkpoint.md). The view that the restore writes has that group as lost, so the name raises `ValueLost`, and the group's id is not given out again.
+
+**Given up.** The name gives the older object if the registry is lost with the newer one's keepers and every node that heard of it. That was so without the reader: a node hears nothing from one whose join it has not read, and a `publish` waits only for a quorum.
+No fix is possible. Host A keeps day 0, and hears nothing for a while.
+
+1. The others publish day 1 and keep it. They die, and the registry is emptied.
+2. They die and the registry is emptied, with nothing else done.
+
+A is the same in both. The first needs `ValueLost`. The second needs day 0, or a confirmed checkpoint is lost though its keeper lives. So a restore gives the answer that loses nothing, as in [bug 305](bug-305-unpublish-without-its-keepers.md).
+
+**Cost.** None besides.
+
+**Test.** `test_a_lost_edition_in_a_group_of_a_lost_view_gives_way_to_no_older_one` in `tests/test_repeated_restores.py` fails without the fix. `test_a_publish_outlives_the_registry_and_all_who_heard_of_it` there is expected to fail.

@@ -1008,6 +1008,58 @@ def test_a_result_that_came_while_no_backup_could_be_made_may_be_spilled(start, 
         await_empty(user)
 
 
+@pytest.mark.parametrize("kind", ["variable", "dataset", "metadata"])
+def test_a_read_raises_while_its_readers_node_is_away(start, connect, kind):
+    def read():
+        get_worker().kept = ask(get_client(), kind)
+
+    cluster = start(3)
+    connect(cluster.nodes[0])
+    with dask_on(cluster) as client:
+        offer(client, kind, make(1))
+        cluster.nodes[1].kill()
+        with pytest.raises((moorings.Unavailable, moorings.Expelled)):
+            client.submit(read, workers=["left"], pure=False).result(SECONDS)
+        cluster.nodes[1].restart()
+        client.submit(read, workers=["left"], pure=False).result(SECONDS)
+        assert client.submit(lambda: is_right(get_worker().kept, 1), workers=["left"]).result()
+
+
+def scatter_while_away(cluster, client, user, backup, seeds):
+    cluster.nodes[2].kill()
+    handles = [user.put(noise(SIZE, seed), to=backup) for seed in seeds]
+    return client.scatter(handles, workers=["left"])
+
+
+def test_asking_again_for_several_results_leaves_nothing(start, connect):
+    cluster = start(4)
+    backup, user = connect(cluster.nodes[1]), connect(cluster.nodes[0])
+    with dask_on(cluster, hosts=(2, 3)) as client:
+        data = scatter_while_away(cluster, client, user, backup, range(4))
+        cluster.nodes[2].restart()
+        assert client.submit(is_right, data[0], 0, workers=["left"]).result(SECONDS)
+        cluster.nodes[3].kill()
+        used = client.submit(lambda its: all(map(is_right, its, range(4))), data, workers=["right"])
+        time.sleep(SETTLE_SECONDS)
+        cluster.nodes[3].restart()
+        assert used.result(SECONDS)
+        del data, used
+        await_empty(user)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 890", raises=AssertionError)
+def test_a_worker_that_is_killed_while_its_node_is_away_leaves_nothing(start, connect):
+    cluster = start(4)
+    backup, user = connect(cluster.nodes[1]), connect(cluster.nodes[0])
+    with dask_on(cluster, hosts=(2, 3)) as client:
+        data = scatter_while_away(cluster, client, user, backup, [1])
+        left = address_of(client, "left")
+        os.kill(client.run(os.getpid, workers=[left])[left], signal.SIGKILL)
+        cluster.nodes[2].restart()
+        del data
+        await_empty(user)
+
+
 @pytest.mark.parametrize("is_async", [False, True])
 def test_a_handle_in_an_exception_that_is_raised_while_no_backup_can_be_made(
     start, connect, tmp_path, is_async

@@ -18,7 +18,7 @@ import time
 import weakref
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar, copy_context
-from typing import Any, NamedTuple, NoReturn
+from typing import Any, NamedTuple
 
 import cloudpickle
 import numpy
@@ -50,6 +50,8 @@ class Request(NamedTuple):
     op: str | None
     tickets: list[bytes]
     """The open ones that have been made for it."""
+    reasons: list[str]
+    """Why it must be made again, once all of its answer has been read."""
 
 
 # The one that this task is making. Whatever else is sent is an answer, or nobody waits for it.
@@ -388,9 +390,12 @@ def in_an_answer(error: Error) -> Any:
     return LostHandle, (error,)
 
 
-def ask_again(reason: str) -> NoReturn:
+def ask_again(reason: str) -> None:
     """A Dask worker does so only after an `OSError`. After any other, its task waits for ever."""
-    raise ConnectionError(f"a handle can't be passed on just now; {reason}")
+    reason = f"a handle can't be passed on just now; {reason}"
+    if not (asking := request.get()) or asking.op not in ("get_data", "gather"):
+        raise ConnectionError(reason)
+    asking.reasons.append(reason)  # The rest of the answer may have open tickets to end.
 
 
 def load_or_lose(ticket: bytes) -> Any:

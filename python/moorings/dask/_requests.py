@@ -3,7 +3,7 @@
 The scheduler may let go of an item as soon as it has answered with it, and the answer's pickle
 holds nothing. So it keeps each such answer until the asker has read it, or the connection closes.
 
-After an error that may pass, an item is neither stored nor taken: its request raises that error.
+After an error that may pass, an item is not stored, read or taken: its request raises that error.
 """
 
 from __future__ import annotations
@@ -13,6 +13,7 @@ import inspect
 from typing import Any
 
 import distributed.core
+import distributed.worker
 from distributed.core import error_message
 from distributed.core import send_recv as plain_send_recv
 from tornado.ioloop import PeriodicCallback
@@ -31,16 +32,22 @@ SWEEP_MS = 1000
 
 def install() -> None:
     vars(distributed.core)["send_recv"] = send_recv
+    vars(distributed.worker)["send_recv"] = send_recv
 
 
 async def send_recv(comm: Any, **request: Any) -> Any:
-    asking = _pickles.Request(request.get("op"), [])
+    asking = _pickles.Request(request.get("op"), [], [])
     earlier = _pickles.request.set(asking)
     try:
         answer = await plain_send_recv(comm, **request)
-        if asking.op == "queue_get" and (reason := _pickles.passing_error_in(answer)):
+        if asking.reasons:
+            del answer
+            comm.abort()  # Its sender waits to hear that the data has come.
+            raise ConnectionError(asking.reasons[0])
+        if asking.op in READS and (reason := _pickles.passing_error_in(answer)):
             del answer  # The traceback would keep its other handles.
-            await plain_send_recv(comm, op=HAS_READ, data={PUT_BACK: request["name"]})
+            if asking.op == "queue_get":
+                await plain_send_recv(comm, op=HAS_READ, data={PUT_BACK: request["name"]})
             raise reason
         return answer
     except Exception as error:

@@ -328,6 +328,8 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [890](bug-890-a-late-handles-ticket-outlives-its-worker.md) | Data that is scattered to a host whose node is away leaves a ticket if that Dask worker ends | **open** |
 | [891](bug-891-a-late-read-holds-nothing.md) | A read of a Dask variable, dataset or metadata returned a stand-in that held nothing | fixed |
 | [892](bug-892-asking-again-leaves-tickets.md) | Each time that Dask asked again for several results, it left open tickets | fixed |
+| [894](bug-894-dask-in-threads-keeps-a-stand-in.md) | With Dask in threads, a passing fault replaced a result by a lasting stand-in | fixed |
+| [895](bug-895-a-late-handle-sums-to-nought.md) | A stand-in for a handle could be iterated over | fixed |
 | [784](bug-784-mpi4py-futures-results.md) | A result of `mpi4py.futures` died with another worker | fixed |
 | [785](bug-785-stand-ins-are-not-taken-for-handles.md) | A stand-in was not taken for its handle | fixed |
 | [786](bug-786-swapped-arrays-in-messages.md) | A swapped array came back native from a message or a ticket | fixed |

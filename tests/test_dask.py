@@ -1025,6 +1025,27 @@ def test_a_read_raises_while_its_readers_node_is_away(start, connect, kind):
         assert client.submit(lambda: is_right(get_worker().kept, 1), workers=["left"]).result()
 
 
+def test_dask_in_threads_passes_on_a_handle_that_cannot_be_saved(start, connect):
+    cluster = start(2, carry_limit=MB, expel_after=2)
+    user = connect(cluster.nodes[0])
+    with Client(n_workers=2, processes=False, dashboard_address=":0") as client:
+        moorings.dask.attach(client)
+        with pass_on(make(1)) as handle, no_backup(cluster, user):
+            data = client.scatter(handle, workers=[0])
+            assert client.submit(is_right, data, 1, workers=[1]).result(SECONDS)
+        assert is_right(data.result(SECONDS), 1)
+
+
+def test_a_late_handle_cannot_be_iterated_over(a):
+    moorings.dask.install(a.address)
+    ticket = a.dumps(a.put(np.array(3.5)), reusable=True)
+    late = moorings.dask._pickles.LateHandle(moorings.Unavailable("away"), ticket, None)
+    assert str(late) == "3.5"
+    with pytest.raises(TypeError):
+        sum(late)
+    late.drop()
+
+
 def scatter_while_away(cluster, client, user, backup, seeds):
     cluster.nodes[2].kill()
     handles = [user.put(noise(SIZE, seed), to=backup) for seed in seeds]

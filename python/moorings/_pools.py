@@ -85,6 +85,8 @@ class UnloadedHandle:
             raise AttributeError(name)
         return getattr(self._loaded(), name)
 
+    __iter__ = None  # Or Python would iterate by index, which it does for no handle.
+
     def __getitem__(self, index: Any) -> Any:
         return self._loaded()[index]
 

@@ -208,6 +208,8 @@ class LostHandle:
         element[()] = self
         return element
 
+    __iter__ = None  # Or Python would iterate by index, which it does for no handle.
+
     def __getitem__(self, index: Any) -> Any:
         return self._loaded()[index]
 

@@ -6,6 +6,7 @@ can't be copied stays one object. Neither end can drop it, and it lasts until ne
 
 from __future__ import annotations
 
+import contextlib
 import copy
 import weakref
 from types import FunctionType
@@ -17,6 +18,7 @@ from distributed.protocol.serialize import Pickled, Serialize, Serialized, ToPic
 from .. import Error, Handle
 from .._native import shared_handles
 from ._pickles import Anchor, LostHandle, Search, load
+from ._retries import PASSING
 
 PLAIN = {type(None), bool, int, float, str, bytes, Pickled, Serialized}
 
@@ -103,5 +105,8 @@ def another(handle: Handle) -> Any:
     try:
         anchor = Anchor.of(handle)
     except Error as error:
+        if isinstance(error, PASSING):  # Dask would keep a stand-in as a good copy.
+            with contextlib.suppress(Error):
+                return copy.copy(handle)
         return LostHandle(error)
     return load(anchor.ticket)

@@ -9,7 +9,7 @@ One sound host then restarted, and 10 of 30 saved values raised `Timeout`, and `
 
 **Fix.** Every 4 s each node asks one member to dial it back, in `daemon/dial_backs.rs`. That takes a new connection and full packets each way. If it fails the node asks the next member, one a second.
 After three failures with members that answered on their links meanwhile, it is *shut off*. It warns in its log and tells every member. It is then unfit, like one that is unheard: no put is saved on it, no repair
-chooses it, it is replaced before a keeper that is being drained, and `status` does not count its copies. One success ends that. Nobody is expelled for it, and it loses its place only to a replacement that has everything.
+chooses it but as [a last resort](bug-913-no-repair-onto-the-only-host.md), it is replaced before a keeper that is being drained, and `status` does not count its copies. One success ends that. Nobody is expelled for it, and it loses its place only to a replacement that has everything.
 A node pulls no repair before its first verdict, so a drain that was waiting for a new host can't end on it meanwhile.
 
 A first version counted any try that had not succeeded within a second. When sixty nodes restarted on two cores, dozens were shut off for a moment, and the cluster did not come to rest.

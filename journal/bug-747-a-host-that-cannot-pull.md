@@ -7,7 +7,7 @@ A sound host died, and every repair chose that host as the least loaded. A secon
 
 **Cause.** As in [bug 741](bug-741-a-host-that-cannot-be-dialled.md), fitness came only from the links. The fix of [bug 795](bug-795-a-lossy-backup-is-never-replaced.md) replaces such a backup only after 30 s, only once, and not in a drain.
 
-**Fix.** That of bug 741. A dial-back fails in all three cases, so the host is shut off within seconds, whether or not a repair has tried it. Any number of such hosts are passed over, in drains too.
+**Fix.** That of bug 741. A dial-back fails in all three cases, so the host is shut off within seconds, whether or not a repair has tried it. Such hosts are passed over, in drains too, unless they can dial each other ([bug 912](bug-912-two-walled-hosts.md)).
 
 **Cost.** See bug 741. The workers of a host that only can't dial out could put before, and now can't.
 

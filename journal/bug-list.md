@@ -362,3 +362,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [833](bug-833-an-edition-in-a-group-of-a-lost-view.md) | A confirmed edition in a group of a lost view gave way to the one before | **part given up** |
 | [834](bug-834-a-hung-up-unpublish-still-commits.md) | An interrupted `moorings unpublish` still sent its commit | fixed |
 | [870](bug-870-a-lost-nodes-id-is-given-out-again.md) | A node that is given the id of one from a lost view is not heard | **open** |
+| [910](bug-910-slow-names-shut-every-host-off.md) | A slow or absent name service shut every host off | fixed |
+| [911](bug-911-the-sound-host-of-two.md) | The sound host of two shuts itself off | **partly open** |
+| [912](bug-912-two-walled-hosts.md) | Two hosts behind one firewall vouch for each other | **open** |
+| [913](bug-913-no-repair-onto-the-only-host.md) | No repair went to a host that was shut off, though it was the only one left | fixed |

@@ -1,5 +1,6 @@
 """A host whose links work, but which can't dial or be dialled, counts for no copy."""
 
+import re
 import subprocess
 import time
 
@@ -105,8 +106,11 @@ def test_copies_leave_a_host_whose_port_is_closed_and_return_when_it_is_open(
 
     bury(owner, other)
     eventually(lambda: reader.stats()["under_replicated"] == len(handles))
-    shell("nft flush ruleset")
+    # With no other host left, a copy there is better than none.
     eventually(lambda: copies_on(closed) == len(handles))
+    assert reader.stats()["under_replicated"] == len(handles)
+    shell("nft flush ruleset")
+    eventually(lambda: reader.stats()["under_replicated"] == 0)
     assert [handle.fetch(timeout=5) for handle in handles] == VALUES * 2
 
 
@@ -138,6 +142,60 @@ def test_no_put_is_saved_on_one(start, connect, tmp_path):
         eventually(lambda: time.sleep(0.2) or writer.put(VALUES[0], timeout=1) is None, 15)
     shell("nft flush ruleset")
     writer.put(VALUES[0], timeout=10)
+
+
+@isolated
+def test_an_outage_of_the_name_service_shuts_nobody_off(start, connect, tmp_path):
+    cluster = start(2)
+    names = "".join(f"{node.host} {node.id}.test\n" for node in cluster.nodes)
+    (table := tmp_path / "hosts").write_text(names)
+    shell(f"mount --bind {table} /etc/hosts")
+    for node in cluster.nodes:
+        node._flags += ["--advertise", node.listen.replace(node.host, f"{node.id}.test")]
+        node.restart()
+    connect(cluster.nodes[0]).put(VALUES[0], timeout=10)
+    time.sleep(2)
+    table.write_text("")
+    time.sleep(10)
+    assert not any("could dial it back" in node.log.read_text() for node in cluster.nodes)
+
+
+@isolated
+def test_a_host_that_is_left_alone_is_not_shut_off(start, connect, tmp_path):
+    cluster = start(1, copies=1, carry_limit=1)
+    sound, worker = cluster.nodes[0], connect(cluster.nodes[0])
+    with worker.put(VALUES[0]):
+        closed = add_afflicted(cluster, CLOSED_PORT)
+        await_warning(sound)
+        bury(closed, sound)
+        eventually(lambda: worker.stats()["under_replicated"] == 0)
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 911")
+@isolated
+def test_the_second_of_two_hosts_can_be_drained_though_it_cannot_dial(start, connect, tmp_path):
+    cluster = start(1, copies=1, carry_limit=1)
+    walled = add_afflicted(cluster, NO_WAY_OUT)
+    with connect(walled).put(VALUES[0]):
+        await_warning(cluster.nodes[0])
+        try:
+            subprocess.run([MOORINGS, "drain", "--node", walled.address], timeout=8, check=True)
+        except subprocess.TimeoutExpired as error:
+            raise WrongAnswer(error) from error
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 912")
+@isolated
+def test_two_hosts_behind_one_firewall_do_not_vouch_for_each_other(start, connect, tmp_path):
+    cluster = start(2)
+    network, _, last = cluster.nodes[-1].host.rpartition(".")
+    pair = f"{{ {network}.{int(last) + 1}, {network}.{int(last) + 2} }}"
+    afflict(pair, [f"ip saddr != HOST {CLOSED_PORT[0]}"])
+    walled = [cluster.add_node() for _ in range(2)]
+    time.sleep(15)
+    for node in walled:
+        verdicts = re.findall("could dial it back|keeps copies again", node.log.read_text())
+        demand(verdicts[-1:] == ["could dial it back"], "its copies count")
 
 
 def test_a_pause_shuts_nobody_off(start):

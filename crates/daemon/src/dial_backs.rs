@@ -58,10 +58,15 @@ impl DialBacks {
     pub fn tend(&mut self, host: &mut Host, now: Time) {
         self.state.take_if(|state| host.node().is_none_or(|node| node.id() != state.me));
         let Some(node) = host.node() else { return };
-        if self.state.is_none() && node.view().members.len() < 2 {
+        let is_alone = node.view().members.len() < 2;
+        if self.state.is_none() && is_alone {
             return;
         }
         let state = self.state.get_or_insert_with(|| State::new(node.id(), now));
+        // It may have been the fault of those that have gone.
+        if is_alone && std::mem::take(&mut state.blame) >= BLAME_TO_SHUT_OFF {
+            host.node_mut().into_iter().for_each(|node| node.set_shut_off(false));
+        }
         let is_awaited =
             || state.outcome.is_none() && !host.health().unheard.contains(&state.partner);
         if now < state.next_at || is_awaited() {

@@ -72,7 +72,10 @@ async fn dial(
     peer: &Peer,
     purpose: Purpose,
 ) -> Result<Session, DialBack> {
-    let socket = unless_late(NETWORK_LIMIT, socket::connect(shared, &peer.address)).await;
+    // A name service that fails everybody must shut nobody off.
+    let remotes = socket::recall(shared, &peer.address, TIME_LIMIT).await;
+    let connecting = socket::connect_to_any(shared, remotes.map_err(|_| DialBack::Failed)?);
+    let socket = unless_late(NETWORK_LIMIT, connecting).await;
     let socket = socket.and_then(Result::ok).ok_or(DialBack::Failed)?;
     let (began, greeting) = (Instant::now(), Greeting::new(shared, membership, peer.node, purpose));
     let mut session = match unless_late(TIME_LIMIT, Session::open(shared, socket, greeting)).await {

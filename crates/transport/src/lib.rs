@@ -164,6 +164,8 @@ struct Shared {
     spilled: Mutex<Table<ValueId, Arc<Spilled>>>,
     /// What has arrived of each stripe of the values that are being passed on.
     arriving: Mutex<HashMap<(ValueId, PullId), Stripes>>,
+    /// Where each name last led.
+    looked_up: Mutex<HashMap<String, Vec<SocketAddr>>>,
     lines: Lines,
     forwarded: Forwarded,
     sent_bytes: AtomicU64,
@@ -231,6 +233,7 @@ impl Transport {
             published: Mutex::default(),
             spilled: Mutex::default(),
             arriving: Mutex::default(),
+            looked_up: Mutex::default(),
             lines: Lines::default(),
             forwarded: Forwarded::default(),
             sent_bytes: AtomicU64::default(),

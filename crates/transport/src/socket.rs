@@ -18,7 +18,7 @@ use tokio::{
     sync::oneshot,
 };
 
-use crate::Shared;
+use crate::{Shared, lock};
 
 /// A connection on which nothing moves for this long is given up, and with it any blob it holds.
 pub const STALL_LIMIT: Duration = Duration::from_secs(5);
@@ -55,22 +55,39 @@ async fn look_up(shared: &Shared, address: &str) -> io::Result<Vec<SocketAddr>> 
     if let Ok(numeric) = address.parse() {
         return Ok(vec![numeric]);
     }
-    let (address, (sender, found)) = (address.to_owned(), oneshot::channel());
+    let (name, (sender, found)) = (address.to_owned(), oneshot::channel());
     shared.short_runtime.spawn_blocking(move || {
         // The dial may have been given up while this waited for a thread.
         if !sender.is_closed() {
-            _ = sender.send(address.to_socket_addrs());
+            _ = sender.send(name.to_socket_addrs());
         }
     });
-    Ok(found.await.map_err(io::Error::other)??.collect())
+    let found = Vec::from_iter(found.await.map_err(io::Error::other)??);
+    lock(&shared.looked_up).insert(address.into(), found.clone());
+    Ok(found)
+}
+
+/// Where a name leads, or last led if the name service has since become slow or has failed.
+pub async fn recall(
+    shared: &Shared,
+    address: &str,
+    limit: Duration,
+) -> io::Result<Vec<SocketAddr>> {
+    let last = lock(&shared.looked_up).get(address).cloned();
+    let limit = if last.is_some() { limit / 6 } else { limit };
+    within(limit, look_up(shared, address)).await.or_else(|error| last.ok_or(error))
 }
 
 /// Connects to `host:port` from the IP address that this node listens on, if that is a specific one.
 /// It is `ConnectionRefused` only by a reset, which is how a host says that nothing listens.
 pub async fn connect(shared: &Shared, address: &str) -> io::Result<TcpStream> {
+    connect_to_any(shared, look_up(shared, address).await?).await
+}
+
+pub async fn connect_to_any(shared: &Shared, remotes: Vec<SocketAddr>) -> io::Result<TcpStream> {
     let (local, mut outcome) = (shared.local_addr, Err(io::ErrorKind::AddrNotAvailable.into()));
     let mut rejection = None;
-    for remote in look_up(shared, address).await? {
+    for remote in remotes {
         let socket = open(remote)?;
         if !local.ip().is_unspecified() && local.is_ipv4() == remote.is_ipv4() {
             // Otherwise each connection takes a port that no other destination may share.

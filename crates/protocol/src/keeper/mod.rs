@@ -188,10 +188,20 @@ impl Keeper {
     }
 
     /// The steps that this node knows to be safe and useful in the present view.
-    pub fn wanted_changes(&self, cx: &Context, health: &Health) -> Vec<Change> {
-        let mut repair = Repair::new(cx, health);
+    /// `wary` takes the members that are shut off for unheard. A group goes by that unless it is short
+    /// of keepers that answer and has no other host to turn to, since a copy there is better than none.
+    pub fn wanted_changes(&self, cx: &Context, health: &Health, wary: &Health) -> Vec<Change> {
+        let (mut last_resort, mut repair) = (Repair::new(cx, health), Repair::new(cx, wary));
+        let view = cx.view();
+        let is_stuck = |group: &Group| {
+            let answers = |node: &&NodeId| cx.is_member(**node) && !health.unheard.contains(node);
+            let is_sound = |node: &NodeId| view.is_staying(*node) && !wary.unheard.contains(node);
+            group.keepers.iter().filter(answers).count() < view.copies
+                && !view.members.keys().any(|n| is_sound(n) && !group.keepers.contains(n))
+        };
         let change = |(&id, replica): (&GroupId, &Replica)| {
-            let group = &cx.view().groups[&id];
+            let group = &view.groups[&id];
+            let repair = if is_stuck(group) { &mut last_resort } else { &mut repair };
             let step = if let Role::Owner(owner) = &replica.role {
                 let full = replica
                     .full_until

@@ -122,9 +122,9 @@ impl Node {
     /// The changes to the present view that this node knows to be safe, and believes to be useful.
     pub fn wanted_changes(&self, health: &Health) -> Vec<Change> {
         // One that is shut off is as unfit to keep anything. But it can still own, and hand over.
-        let health = &Health { unheard: &health.unheard | self.cx.shut_off(), ..health.clone() };
-        [self.keeper.wanted_changes(&self.cx, health), self.puts.wanted_changes(&self.cx, health)]
-            .concat()
+        let wary = &Health { unheard: &health.unheard | self.cx.shut_off(), ..health.clone() };
+        let repairs = self.keeper.wanted_changes(&self.cx, health, wary);
+        [repairs, self.puts.wanted_changes(&self.cx, wary)].concat()
     }
 
     /// Handles a message that was made in the view `view`, or gives it back if this node must first

@@ -1,0 +1,16 @@
+# Bug 911: the sound host of two shuts itself off
+
+**How it showed.** A second host was added wrongly to one with `--copies 1`. After it had gone, `status` said for good that the first one's values were short of a backup. If it could not dial out, draining it never ended.
+
+**Found by.** A tester of the fix for [bug 741](bug-741-a-host-that-cannot-be-dialled.md), which caused it.
+
+**Cause.** Neither of two hosts can tell whose fault a failed dial-back is, so both are shut off. Only a success ended that.
+
+**Fix.** A host that is left alone is no longer shut off.
+
+**Still open.** The drain waits until the firewall is opened. To let it end on a host that is shut off could as well move the values from the sound one to the other.
+A dial-back that says which half failed is untried. `test_the_second_of_two_hosts_can_be_drained_though_it_cannot_dial` is expected to fail.
+
+**Cost.** None.
+
+**Test.** `test_a_host_that_is_left_alone_is_not_shut_off` in `tests/test_shut_off_hosts.py` fails without the fix.

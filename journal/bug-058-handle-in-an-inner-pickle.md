@@ -97,3 +97,5 @@ That counts against the call's `timeout`, so the put in the case of bug 524 now 
 **Given up: an early free.** No search sees through an encoding of the object's own. Take two objects that encrypt their pickle, of which one caches it. Each is put, and its container is read and dropped. We have been shown the same of both.
 The one value must now be freed, and the other must stay for a second put, which meets no handle and shows only random bytes. To take the late side would keep every such value for good.
 `test_each_container_holds_a_cached_pickle_that_cannot_be_seen` is expected to fail. The fetch raises `HandleExpired`, and never gives wrong data.
+
+**Attacked again.** A tester of these two mends reran the script of bug 582, which passes, and saw five cases of their tests fail without them. Of 17 objects with an expired pickle in them, the 13 that had it in a plain container or a bare array were put, and the 4 that gave it to a class or function were refused. That refuses what `API.md` promises to store, also in an `OrderedDict`, a `deque` or an array in a list, which run none of the program's code, so the argument for giving up does not cover those (bug 853). The search of 4 MiB of unrelated compressed data also held an event loop for 2.7 s, which no guide tells of; the argument about an object's own encoding was read, and is sound.

@@ -37,3 +37,5 @@ Now the process withdraws such a ticket once more, when its new node says that t
 or that node lives, and withdraws the ticket itself, on the ticket's own link. A worker that ends before then passes the duty on. It costs one more cancel, and such a ticket can hold until the dead node is expelled or restarted.
 A process that has no worker by then, and never again, counts as one that died with its host.
 `test_a_withdrawal_does_not_overtake_the_ticket_of_a_node_that_has_died` and `test_nor_if_the_worker_that_withdrew_it_is_closed_meanwhile` fail without this.
+
+**Attacked again (bug 620).** A tester reran the case, which passes five times of five, and saw both tests fail without the fix. In seven more runs the maker's node restarted at once, the withdrawing worker's node was killed or expelled, workers came late or only briefly, or the process forked. No orphan stayed, and the ticket that `dumps` had given could still be loaded. An eighth, in which the owner was killed too, left the value unavailable and so showed nothing.

@@ -26,3 +26,5 @@ When Dask spilled that result, nothing held the value, and its next task raised 
 **Attacked.** A tester reran the first case, and found that the fix could free a value early, which is [bug 330](bug-330-cached-inner-pickle-in-an-array.md).
 
 A tester read the argument, and agrees that a ticket can't be withdrawn once `__getstate__` has made it, though a failed `put` takes the other side of the same choice. That settles the failed `send`. It does not settle Dask, since the pickling that is thrown away is the plugin's own, and the argument does not show that it is needed. A search that reads the attributes of such an object, and never calls `__getstate__`, would make no ticket; that has not been tried.
+
+**Attacked again.** A tester read both arguments, and ran nothing. The one about a failed `send` is sound, and the attempt on Dask's search was real. One thing is left to try there: the search could pickle as a `put` does, and withdraw the tickets whose marks it finds, because unlike a failed `send` the plugin goes on to hold those handles for as long as the result lives.

@@ -38,3 +38,5 @@ Another only read the argument for giving up, and agrees. Only an `unpublish` th
 A later tester reran its tests, and saw the one about runs fail without that rule, in the case where the name is not published anew. The argument for giving up holds where all who heard of the `unpublish` die at once. It does not cover hosts that are restarted one at a time: with three restarted 5 s apart, a backup brought the name back as `ValueLost`. So a node that joins is now handed the others' removals.
 
 **Attacked again.** Another tester saw the test of the hand-over fail without it. A removal outlived the restart of three hosts in turn in four cases: with its keeper restarted or away, and an old or an emptied registry. But nothing is handed on while the names are unsettled, and the unpublished object then came back, twice of twice (bug 605). A removal that came to nothing is handed on too (bug 606).
+
+**Attacked again.** A tester reran the case of 605 once, which passes, and saw the new test for a lost name fail without the fix. Random walks with 14 restarts and 37 departures or returns of a keeper brought no name back. A node inherits editions only while the names are unsettled, so a restart at another time still forgets that one was published, three times of three (bug 831). Elders that fall silent during the hand-over were only read.

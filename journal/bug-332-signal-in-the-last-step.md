@@ -70,3 +70,5 @@ A tester stopped about 210,000 indirect calls of `send`, `recv`, `recv_many`, `d
 **Attacked again.** A tester of these mends reran the cases of bugs 520 and 521, and saw eight cases of the tests fail without them. On Python 3.11, real alarms stopped about 100,000 indirect calls, a quarter of them beside threads that called, forked and ran `os.system`. No message was lost or repeated, and no signal lost; `os.system` can leave the stand-in in place, which still passed on 8 signals of 8. But with no signal, a `Timeout` from a native method such as `fetch`, which `map(worker.loads, ...)` feeds, still leaves the last ticket open (bug 581).
 
 **Attacked again.** A tester reran the script of bug 581 once, and it passes. The mend was otherwise only read.
+
+**Attacked again.** A tester of the mend for Python 3.13.0 sent 1,000 alarms at each of eight ways to call `send`: directly, by `partial` in three forms, `methodcaller` with and without a proxy, `operator.call` and `map`. None was raised from a call that had sent, where about 300 were in each indirect way before the mend. Another 62,000 calls under alarms, some beside threads and forks, lost and doubled nothing, and left no value. The arguments for the parts that were given up were only read, and no fix was seen for them.

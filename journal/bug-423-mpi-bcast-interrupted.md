@@ -15,3 +15,5 @@ A signal at the very start was still raised before the rank had taken part (bug 
 **Test.** `test_a_signal_loses_no_message_and_puts_no_rank_out_of_step` in `tests/test_mpi.py`: `collectives`, `connect` and `anywhere`. For bug 563 also `test_a_signal_at_the_start_of_a_collective_puts_no_rank_out_of_step` and `test_a_collective_at_the_limit_of_recursion_raises`.
 
 **Attacked.** A tester reran the case, and saw its test fail without the fix. Two signals during each of the four collectives left the ranks in step, and no value behind. But of 1,672 signals in a broadcast's first 100 µs, 241 were raised before the rank had taken part, which the guide denied and a program can't tell: bug 563.
+
+**Attacked again.** A tester of the native entry reran the scripts of bugs 423 and 563, which pass, and saw two of its tests fail without it; the test of recursion was only seen to pass. Each of two ranks had an alarm in the first 40 µs of 12,705 collectives of the four kinds, a third of them repeating, and no rank fell out of step, swallowed an exception or left a value. But `moorings.mpi.connect` could no longer be pickled (bug 852).

@@ -15,3 +15,5 @@ A restart in the middle of one pickle still left tickets for good (bug 561). A p
 **Test.** For bug 561, `test_a_restart_while_a_result_is_read_leaves_no_ticket`. For the rest, `test_a_child_waits_for_its_node_to_restart`, `test_a_child_whose_node_stays_away_fails_its_tasks`, `test_a_handle_that_cannot_be_loaded_stops_no_pool` and `test_a_result_that_comes_while_the_node_is_away_is_kept` in `tests/test_pools.py`.
 
 **Attacked.** A tester reran the case, and saw its four tests fail without the fix. Two pools and an executor ran 5,100 tasks while their parent's node was killed three times, with two clear errors, no hang and nothing left. A stand-in raised `BadHandle` in a forked child, and worked in a `put`, a message and another task; `fetch_many` raises `TypeError` for one. A restart between two handles of one pickle voids the first and leaves its ticket: bug 561.
+
+**Attacked again.** A tester reran the scripts of bugs 424 and 561, which pass, and saw two cases of the new test fail without the mend. A pool and an executor returned 16,460 handles while their parent's node was restarted 26 times: 88 raised `Expelled`, the rest were right, and nothing was left. The new test is weaker on one point, since it no longer demands that a handle outlive the node through which it was read. No document promised that, so the old test demanded too much, and the new one has two more moments for the fault.

@@ -17,3 +17,5 @@ If the scheduler's node can't make the ticket, the worker does, and then tells t
 **Test.** `test_an_abandoned_shuffle_leaves_nothing`, `test_a_worker_that_is_killed_as_it_pickles_a_shard_leaves_nothing` and `test_a_shuffle_goes_on_without_the_schedulers_node` in `tests/test_dask.py`. `test_a_nodes_restart_in_a_shuffle_loses_nothing` failed with the first fix, and passes with this one.
 
 **Attacked.** A tester reran the case, and saw its test leave values without the fix, after a cancel and after a kill. A worker that was killed in the middle of a rechunk cost nothing, with or without its node. But a restart of the node alone lost 6 of 16 values, which had all survived before the fix: bug 562.
+
+**Attacked again.** A tester of the second fix reran the scripts of bugs 425 and 562, which pass, and saw its test fail without it. With small and large shards, a cancel, a killed worker and a restart of Dask lost no value, and 270 rechunks that were submitted again just after a cancel were all right; a dataframe of handles fails in Dask's own shuffle, and leaves nothing. But a few values stayed after each such series, and all of them when Dask keeps its shards in memory, because the workers keep the closed run (bug 854). And an output that Dask computes twice from the same shards raises `HandleExpired`, as it did before (bug 855).

@@ -18,3 +18,5 @@
 **Test.** `test_an_empty_draft_in_fortran_order_keeps_its_shape` and the expected failure `test_a_fetch_takes_a_pointer_that_is_undefined` in `tests/test_fortran_forms.py`, and `test_a_fortran_broadcast_in_place` in `tests/test_mpi.py`.
 
 **Attacked.** A tester reran the case, of which only the undefined pointer still fails, and saw both tests fail without the fix. Drafts of eight shapes in both orders, with empty and single axes, read rightly in Python. The Fortran change was otherwise only read.
+
+**Attacked again.** A tester read the two attempts on the undefined pointer, and did not repeat them. Both are real, each breaks programs that work, and what is left is an error, not a wrong answer. No other fix was seen.

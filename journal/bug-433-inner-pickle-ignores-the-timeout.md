@@ -20,3 +20,5 @@ Each is worse than a loop that waits. Nor can the ticket be confirmed after the 
 **Test.** `test_a_call_keeps_its_timeout`, and the expected failure `test_the_loop_runs_while_an_inner_pickle_waits`, in `tests/test_inner_pickles_beside_faults.py`.
 
 **Attacked.** A tester reran the case, and saw its test fail without the fix. With the node paused, `put`, `dumps`, `send` and `publish` of five inner handles each raised `Timeout` in 1.1 s, and left nothing. A `send` with `timeout=0` of 6,000 inner handles now raises `Timeout` on a healthy cluster, as their tickets take more than the one second.
+
+**Attacked again.** A tester read the two attempts, and did not repeat them. Each changes what a working `__getstate__` sees, so giving up is sound. The argument does not cover the search of the finished pickle, which runs none of the program's code and also holds the loop (bug 853).

@@ -21,3 +21,5 @@ Only tmpfs was tried. A disk that has no inode left, or a filesystem that needs 
 `file.rs` has a test of the links.
 
 **Attacked.** A tester reran the first case, going on although the disk is never quite full: the next put raised `StoreFull`, and the fetch worked. The test fails on the code before the fix. Four nodes then raced for a disk of 64 MiB for 25 s, with values of up to 4.6 MiB: 340 puts were confirmed, 456 refused, and 239 values read back whole. Racing writers took most of the margin for a moment, down to 0.3 MiB of 4, but no host was expelled. By reading, a user's quota is not seen, and leaves no margin.
+
+**Attacked again.** A tester of the links kept the registry's disk full for 35 s and more, on tmpfs and on ext4, under four nodes with a limit of 6 s. Fetches, puts, lookups, sends and a take-over went on, also after one host was killed, and no worker was expelled. On ext4 a `publish`, an `unpublish` and a `connect` with a new name timed out, as this page allows, and a `publish` worked once there was room. The test fails on the code before the fix.

@@ -36,3 +36,5 @@ The round takes each node two reads every 0.4 s. A `publish` that is refused tak
 **Attacked.** A tester reran the first case, which passes, and both tests, which fail on the code before the fix. In 153 connects, one at a time, whose swaps were held up or unanswered, 106 swaps were let through later, and the holder could always publish and be reached. But two take-overs that overlap and are both called off leave the name with a worker that has gone, and its holder untold, which is bug 550. The changed test is as strict, by reading. The mends for it are above, and came after this attack.
 
 **Attacked again.** A last tester reran the script of bug 550, which passes. By reading only, a call-off that waits for a third worker changes the record only if it names the abandoned claimant or the worker before it, so it takes nothing from a live successor.
+
+**Attacked again.** A tester reran the first case and that of bug 550, and both held; the four new tests fail on the code before the fix. A rollback of the whole registry cost no holder its name in 7 runs, and 41 rounds of racing take-overs with rollbacks left one holder each. But if the first member is paused for 3 s and then tidies the late write away, the holder is still refused and never told (bug 860), and one name's record that is put back alone now costs a live worker its name, which a restore used to mend (bug 861). A take-over that timed out beside a holder that published without a break cost it the name 64 times of 71, where it was 5 of 38, and on a host with 17 named workers that worker still got the name's messages 2.5 s after it was told, 12 times of 12 (bug 862).

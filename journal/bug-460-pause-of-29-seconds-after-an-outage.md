@@ -35,3 +35,5 @@ So do `a_host_survives_no_pause_of_30_seconds_that_begins_with_four_outages` and
 **Attacked.** A tester found that hosts now survive a pause of 29 s after an outage of 6 s, on real nodes with etcd. But the fix brought a worse fault. Each failure of the registry delays the expulsion, and the mark on the lease, by about 3 s. After three outages of 3.2 s, six hosts of six kept their handles through a pause of 35 s, and after five a silent host was expelled at 52 s, where it had been 35 s (bug 540). And a registry that hangs for 1.9 s, and so fails no request, still gets a host expelled for a pause of 28.9 s (bug 541).
 
 **Attacked again.** A tester reran the script of bug 540 once, on the code as it stands. After brief outages of etcd and a pause of 35 s, no handle of the two paused hosts worked. The change was otherwise only read.
+
+**Attacked again.** A tester of the last fix reran the cases of bugs 540 and 541 on real nodes with etcd, and both held; the three tests fail with the fix taken out. Eight hosts of eight survived 28.9 s with an outage in it, six of six were expelled for 30.1 s with an outage in the middle or late, and a job that was suspended after an outage of 27 s and woke in two steps lost nobody, twice. But if an outage of 24 s begins before the peers have read a host's last renewal, that host survives a pause of 45 s, three times of three (bug 863). Two hosts also survived 30.1 s of which only the last 2.1 s were sound.

@@ -28,3 +28,5 @@ That alone would let readers who each keep their array for a few seconds starve 
 So a fetch waits for 1 s after the last gain, once in 30 s, and for each new message that must wait. Beside a message that has waited for 30 s and is gaining, it is 5 s. No shorter time would do for both:
 until a reader lets go, a node can't tell one that will from one that first needs its fetch. A message behind such slow readers now takes 30 s longer.
 `test_a_waiting_message_does_not_hold_up_fetches_that_make_their_own_room` fails without this. The tests in `daemon/precedence.rs` guard the second claim.
+
+**Attacked again.** A tester reran the scripts of bugs 532 and 630, which pass, and saw the test fail without the fix. In seven runs, 2 to 16 readers kept a host full, each keeping its array for 0.3 to 20 s. Every message came, and no fetch waited over 5.6 s. In four runs a message came 24 to 31 s later than before, as this page says, and the last of three came after 65 s where it had taken 7.

@@ -20,3 +20,7 @@ Bugs [831](bug-831-restarts-forget-that-an-edition-was-published.md) and [833](b
 For bug 604, `test_a_lost_edition_that_was_seen_does_not_give_way_to_an_older_one` in `tests/test_restore_races.py` does, and the three tests in `tests/test_repeated_restores.py` whose names start with `test_a_lost_edition`.
 
 **Attacked.** A tester reran the first case, which passes, and saw the test fail without the fix. By reading, the rule frees no kept edition but one that a confirmed `publish` had replaced. Day 1 still comes back in two cases, three times of three each, as it did before the fix: if day 2 was published while the names were unsettled, and so began a new run (bug 603), and if a reader was given day 2 before its publisher had finished (bug 604).
+
+**Attacked again.** A tester reran the cases of 511, 603 and 604 once each, which pass, and saw the three new tests fail without the fix. Day 1 still comes back in two cases, three times of three each, as it did before the fix: if the only bystander is restarted while day 1's keeper is away (bug 831), and if the publisher's host joined in a view that was lost (bug 833). The new recall of an edition of a lost view also leads to bug 832, which frees a confirmed checkpoint.
+
+**Attacked again (bug 604).** A tester reran the case once, which passes, and saw the new tests fail without the fix. A kill between the reader's two tellings was only read. A shown edition still gives way to the one before if its group was made in a lost view, three times of three (bug 833).

@@ -19,3 +19,7 @@ So does `test_an_unpublish_that_a_backup_undid_stays_undone` in `tests/test_repe
 `a_removal_that_came_to_nothing_is_dropped_by_the_second_review` is in `crates/protocol/src/published/news.rs`.
 
 **Attacked.** A tester saw both tests fail without the fix. The first case now gives `NotFound` once the node goes on, and the tester agrees that the promises allow that: the call had timed out and its node was held up. In 18 cases a `publish` came before the second try or beside one of its requests, some with another `unpublish` or a further rollback, and none lost the new object. A confirmed removal outlived a rollback that was left for 75 s, but the rule for a sound registry lets one be undone for good if the registry goes back during a restore (bug 600), and a host that joins keeps the open case alive past its 64 s (bug 606).
+
+**Attacked again.** A tester reran the case of 606, which passes, and saw both cases of the new test fail without the fix. But a backup that has the commit of the undone `unpublish` still makes the next restore remove the name and free its object, three times of three, as it did before the fix (bug 830).
+
+**Attacked again (bug 606).** A tester reran the case once, which passes, and saw the test with a joining host fail without the fix. A backup with the commit of the undone `unpublish` still removes the name (bug 830).

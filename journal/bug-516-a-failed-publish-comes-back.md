@@ -24,3 +24,5 @@ A record, a removal, a remembered edition and a member's word in a hearing have 
 
 **Test.** `test_a_publish_that_a_restore_undid_stays_undone_after_another` in `tests/test_restore_races.py` fails without the fix. So do the six cases of `test_a_publish_that_a_restore_undid_stays_undone` in `tests/test_repeated_restores.py`.
 `test_an_unpublish_counts_though_the_registry_has_lost_a_restore_unnoticed` there fails without the last point.
+
+**Attacked.** A tester saw the six new cases fail without the fix and pass with it. Under load, with about 200 restores beside pauses and kills, a record of 32,000 calls had one order. Nor did over 100 restores from old backups or none, beside restarts and absent keepers, give a wrong answer. But the rule frees a kept, confirmed checkpoint whose record counts on from a lost view, four times of four, which did not happen before the fix (bug 832), and it does not cover a backup of an undone `unpublish` (bug 830).

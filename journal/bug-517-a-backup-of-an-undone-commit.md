@@ -19,3 +19,5 @@ For bug 602, `test_a_backup_of_an_undone_commit_whose_keeper_died_drops_nothing`
 `test_a_backup_of_a_commit_that_no_restore_knew_of_drops_nothing` and `test_a_backup_of_a_first_commit_that_no_restore_knew_of_brings_no_name`.
 
 **Attacked.** A tester saw the test fail without the fix, and the same case on a script of their own. Day 1 also stood when its keeper was away during the restore (once), and when day 2's was (three times). If day 2's keeper has died by then, the restore still frees day 1 and the name raises `ValueLost`, three times of three, as it did before the fix (bug 602).
+
+**Attacked again.** A tester reran the case of 602 once, which passes, and saw the two new tests fail without the fix. No way was found to make a backup of an undone `publish` free the object before it; further relatives were only read. A backup of an undone `unpublish` does free it (bug 830).

@@ -19,3 +19,6 @@ That fix stays, since what it mended could happen with far fewer values. Untried
 **Tried and undone.** A host that waited for a peer to take its own values pulled a waiting message's, and set them aside. That mended two hosts and a ring of three, but not [all to all](bug-840-full-hosts-that-all-send-to-all.md), and [broke the bound on memory](bug-841-set-aside-values-and-fetches-add-up.md).
 
 **Attacked.** A tester reran the first script, which passes. In seven runs with covered bytes beside a full store, and their sender killed, drained or closed, no message that had arrived was lost. The swap of over 32 MiB each way was not tried.
+
+**Attacked again.** A tester reran the three forms of the first script, which pass, and saw both tests fail without the fix. Rings, a scatter and three hosts that all send to all ended with the right bytes, the ring and the three also with a host paused. Two loads beside kills, expulsions and drains lost none of 2,309 messages.
+But four or five nearly full hosts that all send to all still wait for ever (bug 840). And what is set aside does not count against later fetches, so a node that owed one small value to a paused peer reached 4.5 times `--memory`, where it had been 2.6 (bug 841).

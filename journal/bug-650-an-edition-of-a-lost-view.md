@@ -16,3 +16,5 @@ After a restore, day 2 was published and looked up. When day 1's keeper was decl
 So does `test_nor_does_an_edition_of_a_lost_view_that_a_review_has_found`, for bug 660.
 
 **Attacked.** A tester reran the cases of 650 and 651 once each, and both passed. But a review gave the same standing without the check: with the survivors' reads of the view held up and their review let through, day 2 was freed in 3 runs of 3, and in neither of 2 with the review held too (bug 660). A left-out host that comes back with its memory was only read, and the new tests were not run without the fix.
+
+**Attacked again.** A second tester reran the cases of 650, 651 and 660 once each, which pass, and saw the three tests fail without the fixes. A record that is recalled from a lost view keeps that view's revisions, so its later editions are never held as published. With the rule of bug 516, a restore then frees a confirmed one, four times of four (bug 832).

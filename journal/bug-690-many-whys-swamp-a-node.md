@@ -12,3 +12,5 @@ That node had over 3,000 threads and took four cores. Exchanges waited over 10 s
 **Cost.** A `why` that follows another waits up to 100 ms more. The question has a list of ids, in wire version 32.
 
 **Test.** `test_many_whys_at_once_ask_a_bystander_only_ten_times_a_second` in `tests/test_saved_again.py` fails without the fix, with 101 connections to one host.
+
+**Attacked.** A tester saw the test fail without the fix. In two runs, 24 askers made 2,645 `why` commands on one node, through 38 pauses of the other five hosts, one or two at a time. None had another value's answer or called a held value freed, 682 were of values that had been saved again, and the node had at most 47 threads when it was looked at. Seven failed with an error. The benchmark was not rerun.

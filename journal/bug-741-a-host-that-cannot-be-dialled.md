@@ -25,3 +25,5 @@ A false alarm costs copying.
 **Still open.** The verdict takes 3 to 9 s (up to a minute if connections open and then pass nothing), and the copying follows. If the other keeper dies or finishes a drain before then, the values are only on a host that can't serve them. They come back when its port is opened,
 but are lost if its node is restarted, as it must be to correct `--advertise`. An untried fix is a pull over a connection that the keeper dials.
 `test_a_value_outlives_its_owner_just_after_its_backups_port_is_closed` is expected to fail.
+
+**Attacked.** A tester reran the closed port and the wrong `--advertise`, and both passed; the four new tests of faults fail on the code before the fix. Nobody was shut off, and no call failed, in 13 runs of 45 s with saturated or lossy links, one-way cuts, detours, flapping links and pauses (three of them with one or three copies), and a restore beside a shut-off host worked. But the fix lost values that survived before: a name server that took 1.5 s, or was away, shut all four hosts off and stopped every put and repair (bug 910, 4 of 4 runs), and no repair went to a shut-off host that could pull though it was the only one left (bug 913, 2 of 2). Two hosts behind one firewall vouched for each other (bug 912), and the sound host of two stayed shut off, which hung a drain (bug 911).

@@ -11,3 +11,5 @@
 **Cost.** Three small reads for each connection.
 
 **Test.** `renewed_certificates_are_used_and_half_written_ones_are_not` in `crates/registry/tests/registry/etcd.rs` fails without the fix.
+
+**Attacked.** A tester reran the first case, and the fetch worked after the old certificate had expired and etcd had restarted. The files were then spoilt in eight ways, such as removed, cut short, mismatched or made a pipe that never opens, each with a restart of etcd. The node reconnected every time, and still ended on SIGTERM. The test fails with the fix taken out.

@@ -16,3 +16,5 @@ A sound host died, and every repair chose that host as the least loaded. A secon
 **Still open.** A link that loses most large packets, but not all, may let a dial-back through now and then, and no value. Such a backup is replaced only after the 30 s of bug 795, and not if its replacement is as lossy.
 A drain onto it waits. A shorter wait was not tried: the owner hears nothing of a repair until a whole value has arrived, so it would replace sound hosts that are pulling long values.
 `a_backup_that_gets_nothing_is_replaced_before_a_second_host_may_die`, in `crates/protocol/tests/unreadable.rs`, is expected to fail.
+
+**Attacked.** A tester reran the three forms (firewall, names, MTU) once each, and no value was lost; the new test fails on the code before the fix. Two hosts that could dial each other but nobody else were not passed over, and deaths 25 s apart lost 30 of 60 values, 2 of 2 times (bug 912). A host that lost 28% of its full packets was neither shut off nor replaced in 74 s (bug 914). See bug 741 for the harm that false alarms did.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** The test of [bug 748](bug-748-a-backup-of-an-earlier-cluster.md) ends in this case, and fails there without this fix.
+
+**Attacked.** A tester reran the case and that of bug 748, and both passed; the test fails with this fix alone taken out. A node also waited beside two foreign clusters in turn, with its own hosts paused or running, and the registry was then emptied or put back to a backup. In all four forms it joined no foreign cluster, founded none, and after the restore gave the latest object of a name. On a backup that had its own last view it joined before the restore, as a new process does, and a lookup then raised `Timeout` and gave no older object.

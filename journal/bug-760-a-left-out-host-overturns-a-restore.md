@@ -18,3 +18,5 @@ And a restore that recalls an edition of a lost view still tells the members its
 
 **Test.** `test_a_host_that_was_left_out_of_a_restore_frees_nothing_by_what_it_remembers` in `tests/test_repeated_restores.py` fails without the fix.
 `test_a_host_that_has_read_a_lost_view_does_not_join_again` there is the suspected case, and passes with or without it.
+
+**Attacked.** A tester saw the test fail without the fix and pass with it; the test of the suspected case passes either way, as the page says. Other ways for a left-out host to overturn a restore were only read. The same rule frees a confirmed checkpoint in bug 832.

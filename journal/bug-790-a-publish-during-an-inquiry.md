@@ -12,3 +12,5 @@ Damage that it finds later is told after that answer.
 **Cost.** Such a `publish` waits for that copy to be pulled, behind other repairs. If the owner has no room for it, it waits until a backup has taken over.
 
 **Test.** `a_publish_is_not_confirmed_of_a_value_that_both_keepers_have_found_damaged` and `a_publish_waits_until_the_owner_has_mended_its_copy`, in `crates/protocol/tests/unreadable.rs`, fail without the fix.
+
+**Attacked.** A tester published during an inquiry on real nodes in ten variants: the backup's copy good or bad, the owner full or killed, the backup restarted, a short timeout, and a publisher that had the bytes. A publish that returned could always be read, one that failed left the name's last object, and nothing was left. The two protocol tests were only read.

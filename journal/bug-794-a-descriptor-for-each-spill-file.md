@@ -12,3 +12,5 @@ That was first shown on the spill files alone. As bug 746, a running node with a
 **Cost.** None. The first 2 GiB are laid out as before.
 
 **Test.** `one_lasting_copy_in_every_256_mib_of_a_terabyte_needs_few_descriptors`, in `crates/spill/src/files.rs`, fails without the fix.
+
+**Attacked (bug 746).** A tester reran the case of bug 746 on a running node: after 18 GiB of puts it had 53 descriptors, under the limit of 64 at which puts had failed. After 20 GiB in another run there were 27 files, the longest of 2 GiB, all 163 lasting values were right, and they took 3 MiB of the disk. Every file was closed with its last value. The unit test and the limit on a file's size were only read.

@@ -13,3 +13,5 @@ If that one gets stuck too, the fault is probably the owner's, and no third is t
 **Cost.** While an owner's disk gives nothing, one more host copies the rest of each of its groups that a backup lacks values of. Ticket calls wait for that newcomer too.
 
 **Test.** `a_backup_that_never_gets_a_value_is_replaced_though_it_is_not_found_slow` and `it_stays_if_no_other_gets_the_value_either`, in `crates/protocol/tests/unreadable.rs`, fail without the fix.
+
+**Attacked.** A tester had a real newcomer lose 60% of its full packets, or every long transfer: it was replaced after 37 s and 32 s and a second death lost nothing, where the code before the fix lost 20 of 60 values each time. Both new tests fail with the fix taken out. With 28% lost the backup was still in place after 74 s, and a second death lost 60 of 180 values, 3 of 3 times (bug 914); by reading, each value that gets through starts the 30 s again. The cost beside an owner with a failing disk was only read.

@@ -13,3 +13,5 @@ Once the expelled host's copies have been repaired, the view no longer names it,
 **Cost.** With two members and an absent keeper, a take-over on the second waits while the first is silent, and raises `Unavailable` after 10 s. It goes through once the first is expelled.
 
 **Test.** `test_three_hosts_of_which_one_is_absent_need_a_quorum_for_a_take_over`, in `tests/test_take_over_quorums.py`, fails without the fix.
+
+**Attacked.** A tester found that the new test passes, and fails on the code before the fix. In a cluster of two, six take-overs after restarts, deaths and pauses of either host all went through within 1.2 s. By reading, the fix holds only until the expelled host's copies are repaired, as this page says, which with the default two copies may be a few seconds.

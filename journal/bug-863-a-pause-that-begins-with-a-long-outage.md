@@ -6,8 +6,7 @@
 
 **Cause.** The first look after the outage found that the count had moved, and took the renewal for a new one.
 
-**Fix.** A count that has moved across a failure of the registry may be as old as the look before. So the wait that leads to the mark starts from there (`silence.rs`). The mark still needs 2 s of sound silence, and ends only a host whose own clock shows a pause of 30 s.
+**Still open.** A fix took such a renewal to be as old as the look before the outage. That expelled hosts of a suspended job ([bug 920](bug-920-a-suspension-after-an-outage-expels.md)), which is worse, so it was undone.
+It has not been tried to cap that age at the time since the peer last acknowledged anything on its link.
 
-**Cost.** A host that falls silent within a second of the end of a long outage may be marked early. If the whole job is suspended for 30 s just then, and wakes in two steps, the later hosts are expelled.
-
-**Test.** `a_host_survives_no_pause_of_30_seconds_whose_last_renewal_is_read_after_an_outage`, in `crates/protocol/tests/hosts/membership.rs`, fails without the fix.
+**Test.** `a_host_survives_no_pause_of_30_seconds_whose_last_renewal_is_read_after_an_outage`, in `crates/protocol/tests/hosts/membership.rs`, is expected to fail.

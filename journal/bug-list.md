@@ -345,7 +345,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [815](bug-815-a-lost-value-frees-the-rest-of-a-graph.md) | One lost value freed the other arguments of a Dask graph | fixed |
 | [816](bug-816-attach-to-a-second-cluster.md) | `attach` took a Dask cluster that was attached to another Moorings cluster | fixed |
 | [864](bug-864-a-namesake-strikes-a-host-that-answers.md) | A namesake struck a member that answered its peers, but lacked the registry | **partly open** |
-| [863](bug-863-a-pause-that-begins-with-a-long-outage.md) | A host survived a pause of 45 s that began with a long outage | fixed |
+| [863](bug-863-a-pause-that-begins-with-a-long-outage.md) | A host survived a pause of 45 s that began with a long outage | **open** |
 | [860](bug-860-a-late-write-is-tidied-away.md) | A late write that was tidied away left the holder refused, and never told | fixed |
 | [861](bug-861-an-old-name-record.md) | One name's old record cost a live worker its name for good | **partly open** |
 | [862](bug-862-a-name-goes-back-to-a-worker-that-lost-it.md) | A worker that was told it was replaced got the name's messages for seconds | fixed |
@@ -366,3 +366,4 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [911](bug-911-the-sound-host-of-two.md) | The sound host of two shuts itself off | **partly open** |
 | [912](bug-912-two-walled-hosts.md) | Two hosts behind one firewall vouch for each other | **open** |
 | [913](bug-913-no-repair-onto-the-only-host.md) | No repair went to a host that was shut off, though it was the only one left | fixed |
+| [920](bug-920-a-suspension-after-an-outage-expels.md) | A suspended job lost hosts if one host had just lacked the registry | fixed |

@@ -122,7 +122,6 @@ On Python 3.13 it stays traced once its process has made eight million such load
 - A pause of 29 s has 0.6 s to spare, where it had 1 s ([109](bug-109-pause-of-over-30-seconds.md)).
 - A host that had lost the registry for nearly 30 s before a whole job was suspended answers 2 to 3 s later on waking. The registry has a new kind of lease for that ([339](bug-339-pause-just-after-an-outage.md)).
 - A silent host is expelled up to 3 s later for each time that the registry fails before it has been silent for 2 s of sound time, and up to 1.75 s later if it hangs then ([460](bug-460-pause-of-29-seconds-after-an-outage.md)).
-- A job that is suspended for 30 s within a second of the end of a long outage, and wakes in two steps, loses its later hosts ([863](bug-863-a-pause-that-begins-with-a-long-outage.md)).
 - A host whose handshakes are mostly slow finds a detour later ([155](bug-155-sixty-nodes-on-four-cores-congest.md)).
 - If a node and its worker's process die just after a load has returned, the ticket may be open again until it is cancelled. That is the price of never freeing its values early ([35](bug-035-failed-load-spends-ticket.md)).
 - A handle that `__getstate__` pickles, and then throws away or encodes in a way of its own, holds its value until that pickle is first loaded. That is the price of never freeing it early ([58](bug-058-handle-in-an-inner-pickle.md)).

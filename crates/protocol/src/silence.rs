@@ -1,10 +1,6 @@
 //! Judges silence, of workers and of nodes alike, without blaming anyone for the judge's own pauses.
 
-use std::{
-    collections::BTreeMap,
-    mem::{replace, take},
-    time::Duration,
-};
+use std::{collections::BTreeMap, mem::replace, time::Duration};
 
 use crate::{Flaw, Settings, Time};
 
@@ -22,8 +18,6 @@ pub struct Silence<K> {
     looked_at: Time,
     /// The last look, or failure to look.
     tried_at: Time,
-    /// How long the judge has run since its last look.
-    unseen: Duration,
     /// For how long the judge has looked without a pause of its own, or an excuse for all.
     unbroken: Option<Duration>,
     watched: BTreeMap<K, Watch>,
@@ -62,7 +56,6 @@ impl<K: Copy + Ord> Silence<K> {
             has_registry: false,
             looked_at: Time::ZERO,
             tried_at: Time::ZERO,
-            unseen: Duration::ZERO,
             unbroken: None,
             watched: BTreeMap::new(),
         }
@@ -91,8 +84,6 @@ impl<K: Copy + Ord> Silence<K> {
         let step = now.saturating_sub(self.looked_at).min(self.longest_step);
         let follows_failure = self.unbroken.is_none();
         self.note_try(now);
-        // A counter that has moved across an outage may have done so just as that began.
-        let awaited = Some(take(&mut self.unseen)).filter(|_| follows_failure).unwrap_or_default();
         (self.unbroken, self.looked_at) = (Some(self.unbroken_at(now)), now);
         self.watched = (counters.into_iter())
             .map(|(key, counter)| match self.watched.get(&key) {
@@ -102,8 +93,7 @@ impl<K: Copy + Ord> Silence<K> {
                     let blame = self.blame(seen, step, follows_failure);
                     (key, Watch { counter, still: still + step, blamed: blamed + blame, awaited })
                 }
-                Some(_) => (key, Watch { counter, awaited, ..Watch::default() }),
-                None => (key, Watch { counter, ..Watch::default() }),
+                _ => (key, Watch { counter, ..Watch::default() }),
             })
             .collect();
     }
@@ -111,7 +101,6 @@ impl<K: Copy + Ord> Silence<K> {
     /// The judge is running, whether or not it gets to see the counters.
     pub(crate) fn note_try(&mut self, now: Time) {
         let step = now.saturating_sub(replace(&mut self.tried_at, now)).min(self.longest_step);
-        self.unseen = self.unseen.saturating_add(step).min(self.limit);
         for seen in self.watched.values_mut() {
             seen.awaited = seen.awaited.saturating_add(step).min(self.limit);
         }

@@ -13,7 +13,7 @@ A sound host died, and every repair chose that host as the least loaded. A secon
 
 **Test.** `test_two_hosts_can_die_10_s_apart_beside_two_that_cannot_pull`, in `tests/test_shut_off_hosts.py`, fails without the fix.
 
-**Still open.** A link that loses most large packets, but not all, may let a dial-back through now and then, and no value. Such a backup is replaced only after the 30 s of bug 795, and not if its replacement is as lossy.
+**Still open.** A link that loses a fifth or more of its large packets, but not all, may let dial-backs through, and few values or none. Such a backup is replaced only after the 30 s of bug 795, and not if its replacement is as lossy.
 A drain onto it waits. A shorter wait was not tried: the owner hears nothing of a repair until a whole value has arrived, so it would replace sound hosts that are pulling long values.
 `a_backup_that_gets_nothing_is_replaced_before_a_second_host_may_die`, in `crates/protocol/tests/unreadable.rs`, is expected to fail.
 

@@ -9,6 +9,7 @@ It was heard from, and was not found slow. After 100 s those values still had on
 
 **Fix.** So is one that has got none of the values that it lacks for 30 s, unless the owner can't read some value or a keeper is being drained. As ever, it loses its place only to a newcomer that has everything.
 If that one gets stuck too, the fault is probably the owner's, and no third is tried unless it is found slow.
+Since [bug 914](bug-914-a-trickle-keeps-a-lossy-backup.md), getting some of them does not put that off.
 
 **Cost.** While an owner's disk gives nothing, one more host copies the rest of each of its groups that a backup lacks values of. Ticket calls wait for that newcomer too.
 

@@ -521,6 +521,28 @@ fn a_backup_that_never_gets_a_value_is_replaced_though_it_is_not_found_slow() {
     assert!(!k.group().names(lossy) && k.hosts_with(v) == 2);
 }
 
+#[test]
+fn so_is_one_that_gets_a_value_now_and_then() {
+    let mut k = Nodes::new(4, 2, 2);
+    let [v, w] = [0, 1].map(|n| k.handles[n].value);
+    k.stuck.extend([(O, v), (O, w)]);
+    k.change(Change::Dead(k.group().keepers[1]));
+    k.repair();
+    let lossy = k.group().newcomer.unwrap();
+    [v, w].into_iter().for_each(|value| k.node(lossy).stalled(value));
+    k.repair();
+    assert_eq!(k.group().keepers, [O, lossy]);
+    k.pulls.remove(&(lossy, v));
+    k.stuck.clear();
+    advance(&mut k, 29);
+    k.repair();
+    assert_eq!([v, w].map(|value| k.hosts_with(value)), [1, 2]);
+    advance(&mut k, 30);
+    k.repair();
+    assert!(!k.group().names(lossy), "a trickle keeps its place");
+    assert_eq!([v, w].map(|value| k.hosts_with(value)), [2, 2]);
+}
+
 /// Bug 747: its dial-backs succeed, so it is not shut off.
 #[test]
 #[should_panic(expected = "a second death would lose it")]

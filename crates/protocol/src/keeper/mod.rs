@@ -51,7 +51,7 @@ use crate::{
 /// How long an owner remembers that a member had no room for a group.
 const FULL_FOR: Duration = Duration::from_secs(60);
 
-/// A backup that gets none of the values that it lacks for this long may never get them.
+/// A backup that lacks values for this long may never get them all, though some trickle in.
 const STUCK_AFTER: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -72,7 +72,7 @@ struct Replica {
     /// When to forget that a member had no room for the group. One that the group names is here
     /// until it confirms an inventory, since it says so only once. A newcomer starts each epoch afresh.
     full_until: BTreeMap<NodeId, Time>,
-    /// When each follower that lacks values began to, or last got one. It stays until it says otherwise.
+    /// When each follower that lacks values began to. It stays until it says that it has them all.
     lacking_since: BTreeMap<NodeId, Time>,
 }
 
@@ -634,12 +634,7 @@ impl Keeper {
             return;
         }
         match (&mut replica.role, message) {
-            (Role::Owner(owner), Message::Kept(value)) => {
-                let was_lacked = owner.on_kept(cx, from, value);
-                if was_lacked {
-                    replica.lacking_since.insert(from, cx.now());
-                }
-            }
+            (Role::Owner(owner), Message::Kept(value)) => owner.on_kept(cx, from, value),
             (Role::Owner(owner), Message::Synced(_)) => {
                 if owner.lacking().all(|node| node != from) {
                     replica.full_until.remove(&from);

@@ -250,16 +250,13 @@ impl Owner {
         self.followers.iter().filter(|f| !f.forgoes.is_empty()).map(successors).collect()
     }
 
-    /// Returns whether it had lacked the value.
-    pub fn on_kept(&mut self, cx: &mut Context, from: NodeId, value: ValueId) -> bool {
-        let was_lacked = self.followers.iter().any(|f| f.node == from && f.lacks.contains(&value));
+    pub fn on_kept(&mut self, cx: &mut Context, from: NodeId, value: ValueId) {
         let follower = self.followers.iter_mut().filter(|follower| follower.node == from);
         follower.for_each(|follower| follower.stop_lacking(value));
         if let Some(awaited) = self.puts.get_mut(&value) {
             awaited.retain(|node| *node != from);
             self.end_put_if_saved(cx, value);
         }
-        was_lacked
     }
 
     pub fn on_synced(&mut self, cx: &mut Context, from: NodeId) {

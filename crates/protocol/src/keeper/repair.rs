@@ -30,7 +30,7 @@ pub(super) struct Situation {
     pub is_newcomer_ready: bool,
     /// The followers that have only the records of some values, though they may be ready.
     pub lacking: Vec<NodeId>,
-    /// Those that have long got none of the values that they lack, in this epoch or in earlier ones.
+    /// Those that have long lacked values, in this epoch or in earlier ones.
     pub stuck: Vec<NodeId>,
     /// The followers that have confirmed this epoch's inventory.
     pub informed: Vec<NodeId>,

@@ -1,0 +1,13 @@
+# Bug 914: a lossy backup that got a value now and then was not replaced
+
+**How it showed.** One host of five lost 28% of the full packets that came to it. A sound host died, and repairs chose the lossy one. After 74 s over 110 of 180 values were still short of a backup, and a second death lost 60.
+
+**Found by.** A tester of the fixes of [bug 747](bug-747-a-host-that-cannot-pull.md) and [bug 795](bug-795-a-lossy-backup-is-never-replaced.md).
+
+**Cause.** Each lacked value that arrived began the 30 s of bug 795 anew.
+
+**Fix.** They count from the first stalled repair until the backup has everything (`keeper/mod.rs`). As ever, it loses its place only to a newcomer that has everything. The wait of 30 s is what is left of bug 747.
+
+**Cost.** A sound backup that still lacks values 30 s after a repair stalled may be replaced, which copies its group once more.
+
+**Test.** `so_is_one_that_gets_a_value_now_and_then`, in `crates/protocol/tests/unreadable.rs`, fails without the fix.

@@ -264,6 +264,31 @@ def test_a_newcomer_keeps_its_once_spilled_copy_until_another_has_come(
     assert value.matches(putter.lookup("again").fetch(timeout=10))
 
 
+@isolated
+def test_old_copies_that_fill_a_disk_do_not_keep_out_their_replacements(start, connect, tmp_path):
+    shell(f"mkdir {tmp_path}/disk; mount -t tmpfs -o size={34 * MB} none {tmp_path}/disk")
+    cluster = start(1, memory=16 * MEMORY)
+    former = cluster.add_node(memory=MEMORY, spill_directory=tmp_path / "disk")
+    putter, worker = map(connect, cluster.nodes)
+    eventually(lambda: former.id in putter.stats()["hosts"])
+    values = [Saved.put(putter, 6 * MB) for _ in range(5)]
+    putter.send(worker.id, [value.handle for value in values])
+    mine = worker.recv(timeout=10).body
+    worker.create(MEMORY - MB // 2, "u1")
+    third = cluster.add_node()
+    with paused(former.pid):
+        eventually(lambda: all(keepers(v.handle, cluster)[1:] == [third] for v in values), 20)
+    eventually(lambda: worker.stats()["view"] == putter.stats()["view"])
+    _own = [worker.put(bytes(6 * MB), timeout=10) for _ in range(2)]
+    with pytest.raises(moorings.StoreFull):
+        worker.put(bytes(6 * MB), timeout=1)
+
+    command("drain", node=third)
+    assert all(keepers(value.handle, cluster)[1:] == [former] for value in values)
+    await_stats(putter, under_replicated=0)
+    assert all(v.matches(h.fetch(timeout=10)) for v, h in zip(values, mine, strict=True))
+
+
 def test_so_does_one_that_has_no_room_to_keep_it(spilling, connect, directory):
     cluster = spilling(2)
     a, b = map(connect, first_two := list(cluster.nodes))

@@ -420,6 +420,11 @@ impl Copies {
     /// a group's values one event at a time, and each would otherwise pass its turn to the next.
     pub fn start_repairs(&mut self, now: Time, host: &Host) {
         let can_spill = self.spills().is_some_and(Spills::can_write);
+        // A withheld file goes when its replacement comes, so even a full disk will have room for that.
+        let frees_disk = |value| {
+            self.withheld.contains(&value)
+                && self.spills.as_ref().is_some_and(|spills| spills.file(value).is_some())
+        };
         self.repairs.start_due(now, |value, sources| {
             let is_due = |wanted: &&mut Wanted| {
                 wanted.purpose == Purpose::Repair
@@ -430,7 +435,8 @@ impl Copies {
                 return Start::NotDue;
             };
             // The disk makes room a little at a time, and puts would take each bit of it.
-            let limit = if can_spill { Room::Overdrawn(wanted.size) } else { Room::Saved };
+            let may_overdraw = can_spill || frees_disk(value);
+            let limit = if may_overdraw { Room::Overdrawn(wanted.size) } else { Room::Saved };
             let Some(room) = self.allocator.allocate_if_free(wanted.size, limit) else {
                 return Start::NoRoom;
             };

@@ -367,5 +367,5 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [912](bug-912-two-walled-hosts.md) | Two hosts behind one firewall vouch for each other | **open** |
 | [913](bug-913-no-repair-onto-the-only-host.md) | No repair went to a host that was shut off, though it was the only one left | fixed |
 | [920](bug-920-a-suspension-after-an-outage-expels.md) | A suspended job lost hosts if one host had just lacked the registry | fixed |
-| [914](bug-914-a-trickle-keeps-a-lossy-backup.md) | A lossy backup that got a value now and then was not replaced | fixed |
+| [914](bug-914-a-trickle-keeps-a-lossy-backup.md) | A lossy backup that got a value now and then was not replaced | **partly open** |
 | [940](bug-940-withheld-files-keep-out-their-replacements.md) | Withheld copies on a full disk kept out their own replacements | fixed |

@@ -543,6 +543,25 @@ fn so_is_one_that_gets_a_value_now_and_then() {
     assert_eq!([v, w].map(|value| k.hosts_with(value)), [2, 2]);
 }
 
+/// Bug 914: a pull that gets a few bytes every 2 s neither ends nor stalls.
+#[test]
+#[should_panic(expected = "it is still short of a copy")]
+fn a_newcomer_whose_pulls_only_trickle_is_replaced() {
+    let mut k = Nodes::new(4, 2, 2);
+    let v = k.handles[0].value;
+    k.stuck.insert((O, v));
+    k.change(Change::Dead(k.group().keepers[1]));
+    k.repair();
+    let lossy = k.group().newcomer.unwrap();
+    k.pulls.remove(&(lossy, v)).unwrap();
+    k.stuck.clear();
+    for seconds in [30, 60, 90] {
+        advance(&mut k, seconds);
+        k.repair();
+    }
+    assert_eq!(k.hosts_with(v), 2, "it is still short of a copy");
+}
+
 /// Bug 747: its dial-backs succeed, so it is not shut off.
 #[test]
 #[should_panic(expected = "a second death would lose it")]

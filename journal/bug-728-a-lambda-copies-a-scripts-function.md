@@ -6,7 +6,7 @@
 
 **Cause.** Once anything in a body needed its definition, every function of the main module was copied. And Python removes `__main__.__file__` after a script's last line, so the script was then taken for a notebook.
 
-**Fix.** A script's own function goes with its name and a digest of its code, and the receiver uses its own if they match. The copy goes too, for a receiver that has no such function. A method is the receiver's only if its class is.
+**Fix.** A script's own function goes with its name and a digest of its code, and the receiver uses its own if they match. The copy goes too, for a receiver that has no such function. A method is the receiver's only if its class is. This missed class methods, which were still copied ([bug 893](bug-893-a-lambda-copies-a-class-method.md)).
 Where a copied function has it as a global, it is copied as before, like the other globals. So neither depends on what else is in the body. A script is also known by its loader, which stays.
 
 **Cost.** Such a body is a little longer, and takes longer to pickle.

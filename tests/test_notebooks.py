@@ -728,3 +728,34 @@ def test_and_so_does_that_of_a_spawned_child(a, tmp_path):
     """
     (path := tmp_path / "model.py").write_text(textwrap.dedent(program))
     assert subprocess.check_output([sys.executable, path, a.address], timeout=60) == b"0 0 2\n"
+
+
+def test_and_so_does_a_class_method(a, tmp_path):
+    program = """
+        import sys, moorings
+
+        RANK = int(sys.argv[2])
+        class Grid:
+            @classmethod
+            def rank(cls):
+                return RANK
+        class Fine(Grid):
+            pass
+        class Model:
+            @classmethod
+            def with_worker(cls):
+                return worker and RANK
+
+        worker = moorings.connect(sys.argv[1])
+        if RANK == 1:
+            worker.publish("job", [Grid.rank, Fine.rank, lambda: RANK])
+        else:
+            print(*(each() for each in worker.lookup("job")))
+            worker.publish("with a worker", [Model.with_worker, lambda: 0])
+            print(*(each() for each in worker.lookup("with a worker")))
+    """
+    (path := tmp_path / "model.py").write_text(textwrap.dedent(program))
+    run = [sys.executable, path, a.address]
+    subprocess.check_call([*run, "1"], timeout=60)
+    assert subprocess.check_output([*run, "3"], timeout=60) == b"3 3 1\n3 0\n"
+    assert [each() for each in a.lookup("job")] == [1, 1, 1]

@@ -269,10 +269,12 @@ def pickled_parts(value: Any) -> list[Any]:
 
 
 def in_main(qualified_name: str) -> Any:
+    """For a class method, its function, which is what gets pickled."""
     found: Any = sys.modules["__main__"]
     for part in qualified_name.split("."):
         found = getattr(found, part, None)
-    return found
+    is_class_method = type(found) is types.MethodType and isinstance(found.__self__, type)
+    return found.__func__ if is_class_method else found
 
 
 def function_by_name(function: Any) -> Any:

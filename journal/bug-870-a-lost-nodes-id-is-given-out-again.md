@@ -4,9 +4,8 @@
 
 **Found by.** The developer of the fix for [bug 832](bug-832-a-lost-views-revisions-free-a-checkpoint.md). It shows without that fix too.
 
-**Cause.** By reading, the two still have a link with the lost node, on which a message waits for a view that is lost. The new node's messages wait behind it. What that message does once the views have caught up was not tried.
+**Cause.** By reading, the two still have a link with the lost node, on which a message waits for a view that is lost. The new node's messages wait behind it.
 
-**Still open.** A restore that skips lost views for bug 832 also skips the ids of such links, which mends this. But it does so only if a member remembers an edition or a removal of those views.
-It could do so for a link alone. That is untried: the node may be alive, and a restore that is run there could then no longer bring its views back. That can't happen in any case once a restore has left a host out.
+**Fix.** That of [bug 951](bug-951-a-reused-node-id-drops-messages.md), which has the same cause. Its page has the cost, and what is still open when the restore leaves no host out.
 
-**Test.** `test_a_node_that_has_the_id_of_one_of_a_lost_view_is_heard` in `tests/test_repeated_restores.py` is expected to fail.
+**Test.** `test_a_node_that_has_the_id_of_one_of_a_lost_view_is_heard` in `tests/test_repeated_restores.py`.

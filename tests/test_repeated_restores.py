@@ -300,7 +300,7 @@ def test_a_host_that_has_read_a_lost_view_does_not_join_again(start, connect, di
 
 
 @contextlib.contextmanager
-def losing_views(cluster, connect, disk, gate, expelled=()):
+def losing_views(cluster, connect, disk, gate, expelled=(), count=5):
     """The nodes behind the gate miss some joins, and the registry is lost with all who read them.
 
     Gives a worker on the first host, and a newcomer. Those who are `expelled` are told of nothing.
@@ -314,7 +314,7 @@ def losing_views(cluster, connect, disk, gate, expelled=()):
     with gate.holding() as is_shut:
         # Or their calls to the registry could time out, and they would ask a peer for its view.
         with paused(behind[0].pid), paused(behind[1].pid):
-            newcomers = cluster._add_nodes([cluster._settings] * 5)
+            newcomers = cluster._add_nodes([cluster._settings] * count)
             for node in expelled:
                 command("expel", node, node=ahead)
             is_shut.set()
@@ -389,7 +389,6 @@ def test_a_lost_edition_in_a_group_of_a_lost_view_gives_way_to_no_older_one(
     expect_state(reader, moorings.ValueLost)
 
 
-@pytest.mark.xfail(strict=True, raises=moorings.Timeout, reason="bug 870")
 def test_a_node_that_has_the_id_of_one_of_a_lost_view_is_heard(start, connect, disk, gate):
     cluster = start(1, registry=disk.url, copies=1)
     home, _ = gate.add_node(cluster), gate.add_node(cluster)
@@ -452,3 +451,98 @@ def test_a_lost_edition_gives_way_to_no_older_one_after_a_restart(start, connect
         restore(home, without=[gone])
         declare_dead(gone, home)
     expect_state(reader, moorings.ValueLost)
+
+
+def test_a_backup_of_a_lost_view_frees_nothing_published_since(start, connect, disk, gate):
+    cluster = start(1, registry=disk.url, copies=1)
+    home, other = gate.add_node(cluster), gate.add_node(cluster)
+    reader, gone = connect(home), cluster.nodes[0].id
+    reader.publish("state", "day 0")
+    with losing_views(cluster, connect, disk, gate, expelled=[home.id, other.id]) as (_, newcomer):
+        connect(newcomer).publish("state", "day 1", timeout=20)
+        backup = disk.read()
+    restore(home, without=[gone])
+    declare_dead(gone, home)
+    reader.publish("state", "day 2", timeout=20)
+    # The numbers of the views overtake those that were lost.
+    node = cluster.add_node()
+    for _ in range(10):
+        node.restart()
+    connect(node).publish("other", 0, timeout=20)
+    go_back(disk, backup)
+    restore(home)
+    expect_state(reader, "day 2")
+
+
+def test_a_node_that_joins_after_lost_views_loses_no_message(start, connect, disk, gate):
+    cluster = start(1, registry=disk.url, copies=1)
+    home, _ = gate.add_node(cluster), gate.add_node(cluster)
+    reader, gone = connect(home), cluster.nodes[0].id
+    with losing_views(cluster, connect, disk, gate, count=1) as (_, newcomer):
+        lost = connect(newcomer)
+        for _ in range(5):
+            lost.send(reader.id, "lost")
+        time.sleep(0.3)
+    restore(home, without=[gone])
+    declare_dead(gone, home)
+    sender = connect(cluster.add_node())
+    for number in range(20):
+        sender.send(reader.id, number)
+        time.sleep(0.05)
+    assert [reader.recv(timeout=5).body for _ in range(20)] == list(range(20))
+
+
+def test_a_sweep_skips_no_view_that_a_member_has(start, connect, disk, gate):
+    cluster = start(1, registry=disk.url, copies=1)
+    sweeper, first = gate.add_node(cluster), cluster.nodes[0]
+    cluster.registry, gone = disk.url, first.id
+    first.kill()
+    declare_dead(gone, sweeper)
+    other, away = cluster.add_node(), cluster.add_node()
+    worker, reader = connect(sweeper), connect(other)
+    worker.publish("mine", 0)
+    reader.publish("state", "day 0")
+    connect(away).publish("away", 1)
+    with paused(away.pid):
+        command("expel", away.id, node=sweeper)
+        disk.empty()
+        restore(sweeper)
+    eventually(lambda: len(members(worker)) == 3, 30)
+    gate.also = [""]
+    # The sweep that settles the names begins with this.
+    with gate.holding("/restore") as reached:
+        assert reached.wait(10)
+        time.sleep(0.1)
+        backup = disk.read()
+        connect(cluster.add_node()).publish("state", "day 1", timeout=5)
+        go_back(disk, backup)
+    time.sleep(3)
+    restore(other)
+    expect_state(reader, "day 1")
+    assert worker.lookup("mine", timeout=20) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=(AssertionError, moorings.Timeout), reason="bug 951")
+def test_a_new_node_loses_no_message_though_no_host_was_left_out(start, connect, disk, gate):
+    cluster = start(1, registry=disk.url, copies=1)
+    home, first = gate.add_node(cluster), cluster.nodes[0]
+    cluster.registry, gate.also, gone = disk.url, [""], first.id
+    first.kill()
+    declare_dead(gone, home)
+    reader = connect(home)
+    time.sleep(1)
+    with gate.holding() as is_shut:
+        is_shut.set()
+        newcomer = cluster.add_node()
+        lost = connect(newcomer)
+        for _ in range(5):
+            lost.send(reader.id, "lost")
+        time.sleep(0.3)
+        newcomer.kill()
+        disk.empty()
+    restore(home)
+    sender = connect(cluster.add_node())
+    for number in range(20):
+        sender.send(reader.id, number)
+        time.sleep(0.05)
+    assert [reader.recv(timeout=5).body for _ in range(20)] == list(range(20))

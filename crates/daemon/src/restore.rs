@@ -50,6 +50,10 @@ impl Recollection {
             departures,
         }
     }
+
+    pub fn seen(&self) -> Result<Seen> {
+        Ok(postcard::from_bytes(&self.seen)?)
+    }
 }
 
 /// What the members agree on.
@@ -67,7 +71,7 @@ impl Plan {
         for (node, answer) in answers {
             match answer {
                 Some(answer) => {
-                    seen.insert(node, postcard::from_bytes::<Seen>(&answer.seen)?);
+                    seen.insert(node, answer.seen()?);
                     names.extend(answer.names);
                 }
                 None => silent.push(node),
@@ -115,17 +119,14 @@ impl Plan {
         let newest = &*self.newest.view;
         let has_gone_on = found.as_ref().map_or(Ok(false), |v| records.traces_back(v, newest))?;
         let rival = found.as_ref().filter(|v| !has_gone_on && !newest.can_follow(v));
-        if rival.is_some_and(|rival| self.has_left_out_the_makers_of(rival)) {
-            // Its ids mean other things. Without their leases, its nodes write no more.
-            for folder in [LEASES, names::FOLDER, publications::FOLDER] {
-                for (name, bytes) in ours.list_in_pages(folder)? {
-                    ours.swap(&format!("{folder}/{name}"), Some(&bytes), None)?;
-                }
+        if let Some(rival) = rival {
+            let may_be_in_use = rival.number > newest.number && !self.newest.is_disputed;
+            if may_be_in_use && !self.has_left_out_the_makers_of(rival) {
+                return Err("other nodes have built on an older view; stop them, empty the \
+                            registry, and try again"
+                    .into());
             }
-        } else if rival.is_some_and(|v| v.number > newest.number) && !self.newest.is_disputed {
-            return Err("other nodes have built on an older view; stop them, empty the registry, \
-                        and try again"
-                .into());
+            remove_records_of(rival, records)?;
         }
 
         // The leases of another history say nothing of this one.
@@ -141,7 +142,10 @@ impl Plan {
         let view = later.unwrap_or(newest);
         let next = match is_sound {
             true => None,
-            false => publications::past_lost_views(records, inbox, view, found.as_ref(), &asked)?,
+            false => {
+                let (found, is_final) = (found.as_ref(), !self.left_out.is_empty());
+                publications::past_lost_views(records, inbox, view, found, &asked, is_final)?
+            }
         };
         let (mut written, forged) = publications::restore(
             records,
@@ -309,6 +313,24 @@ fn newest_of(answers: &BTreeMap<NodeId, Seen>) -> Result<(NodeId, Seen)> {
     }
     newest.leases.retain(|node, _| newest.view.members.contains_key(node));
     Ok((ahead, newest))
+}
+
+/// Its ids and revisions mean other things. Without their leases, its nodes write no more.
+fn remove_records_of(rival: &View, records: &Records) -> Result<()> {
+    let (ours, mut found) = (records.of_this_cluster(), Vec::new());
+    for folder in [LEASES, names::FOLDER, publications::FOLDER] {
+        for (name, bytes) in ours.list_in_pages(folder)? {
+            found.push((format!("{folder}/{name}"), bytes));
+        }
+    }
+    // Or they may be what another restore has written.
+    if records.view()?.as_ref() != Some(rival) {
+        return Err("the registry's view changed meanwhile; try again".into());
+    }
+    for (key, bytes) in found {
+        ours.swap(&key, Some(&bytes), None)?;
+    }
+    Ok(())
 }
 
 fn listed(nodes: &[NodeId]) -> String {

@@ -27,6 +27,11 @@ impl Horizon {
         })
     }
 
+    /// For when no view of such a peer can come back. A link with it must not serve its id's next owner.
+    pub fn with_peers(self) -> Self {
+        Self { node: self.node.max(self.peer), ..self }
+    }
+
     /// The views that lead from this one to past the horizon, if that is beyond it.
     pub fn views_after(self, view: &View) -> impl Iterator<Item = View> {
         let first = self.is_beyond(view).then(|| view.skipping(&self));

@@ -26,6 +26,7 @@ use crate::{
     annals, asking,
     inbox::Inbox,
     registry::{self, Records, Result},
+    restore::Recollection,
     survey::{Question, REMEMBERED_PER_PAGE},
 };
 
@@ -98,17 +99,28 @@ pub fn unsettled(records: &Records) -> Result<Unsettled> {
 }
 
 /// The view to write in place of this one, if these members were told of later ones that are lost.
-/// `found` is what the registry has.
+/// `found` is what the registry has. It `is_final` that they are lost once a host is left out.
 pub fn past_lost_views(
     records: &Records,
     inbox: &Inbox,
     view: &View,
     found: Option<&View>,
     asked: &BTreeSet<NodeId>,
+    is_final: bool,
 ) -> Result<Option<View>> {
     let horizon = Horizon::of_all(ask_all(inbox, asked, Question::Horizon)?);
+    let horizon = if is_final { horizon.with_peers() } else { horizon };
+    if !horizon.is_beyond(view) {
+        return Ok(None);
+    }
+    // A view is not lost while a member has it, though the registry may have gone back.
+    for answer in ask_all::<Recollection>(inbox, asked, Question::Recollect)? {
+        if !view.can_follow(&answer.seen()?.view) {
+            return Err("a member has a later view; try again".into());
+        }
+    }
     // A view is written before anybody is told of it, so only now is it known to be lost.
-    if horizon.is_beyond(view) && records.view()?.as_ref() != found {
+    if records.view()?.as_ref() != found {
         return Err("the registry's view changed meanwhile; try again".into());
     }
     let mut last = None;
@@ -452,7 +464,7 @@ fn swap_unsettled(records: &Records, from: &Unsettled, to: &Unsettled) -> Result
 /// A host that was left out of the restore may remember lost views. Then a later sweep settles the names.
 fn settle(records: &Records, inbox: &Inbox, view: &View) -> Result<()> {
     let all = view.members.keys().copied().collect();
-    match past_lost_views(records, inbox, view, Some(view), &all)? {
+    match past_lost_views(records, inbox, view, Some(view), &all, false)? {
         Some(next) => records.swap_view(Some(view), &next).map(drop),
         None => restore(records, inbox, view, None, all, || Ok(true)).map(drop),
     }

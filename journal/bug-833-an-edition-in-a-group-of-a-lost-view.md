@@ -8,7 +8,7 @@
 
 **Fix.** The rule of [bug 832](bug-832-a-lost-views-revisions-free-a-checkpoint.md). The view that the restore writes has that group as lost, so the name raises `ValueLost`, and the group's id is not given out again.
 
-**Given up.** The name gives the older object if the registry is lost with the newer one's keepers and every node that heard of it. That was so without the reader: a node hears nothing from one whose join it has not read, and a `publish` waits only for a quorum.
+**Given up.** The name gives the older object if the registry is lost with the newer one's keepers and every node that heard of it. That was so without the reader, since a `publish` waits only for a quorum.
 No fix is possible. Host A keeps day 0, and hears nothing for a while.
 
 1. The others publish day 1 and keep it. They die, and the registry is emptied.

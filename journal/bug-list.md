@@ -374,3 +374,5 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [950](bug-950-a-backup-of-a-lost-view-frees-a-checkpoint.md) | A backup made in views that were lost freed a checkpoint confirmed since | fixed |
 | [951](bug-951-a-reused-node-id-drops-messages.md) | A node that was given the id of one from a lost view lost its first messages | **partly open** |
 | [952](bug-952-a-sweep-skips-views-that-are-not-lost.md) | A sweep skipped views that live members had, and split the cluster for good | fixed |
+| [953](bug-953-old-removals-strike-reused-ticket-ids.md) | A host that was left out of a restore came back, and confirmed checkpoints were removed | fixed |
+| [954](bug-954-a-restore-skips-the-views-of-a-live-host.md) | A plain restore skipped the view of a live host, and lost its checkpoint | fixed |

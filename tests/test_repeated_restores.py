@@ -522,7 +522,7 @@ def test_a_sweep_skips_no_view_that_a_member_has(start, connect, disk, gate):
     assert worker.lookup("mine", timeout=20) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=(AssertionError, moorings.Timeout), reason="bug 951")
+@pytest.mark.xfail(strict=True, reason="bug 951", raises=(AssertionError, moorings.Timeout))
 def test_a_new_node_loses_no_message_though_no_host_was_left_out(start, connect, disk, gate):
     cluster = start(1, registry=disk.url, copies=1)
     home, first = gate.add_node(cluster), cluster.nodes[0]
@@ -546,3 +546,61 @@ def test_a_new_node_loses_no_message_though_no_host_was_left_out(start, connect,
         sender.send(reader.id, number)
         time.sleep(0.05)
     assert [reader.recv(timeout=5).body for _ in range(20)] == list(range(20))
+
+
+@pytest.mark.parametrize("then", ["lives", "dies"])
+def test_a_restore_skips_no_view_of_a_newcomer_unasked(start, connect, disk, gate, then):
+    cluster = start(1, registry=disk.url, copies=1)
+    home, first = gate.add_node(cluster), cluster.nodes[0]
+    cluster.registry, gate.also, gone = disk.url, [""], first.id
+    first.kill()
+    declare_dead(gone, home)
+    reader = connect(home)
+    reader.publish("state", "day 0")
+    time.sleep(1)
+    with gate.holding("leases/") as reached:
+        assert reached.wait(10)
+        newcomer = cluster.add_node()
+        gone = newcomer.id
+        connect(newcomer).publish("state", "day 1", timeout=20)
+        if then == "dies":
+            newcomer.kill()
+        disk.empty()
+    assert f"--without {gone}" in command("restore", node=home, check=False).stderr
+    if then == "lives":
+        restore(newcomer)
+        expect_state(reader, "day 1")
+    else:
+        restore(home, without=[gone])
+        expect_state(reader, moorings.ValueLost)
+
+
+def test_a_lost_nodes_removals_spare_the_names_of_one_with_its_id(start, connect, disk, gate):
+    cluster = start(1, registry=disk.url, copies=1)
+    ahead, home, away = cluster.nodes[0], gate.add_node(cluster), gate.add_node(cluster)
+    first, reader, gone = connect(ahead), connect(home), [ahead.id, away.id]
+    for name, worker in ("one", first), ("two", reader), ("three", connect(away)):
+        worker.publish(name, 0)
+    time.sleep(1)
+    cluster.registry, gate.also = disk.url, [""]
+    with contextlib.ExitStack() as stack:
+        with gate.holding() as is_shut, paused(home.pid):
+            is_shut.set()
+            command("expel", home.id, node=ahead)
+            lost = cluster.add_node()
+            worker = connect(lost)
+            for number in range(4):
+                worker.publish("scratch", number, timeout=10)
+                first.unpublish("scratch", timeout=10)
+            time.sleep(0.2)
+            stack.enter_context(paused(away.pid))
+            ahead.kill()
+            lost.kill()
+            disk.empty()
+        restore(home, without=gone)
+        declare_dead(gone[0], home)
+        worker, names = connect(cluster.add_node()), list("abcd")
+        for name in names:
+            worker.publish(name, name, timeout=10)
+    eventually(lambda: "unsettled" not in disk.read(), 30)
+    assert [reader.lookup(name, timeout=20) for name in names] == names

@@ -16,7 +16,7 @@ use crate::{
     names::{self, ClaimStatus, Names},
     operations,
     past_claims::PastClaims,
-    publications,
+    publications::{self, Strangers},
     registry::{self, LEASES, Records, Result, VIEW},
     report::Restored,
     survey::Question,
@@ -62,6 +62,7 @@ pub struct Plan {
     names: Vec<(String, WorkerId)>,
     /// Members that the operator says are gone.
     left_out: Vec<NodeId>,
+    strangers: Strangers,
 }
 
 impl Plan {
@@ -93,7 +94,11 @@ impl Plan {
         }
         names.retain(|(_, worker)| members.contains_key(&worker.node));
         let left_out = without.iter().copied().filter(|node| members.contains_key(node)).collect();
-        Ok(Self { newest, names, left_out })
+        let strangers = match without.iter().all(|node| newest.view.has_expelled(*node)) {
+            true => Strangers::MayBeAlive,
+            false => Strangers::GivenUp,
+        };
+        Ok(Self { newest, names, left_out, strangers })
     }
 
     /// The order matters. No view may be proposed that keeps a host that was left out, and no node
@@ -143,8 +148,8 @@ impl Plan {
         let next = match is_sound {
             true => None,
             false => {
-                let (found, is_final) = (found.as_ref(), !self.left_out.is_empty());
-                publications::past_lost_views(records, inbox, view, found, &asked, is_final)?
+                let found = found.as_ref();
+                publications::past_lost_views(records, inbox, view, found, &asked, self.strangers)?
             }
         };
         let (mut written, forged) = publications::restore(
@@ -186,7 +191,7 @@ impl Plan {
 
     /// A host that was gone when the command ran may be back by now. Without such hosts, it can only mend.
     fn check_is_meant(&self, commander: &Commander) -> Result<()> {
-        let is_meant = self.left_out.is_empty() || commander.waits();
+        let is_meant = self.strangers == Strangers::MayBeAlive || commander.waits();
         is_meant.then_some(()).ok_or_else(|| "the command has ended".into())
     }
 

@@ -32,6 +32,11 @@ impl Horizon {
         Self { node: self.node.max(self.peer), ..self }
     }
 
+    /// The highest node that has been heard of, if this view does not know it.
+    pub fn stranger_to(&self, view: &View) -> Option<NodeId> {
+        Some(NodeId(self.node.max(self.peer))).filter(|node| !view.knows_node(*node))
+    }
+
     /// The views that lead from this one to past the horizon, if that is beyond it.
     pub fn views_after(self, view: &View) -> impl Iterator<Item = View> {
         let first = self.is_beyond(view).then(|| view.skipping(&self));

@@ -98,18 +98,29 @@ pub fn unsettled(records: &Records) -> Result<Unsettled> {
     Ok(registry::get(&records.of_this_cluster(), UNSETTLED)?.unwrap_or_default())
 }
 
+/// What is known of the nodes that joined in views which no member has read.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Strangers {
+    /// A restore that is run on one of them could still bring those views back.
+    MayBeAlive,
+    /// This restore leaves a host out, and after that none could.
+    GivenUp,
+    /// An earlier restore has left one out. Only what is remembered of their names needs skipping.
+    GivenUpBefore,
+}
+
 /// The view to write in place of this one, if these members were told of later ones that are lost.
-/// `found` is what the registry has. It `is_final` that they are lost once a host is left out.
+/// `found` is what the registry has.
 pub fn past_lost_views(
     records: &Records,
     inbox: &Inbox,
     view: &View,
     found: Option<&View>,
     asked: &BTreeSet<NodeId>,
-    is_final: bool,
+    strangers: Strangers,
 ) -> Result<Option<View>> {
     let horizon = Horizon::of_all(ask_all(inbox, asked, Question::Horizon)?);
-    let horizon = if is_final { horizon.with_peers() } else { horizon };
+    let horizon = if strangers == Strangers::GivenUp { horizon.with_peers() } else { horizon };
     if !horizon.is_beyond(view) {
         return Ok(None);
     }
@@ -122,6 +133,13 @@ pub fn past_lost_views(
     // A view is written before anybody is told of it, so only now is it known to be lost.
     if records.view()?.as_ref() != found {
         return Err("the registry's view changed meanwhile; try again".into());
+    }
+    if let (Strangers::MayBeAlive, Some(node)) = (strangers, horizon.stranger_to(view)) {
+        return Err(format!(
+            "{node} joined in a view that the members have not read; run this on its host, or add \
+             `--without {node}` if you know that all who joined then are gone"
+        )
+        .into());
     }
     let mut last = None;
     for next in horizon.views_after(view) {
@@ -464,7 +482,7 @@ fn swap_unsettled(records: &Records, from: &Unsettled, to: &Unsettled) -> Result
 /// A host that was left out of the restore may remember lost views. Then a later sweep settles the names.
 fn settle(records: &Records, inbox: &Inbox, view: &View) -> Result<()> {
     let all = view.members.keys().copied().collect();
-    match past_lost_views(records, inbox, view, Some(view), &all, false)? {
+    match past_lost_views(records, inbox, view, Some(view), &all, Strangers::GivenUpBefore)? {
         Some(next) => records.swap_view(Some(view), &next).map(drop),
         None => restore(records, inbox, view, None, all, || Ok(true)).map(drop),
     }

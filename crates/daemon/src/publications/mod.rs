@@ -28,7 +28,7 @@ use self::{
     stored::{Question, Readers},
 };
 pub use self::{
-    mending::{Page, past_lost_views, restore},
+    mending::{Page, Strangers, past_lost_views, restore},
     stored::{FOLDER, Finding, editions},
 };
 use crate::{
@@ -69,6 +69,8 @@ pub struct Publications {
     /// confirmation.
     awaiting_renewal: BTreeSet<(u64, u64)>,
     last_job: u64,
+    /// Random, since a node of a lost view may have had this one's id, and its tickets be remembered.
+    serial_offset: u64,
     next_sweep: Time,
     next_review: Time,
     has_reviewed: bool,
@@ -128,6 +130,7 @@ pub struct Means<'a> {
 
 impl Publications {
     pub fn start(settings: &Settings, records: Records, inbox: Inbox) -> io::Result<Self> {
+        let random = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
         Ok(Self {
             settings: settings.clone(),
             readers: Readers::start(records, inbox.clone())?,
@@ -137,6 +140,7 @@ impl Publications {
             jobs: BTreeMap::new(),
             awaiting_renewal: BTreeSet::new(),
             last_job: 0,
+            serial_offset: random >> 24,
             next_sweep: Time::ZERO,
             next_review: Time::ZERO,
             has_reviewed: false,
@@ -391,9 +395,9 @@ impl Publications {
     }
 
     fn change(&self, name: String, proposal: Proposal, by: WorkerId) -> Work {
-        // The worker's own tickets count from 1 too, so this one is made in the node's name.
-        let id =
-            TicketId { maker: WorkerId { index: NODE_ITSELF, ..by }, serial: self.last_job + 1 };
+        // The worker counts its own tickets, so this one is made in the node's name.
+        let serial = self.serial_offset + self.last_job + 1;
+        let id = TicketId { maker: WorkerId { index: NODE_ITSELF, ..by }, serial };
         Work::Change(name, Box::new(Transaction::new(id, proposal, &self.settings)))
     }
 

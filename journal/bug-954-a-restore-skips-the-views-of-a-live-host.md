@@ -1,0 +1,15 @@
+# Bug 954: a plain restore skipped the view of a live host, and lost its checkpoint
+
+**How it showed.** One host was slow to reach etcd while another joined and published. The registry was emptied. A restore on the first wrote a view in which the second had died. The name raised `ValueLost`, and the second host stalled for good.
+
+**Found by.** A tester of the fix for [bug 832](bug-832-a-lost-views-revisions-free-a-checkpoint.md), which caused it.
+
+**Cause.** The first host had been told of the edition, and took its view for lost. It could not ask a node whose join it had not read.
+
+**Fix.** A restore that would skip such a node, and leaves no host out, is refused. It says to run it on that host, or to name the node in `--without` if it is gone.
+A restore that does leave a host out still skips it, since its views could not be brought back afterwards in any case.
+The sweep that settles the names is not changed. By reading, it could still skip a live node that joins and publishes while the sweep runs, if no member reads that join and the registry goes back at that moment. That was not tried.
+
+**Cost.** If the newcomer has died too, the restore must be given again with `--without`.
+
+**Test.** `test_a_restore_skips_no_view_of_a_newcomer_unasked` in `tests/test_repeated_restores.py`.

@@ -371,6 +371,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [940](bug-940-withheld-files-keep-out-their-replacements.md) | Withheld copies on a full disk kept out their own replacements | fixed |
 | [870](bug-870-a-lost-nodes-id-is-given-out-again.md) | A node that is given the id of one from a lost view is not heard | fixed, but for 951 |
 | [893](bug-893-a-lambda-copies-a-class-method.md) | A lambda in a message made a script's class method use the sender's globals | fixed |
+| [922](bug-922-a-worker-that-never-beat.md) | A worker that was paused before its first heartbeat was spared by its node's stop | fixed |
 | [950](bug-950-a-backup-of-a-lost-view-frees-a-checkpoint.md) | A backup made in views that were lost freed a checkpoint confirmed since | fixed |
 | [951](bug-951-a-reused-node-id-drops-messages.md) | A node that was given the id of one from a lost view lost its first messages | **partly open** |
 | [952](bug-952-a-sweep-skips-views-that-are-not-lost.md) | A sweep skipped views that live members had, and split the cluster for good | fixed |

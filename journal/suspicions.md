@@ -126,6 +126,16 @@ Testers had no time for these. Each comes from reading, unless it says otherwise
 - `restore` never asks absent keepers, so one that has joined again unseen could fork the history. An etcd that is split by `--force-new-cluster` was not tried.
 - A damaged name that a restore leaves out, because a host has just joined, may never be told to its worker.
 - A sweep may skip a confirmation if a discard's id is used again meanwhile. A restore that sees a ticket half saved may note only some of its groups.
+- Two restores at once on a rival view: one may delete records that the other has just written, as the fix of bug 950 has them do. The sweep that settles names may still skip a live newcomer's view, as in bug 954.
+- An interrupted `restore --without` may vouch for names without those hosts' memory, so that a later one ignores their `unpublish`. A removal's revision is no part of a restore's horizon.
+- Seen: a full host whose worker has only the handle evicts the last good bytes of a value for their own repair, as in bug 842.
+- Seen once: over a million loads, with a call between each two, in a process that is killed beside its paused node, left a ticket open, as in bug 702.
+- A shuffle's ticket stays if its worker is killed while the scheduler's node is down, as in bug 425.
+- Seen: a signal's handler that runs during `multiprocessing.Queue.get` gets a stand-in for an expired pickle, and no `HandleExpired`. A stand-in's first load probably ignores `fetch(timeout=)`.
+- Seen: an asyncio call raises `HandleDropped` if another task drops a handle while it searches on a thread, as in bug 853.
+- A machine that is cloned while it runs has its original's seat, so a namesake skips the watch of bug 743.
+- A ticket's `ttl` stands still while its node is paused. About 70,000 closed groups that each keep one value would pass etcd's limit on a request.
+- A host that is shut off and alone may open no groups. `restore` can't run if every surviving node knows that it was expelled. Nodes that share a spill disk each count its room.
 - A forged lease makes a restore take a claim for lost.
 - A user's quota on the spill disk is probably not noticed until a write fails.
 - `os.system` in another thread can leave our stand-in for the handler of SIGINT in place. Ctrl-C still worked, 40 times of 40.

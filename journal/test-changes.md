@@ -837,3 +837,12 @@ The drivers of the protocol's tests and of the simulator end a pull on `Withhold
 
 `test_any_other_handle_is_true_and_prints_as_a_handle_without_a_fetch` demanded that a handle to `np.zeros(1)` or `np.ma.zeros(1)` be true, which is [bug 856](bug-856-a-handle-to-a-numpy-scalar-is-true.md).
 Those two cases now have two elements. A new test demands the element's truth of an array of one, and that its handle prints as before, with no fetch.
+
+## Second readings of those
+
+A tester reran seed 5186 with both drivers, and read that the daemon can't take the old one's order. The same tester found the oracle stricter, and the capacity test and the other drivers as strict.
+The simulator is still weak on replacements: in 100 seeds it never caught a node that counts a withheld copy as kept.
+
+## A pause that begins with a long outage (bug 863)
+
+Its fix was undone, so its test is expected to fail. One assertion became two, so that only the late expulsion is excused.

@@ -7,20 +7,20 @@ Nothing was tuned afterwards. [Each bug's page](bug-list.md) has its own cost, a
 `moorings bench counts --duration 30 --seed 1`: 60 nodes, 1,000 workers and 200,000 handoffs a second, on one 32-core machine, which that load fills.
 The two commits ran in turn, three times each. Each cell has the three runs, in order.
 
-| | f7ed91f | with the fixes up to bug 690 |
+| | f7ed91f | 5d80e5a |
 | --- | --- | --- |
-| 1 MB exchange, p99, ms | 91, 35, 37 | 2,456, 180, 137 |
-| the same through three relays | 138, 52, 55 | 3,113, 266, 184 |
-| plain sockets beside it, p99 | 15, 7, 8 | 60, 61, 41 |
-| any handoff, p99 | 37, 17, 18 | 1,327, 68, 49 |
-| the slowest of the load's puts, from when it was due, s | 6.7, 0.2, 0.2 | 24.8, 24.5, 18.6 |
-| the slowest free, as `why` saw it, s | 1.1, 1.0, 0.9 | 5.1, 3.9, 2.3 |
-| handoffs a second, thousands | 197.4, 200.0, 199.9 | 186.7, 189.1, 192.5 |
-| the busiest node's cores | 0.37, 0.41, 0.41 | 0.96, 0.97, 1.10 |
-| node memory for each handle, bytes | 93, 92, 92 | 97, 98, 96 |
+| 1 MB exchange, p99, ms | 55, 31, 26 | 160, 163, 149 |
+| the same through three relays | 75, 44, 40 | 244, 209, 196 |
+| plain sockets beside it, p99 | 10, 7, 6 | 47, 50, 45 |
+| any handoff, p99 | 24, 14, 12 | 60, 55, 53 |
+| the slowest of the load's puts of up to 1 MB, from when it was due, s | 1.0, 0.1, 0.04 | 22.5, 21.8, 19.4 |
+| the slowest free, as `why` saw it, s | 0.8, 0.9, 0.9 | 2.5, 2.9, 2.4 |
+| handoffs a second, thousands | 199.9, 200.0, 199.9 | 190.7, 190.8, 192.5 |
+| the busiest node's cores | 0.38, 0.42, 0.42 | 1.14, 1.11, 1.16 |
+| node memory for each handle, bytes | 93, 92, 92 | 99, 99, 103 |
 
-So the median p99 is five times what it was, and **every run fell 4 to 7% short of the rate**. The busiest owner no longer keeps up with its puts, and the busiest node takes a whole core.
-Plain sockets slowed as much, which suggests that the machine is fuller. Other tenants disturbed the first pair. No run had an error, and all passed the memory gate. We have not found which fixes cost that.
+So the median p99 is five times what it was, and **every run fell 4 to 5% short of the rate**. The busiest owner no longer keeps up with its puts, and the busiest node takes a whole core.
+Plain sockets slowed as much, which suggests that the machine is fuller. No run had an error, and all passed the memory gate. We have not found which fixes cost that.
 
 Before the fix of [bug 690](bug-690-many-whys-swamp-a-node.md), the p99 was 10 to 16 s and every run missed the gate. On 7ce6f3e, before the bugs from 400 on were found, it was 135, 122 and 110 ms against 69, 62 and 47.
 
@@ -180,5 +180,5 @@ On Python 3.13 it stays traced once its process has made eight million such load
 
 ## Formats
 
-The wire version went from 29 to 30, and that between a worker and its node from 16 to 17. The view and the leases have new formats, the registry
+The wire version went from 29 to 32, and that between a worker and its node from 16 to 19. The view and the leases have new formats, the registry
 has new keys, and a pickled handle has a new form. A node leaves a file `SOCKET.members` beside its socket. So every node and worker must be of the new release, on an empty registry.

@@ -2,6 +2,8 @@
 
 import ast
 import contextlib
+import os
+import signal
 import time
 
 import pytest
@@ -180,6 +182,32 @@ def test_a_worker_is_expelled_though_its_node_was_stopped_for_part_of_its_pause(
             time.sleep(limit - 3)
         if worker.communicate("\n")[0] != "expelled\n":
             pytest.fail("a pause of over the limit is survived")
+
+
+def test_so_is_one_that_is_paused_before_its_heartbeat_thread_has_run(start):
+    program = """
+        import os, signal, sys, moorings
+        # So that a new thread waits for its turn.
+        os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        input()
+        worker = moorings.connect(sys.argv[1])
+        os.kill(os.getpid(), signal.SIGSTOP)
+        print(worker.alive)
+    """
+    node = start(2, expel_after=6).nodes[0]
+    with contextlib.ExitStack() as stack:
+        workers = [stack.enter_context(script(program, node.address)) for _ in range(4)]
+        for worker in workers:
+            print(file=worker.stdin, flush=True)
+        for worker in workers:
+            os.waitpid(worker.pid, os.WUNTRACED)
+        with paused(node.pid):
+            time.sleep(3)
+        time.sleep(5)
+        for worker in workers:
+            worker.send_signal(signal.SIGCONT)
+        assert [worker.stdout.readline() for worker in workers] == ["False\n"] * 4
 
 
 def test_a_worker_is_blamed_for_no_more_of_its_nodes_stop_than_it_was_paused_for(start):

@@ -120,6 +120,8 @@ impl Session {
                 pins: Mutex::new(Pins::new(arena, mark)),
             })
         })?;
+        // The process may be paused before that thread has run.
+        session.shared.beat();
         heartbeat::start(session.clone())?;
         Ok(session)
     }

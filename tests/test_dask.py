@@ -1288,6 +1288,50 @@ def test_a_cancelled_shuffle_in_memory_leaves_nothing(cluster, a):
         await_empty(a)
 
 
+@pytest.mark.xfail(strict=True, raises=moorings.Expelled, reason="bug 962")
+def test_a_nodes_restart_in_a_shuffle_in_memory_loses_nothing(start, connect):
+    cluster = start(3, carry_limit=1)
+    connect(cluster.nodes[0])
+    with dask.config.set({"distributed.p2p.storage.disk": False}), dask_on(cluster) as client:
+        future = half_done_shuffle(client, go := Event())
+        eventually(lambda: all(client.run(shards_on_disk).values()), SECONDS)
+        cluster.nodes[1].restart()
+        time.sleep(SETTLE_SECONDS)
+        go.set()
+        assert all(map(is_right, future.result(SECONDS).flat, range(8)))
+
+
+class DidNotWait(Exception):
+    """A shuffle failed from `NotSaved`, which Dask passes on only as text."""
+
+
+@pytest.mark.xfail(strict=True, raises=DidNotWait, reason="bug 961")
+def test_a_shuffle_of_carried_handles_waits_for_a_backup(start, connect, tmp_path):
+    def carried(seed):
+        cells = tiles(seed)
+        for handle in cells.flat:
+            handle.fetch()
+        (tmp_path / f"made-{seed}").touch()
+        eventually((tmp_path / "go").exists, SECONDS)
+        return cells
+
+    cluster = start(2, carry_limit=MB, expel_after=2)
+    connect(cluster.nodes[0])
+    with dask_on(cluster, hosts=(0, 0)) as client:
+        blocks = [dask.array.from_delayed(dask.delayed(carried)(i), (2, 2), object) for i in (0, 4)]
+        future = client.compute(dask.array.concatenate(blocks).rechunk((4, 1), method="p2p"))
+        eventually(lambda: len(list(tmp_path.glob("made-*"))) == 2, SECONDS)
+        cluster.nodes[1].kill()
+        time.sleep(5)
+        (tmp_path / "go").touch()
+        with contextlib.suppress(TimeoutError):
+            wait(future, 8)
+        cluster.nodes[1].restart()
+        if (error := future.exception(SECONDS)) and "NotSaved" in repr((error, error.__cause__)):
+            raise DidNotWait from error
+        assert all(map(is_right, future.result().flat, range(8)))
+
+
 class KillsAShuffleOnce:
     def __init__(self, path):
         self.path = path

@@ -453,6 +453,33 @@ def test_an_unpickler_with_its_own_table_has_not_spent_the_tickets_of_those_insi
     await_empty(a)
 
 
+@pytest.mark.xfail(strict=True, raises=moorings.HandleExpired, reason="bug 963")
+def test_an_unpickler_that_is_decorated_like_its_base_has_not_spent_inner_tickets(a):
+    def logged(method):
+        return lambda *arguments: method(*arguments)
+
+    class Base(pickle.Unpickler):
+        @logged
+        def find_class(self, module, name):
+            return super().find_class(module, name)
+
+    class Own(Base):
+        @logged
+        def find_class(self, module, name):
+            return super().find_class(module, name)
+
+    with a.put(VALUE) as handle:
+        data = pickle.dumps([OwnReduction(handle), Hook()])
+    Hook.actions.append(signal_now)
+    with pytest.raises(Stop):
+        Own(io.BytesIO(data)).load()
+    gc.collect()
+    time.sleep(SETTLE_SECONDS)
+    with Own(io.BytesIO(data)).load()[0].content as handle:
+        assert handle.fetch() == VALUE
+    await_empty(a)
+
+
 def test_a_pickle_whose_node_restarts_has_not_spent_the_tickets_of_those_inside_it(cluster, a, b):
     def restart(_):
         cluster.nodes[1].restart()

@@ -9,297 +9,297 @@ The brief is the statement of requirements that Moorings was built to. Under eac
 **Held** means only that nothing was seen, and that no [known issue](../README.md#known-issues) contradicts it. **Broken in a known case** rests on a test that is expected to fail, or on [a tester's script](#found-since): this load seldom or never sets that case up.
 **Narrowed** means that a fix has given up part of the promise on purpose, which counts as broken.
 
-On `b3f7996`, of the 119 promises, 54 held, 52 are broken and 13 are narrowed. None went unchecked. Of the broken, 4 were seen to break, and the rest are known cases.
+On `5d80e5a`, of the 119 promises, 52 held, 54 are broken and 13 are narrowed. None went unchecked. Of the broken, 5 were seen to break, and the rest are known cases.
 [The last check](#the-last-check) is at the end, after [the first](#what-broke) and [its repeat](#the-repeat).
 
 ## The brief, as written
 
 - **P1.** A put is saved once the owner and one backup host acknowledge it. It survives the loss of either.
-  - **Held** on `b3f7996`. Load and churn: all that is held is read after the faults.
+  - **Broken** in a known case by bugs [741](bug-741-a-host-that-cannot-be-dialled.md) and [912](bug-912-two-walled-hosts.md): a backup that can't be dialled counts, for 9 s or beside another of its kind. Otherwise held on `5d80e5a`. Load and churn: all that is held is read after the faults.
 - **P2.** A fetch through a handle returns exactly the bytes that were written, or an explicit error. It never returns other, partial or freed data.
-  - **Broken** in a known case by bug [421](bug-421-list-of-scalar-handles.md), where NumPy does the fetch: a handle to a single element can count as true, whatever it holds. Otherwise held on `b3f7996`. Load and churn: each fetch is compared with what was put.
+  - **Broken** in a known case by bug [856](bug-856-a-handle-to-a-numpy-scalar-is-true.md), where NumPy takes the handle for its data: assigned to one element, it can count as true, whatever it holds. Otherwise held on `5d80e5a`. Load and churn: each fetch is compared with what was put.
 - **P3.** No value is freed while a live, unexpelled worker holds a handle to it, or while a message carrying that handle is still in flight.
-  - **Broken** on `b3f7996` by [unflushed messages](#unflushed-messages). In known cases bugs [58](bug-058-handle-in-an-inner-pickle.md) and [317](bug-317-interrupted-after-an-inner-pickle.md) break it too, since a pickle is a message in flight, and so does bug [562](#found-since), in a Dask shuffle. Otherwise held. Load: held values are looked for in every listing, and fetched.
+  - **Broken** on `5d80e5a` by [unflushed messages](#unflushed-messages). In known cases bugs [58](bug-058-handle-in-an-inner-pickle.md), [317](bug-317-interrupted-after-an-inner-pickle.md) and [963](#found-since) break it too, since a pickle is a message in flight. Otherwise held. Load: held values are looked for in every listing, and fetched.
 - **P4.** A worker silent for 30 seconds is expelled. If it returns, its old handles fail with an error and never revive.
-  - **Broken** in a known case, in time, by bugs [59](bug-059-stranded-worker-keeps-its-handles.md), [109](bug-109-pause-of-over-30-seconds.md) and [460](bug-460-pause-of-29-seconds-after-an-outage.md): a host can be silent for over 30 s. It is also narrowed: since bug [460](bug-460-pause-of-29-seconds-after-an-outage.md), a failure of the registry can put an expulsion off by 3 s. Otherwise held on `b3f7996`. Load: no handle revived. Spot: a pause of 33 s.
+  - **Broken** in a known case, in time, by bugs [59](bug-059-stranded-worker-keeps-its-handles.md) and [109](bug-109-pause-of-over-30-seconds.md), by which a host can be silent for over 30 s, and bugs [800](bug-800-a-nodes-pause-spares-its-worker.md) and [922](#found-since), by which a worker can. It is also narrowed: since bug [460](bug-460-pause-of-29-seconds-after-an-outage.md), a failure of the registry can put an expulsion off by 3 s. Otherwise held on `5d80e5a`. Load: no handle revived. Spot: a pause of 33 s.
 - **P5.** Once every holder has dropped or been expelled, memory is reclaimed within 15 seconds while the network is healthy. Reclaiming may be delayed during a partition, but never done early.
-  - **Broken** on `b3f7996` by bug [620](#the-last-check), which leaves a ticket that nobody has. In known cases so do bugs [58](bug-058-handle-in-an-inner-pickle.md), [96](bug-096-node-dies-in-ticket-call.md), [97](bug-097-failed-pickle-leaks.md), [228](bug-228-second-pickling-leaks.md), [332](bug-332-signal-in-the-last-step.md), [424](bug-424-pool-hangs-when-a-load-fails.md) and [519](bug-519-a-sweep-closes-the-wrong-discard.md), and bugs [56](bug-056-dask-in-threads.md), [94](bug-094-a-killed-nodes-memory.md), [317](bug-317-interrupted-after-an-inner-pickle.md) and [564](#found-since) free memory late. Otherwise held. Churn saw it. Load: a deadline for each value against each listing, and the kernel's count at the end.
+  - **Broken** on `5d80e5a` by bugs [96](bug-096-node-dies-in-ticket-call.md) and [97](bug-097-failed-pickle-leaks.md), which leave a ticket that nobody has. In known cases so do bugs [58](bug-058-handle-in-an-inner-pickle.md), [228](bug-228-second-pickling-leaks.md), [332](bug-332-signal-in-the-last-step.md) and [890](bug-890-a-late-handles-ticket-outlives-its-worker.md), and bugs [56](bug-056-dask-in-threads.md), [94](bug-094-a-killed-nodes-memory.md) and [317](bug-317-interrupted-after-an-inner-pickle.md) free memory late. Otherwise held. Load: a deadline for each value against each listing, and the kernel's count at the end. Churn.
 
 The user adds:
 
 - **P6.** Killing, pausing, cutting off or restarting a node may cost time, but never a right answer.
-  - **Broken** in a known case by bugs [6](bug-006-failed-expel-strikes-later.md), [20](bug-020-node-starts-on-an-old-registry.md), [25](bug-025-short-rollback.md), [140](bug-140-names-on-an-old-registry.md), [240](bug-240-restore-after-a-pause-unfences-a-worker.md), [242](bug-242-restore-frees-a-republished-checkpoint.md), [305](bug-305-unpublish-without-its-keepers.md), [442](bug-442-a-rejecting-firewall.md), [445](bug-445-a-late-claim.md), [513](bug-513-a-failed-unpublish-strikes-later.md), [516](bug-516-a-failed-publish-comes-back.md) and [518](bug-518-a-restore-passes-over-a-changed-name.md), and by most of [those found since](#found-since), which lose data or give a wrong answer after a fault. [Unflushed messages](#unflushed-messages) count against P3 and P40. Otherwise held on `b3f7996`. All the load.
+  - **Broken** in a known case by bugs [6](bug-006-failed-expel-strikes-later.md), [20](bug-020-node-starts-on-an-old-registry.md), [25](bug-025-short-rollback.md), [140](bug-140-names-on-an-old-registry.md), [240](bug-240-restore-after-a-pause-unfences-a-worker.md), [242](bug-242-restore-frees-a-republished-checkpoint.md), [305](bug-305-unpublish-without-its-keepers.md), [442](bug-442-a-rejecting-firewall.md), [741](bug-741-a-host-that-cannot-be-dialled.md), [833](bug-833-an-edition-in-a-group-of-a-lost-view.md), [864](bug-864-a-namesake-strikes-a-host-that-answers.md), [912](bug-912-two-walled-hosts.md), [920](#found-since), [950](#found-since), [951](#found-since), [953](#found-since), [954](#found-since) and [962](#found-since), which lose data or give a wrong answer after a fault. [Unflushed messages](#unflushed-messages) count against P3 and P40. Otherwise held on `5d80e5a`. All the load.
 - **P7.** A node that comes back with an old or empty disk catches up before it votes or answers.
-  - **Broken** in a known case by bug [20](bug-020-node-starts-on-an-old-registry.md), if the host is new or has lost its disk, bugs [25](bug-025-short-rollback.md), [140](bug-140-names-on-an-old-registry.md), [551](#found-since) and [555](#found-since), if the registry loses a change during a cut, bug [442](bug-442-a-rejecting-firewall.md), behind a firewall that resets, and bug [554](#found-since). Otherwise held on `b3f7996`. Load: etcd back with old data, and nodes that restart on it.
+  - **Broken** in a known case by bug [20](bug-020-node-starts-on-an-old-registry.md), if the host is new or has lost its disk, bugs [25](bug-025-short-rollback.md) and [140](bug-140-names-on-an-old-registry.md), if the registry loses a change during a cut, and bug [442](bug-442-a-rejecting-firewall.md), behind a firewall that resets. Otherwise held on `5d80e5a`. Load: etcd back with old data, and nodes that restart on it.
 - **P8.** Never lose data that was confirmed as saved.
-  - **Broken** in a known case by bugs [6](bug-006-failed-expel-strikes-later.md) and [543](bug-543-a-repair-throws-away-the-last-bytes.md), which give up good copies, bugs [58](bug-058-handle-in-an-inner-pickle.md) and [317](bug-317-interrupted-after-an-inner-pickle.md), which free a pickle's values, bugs [513](bug-513-a-failed-unpublish-strikes-later.md), [516](bug-516-a-failed-publish-comes-back.md) and [602](#found-since), by which a restore frees a checkpoint, and bugs [562](#found-since) and [565](#found-since), with Dask. Otherwise held on `b3f7996`. The same load as P1.
+  - **Broken** in a known case by bugs [6](bug-006-failed-expel-strikes-later.md) and [864](bug-864-a-namesake-strikes-a-host-that-answers.md), which take a live host for dead, bugs [741](bug-741-a-host-that-cannot-be-dialled.md), [747](bug-747-a-host-that-cannot-pull.md), [912](bug-912-two-walled-hosts.md) and [914](#found-since), which leave a value without a sound backup, bugs [58](bug-058-handle-in-an-inner-pickle.md), [317](bug-317-interrupted-after-an-inner-pickle.md) and [963](#found-since), which free a pickle's values, bugs [950](#found-since), [952](#found-since), [953](#found-since) and [954](#found-since), which cost a checkpoint after the registry has lost data, and bug [962](#found-since), with Dask. Otherwise held on `5d80e5a`. The same load as P1.
 
 And the brief's account of what breaks at scale:
 
 - **P9.** A worker that is only paused must not be mistaken for a dead one and then read freed memory.
-  - **Held** on `b3f7996`. Load: pauses on both sides of the limit, and old handles tried in nine ways.
+  - **Held** on `5d80e5a`. Load: pauses on both sides of the limit, and old handles tried in nine ways.
 - **P10.** If A hands a handle to C and then drops its own, the value stays, in whatever order the owner hears of it.
-  - **Held** on `b3f7996`. Load and churn: chains in which each sender drops at once.
+  - **Held** on `5d80e5a`. Load and churn: chains in which each sender drops at once.
 - **P11.** A crashed worker's handles do not pin values for ever: P5 counts from its death or expulsion.
-  - **Broken** in a known case by bug [96](bug-096-node-dies-in-ticket-call.md), if the worker's node dies with it in a ticket call, and bug [58](bug-058-handle-in-an-inner-pickle.md), which leaves a killed worker's ticket. Otherwise held on `b3f7996`. Load: killed workers' values are held to their deadlines.
+  - **Broken** on `5d80e5a` by bug [96](bug-096-node-dies-in-ticket-call.md): the worker's node dies with it in a ticket call. In known cases bugs [58](bug-058-handle-in-an-inner-pickle.md) and [890](bug-890-a-late-handles-ticket-outlives-its-worker.md) leave a killed worker's ticket too. Otherwise held. Load: killed workers' values are held to their deadlines.
 
 ## Everywhere
 
 - **P12.** An error or an expulsion needs a cause. One that no fault explains breaks the promises. [promises, brief]
-  - **Broken** in a known case by bugs [155](bug-155-sixty-nodes-on-four-cores-congest.md), [421](bug-421-list-of-scalar-handles.md), [429](bug-429-fortran-forms.md), [530](bug-530-two-full-hosts-swap-messages.md) and [630](#found-since), which raise or stall with no fault, bug [290](bug-290-two-silent-hosts-hold-up-names.md), by which silent hosts hold up names that they never kept, and bug [460](bug-460-pause-of-29-seconds-after-an-outage.md), which expels too soon. Otherwise held on `b3f7996`. Load: each error and each long wait is matched to a fault.
+  - **Broken** in a known case by bugs [58](bug-058-handle-in-an-inner-pickle.md), [155](bug-155-sixty-nodes-on-four-cores-congest.md), [421](bug-421-list-of-scalar-handles.md), [429](bug-429-fortran-forms.md), [530](bug-530-two-full-hosts-swap-messages.md), [840](bug-840-full-hosts-that-all-send-to-all.md), [921](#found-since) and [960](#found-since), which raise or stall with no fault, bug [290](bug-290-two-silent-hosts-hold-up-names.md), by which silent hosts hold up names that they never kept, bugs [870](bug-870-a-lost-nodes-id-is-given-out-again.md) and [961](#found-since), whose errors outlast their faults, and bug [920](#found-since), which expels without cause. Otherwise held on `5d80e5a`. Load: each error and each long wait is matched to a fault.
 - **P13.** Every error derives from `moorings.Error`, and says what happened and what to do. [api]
-  - **Broken** in a known case by bug [421](bug-421-list-of-scalar-handles.md): for some lists of handles, NumPy raises an error of its own. Otherwise held on `b3f7996`. Load: no other kind of exception was raised. The wording of messages was not checked.
+  - **Broken** in a known case by bug [421](bug-421-list-of-scalar-handles.md): for some lists of handles, NumPy raises an error of its own. Otherwise held on `5d80e5a`. Load: no other kind of exception was raised. The wording of messages was not checked.
 - **P14.** If a node's process dies, its workers are expelled: their calls raise `Expelled`, and they can connect again. [promises, api]
-  - **Held** on `b3f7996`. Load: nodes are killed. Spot.
+  - **Held** on `5d80e5a`. Load: nodes are killed. Spot.
 - **P15.** Nothing is freed early because a host or the registry is silent. [promises]
-  - **Held** on `b3f7996`. Load: outages of the registry and of its members, beside other faults.
+  - **Held** on `5d80e5a`. Load: outages of the registry and of its members, beside other faults.
 - **P16.** A call with a `timeout` ends by it, not counting time for which its process was stopped. A waiting call releases the GIL and answers Ctrl-C. [api]
-  - **Broken** in a known case by bug [433](bug-433-inner-pickle-ignores-the-timeout.md), by which one asyncio call holds up the whole loop, and so the others' timeouts. It is also narrowed: since bugs [38](bug-038-long-send-lost.md) and [137](bug-137-sender-that-cannot-learn-of-a-take-over.md), a long `send` or a call by name may overrun by 0.1 s, and since bug [433](bug-433-inner-pickle-ignores-the-timeout.md) an inner pickle may take a second, as may the search for one, which can also hold up the loop (bug [853](bug-853-the-search-stops-the-loop.md)). Otherwise held on `b3f7996`. Load: calls with a timeout, allowing 2 s for each. Spot: Ctrl-C in waiting calls.
+  - **Broken** in a known case by bugs [433](bug-433-inner-pickle-ignores-the-timeout.md) and [853](bug-853-the-search-stops-the-loop.md), by which one asyncio call holds up the whole loop, and so the others' timeouts. By bug [853](bug-853-the-search-stops-the-loop.md) a blocking call can overrun too. It is also narrowed: since bugs [38](bug-038-long-send-lost.md) and [137](bug-137-sender-that-cannot-learn-of-a-take-over.md), a long `send` or a call by name may overrun by 0.1 s, and since bug [433](bug-433-inner-pickle-ignores-the-timeout.md) an inner pickle may take a second. Otherwise held on `5d80e5a`. Load: calls with a timeout, allowing 2 s for each. Spot: Ctrl-C in waiting calls.
 - **P17.** With no timeout, a wait for room ends after 20 s, for the registry's names after 10 s, for a name's holder after 30 s, and for another host after 45 s plus the bytes at 5 MiB/s.
   Only `recv`, a `send` to a slow receiver, and calls on a node that has lost its registry wait without end. [api]
-  - **Held** on `b3f7996`. Load. Spot: the wait for room, and all keepers paused.
+  - **Held** on `5d80e5a`. Load. Spot: the wait for room, and all keepers paused.
 - **P18.** A worker's id and a value's id are never used again. [api]
-  - **Held** on `b3f7996`. Load: values' ids. Spot: workers' ids across restarts.
+  - **Broken** in a known case by bug [870](bug-870-a-lost-nodes-id-is-given-out-again.md): after a restore a node can be given the id of one from a lost view, and its workers' ids are made from that. Otherwise held on `5d80e5a`. Load: values' ids. Spot: workers' ids across restarts.
 - **P19.** A worker is thread-safe. A forked child can't use its parent's workers or handles (`BadHandle`), can connect by itself, and keeps correct inherited arrays. [api, process-pools]
-  - **Held** on `b3f7996`. Load: forked children keep their arrays, and can't use their parents' handles. Spot.
+  - **Held** on `5d80e5a`. Load: forked children keep their arrays, and can't use their parents' handles. Spot.
 
 ## Saving
 
 - **P20.** `put`, a future of `put_async` and `seal` return only once `--copies` hosts have every byte. The value then survives any `--copies` − 1 deaths at once. [promises, api, cluster]
-  - **Held** on `b3f7996`. Load and churn, with two copies and with three. Spot. What three copies cost counts against P22.
+  - **Broken** in a known case by bugs [741](bug-741-a-host-that-cannot-be-dialled.md) and [912](bug-912-two-walled-hosts.md): a copy that no other host can dial counts as one of them. What three copies cost counts against P22. Otherwise held on `5d80e5a`. Load and churn, with two copies and with three. Spot. What three copies cost counts against P22.
 - **P21.** No cut, pause or expulsion loses a value or an open ticket, however long it lasts and however many hosts it hits. [promises]
-  - **Held** on `b3f7996`. Load and churn: cuts, pauses and expulsions.
+  - **Held** on `5d80e5a`. Load and churn: cuts, pauses and expulsions.
 - **P22.** When a keeper falls silent, fetches move to another and puts go round it. After about 2 s its values are copied to a new keeper, so two hosts can die 10 s apart if the first's data can be copied in 5 s. [promises]
-  - **Narrowed**: since bug [243](bug-243-three-copies-confirmed-with-two.md), with `--copies` of 3 or more, a put goes round a silent keeper only if that many hosts still answer. Since bug [280](bug-280-failed-disk-beside-an-absent-keeper.md), beside a disk that fails, a new copy counts only once the silent keeper is expelled. Otherwise held on `b3f7996`. Load: a second keeper dies soon after the first, with stores that spill. Churn.
+  - **Broken** in a known case by bugs [747](bug-747-a-host-that-cannot-pull.md), [912](bug-912-two-walled-hosts.md) and [914](#found-since), by which a repair goes to a host that gets little or nothing, and bug [940](#found-since), by which it finds no room. It is also narrowed: since bug [243](bug-243-three-copies-confirmed-with-two.md), with `--copies` of 3 or more, a put goes round a silent keeper only if that many hosts still answer. Since bug [280](bug-280-failed-disk-beside-an-absent-keeper.md), beside a disk that fails, a new copy counts only once the silent keeper is expelled. Otherwise held on `5d80e5a`. Load: deaths, pauses and cuts. Churn. Spot.
 - **P23.** After `moorings drain` has returned, that host can stop and nothing is lost. While it drains, its puts raise `NotSaved`. [promises, cluster]
-  - **Broken** in a known case by bug [543](bug-543-a-repair-throws-away-the-last-bytes.md): a drain can make the last host with a lost value's bytes throw them away. Otherwise held on `b3f7996`. Load and churn: drains, and restarts of drained hosts.
+  - **Broken** in a known case by bugs [741](bug-741-a-host-that-cannot-be-dialled.md) and [912](bug-912-two-walled-hosts.md): a drain can end with a value's copies on hosts that can't be dialled. By bugs [911](bug-911-the-sound-host-of-two.md) and [940](#found-since) a drain does not end. Otherwise held on `5d80e5a`. Churn: drained hosts are killed. Spot.
 - **P24.** With all of a value's keepers silent, a fetch raises `Timeout` or `Unavailable`; with all expelled, `Unavailable` at once; and it works again when one is back. [promises]
-  - **Held** on `b3f7996`. Load. Spot: keepers that are silent, expelled and back.
+  - **Held** on `5d80e5a`. Load. Spot: keepers that are silent, expelled and back.
 - **P25.** `ValueLost` is raised only when every keeper is known to be dead, or none can read its spilled copy. [promises, api]
-  - **Broken** in a known case by bug [6](bug-006-failed-expel-strikes-later.md): a keeper that has come back can be taken for dead. It is also narrowed: since bug [29](bug-029-view-grows-with-restarts.md), a ticket that ended very long ago can raise `ValueLost`. Otherwise held on `b3f7996`. The same load as P1.
+  - **Broken** in a known case by bugs [6](bug-006-failed-expel-strikes-later.md) and [864](bug-864-a-namesake-strikes-a-host-that-answers.md), which take a live keeper for dead, and bugs [950](#found-since) and [954](#found-since), after a restore. It is also narrowed: since bug [29](bug-029-view-grows-with-restarts.md), a ticket that ended very long ago can raise `ValueLost`. Otherwise held on `5d80e5a`. The same load as P1.
 - **P26.** `ValueLost` is final: once a host has raised it for a value, every later fetch there, whole or in part, through a handle with no bytes of its own, raises it too. [promises]
-  - **Held** on `b3f7996`. Spot.
+  - **Held** on `5d80e5a`. Spot.
 - **P27.** After `NotSaved` no handle exists, and the memory is reclaimed. [api]
-  - **Held** on `b3f7996`. Load with drains. Churn. Spot.
+  - **Held** on `5d80e5a`. Churn. Spot.
 - **P28.** A put that finds no room waits up to 20 s and raises `StoreFull`, and only if a store is really full. Nothing saved is ever evicted. [api, cluster, promises]
-  - **Held** on `b3f7996`. Spot. Churn with small stores, where any `StoreFull` is excused.
+  - **Held** on `5d80e5a`. Spot. Churn with small stores, where any `StoreFull` is excused.
 - **P29.** `put_async` has copied the value when it returns. Writes to a draft after `seal` don't reach the value. A draft starts as zeros. [api]
-  - **Narrowed**: these words hold, but the reference also promised that a draft lies in shared memory, and is sealed with no copy. Since bug [61](bug-061-registered-buffers.md) it is private, `seal` moves its bytes, and no thread may write to it meanwhile. Otherwise held on `b3f7996`. Load: sources and sealed views are overwritten, and drafts start as zeros.
+  - **Narrowed**: these words hold, but the reference also promised that a draft lies in shared memory, and is sealed with no copy. Since bug [61](bug-061-registered-buffers.md) it is private, `seal` moves its bytes, and no thread may write to it meanwhile. Otherwise held on `5d80e5a`. Load: sources and sealed views are overwritten, and drafts start as zeros.
 - **P30.** `to=` on a put is only a hint: a worker that is unknown, gone, slow or full causes no error, and changes no promise. [api]
-  - **Held** on `b3f7996`. Load: puts are aimed at nobody, at lists and at silent hosts.
+  - **Held** on `5d80e5a`. Load: puts are aimed at nobody, at lists and at silent hosts.
 - **P31.** Backups go to another rack where there is one. [cluster]
-  - **Held** on `b3f7996`. Load on two racks, in the few listings that came after 20 healthy seconds.
+  - **Held** on `5d80e5a`. Load on two racks, in the few listings that came after 20 healthy seconds.
 
 ## Fetching
 
 - **P32.** A fetch gives the dtype, shape, order and mask that were put, read-only. `nbytes`, `shape` and `dtype` of the handle agree with it. [api]
-  - **Held** on `b3f7996`. Load. Spot: the handle's own shape.
+  - **Held** on `5d80e5a`. Load. Spot: the handle's own shape.
 - **P33.** `h[index]`, `fetch_slab` and `fetch_rows` equal the same index of the whole value. `fetch_async`, `fetch_many`, `np.asarray` and `np.from_dlpack` equal `fetch`. [api]
-  - **Broken** in a known case by bugs [421](bug-421-list-of-scalar-handles.md) and [560](#found-since): NumPy and pandas can take a handle for something other than its data. It is also narrowed: since bug [41](bug-041-mask-ignored-through-a-handle.md), `np.asarray` raises `Refused` for an array with masked elements. Otherwise held on `b3f7996`. Load, churn and spot.
+  - **Broken** in a known case by bugs [421](bug-421-list-of-scalar-handles.md) and [856](bug-856-a-handle-to-a-numpy-scalar-is-true.md): NumPy can take a handle for something other than its data. It is also narrowed: since bug [41](bug-041-mask-ignored-through-a-handle.md), `np.asarray` raises `Refused` for an array with masked elements. Otherwise held on `5d80e5a`. Load, churn and spot.
 - **P34.** A fetched array stays correct for as long as the program keeps it: after `drop`, `close`, an expulsion or its node's death. [promises, api]
-  - **Held** on `b3f7996`. Load: kept and inherited arrays are read again. Spot.
+  - **Held** on `5d80e5a`. Load: kept and inherited arrays are read again. Spot.
 - **P35.** Nothing that an expelled worker writes can reach another value. [promises]
-  - **Held** on `b3f7996`. Load: expelled workers write to drafts.
+  - **Held** on `5d80e5a`. Load: expelled workers write to drafts.
 - **P36.** Damage on the wire is detected, and nothing wrong is delivered. [promises, security]
-  - **Held** on `b3f7996`. Load: packets with changed bytes. The spot check of P97.
+  - **Held** on `5d80e5a`. Load: packets with changed bytes. The spot check of P97.
 - **P37.** A full host can still fetch. A node uses at most 1.25 times `--memory` plus one value for that, and never more than 2.25 times. [cluster, limits]
-  - **Broken** in a known case by bug [630](#found-since): beside a message that waits for room, a fetch that has room can time out. It is also narrowed: since bug [481](bug-481-puts-starve-a-message.md) a fetch gives way to such a message, and since bug [342](bug-342-messages-that-share-values.md) that message's values can wait in memory beside the store, beyond these bounds. Otherwise held on `b3f7996`. Spot. Churn with small stores.
+  - **Broken** in a known case by bug [941](#found-since): the values of messages that wait for room are set aside with no bound, which was the cost of bug 342's fix. It is also narrowed: since bug [481](bug-481-puts-starve-a-message.md) a fetch gives way to such a message. Otherwise held on `5d80e5a`. Spot. Churn with small stores.
 - **P38.** A carried handle has its own bytes, and works wherever it goes, even if the value's keepers are lost. In a container, a name, or an open or reusable ticket, it is saved again. [promises, protocol]
-  - **Held** on `b3f7996`. Load and churn, with several carry limits. Spot.
+  - **Held** on `5d80e5a`. Load and churn, with several carry limits. Spot.
 - **P39.** A handle that was dropped raises `HandleDropped`. A second drop does nothing. Each handle that is received, loaded or copied is dropped by itself. [api]
-  - **Broken** in a known case by bug [56](bug-056-dask-in-threads.md): with Dask in threads, `drop` can do nothing. Otherwise held on `b3f7996`. Spot.
+  - **Broken** in a known case by bug [56](bug-056-dask-in-threads.md): with Dask in threads, `drop` can do nothing. Otherwise held on `5d80e5a`. Spot.
 
 ## Messages
 
 - **P40.** A sender may drop its handles, close or exit as soon as `send` returns. The message still arrives, with its values alive. [promises, api]
-  - **Broken** on `b3f7996` if [the sender's host is lost](#unflushed-messages) before a flush. In a known case bug [530](bug-530-two-full-hosts-swap-messages.md) holds messages up for good, and it is narrowed as P41 is. Otherwise held. Load and spot: senders that close, are killed or are expelled.
+  - **Broken** on `5d80e5a` if [the sender's host is lost](#unflushed-messages) before a flush. In known cases bugs [530](bug-530-two-full-hosts-swap-messages.md) and [840](bug-840-full-hosts-that-all-send-to-all.md) hold messages up for good, and bug [951](#found-since) loses them. It is narrowed as P41 is. Otherwise held. Load and spot: senders that close, are killed or are expelled.
 - **P41.** Messages from one sender arrive once and in order, with the sender's id, the tag, and the body as pickle would give it. [api]
-  - **Broken** in a known case by bug [332](bug-332-signal-in-the-last-step.md): a signal at the end of an indirect `send` has the message sent twice, if the program tries again. It is also narrowed: since bug [75](bug-075-body-larger-than-the-store.md), a message that is larger than its receiver's store is discarded, and `recv` raises `StoreFull` in its place. Otherwise held on `b3f7996`. Load and churn: none came twice, out of order or after a gap.
+  - **Broken** in a known case by bug [332](bug-332-signal-in-the-last-step.md), by which a signal at the end of an indirect `send` has the message sent twice if the program tries again, bug [951](#found-since), which loses a new host's first messages after a restore, and bug [893](#found-since), which changes a class method in a body. It is also narrowed: since bug [75](bug-075-body-larger-than-the-store.md), a message that is larger than its receiver's store is discarded, and `recv` raises `StoreFull` in its place. Otherwise held on `5d80e5a`. Load and churn: none came twice, out of order or after a gap.
 - **P42.** `flush` returns only once all that was sent has reached its receiver's host, or raises `PeerGone`. A message that was flushed is delivered whatever becomes of the sender's host. [api]
-  - **Narrowed**: since bug [75](bug-075-body-larger-than-the-store.md), a flushed message that is larger than its receiver's store is discarded, and the sender is not told. Otherwise held on `b3f7996`. Load: no flushed message was lost.
+  - **Narrowed**: since bug [75](bug-075-body-larger-than-the-store.md), a flushed message that is larger than its receiver's store is discarded, and the sender is not told. Otherwise held on `5d80e5a`. Load: no flushed message was lost.
 - **P43.** `PeerGone` is raised only for a worker that does not exist, has left or was expelled. [api]
-  - **Held** on `b3f7996`. Load.
+  - **Held** on `5d80e5a`. Load.
 - **P44.** `recv(sender=, tag=)` takes the oldest match and leaves the rest in order. With `sender`, it raises `PeerGone` once that worker has gone, after every message that reached this host. [api]
-  - **Held** on `b3f7996`. Load. Spot.
+  - **Held** on `5d80e5a`. Load. Spot.
 - **P45.** `send` blocks only for back-pressure or an unknown name. Other senders' messages can't hold up a `recv` that names its sender. [api]
-  - **Narrowed**: since bugs [137](bug-137-sender-that-cannot-learn-of-a-take-over.md) and [140](bug-140-names-on-an-old-registry.md), a `send` waits for a known name to be confirmed. Since bugs [203](bug-203-half-arrived-message.md) and [481](bug-481-puts-starve-a-message.md), another sender's message that waits for room can delay a long one. Otherwise held on `b3f7996`. Spot: one sender floods, and others are received by name.
+  - **Narrowed**: since bugs [137](bug-137-sender-that-cannot-learn-of-a-take-over.md) and [140](bug-140-names-on-an-old-registry.md), a `send` waits for a known name to be confirmed. Since bugs [203](bug-203-half-arrived-message.md) and [481](bug-481-puts-starve-a-message.md), another sender's message that waits for room can delay a long one. Otherwise held on `5d80e5a`. Spot: one sender floods, and others are received by name.
 - **P46.** A body that can't be unpickled raises `BadMessage`, and affects no other message. [api]
-  - **Narrowed**: since bug [285](bug-285-recv-discards-a-body-that-waited.md), a body whose own code raises `Unavailable` or `Timeout` raises that, and stays first in line. Otherwise held on `b3f7996`. Spot.
+  - **Narrowed**: since bug [285](bug-285-recv-discards-a-body-that-waited.md), a body whose own code raises `Unavailable` or `Timeout` raises that, and stays first in line. Otherwise held on `5d80e5a`. Spot.
 - **P47.** Whoever holds a container, a message or a ticket with it, holds every value that can be reached from it. A lost value in there fails only its own fetch. [promises, api]
-  - **Broken** in a known case by bug [58](bug-058-handle-in-an-inner-pickle.md): a second container does not hold a pickle that an object has cached. Otherwise held on `b3f7996`. Load, churn and spot.
+  - **Broken** in a known case by bug [58](bug-058-handle-in-an-inner-pickle.md): a second container does not hold a pickle that an object has cached. Otherwise held on `5d80e5a`. Load, churn and spot.
 - **P48.** When two hosts can't reach each other and a third reaches both, all goes through the third after about 1.3 s. No call fails, and no message takes over 3 s. [cluster, promises]
-  - **Narrowed**: since bug [155](bug-155-sixty-nodes-on-four-cores-congest.md), a host that is short of processors can take longer to find a third. Otherwise held on `b3f7996`. Load: messages during a broken pair.
+  - **Narrowed**: since bug [155](bug-155-sixty-nodes-on-four-cores-congest.md), a host that is short of processors can take longer to find a third. Otherwise held on `5d80e5a`. Load: messages during a broken pair.
 
 ## Tickets
 
 - **P49.** A ticket with `to` keeps its handles until each addressee has loaded it or is gone, even if its maker dies. Any other worker gets `BadHandle`. [promises, api]
-  - **Held** on `b3f7996`. Load: every kind of ticket.
+  - **Held** on `5d80e5a`. Load: every kind of ticket.
 - **P50.** An open ticket, or a plain pickle, keeps its handles until its first load, even if every worker is gone. It is saved like a put. [promises, api]
-  - **Broken** in a known case by bugs [58](bug-058-handle-in-an-inner-pickle.md) and [317](bug-317-interrupted-after-an-inner-pickle.md), which free its values early, and bugs [96](bug-096-node-dies-in-ticket-call.md) and [332](bug-332-signal-in-the-last-step.md), by which it outlasts its first load. Otherwise held on `b3f7996`. Load and churn: every kind of ticket.
+  - **Broken** in a known case by bugs [58](bug-058-handle-in-an-inner-pickle.md) and [317](bug-317-interrupted-after-an-inner-pickle.md), which free its values early, and bugs [96](bug-096-node-dies-in-ticket-call.md) and [332](bug-332-signal-in-the-last-step.md), by which it outlasts its first load. Otherwise held on `5d80e5a`. Load and churn: every kind of ticket.
 - **P51.** A reusable ticket can be loaded any number of times, and keeps its handles until its maker is gone. [promises, api]
-  - **Held** on `b3f7996`. Load: every kind of ticket.
+  - **Held** on `5d80e5a`. Load: every kind of ticket.
 - **P52.** `cancel`, or the `ttl`, ends a ticket, and it then keeps nothing alive. No listing shows an open ticket once its load or cancel has returned. [promises, api]
-  - **Broken** in a known case by bugs [96](bug-096-node-dies-in-ticket-call.md), [317](bug-317-interrupted-after-an-inner-pickle.md) and [332](bug-332-signal-in-the-last-step.md): an open ticket can be listed after its load has returned. Otherwise held on `b3f7996`. Load: every kind of ticket.
+  - **Broken** in a known case by bugs [96](bug-096-node-dies-in-ticket-call.md), [317](bug-317-interrupted-after-an-inner-pickle.md) and [332](bug-332-signal-in-the-last-step.md): an open ticket can be listed after its load has returned. Otherwise held on `5d80e5a`. Load: every kind of ticket.
 - **P53.** Loading a ticket that has ended gives valid handles or `HandleExpired`. A ticket that has not ended never gives `HandleExpired`. [promises, api]
-  - **Broken** in a known case by bugs [58](bug-058-handle-in-an-inner-pickle.md) and [317](bug-317-interrupted-after-an-inner-pickle.md). It is also narrowed: since bugs [20](bug-020-node-starts-on-an-old-registry.md) and [29](bug-029-view-grows-with-restarts.md), a ticket that has ended can raise `Unavailable` or `ValueLost`. Otherwise held on `b3f7996`. The same load as P50.
+  - **Broken** in a known case by bugs [58](bug-058-handle-in-an-inner-pickle.md) and [317](bug-317-interrupted-after-an-inner-pickle.md). It is also narrowed: since bugs [20](bug-020-node-starts-on-an-old-registry.md) and [29](bug-029-view-grows-with-restarts.md), a ticket that has ended can raise `Unavailable` or `ValueLost`. Otherwise held on `5d80e5a`. The same load as P50.
 - **P54.** A load that times out, raises `Unavailable` or is interrupted can be tried again by the same worker, and has lost nothing. [promises, api, errors]
-  - **Broken** in a known case by bug [317](bug-317-interrupted-after-an-inner-pickle.md), for a pickle inside a plain pickle, and bug [332](bug-332-signal-in-the-last-step.md), for an indirect call. Otherwise held on `b3f7996`. Load. Spot: Ctrl-C.
+  - **Broken** in a known case by bugs [317](bug-317-interrupted-after-an-inner-pickle.md) and [963](#found-since), for a pickle inside a plain pickle, and bug [332](bug-332-signal-in-the-last-step.md), for an indirect call. Otherwise held on `5d80e5a`. Load. Spot: Ctrl-C.
 - **P55.** A `dumps` that raises, or whose worker is killed while it waits, leaves no ticket. [promises, api]
-  - **Broken** on `b3f7996` by bug [620](#the-last-check), a case of bug [96](bug-096-node-dies-in-ticket-call.md): the maker's node dies in the call. In a known case bug [332](bug-332-signal-in-the-last-step.md) breaks it too, if a signal comes at the end of an indirect call. Otherwise held. Churn saw it. Load. Spot: Ctrl-C.
+  - **Broken** on `5d80e5a` by bug [96](bug-096-node-dies-in-ticket-call.md): the maker and its node die in the call. In a known case bug [332](bug-332-signal-in-the-last-step.md) breaks it too, if a signal comes at the end of an indirect call. Otherwise held. Load saw it. Churn. Spot: Ctrl-C.
 - **P56.** With one keeper silent, a ticket call waits at most 5 s plus the time to copy that group. [promises]
-  - **Narrowed**: since bug [1](bug-001-dropped-keeper.md), with an absent keeper and no room for a repair, as in a cluster of two, a ticket call waits until it times out. Since bug [280](bug-280-failed-disk-beside-an-absent-keeper.md) it waits beside a disk that fails, too. Otherwise held on `b3f7996`. Load, allowing 8 s.
+  - **Narrowed**: since bug [1](bug-001-dropped-keeper.md), with an absent keeper and no room for a repair, as in a cluster of two, a ticket call waits until it times out. Since bug [280](bug-280-failed-disk-beside-an-absent-keeper.md) it waits beside a disk that fails, too. Otherwise held on `5d80e5a`. Load, allowing 8 s.
 - **P57.** A malformed ticket, or one from another cluster, raises `BadHandle`. [api]
-  - **Held** on `b3f7996`. Spot.
+  - **Held** on `5d80e5a`. Spot.
 
 ## Workers, names and expulsion
 
 - **P58.** A worker that is paused for 29 s, or holds the GIL for minutes, loses nothing. [promises]
-  - **Broken** in a known case by bug [460](bug-460-pause-of-29-seconds-after-an-outage.md): a host that is paused for nearly 29 s, just after the registry has hung, may be expelled. Otherwise held on `b3f7996`. Spot, with the default times.
+  - **Held** on `5d80e5a`. Spot, with the default times.
 - **P59.** After a pause of 33 s each of its handles raises `Expelled` from the first instant, whether the value is remote, cached or carried, and through a new worker too. It can connect again. [promises]
-  - **Held** on `b3f7996`. The same load as P9. Spot.
+  - **Broken** in a known case by bugs [800](bug-800-a-nodes-pause-spares-its-worker.md) and [922](#found-since): a worker can outlive such a pause if its node was stopped for part of it. Otherwise held on `5d80e5a`. The same load as P9. Spot.
 - **P60.** A host that is silent for 30 s is expelled with its workers. So is one that reaches only the registry, and the smaller side of a partition. Its node joins again by itself when it can. [promises, cluster]
-  - **Broken** in a known case, in time, by bugs [59](bug-059-stranded-worker-keeps-its-handles.md), [109](bug-109-pause-of-over-30-seconds.md) and [460](bug-460-pause-of-29-seconds-after-an-outage.md). It is also narrowed as P4 is. Otherwise held on `b3f7996`. Load, allowing 3 s. Spot.
+  - **Broken** in a known case, in time, by bugs [59](bug-059-stranded-worker-keeps-its-handles.md) and [109](bug-109-pause-of-over-30-seconds.md). It is also narrowed as P4 is. Otherwise held on `5d80e5a`. Load, allowing 3 s. Spot.
 - **P61.** A job that is suspended together with its nodes loses nothing, however long, and no call fails for it. [promises, cluster]
-  - **Narrowed**: since the fixes of bugs [109](bug-109-pause-of-over-30-seconds.md) and [300](bug-300-suspension-after-a-cut.md), the hosts must stop and go on within 26 s of each other. Otherwise held on `b3f7996`. Spot, with the default times. Load.
+  - **Broken** in a known case by bug [920](#found-since), if one host had just lacked the registry. It is also narrowed: since the fixes of bugs [109](bug-109-pause-of-over-30-seconds.md) and [300](bug-300-suspension-after-a-cut.md), the hosts must stop and go on within 26 s of each other. Otherwise held on `5d80e5a`. Spot, with the default times.
 - **P62.** A node that is restarted on the same address replaces its old self at once, and starts empty. [promises, api]
-  - **Broken** in a known case, in time, by bug [155](bug-155-sixty-nodes-on-four-cores-congest.md), if sixty nodes restart together on a few cores. It is also narrowed: since bugs [20](bug-020-node-starts-on-an-old-registry.md), [442](bug-442-a-rejecting-firewall.md) and [443](bug-443-a-respelled-registry.md), a start waits if members are silent or rejected by a firewall, or if the node was moved to another etcd. Otherwise held on `b3f7996`. Load, churn and spot.
+  - **Broken** in a known case, in time, by bug [155](bug-155-sixty-nodes-on-four-cores-congest.md), if sixty nodes restart together on a few cores. It is also narrowed: since bugs [20](bug-020-node-starts-on-an-old-registry.md), [442](bug-442-a-rejecting-firewall.md), [443](bug-443-a-respelled-registry.md) and [748](bug-748-a-backup-of-an-earlier-cluster.md), a start waits if members are silent or rejected by a firewall, or if the node was moved to another etcd. Since bugs [743](bug-743-a-namesake.md) and [864](bug-864-a-namesake-strikes-a-host-that-answers.md), it waits for some seconds after a boot or on another machine. Otherwise held on `5d80e5a`. Load, churn and spot.
 - **P63.** A worker's name belongs to one live worker at a time. With `replace=True` senders switch within a second, and the old holder keeps its handles. [api]
-  - **Broken** in a known case by bugs [20](bug-020-node-starts-on-an-old-registry.md), [140](bug-140-names-on-an-old-registry.md), [240](bug-240-restore-after-a-pause-unfences-a-worker.md), [551](#found-since), [553](#found-since) and [555](#found-since), each after the registry has lost something, and bugs [445](bug-445-a-late-claim.md), [550](#found-since) and [552](#found-since), after a take-over that failed. It is also narrowed: since bugs [140](bug-140-names-on-an-old-registry.md) and [350](bug-350-expelling-one-of-a-quorum.md), no name counts as free where no quorum answers, and with three members or more a take-over needs a quorum too, or raises `Unavailable`. Otherwise held on `b3f7996`. Spot. The load takes names over only when it reconnects.
+  - **Broken** in a known case by bugs [20](bug-020-node-starts-on-an-old-registry.md), [140](bug-140-names-on-an-old-registry.md) and [240](bug-240-restore-after-a-pause-unfences-a-worker.md), each after the registry has lost something, and bugs [861](bug-861-an-old-name-record.md) and [921](#found-since), by which a holder loses its name to nobody. It is also narrowed: since bugs [140](bug-140-names-on-an-old-registry.md), [350](bug-350-expelling-one-of-a-quorum.md) and [801](bug-801-an-absent-host-is-not-counted.md), no name counts as free where no quorum answers, and with three hosts or more a take-over needs a quorum too, or raises `Unavailable`. Otherwise held on `5d80e5a`. Spot. The load takes names over only when it reconnects.
 - **P64.** `watch` completes only when that worker has left or been expelled: at once if its process ends, and after 30 s if it or its host falls silent. [api]
-  - **Broken** in a known case, in time, by bugs [59](bug-059-stranded-worker-keeps-its-handles.md), [109](bug-109-pause-of-over-30-seconds.md) and [460](bug-460-pause-of-29-seconds-after-an-outage.md), since a host can be expelled late. It is also narrowed as P4 is. Otherwise held on `b3f7996`. Load: no live worker was reported dead. Spot.
+  - **Broken** in a known case, in time, by bugs [59](bug-059-stranded-worker-keeps-its-handles.md), [109](bug-109-pause-of-over-30-seconds.md), [800](bug-800-a-nodes-pause-spares-its-worker.md) and [922](#found-since), since a host or a worker can be expelled late. It is also narrowed as P4 is. Otherwise held on `5d80e5a`. Load: no live worker was reported dead. Spot.
 - **P65.** `workers()` lists each live worker on every host that answers. `alive` is false once a worker is closed or known to be expelled. [api]
-  - **Broken** in a known case by bugs [445](bug-445-a-late-claim.md), [550](#found-since) and [553](#found-since), by which it can give a worker a name that it has not got. It is also narrowed: since bug [53](bug-053-workers-leaves-out-a-host.md), it waits or raises while any member is silent. Otherwise held on `b3f7996`. Spot.
+  - **Narrowed**: since bug [53](bug-053-workers-leaves-out-a-host.md), it waits or raises while any member is silent. Otherwise held on `5d80e5a`. Spot.
 
 ## Memory
 
 - **P66.** Reclaimed means as the operating system counts it, on every host that had a copy. Only 16 MB stays for good, beside `--reserve` and the one local copy of an array that a program keeps. [promises, brief]
-  - **Broken** in a known case by bug [94](bug-094-a-killed-nodes-memory.md), if a node and its janitor are both killed. Otherwise held on `b3f7996`. Load: the kernel's count on each host at the end. Spot.
+  - **Broken** in a known case by bug [94](bug-094-a-killed-nodes-memory.md), if a node and its janitor are both killed. Otherwise held on `5d80e5a`. Load: the kernel's count on each host at the end. Spot.
 - **P67.** Values that a silent host owns, backs up or may hold are freed within 15 s of its return or expulsion. Every other value is freed on time. A host that was away frees its own copies within 15 s of its return. [promises, brief]
-  - **Narrowed**: since bug [250](bug-250-old-edition-ends-before-the-new-is-confirmed.md), a replaced published object stays while all the keepers of its unconfirmed successor are away. Otherwise held on `b3f7996`. Spot: five hosts, of which one is paused.
+  - **Narrowed**: since bug [250](bug-250-old-edition-ends-before-the-new-is-confirmed.md), a replaced published object stays while all the keepers of its unconfirmed successor are away. Otherwise held on `5d80e5a`. Spot: five hosts, of which one is paused.
 - **P68.** `close`, a normal exit, a crash, garbage collection and the end of `with` all let go as `drop` does. [api, start]
-  - **Narrowed**: since bug [230](bug-230-pool-results-die-with-another-worker.md), closing a program's worker does not let go of the results of its pools. Otherwise held on `b3f7996`. Spot: a close, an exit, an abort and a collection.
+  - **Narrowed**: since bug [230](bug-230-pool-results-die-with-another-worker.md), closing a program's worker does not let go of the results of its pools. Otherwise held on `5d80e5a`. Spot: a close, an exit, an abort and a collection.
 - **P69.** A worker that is paused until it is expelled keeps only its arrays and drafts, and loses the room of its unfinished calls. [limits]
-  - **Broken** in a known case by bug [94](bug-094-a-killed-nodes-memory.md), if its node and that node's janitor are both killed. Otherwise held on `b3f7996`. Load and spot, as far as values go. The room of unfinished calls was not measured.
+  - **Broken** in a known case by bug [94](bug-094-a-killed-nodes-memory.md), if its node and that node's janitor are both killed. Otherwise held on `5d80e5a`. Load and spot, as far as values go. The room of unfinished calls was not measured.
 - **P70.** If a node is killed, its workers free its memory around the arrays that they keep. [limits]
-  - **Broken** in a known case by bug [94](bug-094-a-killed-nodes-memory.md), if its janitor is killed too, and none of its workers is running. Otherwise held on `b3f7996`. Load and spot: nodes are killed.
+  - **Broken** in a known case by bug [94](bug-094-a-killed-nodes-memory.md), if its janitor is killed too, and none of its workers is running. Otherwise held on `5d80e5a`. Load and spot: nodes are killed.
 - **P71.** `moorings ls` shows every held value that is not carried, as long as one keeper answers, and none that is past its 15 s. `moorings why` names every holder, and `stats()` counts each value once. [promises, watching]
-  - **Broken** in a known case by bug [544](#found-since): `why` calls a value freed if it was saved again and its keepers are silent. It is also narrowed: since bug [441](bug-441-status-with-a-host-behind.md), these raise `Unavailable` while the hosts' views keep differing. Otherwise held on `b3f7996`. Load: `ls`. Spot: `why` and `stats()`.
+  - **Narrowed**: since bug [441](bug-441-status-with-a-host-behind.md), these raise `Unavailable` while the hosts' views keep differing. Otherwise held on `5d80e5a`. Load: `ls`. Spot: `why` and `stats()`.
 
 ## Published names
 
 - **P72.** A name holds its handles until it is published again or unpublished, whatever becomes of the publisher or of any one host. P1 to P3 and P5 cover them. [promises, api]
-  - **Broken** in a known case by bugs [513](bug-513-a-failed-unpublish-strikes-later.md), [516](bug-516-a-failed-publish-comes-back.md) and [602](#found-since), by which a restore frees a name's object, and bug [58](bug-058-handle-in-an-inner-pickle.md), by which a name does not hold a cached pickle. It is also narrowed: since bugs [20](bug-020-node-starts-on-an-old-registry.md), [25](bug-025-short-rollback.md) and [350](bug-350-expelling-one-of-a-quorum.md), nobody can look a name up where no quorum answers. That is so on the small side of a cut, and while the first of two hosts is silent (bug [290](bug-290-two-silent-hosts-hold-up-names.md)). Otherwise held on `b3f7996`. Load: names are checked as registers, through outages, rollbacks and restores.
+  - **Broken** in a known case by bugs [950](#found-since), [953](#found-since) and [954](#found-since), which lose a name's object after a restore, and bug [58](bug-058-handle-in-an-inner-pickle.md), by which a name does not hold a cached pickle. It is also narrowed: since bugs [20](bug-020-node-starts-on-an-old-registry.md), [25](bug-025-short-rollback.md) and [350](bug-350-expelling-one-of-a-quorum.md), nobody can look a name up where no quorum answers. That is so on the small side of a cut, and while the first of two hosts is silent (bug [290](bug-290-two-silent-hosts-hold-up-names.md)). Otherwise held on `5d80e5a`. Load: names are checked as registers, through outages, rollbacks and restores.
 - **P73.** `publish`, `unpublish`, `lookup` and each name in `published` take effect at one moment during the call. A lookup gives the latest object whose `publish` had returned, or a later one, and never a mixture. [promises, api]
-  - **Broken** in a known case by bugs [20](bug-020-node-starts-on-an-old-registry.md), [25](bug-025-short-rollback.md) and [442](bug-442-a-rejecting-firewall.md), by which a lookup gives an older object or none, and bugs [242](bug-242-restore-frees-a-republished-checkpoint.md), [305](bug-305-unpublish-without-its-keepers.md), [513](bug-513-a-failed-unpublish-strikes-later.md), [516](bug-516-a-failed-publish-comes-back.md), [518](bug-518-a-restore-passes-over-a-changed-name.md) and [600 to 606](#found-since), by which a restore brings back a name, removes one or gives the wrong edition. It is also narrowed as P72 is. Otherwise held on `b3f7996`. The same load as P72.
+  - **Broken** in a known case by bugs [20](bug-020-node-starts-on-an-old-registry.md), [25](bug-025-short-rollback.md) and [442](bug-442-a-rejecting-firewall.md), by which a lookup gives an older object or none, and bugs [242](bug-242-restore-frees-a-republished-checkpoint.md), [305](bug-305-unpublish-without-its-keepers.md), [833](bug-833-an-edition-in-a-group-of-a-lost-view.md), [950](#found-since), [953](#found-since) and [954](#found-since), by which a restore brings back a name, removes one or gives the wrong edition. It is also narrowed as P72 is. Otherwise held on `5d80e5a`. The same load as P72.
 - **P74.** After `Timeout`, `Unavailable` or `Expelled` the name means the old object or the new. After any other error it is unchanged. [api]
-  - **Held** on `b3f7996`. The same load as P72.
+  - **Held** on `5d80e5a`. The same load as P72.
 - **P75.** `NotFound` is raised only if nothing is published under the name, and never because a host or the registry is out, emptied or old. [checkpoints, cluster]
-  - **Broken** in a known case by bugs [20](bug-020-node-starts-on-an-old-registry.md), [442](bug-442-a-rejecting-firewall.md), [513](bug-513-a-failed-unpublish-strikes-later.md) and [554](#found-since). Otherwise held on `b3f7996`. The same load as P72.
+  - **Broken** in a known case by bugs [20](bug-020-node-starts-on-an-old-registry.md), [442](bug-442-a-rejecting-firewall.md) and [953](#found-since). Otherwise held on `5d80e5a`. The same load as P72.
 - **P76.** A worker that has lost its own name gets `Refused` from `publish` and `unpublish`, and changes nothing once anybody has looked since. [promises, api]
-  - **Broken** in a known case by bugs [140](bug-140-names-on-an-old-registry.md), [240](bug-240-restore-after-a-pause-unfences-a-worker.md), [551](#found-since) and [555](#found-since): a replaced worker can keep its name, and publish. By bugs [445](bug-445-a-late-claim.md), [550](#found-since), [552](#found-since) and [553](#found-since), one that was never replaced is refused. Otherwise held on `b3f7996`. Spot.
+  - **Broken** in a known case by bugs [140](bug-140-names-on-an-old-registry.md) and [240](bug-240-restore-after-a-pause-unfences-a-worker.md): a replaced worker can keep its name, and publish. By bugs [861](bug-861-an-old-name-record.md) and [921](#found-since), one that was never replaced is refused. Otherwise held on `5d80e5a`. Spot.
 - **P77.** Handles that were looked up stay valid when the name is replaced or removed, and the replaced object is then freed by itself. [api, checkpoints]
-  - **Held** on `b3f7996`. The same load as P72. The wait of bug [250](bug-250-old-edition-ends-before-the-new-is-confirmed.md) counts against P67.
+  - **Held** on `5d80e5a`. The same load as P72. The wait of bug [250](bug-250-old-edition-ends-before-the-new-is-confirmed.md) counts against P67.
 
 ## The registry
 
 - **P78.** While the registry is down nothing is lost and nobody is expelled. Puts, messages and fetches go on for 30 s, and then wait until it is back. [cluster, promises]
-  - **Narrowed**: since bug [137](bug-137-sender-that-cannot-learn-of-a-take-over.md), a call by name waits from the first second of an outage if a member is unheard too, or has gone since the node last read the registry. This judge excuses that wait. Otherwise held on `b3f7996`. Load: outages of the registry, beside other faults.
+  - **Narrowed**: since bug [137](bug-137-sender-that-cannot-learn-of-a-take-over.md), a call by name waits from the first second of an outage if a member is unheard too, or has gone since the node last read the registry. This judge excuses that wait. Otherwise held on `5d80e5a`. Load: outages of the registry, beside other faults.
 - **P79.** Nobody is expelled while fewer than half of the nodes can renew with the registry. [promises]
-  - **Narrowed**: since bug [108](bug-108-most-hosts-dead.md), a majority that neither renews nor answers is expelled, as P4 demands. Otherwise held on `b3f7996`. Load: no expulsion during an outage of the registry.
+  - **Narrowed**: since bug [108](bug-108-most-hosts-dead.md), a majority that neither renews nor answers is expelled, as P4 demands. Otherwise held on `5d80e5a`. Load: no expulsion during an outage of the registry.
 - **P80.** If the registry is emptied, goes back to old data or gets a forged record, the nodes stall, keep their values and workers, and expel nobody. [cluster, security]
-  - **Broken** in a known case by bug [20](bug-020-node-starts-on-an-old-registry.md), by which a new host expels the others on an old registry, and bugs [25](bug-025-short-rollback.md), [140](bug-140-names-on-an-old-registry.md), [442](bug-442-a-rejecting-firewall.md) and [554](#found-since), by which a loss goes unnoticed. Otherwise held on `b3f7996`. Load: etcd loses data. Spot: an altered view.
+  - **Broken** in a known case by bug [20](bug-020-node-starts-on-an-old-registry.md), by which a new host expels the others on an old registry, bugs [25](bug-025-short-rollback.md), [140](bug-140-names-on-an-old-registry.md) and [442](bug-442-a-rejecting-firewall.md), by which a loss goes unnoticed, and bug [861](bug-861-an-old-name-record.md), by which one old record costs a worker its name. Otherwise held on `5d80e5a`. Load: etcd loses data. Spot: an altered view.
 - **P81.** `moorings restore` ends such a stall within a second, changes nothing on a sound registry, and can be run again. Each published name then means what its last publisher was told, or something newer. [cluster]
-  - **Broken** in a known case by bugs [242](bug-242-restore-frees-a-republished-checkpoint.md), [305](bug-305-unpublish-without-its-keepers.md), [513](bug-513-a-failed-unpublish-strikes-later.md), [516](bug-516-a-failed-publish-comes-back.md), [518](bug-518-a-restore-passes-over-a-changed-name.md) and [600 to 606](#found-since): after a restore a name can be back, unknown or of the wrong edition. By bugs [519](bug-519-a-sweep-closes-the-wrong-discard.md), [553](#found-since) and [556](bug-556-a-restore-misses-a-late-answer.md) it can take a second restore. It is also narrowed: since bug [249](bug-249-paused-restore-goes-on.md), of two restores at once one fails, and since bug [335](bug-335-restore-without-a-successor-that-left.md) a worker's damaged name may not be put back. Otherwise held on `b3f7996`. Load: restores after etcd has lost data. Churn: restores of a sound registry. Spot.
+  - **Broken** in a known case by bugs [242](bug-242-restore-frees-a-republished-checkpoint.md), [305](bug-305-unpublish-without-its-keepers.md), [833](bug-833-an-edition-in-a-group-of-a-lost-view.md), [950](#found-since) and [953](#found-since): after a restore a name can be back, unknown, lost or of the wrong edition. By bugs [952](#found-since) and [954](#found-since) no restore ends the stall. It is also narrowed: since bug [249](bug-249-paused-restore-goes-on.md), of two restores at once one fails, and since bug [335](bug-335-restore-without-a-successor-that-left.md) a worker's damaged name may not be put back. Otherwise held on `5d80e5a`. Load: restores after etcd has lost data. Churn: restores of a sound registry. Spot.
 - **P82.** `moorings expel` without `--dead` loses no saved value. `--dead` is refused for a host that answers. [cluster]
-  - **Broken** in a known case by bug [6](bug-006-failed-expel-strikes-later.md): a `--dead` that is on its way to a stopped registry can strike a host that answers again. Otherwise held on `b3f7996`. Load and churn: `expel`. Spot.
+  - **Broken** in a known case by bug [6](bug-006-failed-expel-strikes-later.md): a `--dead` that is on its way to a stopped registry can strike a host that answers again. Otherwise held on `5d80e5a`. Churn: `expel`. Spot.
 - **P83.** A node whose secret, wire version, `--expel-after`, `--copies` or `--encrypt-values` differs from its cluster's refuses to join. [cluster, limits]
-  - **Held** on `b3f7996`. Spot, but for the wire version.
+  - **Held** on `5d80e5a`. Spot, but for the wire version.
 
 ## Spilling
 
 - **P84.** With `--spill-directory`, a cluster keeps more than its memory holds, and every promise covers spilled copies. Any value that fits in `--memory` can be put and fetched. Nothing is written while memory suffices. [cluster]
-  - **Broken** in a known case by bug [543](bug-543-a-repair-throws-away-the-last-bytes.md), by which P8 and P23 don't cover a value whose spilled copies are all damaged. It is also narrowed: since bug [280](bug-280-failed-disk-beside-an-absent-keeper.md), P22 and P56 don't cover a disk that fails. Otherwise held on `b3f7996`. Load and churn with stores that spill. Spot.
+  - **Broken** in a known case by bug [940](#found-since), by which P22 does not cover a full disk with withheld copies on it. It is also narrowed: since bug [280](bug-280-failed-disk-beside-an-absent-keeper.md), P22 and P56 don't cover a disk that fails. Otherwise held on `5d80e5a`. Load and churn with stores that spill. Spot.
 - **P85.** A damaged spilled copy is never served: it is fetched again from another keeper. With no good copy, that value alone raises `ValueLost`. [cluster, promises]
-  - **Held** on `b3f7996`. Load and churn: one host's files damaged.
+  - **Held** on `5d80e5a`. Load and churn: one host's files damaged.
 - **P86.** A full or slow disk loses nothing. Puts then raise `StoreFull` after 20 s. [cluster]
-  - **Broken** in a known case by bug [440](bug-440-spilling-fills-the-registrys-disk.md): if another program fills a disk that also has the registry, puts wait and don't raise. Otherwise held on `b3f7996`. Load: a full disk. No slow disk.
+  - **Held** on `5d80e5a`. Load: a full disk. No slow disk.
 - **P87.** A dropped value leaves the disk as promptly as memory. The directory looks empty, its room is free when the node ends, and nothing comes back after a restart. [cluster]
-  - **Held** on `b3f7996`. Load: the disk's use at the end. Spot.
+  - **Held** on `5d80e5a`. Load: the disk's use at the end. Spot.
 
 ## asyncio and other tools
 
 - **P88.** `moorings.aio` keeps every promise above. Sends to one receiver arrive in the order in which they began to run. [asyncio]
-  - **Broken** in a known case by bug [433](bug-433-inner-pickle-ignores-the-timeout.md), and by whatever breaks the promises above for both interfaces. Otherwise held on `b3f7996`. Load: a fifth of most calls use asyncio. Spot.
+  - **Broken** in a known case by bugs [433](bug-433-inner-pickle-ignores-the-timeout.md) and [853](bug-853-the-search-stops-the-loop.md), and by whatever breaks the promises above for both interfaces. Otherwise held on `5d80e5a`. Load: a fifth of most calls use asyncio. Spot.
 - **P89.** A cancelled call loses no message and leaks nothing: a `recv` has taken nothing, a `send` has sent nothing (unless it has thousands of handles), a `loads` can be tried again, and the rest have let go of all that they had. [asyncio]
-  - **Broken** in a known case by bug [228](bug-228-second-pickling-leaks.md): a cancelled `send` leaves the ticket of a pickle that `__getstate__` made. Otherwise held on `b3f7996`. Load: calls are cancelled. Spot.
+  - **Broken** in a known case by bug [228](bug-228-second-pickling-leaks.md): a cancelled `send` leaves the ticket of a pickle that `__getstate__` made. Otherwise held on `5d80e5a`. Load: calls are cancelled. Spot.
 - **P90.** A handle can be an argument or a result in process pools, with any start method, and the result outlives the process that made it. [process-pools]
-  - **Broken** in a known case by bug [424](bug-424-pool-hangs-when-a-load-fails.md): a node's restart can void the handles that a pool has just read. Otherwise held on `b3f7996`. Spot: three start methods. No faults.
+  - **Held** on `5d80e5a`. Spot: three start methods. No faults.
 - **P91.** With `moorings.dask`, retries, cancelling, work stealing and killed workers free nothing early and leave nothing behind. [dask]
-  - **Broken** in a known case by bug [228](bug-228-second-pickling-leaks.md), which leaves a ticket behind, and bugs [562](#found-since) and [565](#found-since), which lose a handle. The later fix of 562 brought back bug [425](bug-425-dask-shuffle-leaves-tickets.md), which leaves a shuffle's tickets. Otherwise held on `b3f7996`. Spot: a cancel and a killed Dask worker. No node died, and work stealing was not forced.
+  - **Broken** in a known case by bugs [228](bug-228-second-pickling-leaks.md) and [890](bug-890-a-late-handles-ticket-outlives-its-worker.md), which leave a ticket behind, and bug [962](#found-since), which loses the handles in a rechunk. Otherwise held on `5d80e5a`. Spot: a cancel and a killed Dask worker. No node died, and work stealing was not forced.
 - **P92.** With `moorings.mpi`, the sender may drop or leave as soon as the call returns. If a rank fails in a collective, the others raise and don't hang. [mpi]
-  - **Broken** in a known case by bug [423](bug-423-mpi-bcast-interrupted.md): a signal at the start of a collective puts a rank out of step. Otherwise held on `b3f7996`. Spot: three ranks.
+  - **Held** on `5d80e5a`. Spot: three ranks.
 - **P93.** In C and Fortran, a fetched array stays valid until `moorings_unpin`, even after a drop or the node's death, and has the shape and order that the table gives. [c-and-fortran]
-  - **Held** on `b3f7996`. Spot, in Fortran only: an array is kept through its node's death.
+  - **Held** on `5d80e5a`. Spot, in Fortran only: an array is kept through its node's death.
 - **P94.** An xarray object comes back identical, with its coordinates, attributes and encoding. [xarray]
-  - **Held** on `b3f7996`. Spot: one dataset.
+  - **Held** on `5d80e5a`. Spot: one dataset.
 - **P95.** `LocalCluster`, `moorings up` and `moorings run` stop their nodes when they end in any way, and leave nothing behind. `run` exits with its command's code. [api, cluster]
-  - **Held** on `b3f7996`. Spot: all three, under SIGKILL and SIGTERM.
+  - **Held** on `5d80e5a`. Spot: all three, under SIGKILL and SIGTERM.
 
 ## Security
 
 - **P96.** Nobody without the secret can run code in a cluster, change its data or join it. A node refuses to listen beyond loopback without one. [security, errors]
-  - **Held** on `b3f7996`. Spot: a node with another secret, and one with none. No crafted attack.
+  - **Held** on `5d80e5a`. Spot: a node with another secret, and one with none. No crafted attack.
 - **P97.** Between hosts nothing can be altered, replayed or reordered unnoticed. Nothing can be read but the elements of a plain array, and not those with `--encrypt-values`. [security]
-  - **Held** on `b3f7996`. Spot, through a proxy, with and without `--encrypt-values`: the traffic is searched, and bytes are flipped, replayed, swapped and spliced.
+  - **Held** on `5d80e5a`. Spot, through a proxy, with and without `--encrypt-values`: the traffic is searched, and bytes are flipped, replayed, swapped and spliced.
 - **P98.** Registry records are sealed, and bound to their key and cluster. A writer without the secret can't join, or send traffic to another host. [security]
-  - **Held** on `b3f7996`. Spot: an altered view, and another cluster's.
+  - **Held** on `5d80e5a`. Spot: an altered view, and another cluster's.
 - **P99.** A node serves only its own user, and a worker refuses another user's node. Values and spilled copies have no name in any filesystem. [security]
-  - **Held** on `b3f7996`. Spot: the names of files, and another user as a worker. Not another user's node.
+  - **Held** on `5d80e5a`. Spot: the names of files, and another user as a worker. Not another user's node.
 - **P100.** The page never serves a value's bytes and can change nothing. Beyond loopback it needs its token. [security]
-  - **Held** on `b3f7996`. Spot, with the token too.
+  - **Held** on `5d80e5a`. Spot, with the token too.
 - **P101.** Garbage on a port, a socket or a worker's shared memory closes only that connection, or expels only that worker. Strangers' connections don't keep members out. [security]
-  - **Held** on `b3f7996`. Spot: garbage on a port, a socket and a worker's shared memory, and 400 strangers.
+  - **Held** on `5d80e5a`. Spot: garbage on a port, a socket and a worker's shared memory, and 400 strangers.
 
 ## Added to the list
 
 The documents at f7ed91f promise these too.
 
 - **P102.** Hosts can join at any time, and a restart brings a drained host back. [cluster]
-  - **Held** on `b3f7996`. Load, churn and spot: drained hosts are restarted.
+  - **Broken** in a known case by bugs [870](bug-870-a-lost-nodes-id-is-given-out-again.md) and [951](#found-since): a host that joins after a restore may not be heard. Otherwise held on `5d80e5a`. Load and churn: hosts are restarted. Spot: a drained one.
 - **P103.** A capped link, lost packets or a starved node need no action to keep the other hosts going. The slow host keeps what it has. [cluster]
-  - **Held** on `b3f7996`. Load, for right answers: capped and lossy links. Whether others go round them in time was not checked.
+  - **Broken** in a known case by bugs [747](bug-747-a-host-that-cannot-pull.md) and [914](#found-since): a host that loses large packets holds up the others' repairs. Otherwise held on `5d80e5a`. Load, for right answers: capped and lossy links. Whether others go round them in time was not checked.
 - **P104.** `moorings run` passes signals on, and its nodes stay up while the command deals with them. If a node's process ends, the others carry on, and are told that it is dead. [cluster]
-  - **Held** on `b3f7996`. Spot: SIGTERM, and a node's death.
+  - **Held** on `5d80e5a`. Spot: SIGTERM, and a node's death.
 - **P105.** Values never change. A stray write to a fetched array faults. [limits, security]
-  - **Held** on `b3f7996`. Spot: a stray write faults. The load of P29.
+  - **Held** on `5d80e5a`. Spot: a stray write faults. The load of P29.
 - **P106.** Handles to one value are equal and hash alike. A handle may be dropped while `fetch_async` runs. An index that is not basic raises `BadIndex`, and `np.asarray` of anything but an array `Refused`. [api]
-  - **Held** on `b3f7996`. Spot.
+  - **Held** on `5d80e5a`. Spot.
 - **P107.** A worker stays in the cluster until it is closed or its process ends, even if nothing refers to it. [api]
-  - **Held** on `b3f7996`. Spot.
+  - **Held** on `5d80e5a`. Spot.
 - **P108.** In `recv(sender=)` a name means its present holder, and a `recv` that is waiting follows a take-over. While nobody has the name, it means the last holder. [api]
-  - **Held** on `b3f7996`. Spot.
+  - **Held** on `5d80e5a`. Spot.
 - **P109.** Lambdas, and a notebook's functions and classes, travel with their definitions and the handles in them. Running a cell again stops the clusters that it started before. [notebooks]
-  - **Narrowed**: since bug [238](bug-238-notebook-class-that-uses-a-worker.md), a definition that uses a worker, a lock or a file raises where the receiver's differs. Since bug [229](bug-229-notebook-class-refilled.md), two editions of a class arrive as two classes. Otherwise held on `b3f7996`. Spot: a lambda with a handle. Not in a notebook.
+  - **Narrowed**: since bug [238](bug-238-notebook-class-that-uses-a-worker.md), a definition that uses a worker, a lock or a file raises where the receiver's differs. Since bug [229](bug-229-notebook-class-refilled.md), two editions of a class arrive as two classes. Otherwise held on `5d80e5a`. Spot: a lambda with a handle. Not in a notebook.
 - **P110.** C and Fortran store the elements that they are given, even of a section with gaps, and share messages, tickets and names with Python. [c-and-fortran]
-  - **Broken** in a known case by bugs [30](bug-030-fortran-argument-forms.md) and [429](bug-429-fortran-forms.md): Fortran refuses some empty sections, and a pointer that is undefined. Otherwise held on `b3f7996`. Spot: a Fortran section with gaps. Not C.
+  - **Broken** in a known case by bugs [30](bug-030-fortran-argument-forms.md) and [429](bug-429-fortran-forms.md): Fortran refuses some empty sections, and a pointer that is undefined. Otherwise held on `5d80e5a`. Spot: a Fortran section with gaps. Not C.
 - **P111.** With `moorings.dask`, a task's arguments live until Dask forgets the task, and its result until Dask releases it. A handle that could not be passed on never gives another value's bytes. [dask]
-  - **Broken** in a known case by bug [565](#found-since): a passing error can cost a result that Dask has not released. Otherwise held on `b3f7996`. The spot check of P91.
+  - **Broken** in a known case by bug [962](#found-since): with shards in memory, a node's restart voids results that Dask has not released. Otherwise held on `5d80e5a`. The spot check of P91.
 - **P112.** With `moorings.mpi`, a message keeps its values until it is received or its receiver is gone. A send to a rank that has gone raises `PeerGone`. [mpi]
-  - **Held** on `b3f7996`. Spot: three ranks.
+  - **Held** on `5d80e5a`. Spot: three ranks.
 - **P113.** What is selected from the lazy object of `moorings.xarray.store` equals that selection of the original. Its handles are dropped when it is garbage. [xarray]
-  - **Held** on `b3f7996`. Spot.
+  - **Held** on `5d80e5a`. Spot.
 - **P114.** `moorings cancel` and `moorings unpublish` free what they name. `lookup` waits for an unknown name for its `timeout`, `published` is sorted, and `unpublish` says whether there was such a name. [watching, api]
-  - **Held** on `b3f7996`. Spot.
+  - **Held** on `5d80e5a`. Spot.
 - **P115.** `status`, `stats()` and the metrics count the values that are short of a backup, unavailable or lost, and name absent keepers, broken pairs and slow hosts. [watching]
-  - **Broken** in a known case by bug [54](bug-054-a-lost-checkpoint-was-not-counted.md): a lost value that only an open ticket holds is not counted. Otherwise held on `b3f7996`. Spot, with a silent host. Load and churn: deaths follow what `status` says. Broken pairs and slow hosts were not checked.
+  - **Broken** in a known case by bug [54](bug-054-a-lost-checkpoint-was-not-counted.md), by which a lost value that only an open ticket holds is not counted, and bugs [741](bug-741-a-host-that-cannot-be-dialled.md) and [912](bug-912-two-walled-hosts.md), by which a copy out of reach counts as a backup. Otherwise held on `5d80e5a`. Spot, with a silent host. Load and churn: deaths follow what `status` says. Broken pairs and slow hosts were not checked.
 - **P116.** A crash while the guide's `save` writes a checkpoint leaves the old file or the new. [checkpoints]
-  - **Held** on `b3f7996`. Spot: ten kills during the guide's `save`. No power cut.
+  - **Held** on `5d80e5a`. Spot: ten kills during the guide's `save`. No power cut.
 - **P117.** Clusters with different prefixes can share one etcd, and its history is compacted so that it does not fill up. [cluster]
-  - **Held** on `b3f7996`. Spot: two prefixes in one etcd, and compaction.
+  - **Held** on `5d80e5a`. Spot: two prefixes in one etcd, and compaction.
 - **P118.** Freed pages go back at once when the host or its cgroup is short of memory, and `--reserve` never goes back. [cluster]
-  - **Held** on `b3f7996`. Spot: a host, and both kinds of cgroup. The kernel's figures were staged, so no host was really short.
+  - **Held** on `5d80e5a`. Spot: a host, and both kinds of cgroup. The kernel's figures were staged, so no host was really short.
 - **P119.** `moorings check` exits with 0 only if every promise held. [promises]
-  - **Broken** in a known case: [its judge passes over](../docs/promises.md) part of bug [96](bug-096-node-dies-in-ticket-call.md), and unflushed messages. Otherwise held on `b3f7996`. Spot: it exits with 0 on a quiet run, and not after hidden wrong bytes, deaths or a leak, a killed load or Ctrl-C.
+  - **Broken** in a known case: [its judge passes over](../docs/promises.md) part of bug [96](bug-096-node-dies-in-ticket-call.md), and unflushed messages. Otherwise held on `5d80e5a`. Spot: it exits with 0 on a quiet run, and not after hidden wrong bytes, deaths or a leak, a killed load or Ctrl-C.
 
 ## Where a document weakens the brief
 
@@ -405,9 +405,61 @@ Far more promises are called broken than after the first check. That is not beca
 
 ## The last check
 
+It was made on `5d80e5a` by someone who wrote none of the code, with the recorder and judge of [the check on `fe3c4e0`](#the-check-on-fe3c4e0), and other seeds.
+The verdicts above count the README's known issues on that commit, and [the bugs found since](#found-since), which it has even if a later commit mends them.
+**The commits after `5d80e5a` were not checked.** They change repairs, restores and expulsions, among other things. One undoes the fix of bug [863](bug-863-a-pause-that-begins-with-a-long-outage.md), which then counts against P4, P60 and P64.
+
+| what | how much |
+| --- | --- |
+| load | 13 runs on 2 to 5 hosts, each on one or two cores, with an `--expel-after` of 8 to 12 s. They took 1,302 s: 397,115 calls, 61,879 puts, 87,108 fetches compared, 98,098 messages, and 142 faults with 31 deaths of nodes. |
+| churn | 27 clusters of 3 to 9 hosts, which all held: 4,905 views, 32,189 fetches compared, 227 pauses, 44 cuts, 149 expulsions and 40,368 races for a ticket. |
+| spot | 40 cases, two random programs against an exact model of what is stored, and the first cases of bugs 700 to 702. All held. |
+
+No run was repeated, and no worker was scheduled late, though other scripts at times shared the cores. **No fetch gave wrong bytes, no saved value was lost unless all its keepers died at once, and none was freed early but with an unflushed message.**
+
+| alarm | promises | cause |
+| --- | --- | --- |
+| 19 messages, in 4 runs, ended with their senders' hosts. None left a gap. | P3, P40 | They were [not flushed](#unflushed-messages). |
+| 2 values were kept by the tickets of a `dumps` whose process and node both died. | P5, P11, P55 | Bug [96](bug-096-node-dies-in-ticket-call.md). |
+| 18 values were kept, in the run that makes plain pickles fail. | P5 | Bug [97](bug-097-failed-pickle-leaks.md). For one of them the record can't tell that from bug 96. |
+
+That is all that this check saw break. The known cases were not run, but for bug 893: their verdicts rest on the README, or on the reports of those who found them.
+Nor were the judge's own test, separate machines, or a load near Tidewater's. There was no time for load with the default 30 s, with stores that are filled on purpose, or with keepers that die in turn.
+The load met no crafted attack, slow disk, shortage of memory, signal that raises or fight for a name, and it does not aim at the races of a restore. It has the blind spots [of the first](#how-it-was-checked).
+
+### Found since
+
+Other testers showed these on real processes. [The list of bugs](bug-list.md) and [the README](../README.md#known-issues) say what has been mended.
+
+| bug | what happens on `5d80e5a` |
+| --- | --- |
+| 893 | A script's class method uses the sender's globals, if a lambda is in the message. |
+| 914 | A lossy backup that gets a value now and then is not replaced, so a second death loses values. |
+| 920 | A suspended job loses hosts, if one host had just lacked the registry. |
+| 921 | Beside a busy reader, a take-over that times out costs the holder its name. |
+| 922 | A worker that is paused before its first heartbeat is spared by a stop of its node. |
+| 940 | Withheld copies on a full disk keep out their own replacements. |
+| 941 | What a node sets aside for waiting messages has no bound. It reached 5.7 times `--memory`. |
+| 950 | A backup that was made in lost views frees a checkpoint that was confirmed since. |
+| 951 | A node that is given a lost node's id loses its first messages. |
+| 952, 954 | A sweep or a restore skips the views of live hosts, which stall for good, with their checkpoints. |
+| 953 | A host that was left out of a restore comes back, and confirmed checkpoints are removed. |
+| 960 | A handle in a Dask task's exception can replace that by another. |
+| 961 | A passing fault fails a peer-to-peer rechunk for good. |
+| 962 | With Dask's shards in memory, a node's restart voids the handles in a rechunk. |
+| 963 | A `find_class` with the same decorator as its base's still has bug 317. |
+
+### The check on `fe3c4e0`
+
+Another tester made 26 runs of load, with 947,726 calls, and 330 faults with 65 deaths of nodes. There were also 95 clusters of churn and 40 spot checks, and the judge named each of 19 spoilt records.
+Then 54 promises held, 52 were broken, of which 12 were seen to break, and 13 were narrowed. Other testers' finds on that commit named 16 of those that had held.
+No fetch gave wrong bytes, and no saved value was lost unless all its keepers died at once. It saw unflushed messages, bugs [96](bug-096-node-dies-in-ticket-call.md) and [97](bug-097-failed-pickle-leaks.md) and probably 620, and found bugs [800](bug-800-a-nodes-pause-spares-its-worker.md), [701](bug-701-a-closed-worker-drops-withdrawals.md) and [702](bug-702-an-exit-reopens-loads.md).
+
+### The check on `b3f7996`
+
 It was made on `b3f7996` by someone who wrote none of the code, with the recorder, judge and seeds of [a check on `5aaf425`](#the-check-on-5aaf425).
-The verdicts above count the known issues as the README had them on `ccfad3c`, and [the bugs found since](#found-since), which `b3f7996` has even if a later commit mends them.
-**The commits after `b3f7996` were not checked.** They change take-overs, restores, `why`, the `.members` file, Dask and NumPy's use of a handle. Their costs narrow P63 further, since a take-over that loses its quorum leaves the name with nobody.
+Then 54 promises held, 52 were broken, of which 4 were seen to break, and 13 were narrowed. That counts the known issues as the README had them on `ccfad3c`, and [the bugs found after it](#found-after-b3f7996), which `b3f7996` has even if a later commit mends them.
+The next commits changed take-overs, restores, `why`, the `.members` file, Dask and NumPy's use of a handle. Their costs narrowed P63 further, since a take-over that loses its quorum leaves the name with nobody.
 
 | what | how much |
 | --- | --- |
@@ -421,7 +473,7 @@ The judge named 17 of 19 spoilt copies of one record. It missed the two for P4, 
 | alarm | promises | cause |
 | --- | --- | --- |
 | 41 messages, in two runs, ended with their senders' hosts. None left a gap. | P3, P40 | They were [not flushed](#unflushed-messages). |
-| Two clusters of churn each left one open ticket that nobody had. Its maker's node had been killed, and its process lived on. | P5, P55 | Probably bug 620, which is new, and was not fixed. |
+| Two clusters of churn each left one open ticket that nobody had. Its maker's node had been killed, and its process lived on. | P5, P55 | Probably bug 620, which was new, and has been fixed since. |
 | The script of bug [400](bug-400-why-calls-a-held-value-freed.md) failed. | none | Its own mistake. `why` named the holder, but it looks for the handle's id in the `id` of `ls`, where the fix gives `first_id`. A copy that looks there passed. |
 
 **Bug 620** is a hole in the fix of bug [96](bug-096-node-dies-in-ticket-call.md). A node is killed while `dumps` waits for an owner that is briefly paused, and the process withdraws the ticket through another of its workers.
@@ -432,7 +484,7 @@ The known cases were not run here: their verdicts rest on the README and its tes
 There was no time for four kinds of run: two hosts, two deaths at once, a repair with no room, and a dead node's memory beside paused workers.
 The load met no crafted attack, slow disk, shortage of memory or signal that raises, and no store was filled on purpose. It hardly takes names over, and it has the blind spots [of the first](#how-it-was-checked).
 
-### Found since
+### Found after `b3f7996`
 
 Testers who attacked the newest fixes showed these on real processes, and bugs [518](bug-518-a-restore-passes-over-a-changed-name.md) and [519](bug-519-a-sweep-closes-the-wrong-discard.md) are as recent. This check met none of them. [The README](../README.md#known-issues) says what is still open.
 
@@ -493,3 +545,4 @@ Its churn also once found an open ticket that nobody had, with no death. About 1
   - A worker that connects to a cut-off node, after an operator has expelled that node, may be expelled. That is right, though it also excuses one that connects within a second after the cut ends.
   - After two deaths at once, a value that had been carried may be lost, since it may have been saved again in any group. **That is too wide**: it also excuses a handle that is still carried, against P38, or a copy whose keepers live.
     It should look up the new copy's keepers. Neither change mattered on `b3f7996`: all ten records got the same verdicts without them.
+- Since `fe3c4e0` it does: after two deaths at once, a loss is excused only if some copy of that very value had no other keeper, and a fetch through a carried handle never is. A ticket that is left by a process which had a worker again is no longer filed under bug 96.

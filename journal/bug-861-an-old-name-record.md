@@ -12,7 +12,7 @@ The worker from which the holder took the name is never believed. Meanwhile the 
 
 A reader can't wait like that, so it still makes such a `publish` void. That raised `Refused` and told nobody. Now the worker is told, since a refusal is final.
 
-**Still open.** An old record still costs the name if its worker's node has gone or is silent, or if that worker lives and was replaced by an earlier holder. So it does if a reader meets the waiting `publish`.
+**Still open.** An old record still costs the name if its worker's node has gone or is silent, or if that worker lives and was replaced by an earlier holder. So it does if a reader meets the waiting `publish`. With a busy reader, a take-over that times out still costs the name too: that is [bug 921](bug-921-a-reader-costs-a-holder-its-name.md).
 Untried: the record could carry a number that orders the claims of its name.
 
 **Cost.** A named worker's `publish` or `unpublish` waits while the registry names another that has not announced itself: for 2 to 6 s if that one may be alive, and otherwise until its node reaches the registry or is expelled, or until a restore.

@@ -368,6 +368,8 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [913](bug-913-no-repair-onto-the-only-host.md) | No repair went to a host that was shut off, though it was the only one left | fixed |
 | [920](bug-920-a-suspension-after-an-outage-expels.md) | A suspended job lost hosts if one host had just lacked the registry | fixed |
 | [914](bug-914-a-trickle-keeps-a-lossy-backup.md) | A lossy backup that got a value now and then was not replaced | **partly open** |
+| [921](bug-921-a-reader-costs-a-holder-its-name.md) | With a reader, a take-over that times out costs a busy holder its name | **open** |
+| [941](bug-941-what-is-set-aside-has-no-bound.md) | What a node sets aside for waiting messages has no bound | **open** |
 | [940](bug-940-withheld-files-keep-out-their-replacements.md) | Withheld copies on a full disk kept out their own replacements | fixed |
 | [870](bug-870-a-lost-nodes-id-is-given-out-again.md) | A node that is given the id of one from a lost view is not heard | fixed, but for 951 |
 | [893](bug-893-a-lambda-copies-a-class-method.md) | A lambda in a message made a script's class method use the sender's globals | fixed |

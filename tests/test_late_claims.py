@@ -225,6 +225,28 @@ def test_a_holder_whose_publish_a_reader_fences_off_is_told(severed, connect):
     eventually(lambda: holder.name is None, 5)
 
 
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 921")
+def test_a_holder_that_is_read_keeps_its_name_through_a_take_over_that_was_given_up(
+    severed, connect
+):
+    holder, delay, node, home = severed
+    holder.publish("state", 0, timeout=20)
+    delay.is_down = True
+    give_up_a_take_over(delay, node)
+    delay.deliver()
+    with ThreadPoolExecutor() as pool:
+        publishing, reader = pool.submit(holder.publish, "state", 1, timeout=30), connect(home)
+        until = time.monotonic() + 4
+        while not publishing.done() and time.monotonic() < until:
+            assert reader.lookup("state", timeout=20) == 0
+        delay.is_down = False
+        try:
+            publishing.result()
+        except moorings.Refused as refusal:
+            demand(False, refusal)
+    assert holder.name == "member" and not is_free(node)
+
+
 def test_a_holder_that_is_refused_is_told_and_is_not_given_the_name_back(severed, connect):
     holder, delay, node, home = severed
     with ThreadPoolExecutor() as pool:

@@ -424,7 +424,7 @@ No run was repeated, and no worker was scheduled late, though other scripts at t
 | 18 values were kept, in the run that makes plain pickles fail. | P5 | Bug [97](bug-097-failed-pickle-leaks.md). For one of them the record can't tell that from bug 96. |
 
 That is all that this check saw break. The known cases were not run, but for bug 893: their verdicts rest on the README, or on the reports of those who found them.
-Nor were the judge's own test, separate machines, or a load near Tidewater's. There was no time for load with the default 30 s, with stores that are filled on purpose, or with keepers that die in turn.
+Nor were the judge's own test, separate machines, or a load near Tidewater's. There was no time for load with the default 30 s, with random faults beside full stores, or with keepers that die in turn.
 The load met no crafted attack, slow disk, shortage of memory, signal that raises or fight for a name, and it does not aim at the races of a restore. It has the blind spots [of the first](#how-it-was-checked).
 
 ### Found since

@@ -80,6 +80,7 @@ guesses. Each page's figures are from when it was written, mostly on a busy mach
 - [Attacking the threat model](security-review.md): each claim, what was tried against it, and the four that did not hold.
 - [Garbage](garbage.md): attacking real nodes while honest workers carry on.
 - [Suspicions](suspicions.md): what became of each.
+- [The scripts of the first 111 bugs](first-scripts.md), run again.
 - [Changes to tests](test-changes.md): whether each is as strict as before.
 - [The tests that changed with the in-sync rules](test-changes-recovery.md): a second reader's verdicts, and what was restored.
 - [The tests that changed with sick hosts](test-changes-sick-hosts.md): the same, with what was repaired and what was left.

@@ -22,3 +22,5 @@ A peer also speaks only of the time since its own last stop, so a stop is still 
 
 **Test.** In `tests/test_suspension.py`, `test_a_worker_is_expelled_though_its_node_was_stopped_for_part_of_its_pause` fails without the fix. The two tests after it show that no worker is expelled too soon.
 `test_a_worker_is_expelled_though_it_goes_on_before_its_node` is expected to fail.
+
+**Attacked.** A tester reran the case of bug 700, and it held; the test fails with the fix taken out. While their node was stopped again and again, 136 workers of 136 survived a pause of 95% of the limit, some of them in time namespaces, and 35 of 35 were expelled for 135% of it. Five suspensions whose processes stopped and went on up to 28 s apart expelled nobody. But a worker that is paused before its first heartbeat was still spared, which also made the new test fail 2 times of 18 on busy cores (bug 922).

@@ -12,3 +12,5 @@ The registry then went back to that backup. The next restore removed the name, a
 **Cost.** None.
 
 **Test.** `test_a_backup_of_an_unpublish_that_a_restore_undid_frees_nothing` in `tests/test_repeated_restores.py` fails without the fix.
+
+**Attacked.** A tester reran the first case, which passes, and saw the new test fail on the code from before the fix. Three short random walks of publishes, unpublishes, restarts and 24 restores from earlier backups gave no wrong answer in 148 reads. The tester only read whether a record that is not from a backup could be taken for contradicted, and found no way. A backup that was made in views that were lost can still free a later checkpoint, as it could before (bug 950).

@@ -11,3 +11,5 @@
 **Cost.** One more question to three members, when a node joins beside an unfinished change.
 
 **Test.** `test_a_lost_edition_gives_way_to_no_older_one_after_a_restart` in `tests/test_repeated_restores.py` fails without the fix.
+
+**Attacked.** A tester reran the first case, which passes, and saw the new test fail on the code from before the fix. Three short random walks with 6 restarts, absent keepers and 24 restores gave no wrong answer in 148 reads. An elder that does not answer a node's first review is not asked again; that was only read.

@@ -19,3 +19,5 @@ And no member would take day 2 as published, so it counted as undone.
 
 **Test.** `test_what_replaces_an_edition_of_a_lost_view_outlives_a_backup` and `test_so_it_does_if_only_a_host_that_was_left_out_remembers_that_view` in `tests/test_repeated_restores.py` fail without the fix.
 The second rule has no test of its own, since no case is known that gets past the first.
+
+**Attacked.** A tester reran the first case, which passes, and saw both new tests fail on the code from before the fix. A restore that skips views was killed at four of its steps, run again elsewhere, and followed by two more losses of the registry, with the right answers each time. But the fix takes views for lost that live hosts have read: a restore that leaves nobody out can lose a live host's checkpoint (bug 954), and the sweep can split the cluster for good (bug 952). Two older faults get past it, and each frees a confirmed checkpoint: a backup of lost views that no member heard of (bug 950), and the removals that a host which was left out remembers of ids that have been given out again (bug 953).

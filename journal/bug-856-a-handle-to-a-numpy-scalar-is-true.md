@@ -14,3 +14,5 @@
 NumPy makes the same call of the handle as `if handle:` or `print(handle)` does, and no other. For a handle to `False`, the one needs false or an error, and the other true, as the reference says. No answer serves both. The line is drawn where a program is likeliest to mean the element.
 
 **Test.** `test_a_handle_to_a_numpy_scalar_or_one_element_sets_a_flag_as_that_does` in `tests/test_numpy.py`. `test_no_other_handle_is_misread_as_one_element` is expected to fail. [One test was changed](test-changes.md#an-array-of-one-element-that-had-to-be-true).
+
+**Attacked.** A tester reran the case, and saw four cases of its test fail without the fix. Five kinds of handle to one element went 27 ways through Moorings, asyncio, a process pool and Dask, and nothing asked for their truth. No saved promise or line of the API speaks of it, but a program's own `if handle:` or `if message.body:` now silently takes the other branch for a NumPy zero. The old test was not wrong for the rule of its day, and the new ones are as strict for the new rule.

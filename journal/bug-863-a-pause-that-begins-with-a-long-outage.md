@@ -10,3 +10,5 @@
 It has not been tried to cap that age at the time since the peer last acknowledged anything on its link.
 
 **Test.** `a_host_survives_no_pause_of_30_seconds_whose_last_renewal_is_read_after_an_outage`, in `crates/protocol/tests/hosts/membership.rs`, is expected to fail.
+
+**Attacked.** A tester reran the first case, and it held; the new test fails with the fix taken out. But the fix costs more than its page said: if one host lacks the registry for 15 to 26 s, and the job is then suspended with its hosts 4 to 15 s apart, the first to stop are expelled even though all wake together. That happened 6 times of 6, and never in 6 runs without the fix (bug 920).

@@ -17,3 +17,5 @@ A member's answer has one more field, in wire version 32.
 
 **Test.** `a_namesake_leaves_a_member_that_answers_its_peers_and_lacks_the_registry`, in `crates/protocol/tests/hosts/replacements.rs`, fails without the fix.
 `a_namesake_leaves_a_host_that_has_lacked_the_registry_until_it_was_expelled` is expected to fail.
+
+**Attacked.** A tester reran the first case, and it held; the new test fails with the fix taken out. Two members that lacked the registry for up to 25 s were left alone in six more runs: with namesakes that started early or late, witnesses that were paused or restarted in turn, and a member that was itself paused for 1 or 2 s. True replacements of two dead hosts joined in 3.2 s, also with a witness paused. The open part was only read, and the fix that its page calls untried looks possible.

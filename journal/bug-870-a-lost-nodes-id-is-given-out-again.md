@@ -9,3 +9,5 @@
 **Fix.** That of [bug 951](bug-951-a-reused-node-id-drops-messages.md), which has the same cause. Its page has the cost, and what is still open when the restore leaves no host out.
 
 **Test.** `test_a_node_that_has_the_id_of_one_of_a_lost_view_is_heard` in `tests/test_repeated_restores.py`.
+
+**Attacked.** A tester showed that this gives wrong answers too. Of 20 messages that a worker on the new node sent, the first 8 were dropped without an error, in 3 runs of 3 (bug 951). With another id all 20 came. The lost node's own messages were not delivered in those runs.

@@ -98,7 +98,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [91](bug-091-valgrind.md) | `moorings_connect` crashed under valgrind | fixed |
 | [92](bug-092-fragmented-addresses.md) | A nearly empty store refused a large value for good | fixed |
 | [93](bug-093-a-fork-stops-freeing.md) | After one fork, nothing that a worker put or fetched was freed | fixed |
-| [94](bug-094-a-killed-nodes-memory.md) | A killed node's whole store stayed beside a paused worker or a forked child | **partly open** |
+| [94](bug-094-a-killed-nodes-memory.md) | A killed node's whole store stayed beside a paused worker or a forked child | **part given up** |
 | [95](bug-095-many-arrays.md) | An expelled worker with over 8,191 arrays kept a fetch's room | fixed |
 | [96](bug-096-node-dies-in-ticket-call.md) | A node that dies in `dumps` or `loads` leaves a ticket for good | **part given up** |
 | [97](bug-097-failed-pickle-leaks.md) | A plain `pickle.dumps` that fails keeps its values for good | **given up** |
@@ -220,7 +220,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [402](bug-402-publish-confirms-a-value-lost-on-disk.md) | A `publish` confirmed a value that was lost on its keepers' disks | fixed |
 | [403](bug-403-a-slow-keeper-as-its-own-newcomer.md) | An owner named a slow keeper as its group's newcomer, and crashed with the last copies | fixed |
 | [420](bug-420-dask-queue-frees-its-items.md) | A handle on a Dask `Queue` was freed on its way | fixed |
-| [421](bug-421-list-of-scalar-handles.md) | NumPy read a list of handles to single elements as the handles themselves | **partly open** |
+| [421](bug-421-list-of-scalar-handles.md) | NumPy read a list of handles to single elements as the handles themselves | **part given up** |
 | [422](bug-422-mpi-recv-interrupted.md) | A signal while `team.recv` waited lost the message | fixed |
 | [423](bug-423-mpi-bcast-interrupted.md) | A signal in `team.bcast` put a rank out of step, and the job hung | fixed |
 | [424](bug-424-pool-hangs-when-a-load-fails.md) | A node's restart hung `multiprocessing.Pool` | fixed |
@@ -228,14 +228,14 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [426](bug-426-dask-dataset-replaced-on-its-way.md) | A Dask dataset that was replaced on its way to a reader arrived as a `LostHandle` | fixed |
 | [427](bug-427-dask-scatter-that-cannot-be-pickled.md) | A Dask `scatter` with an item that can't be pickled left a ticket | fixed |
 | [428](bug-428-fork-beside-a-class-being-made.md) | A child that was forked while another thread received a class hung | fixed |
-| [429](bug-429-fortran-forms.md) | Three things that a Fortran program got wrong | **partly open** |
+| [429](bug-429-fortran-forms.md) | Three things that a Fortran program got wrong | **part given up** |
 | [430](bug-430-dask-void-result-hangs-its-dependents.md) | A Dask result whose handle was void hung the tasks that needed it | fixed |
 | [431](bug-431-aio-after-a-closed-loop.md) | Calls that were left on a closed loop held up an asyncio worker's later ones | fixed |
 | [432](bug-432-small-numpy-and-xarray.md) | Two rare dtypes changed, and one element of a transposed xarray raised | fixed |
 | [433](bug-433-inner-pickle-ignores-the-timeout.md) | A handle in an inner pickle made a call ignore its timeout | **part given up** |
 | [440](bug-440-spilling-fills-the-registrys-disk.md) | Spilling filled the disk of a local cluster's registry, and every call hung | fixed |
 | [441](bug-441-status-with-a-host-behind.md) | `status` and `ls` left out the values of a host that was a view behind | fixed |
-| [442](bug-442-a-rejecting-firewall.md) | A firewall that rejected connections made live hosts count as ended | **partly open** |
+| [442](bug-442-a-rejecting-firewall.md) | A firewall that rejected connections made live hosts count as ended | **part given up** |
 | [443](bug-443-a-respelled-registry.md) | A node forgot its last cluster if the registry was spelled otherwise | fixed |
 | [444](bug-444-run-tells-of-a-death-only-once.md) | `moorings run` gave up telling of a node's end | fixed |
 | [445](bug-445-a-late-claim.md) | The late write of a take-over that was given up left the name useless | fixed |
@@ -269,13 +269,13 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [530](bug-530-two-full-hosts-swap-messages.md) | Two full hosts that swap carried values wait for each other | **partly open** |
 | [542](bug-542-a-waiting-dumps-is-confirmed-by-a-lone-host.md) | A `dumps` that waited for a dead backup was confirmed by a lone host | fixed |
 | [543](bug-543-a-repair-throws-away-the-last-bytes.md) | A repair throws away the last good bytes of a lost value | fixed |
+| [544](bug-400-why-calls-a-held-value-freed.md) | `why` called a value freed that had been saved again, while its keepers were silent | fixed |
 | [550](bug-445-a-late-claim.md) | Two take-overs that were both called off left the name with a worker that had gone | fixed |
 | [551](bug-140-names-on-an-old-registry.md) | A replaced worker published after a rollback, once the one host that was told had restarted | fixed |
 | [552](bug-140-names-on-an-old-registry.md) | A take-over that lost its quorum had the old worker refused, and then gave the name back | fixed |
-| [555](bug-140-names-on-an-old-registry.md) | Hosts that had joined while most were silent made a quorum for a take-over | fixed |
-| [554](bug-443-a-respelled-registry.md) | A node forgot its last cluster if its old path to the registry no longer resolved | fixed |
-| [544](bug-400-why-calls-a-held-value-freed.md) | `why` called a value freed that had been saved again, while its keepers were silent | fixed |
 | [553](bug-335-restore-without-a-successor-that-left.md) | A restore that also mended the view left a damaged name out, and told nobody | fixed |
+| [554](bug-443-a-respelled-registry.md) | A node forgot its last cluster if its old path to the registry no longer resolved | fixed |
+| [555](bug-140-names-on-an-old-registry.md) | Hosts that had joined while most were silent made a quorum for a take-over | fixed |
 | [556](bug-556-a-restore-misses-a-late-answer.md) | A restore left the cluster stalled, if an answer of the lost registry was still on its way | fixed |
 | [600](bug-600-a-rollback-during-a-restore.md) | A rollback during a restore undid an `unpublish` for good | fixed |
 | [601](bug-601-a-name-comes-back-from-an-earlier-run.md) | A restore brought back an unpublished name, from an earlier run | fixed |
@@ -291,25 +291,40 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [660](bug-650-an-edition-of-a-lost-view.md) | The same happened to an edition that a review had found | fixed |
 | [690](bug-690-many-whys-swamp-a-node.md) | Many `why` commands at once swamped their node | fixed |
 | [700](bug-800-a-nodes-pause-spares-its-worker.md) | A pause of its node sheltered a silent worker from expulsion. It is bug 800 | **partly open** |
-| [723](bug-723-a-fork-at-exit.md) | A child that a C program forked at exit read another value's bytes | fixed |
-| [740](bug-740-a-failed-command-strikes-later.md) | A `moorings unpublish` that had failed later removed a newer checkpoint | fixed |
-| [724](bug-724-a-finalizer-frees-the-tracer.md) | A finalizer in the middle of a load freed the trace function in use | fixed |
-| [720](bug-720-deep-copies-of-a-lazy-xarray.md) | Deep copies of a lazy xarray changed with it | fixed |
-| [728](bug-728-a-lambda-copies-a-scripts-function.md) | A lambda in a message made a script's function use the sender's globals | fixed |
-| [702](bug-702-an-exit-reopens-loads.md) | A process that ended just after a long load opened its tickets again | fixed |
 | [701](bug-701-a-closed-worker-drops-withdrawals.md) | A worker that was closed took its process's withdrawals with it | fixed |
+| [702](bug-702-an-exit-reopens-loads.md) | A process that ended just after a long load opened its tickets again | fixed |
+| [720](bug-720-deep-copies-of-a-lazy-xarray.md) | Deep copies of a lazy xarray changed with it | fixed |
+| [721](bug-721-a-lost-handle-is-saved-as-data.md) | A `LostHandle` was saved in place of its value | fixed |
+| [722](bug-722-a-passing-fault-at-the-reader-lasts.md) | A passing fault where Dask loaded a handle made a lasting stand-in, and left a ticket | fixed |
+| [723](bug-723-a-fork-at-exit.md) | A child that a C program forked at exit read another value's bytes | fixed |
+| [724](bug-724-a-finalizer-frees-the-tracer.md) | A finalizer in the middle of a load freed the trace function in use | fixed |
+| [725](bug-725-a-result-that-could-not-be-held.md) | A Dask result that could not be held when it was made was freed at its spill | fixed |
+| [726](bug-726-stand-ins-as-keys-and-in-queues.md) | A pool's stand-in was not found as a key, and a queue lost its item | fixed |
+| [727](bug-727-a-void-anchor-is-reused.md) | Data that came to a Dask worker after its expulsion was freed at its spill | fixed |
+| [728](bug-728-a-lambda-copies-a-scripts-function.md) | A lambda in a message made a script's function use the sender's globals | fixed |
+| [729](bug-729-a-pause-of-the-keepers-spoils-a-dask-result.md) | A pause of a value's keepers made a lasting stand-in of a Dask result | fixed |
+| [740](bug-740-a-failed-command-strikes-later.md) | A `moorings unpublish` that had failed later removed a newer checkpoint | fixed |
 | [741](bug-741-a-host-that-cannot-be-dialled.md) | A host that couldn't be dialled counted as a backup | **partly open** |
 | [742](bug-742-a-renewed-certificate.md) | A renewed certificate for etcd was never read | fixed |
 | [743](bug-743-a-namesake.md) | A new host with a member's host name had that member taken for dead | fixed, but for bug 864 |
 | [744](bug-744-why-shows-no-holder.md) | `why` and `ls` said that a held value had no holder | fixed |
 | [745](bug-745-a-node-that-ends-with-its-supervisor.md) | `moorings run` told nobody of a node that ended with its supervisor | fixed |
 | [746](bug-794-a-descriptor-for-each-spill-file.md) | Small, lasting values made a spilling node run out of open files. It is bug 794 | fixed |
+| [747](bug-747-a-host-that-cannot-pull.md) | A host that couldn't pull was chosen for every repair | **partly open** |
 | [748](bug-748-a-backup-of-an-earlier-cluster.md) | A node joined a backup of an earlier cluster | fixed |
 | [749](bug-749-a-record-with-hosts-missing.md) | `moorings check judge` passed a record from which whole hosts were missing | fixed |
 | [750](bug-750-waiting-beside-a-second-cluster.md) | A node that had waited beside a second cluster never joined its own | fixed |
-| [747](bug-747-a-host-that-cannot-pull.md) | A host that couldn't pull was chosen for every repair | **partly open** |
 | [751](bug-751-a-disk-that-cannot-take-the-value.md) | `status` saw room on a spilling host whose memory was smaller than the value | fixed |
 | [760](bug-760-a-left-out-host-overturns-a-restore.md) | A host that was left out of a restore made the next one free what the first had served | fixed |
+| [780](bug-780-a-passing-fault-loses-a-queues-item.md) | A passing fault lost a handle in a Dask queue | fixed |
+| [781](bug-781-a-spilled-result-loses-its-handle.md) | A Dask result that was spilled lost a handle that could not be saved | fixed |
+| [782](bug-782-a-result-is-copied-to-a-host-whose-node-is-away.md) | A Dask result that was copied to a worker whose node was away became a lasting stand-in | fixed |
+| [783](bug-783-a-handle-in-a-tasks-exception.md) | A passing fault made a lasting stand-in of a handle in a Dask task's exception | fixed |
+| [784](bug-784-mpi4py-futures-results.md) | A result of `mpi4py.futures` died with another worker | fixed |
+| [785](bug-785-stand-ins-are-not-taken-for-handles.md) | A stand-in was not taken for its handle | fixed |
+| [786](bug-786-swapped-arrays-in-messages.md) | A swapped array came back native from a message or a ticket | fixed |
+| [787](bug-787-an-asyncio-wrapper-keeps-a-thread.md) | Each `aio.Worker(worker)` kept a thread and two descriptors | fixed |
+| [788](bug-788-a-dropped-carried-handle-stays-saved.md) | A carried handle that Dask had pickled kept its value after `drop` | fixed |
 | [790](bug-790-a-publish-during-an-inquiry.md) | A `publish` was confirmed while the owner was finding out that its value was lost | fixed |
 | [791](bug-791-why-lists-no-holder.md) | `why` gave no warning that a value out of reach may have more holders | fixed |
 | [792](bug-792-status-misses-what-every-backup-lacks.md) | `status` missed a value that every backup lacked while its owner was silent | fixed |
@@ -318,62 +333,46 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [795](bug-795-a-lossy-backup-is-never-replaced.md) | A lossy backup that lacked values was never replaced | fixed |
 | [800](bug-800-a-nodes-pause-spares-its-worker.md) | A worker survives a pause of over 30 s if its node is stopped for part of it | **partly open** |
 | [801](bug-801-an-absent-host-is-not-counted.md) | Three hosts, of which one was absent, needed no quorum for a take-over | fixed |
-| [780](bug-780-a-passing-fault-loses-a-queues-item.md) | A passing fault lost a handle in a Dask queue | fixed |
-| [781](bug-781-a-spilled-result-loses-its-handle.md) | A Dask result that was spilled lost a handle that could not be saved | fixed |
-| [782](bug-782-a-result-is-copied-to-a-host-whose-node-is-away.md) | A Dask result that was copied to a worker whose node was away became a lasting stand-in | fixed |
-| [783](bug-783-a-handle-in-a-tasks-exception.md) | A passing fault made a lasting stand-in of a handle in a Dask task's exception | fixed |
-| [850](bug-850-a-lost-handle-is-true.md) | A Dask `LostHandle` was true, and had a text, where its handle would give its element | fixed |
-| [854](bug-854-a-closed-shuffle-keeps-its-handles.md) | A cancelled peer-to-peer rechunk kept its values in the Dask workers | fixed |
-| [855](bug-855-a-shard-is-read-twice.md) | An output of a peer-to-peer rechunk could not be computed twice | fixed |
-| [890](bug-890-a-late-handles-ticket-outlives-its-worker.md) | Data that is scattered to a host whose node is away leaves a ticket if that Dask worker ends | **open** |
-| [891](bug-891-a-late-read-holds-nothing.md) | A read of a Dask variable, dataset or metadata returned a stand-in that held nothing | fixed |
-| [892](bug-892-asking-again-leaves-tickets.md) | Each time that Dask asked again for several results, it left open tickets | fixed |
-| [894](bug-894-dask-in-threads-keeps-a-stand-in.md) | With Dask in threads, a passing fault replaced a result by a lasting stand-in | fixed |
-| [895](bug-895-a-late-handle-sums-to-nought.md) | A stand-in for a handle could be iterated over | fixed |
-| [784](bug-784-mpi4py-futures-results.md) | A result of `mpi4py.futures` died with another worker | fixed |
-| [785](bug-785-stand-ins-are-not-taken-for-handles.md) | A stand-in was not taken for its handle | fixed |
-| [786](bug-786-swapped-arrays-in-messages.md) | A swapped array came back native from a message or a ticket | fixed |
-| [787](bug-787-an-asyncio-wrapper-keeps-a-thread.md) | Each `aio.Worker(worker)` kept a thread and two descriptors | fixed |
-| [788](bug-788-a-dropped-carried-handle-stays-saved.md) | A carried handle that Dask had pickled kept its value after `drop` | fixed |
-| [820](bug-820-a-relative-socket-and-chdir.md) | A worker with a relative socket lost its node after `chdir` | fixed |
-| [721](bug-721-a-lost-handle-is-saved-as-data.md) | A `LostHandle` was saved in place of its value | fixed |
-| [722](bug-722-a-passing-fault-at-the-reader-lasts.md) | A passing fault where Dask loaded a handle made a lasting stand-in, and left a ticket | fixed |
-| [725](bug-725-a-result-that-could-not-be-held.md) | A Dask result that could not be held when it was made was freed at its spill | fixed |
-| [726](bug-726-stand-ins-as-keys-and-in-queues.md) | A pool's stand-in was not found as a key, and a queue lost its item | fixed |
-| [727](bug-727-a-void-anchor-is-reused.md) | Data that came to a Dask worker after its expulsion was freed at its spill | fixed |
-| [729](bug-729-a-pause-of-the-keepers-spoils-a-dask-result.md) | A pause of a value's keepers made a lasting stand-in of a Dask result | fixed |
 | [815](bug-815-a-lost-value-frees-the-rest-of-a-graph.md) | One lost value freed the other arguments of a Dask graph | fixed |
 | [816](bug-816-attach-to-a-second-cluster.md) | `attach` took a Dask cluster that was attached to another Moorings cluster | fixed |
-| [864](bug-864-a-namesake-strikes-a-host-that-answers.md) | A namesake struck a member that answered its peers, but lacked the registry | **partly open** |
-| [863](bug-863-a-pause-that-begins-with-a-long-outage.md) | A host survived a pause of 45 s that began with a long outage | **open** |
-| [860](bug-860-a-late-write-is-tidied-away.md) | A late write that was tidied away left the holder refused, and never told | fixed |
-| [861](bug-861-an-old-name-record.md) | One name's old record cost a live worker its name for good | **partly open** |
-| [862](bug-862-a-name-goes-back-to-a-worker-that-lost-it.md) | A worker that was told it was replaced got the name's messages for seconds | fixed |
-| [840](bug-840-full-hosts-that-all-send-to-all.md) | Full hosts that all send to all wait for each other | **open** |
-| [841](bug-841-set-aside-values-and-fetches-add-up.md) | A node took 4.5 times `--memory` | fixed |
-| [842](bug-842-a-former-keeper-throws-away-the-last-bytes.md) | A repair threw away the last good bytes before the damage had been found | fixed |
-| [851](bug-851-a-wrappers-end-swallows-a-signal.md) | The end of an `aio.Worker` swallowed what a signal's handler raised | fixed |
-| [852](bug-852-mpi-connect-cannot-be-pickled.md) | `moorings.mpi.connect` could not be pickled | fixed |
-| [853](bug-853-the-search-stops-the-loop.md) | The search of compressed data stopped the event loop, and inert containers were refused | **partly open** |
-| [856](bug-856-a-handle-to-a-numpy-scalar-is-true.md) | `flags[i] = handle` stored true for a NumPy scalar that was false | **part given up** |
+| [820](bug-820-a-relative-socket-and-chdir.md) | A worker with a relative socket lost its node after `chdir` | fixed |
 | [830](bug-830-a-backup-of-an-undone-unpublish.md) | A backup of an `unpublish` that a restore had undone freed the checkpoint | fixed |
 | [831](bug-831-restarts-forget-that-an-edition-was-published.md) | After a restart, a restore gave an older edition in place of a lost one | fixed |
 | [832](bug-832-a-lost-views-revisions-free-a-checkpoint.md) | A lost view's revisions made a restore free a confirmed checkpoint | fixed |
 | [833](bug-833-an-edition-in-a-group-of-a-lost-view.md) | A confirmed edition in a group of a lost view gave way to the one before | **part given up** |
 | [834](bug-834-a-hung-up-unpublish-still-commits.md) | An interrupted `moorings unpublish` still sent its commit | fixed |
-| [870](bug-870-a-lost-nodes-id-is-given-out-again.md) | A node that is given the id of one from a lost view is not heard | **open** |
+| [840](bug-840-full-hosts-that-all-send-to-all.md) | Full hosts that all send to all wait for each other | **open** |
+| [841](bug-841-set-aside-values-and-fetches-add-up.md) | A node took 4.5 times `--memory` | fixed |
+| [842](bug-842-a-former-keeper-throws-away-the-last-bytes.md) | A repair threw away the last good bytes before the damage had been found | fixed |
+| [850](bug-850-a-lost-handle-is-true.md) | A Dask `LostHandle` was true, and had a text, where its handle would give its element | fixed |
+| [851](bug-851-a-wrappers-end-swallows-a-signal.md) | The end of an `aio.Worker` swallowed what a signal's handler raised | fixed |
+| [852](bug-852-mpi-connect-cannot-be-pickled.md) | `moorings.mpi.connect` could not be pickled | fixed |
+| [853](bug-853-the-search-stops-the-loop.md) | The search of compressed data stopped the event loop, and inert containers were refused | **partly open** |
+| [854](bug-854-a-closed-shuffle-keeps-its-handles.md) | A cancelled peer-to-peer rechunk kept its values in the Dask workers | fixed |
+| [855](bug-855-a-shard-is-read-twice.md) | An output of a peer-to-peer rechunk could not be computed twice | fixed |
+| [856](bug-856-a-handle-to-a-numpy-scalar-is-true.md) | `flags[i] = handle` stored true for a NumPy scalar that was false | **part given up** |
+| [860](bug-860-a-late-write-is-tidied-away.md) | A late write that was tidied away left the holder refused, and never told | fixed |
+| [861](bug-861-an-old-name-record.md) | One name's old record cost a live worker its name for good | **partly open** |
+| [862](bug-862-a-name-goes-back-to-a-worker-that-lost-it.md) | A worker that was told it was replaced got the name's messages for seconds | fixed |
+| [863](bug-863-a-pause-that-begins-with-a-long-outage.md) | A host survived a pause of 45 s that began with a long outage | **open** |
+| [864](bug-864-a-namesake-strikes-a-host-that-answers.md) | A namesake struck a member that answered its peers, but lacked the registry | **partly open** |
+| [870](bug-870-a-lost-nodes-id-is-given-out-again.md) | A node that is given the id of one from a lost view is not heard | fixed, but for 951 |
+| [890](bug-890-a-late-handles-ticket-outlives-its-worker.md) | Data that is scattered to a host whose node is away leaves a ticket if that Dask worker ends | **open** |
+| [891](bug-891-a-late-read-holds-nothing.md) | A read of a Dask variable, dataset or metadata returned a stand-in that held nothing | fixed |
+| [892](bug-892-asking-again-leaves-tickets.md) | Each time that Dask asked again for several results, it left open tickets | fixed |
+| [893](bug-893-a-lambda-copies-a-class-method.md) | A lambda in a message made a script's class method use the sender's globals | fixed |
+| [894](bug-894-dask-in-threads-keeps-a-stand-in.md) | With Dask in threads, a passing fault replaced a result by a lasting stand-in | fixed |
+| [895](bug-895-a-late-handle-sums-to-nought.md) | A stand-in for a handle could be iterated over | fixed |
 | [910](bug-910-slow-names-shut-every-host-off.md) | A slow or absent name service shut every host off | fixed |
 | [911](bug-911-the-sound-host-of-two.md) | The sound host of two shuts itself off | **partly open** |
 | [912](bug-912-two-walled-hosts.md) | Two hosts behind one firewall vouch for each other | **open** |
 | [913](bug-913-no-repair-onto-the-only-host.md) | No repair went to a host that was shut off, though it was the only one left | fixed |
-| [920](bug-920-a-suspension-after-an-outage-expels.md) | A suspended job lost hosts if one host had just lacked the registry | fixed |
 | [914](bug-914-a-trickle-keeps-a-lossy-backup.md) | A lossy backup that got a value now and then was not replaced | **partly open** |
+| [920](bug-920-a-suspension-after-an-outage-expels.md) | A suspended job lost hosts if one host had just lacked the registry | fixed |
 | [921](bug-921-a-reader-costs-a-holder-its-name.md) | With a reader, a take-over that times out costs a busy holder its name | **open** |
-| [941](bug-941-what-is-set-aside-has-no-bound.md) | What a node sets aside for waiting messages has no bound | **open** |
-| [940](bug-940-withheld-files-keep-out-their-replacements.md) | Withheld copies on a full disk kept out their own replacements | fixed |
-| [870](bug-870-a-lost-nodes-id-is-given-out-again.md) | A node that is given the id of one from a lost view is not heard | fixed, but for 951 |
-| [893](bug-893-a-lambda-copies-a-class-method.md) | A lambda in a message made a script's class method use the sender's globals | fixed |
 | [922](bug-922-a-worker-that-never-beat.md) | A worker that was paused before its first heartbeat was spared by its node's stop | fixed |
+| [940](bug-940-withheld-files-keep-out-their-replacements.md) | Withheld copies on a full disk kept out their own replacements | fixed |
+| [941](bug-941-what-is-set-aside-has-no-bound.md) | What a node sets aside for waiting messages has no bound | **open** |
 | [950](bug-950-a-backup-of-a-lost-view-frees-a-checkpoint.md) | A backup made in views that were lost freed a checkpoint confirmed since | fixed |
 | [951](bug-951-a-reused-node-id-drops-messages.md) | A node that was given the id of one from a lost view lost its first messages | **partly open** |
 | [952](bug-952-a-sweep-skips-views-that-are-not-lost.md) | A sweep skipped views that live members had, and split the cluster for good | fixed |

@@ -12,7 +12,7 @@ At first only an instruction that had asked for the array got the element. But `
 
 **Tried, and undone.** It answered `int` and `float` too. That made `PyNumber_Check` true of every handle, so pandas took each for a scalar, and `pd.isna(handle)` was false for an array with NaNs. This was bug 560, a wrong answer in plain use, where the old fault was an error.
 
-**Cost.** For an array of no dimensions, `if handle:` and `print(handle)` fetch, can wait or raise, and tell of the element. `repr` is as it was.
+**Cost.** For an array of no dimensions, `if handle:` and `print(handle)` fetch, can wait or raise, and tell of the element. Other handles, and `repr`, are as they were.
 
 **Given up.** A list of such handles raises NumPy's `TypeError` or `ValueError` for integers, reals and times, and `Refused` for records and non-ASCII bytes. Give NumPy `handle.fetch()`. Handles to other values can still be misread as one element: see [bug 856](bug-856-a-handle-to-a-numpy-scalar-is-true.md).
 

@@ -835,8 +835,8 @@ The drivers of the protocol's tests and of the simulator end a pull on `Withhold
 
 ## An array of one element that had to be true
 
-`test_any_other_handle_is_true_and_prints_as_a_handle_without_a_fetch` demanded that a handle to `np.zeros(1)` or `np.ma.zeros(1)` be true, which is [bug 856](bug-856-a-handle-to-a-numpy-scalar-is-true.md).
-Those two cases now have two elements. A new test demands the element's truth of an array of one, and that its handle prints as before, with no fetch.
+A fix of [bug 856](bug-856-a-handle-to-a-numpy-scalar-is-true.md) gave two elements to the cases `np.zeros(1)` and `np.ma.zeros(1)` of `test_any_other_handle_is_true_and_prints_as_a_handle_without_a_fetch`. A tester found that the test had not been wrong. The fix was undone, and the test is as it was.
+The four false cases of `test_a_handle_to_a_numpy_scalar_or_one_element_sets_a_flag_as_that_does`, which came with the fix, are expected to fail.
 
 ## Second readings of those
 

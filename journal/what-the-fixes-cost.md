@@ -47,7 +47,6 @@ On Python 3.13 it stays traced once its process has made eight million such load
 | A call raises `Timeout` as it pickles | Its object pickles a handle for itself, and the tickets take longer than the timeout, and than a second. | [433](bug-433-inner-pickle-ignores-the-timeout.md) |
 | NumPy raises `Refused` | A list has a handle to a single record, complex long double or non-ASCII byte string. | [421](bug-421-list-of-scalar-handles.md) |
 | `bool(handle)` and `str(handle)` fetch, and can wait or raise | Its value is an array of no dimensions. | [421](bug-421-list-of-scalar-handles.md) |
-| `bool(handle)` fetches, and can wait, raise or be false | Its value is a NumPy scalar, which its handle now says, or any array of one element. | [856](bug-856-a-handle-to-a-numpy-scalar-is-true.md) |
 | `workers()` waits, or raises `Timeout` | Any member is silent, until it answers or is expelled. | [53](bug-053-workers-leaves-out-a-host.md) |
 | Every call about a published name waits, or raises `Unavailable` | No quorum of members answers, and their nodes are not known to have ended. Or expulsions leave no quorum of the earlier members while a group's keepers are all away, except for what is published since. | [20](bug-020-node-starts-on-an-old-registry.md), [25](bug-025-short-rollback.md) |
 | A spent ticket gives `Unavailable` in place of `HandleExpired` | The same, on a host that joined while they were away. | [20](bug-020-node-starts-on-an-old-registry.md) |

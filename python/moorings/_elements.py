@@ -2,7 +2,6 @@
 
 Where NumPy wants one element, as in a list or in `flags[i] = handle`, it calls those on the handle
 itself. A handle has no `__int__` or `__float__`, since pandas would then take it for a scalar.
-In `bool` alone, so does a handle to a NumPy scalar, or to any array of one element.
 """
 
 from typing import Any

@@ -14,7 +14,6 @@ import functools
 import math
 import pickle
 import struct
-import sys
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
 from . import _elements, _native, _pickling, _slabs
@@ -29,8 +28,6 @@ if TYPE_CHECKING:
     Dump = Callable[[Any, float | None, list[Any]], tuple[bytes, list[Handle]]]
 
 ALIGNMENT = 64
-# The meta of one. It is an object like any other, whose layout is given though it is empty.
-NUMPY_SCALAR = _native.describe_pickle() + pickle.dumps((), 2)
 
 
 class Masking(NamedTuple):
@@ -118,9 +115,7 @@ def pack(
     if type(value) is memoryview:
         return [value.cast("B") if value.c_contiguous and value.nbytes else bytes(value)], [], b""
     if not isinstance(value, _pickling.array_type() or ()):
-        is_scalar = isinstance(value, getattr(sys.modules.get("numpy"), "generic", ()))
-        meta = NUMPY_SCALAR if is_scalar else _native.describe_pickle()
-        return *pack_pickle(value, timeout, dump), meta
+        return *pack_pickle(value, timeout, dump), _native.describe_pickle()
     import numpy
 
     if holds_handles(value.dtype):
@@ -222,11 +217,8 @@ def as_array(handle: Handle, meta: bytes, dtype: Any, copy: bool | None) -> NDAr
 
 
 def as_element(handle: Handle, meta: bytes, kind: type) -> Any:
-    """None unless it is an array of no dimensions or, for `bool`, any one element of NumPy's."""
-    if (shape := layout(meta).shape) is None:
-        return bool(handle.fetch()) if kind is bool and meta == NUMPY_SCALAR else None
-    is_one = math.prod(shape) == 1 if kind is bool else shape == ()
-    return _elements.convert(handle, kind) if is_one else None
+    """None unless the value is an array of no dimensions."""
+    return _elements.convert(handle, kind) if layout(meta).shape == () else None
 
 
 def _unmasked(handle: Handle, array: Any) -> Any:

@@ -295,12 +295,12 @@ pub fn slab(start: u64, run_bytes: u64, axes: Vec<(u64, u64)>) -> PyResult<Slab>
     slab.ok_or_else(|| Refused::new_err("no array has these strides"))
 }
 
-/// The value's one element, if that is to stand for it: see `moorings._elements`.
+/// The value's one element, if it is an array of no dimensions: see `moorings._elements`.
 fn element<'py, T: PyTypeInfo>(handle: &Bound<'py, Handle>) -> PyResult<Option<Bound<'py, PyAny>>> {
     let (py, meta) = (handle.py(), handle.get().0.meta());
     // Most handles are answered without running Python.
     let may_be_one = match crate::read_description(meta)? {
-        (Some((_, shape, _)), _) => shape.iter().all(|&length| length == 1),
+        (Some((_, shape, _)), _) => shape.is_empty(),
         (None, pickled_layout) => !pickled_layout.is_empty(),
     };
     if !may_be_one {

@@ -1125,6 +1125,24 @@ def test_a_lost_handle_has_no_truth_or_text_and_may_be_in_an_exception(start, co
         assert type(client.submit(fail, lost, pure=False).exception(SECONDS)) is ValueError
 
 
+def test_a_handle_whose_element_has_no_text_may_be_in_an_exception(start, connect):
+    def fail(handle):
+        raise ValueError(handle)
+
+    def fail_and_drop():
+        with moorings.current_worker().put(np.array(0.0)) as handle:
+            fail(handle)
+
+    cluster = start(3)
+    a = connect(cluster.nodes[0])
+    handles = [a.put(each) for each in (np.ma.masked_all(()), np.zeros((), "i4,f8"))]
+    with dask_on(cluster) as client:
+        futures = [client.submit(fail_and_drop), *client.map(fail, handles)]
+        assert [type(each.exception(SECONDS)) for each in futures] == [ValueError] * 3
+        assert client.submit(str, handle := a.put(np.array(1.5))).result(SECONDS) == "1.5"
+        assert set(client.run(str, handle).values()) == {"1.5"}
+
+
 def test_a_carried_handle_that_dask_has_pickled_lets_go_when_it_is_dropped(start, connect):
     user = connect(start(2, carry_limit=MB).nodes[0])
     with Client(n_workers=0, dashboard_address=":0") as client:

@@ -218,6 +218,9 @@ def as_array(handle: Handle, meta: bytes, dtype: Any, copy: bool | None) -> NDAr
 
 def as_element(handle: Handle, meta: bytes, kind: type) -> Any:
     """None unless the value is an array of no dimensions."""
+    if kind is str and _pickling.pickling_module() == "distributed.utils":
+        # Dask measures the text of a task's exception, where nobody would catch an error.
+        return None
     return _elements.convert(handle, kind) if layout(meta).shape == () else None
 
 

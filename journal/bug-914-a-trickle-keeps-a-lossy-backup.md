@@ -15,3 +15,5 @@
 **Still open.** The case that showed the bug still loses 60 of 180 values with that fix. No short value listed a backup in the first 50 s, so the lossy host seems to stay a newcomer, which the rule does not cover.
 A newcomer takes the place only when each value has arrived or stalled, and gives way only if it is found slow. It has not been tried to recruit another in place of one that is not ready after a long time. That must not starve the repair of a large group.
 `a_newcomer_whose_pulls_only_trickle_is_replaced`, in the same file, is expected to fail.
+
+**Attacked.** A tester only read this fix and its test, and found no way for it to drop a copy: it changes only when a replacement begins. The case that showed the bug was not rerun, since its page says that it still fails.

@@ -11,3 +11,5 @@
 **Cost.** Bug 863 is open again.
 
 **Test.** `a_job_that_is_suspended_as_one_hosts_outage_ends_loses_no_host`, in `crates/protocol/tests/hosts/membership.rs`, fails without the fix.
+
+**Attacked.** A tester reran the case once, and no host was expelled. By reading, the two assertions that replace the one in the test of bug 863 check the same three counts, and a wrong expulsion fails with another message, so it is not taken for the expected failure. While that failure lasts the test stops at the first of its five offsets, so the other four no longer check that the sound hosts stay. The new test was not run without the fix.

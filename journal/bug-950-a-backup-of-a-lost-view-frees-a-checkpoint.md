@@ -13,3 +13,5 @@ It removes only what it had read while the view was still the rival. An earlier 
 **Cost.** What only such a backup knew, from before the histories parted, is forgotten, as it is when the registry is emptied.
 
 **Test.** `test_a_backup_of_a_lost_view_frees_nothing_published_since` in `tests/test_repeated_restores.py`.
+
+**Attacked.** A tester reran the case, which now keeps day 2. Over a backup of a lost view, 42 names (published before and since, replaced, or unpublished) were right in 7 runs of 7: a plain restore, three at once, only the view put back, a keeper paused and left out, a keeper dead (whose names raised `ValueLost`), and twice with the restoring node killed among the removals and then declared dead. A slow restore from the other history was refused, and removed nothing that had been confirmed meanwhile, in 4 of 4. Only `--copies 1` was tried, and the new test was not run without the fix.

@@ -14,3 +14,5 @@
 The new node's first messages are then lost, and those of the dead one that had waited for its view come in their place. It is untried to drop a link when a view gives its id to a node with another `Profile::token`.
 
 **Test.** `test_a_node_that_joins_after_lost_views_loses_no_message` in `tests/test_repeated_restores.py`. `test_a_new_node_loses_no_message_though_no_host_was_left_out` is expected to fail.
+
+**Attacked.** A tester reran the case once, and all 20 messages came in order. The part that is still open, and the new test, were only read.

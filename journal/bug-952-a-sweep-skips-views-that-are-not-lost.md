@@ -11,3 +11,5 @@
 **Cost.** One more question, only when there is something to skip.
 
 **Test.** `test_a_sweep_skips_no_view_that_a_member_has` in `tests/test_repeated_restores.py`.
+
+**Attacked.** A tester reran the case once, and both names kept their objects. The fix and its test were otherwise only read.

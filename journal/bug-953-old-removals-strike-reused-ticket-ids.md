@@ -12,3 +12,5 @@ A new host was given the lost node's id, and published four other names. When th
 **Cost.** Each such ticket in a record is about five bytes longer.
 
 **Test.** `test_a_lost_nodes_removals_spare_the_names_of_one_with_its_id` in `tests/test_repeated_restores.py`.
+
+**Attacked.** A tester reran the case once, and all four checkpoints outlived the return of the host that was left out. The fix and its test were otherwise only read.

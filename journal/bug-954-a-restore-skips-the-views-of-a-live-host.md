@@ -13,3 +13,5 @@ The sweep that settles the names is not changed. By reading, it could still skip
 **Cost.** If the newcomer has died too, the restore must be given again with `--without`.
 
 **Test.** `test_a_restore_skips_no_view_of_a_newcomer_unasked` in `tests/test_repeated_restores.py`.
+
+**Attacked.** A tester reran the case once: the restore was refused, and one on the newcomer kept the checkpoint. If another member has died, `--without` that member still gives up the live newcomer unasked, and its checkpoint raises `ValueLost`, in 3 runs of 3 (bug 980). The same command on the newcomer saved it, in 2 of 2, so a refusal would help there too. The new test was only read.

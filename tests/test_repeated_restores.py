@@ -575,6 +575,22 @@ def test_a_restore_skips_no_view_of_a_newcomer_unasked(start, connect, disk, gat
         expect_state(reader, moorings.ValueLost)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 980")
+def test_nor_does_one_that_leaves_another_host_out(start, connect, disk, gate):
+    cluster = start(1, registry=disk.url, copies=1)
+    home, first = gate.add_node(cluster), cluster.nodes[0]
+    cluster.registry, gate.also, gone = disk.url, [""], first.id
+    connect(home).publish("state", "day 0")
+    time.sleep(1)
+    with gate.holding("leases/") as reached:
+        assert reached.wait(10)
+        connect(cluster.add_node()).publish("state", "day 1", timeout=20)
+        first.kill()
+        disk.empty()
+    if command("restore", "--without", gone, node=home, check=False).returncode == 0:
+        pytest.fail("a live host's view is given up, with its checkpoint")
+
+
 def test_a_lost_nodes_removals_spare_the_names_of_one_with_its_id(start, connect, disk, gate):
     cluster = start(1, registry=disk.url, copies=1)
     ahead, home, away = cluster.nodes[0], gate.add_node(cluster), gate.add_node(cluster)

@@ -245,6 +245,7 @@ fn a_job_that_is_suspended_as_one_hosts_outage_ends_loses_no_host() {
 #[test]
 #[should_panic(expected = "the pause is survived")]
 fn a_host_survives_no_pause_of_30_seconds_whose_last_renewal_is_read_after_an_outage() {
+    let mut of_the_paused = Vec::new();
     for offset in (0..5).map(|steps| STEP * 8 * steps) {
         let mut hosts = Hosts::new(3);
         hosts.run(offset);
@@ -260,8 +261,9 @@ fn a_host_survives_no_pause_of_30_seconds_whose_last_renewal_is_read_after_an_ou
         hosts.run(seconds(5));
         let expulsions = Vec::from_iter(hosts.all.iter().map(|it| it.expulsions));
         assert_eq!((expulsions[0], expulsions[2]), (0, 0), "{offset:?}");
-        assert_eq!(expulsions[1], 1, "the pause is survived");
+        of_the_paused.push(expulsions[1]);
     }
+    assert_eq!(of_the_paused, [1; 5], "the pause is survived");
 }
 
 #[test]

@@ -139,6 +139,7 @@ Testers had no time for these. Each comes from reading, unless it says otherwise
 - Seen: on starved cores a host that forwards for others nearly runs out of files, as in bug 89. Sockets that are still shaking hands are not counted.
 - A restore that is refused may already have deleted a rival view's leases and names.
 - Seen once: a private class method, sent beside a lambda, still uses the sender's globals, as in bug 893.
+- Seen: after the test of bug 960, values were still stored 15 s later, so that test does not demand an empty store. An exception's traceback may keep its handle until a collection.
 - A forged lease makes a restore take a claim for lost.
 - A user's quota on the spill disk is probably not noticed until a write fails.
 - `os.system` in another thread can leave our stand-in for the handler of SIGINT in place. Ctrl-C still worked, 40 times of 40.

@@ -846,3 +846,9 @@ The simulator is still weak on replacements: in 100 seeds it never caught a node
 ## A pause that begins with a long outage (bug 863)
 
 Its fix was undone, so its test is expected to fail. One assertion became two, so that only the late expulsion is excused.
+
+## A wrapper that is let go of (bug 787)
+
+`test_a_wrapper_that_is_let_go_of_keeps_no_thread_or_descriptor` failed once in CI. Since bug 851, a wrapper that has waited ends in a callback of its loop. The test's `sleep(0)` resumed ahead of that callback, and it then blocked the loop.
+So it failed whenever its last fetch happened to wait. It now also makes twenty wrappers that are sure to wait, which failed it with `sleep(0)`, and sleeps for a millisecond. Its demand and its limit are the same.
+A second reader agreed that the old test was wrong, saw the new one fail without the fix of bug 787, and found no way for it to fail by timing.

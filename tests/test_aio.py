@@ -380,7 +380,10 @@ async def test_a_wrapper_that_is_let_go_of_keeps_no_thread_or_descriptor(a):
         threads, descriptors = counts()
         for _ in range(20):
             assert await aio.Worker(a).fetch(handle) == b"tide"
-    await asyncio.sleep(0)
+            with contextlib.suppress(moorings.Timeout):
+                await aio.Worker(a).recv(timeout=0.01)
+    # A wrapper that has waited ends in a callback, which a sleep of no time does not let run.
+    await asyncio.sleep(0.001)
     eventually(lambda: counts()[0] <= threads and counts()[1] <= descriptors, explain=counts)
 
 

@@ -4,8 +4,10 @@
 
 **Found by.** A tester of the Dask support. It is a relative of [bug 425](bug-425-dask-shuffle-leaves-tickets.md), and fe3c4e0 does the same.
 
-**Cause.** `MemoryShardsBuffer` keeps live handles, and `install` in `python/moorings/dask/_shuffles.py` replaces only `DiskShardsBuffer._process`. The senders' tickets still hold the values, but nothing loads them again.
+**Cause.** `MemoryShardsBuffer` kept live handles, and `python/moorings/dask/_shuffles.py` replaced only `DiskShardsBuffer._process`. The senders' tickets still held the values, but nothing loaded them again.
 
-**Still open.** There was no time to try a fix. `MemoryShardsBuffer._process` could pickle the shards that have handles, inside `held(run, shards, load)` and from a module that `reduce` accepts, and `read` could unpickle them.
+**Fix.** A shard with handles is pickled in memory as it would be on disk, under the run's ticket, and loaded as its output is made. So no shard that waits depends on a node. A load that fails leaves the shards as they were.
 
-**Test.** `test_a_nodes_restart_in_a_shuffle_in_memory_loses_nothing` in `tests/test_dask.py` is expected to fail.
+**Cost.** Each batch in memory is searched for handles. One that has any waits for the scheduler's ticket, as on disk.
+
+**Test.** `test_a_nodes_restart_in_a_shuffle_in_memory_loses_nothing` in `tests/test_dask.py`.

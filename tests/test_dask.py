@@ -1306,7 +1306,6 @@ def test_a_cancelled_shuffle_in_memory_leaves_nothing(cluster, a):
         await_empty(a)
 
 
-@pytest.mark.xfail(strict=True, raises=moorings.Expelled, reason="bug 962")
 def test_a_nodes_restart_in_a_shuffle_in_memory_loses_nothing(start, connect):
     cluster = start(3, carry_limit=1)
     connect(cluster.nodes[0])

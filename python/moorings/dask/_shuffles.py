@@ -12,16 +12,19 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import pickle
 import queue
 import threading
 import weakref
 from collections.abc import AsyncIterator, Callable
 from types import SimpleNamespace
-from typing import Any
+from typing import Any, NamedTuple
 
 from distributed.shuffle import _core
 from distributed.shuffle._core import ShuffleRun, barrier_key
 from distributed.shuffle._disk import DiskShardsBuffer
+from distributed.shuffle._memory import MemoryShardsBuffer
+from distributed.shuffle._pickle import pickle_bytelist
 
 from .. import Error, Expelled, Handle
 from . import _pickles
@@ -35,6 +38,8 @@ _plain_send: Any = ShuffleRun.send
 _plain_close: Any = ShuffleRun.close
 _plain_capture_metrics: Any = ShuffleRun._capture_metrics
 _plain_write: Any = DiskShardsBuffer._process
+_plain_keep: Any = MemoryShardsBuffer._process
+_plain_take: Any = MemoryShardsBuffer.read
 _plain_mean_size: Any = _core._mean_shard_size
 
 # The open tickets of each run on this worker.
@@ -48,6 +53,8 @@ def install() -> None:
     ShuffleRun.close = close  # type: ignore[method-assign]
     ShuffleRun._capture_metrics = capture_metrics  # type: ignore[method-assign]
     DiskShardsBuffer._process = write  # type: ignore[method-assign]
+    MemoryShardsBuffer._process = keep  # type: ignore[method-assign]
+    MemoryShardsBuffer.read = take  # type: ignore[method-assign]
     _core._mean_shard_size = mean_size
 
 
@@ -59,6 +66,37 @@ async def send(self: ShuffleRun[Any, Any], address: str, shards: Any) -> Any:
 async def write(self: Any, id: str, shards: Any) -> Any:
     async with held(self._read.__self__, shards, load):
         return await _plain_write(self, id, shards)
+
+
+class Pickled(NamedTuple):
+    """A shard that is kept in memory. Live handles would end with this host's node."""
+
+    data: Any
+    buffers: list[Any]
+
+    @classmethod
+    def if_it_has_handles(cls, shard: Any) -> Any:
+        if not handles_among(shard):
+            return shard
+        _, data, *buffers = pickle_bytelist(shard)
+        return cls(data, buffers)
+
+
+async def keep(self: Any, id: str, shards: Any) -> Any:
+    async with held(self._deserialize.__self__, shards, load):
+        if _pickles.reduce_in_shard.get():
+            shards = list(map(Pickled.if_it_has_handles, shards))
+    return await _plain_keep(self, id, shards)
+
+
+def take(self: Any, id: str) -> Any:
+    """If a load fails, the shards stay as they were."""
+    if self._inputs_done and id in self._shards:
+        self._shards[id] = [
+            pickle.loads(each.data, buffers=each.buffers) if type(each) is Pickled else each
+            for each in self._shards[id]
+        ]
+    return _plain_take(self, id)
 
 
 def mean_size(shards: Any) -> Any:
@@ -86,9 +124,7 @@ async def close(self: Any) -> None:
 @contextlib.asynccontextmanager
 async def held(run: Any, shards: Any, loader: Callable[[bytes], Handle]) -> AsyncIterator[None]:
     """Inside it, the shards' handles are pickled as cancelled tickets."""
-    found = _pickles.Search(shards)
-    handles: list[Any] = found.handles + [it for it in found.lost if isinstance(it, LateHandle)]
-    if not handles:
+    if not (handles := handles_among(shards)):
         yield
         return
     # The sender's ticket holds those that were received, even if this host's node has restarted.
@@ -105,6 +141,11 @@ async def held(run: Any, shards: Any, loader: Callable[[bytes], Handle]) -> Asyn
         yield
     finally:
         _pickles.reduce_in_shard.reset(earlier)
+
+
+def handles_among(shards: Any) -> list[Any]:
+    found = _pickles.Search(shards)
+    return [*found.handles, *(it for it in found.lost if isinstance(it, LateHandle))]
 
 
 def anchors_of(handles: list[Any]) -> dict[str, Anchor]:

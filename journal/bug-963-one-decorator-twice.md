@@ -4,8 +4,15 @@
 
 **Found by.** A tester of the fix for [bug 317](bug-317-interrupted-after-an-inner-pickle.md). It is part of what is left of that bug.
 
-**Cause.** `entry_to_find_class` in `crates/python/src/caller.rs` returns the nearest frame with the entry's code. That is the base's wrapper, so the subclass's wrapper is taken for the load's caller, and it ends at once.
+**Cause.** `entry_to_find_class` in `crates/python/src/caller.rs` returned the nearest frame with the entry's code. That was the base's wrapper, so the subclass's wrapper was taken for the load's caller, and it ends at once.
+It also asked only the class for the entry, took `*a` for the unpickler, and stopped at the first `find_class`.
 
-**Still open.** There was no time to try a fix. It could take the outermost matching frame of the eight, where a mistake frees late. That may not cover the other forms, which have no test.
+**Fix.** The entry is what the unpickler itself has as `find_class`. Its frame is the one with its code, and also with the callables of its closure and defaults, which tell one decorator's wrappers apart.
+The hook tags that frame's caller, and then looks for another `find_class` above it, and so on. A tag on a frame in between ends with that frame.
+To take the outermost frame with the code would have freed late for a whole `main` with the same decorator.
 
-**Test.** `test_an_unpickler_that_is_decorated_like_its_base_has_not_spent_inner_tickets` in `tests/test_interruptions.py` is expected to fail.
+**Cost.** Each look-up through a `find_class` in Python reads about twice as many frames.
+
+**Test.** `test_an_unpickler_with_a_wrapped_find_class_has_not_spent_inner_tickets` in `tests/test_interruptions.py` has all five forms, and its seven cases failed before. The test ahead of it guards against the late free.
+
+What [bug 317](bug-317-interrupted-after-an-inner-pickle.md) gave up stays: some `def find_class` must be running, within eight frames of the base's and of its wrappers.

@@ -453,29 +453,87 @@ def test_an_unpickler_with_its_own_table_has_not_spent_the_tickets_of_those_insi
     await_empty(a)
 
 
-@pytest.mark.xfail(strict=True, raises=moorings.HandleExpired, reason="bug 963")
-def test_an_unpickler_that_is_decorated_like_its_base_has_not_spent_inner_tickets(a):
-    def logged(method):
-        return lambda *arguments: method(*arguments)
+def logged(function):
+    return lambda *arguments: function(*arguments)
 
-    class Base(pickle.Unpickler):
+
+def logged_by_default(method):
+    return lambda self, module, name, method=method: method(self, module, name)
+
+
+def logged_by_keyword(method):
+    return lambda *arguments, method=method: method(*arguments)
+
+
+class Decorated(pickle.Unpickler):
+    @logged
+    def find_class(self, module, name):
+        return super().find_class(module, name)
+
+
+class DecoratedLikeItsBase(Decorated):
+    @logged
+    def find_class(self, module, name):
+        return super().find_class(module, name)
+
+
+def decorated_twice(decorator):
+    class DecoratedTwice(pickle.Unpickler):
+        @decorator
         @logged
+        @decorator
         def find_class(self, module, name):
             return super().find_class(module, name)
 
-    class Own(Base):
-        @logged
-        def find_class(self, module, name):
-            return super().find_class(module, name)
+    return pytest.param(DecoratedTwice, id=f"{decorator.__name__} twice")
 
+
+class WithoutSelf(pickle.Unpickler):
+    @logged
+    def find_class(*arguments):
+        return logged(pickle.Unpickler.find_class)(*arguments)
+
+
+class AsksAnother(pickle.Unpickler):
+    def find_class(self, module, name):
+        return logged(Decorated(io.BytesIO()).find_class)(module, name)
+
+
+class WrappedOnTheInstance(Decorated):
+    def __init__(self, file):
+        super().__init__(file)
+        self.find_class = logged(self.find_class)
+
+
+WRAPPED = [
+    DecoratedLikeItsBase,
+    *map(decorated_twice, [logged, logged_by_default, logged_by_keyword]),
+    *(WithoutSelf, AsksAnother, WrappedOnTheInstance),
+]
+
+
+@pytest.mark.parametrize("unpickler", WRAPPED)
+def test_a_caller_with_the_decorator_of_a_find_class_does_not_delay_its_loads(a, unpickler):
+    @logged
+    def main():
+        with a.put(VALUE) as handle:
+            data = pickle.dumps(OwnReduction(handle))
+        unpickler(io.BytesIO(data)).load().content.drop()
+        await_empty(a)
+
+    main()
+
+
+@pytest.mark.parametrize("unpickler", WRAPPED)
+def test_an_unpickler_with_a_wrapped_find_class_has_not_spent_inner_tickets(a, unpickler):
     with a.put(VALUE) as handle:
         data = pickle.dumps([OwnReduction(handle), Hook()])
     Hook.actions.append(signal_now)
     with pytest.raises(Stop):
-        Own(io.BytesIO(data)).load()
+        unpickler(io.BytesIO(data)).load()
     gc.collect()
     time.sleep(SETTLE_SECONDS)
-    with Own(io.BytesIO(data)).load()[0].content as handle:
+    with unpickler(io.BytesIO(data)).load()[0].content as handle:
         assert handle.fetch() == VALUE
     await_empty(a)
 

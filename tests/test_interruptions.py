@@ -465,13 +465,13 @@ def logged_by_keyword(method):
     return lambda *arguments, method=method: method(*arguments)
 
 
-class Decorated(pickle.Unpickler):
+class DecoratedOnce(pickle.Unpickler):
     @logged
     def find_class(self, module, name):
         return super().find_class(module, name)
 
 
-class DecoratedLikeItsBase(Decorated):
+class DecoratedLikeItsBase(DecoratedOnce):
     @logged
     def find_class(self, module, name):
         return super().find_class(module, name)
@@ -496,10 +496,10 @@ class WithoutSelf(pickle.Unpickler):
 
 class AsksAnother(pickle.Unpickler):
     def find_class(self, module, name):
-        return logged(Decorated(io.BytesIO()).find_class)(module, name)
+        return logged(DecoratedOnce(io.BytesIO()).find_class)(module, name)
 
 
-class WrappedOnTheInstance(Decorated):
+class WrappedOnTheInstance(DecoratedOnce):
     def __init__(self, file):
         super().__init__(file)
         self.find_class = logged(self.find_class)

@@ -6,7 +6,7 @@
 
 **Cause.** By reading, the two still have a link with the lost node, on which a message waits for a view that is lost. The new node's messages wait behind it.
 
-**Fix.** That of [bug 951](bug-951-a-reused-node-id-drops-messages.md), which has the same cause. Its page has the cost, and what is still open when the restore leaves no host out.
+**Fix.** That of [bug 951](bug-951-a-reused-node-id-drops-messages.md), which has the same cause. Its page has the cost.
 
 **Test.** `test_a_node_that_has_the_id_of_one_of_a_lost_view_is_heard` in `tests/test_repeated_restores.py`.
 

@@ -6,13 +6,16 @@
 
 **Cause.** That of [bug 870](bug-870-a-lost-nodes-id-is-given-out-again.md). The survivors kept their link with the lost node, and took the new node's first frames for duplicates. These may be any message, holds included.
 
-**Fix.** A restore that leaves a host out also skips the id of every node that a member has a link with. The lost views could not be brought back after such a restore in any case.
+**Fix.** Two rules.
 
-**Cost.** The ids of nodes may have a gap after such a restore.
+- A restore skips the id of every node that a member has a link with. It did so at first only if it left a host out. Since [bug 980](bug-980-without-gives-up-a-live-newcomer.md) it always does, once `--without` names that node.
+- A registry can also lose a join unnoticed, and the lost node may live. So a node gives its `Profile::token` when it dials, and a link is with one token (`Host::admit`). A member's is in the view.
+  For a node whose join has not been read, it is the first that dials. If a view then gives the id to another, the link and its connections are dropped before any message that waited there is handled.
 
-**Still open.** A restore that leaves no host out skips nothing for a link alone, since that node may be alive, and a restore that is run there could then no longer bring its views back.
-The new node's first messages are then lost, and those of the dead one that had waited for its view come in their place. It is untried to drop a link when a view gives its id to a node with another `Profile::token`.
+**Cost.** The ids of nodes may have a gap after a restore. A greeting has one more number, in wire version 33. A new node with a lost one's id is turned away by a member until that has read of its join.
 
-**Test.** `test_a_node_that_joins_after_lost_views_loses_no_message` in `tests/test_repeated_restores.py`. `test_a_new_node_loses_no_message_though_no_host_was_left_out` is expected to fail.
+**Test.** `test_a_node_that_joins_after_lost_views_loses_no_message` and all three cases of `test_a_new_node_loses_no_message_though_no_host_was_left_out`, in `tests/test_repeated_restores.py`, fail without the fix.
 
-**Attacked.** A tester reran the case once, and all 20 messages came in order. The part that is still open, and the new test, were only read.
+**Checks replaced.** Two, as [the list of changes](test-changes.md#restores-after-lost-joins-bugs-980-and-951) says.
+
+**Attacked.** After the first rule, a tester reran the case once, and all 20 messages came in order. The new test was only read.

@@ -5,8 +5,14 @@ The name raised `ValueLost`, and the newcomer stalled. The same command on the n
 
 **Found by.** A tester of the fix for [bug 954](bug-954-a-restore-skips-the-views-of-a-live-host.md). It is what is left of that bug. Before bug 832 was fixed, the name gave the edition before.
 
-**Cause.** Any host in `--without` counts as leave to give up every node whose join no member has read.
+**Cause.** Any host in `--without` counted as leave to give up every node whose join no member had read.
+And a restore that left nobody out passed over a newcomer that had published nothing. Its saved values were lost as soon as the others wrote a view of their own.
 
-**Still open.** The restore could refuse unless `--without` names such a node, or while that is still heard on its link. Neither was tried.
+**Fix.** One rule. A restore of a registry that has lost something gives up only the nodes that `--without` names. If a member has heard of a node that the newest view does not know, by a link or by a name's news,
+that node and all that must have joined before it have to be named. Otherwise the restore is refused, lists them, and says to run it on one of them.
 
-**Test.** `test_nor_does_one_that_leaves_another_host_out` in `tests/test_repeated_restores.py` is expected to fail.
+**Cost.** If such newcomers have died, the restore must be given again with their ids. A link does not show whether they have, since one that is cut off looks the same.
+
+**Test.** `test_nor_does_one_that_leaves_another_host_out` and both cases of `test_nor_is_a_newcomer_given_up_that_has_only_been_in_touch`, in `tests/test_repeated_restores.py`, fail without the fix.
+
+**Checks replaced.** Nine tests now name their dead newcomers, as [the list of changes](test-changes.md#restores-after-lost-joins-bugs-980-and-951) says.

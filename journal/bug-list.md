@@ -374,7 +374,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [940](bug-940-withheld-files-keep-out-their-replacements.md) | Withheld copies on a full disk kept out their own replacements | fixed |
 | [941](bug-941-what-is-set-aside-has-no-bound.md) | What a node sets aside for waiting messages has no bound | **open** |
 | [950](bug-950-a-backup-of-a-lost-view-frees-a-checkpoint.md) | A backup made in views that were lost freed a checkpoint confirmed since | fixed |
-| [951](bug-951-a-reused-node-id-drops-messages.md) | A node that was given the id of one from a lost view lost its first messages | **partly open** |
+| [951](bug-951-a-reused-node-id-drops-messages.md) | A node that was given the id of one from a lost view lost its first messages | fixed |
 | [952](bug-952-a-sweep-skips-views-that-are-not-lost.md) | A sweep skipped views that live members had, and split the cluster for good | fixed |
 | [953](bug-953-old-removals-strike-reused-ticket-ids.md) | A host that was left out of a restore came back, and confirmed checkpoints were removed | fixed |
 | [954](bug-954-a-restore-skips-the-views-of-a-live-host.md) | A plain restore skipped the view of a live host, and lost its checkpoint | fixed |
@@ -382,4 +382,4 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [961](bug-961-a-passing-fault-fails-a-shuffle.md) | A passing fault fails a peer-to-peer rechunk for good | **open** |
 | [962](bug-962-shards-in-memory-are-void.md) | With Dask's shards in memory, a node's restart voids a rechunk's handles | fixed |
 | [963](bug-963-one-decorator-twice.md) | A `find_class` with the same decorator as its base's spends inner tickets early | fixed |
-| [980](bug-980-without-gives-up-a-live-newcomer.md) | `restore --without` a dead member also gives up a live newcomer | **open** |
+| [980](bug-980-without-gives-up-a-live-newcomer.md) | `restore --without` a dead member also gives up a live newcomer | fixed |

@@ -852,3 +852,12 @@ Its fix was undone, so its test is expected to fail. One assertion became two, s
 `test_a_wrapper_that_is_let_go_of_keeps_no_thread_or_descriptor` failed once in CI. Since bug 851, a wrapper that has waited ends in a callback of its loop. The test's `sleep(0)` resumed ahead of that callback, and it then blocked the loop.
 So it failed whenever its last fetch happened to wait. It now also makes twenty wrappers that are sure to wait, which failed it with `sleep(0)`, and sleeps for a millisecond. Its demand and its limit are the same.
 A second reader agreed that the old test was wrong, saw the new one fail without the fix of bug 787, and found no way for it to fail by timing.
+
+## Restores after lost joins (bugs 980 and 951)
+
+Nine tests in `tests/test_repeated_restores.py` lose views in which hosts joined, kill those hosts, and restored with `--without` some other host. So they demanded bug 980, since no member can tell a dead newcomer from one that is cut off.
+Each now names its newcomers too. Nothing else in them has changed.
+
+`test_a_new_node_loses_no_message_though_no_host_was_left_out` demanded the same of a plain restore. That case now demands the refusal, and names the lost node. Two new cases still have the id given out again, by a registry that goes back unnoticed. All three demand the same 20 messages.
+
+The impostor of `inside_an_authenticated_link` now gives the token of the member that it claims to be. Otherwise it would be turned away before its garbage was read.

@@ -62,7 +62,7 @@ On Python 3.13 it stays traced once its process has made eight million such load
 | A node asks three members for some of the editions that they remember | It joins while a change to a name is unfinished. | [831](bug-831-restarts-forget-that-an-edition-was-published.md) |
 | A restore asks the members one more question, and may skip some numbers of views, nodes and groups | The registry has lost something, or the names are being settled. | [832](bug-832-a-lost-views-revisions-free-a-checkpoint.md) |
 | A restore forgets all the records of a backup, as if the registry were empty | The backup's view is of another history. | [950](bug-950-a-backup-of-a-lost-view-frees-a-checkpoint.md) |
-| A restore is refused until it is run on a newcomer, or names it in `--without` | The members were told of a change to a name in a view that none of them has read. | [954](bug-954-a-restore-skips-the-views-of-a-live-host.md) |
+| A restore is refused until it is run on a newcomer, or names each in `--without` | The members have a link with a node, or were told of a change to a name, in a view that none of them has read. | [954](bug-954-a-restore-skips-the-views-of-a-live-host.md), [980](bug-980-without-gives-up-a-live-newcomer.md) |
 | A node asks three members for all the editions and removals that they remember | It joins while the names are unsettled. | [605](bug-242-restore-frees-a-republished-checkpoint.md) |
 | A restore asks the members two more questions, and their answers about editions have a new format | It changes a name. | [510](bug-510-a-late-edition-drops-the-name.md), [512](bug-512-late-news-displaces-an-edition.md) |
 | A restore goes over the published names again, up to three times | A record that it meant to change has changed since it was read. | [518](bug-518-a-restore-passes-over-a-changed-name.md) |
@@ -163,6 +163,7 @@ On Python 3.13 it stays traced once its process has made eight million such load
 - A node joins 2 s later after its machine has booted, and the view has one more number for each host ([743](bug-743-a-namesake.md)).
 - A node on another machine joins only once no member says that the host with its address answers, which takes up to 5 s from when that fell silent. A member's answer has one more field ([864](bug-864-a-namesake-strikes-a-host-that-answers.md)).
 - An interrupted `restore --without` must be given again ([740](bug-740-a-failed-command-strikes-later.md)).
+- A node gives its token when it dials, in wire version 33. One that has a lost node's id is turned away by a member until that has read of its join ([951](bug-951-a-reused-node-id-drops-messages.md)).
 - A replaced edition keeps its memory while all the keepers of its unconfirmed successor are away ([250](bug-250-old-edition-ends-before-the-new-is-confirmed.md)).
 - Spilling leaves 64 MiB of its disk free, or a sixteenth of a small one ([440](bug-440-spilling-fills-the-registrys-disk.md)).
 - On a full disk, a short record of a registry in a directory is a symbolic link ([440](bug-440-spilling-fills-the-registrys-disk.md)).

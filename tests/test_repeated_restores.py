@@ -191,7 +191,7 @@ def test_a_lost_edition_of_a_lost_view_gives_way_to_no_older_one(start, connect,
         for node in ahead, *newcomers:
             node.kill()
         disk.empty()
-    restore(home, without=[gone])
+    restore(home, without=[gone, "n4", "n5"])
     declare_dead(gone, home)
     expect_state(second, moorings.ValueLost)
     second.publish("state", "day 2", timeout=20)
@@ -284,7 +284,7 @@ def test_a_host_that_has_read_a_lost_view_does_not_join_again(start, connect, di
             for node in ahead, *newcomers:
                 node.kill()
             disk.empty()
-        restore(home, without=gone)
+        restore(home, without=[*gone, "n4", "n5", "n6"])
         second.publish("state", "day 2", timeout=20)
         for node in gone:
             declare_dead(node, home)
@@ -297,6 +297,10 @@ def test_a_host_that_has_read_a_lost_view_does_not_join_again(start, connect, di
     disk.empty()
     restore(home)
     expect_state(second, "day 2")
+
+
+# The ids that `losing_views` gives out in a cluster of three.
+NEWCOMERS = ["n4", "n5", "n6", "n7", "n8"]
 
 
 @contextlib.contextmanager
@@ -332,7 +336,7 @@ def test_what_replaces_an_edition_of_a_lost_view_outlives_a_backup(start, connec
     gone = cluster.nodes[0].id
     with losing_views(cluster, connect, disk, gate) as (first, _):
         first.publish("state", "day 1", timeout=20)
-    restore(home, without=[gone])
+    restore(home, without=[gone, *NEWCOMERS])
     declare_dead(gone, home)
     expect_state(reader, moorings.ValueLost)
     expect_day_2_to_outlive_a_backup(reader, home, keeper, connect, disk)
@@ -348,7 +352,7 @@ def test_so_it_does_if_only_a_host_that_was_left_out_remembers_that_view(
     with losing_views(cluster, connect, disk, gate, expelled=[home.id]) as (first, _):
         first.publish("state", "day 1", timeout=20)
     with paused(keeper.pid):
-        restore(home, without=[gone, keeper.id])
+        restore(home, without=[gone, keeper.id, *NEWCOMERS])
         eventually(lambda: len(members(reader)) == 1, 30)
     eventually(lambda: len(members(reader)) == 2, 30)
     declare_dead(gone, home)
@@ -380,7 +384,7 @@ def test_a_lost_edition_in_a_group_of_a_lost_view_gives_way_to_no_older_one(
         connect(newcomer).publish("state", "day 1", timeout=20)
         # This tells the nodes behind the gate, which don't listen to a newcomer.
         assert first.lookup("state", timeout=20) == "day 1"
-    restore(home, without=[gone])
+    restore(home, without=[gone, *NEWCOMERS])
     declare_dead(gone, home)
     expect_state(reader, moorings.ValueLost)
     # These would have had the ids of the lost nodes and groups.
@@ -397,7 +401,8 @@ def test_a_node_that_has_the_id_of_one_of_a_lost_view_is_heard(start, connect, d
     # After an expulsion every node reports to the others, and those behind the gate put that by.
     with losing_views(cluster, connect, disk, gate, expelled=["n8"]):
         time.sleep(0.3)
-    restore(home, without=[gone])
+    # The one that was expelled has joined again.
+    restore(home, without=[gone, *NEWCOMERS, "n9"])
     declare_dead(gone, home)
     assert connect(cluster.add_node()).lookup("state", timeout=5) == "day 0"
 
@@ -461,7 +466,7 @@ def test_a_backup_of_a_lost_view_frees_nothing_published_since(start, connect, d
     with losing_views(cluster, connect, disk, gate, expelled=[home.id, other.id]) as (_, newcomer):
         connect(newcomer).publish("state", "day 1", timeout=20)
         backup = disk.read()
-    restore(home, without=[gone])
+    restore(home, without=[gone, *NEWCOMERS])
     declare_dead(gone, home)
     reader.publish("state", "day 2", timeout=20)
     # The numbers of the views overtake those that were lost.
@@ -483,7 +488,7 @@ def test_a_node_that_joins_after_lost_views_loses_no_message(start, connect, dis
         for _ in range(5):
             lost.send(reader.id, "lost")
         time.sleep(0.3)
-    restore(home, without=[gone])
+    restore(home, without=[gone, "n4"])
     declare_dead(gone, home)
     sender = connect(cluster.add_node())
     for number in range(20):
@@ -522,28 +527,34 @@ def test_a_sweep_skips_no_view_that_a_member_has(start, connect, disk, gate):
     assert worker.lookup("mine", timeout=20) == 0
 
 
-@pytest.mark.xfail(strict=True, reason="bug 951", raises=(AssertionError, moorings.Timeout))
-def test_a_new_node_loses_no_message_though_no_host_was_left_out(start, connect, disk, gate):
-    cluster = start(1, registry=disk.url, copies=1)
-    home, first = gate.add_node(cluster), cluster.nodes[0]
-    cluster.registry, gate.also, gone = disk.url, [""], first.id
-    first.kill()
-    declare_dead(gone, home)
+@pytest.mark.parametrize("damage", ["empty", "old", "old, and the lost node lives"])
+def test_a_new_node_loses_no_message_though_no_host_was_left_out(
+    start, connect, disk, gate, damage
+):
+    cluster, home = alone_behind(gate, start, disk)
     reader = connect(home)
-    time.sleep(1)
     with gate.holding() as is_shut:
         is_shut.set()
-        newcomer = cluster.add_node()
-        lost = connect(newcomer)
+        time.sleep(0.1)
+        backup, newcomer = {} if damage == "empty" else disk.read(), cluster.add_node()
+        lost, gone = connect(newcomer), newcomer.id
         for _ in range(5):
             lost.send(reader.id, "lost")
         time.sleep(0.3)
-        newcomer.kill()
-        disk.empty()
-    restore(home)
-    sender = connect(cluster.add_node())
+        if "lives" not in damage:
+            newcomer.kill()
+        go_back(disk, backup)
+    # No member can tell that an old registry has lost anything, so that needs no restore.
+    if damage == "empty":
+        assert f"--without {gone}" in command("restore", node=home, check=False).stderr
+        restore(home, without=[gone])
+    node = cluster.add_node()
+    assert (node.id == gone) == (damage != "empty")
+    sender = connect(node)
     for number in range(20):
         sender.send(reader.id, number)
+        if "lives" in damage:
+            lost.send(reader.id, "lost")
         time.sleep(0.05)
     assert [reader.recv(timeout=5).body for _ in range(20)] == list(range(20))
 
@@ -575,7 +586,6 @@ def test_a_restore_skips_no_view_of_a_newcomer_unasked(start, connect, disk, gat
         expect_state(reader, moorings.ValueLost)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 980")
 def test_nor_does_one_that_leaves_another_host_out(start, connect, disk, gate):
     cluster = start(1, registry=disk.url, copies=1)
     home, first = gate.add_node(cluster), cluster.nodes[0]
@@ -584,11 +594,48 @@ def test_nor_does_one_that_leaves_another_host_out(start, connect, disk, gate):
     time.sleep(1)
     with gate.holding("leases/") as reached:
         assert reached.wait(10)
-        connect(cluster.add_node()).publish("state", "day 1", timeout=20)
+        newcomer = cluster.add_node()
+        connect(newcomer).publish("state", "day 1", timeout=20)
         first.kill()
         disk.empty()
     if command("restore", "--without", gone, node=home, check=False).returncode == 0:
         pytest.fail("a live host's view is given up, with its checkpoint")
+    restore(newcomer, without=[gone])
+    declare_dead(gone, home)
+    expect_state(connect(home), "day 1")
+
+
+@pytest.mark.parametrize("without", [[], ["n4"]])
+def test_nor_is_a_newcomer_given_up_that_has_only_been_in_touch(
+    start, connect, disk, gate, without
+):
+    cluster, home = alone_behind(gate, start, disk)
+    reader = connect(home)
+    with gate.holding() as is_shut:
+        is_shut.set()
+        newcomer, last = cluster.add_node(), cluster.add_node()
+        worker = connect(newcomer)
+        worker.send(reader.id, worker.put("saved"))
+        connect(last).send(reader.id, "lost")
+        time.sleep(0.3)
+        last.kill()
+        disk.empty()
+    flags = ["--without", *without] if without else []
+    assert "--without n3" in command("restore", *flags, node=home, check=False).stderr
+    restore(newcomer, without=["n4"])
+    assert reader.recv(sender=worker.id, timeout=20).body.fetch(timeout=20) == "saved"
+
+
+def alone_behind(gate, start, disk):
+    """Gives a cluster and its only member, n2, all of whose requests the gate can hold up."""
+    cluster = start(1, registry=disk.url, copies=1)
+    home, first = gate.add_node(cluster), cluster.nodes[0]
+    cluster.registry, gate.also, gone = disk.url, [""], first.id
+    first.kill()
+    declare_dead(gone, home)
+    # For the views that follow a death.
+    time.sleep(1)
+    return cluster, home
 
 
 def test_a_lost_nodes_removals_spare_the_names_of_one_with_its_id(start, connect, disk, gate):
@@ -613,7 +660,7 @@ def test_a_lost_nodes_removals_spare_the_names_of_one_with_its_id(start, connect
             ahead.kill()
             lost.kill()
             disk.empty()
-        restore(home, without=gone)
+        restore(home, without=[*gone, "n4"])
         declare_dead(gone[0], home)
         worker, names = connect(cluster.add_node()), list("abcd")
         for name in names:

@@ -62,7 +62,8 @@ pub struct Plan {
     names: Vec<(String, WorkerId)>,
     /// Members that the operator says are gone.
     left_out: Vec<NodeId>,
-    strangers: Strangers,
+    /// Nodes that the operator says are gone, and that joined after the newest view.
+    strangers: Vec<NodeId>,
 }
 
 impl Plan {
@@ -94,10 +95,7 @@ impl Plan {
         }
         names.retain(|(_, worker)| members.contains_key(&worker.node));
         let left_out = without.iter().copied().filter(|node| members.contains_key(node)).collect();
-        let strangers = match without.iter().all(|node| newest.view.has_expelled(*node)) {
-            true => Strangers::MayBeAlive,
-            false => Strangers::GivenUp,
-        };
+        let strangers = without.iter().copied().filter(|it| !newest.view.knows_node(*it)).collect();
         Ok(Self { newest, names, left_out, strangers })
     }
 
@@ -148,8 +146,8 @@ impl Plan {
         let next = match is_sound {
             true => None,
             false => {
-                let found = found.as_ref();
-                publications::past_lost_views(records, inbox, view, found, &asked, self.strangers)?
+                let (found, strangers) = (found.as_ref(), Strangers::Named(&self.strangers));
+                publications::past_lost_views(records, inbox, view, found, &asked, strangers)?
             }
         };
         let (mut written, forged) = publications::restore(
@@ -191,7 +189,7 @@ impl Plan {
 
     /// A host that was gone when the command ran may be back by now. Without such hosts, it can only mend.
     fn check_is_meant(&self, commander: &Commander) -> Result<()> {
-        let is_meant = self.strangers == Strangers::MayBeAlive || commander.waits();
+        let is_meant = self.left_out.is_empty() && self.strangers.is_empty() || commander.waits();
         is_meant.then_some(()).ok_or_else(|| "the command has ended".into())
     }
 
@@ -338,7 +336,7 @@ fn remove_records_of(rival: &View, records: &Records) -> Result<()> {
     Ok(())
 }
 
-fn listed(nodes: &[NodeId]) -> String {
+pub fn listed(nodes: &[NodeId]) -> String {
     Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(",")
 }
 

@@ -13,7 +13,7 @@ pub struct Horizon {
     pub(crate) view: u64,
     pub(crate) node: u32,
     pub(crate) group: u32,
-    /// The highest node that has a link. That alone is no reason to skip, since it may be alive.
+    /// The highest node that has a link.
     pub(crate) peer: u32,
 }
 
@@ -32,9 +32,9 @@ impl Horizon {
         Self { node: self.node.max(self.peer), ..self }
     }
 
-    /// The highest node that has been heard of, if this view does not know it.
-    pub fn stranger_to(&self, view: &View) -> Option<NodeId> {
-        Some(NodeId(self.node.max(self.peer))).filter(|node| !view.knows_node(*node))
+    /// The nodes that must have joined after this view.
+    pub fn strangers_to(&self, view: &View) -> impl Iterator<Item = NodeId> {
+        (view.next_joiner().0..=self.node.max(self.peer)).map(NodeId)
     }
 
     /// The views that lead from this one to past the horizon, if that is beyond it.

@@ -409,6 +409,18 @@ impl Host {
         self.consult_witnesses();
     }
 
+    /// Whether a connection from that node, which gave this [`Profile::token`], may serve its link.
+    ///
+    /// A registry that loses a join gives the id out again. So a link is with the first that dials, until
+    /// a view shows whose the id is.
+    pub fn admit(&mut self, from: NodeId, token: u64) -> bool {
+        let Some(view) = self.node.as_ref().map(Node::view) else { return false };
+        match view.knows_node(from) {
+            true => view.members.get(&from).is_some_and(|it| it.profile.token == token),
+            false => *self.links.entry(from).or_default().stranger.get_or_insert(token) == token,
+        }
+    }
+
     /// Takes a frame from a connection that was made to or from this host's present membership.
     pub fn receive(&mut self, from: NodeId, frame: Frame) -> Result<(), LinkError> {
         let node = self.node.as_ref().ok_or(LinkError::NotMember)?;
@@ -720,6 +732,10 @@ impl Host {
             return;
         }
         self.collect_node_events();
+        self.links.retain(|peer, link| {
+            let tokens = link.stranger.zip(view.members.get(peer));
+            tokens.is_none_or(|(token, member)| member.profile.token == token)
+        });
         self.events.push_back(HostEvent::View(view.clone()));
         self.share_doubts_with_joiners(view);
         if !self.settings.has(Flaw::NoProbes) {

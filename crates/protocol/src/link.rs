@@ -50,6 +50,8 @@ pub enum LinkError {
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Link {
+    /// The token of a peer that dialed before any view here had shown its join.
+    pub stranger: Option<u64>,
     /// Encoded frames. Those before `forgotten` are acknowledged; those before `written` are on the
     /// present connection.
     outgoing: Vec<u8>,

@@ -84,8 +84,8 @@ async fn admit(
                 membership.pool(greeting.from).path.doubt();
             }
             if let Ok(stream) = session.into_link() {
-                let (me, peer) = (membership.me, greeting.from);
-                (shared.on_event)(Event::Link { me, peer, dialed: false, stream });
+                let (me, peer, token) = (membership.me, greeting.from, Some(greeting.token));
+                (shared.on_event)(Event::Link { me, peer, dialed: false, token, stream });
             }
         }
         Purpose::Bulk(lane) => {

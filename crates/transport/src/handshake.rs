@@ -8,7 +8,7 @@ use std::{
     collections::HashMap,
     io::{self, Read, Write},
     mem::{Discriminant, discriminant},
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, atomic::Ordering::SeqCst},
     time::{Duration, Instant},
 };
 
@@ -31,7 +31,7 @@ use crate::{
 };
 
 /// Covers all that nodes say to each other, on links and through the registry too.
-pub const VERSION: u16 = 32;
+pub const VERSION: u16 = 33;
 pub const TIME_LIMIT: Duration = Duration::from_secs(3);
 const COMPLAINT_GAP: Duration = Duration::from_secs(10);
 /// Ours are a few hundred bytes at most, so a longer one is not worth waiting for.
@@ -67,6 +67,8 @@ pub enum Purpose {
 pub struct Greeting {
     cluster: ClusterId,
     pub from: NodeId,
+    /// See [`crate::Transport::set_token`].
+    pub token: u64,
     to: NodeId,
     pub purpose: Purpose,
     pub is_forwarded: bool,
@@ -76,8 +78,8 @@ pub struct Greeting {
 impl Greeting {
     pub fn new(shared: &Shared, membership: &Membership, to: NodeId, purpose: Purpose) -> Self {
         let (cluster, from) = (membership.cluster, membership.me);
-        let encrypts_values = shared.encrypts_values;
-        Self { cluster, from, to, purpose, is_forwarded: false, encrypts_values }
+        let (token, encrypts_values) = (shared.token.load(SeqCst), shared.encrypts_values);
+        Self { cluster, from, token, to, purpose, is_forwarded: false, encrypts_values }
     }
 }
 

@@ -95,6 +95,8 @@ pub enum Event {
         me: NodeId,
         peer: NodeId,
         dialed: bool,
+        /// The peer's, if it was the one that dialed.
+        token: Option<u64>,
         stream: LinkStream,
     },
     DialFailed {
@@ -158,6 +160,7 @@ struct Shared {
     long_runtime: runtime::Handle,
     on_event: Box<dyn Fn(Event) + Send + Sync>,
     membership: Mutex<Option<Arc<Membership>>>,
+    token: AtomicU64,
     view: AtomicU64,
     published: Mutex<Table<ValueId, Published>>,
     /// For the values that are not published in memory.
@@ -229,6 +232,7 @@ impl Transport {
             long_runtime: long.handle.clone(),
             on_event: Box::new(on_event),
             membership: Mutex::default(),
+            token: AtomicU64::default(),
             view: AtomicU64::default(),
             published: Mutex::default(),
             spilled: Mutex::default(),
@@ -260,6 +264,11 @@ impl Transport {
         }
     }
 
+    /// Sets the number by which those whom this node dials can tell it from another with its id.
+    pub fn set_token(&self, token: u64) {
+        self.shared.token.store(token, Ordering::SeqCst);
+    }
+
     /// Sets the number quoted to those who ask for a value that is not published. An answer never
     /// quotes a view that was set after the value was looked for.
     pub fn set_view(&self, view: u64) {
@@ -275,7 +284,8 @@ impl Transport {
                 let membership = membership?;
                 let stream = handshake::dial(&shared, &membership, &peer, Purpose::Link).await;
                 let stream = stream.ok()?.into_link().ok()?;
-                Some(Event::Link { me: membership.me, peer: peer.node, dialed: true, stream })
+                let (me, peer) = (membership.me, peer.node);
+                Some(Event::Link { me, peer, dialed: true, token: None, stream })
             };
             (shared.on_event)(link.await.unwrap_or(Event::DialFailed { peer: peer.node }));
         });

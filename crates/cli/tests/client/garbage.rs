@@ -16,10 +16,10 @@ use moorings_client::{Operation, Wait, Worker, operate};
 use moorings_daemon::report::{Inventory, Status};
 use moorings_ipc::{Call, Hello, PublishedCall, Purpose, Request, VERSION, frame};
 use moorings_protocol::{
-    CallId, ClusterId, GroupId, Handle, Message, NodeId, Slab, Ticket, TicketId, TicketKind,
+    CallId, ClusterId, GroupId, Handle, Message, NodeId, Seen, Slab, Ticket, TicketId, TicketKind,
     ValueId, wire,
 };
-use moorings_transport::{Config, Event, Peer, Transport};
+use moorings_transport::{Config, Consulted, Event, Peer, Transport};
 
 use crate::{cluster::*, vandal::Vandal};
 
@@ -167,6 +167,13 @@ fn inside_an_authenticated_link() {
         let victim = target.nodes[random.usize(..HOSTS)].clone();
         // Sometimes the victim itself, and sometimes a node that has never been.
         let claimed = target.nodes.get(random.usize(..=HOSTS)).map_or(NodeId(999), |p| p.node);
+        // Or it would be turned away before its garbage was read.
+        impostor.consult(victim.address.clone());
+        let Ok(Event::Consulted { outcome: Consulted::Answer(seen), .. }) = arrivals.recv() else {
+            panic!("no answer")
+        };
+        let view = postcard::from_bytes::<Seen>(&seen).unwrap().view;
+        impostor.set_token(view.profile_of(claimed).map_or(0, |profile| profile.token));
         impostor.set_identity(Some((target.cluster_id, claimed)));
         impostor.ask(vec![victim.clone()], noise(random, 1000), CLOSED_WITHIN, |_| {});
         impostor.dial_link(victim);

@@ -134,6 +134,7 @@ impl Dispatcher {
         let old = self.view.replace(view.clone());
         if old.is_none() {
             info!("joined cluster {} as {me}", view.cluster);
+            self.transport.set_token(view.members[&me].profile.token);
             self.transport.set_identity(Some((view.cluster, me)));
             self.host.node_mut().into_iter().for_each(|node| self.copies.declare_files(node));
         }
@@ -142,6 +143,7 @@ impl Dispatcher {
         let was_member = |node: &NodeId| old.as_ref().is_some_and(|o| o.members.contains_key(node));
         let joined: Vec<_> = view.members.keys().copied().filter(|n| !was_member(n)).collect();
         for peer in peers::among(&joined, &self.host).into_iter().filter(|peer| peer.node != me) {
+            self.links.forget_other_than(peer.node, view.members[&peer.node].profile.token);
             if let Some(node) = self.host.node_mut() {
                 self.names.announce_to_newcomer(peer.node, node);
             }

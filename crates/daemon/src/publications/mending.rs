@@ -26,7 +26,7 @@ use crate::{
     annals, asking,
     inbox::Inbox,
     registry::{self, Records, Result},
-    restore::Recollection,
+    restore::{Recollection, listed},
     survey::{Question, REMEMBERED_PER_PAGE},
 };
 
@@ -98,15 +98,14 @@ pub fn unsettled(records: &Records) -> Result<Unsettled> {
     Ok(registry::get(&records.of_this_cluster(), UNSETTLED)?.unwrap_or_default())
 }
 
-/// What is known of the nodes that joined in views which no member has read.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Strangers {
-    /// A restore that is run on one of them could still bring those views back.
-    MayBeAlive,
-    /// This restore leaves a host out, and after that none could.
-    GivenUp,
-    /// An earlier restore has left one out. Only what is remembered of their names needs skipping.
-    GivenUpBefore,
+/// Which of the nodes that joined in views which no member has read may be given up. If one is alive, a
+/// restore that is run there could still bring those views back.
+#[derive(Clone, Copy)]
+pub enum Strangers<'a> {
+    /// Those that the operator says are gone.
+    Named(&'a [NodeId]),
+    /// Those that a host remembers which an earlier restore left out.
+    Remembered,
 }
 
 /// The view to write in place of this one, if these members were told of later ones that are lost.
@@ -120,7 +119,7 @@ pub fn past_lost_views(
     strangers: Strangers,
 ) -> Result<Option<View>> {
     let horizon = Horizon::of_all(ask_all(inbox, asked, Question::Horizon)?);
-    let horizon = if strangers == Strangers::GivenUp { horizon.with_peers() } else { horizon };
+    let horizon = if let Strangers::Named(_) = strangers { horizon.with_peers() } else { horizon };
     if !horizon.is_beyond(view) {
         return Ok(None);
     }
@@ -134,10 +133,16 @@ pub fn past_lost_views(
     if records.view()?.as_ref() != found {
         return Err("the registry's view changed meanwhile; try again".into());
     }
-    if let (Strangers::MayBeAlive, Some(node)) = (strangers, horizon.stranger_to(view)) {
+    let may_be_alive = |node: &NodeId| match strangers {
+        Strangers::Named(gone) => !gone.contains(node),
+        Strangers::Remembered => false,
+    };
+    let unasked = Vec::from_iter(horizon.strangers_to(view).filter(may_be_alive));
+    if !unasked.is_empty() {
+        let nodes = listed(&unasked);
         return Err(format!(
-            "{node} joined in a view that the members have not read; run this on its host, or add \
-             `--without {node}` if you know that all who joined then are gone"
+            "{nodes} joined in a view that the members have not read; run this on such a host, or \
+             add `--without {nodes}` if you know that they are gone"
         )
         .into());
     }
@@ -482,7 +487,7 @@ fn swap_unsettled(records: &Records, from: &Unsettled, to: &Unsettled) -> Result
 /// A host that was left out of the restore may remember lost views. Then a later sweep settles the names.
 fn settle(records: &Records, inbox: &Inbox, view: &View) -> Result<()> {
     let all = view.members.keys().copied().collect();
-    match past_lost_views(records, inbox, view, Some(view), &all, Strangers::GivenUpBefore)? {
+    match past_lost_views(records, inbox, view, Some(view), &all, Strangers::Remembered)? {
         Some(next) => records.swap_view(Some(view), &next).map(drop),
         None => restore(records, inbox, view, None, all, || Ok(true)).map(drop),
     }

@@ -16,7 +16,7 @@ use crate::{
 
 #[track_caller]
 fn expect_link(host: &Host, other: &Host, expected_dialed: bool) -> LinkStream {
-    let Event::Link { me, peer, dialed, stream } = host.event() else { panic!("no link") };
+    let Event::Link { me, peer, dialed, stream, .. } = host.event() else { panic!("no link") };
     assert_eq!((me, peer, dialed), (host.id, other.id, expected_dialed));
     stream
 }

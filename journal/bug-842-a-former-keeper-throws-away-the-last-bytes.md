@@ -10,7 +10,7 @@ It had either spilled its copy once, or had no room to keep it.
 **Fix.** A repair no longer begins by discarding a whole copy (`protocol/copies.rs`), though one that no worker uses may still be evicted for its room. One that it may not count is withheld, as in bug 543, and is replaced when the pull has ended. Peers find that the host lacks the value, exactly as they did after the discard.
 The host's own workers can fetch and publish it. That holds too for a copy that is only on the disk, and for the spare of a backup that has given up pulling the value.
 
-**Cost.** The old copy keeps its room until the new one has come. It is still a spare: if no worker is using it, it is evicted when memory is short, even for its own repair. One that is only on the disk stays ([bug 940](bug-940-withheld-files-keep-out-their-replacements.md)). It does not mend the keepers. No format changed.
+**Cost.** The old copy keeps its room until the new one has come. It is still a spare: if no worker is using it, it is evicted when memory is short, though since [bug 1090](bug-1090-a-repair-evicts-the-last-bytes.md) not for its own repair. One that is only on the disk stays ([bug 940](bug-940-withheld-files-keep-out-their-replacements.md)). It does not mend the keepers. No format changed.
 
 **Test.** `test_a_newcomer_keeps_its_once_spilled_copy_until_another_has_come` and `test_so_does_one_that_has_no_room_to_keep_it`, in `tests/test_spilling.py`, fail without the fix.
 

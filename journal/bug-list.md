@@ -383,3 +383,4 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [962](bug-962-shards-in-memory-are-void.md) | With Dask's shards in memory, a node's restart voids a rechunk's handles | fixed |
 | [963](bug-963-one-decorator-twice.md) | A `find_class` with the same decorator as its base's spends inner tickets early | fixed |
 | [980](bug-980-without-gives-up-a-live-newcomer.md) | `restore --without` a dead member also gives up a live newcomer | fixed |
+| [1090](bug-1090-a-repair-evicts-the-last-bytes.md) | A full host evicted the last good bytes for their own repair | fixed |

@@ -861,3 +861,9 @@ Each now names its newcomers too. Nothing else in them has changed.
 `test_a_new_node_loses_no_message_though_no_host_was_left_out` demanded the same of a plain restore. That case now demands the refusal, and names the lost node. Two new cases still have the id given out again, by a registry that goes back unnoticed. All three demand the same 20 messages.
 
 The impostor of `inside_an_authenticated_link` now gives the token of the member that it claims to be. Otherwise it would be turned away before its garbage was read.
+
+## The simulator's driver and spares that await a replacement (bug 1090)
+
+As in the daemon, a repair now evicts no such spare of its own group, and the room of the old copy counts for the new one.
+Seed 100242 of `--aimed --tight --actions 1500` then failed. A worker carried such a spare, so its node stopped the pull with a second `Withhold`, and served the copy in the same step. The oracle took that for a discard.
+The driver no longer reports a `Withhold` whose very next notice would be the `Serve` of the same copy. Any that lasts beyond its step is judged as before.

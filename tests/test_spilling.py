@@ -317,6 +317,71 @@ def test_so_does_one_that_has_no_room_to_keep_it(spilling, connect, directory):
     assert value.matches(a.lookup("again").fetch(timeout=10))
 
 
+def fetch_into_a_full_host(putter, reader, values):
+    """Gives the reader's handles, its arrays, and the 15 MB of its own that fill its store."""
+    putter.send(reader.id, [value.handle for value in values])
+    mine = reader.recv(timeout=10).body
+    own = [reader.put(bytes(MB)) for _ in range(15)]
+    return mine, [handle.fetch(timeout=10) for handle in mine], own
+
+
+@contextlib.contextmanager
+def held_up_drain(node):
+    with subprocess.Popen([MOORINGS, "drain", "--node", node.address]) as drain:
+        try:
+            with pytest.raises(subprocess.TimeoutExpired):
+                drain.wait(3)
+            yield
+            assert drain.wait(30) == 0
+        finally:
+            drain.kill()
+
+
+@pytest.mark.parametrize("count", [1, 2])
+def test_its_repair_evicts_no_such_copy_though_it_is_unused(spilling, connect, directory, count):
+    cluster = spilling(2)
+    a, b = map(connect, first_two := list(cluster.nodes))
+    values = [Saved.put(a, 2 * MB) for _ in range(count)]
+    reader = connect(cluster.add_node(spill_directory=None))
+    mine, arrays, own = fetch_into_a_full_host(a, reader, values)
+    push_to_disk(a, b)
+    for node in first_two:
+        assert disk.damage(node.pid, directory)
+    del arrays
+    with held_up_drain(first_two[1]):
+        del own
+
+    assert all(v.matches(h.fetch(timeout=10)) for v, h in zip(values, mine, strict=True))
+    reader.publish("again", mine)
+    assert values[0].matches(a.lookup("again")[0].fetch(timeout=10))
+
+
+def test_that_copy_does_not_keep_out_its_replacement(start, connect):
+    """The store has room for the value once, and not twice."""
+    cluster = start(2, memory=4 * MEMORY)
+    putter, backup = connect(cluster.nodes[0]), cluster.nodes[1]
+    value = Saved.put(putter, 10 * MB)
+    reader = connect(newcomer := cluster.add_node(memory=MEMORY))
+    (mine,), arrays, own = fetch_into_a_full_host(putter, reader, [value])
+    del arrays
+    with held_up_drain(backup):
+        del own
+    assert keepers(value.handle, cluster)[1:] == [newcomer]
+    assert value.matches(mine.fetch(timeout=10))
+
+
+def test_nor_does_it_keep_out_another_group_that_fits(start, connect):
+    cluster = start(2, memory=4 * MEMORY)
+    a, b = map(connect, first_two := list(cluster.nodes))
+    large, small = Saved.put(a, 10 * MB), Saved.put(b, 3 * MB)
+    reader = connect(newcomer := cluster.add_node(memory=MEMORY))
+    _mine, arrays, own = fetch_into_a_full_host(a, reader, [large])
+    with held_up_drain(first_two[1]):
+        del arrays, own[7:]
+        eventually(lambda: newcomer in keepers(small.handle, cluster), 10)
+        del own
+
+
 def test_it_serves_that_copy_to_no_other_host(spilling, connect, directory):
     cluster = spilling(2)
     a, b = map(connect, first_two := list(cluster.nodes))

@@ -5,15 +5,15 @@
 use std::{
     cell::OnceCell,
     cmp::Reverse,
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     mem::{replace, take},
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use moorings_protocol::{
-    Body, Host, LONG_PUT_BYTES, Node, NodeId, Purpose, RoomPlan, Slab, Table, Time, ValueId,
-    Whereabouts,
+    Body, GroupId, Host, LONG_PUT_BYTES, Node, NodeId, Purpose, RoomPlan, Slab, Table, Time,
+    ValueId, Whereabouts,
 };
 use moorings_shm::{Blob, BlobMut, Room, Usage, awake_time, store::Prefix};
 use moorings_transport::{Peer, Pull, PullId, Transport};
@@ -420,11 +420,8 @@ impl Copies {
     /// a group's values one event at a time, and each would otherwise pass its turn to the next.
     pub fn start_repairs(&mut self, now: Time, host: &Host) {
         let can_spill = self.spills().is_some_and(Spills::can_write);
-        // A withheld file goes when its replacement comes, so even a full disk will have room for that.
-        let frees_disk = |value| {
-            self.withheld.contains(&value)
-                && self.spills.as_ref().is_some_and(|spills| spills.file(value).is_some())
-        };
+        // A withheld copy goes when its replacement comes, and frees as much of the memory or the disk.
+        let frees_room = |value| self.withheld.contains(&value);
         self.repairs.start_due(now, |value, sources| {
             let is_due = |wanted: &&mut Wanted| {
                 wanted.purpose == Purpose::Repair
@@ -435,7 +432,7 @@ impl Copies {
                 return Start::NotDue;
             };
             // The disk makes room a little at a time, and puts would take each bit of it.
-            let may_overdraw = can_spill || frees_disk(value);
+            let may_overdraw = can_spill || frees_room(value);
             let limit = if may_overdraw { Room::Overdrawn(wanted.size) } else { Room::Saved };
             let Some(room) = self.allocator.allocate_if_free(wanted.size, limit) else {
                 return Start::NoRoom;
@@ -455,6 +452,37 @@ impl Copies {
         Some(excess.filter(|excess| *excess > 0).unwrap_or(bytes))
     }
 
+    /// If some group's repairs would all fit but for other groups' spares that await their replacements,
+    /// gives those spares, and how many bytes of them must go. A disk would make room without that.
+    pub fn spares_that_keep_out_a_group(&self, node: &Node) -> Option<(Vec<ValueId>, u64)> {
+        let can_spill = self.spills().is_some_and(Spills::can_write);
+        if self.withheld.is_empty() || can_spill || self.is_replacing() {
+            return None;
+        }
+        let mut lacking = BTreeMap::<GroupId, u64>::new();
+        for (size, value) in self.repairs.without_room() {
+            let more = if self.withheld.contains(&value) { 0 } else { size };
+            *lacking.entry(value.group()).or_default() += more;
+        }
+        let spares = self.withheld.iter().filter(|value| node.awaits_replacement(**value));
+        let spares = Vec::from_iter(spares.filter_map(|v| Some((*v, self.unused_bytes(*v)?))));
+        let Usage { used, capacity, .. } = self.allocator.usage();
+        lacking.into_iter().find_map(|(group, bytes)| {
+            // Lengths are rounded up, so a refusal can come without an excess.
+            let excess = (used + bytes).saturating_sub(capacity).max(1);
+            let others = spares.iter().filter(|(value, _)| value.group() != group);
+            let is_enough = others.clone().map(|(_, size)| size).sum::<u64>() >= excess;
+            is_enough.then(|| (others.map(|(value, _)| *value).collect(), excess))
+        })
+    }
+
+    /// A replacement takes the room of two until it has come.
+    fn is_replacing(&self) -> bool {
+        let pulled = self.pulls.values().filter(|value| self.withheld.contains(value));
+        let mut pulls = pulled.filter_map(|value| self.wanted.get(value)?.pull.as_ref());
+        pulls.any(|pull| pull.quiet_for() < STALLED_PULL)
+    }
+
     /// Stops the repairs that hold up others. Reports those that get nothing, or can be given no room.
     pub fn review_repairs(&mut self, now: Time, host: &mut Host) {
         let pull_of = |value| self.wanted.get(&value).and_then(|wanted| wanted.pull.as_ref());
@@ -469,7 +497,7 @@ impl Copies {
             }
         }
         let is_making_room = self.spills().is_some_and(|spills| spills.is_making_room(now));
-        if !is_making_room {
+        if !is_making_room && !self.is_replacing() {
             self.repairs.stuck(now).into_iter().for_each(|value| host.no_room_for_repair(value));
         }
     }
@@ -611,11 +639,10 @@ impl Copies {
         };
     }
 
-    /// How many bytes should leave memory.
-    pub fn take_shortfall(&mut self, now: Time) -> u64 {
+    /// How many bytes should leave memory ahead of need.
+    pub fn headroom_missing(&self, now: Time) -> u64 {
         let pressed = self.spills().filter(|spills| spills.is_pressed(now));
-        let headroom = pressed.map_or(0, |s| s.headroom_missing(self.allocator.usage(), now));
-        self.allocator.take_shortfall().max(headroom)
+        pressed.map_or(0, |spills| spills.headroom_missing(self.allocator.usage(), now))
     }
 
     pub fn spill(&mut self, bytes: u64, node: &Node, now: Time) {

@@ -192,6 +192,11 @@ impl Repairs {
         self.refused_since.is_some()
     }
 
+    /// Each with its size.
+    pub fn without_room(&self) -> impl Iterator<Item = (u64, ValueId)> {
+        self.short_of_room().flat_map(|backlog| &backlog.without_room).copied()
+    }
+
     /// The size of all that lack room, if it is time to make some.
     pub fn take_room_wanted(&mut self, now: Time) -> Option<u64> {
         let is_due =

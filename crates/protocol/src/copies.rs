@@ -642,6 +642,10 @@ impl Copies {
         self.kept_bytes
     }
 
+    pub fn awaits_replacement(&self, value: ValueId) -> bool {
+        self.copies.get(&value).is_some_and(|copy| copy.replacement.is_some())
+    }
+
     pub fn spares(&self) -> Vec<ValueId> {
         self.copies.keys_where(|_, copy| copy.is_spare())
     }

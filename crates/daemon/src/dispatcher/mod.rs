@@ -16,7 +16,7 @@ use std::{
 };
 
 use mio::Events;
-use moorings_protocol::{Host, NodeId, RegistryRequest, Time, View, WorkerId};
+use moorings_protocol::{Host, NodeId, RegistryRequest, Time, ValueId, View, WorkerId};
 use moorings_shm::{Wake, awake_time, boottime};
 use moorings_transport::Transport;
 use tracing::warn;
@@ -341,8 +341,8 @@ impl Dispatcher {
     /// Makes the room that allocations have missed, from spares and then by spilling. It is apart from
     /// them because they happen in the middle of the protocol's events, when its state is ahead of ours.
     fn make_room(&mut self) {
-        let shortfall = self.copies.take_shortfall(self.now);
-        self.free_memory(shortfall);
+        let missed = self.copies.allocator.take_shortfall();
+        self.free_memory(missed, self.copies.headroom_missing(self.now));
     }
 
     /// A repair takes the room that was made for it at once, or a fetch or a put would.
@@ -352,23 +352,41 @@ impl Dispatcher {
         }
         self.step(Step::StartRepairs);
         if let Some(shortfall) = self.copies.take_shortfall_of_repairs(self.now) {
-            self.free_memory(shortfall);
+            self.free_memory(0, shortfall);
             self.step(Step::StartRepairs);
+            if let Some(node) = self.host.node()
+                && let Some((spares, bytes)) = self.copies.spares_that_keep_out_a_group(node)
+            {
+                self.evict(spares, bytes);
+                self.step(Step::StartRepairs);
+            }
         }
     }
 
-    fn free_memory(&mut self, mut shortfall: u64) {
+    /// Frees the larger of the two amounts. A spare that awaits its replacement may be the last good copy,
+    /// so it goes last, and only for what puts and fetches have `missed`.
+    fn free_memory(&mut self, missed: u64, wished: u64) {
+        let shortfall = missed.max(wished);
         let Some(node) = self.host.node().filter(|_| shortfall > 0) else { return };
-        for value in node.spares() {
-            if shortfall > 0
+        let (last, first) = node.spares().into_iter().partition(|v| node.awaits_replacement(*v));
+        let mut freed = self.evict(first, shortfall);
+        freed += self.evict(last, missed.saturating_sub(freed));
+        if let Some(node) = self.host.node().filter(|_| freed < shortfall) {
+            self.copies.spill(shortfall - freed, node, self.now);
+        }
+    }
+
+    /// Stops at `enough` bytes, and says how many it has freed.
+    fn evict(&mut self, spares: Vec<ValueId>, enough: u64) -> u64 {
+        let mut freed = 0;
+        for value in spares {
+            if freed < enough
                 && let Some(bytes) = self.copies.unused_bytes(value)
             {
-                shortfall = shortfall.saturating_sub(bytes);
+                freed += bytes;
                 self.step(Step::Evict(value));
             }
         }
-        if let Some(node) = self.host.node().filter(|_| shortfall > 0) {
-            self.copies.spill(shortfall, node, self.now);
-        }
+        freed
     }
 }

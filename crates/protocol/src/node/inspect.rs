@@ -129,6 +129,12 @@ impl Node {
         self.copies.spares()
     }
 
+    /// Whether a repair is to replace this host's copy. That may be the last good one, and has the room
+    /// that its replacement will. So it must not be evicted for a repair of its own group.
+    pub fn awaits_replacement(&self, value: ValueId) -> bool {
+        self.copies.awaits_replacement(value)
+    }
+
     /// Whether a handle that travels with its bytes relies on this host's copy.
     pub fn is_carried(&self, value: ValueId) -> bool {
         self.copies.carriers_of(value).next().is_some()

@@ -129,7 +129,7 @@ impl Cluster {
         sources: Vec<NodeId>,
         purpose: Purpose,
     ) {
-        if purpose == Purpose::Prefetch && !self.has_room(machine, size, purpose) {
+        if purpose == Purpose::Prefetch && !self.has_room(machine, value, size, purpose) {
             return self.process(machine).host.node_mut().into_iter().for_each(|n| n.evict(value));
         }
         let id = self.rng.u64(..);
@@ -186,16 +186,10 @@ impl Cluster {
         let has_stalled = self.reports_stalls
             && purpose == Purpose::Repair
             && heard_until + STALLED_AFTER <= self.now;
-        let has_copy = |cluster: &Self| cluster.node(machine).is_some_and(|n| n.has_copy(value));
-        let had_copy = has_copy(self);
         // A prefetch took its room when it began.
         let lacks_room = matches!(answer, Answer::Bytes(_))
             && purpose != Purpose::Prefetch
-            && !self.has_room(machine, request.size, purpose);
-        // The copy that this was to replace has been evicted, which ends the pull and starts another.
-        if had_copy && !has_copy(self) {
-            return;
-        }
+            && !self.has_room(machine, value, request.size, purpose);
         let has_disks = self.has_disks;
         let process = self.process(machine);
         let Some(node) = process.host.node_mut() else { return };
@@ -224,12 +218,13 @@ impl Cluster {
 
     /// As in the daemon, spares make way for a repair, and a prefetch may go a quarter beyond the
     /// capacity. The capacity does not stop a backup, since nothing holds this driver's puts to it.
-    fn has_room(&mut self, machine: usize, size: u64, purpose: Purpose) -> bool {
+    fn has_room(&mut self, machine: usize, value: ValueId, size: u64, purpose: Purpose) -> bool {
         let (now, capacity) = (self.now, self.settings.capacity);
         let Machine { process, full_until, .. } = &mut self.machines[machine];
         let Some(node) = process.as_mut().and_then(|p| p.host.node_mut()) else { return false };
+        let more = if node.awaits_replacement(value) { 0 } else { size };
         let fits =
-            |node: &Node, room| capacity == u64::MAX || node.census(&[]).copy_bytes + size <= room;
+            |node: &Node, room| capacity == u64::MAX || node.census(&[]).copy_bytes + more <= room;
         match purpose {
             Purpose::Fetch => true,
             _ if *full_until > now => false,
@@ -237,7 +232,9 @@ impl Cluster {
             Purpose::Prefetch => fits(node, capacity.saturating_add(capacity / 4)),
             Purpose::Repair if fits(node, capacity) => true,
             Purpose::Repair => {
-                node.spares().into_iter().for_each(|value| node.evict(value));
+                let mut spares = node.spares();
+                spares.retain(|it| it.group() != value.group() || !node.awaits_replacement(*it));
+                spares.into_iter().for_each(|spare| node.evict(spare));
                 let has_room = fits(node, capacity);
                 *full_until = if has_room { *full_until } else { now };
                 has_room

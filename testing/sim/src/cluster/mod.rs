@@ -541,7 +541,15 @@ impl Cluster {
                 self.process(machine).withheld.insert(value);
                 self.notices.push_back(Notice::Withheld { machine, value });
             }
-            Event::Serve(value) => _ = self.process(machine).withheld.remove(&value),
+            Event::Serve(value) => {
+                self.process(machine).withheld.remove(&value);
+                // Both in one step only stop the pull of a replacement, and no peer can tell.
+                if let Some(&Notice::Withheld { machine: at, value: last }) = self.notices.back()
+                    && (at, last) == (machine, value)
+                {
+                    self.notices.pop_back();
+                }
+            }
             Event::Done { worker, call, ref result } => {
                 let process = self.process(machine);
                 process.drafts.remove(&(worker, call));

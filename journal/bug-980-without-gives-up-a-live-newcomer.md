@@ -15,4 +15,4 @@ that node and all that must have joined before it have to be named. Otherwise th
 
 **Test.** `test_nor_does_one_that_leaves_another_host_out` and both cases of `test_nor_is_a_newcomer_given_up_that_has_only_been_in_touch`, in `tests/test_repeated_restores.py`, fail without the fix.
 
-**Checks replaced.** Nine tests now name their dead newcomers, as [the list of changes](test-changes.md#restores-after-lost-joins-bugs-980-and-951) says.
+**Checks replaced.** Twelve tests now name their dead newcomers, as [the list of changes](test-changes.md#restores-after-lost-joins-bugs-980-and-951) says.

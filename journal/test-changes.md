@@ -855,7 +855,7 @@ A second reader agreed that the old test was wrong, saw the new one fail without
 
 ## Restores after lost joins (bugs 980 and 951)
 
-Nine tests in `tests/test_repeated_restores.py` lose views in which hosts joined, kill those hosts, and restored with `--without` some other host. So they demanded bug 980, since no member can tell a dead newcomer from one that is cut off.
+Nine tests in `tests/test_repeated_restores.py`, and the last three in `tests/test_restore_races.py`, lose views in which hosts joined, kill those hosts, and restored with `--without` some other host. So they demanded bug 980, since no member can tell a dead newcomer from one that is cut off.
 Each now names its newcomers too. Nothing else in them has changed.
 
 `test_a_new_node_loses_no_message_though_no_host_was_left_out` demanded the same of a plain restore. That case now demands the refusal, and names the lost node. Two new cases still have the id given out again, by a registry that goes back unnoticed. All three demand the same 20 messages.

@@ -1086,7 +1086,7 @@ def test_an_edition_of_a_view_that_was_lost_displaces_no_later_one(start, connec
         for node in ahead, *newcomers:
             node.kill()
         disk.empty()
-    restore(home, without=[gone])
+    restore(home, without=[gone, "n4", "n5"])
     second.publish("state", "day 2", timeout=20)
     declare_dead(gone, home)
     eventually(lambda: "unsettled" not in disk.read(), 30)
@@ -1110,7 +1110,7 @@ def test_an_edition_of_a_lost_view_displaces_no_later_one_of_its_run(start, conn
         for node in ahead, *newcomers:
             node.kill()
         go_back(disk, backup)
-    restore(home, without=[gone])
+    restore(home, without=[gone, "n4", "n5"])
     second.publish("state", "day 2", timeout=20)
     declare_dead(gone, home)
     eventually(lambda: "unsettled" not in disk.read(), 30)
@@ -1159,7 +1159,7 @@ def test_nor_does_an_edition_of_a_lost_view_that_a_review_has_found(start, conne
             node.kill()
         disk.empty()
         gate.opened.set()
-        restore(home, without=[gone])
+        restore(home, without=[gone, "n4", "n5"])
         second.publish("state", "day 2", timeout=20)
         declare_dead(gone, home)
         eventually(lambda: "unsettled" not in disk.read(), 30)

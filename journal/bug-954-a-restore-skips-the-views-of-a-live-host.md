@@ -8,7 +8,7 @@
 
 **Fix.** A restore that would skip such a node, and leaves no host out, is refused. It says to run it on that host, or to name the node in `--without` if it is gone.
 A restore that did leave a host out still skipped it, which was [bug 980](bug-980-without-gives-up-a-live-newcomer.md).
-The sweep that settles the names is not changed. By reading, it could still skip a live node that joins and publishes while the sweep runs, if no member reads that join and the registry goes back at that moment. That was not tried.
+So did the sweep that settles the names, which was [bug 1062](bug-1062-a-sweep-skips-a-newcomers-view.md).
 
 **Cost.** If the newcomer has died too, the restore must be given again with `--without`.
 

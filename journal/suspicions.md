@@ -117,6 +117,10 @@ True of a queue's item ([bug 780](bug-780-a-passing-fault-loses-a-queues-item.md
 
 Each was true: `mpi4py.futures` ([bug 784](bug-784-mpi4py-futures-results.md)), `fetch_many` of a stand-in ([785](bug-785-stand-ins-are-not-taken-for-handles.md)), a swapped long double ([786](bug-786-swapped-arrays-in-messages.md)), and the thread of each `aio.Worker(worker)` ([787](bug-787-an-asyncio-wrapper-keeps-a-thread.md)).
 
+## A refused restore may have removed records, two may remove each other's, and the sweep may skip a newcomer's view
+
+All true: bugs [1060](bug-1060-a-refused-restore-has-removed-records.md), [1061](bug-1061-two-restores-over-a-rival-view.md) and [1062](bug-1062-a-sweep-skips-a-newcomers-view.md).
+
 ## Not settled
 
 Testers had no time for these. Each comes from reading, unless it says otherwise.
@@ -126,7 +130,6 @@ Testers had no time for these. Each comes from reading, unless it says otherwise
 - `restore` never asks absent keepers, so one that has joined again unseen could fork the history. An etcd that is split by `--force-new-cluster` was not tried.
 - A damaged name that a restore leaves out, because a host has just joined, may never be told to its worker.
 - A sweep may skip a confirmation if a discard's id is used again meanwhile. A restore that sees a ticket half saved may note only some of its groups.
-- Two restores at once on a rival view: one may delete records that the other has just written, as the fix of bug 950 has them do. The sweep that settles names may still skip a live newcomer's view, as in bug 954.
 - An interrupted `restore --without` may vouch for names without those hosts' memory, so that a later one ignores their `unpublish`. A removal's revision is no part of a restore's horizon.
 - Seen: a full host whose worker has only the handle evicts the last good bytes of a value for their own repair, as in bug 842.
 - Seen once: over a million loads, with a call between each two, in a process that is killed beside its paused node, left a ticket open, as in bug 702.
@@ -137,7 +140,6 @@ Testers had no time for these. Each comes from reading, unless it says otherwise
 - A ticket's `ttl` stands still while its node is paused. About 70,000 closed groups that each keep one value would pass etcd's limit on a request.
 - A host that is shut off and alone may open no groups. `restore` can't run if every surviving node knows that it was expelled. Nodes that share a spill disk each count its room.
 - Seen: on starved cores a host that forwards for others nearly runs out of files, as in bug 89. Sockets that are still shaking hands are not counted.
-- A restore that is refused may already have deleted a rival view's leases and names.
 - Seen once: a private class method, sent beside a lambda, still uses the sender's globals, as in bug 893.
 - Seen: after the test of bug 960, values were still stored 15 s later, so that test does not demand an empty store. An exception's traceback may keep its handle until a collection.
 - A forged lease makes a restore take a claim for lost.

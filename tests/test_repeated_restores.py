@@ -1,6 +1,7 @@
 """What one restore has left, and readers have been given, is not undone by the next."""
 
 import contextlib
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -14,6 +15,7 @@ from support import command, eventually
 from test_late_news import PUBLISHING, UNPUBLISHING, day_1, disk, gate  # noqa: F401
 from test_old_registry import go_back, listed, restore, stalls
 from test_restore_races import (
+    Gate,
     committed_behind,
     declare_dead,
     empty,
@@ -621,7 +623,9 @@ def test_nor_is_a_newcomer_given_up_that_has_only_been_in_touch(
         last.kill()
         disk.empty()
     flags = ["--without", *without] if without else []
-    assert "--without n3" in command("restore", *flags, node=home, check=False).stderr
+    refusal = command("restore", *flags, node=home, check=False).stderr
+    # The restore's first question may have set it to ask the newcomer for its view.
+    assert "--without n3" in refusal or "a member has a later view" in refusal
     restore(newcomer, without=["n4"])
     assert reader.recv(sender=worker.id, timeout=20).body.fetch(timeout=20) == "saved"
 
@@ -667,3 +671,100 @@ def test_a_lost_nodes_removals_spare_the_names_of_one_with_its_id(start, connect
             worker.publish(name, name, timeout=10)
     eventually(lambda: "unsettled" not in disk.read(), 30)
     assert [reader.lookup(name, timeout=20) for name in names] == names
+
+
+def make_a_rival_backup(cluster, disk, gate):
+    """Gives a backup of a join that the nodes behind the gate never read. They go on without it."""
+    with gate.holding() as is_shut:
+        is_shut.set()
+        time.sleep(0.1)
+        before, lost = disk.read(), cluster.add_node()
+        backup = disk.read()
+        lost.kill()
+        go_back(disk, before)
+    gate.reached, gate.opened = threading.Event(), threading.Event()
+    return backup
+
+
+def test_a_restore_that_is_refused_removes_nothing(start, connect, disk, gate):
+    cluster, home = alone_behind(gate, start, disk)
+    reader = connect(home)
+    reader.publish("state", "day 0")
+    backup = make_a_rival_backup(cluster, disk, gate)
+    other = cluster.add_node()
+    gone = other.id
+    other.kill()
+    declare_dead(gone, home)
+    time.sleep(1)
+    with gate.holding() as is_shut:
+        is_shut.set()
+        newcomer = cluster.add_node()
+        connect(newcomer).send(reader.id, "hello")
+        time.sleep(0.3)
+        newcomer.kill()
+        go_back(disk, backup)
+    assert "have not read" in command("restore", node=home, check=False).stderr
+    assert disk.read() == backup
+
+
+def test_a_restore_removes_nothing_that_another_has_put_over_a_rival(start, connect, disk, gate):
+    cluster, home = alone_behind(gate, start, disk)
+    backup = make_a_rival_backup(cluster, disk, gate)
+    with contextlib.closing(Gate(disk)) as second_gate, ThreadPoolExecutor() as pool:
+        other = second_gate.add_node(cluster)
+        other.restart()
+        reader = connect(home)
+        reader.publish("state", "day 1")
+        eventually(lambda: writes(disk) == 3)
+        time.sleep(1)
+        go_back(disk, backup)
+        gate.also = ()
+        with second_gate.holding("/restore", "/restore") as is_about_to_write:
+            with gate.holding("published/state", "names/") as has_written_the_name:
+                first = pool.submit(restore, home)
+                assert has_written_the_name.wait(10) and "published/state" in disk.read()
+                second = pool.submit(command, "restore", node=other, check=False)
+                assert is_about_to_write.wait(10)
+            first.result()
+            written = created_at(disk)
+        assert "try again" in second.result().stderr
+        assert created_at(disk) == written, "the name's record was removed while the nodes ran"
+        expect_state(reader, "day 1")
+
+
+def created_at(disk):
+    found = disk.call("range", key=f"{disk.prefix}published/state".encode())
+    return found["kvs"][0]["create_revision"]
+
+
+@pytest.mark.parametrize("then", ["lives", "dies"])
+def test_a_sweep_skips_no_view_of_a_newcomer(start, connect, disk, gate, then):
+    cluster, sweeper = alone_behind(gate, start, disk)
+    away = gate.add_node(cluster)
+    cluster.registry, reader = disk.url, connect(sweeper)
+    reader.publish("state", "day 0")
+    connect(away).publish("away", 1)
+    with paused(away.pid):
+        command("expel", away.id, node=sweeper)
+        disk.empty()
+        restore(sweeper)
+    eventually(lambda: len(members(reader)) == 2, 30)
+    # The sweep that settles the names begins with this.
+    with gate.holding("/restore") as reached:
+        assert reached.wait(10)
+        time.sleep(0.1)
+        backup, newcomer = disk.read(), cluster.add_node()
+        gone = newcomer.id
+        connect(newcomer).publish("state", "day 1", timeout=5)
+        if then == "dies":
+            newcomer.kill()
+        go_back(disk, backup)
+    time.sleep(3)
+    if then == "lives":
+        restore(newcomer)
+        expect_state(reader, "day 1")
+    else:
+        assert f"--without {gone}" in command("restore", node=sweeper, check=False).stderr
+        restore(sweeper, without=[gone])
+        expect_state(reader, moorings.ValueLost)
+    assert reader.lookup("away", timeout=20) == 1

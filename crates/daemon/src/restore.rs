@@ -129,26 +129,29 @@ impl Plan {
                             registry, and try again"
                     .into());
             }
-            remove_records_of(rival, records)?;
         }
 
         // The leases of another history say nothing of this one.
         let leases = if rival.is_none() { registry::read_leases(ours)? } else { BTreeMap::new() };
         let is_sound = rival.is_none() && self.newest.fault_in(found.as_ref(), &leases).is_none();
-        let is_still_sound = || {
-            Ok(is_sound
-                && self.newest.fault_in(found.as_ref(), &registry::read_leases(ours)?).is_none())
-        };
         let later = found.as_ref().filter(|_| has_gone_on && !self.newest.is_disputed);
         let asked = newest.members.keys().copied().filter(|node| !self.left_out.contains(node));
         let asked = BTreeSet::from_iter(asked);
         let view = later.unwrap_or(newest);
-        let next = match is_sound {
+        // This may settle the names, which must wait for any views that a returning host remembers.
+        let next = match is_sound && publications::unsettled(records)?.is_empty() {
             true => None,
             false => {
                 let (found, strangers) = (found.as_ref(), Strangers::Named(&self.strangers));
                 publications::past_lost_views(records, inbox, view, found, &asked, strangers)?
             }
+        };
+        // Only now, when nothing is left that the operator could be asked to decide.
+        rival.map_or(Ok(()), |rival| remove_records_of(rival, records))?;
+        let is_still_sound = || {
+            Ok(is_sound
+                && next.is_none()
+                && self.newest.fault_in(found.as_ref(), &registry::read_leases(ours)?).is_none())
         };
         let (mut written, forged) = publications::restore(
             records,
@@ -326,8 +329,9 @@ fn remove_records_of(rival: &View, records: &Records) -> Result<()> {
             found.push((format!("{folder}/{name}"), bytes));
         }
     }
-    // Or they may be what another restore has written.
-    if records.view()?.as_ref() != Some(rival) {
+    // They may be what another restore has written. This takes the turn, so that one has either
+    // written its view by now, or never will.
+    if !records.swap_view(Some(rival), rival)? {
         return Err("the registry's view changed meanwhile; try again".into());
     }
     for (key, bytes) in found {

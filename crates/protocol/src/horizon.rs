@@ -37,6 +37,11 @@ impl Horizon {
         (view.next_joiner().0..=self.node.max(self.peer)).map(NodeId)
     }
 
+    /// Whether a member has a link with this node, or with one that joined after it.
+    pub fn has_link_from(&self, node: NodeId) -> bool {
+        node.0 <= self.peer
+    }
+
     /// The views that lead from this one to past the horizon, if that is beyond it.
     pub fn views_after(self, view: &View) -> impl Iterator<Item = View> {
         let first = self.is_beyond(view).then(|| view.skipping(&self));

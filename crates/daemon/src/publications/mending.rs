@@ -104,7 +104,8 @@ pub fn unsettled(records: &Records) -> Result<Unsettled> {
 pub enum Strangers<'a> {
     /// Those that the operator says are gone.
     Named(&'a [NodeId]),
-    /// Those that a host remembers which an earlier restore left out.
+    /// Those that a host remembers which an earlier restore left out. That restore ended every link with
+    /// a stranger, so one that has a link is new, and nobody has said that it is gone.
     Remembered,
 }
 
@@ -135,11 +136,14 @@ pub fn past_lost_views(
     }
     let may_be_alive = |node: &NodeId| match strangers {
         Strangers::Named(gone) => !gone.contains(node),
-        Strangers::Remembered => false,
+        Strangers::Remembered => horizon.has_link_from(*node),
     };
     let unasked = Vec::from_iter(horizon.strangers_to(view).filter(may_be_alive));
     if !unasked.is_empty() {
         let nodes = listed(&unasked);
+        if let Strangers::Remembered = strangers {
+            tracing::warn!("the registry has lost the join of {nodes}; run `moorings restore`");
+        }
         return Err(format!(
             "{nodes} joined in a view that the members have not read; run this on such a host, or \
              add `--without {nodes}` if you know that they are gone"

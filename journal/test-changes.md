@@ -867,3 +867,9 @@ The impostor of `inside_an_authenticated_link` now gives the token of the member
 As in the daemon, a repair now evicts no such spare of its own group, and the room of the old copy counts for the new one.
 Seed 100242 of `--aimed --tight --actions 1500` then failed. A worker carried such a spare, so its node stopped the pull with a second `Withhold`, and served the copy in the same step. The oracle took that for a discard.
 The driver no longer reports a `Withhold` whose very next notice would be the `Serve` of the same copy. Any that lasts beyond its step is judged as before.
+
+## A namesake of an expelled host (bug 864)
+
+`a_namesake_leaves_a_host_that_has_lacked_the_registry_until_it_was_expelled` had two copies on three hosts. So that host's copies had been replaced before the namesake came, no view named it, and nothing could be lost.
+It now has one copy, so the host is still a keeper, and another host holds the value. Its times and demands are the same. The members now consult for real, as only the namesake did.
+`the_address_of_an_expelled_host_is_free_once_it_keeps_nothing` has the old scene, and shows that the view has no such host and that the value's group is not lost.

@@ -13,6 +13,7 @@ use crate::{
     Acquaintances, Change, ClusterId, Event, Flaw, Health, Horizon, Lease, LinkError, Message,
     Mismatch, Node, NodeId, Profile, RegistryReply, RegistryRequest, Seen, Settings, Stall, Store,
     Testimony, TicketId, Time, ValueId, View,
+    absentees::Absentees,
     change_requests::ChangeRequests,
     context::QUEUE_KEPT,
     deaths::{Deaths, Evidence, Objection},
@@ -41,7 +42,7 @@ pub enum HostEvent {
     /// The driver tries the address of each of these nodes of that view once, and tells
     /// [`Host::on_reached`] of those that answer. An expelled host joins again only when enough do.
     Seek(Arc<View>, Vec<NodeId>),
-    /// The driver asks whoever listens at each address what it has [seen](Host::seen), and always
+    /// The driver asks whoever listens at each address to [testify](Host::testify), and always
     /// tells [`Host::on_testimony`] what came of it.
     Consult(Vec<String>),
     /// What that node's driver gave to [`Host::send_aside`].
@@ -73,6 +74,7 @@ pub struct Host {
     /// What operators have asked for, until a view shows it or they withdraw it.
     orders: Vec<Change>,
     deaths: Deaths,
+    absentees: Absentees,
     change_requests: ChangeRequests,
     node: Option<Node>,
     /// The number of the first view that it had.
@@ -109,6 +111,7 @@ impl Host {
             now: Time::ZERO,
             orders: Vec::new(),
             deaths: Deaths::default(),
+            absentees: Absentees::default(),
             change_requests: ChangeRequests::default(),
             node: None,
             first_view: 0,
@@ -158,6 +161,18 @@ impl Host {
             node.view().members.keys().copied().filter(move |peer| answers(node, *peer))
         });
         self.membership.seen(answering.collect())
+    }
+
+    /// The answer to a node that consults this one. It speaks for absent keepers too, and tries them.
+    pub fn testify(&mut self) -> Seen {
+        if let Some(node) = &self.node {
+            let due =
+                self.absentees.begin_tries(self.now, self.settings.renew_every(), node.view());
+            self.events.extend((!due.is_empty()).then_some(HostEvent::Consult(due)));
+        }
+        let mut seen = self.seen();
+        seen.answering.extend(self.absentees.answering());
+        seen
     }
 
     /// Each open ticket of each value in this host's store, whether or not it is a member.
@@ -229,6 +244,9 @@ impl Host {
     }
 
     pub fn on_testimony(&mut self, address: &str, testimony: Testimony) {
+        if let Some(node) = &self.node {
+            self.absentees.hear(self.now, node.view(), address, &testimony);
+        }
         self.membership.on_testimony(address, testimony);
     }
 
@@ -882,6 +900,7 @@ impl Host {
         self.reach = Reach::default();
         self.orders.clear();
         self.deaths = Deaths::default();
+        self.absentees = Absentees::default();
         self.change_requests = ChangeRequests::default();
         self.events.push_back(why);
     }

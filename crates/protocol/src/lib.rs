@@ -28,6 +28,7 @@
 
 #![forbid(unsafe_code)]
 
+mod absentees;
 mod ahead;
 mod change_requests;
 mod context;

@@ -173,7 +173,7 @@ pub struct Seen {
     pub leases: BTreeMap<NodeId, Lease>,
     /// The node has also been shown another view with this one's number.
     pub is_disputed: bool,
-    /// The other members that have not failed to answer it.
+    /// The other members, and in a testimony the absent keepers, that have not failed to answer it.
     pub answering: BTreeSet<NodeId>,
 }
 
@@ -656,7 +656,8 @@ impl Membership {
         }
         let have_spoken = self.witnesses.have_spoken(now, &self.view, &self.leases);
         let rival = self.vigil.as_ref().and_then(Vigil::watched);
-        let is_vouched_for = rival.is_some_and(|rival| self.witnesses.vouch_for(now, rival));
+        let rival = rival.and_then(|node| self.view.profile_of(node));
+        let is_vouched_for = rival.is_some_and(|rival| self.witnesses.vouch_for(now, rival.store));
         if self.witnesses.await_former(now, &self.view, &self.leases) {
             self.stall = self.witnesses.has_waited_long(now).then_some(Stall::BehindPredecessor);
         } else if have_spoken && !is_vouched_for && self.vigil.as_ref().is_none_or(Vigil::is_over) {

@@ -217,12 +217,17 @@ impl Witnesses {
         !unheard.is_empty()
     }
 
-    /// Whether a witness says that this member answers it. Each that does is asked again, until it is silent.
-    pub fn vouch_for(&mut self, now: Time, member: NodeId) -> bool {
+    /// Whether a witness says that this store answers it, under whichever id. Each that does is asked
+    /// again, until it is silent.
+    pub fn vouch_for(&mut self, now: Time, store: u64) -> bool {
+        let vouches = |seen: &Seen| {
+            let mut answering = seen.answering.iter().filter_map(|it| seen.view.profile_of(*it));
+            answering.any(|profile| profile.store == store)
+        };
         let mut is_vouched_for = false;
         for (address, witness) in self.by_address.iter_mut().filter(|w| !w.1.has_fallen_silent) {
             let word = witness.fresh.as_ref().or(witness.standing.as_ref());
-            if word.is_some_and(|seen| seen.answering.contains(&member)) {
+            if word.is_some_and(vouches) {
                 is_vouched_for = true;
                 if !witness.is_awaited && witness.asked_at + self.beat / 2 <= now {
                     (witness.asked_at, witness.is_awaited) = (now, true);

@@ -136,7 +136,8 @@ impl Dispatcher {
             }
             transport::Event::Reached { peer } => self.host.on_reached(peer),
             transport::Event::Testify(answer) => {
-                answer.send(postcard::to_stdvec(&self.host.seen()).expect("a view is plain data"));
+                answer
+                    .send(postcard::to_stdvec(&self.host.testify()).expect("a view is plain data"));
             }
             transport::Event::Consulted { address, outcome } => {
                 if let Some(view) = &self.view {

@@ -139,7 +139,7 @@ impl Hosts {
             let testimony = match (0..self.all.len()).find(|n| profile(n + 1).address == address) {
                 Some(other) if self.namesakes.get(&index) == Some(&other) => Testimony::Nobody,
                 Some(other) if self.paused.contains(&other) => Testimony::Silent,
-                Some(other) => Testimony::Seen(self.all[other].host.seen()),
+                Some(other) => Testimony::Seen(self.all[other].host.testify()),
                 None => Testimony::Nobody,
             };
             self.all[index].host.on_testimony(&address, testimony);

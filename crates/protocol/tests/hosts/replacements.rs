@@ -95,15 +95,18 @@ fn a_join_that_lands_after_its_process_has_died_does_not_stop_the_next() {
 fn start_namesake(hosts: &mut Hosts, old: usize) -> usize {
     let (address, index) = (profile(old + 1).address, hosts.all.len());
     let new = Profile { address, seat: 1, ..profile(index + 100) };
-    hosts.all.push(Station::with_profile(new, &Settings::default()));
-    hosts.all[index].consulting = Some(Vec::new());
+    let settings = Settings { copies: hosts.view().copies, ..Settings::default() };
+    hosts.all.push(Station::with_profile(new, &settings));
+    hosts.all.iter_mut().for_each(|station| station.consulting = Some(Vec::new()));
     hosts.namesakes.insert(index, old);
     index
 }
 
-fn assert_outlasts_a_namesake(without_registry: Duration, namesake_after: Duration) {
-    let mut hosts = Hosts::new(3);
+fn assert_outlasts_a_namesake(copies: usize, without_registry: Duration, namesake_after: Duration) {
+    let mut hosts = Hosts::with(3, &Settings { copies, ..Settings::default() });
     let value = hosts.put(1);
+    hosts.send(1, 0, &[value], Vec::new());
+    hosts.run(seconds(1));
     hosts.cut_from_registry.insert(1);
     hosts.run(namesake_after);
     let new = start_namesake(&mut hosts, 1);
@@ -118,15 +121,65 @@ fn assert_outlasts_a_namesake(without_registry: Duration, namesake_after: Durati
 #[test]
 fn a_namesake_leaves_a_member_that_answers_its_peers_and_lacks_the_registry() {
     for (outage, start) in [(4, 0), (20, 0), (20, 10)] {
-        assert_outlasts_a_namesake(seconds(outage), seconds(start));
+        assert_outlasts_a_namesake(2, seconds(outage), seconds(start));
     }
 }
 
-/// What is left of bug 864: nobody has a link to a host that has been expelled.
 #[test]
-#[should_panic(expected = "a host that answers is struck")]
 fn a_namesake_leaves_a_host_that_has_lacked_the_registry_until_it_was_expelled() {
-    assert_outlasts_a_namesake(seconds(45), seconds(40));
+    assert_outlasts_a_namesake(1, seconds(45), seconds(40));
+}
+
+#[test]
+fn so_does_one_that_was_already_waiting() {
+    assert_outlasts_a_namesake(1, seconds(45), seconds(10));
+}
+
+#[test]
+fn the_address_of_an_expelled_host_is_free_once_it_keeps_nothing() {
+    let mut hosts = Hosts::new(3);
+    let value = hosts.put(1);
+    hosts.cut_from_registry.insert(1);
+    hosts.run(seconds(40));
+    assert_eq!(hosts.view().profile_of(node(1)), None);
+    let new = start_namesake(&mut hosts, 1);
+    hosts.run(seconds(5));
+    assert_eq!(
+        (hosts.all[new].id(), hosts.view().lost.contains(&value.value.group())),
+        (Some(NodeId(4)), false)
+    );
+}
+
+#[test]
+fn a_silent_absent_keeper_is_replaced_from_another_machine() {
+    for falls_silent_late in [false, true] {
+        let mut hosts = Hosts::new(2);
+        hosts.put(1);
+        hosts.cut_from_registry.insert(1);
+        hosts.run(seconds(40));
+        assert!(hosts.view().absent.contains_key(&node(1)));
+        let new = start_namesake(&mut hosts, 1);
+        if falls_silent_late {
+            hosts.run(seconds(10));
+            assert_eq!(hosts.all[new].id(), None);
+        }
+        hosts.paused.insert(1);
+        hosts.run(seconds(4));
+        assert_eq!(hosts.all[new].id(), Some(NodeId(3)));
+    }
+}
+
+/// What is left of bug 864: the namesake can't tell this from the lone member's death.
+#[test]
+#[should_panic(expected = "a host that runs is struck")]
+fn a_namesake_leaves_a_lone_member_that_lacks_the_registry() {
+    let mut hosts = Hosts::new(1);
+    hosts.cut_from_registry.insert(0);
+    start_namesake(&mut hosts, 0);
+    hosts.run(seconds(4));
+    hosts.cut_from_registry.clear();
+    hosts.run(seconds(5));
+    assert_eq!(hosts.all[0].mismatch, None, "a host that runs is struck");
 }
 
 #[test]

@@ -4,16 +4,25 @@
 
 **Found by.** A tester of the fixes of [bug 747](bug-747-a-host-that-cannot-pull.md) and [bug 795](bug-795-a-lossy-backup-is-never-replaced.md).
 
-**Cause.** There are two, and only this one is mended. Each lacked value that arrived began the 30 s of bug 795 anew.
+**Cause.** There were two. Each lacked value that arrived began the 30 s of bug 795 anew. And a newcomer whose pulls neither end nor stall gives way only if it is found slow, but only puts and fetches led to a trial.
 
-**Fix.** They count from the first stalled repair until the backup has everything (`keeper/mod.rs`). As ever, it loses its place only to a newcomer that has everything. The wait of 30 s is what is left of bug 747.
+**Fix.** The 30 s count from the first stalled repair until the backup has everything (`keeper/mod.rs`). That alone did not mend the case.
 
-**Cost.** A sound backup that still lacks values 30 s after a repair stalled may be replaced, which copies its group once more.
+So a follower now tells its owner when a repair *crawls*: in 0.5 s its pull has neither ended nor had 4 MiB more. It says so again after 2 s, 4 s and so on. The owner holds a [trial](slow-hosts.md) of it against another host.
+If it loses, the old rules do the rest: a slow newcomer gives way, and so does a slow backup that lacks values, to one that has everything. Time alone dismisses nobody. A repair that flows has no trial,
+and one that crawls because of its source, or on links that are all slow, acquits the follower.
 
-**Test.** `so_is_one_that_gets_a_value_now_and_then`, in `crates/protocol/tests/unreadable.rs`, fails without the fix.
+A newcomer that gives way throws away what it has copied. So once slow ones have cost a repair 10 s, each next one is spared for as long as they have cost beyond that (`Attempt`, in `keeper/repair.rs`).
+Even if every verdict is false, a long repair takes only about three times as long.
 
-**Still open.** The case that showed the bug still loses 60 of 180 values with that fix. No short value listed a backup in the first 50 s, so the lossy host seems to stay a newcomer, which the rule does not cover.
-A newcomer takes the place only when each value has arrived or stalled, and gives way only if it is found slow. It has not been tried to recruit another in place of one that is not ready after a long time. That must not starve the repair of a large group.
-`a_newcomer_whose_pulls_only_trickle_is_replaced`, in the same file, is expected to fail.
+Two relatives are mended too. A slow newcomer was kept if it was the only host in another rack: now a sound host in the same rack gets the copy first. And a trial could take a second lossy host for its reference twice, and acquit.
 
-**Attacked.** A tester only read this fix and its test, and found no way for it to drop a copy: it changes only when a replacement begins. The case that showed the bug was not rerun, since its page says that it still fails.
+The case is now repaired in 3 s, and all 180 values are read. So it is with 2% to 90% lost, and with values of 17 kB to 100 MB. Nobody was found slow in ten repairs of up to 25 s on sound hosts, with capped links or busy processors.
+
+**Cost.** One more message, in wire version 33. A repair that crawls costs a few MB of zeros, about a dozen times in an hour. A group may have both copies in one rack for as long as the other rack has only slow hosts.
+A sound backup that still lacks values 30 s after a repair stalled may be replaced, which copies its group once more.
+
+**Test.** `test_a_repair_leaves_a_host_that_loses_large_packets_within_10_s`, in `tests/test_shut_off_hosts.py`, fails without the fix. So do `so_is_one_that_gets_a_value_now_and_then`, `a_newcomer_whose_pulls_only_trickle_is_replaced`
+([changed](test-changes.md#a-lossy-host-in-the-protocols-tests-bugs-747-and-914)) and `a_long_repair_ends_though_each_newcomer_seems_slow_while_it_fills`, in `crates/protocol/tests/unreadable.rs`, and `it_makes_way_though_it_alone_is_in_another_rack`, in `keeper/repair.rs`.
+
+**Attacked.** A tester only read the first fix and its test, and found no way for it to drop a copy: it changes only when a replacement begins. The case that showed the bug was not rerun, since its page says that it still fails.

@@ -310,7 +310,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [744](bug-744-why-shows-no-holder.md) | `why` and `ls` said that a held value had no holder | fixed |
 | [745](bug-745-a-node-that-ends-with-its-supervisor.md) | `moorings run` told nobody of a node that ended with its supervisor | fixed |
 | [746](bug-794-a-descriptor-for-each-spill-file.md) | Small, lasting values made a spilling node run out of open files. It is bug 794 | fixed |
-| [747](bug-747-a-host-that-cannot-pull.md) | A host that couldn't pull was chosen for every repair | **partly open** |
+| [747](bug-747-a-host-that-cannot-pull.md) | A host that couldn't pull was chosen for every repair | fixed |
 | [748](bug-748-a-backup-of-an-earlier-cluster.md) | A node joined a backup of an earlier cluster | fixed |
 | [749](bug-749-a-record-with-hosts-missing.md) | `moorings check judge` passed a record from which whole hosts were missing | fixed |
 | [750](bug-750-waiting-beside-a-second-cluster.md) | A node that had waited beside a second cluster never joined its own | fixed |
@@ -367,7 +367,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [911](bug-911-the-sound-host-of-two.md) | The sound host of two shuts itself off | **partly open** |
 | [912](bug-912-two-walled-hosts.md) | Two hosts behind one firewall vouch for each other | **open** |
 | [913](bug-913-no-repair-onto-the-only-host.md) | No repair went to a host that was shut off, though it was the only one left | fixed |
-| [914](bug-914-a-trickle-keeps-a-lossy-backup.md) | A lossy backup that got a value now and then was not replaced | **partly open** |
+| [914](bug-914-a-trickle-keeps-a-lossy-backup.md) | A lossy backup that got a value now and then was not replaced | fixed |
 | [920](bug-920-a-suspension-after-an-outage-expels.md) | A suspended job lost hosts if one host had just lacked the registry | fixed |
 | [921](bug-921-a-reader-costs-a-holder-its-name.md) | With a reader, a take-over that times out costs a busy holder its name | **open** |
 | [922](bug-922-a-worker-that-never-beat.md) | A worker that was paused before its first heartbeat was spared by its node's stop | fixed |

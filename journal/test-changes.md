@@ -873,3 +873,10 @@ The driver no longer reports a `Withhold` whose very next notice would be the `S
 `a_namesake_leaves_a_host_that_has_lacked_the_registry_until_it_was_expelled` had two copies on three hosts. So that host's copies had been replaced before the namesake came, no view named it, and nothing could be lost.
 It now has one copy, so the host is still a keeper, and another host holds the value. Its times and demands are the same. The members now consult for real, as only the namesake did.
 `the_address_of_an_expelled_host_is_free_once_it_keeps_nothing` has the old scene, and shows that the view has no such host and that the value's group is not lost.
+
+## A lossy host in the protocol's tests (bugs 747 and 914)
+
+`a_newcomer_whose_pulls_only_trickle_is_replaced` and `a_backup_that_gets_nothing_is_replaced_before_a_second_host_may_die` were expected to fail. They only withheld a value and let time pass.
+The first was then the very history of a sound host that pulls a long value, which must not be dismissed. The second demanded at 8 s what `a_backup_that_never_gets_a_value_is_replaced_though_it_is_not_found_slow` forbids until 30 s, after the same steps.
+Each has one more line, in which the host does what its driver does: it says that the pull crawls, and loses a trial if the owner asks for one. Their demands and times are the same.
+`test_a_repair_leaves_a_host_that_loses_large_packets_within_10_s` shows the whole on real processes.

@@ -19,6 +19,7 @@ OPENS = "tcp flags & (syn | ack) == syn"
 CLOSED_PORT = [f"ip daddr HOST {OPENS} reject with icmp type host-prohibited"]
 NO_WAY_OUT = [f"ip saddr HOST {OPENS} drop"]
 WRONG_MTU = [f"ip {end} HOST meta length > 4000 drop" for end in ("saddr", "daddr")]
+LOSSY = ["ip daddr HOST meta length > 1400 numgen random mod 100 < 28 drop"]
 VALUES = [bytes([n]) * 100_000 for n in range(12)]
 
 
@@ -59,8 +60,8 @@ def copies_on(node):
         return worker.stats()["hosts"][node.id]["stored_bytes"] // len(VALUES[0])
 
 
-def demand_all(handles):
-    for handle, value in zip(handles, VALUES, strict=True):
+def demand_all(handles, values=VALUES):
+    for handle, value in zip(handles, values, strict=True):
         try:
             demand(handle.fetch(timeout=5) == value, "a value has changed")
         except (moorings.Timeout, moorings.ValueLost) as error:
@@ -84,6 +85,38 @@ def test_two_hosts_can_die_10_s_apart_beside_two_that_cannot_pull(start, connect
     time.sleep(max(0, died_at + 10 - time.monotonic()))
     bury(second, sound[0])
     demand_all(handles)
+
+
+@pytest.mark.parametrize("is_drained", [False, True])
+@isolated
+def test_a_repair_leaves_a_host_that_loses_large_packets_within_10_s(
+    start, connect, tmp_path, is_drained
+):
+    """Its dial-backs get through. It is the only choice until the repair has begun."""
+    shell("ip link set lo mtu 1500 gso_max_segs 1")
+    cluster = start(2, carry_limit=1)
+    first, second = cluster.nodes
+    writer = connect(second)
+    kept = [writer.put(value) for value in VALUES * 50]
+    lossy = cluster.add_node()
+    reader = connect(lossy)
+    writer.send(reader.id, kept)
+    handles = reader.recv(timeout=10).body
+    time.sleep(2)
+    afflict(lossy.host, LOSSY)
+    began = time.monotonic()
+    if is_drained:
+        drain = subprocess.Popen([MOORINGS, "drain", "--node", first.address])
+    else:
+        bury(first, second)
+    eventually(lambda: writer.stats()["hosts"][lossy.id]["stored_bytes"] > 0)
+    cluster.add_node()
+    time.sleep(max(0, began + 10 - time.monotonic()))
+    if is_drained:
+        assert drain.poll() == 0
+    bury(second, lossy)
+    shell("nft flush ruleset")
+    demand_all(handles, VALUES * 50)
 
 
 @isolated

@@ -483,13 +483,16 @@ impl Copies {
         pulls.any(|pull| pull.quiet_for() < STALLED_PULL)
     }
 
-    /// Stops the repairs that hold up others. Reports those that get nothing, or can be given no room.
+    /// Stops the repairs that hold up others. Reports those that get little or nothing, or can be given no room.
     pub fn review_repairs(&mut self, now: Time, host: &mut Host) {
         let pull_of = |value| self.wanted.get(&value).and_then(|wanted| wanted.pull.as_ref());
         let quiet_for = |value| pull_of(value).map_or(Duration::ZERO, Pull::quiet_for);
         // A fetch may have taken a repair's pull out of its queue.
         for &value in self.pulls.values().filter(|value| quiet_for(**value) >= STALLED_PULL) {
             host.node_mut().into_iter().for_each(|node| node.stalled(value));
+        }
+        for &value in self.pulls.values().filter(|v| pull_of(**v).is_some_and(Pull::is_crawling)) {
+            host.node_mut().into_iter().for_each(|node| node.crawls(value));
         }
         for value in self.repairs.take_stalled(quiet_for) {
             if let Some(pull) = self.wanted.get_mut(&value).and_then(|wanted| wanted.pull.take()) {

@@ -54,6 +54,8 @@ pub enum Event {
     /// it. That lasts until `Serve` or `Discard`. What a later `Pull` brings replaces it, file and all.
     Withhold(ValueId),
     Serve(ValueId),
+    /// Compare how fast this peer and others take bytes in, and call [`crate::Node::note_trial`].
+    Trial(NodeId),
 
     /// The sender should send no more to this receiver until `Resume`.
     Throttle {

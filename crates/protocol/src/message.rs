@@ -87,6 +87,8 @@ pub enum Message {
     },
     Synced(GroupId),
     NoRoomForInventory(GroupId),
+    /// The follower's repair gets few bytes or none, which may be its own fault.
+    Crawls(GroupId),
     /// The follower has this value's record, and can't get or read its bytes for now. Undone by `Kept`.
     Lacks(ValueId),
     /// Owner to a backup that is being drained: if you still lack this value, pull it no more in this epoch.
@@ -175,6 +177,7 @@ impl Message {
             Self::Inventory { group, .. }
             | Self::Synced(group)
             | Self::NoRoomForInventory(group)
+            | Self::Crawls(group)
             | Self::Mirror { group, .. }
             | Self::Mirrored(group) => Some(*group),
             Self::Keep(Handle { value, .. })

@@ -35,14 +35,15 @@ impl<'a> Placement<'a> {
         Self { view, load, open, slow: BTreeSet::new() }
     }
 
-    /// These become newcomers only if no other member would be as safe.
+    /// These become newcomers only if all others are slow too. A copy in another rack can be made later,
+    /// while a sound host has one.
     pub fn with_slow(self, slow: &BTreeSet<NodeId>) -> Self {
         Self { slow: slow.clone(), ..self }
     }
 
     /// What is against a member as a newcomer to these keepers, the worst first.
     pub fn faults(&self, node: NodeId, keepers: &[NodeId]) -> [bool; 2] {
-        [self.shares_rack(node, keepers), self.slow.contains(&node)]
+        [self.slow.contains(&node), self.shares_rack(node, keepers)]
     }
 
     /// Chooses a member to join these keepers of one of the owner's groups.

@@ -23,6 +23,9 @@ struct Nodes {
     pulls: BTreeMap<(NodeId, ValueId), Vec<NodeId>>,
     /// The copies that no pull gets, though their hosts don't know why.
     stuck: BTreeSet<(NodeId, ValueId)>,
+    /// The hosts that lose a trial.
+    lossy: BTreeSet<NodeId>,
+    trials: usize,
     handles: Vec<Handle>,
     /// Of the nodes' own calls.
     results: Vec<Result<Outcome, Reason>>,
@@ -34,9 +37,9 @@ impl Nodes {
         let joins = (1..=count).map(|n| Change::Join(profile(n)));
         let view = Arc::new(View::empty(ClusterId(1), &settings).after(joins));
         let node = |id: &NodeId| (*id, Node::new(*id, &view, settings.clone(), Store::default()));
-        let (links, pulls, stuck, handles, results) = Default::default();
+        let (links, pulls, stuck, lossy, trials, handles, results) = Default::default();
         let all = view.members.keys().map(node).collect();
-        let mut k = Self { all, view, links, pulls, stuck, handles, results };
+        let mut k = Self { all, view, links, pulls, stuck, lossy, trials, handles, results };
         k.settle();
         let worker = k.node(O).add_worker();
         let mut all_handles = Vec::new();
@@ -88,6 +91,10 @@ impl Nodes {
                     }
                     Event::Discard(value) | Event::Withhold(value) => {
                         _ = self.pulls.remove(&(id, value))
+                    }
+                    Event::Trial(peer) => {
+                        self.trials += 1;
+                        node.note_trial(peer, self.lossy.contains(&peer));
                     }
                     Event::Done { result: Ok(Outcome::Handle(h)), .. } => self.handles.push(h),
                     Event::Done { result, .. } => self.results.push(result),
@@ -543,9 +550,15 @@ fn so_is_one_that_gets_a_value_now_and_then() {
     assert_eq!([v, w].map(|value| k.hosts_with(value)), [2, 2]);
 }
 
-/// Bug 914: a pull that gets a few bytes every 2 s neither ends nor stalls.
+/// As the driver of a host that loses packets does.
+fn crawl(k: &mut Nodes, lossy: NodeId) {
+    let v = k.handles[0].value;
+    k.lossy.insert(lossy);
+    k.node(lossy).crawls(v);
+}
+
+/// A pull that gets a few bytes every 2 s neither ends nor stalls.
 #[test]
-#[should_panic(expected = "it is still short of a copy")]
 fn a_newcomer_whose_pulls_only_trickle_is_replaced() {
     let mut k = Nodes::new(4, 2, 2);
     let v = k.handles[0].value;
@@ -554,6 +567,7 @@ fn a_newcomer_whose_pulls_only_trickle_is_replaced() {
     k.repair();
     let lossy = k.group().newcomer.unwrap();
     k.pulls.remove(&(lossy, v)).unwrap();
+    crawl(&mut k, lossy);
     k.stuck.clear();
     for seconds in [30, 60, 90] {
         advance(&mut k, seconds);
@@ -562,17 +576,58 @@ fn a_newcomer_whose_pulls_only_trickle_is_replaced() {
     assert_eq!(k.hosts_with(v), 2, "it is still short of a copy");
 }
 
-/// Bug 747: its dial-backs succeed, so it is not shut off.
+/// Its dial-backs succeed, so it is not shut off.
 #[test]
-#[should_panic(expected = "a second death would lose it")]
 fn a_backup_that_gets_nothing_is_replaced_before_a_second_host_may_die() {
     let mut k = Nodes::new(4, 2, 2);
     let (lossy, v) = (stall_a_repair(&mut k), k.handles[0].value);
     k.pulls.remove(&(lossy, v));
+    crawl(&mut k, lossy);
     k.stuck.clear();
     advance(&mut k, 8);
     k.repair();
     assert_eq!(k.hosts_with(v), 2, "a second death would lose it");
+}
+
+/// The backup has died, and the repair of the first value takes as long as the test likes.
+fn begin_a_long_repair(k: &mut Nodes) -> NodeId {
+    k.stuck.insert((O, k.handles[0].value));
+    k.change(Change::Dead(k.group().keepers[1]));
+    k.repair();
+    k.group().newcomer.unwrap()
+}
+
+#[test]
+fn a_sound_newcomer_stays_through_an_hour_of_a_slow_source_and_has_few_trials() {
+    let mut k = Nodes::new(4, 2, 2);
+    let (newcomer, v) = (begin_a_long_repair(&mut k), k.handles[0].value);
+    let epoch = k.group().epoch;
+    for seconds in 0..3600 {
+        advance(&mut k, seconds);
+        k.node(newcomer).crawls(v);
+        k.repair();
+    }
+    assert_eq!((k.group().epoch, k.trials), (epoch, 11));
+}
+
+#[test]
+fn a_long_repair_ends_though_each_newcomer_seems_slow_while_it_fills() {
+    const NEEDED_S: u64 = 100;
+    let mut k = Nodes::new(4, 2, 2);
+    let (mut newcomer, mut named_at) = (begin_a_long_repair(&mut k), 0);
+    for seconds in 1..=3 * NEEDED_S {
+        advance(&mut k, seconds);
+        if seconds - named_at >= NEEDED_S {
+            return assert!(named_at > 0, "none gave way");
+        }
+        k.node(O).note_trial(newcomer, true);
+        k.repair();
+        if let Some(next) = k.group().newcomer.filter(|next| *next != newcomer) {
+            k.node(O).note_trial(newcomer, false);
+            (newcomer, named_at) = (next, seconds);
+        }
+    }
+    panic!("no newcomer was left to finish");
 }
 
 #[test]

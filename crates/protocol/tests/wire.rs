@@ -100,6 +100,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         },
         Message::Synced(group),
         Message::NoRoomForInventory(group),
+        Message::Crawls(group),
         Message::Keep(handle(n)),
         Message::Kept(value(n)),
         Message::Lacks(value(n)),

@@ -437,6 +437,11 @@ impl Transport {
         is_short.then(|| Stopwatch::start(&self.shared, backup, Role::Receiver, len))?
     }
 
+    /// Finds out whether this peer takes bytes in more slowly than others, unless that has just been done.
+    pub fn try_receiver(&self, peer: NodeId) {
+        pace::try_receiver(self.shared.clone(), peer);
+    }
+
     /// The peers whose pace has changed since the last call.
     pub fn take_paces(&self) -> Vec<(NodeId, Pace)> {
         let take = |membership: Arc<Membership>| lock(&membership.paces).take_changes();

@@ -87,6 +87,7 @@ impl Dispatcher {
             Event::Discard(value) => self.copies.discard(value),
             Event::Withhold(value) => self.copies.withhold(value),
             Event::Serve(value) => self.copies.serve(value),
+            Event::Trial(peer) => self.transport.try_receiver(peer),
             Event::Throttle { sender, receiver } => {
                 self.workers.notify(sender, &Notice::Throttle(receiver))
             }

@@ -3,12 +3,15 @@
 //! Invariant: it confirms only bytes that are here, and only to the owner that asked in this epoch.
 //! Before it confirms an inventory, it has named each value of it that it lacks.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use crate::{
-    EntryKey, Flaw, GroupId, Message, NodeId, ValueId,
+    EntryKey, Flaw, GroupId, Message, NodeId, Time, ValueId,
     context::{Context, Signal},
 };
+
+/// Each report of a crawl costs a trial, and the source may be at fault for hours. So this doubles.
+const BETWEEN_FIRST_CRAWLS: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Hash)]
 pub(super) struct Follower {
@@ -24,6 +27,8 @@ pub(super) struct Follower {
     /// Those of them that it has agreed not to pull, so that it can be drained.
     forgone: BTreeSet<ValueId>,
     has_said_no_room: bool,
+    /// When it last said that its repair crawls, and how long it waits to say so again.
+    last_crawl: Option<(Time, Duration)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -47,6 +52,7 @@ impl Follower {
             lacked: BTreeSet::new(),
             forgone: BTreeSet::new(),
             has_said_no_room: false,
+            last_crawl: None,
         }
     }
 
@@ -100,6 +106,16 @@ impl Follower {
         if self.progress != Progress::AwaitingInventory && self.lacked.insert(value) {
             cx.tell(self.owner, Message::Lacks(value));
             self.stop_missing(cx, value);
+        }
+    }
+
+    /// Only the owner can find out whether another host would do better.
+    pub fn on_crawling(&mut self, cx: &mut Context, value: ValueId) {
+        let is_due = self.last_crawl.is_none_or(|(at, wait)| at + wait <= cx.now());
+        if is_due && (self.is_missing(value) || self.lacked.contains(&value)) {
+            let wait = self.last_crawl.map_or(BETWEEN_FIRST_CRAWLS, |(_, wait)| wait * 2);
+            self.last_crawl = Some((cx.now(), wait));
+            cx.tell(self.owner, Message::Crawls(self.group));
         }
     }
 

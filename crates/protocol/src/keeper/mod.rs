@@ -37,11 +37,11 @@ use self::{
     lists::Lists,
     open_tickets::OpenTickets,
     owner::Owner,
-    repair::{Repair, Situation},
+    repair::{Attempt, Repair, Situation},
 };
 use crate::{
-    Change, EntryKey, Flaw, Group, GroupId, Handle, Health, Holder, ListUpdate, Message, NodeId,
-    Purpose, Table, Term, TicketId, TicketOp, TicketPage, Time, ValueId,
+    Change, EntryKey, Event, Flaw, Group, GroupId, Handle, Health, Holder, ListUpdate, Message,
+    NodeId, Purpose, Table, Term, TicketId, TicketOp, TicketPage, Time, ValueId,
     context::{Context, Signal},
     published::{Label, Sighting},
     ticket_calls::Withdrawal,
@@ -74,6 +74,8 @@ struct Replica {
     full_until: BTreeMap<NodeId, Time>,
     /// When each follower that lacks values began to. It stays until it says that it has them all.
     lacking_since: BTreeMap<NodeId, Time>,
+    /// Present while this node owns the group, and that has a newcomer.
+    attempt: Option<Attempt>,
 }
 
 #[derive(Clone, Copy, Debug, Hash)]
@@ -214,6 +216,7 @@ impl Keeper {
                     is_empty: replica.values.is_empty(),
                     has_saved_values: replica.values.len() > owner.unsaved_puts(),
                     is_newcomer_ready: owner.is_newcomer_ready(),
+                    is_newcomer_spared: replica.attempt.is_some_and(|it| it.is_spared(cx.now())),
                     lacking: owner.lacking().collect(),
                     stuck: stuck.map(|(node, _)| *node).collect(),
                     informed: owner.informed().collect(),
@@ -266,6 +269,8 @@ impl Keeper {
             let held = replica.values.values_mut().filter(|stored| stored.bytes == Bytes::Here);
             held.for_each(|stored| stored.bytes = Bytes::Awaited);
         }
+        let newcomer = group.newcomer.filter(|_| owner == cx.me());
+        replica.attempt = newcomer.map(|node| Attempt::after(replica.attempt, node, cx));
         replica.lacking_since.retain(|node, _| owner == cx.me() && group.names(*node));
         replica.full_until.retain(|node, until| {
             let is_recent = cx.now() < *until && group.newcomer != Some(*node);
@@ -486,6 +491,10 @@ impl Keeper {
         }
     }
 
+    pub fn on_crawling(&mut self, cx: &mut Context, value: ValueId) {
+        self.follower(value.group()).into_iter().for_each(|f| f.on_crawling(cx, value));
+    }
+
     pub fn on_no_room(&mut self, cx: &mut Context, value: ValueId) {
         self.owner(value.group()).into_iter().for_each(|owner| owner.inquiries.on_no_room(value));
         self.follower(value.group())
@@ -651,6 +660,7 @@ impl Keeper {
                 owner.on_lacks(from, value);
                 owner.ask_leavers_to_forgo(cx);
             }
+            (Role::Owner(_), Message::Crawls(_)) => cx.emit(Event::Trial(from)),
             (Role::Owner(owner), Message::Forgone(value)) => owner.on_forgone(cx, from, value),
             (Role::Owner(_), Message::NextTickets(after)) => {
                 let page = self.tickets.page(cx, group, Some(after));

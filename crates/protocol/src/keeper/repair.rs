@@ -14,7 +14,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use crate::{
-    Flaw, Group, Health, NodeId, Step,
+    Flaw, Group, Health, NodeId, Step, Time,
     context::Context,
     placement::{MOST_GROUPS_PER_NODE, Placement},
 };
@@ -22,12 +22,47 @@ use crate::{
 /// While every member is full, each is tried again this often. A try costs a view and some copying.
 const TRY_FULL_EVERY: Duration = Duration::from_secs(10);
 
+/// A repair may lose this much time to slow newcomers before any is spared, since several may be sick.
+const FREELY_WASTED: Duration = Duration::from_secs(10);
+
+/// One newcomer's turn at a repair. A slow one gives way, and what it has copied is thrown away.
+///
+/// Invariant: each has at least as long as all the slow ones before it had together, less
+/// [`FREELY_WASTED`]. So even if every host seems slow while it fills, a long repair takes only about
+/// three times as long.
+#[derive(Clone, Copy, Debug, Hash)]
+pub(super) struct Attempt {
+    newcomer: NodeId,
+    began: Time,
+    wasted_before: Duration,
+}
+
+impl Attempt {
+    pub fn after(last: Option<Self>, newcomer: NodeId, cx: &Context) -> Self {
+        let wasted_before = match last {
+            Some(last) if last.newcomer == newcomer => return last,
+            Some(last) if cx.slow().contains(&last.newcomer) => {
+                last.wasted_before + cx.now().saturating_sub(last.began)
+            }
+            Some(last) => last.wasted_before,
+            None => Duration::ZERO,
+        };
+        Self { newcomer, began: cx.now(), wasted_before }
+    }
+
+    pub fn is_spared(&self, now: Time) -> bool {
+        now + FREELY_WASTED < self.began + self.wasted_before
+    }
+}
+
 /// What the owner knows of a group beyond the view.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Situation {
     pub is_empty: bool,
     pub has_saved_values: bool,
     pub is_newcomer_ready: bool,
+    /// It does not give way yet for being slow: see [`Attempt`].
+    pub is_newcomer_spared: bool,
     /// The followers that have only the records of some values, though they may be ready.
     pub lacking: Vec<NodeId>,
     /// Those that have long lacked values, in this epoch or in earlier ones.
@@ -276,7 +311,7 @@ impl<'a> Repair<'a> {
         group: &Group,
         situation: &Situation,
     ) -> Option<NodeId> {
-        let is_slow = self.cx.slow().contains(&newcomer);
+        let is_slow = self.cx.slow().contains(&newcomer) && !situation.is_newcomer_spared;
         let candidate = is_slow.then(|| self.candidate(group, situation))??;
         let (fit, placement) = (self.fit_keepers(group, situation), self.placement());
         (placement.faults(candidate, &fit) < placement.faults(newcomer, &fit)).then_some(candidate)
@@ -334,6 +369,19 @@ mod tests {
         assert_eq!(step(&cx, &[B], &filling), Some(Step::Recruit(Some(D))));
         cx.set_slow(D, true);
         assert_eq!(step(&cx, &[B], &filling), None);
+    }
+
+    #[test]
+    fn it_makes_way_though_it_alone_is_in_another_rack() {
+        let mut cx = context(A);
+        cx.step(Step::Recruit(Some(C)));
+        let mut view = cx.view().after([]);
+        for (node, member) in &mut view.members {
+            member.profile.rack = Some(if *node == C { "far" } else { "near" }.into());
+        }
+        cx.replace_view(view.into());
+        cx.set_slow(C, true);
+        assert_eq!(step(&cx, &[B], &Situation::default()), Some(Step::Recruit(Some(D))));
     }
 
     #[test]

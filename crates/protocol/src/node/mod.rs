@@ -213,6 +213,12 @@ impl Node {
         self.route_signals();
     }
 
+    /// A pull has lately had few bytes or none. Call it for as long as that lasts.
+    pub fn crawls(&mut self, value: ValueId) {
+        self.keeper.on_crawling(&mut self.cx, value);
+        self.route_signals();
+    }
+
     /// The driver has no room yet for a value that this node is to keep.
     pub fn no_room(&mut self, value: ValueId) {
         self.keeper.on_no_room(&mut self.cx, value);

@@ -14,7 +14,7 @@ use std::{
 use moorings_types::NodeId;
 
 use self::{
-    paces::{Kind, Lap},
+    paces::{Kind, Lap, OVERDUE},
     trial::Trial,
 };
 use crate::{Shared, lock, peers::Membership};
@@ -140,10 +140,21 @@ impl Stopwatch {
                 Role::Ahead => &[Way::From, Way::To],
             };
             let (shared, membership) = (self.shared.clone(), self.membership.clone());
-            let closed = membership.pool(self.peer).closed.clone();
             let (suspect, late) = (self.peer, is_late.then_some(lap.kind));
-            let trial = Trial { shared, membership, suspect, ways, late }.run();
-            self.shared.short_runtime.spawn(closed.run_until_cancelled_owned(trial));
+            spawn(Trial { shared, membership, suspect, ways, late });
         }
     }
+}
+
+/// For a peer that has itself found a transfer overdue.
+pub(crate) fn try_receiver(shared: Arc<Shared>, suspect: NodeId) {
+    let Some(membership) = shared.membership() else { return };
+    if lock(&membership.paces).begin_trial(suspect, OVERDUE, Instant::now()) {
+        spawn(Trial { shared, membership, suspect, ways: &[Way::To], late: None });
+    }
+}
+
+fn spawn(trial: Trial) {
+    let (shared, pool) = (trial.shared.clone(), trial.membership.pool(trial.suspect));
+    shared.short_runtime.spawn(pool.closed.clone().run_until_cancelled_owned(trial.run()));
 }

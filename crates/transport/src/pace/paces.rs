@@ -47,7 +47,7 @@ const MOST_TRIALS_SAVED: u32 = 8;
 /// ...of which half are kept for a transfer that has been late for this long.
 const LONG_LATE: Duration = Duration::from_millis(250);
 /// A transfer that has been this late has one whatever is saved, or it could run into its timeout...
-const OVERDUE: Duration = secs(1);
+pub const OVERDUE: Duration = secs(1);
 /// ...but its peer has no more than one in this time.
 const BETWEEN_OVERDUE_TRIALS: Duration = secs(3);
 /// On slow links a trial is a real load. So one that finds nothing also costs the time for this many bytes.

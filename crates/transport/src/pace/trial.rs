@@ -132,7 +132,7 @@ impl Trial {
     }
 
     async fn is_unsteady(&self, stalls: usize) -> bool {
-        let Some(other) = self.reference() else { return false };
+        let Some(other) = self.reference(None) else { return false };
         let (own, others) = tokio::join!(self.ping(self.suspect, stalls), self.ping(other, 1));
         others.stalls() == 0 && (own.stalls() >= stalls || own.dawdles_beside(&others))
     }
@@ -179,8 +179,10 @@ impl Trial {
         let paces = &self.membership.paces;
         let limit = lock(paces).allowance(Kind::of(TRIAL_BYTES), TRIAL_BYTES, Instant::now());
         let limit = limit.min(LONGEST_REFERENCE);
+        let mut tried = None;
         for _ in 0..2 {
-            let other = self.reference()?;
+            let other = self.reference(tried)?;
+            tried = Some(other);
             if let Some(time) = self.time(other, way, limit, Counting::Sources).await {
                 lock(paces).note_others_speed(TRIAL_BYTES, time, Instant::now());
                 return Some((other, time));
@@ -190,14 +192,14 @@ impl Trial {
         None
     }
 
-    /// The peers that are doing best take turns.
-    fn reference(&self) -> Option<NodeId> {
+    /// The peers that are doing best take turns. One that was just `tried` may be as sick as the suspect.
+    fn reference(&self, tried: Option<NodeId>) -> Option<NodeId> {
         let mut others = self.others();
         let turn = self.membership.references_taken.fetch_add(1, Relaxed);
         let first = (turn + self.membership.me.0 as usize) % others.len().max(1);
         others.rotate_left(first);
         let (paces, now) = (lock(&self.membership.paces), Instant::now());
-        others.into_iter().min_by_key(|node| paces.rank(*node, now))
+        others.into_iter().min_by_key(|node| (Some(*node) == tried, paces.rank(*node, now)))
     }
 
     /// How long the bytes took, unless that was beyond the limit.

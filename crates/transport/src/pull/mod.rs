@@ -45,6 +45,10 @@ const LONGEST_UNSTRIPED_BYTES: u64 = 64 << 20;
 const FIRST_BACKOFF: Duration = Duration::from_millis(2);
 const LAST_BACKOFF: Duration = Duration::from_millis(500);
 
+/// A pull crawls once it has taken this long to end, or to get this many more bytes.
+const CRAWLING_LAP: Duration = Duration::from_millis(500);
+const LAP_BYTES: usize = 4 << 20;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PullId(pub(crate) u64);
 
@@ -53,9 +57,26 @@ pub struct PullId(pub(crate) u64);
 pub struct Pull {
     id: PullId,
     sources: watch::Sender<Vec<Peer>>,
-    heard_at: Arc<Mutex<Instant>>,
+    progress: Arc<Mutex<Progress>>,
     /// Where its bytes are offered to the hosts behind it, if it is in line.
     offer: Option<(Arc<Shared>, ValueId)>,
+}
+
+/// Of all a pull's stripes together.
+struct Progress {
+    heard_at: Instant,
+    lap_began: Instant,
+    lap_bytes: usize,
+}
+
+impl Progress {
+    fn note(&mut self, heard_at: Instant, new_bytes: usize) {
+        self.heard_at = heard_at;
+        self.lap_bytes += new_bytes;
+        if self.lap_bytes >= LAP_BYTES {
+            (self.lap_began, self.lap_bytes) = (heard_at, 0);
+        }
+    }
 }
 
 impl Drop for Pull {
@@ -79,7 +100,12 @@ impl Pull {
 
     /// Since it began, or last got bytes or word that its source is waiting for them.
     pub fn quiet_for(&self) -> Duration {
-        lock(&self.heard_at).elapsed()
+        lock(&self.progress).heard_at.elapsed()
+    }
+
+    /// Whether it has lately had few bytes or none. With lost packets a pull may never be quiet for long.
+    pub fn is_crawling(&self) -> bool {
+        lock(&self.progress).lap_began.elapsed() >= CRAWLING_LAP
     }
 
     /// Replaces the sources. If the list differs, the wait between rounds is cut short.
@@ -116,13 +142,15 @@ impl Order {
     pub fn start(self, runtime: &runtime::Handle, into: BlobMut, sources: Vec<Peer>) -> Pull {
         let (sender, updates) = watch::channel(sources);
         let offer = (self.place != Place::Alone).then(|| (self.shared.clone(), self.value));
-        let heard_at = Arc::new(Mutex::new(Instant::now()));
-        let pull = Pull { id: self.id, sources: sender, heard_at: heard_at.clone(), offer };
+        let now = Instant::now();
+        let progress =
+            Arc::new(Mutex::new(Progress { heard_at: now, lap_began: now, lap_bytes: 0 }));
+        let pull = Pull { id: self.id, sources: sender, progress: progress.clone(), offer };
 
         let _context = runtime.enter();
         let (prefaulter, stripe_len) = (Arc::new(into.prefaulter()), stripe_len(into.len()));
         let mut races = into.fill(stripe_len).into_iter().map(|mut stripe| {
-            let race = self.race(&mut stripe, updates.borrow().clone(), heard_at.clone());
+            let race = self.race(&mut stripe, updates.borrow().clone(), progress.clone());
             race.run(stripe, prefaulter.clone(), updates.clone())
         });
         let first = races.next().expect("there is at least one stripe");
@@ -148,7 +176,7 @@ impl Order {
         &self,
         stripe: &mut Filling,
         sources: Vec<Peer>,
-        heard_at: Arc<Mutex<Instant>>,
+        progress: Arc<Mutex<Progress>>,
     ) -> Race {
         let followers = (self.place != Place::Alone).then(|| {
             let (followers, arriving) = watch::channel(stripe.finished().clone());
@@ -172,7 +200,7 @@ impl Order {
             },
             len: stripe.unfinished().len() as u64,
             checked: 0,
-            heard_at,
+            progress,
             sources,
             tried: Vec::new(),
             awaited: Vec::new(),
@@ -215,7 +243,7 @@ struct Race {
     whole_len: u64,
     /// The stripe is right up to here. Every open request starts here.
     checked: usize,
-    heard_at: Arc<Mutex<Instant>>,
+    progress: Arc<Mutex<Progress>>,
     sources: Vec<Peer>,
     /// Only the first request joins a line.
     next_route: Route,
@@ -471,7 +499,7 @@ impl Race {
 
     async fn on_progress(&mut self, checked: &Prefix) {
         let Some(&Incoming { source, heard_at, .. }) = self.incoming.as_ref() else { return };
-        *lock(&self.heard_at) = heard_at;
+        lock(&self.progress).note(heard_at, checked.as_slice().len() - self.checked);
         self.be_patient_with(source);
         self.replies.clear();
         self.awaited.clear();
@@ -488,7 +516,7 @@ impl Race {
             self.ask_next();
             // The source is not silent until it has been asked again.
             if self.awaited.is_empty() {
-                *lock(&self.heard_at) = self.ask_at;
+                lock(&self.progress).heard_at = self.ask_at;
             }
             return;
         }

@@ -9,7 +9,7 @@
 **Fix.** A group that is short of keepers that answer, and has no sound host to turn to, is repaired as if nobody were shut off. `status` still does not count such a copy, and no drain ends on one.
 A sound host that is full still counts as one to turn to.
 
-**Cost.** A sound backup that is silent for seconds can lose its place to such a host until it is back, as before bug 741.
+**Cost.** A sound backup that was silent for seconds could lose its place to such a host. That was [bug 1080](bug-1080-a-paused-backup-gave-way-to-a-shut-off-host.md).
 
 **Test.** `test_copies_leave_a_host_whose_port_is_closed_and_return_when_it_is_open` in `tests/test_shut_off_hosts.py` now also demands those copies before the port is opened, and fails without the fix.
 

@@ -177,6 +177,7 @@ On Python 3.13 it stays traced once its process has made eight million such load
 - Each node has itself dialled back every 4 s, and pulls no repair before the first verdict. Puts raise `NotSaved` on a host that can't dial or be dialled, and where it is the only backup. That takes one more message, in wire version 32 ([741](bug-741-a-host-that-cannot-be-dialled.md), [747](bug-747-a-host-that-cannot-pull.md)).
 - A host can be beyond its memory by one value while a repair replaces its spare copy of that ([1090](bug-1090-a-repair-evicts-the-last-bytes.md)).
 - A host whose disk is broken may stay over its memory by one value, whose old file a repair has replaced ([940](bug-940-withheld-files-keep-out-their-replacements.md)).
+- Where the only other host is shut off, ticket calls wait for a silent or absent keeper, as in a cluster of two ([1080](bug-1080-a-paused-backup-gave-way-to-a-shut-off-host.md)).
 - A repair that crawls leads to trials, of a few MB each. That takes one more message, in wire version 33. A repair prefers a sound host in the same rack to a slow one in another ([914](bug-914-a-trickle-keeps-a-lossy-backup.md)).
 - A backup that still lacks values 30 s after a repair stalled is replaced though it gets some, which copies its group once more ([914](bug-914-a-trickle-keeps-a-lossy-backup.md)).
 - Each node has one more process ([94](bug-094-a-killed-nodes-memory.md)) and several more threads, and needs `/proc` ([32](bug-032-closed-descriptors.md)).

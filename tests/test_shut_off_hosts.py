@@ -148,6 +148,26 @@ def test_copies_leave_a_host_whose_port_is_closed_and_return_when_it_is_open(
 
 
 @isolated
+def test_a_paused_backup_keeps_its_place_beside_a_host_that_cannot_be_dialled(
+    start, connect, tmp_path
+):
+    """Only a ticket holds the values, so the backup would keep no spare copies."""
+    cluster = start(2, carry_limit=1)
+    owner, backup = cluster.nodes
+    writer = connect(owner)
+    ticket = writer.dumps([writer.put(value) for value in VALUES])
+    closed = add_afflicted(cluster, CLOSED_PORT)
+    await_warning(closed)
+    with paused(backup.pid):
+        eventually(lambda: copies_on(closed) == len(VALUES), 20)
+        time.sleep(2)
+        bury(owner, closed)
+    time.sleep(3)
+    bury(closed, backup)
+    demand_all(connect(backup).loads(ticket, timeout=10))
+
+
+@isolated
 def test_no_drain_ends_on_a_host_that_cannot_be_dialled(start, connect, tmp_path):
     cluster = start(2, carry_limit=1)
     staying, leaving = cluster.nodes

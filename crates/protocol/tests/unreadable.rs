@@ -146,10 +146,14 @@ impl Nodes {
 
     /// Takes each step that the group's owner asks for.
     fn repair(&mut self) {
+        self.repair_in(&Health::default());
+    }
+
+    fn repair_in(&mut self, health: &Health) {
         loop {
             self.settle();
             let id = self.handles[0].value.group();
-            let changes = self.all[&self.group().owner.unwrap()].wanted_changes(&Health::default());
+            let changes = self.all[&self.group().owner.unwrap()].wanted_changes(health);
             let is_ours = |c: &Change| matches!(c, Change::Step { group, .. } if *group == id);
             let Some(change) = changes.into_iter().find(is_ours) else { return };
             self.change(change);
@@ -642,6 +646,35 @@ fn a_backup_that_is_shut_off_is_replaced_before_an_owner_that_is_drained() {
     k.node(backup).set_shut_off(false);
     k.repair();
     assert!(!k.group().names(O));
+}
+
+/// Gives the backup, and the only other host.
+fn shut_off_the_third(k: &mut Nodes) -> [NodeId; 2] {
+    let third = *k.all.keys().find(|node| !k.group().names(**node)).unwrap();
+    k.node(third).set_shut_off(true);
+    [k.group().keepers[1], third]
+}
+
+#[test]
+fn a_host_that_is_shut_off_joins_beside_a_silent_backup_and_goes_when_that_answers() {
+    let mut k = Nodes::new(3, 2, 1);
+    let [backup, third] = shut_off_the_third(&mut k);
+    k.repair_in(&Health { unheard: [backup].into(), ..Health::default() });
+    assert_eq!(k.group().keepers, [O, backup, third]);
+    k.repair();
+    assert_eq!(k.group().keepers, [O, backup]);
+}
+
+#[test]
+fn it_replaces_an_expelled_backup_only_once_it_can_be_dialled() {
+    let mut k = Nodes::new(3, 2, 1);
+    let [backup, third] = shut_off_the_third(&mut k);
+    k.change(Change::Expel(backup));
+    k.repair();
+    assert_eq!(k.group().keepers, [O, backup, third]);
+    k.node(third).set_shut_off(false);
+    k.repair();
+    assert_eq!(k.group().keepers, [O, third]);
 }
 
 #[test]

@@ -10,6 +10,7 @@
 //! Invariant: no step leaves a group short of keepers. One that may be alive loses its place only to
 //! a replacement that has everything, however long ticket calls must wait for that. Only a backup that is
 //! being drained does with less: its replacement may lack what it lacks too, and has agreed not to pull.
+//! A newcomer that is shut off replaces nobody, and joins beside a keeper that is silent or absent.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -150,15 +151,18 @@ impl<'a> Repair<'a> {
         }
 
         let newcomer = group.newcomer.filter(|node| self.is_fit(*node));
+        // A copy that nobody can dial is better than none, but not than one that may answer again.
+        let may_replace = newcomer.is_some_and(|node| !self.cx.shut_off().contains(&node));
         let is_whole = situation.has_everything(newcomer);
         if newcomer.is_some() && (is_whole || self.cx.has(Flaw::PromoteEarly)) {
-            let replacing =
-                self.least_fit(group, situation).filter(|_| group.keepers.len() >= view.copies);
+            let replacing = self
+                .least_fit(group, situation)
+                .filter(|_| may_replace && group.keepers.len() >= view.copies);
             // The newcomer may have confirmed a copy that it had not read, and that is damaged too.
             let is_safe = replacing.is_none() || !situation.has_unreadable_values;
             return is_safe.then_some(Step::Promote { replacing });
         }
-        if let Some(newcomer) = newcomer.filter(|_| !situation.has_unreadable_values)
+        if let Some(newcomer) = newcomer.filter(|_| may_replace && !situation.has_unreadable_values)
             && let Some(&leaver) =
                 situation.leavers.keys().find(|k| situation.can_succeed(**k, newcomer))
         {

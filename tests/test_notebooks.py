@@ -759,3 +759,37 @@ def test_and_so_does_a_class_method(a, tmp_path):
     subprocess.check_call([*run, "1"], timeout=60)
     assert subprocess.check_output([*run, "3"], timeout=60) == b"3 3 1\n3 0\n"
     assert [each() for each in a.lookup("job")] == [1, 1, 1]
+
+
+def test_and_so_does_a_private_method(a, tmp_path):
+    program = """
+        import sys, moorings
+
+        RANK = int(sys.argv[2])
+        class _Grid:
+            @classmethod
+            def __of_class(cls):
+                return RANK
+            @staticmethod
+            def __static():
+                return RANK
+            def __of_instance(self):
+                return RANK
+            def jobs(self):
+                return [self.__of_class, self.__static, self.__of_instance, self.__Cell.rank]
+            class __Cell:
+                @classmethod
+                def rank(cls):
+                    return RANK
+
+        worker = moorings.connect(sys.argv[1])
+        if RANK == 1:
+            worker.publish("job", [*_Grid().jobs(), lambda: RANK])
+        else:
+            print(*(each() for each in worker.lookup("job")))
+    """
+    (path := tmp_path / "model.py").write_text(textwrap.dedent(program))
+    run = [sys.executable, path, a.address]
+    subprocess.check_call([*run, "1"], timeout=60)
+    assert subprocess.check_output([*run, "3"], timeout=60) == b"3 3 3 3 1\n"
+    assert [each() for each in a.lookup("job")] == [1] * 5

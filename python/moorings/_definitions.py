@@ -272,6 +272,9 @@ def in_main(qualified_name: str) -> Any:
     """For a class method, its function, which is what gets pickled."""
     found: Any = sys.modules["__main__"]
     for part in qualified_name.split("."):
+        if isinstance(found, type) and part.startswith("__") and not part.endswith("__"):
+            # A class keeps its private names under others.
+            part = f"_{stem}{part}" if (stem := found.__name__.lstrip("_")) else part
         found = getattr(found, part, None)
     is_class_method = type(found) is types.MethodType and isinstance(found.__self__, type)
     return found.__func__ if is_class_method else found

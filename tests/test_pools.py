@@ -4,6 +4,9 @@ import asyncio
 import multiprocessing
 import os
 import pickle
+import signal
+import sys
+import threading
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import nullcontext
@@ -188,6 +191,35 @@ def test_a_handle_that_cannot_be_loaded_stops_no_pool(a, reader):
                 pool.apply_async(Pickled, (spent,)).get(SECONDS / 3).fetch()
         with pytest.raises(moorings.HandleExpired):
             pool.apply_async(pickle.loads, (spent,)).get(SECONDS / 3)
+
+
+def test_a_handler_that_interrupts_a_queues_get_is_no_part_of_it(a):
+    def handler(*_):
+        try:
+            with pytest.raises(moorings.HandleExpired):
+                pickle.loads(spent)
+            with pytest.raises(moorings.HandleExpired):
+                bool(stand_in)
+        finally:
+            queue.put(None)
+
+    def interrupt(thread):
+        eventually(lambda: sys._current_frames()[thread].f_code.co_name == "_recv")
+        signal.pthread_kill(thread, signal.SIGUSR1)
+
+    spent = pickle.dumps(a.put(noise(SIZE, 1)))
+    pickle.loads(spent).drop()
+    await_empty(a)
+    queue = multiprocessing.Queue()
+    queue.put(Pickled(spent))
+    stand_in = queue.get()
+    earlier = signal.signal(signal.SIGUSR1, handler)
+    try:
+        threading.Thread(target=interrupt, args=[threading.get_ident()]).start()
+        assert queue.get() is None
+    finally:
+        signal.signal(signal.SIGUSR1, earlier)
+        queue.close()
 
 
 def test_a_result_that_comes_while_the_node_is_away_is_kept(start, connect):

@@ -7,7 +7,6 @@ import io
 import itertools
 import pickle
 import sys
-import weakref
 from collections.abc import Iterable
 from contextvars import ContextVar, copy_context
 from typing import Any
@@ -15,7 +14,7 @@ from typing import Any
 from . import _notebook
 from ._inner import InnerHandles, LongSearch
 from ._native import Collector, Handle, Unpickling
-from ._signals import handlers, handlers_code, is_from_handler, is_handler
+from ._signals import FINALIZE, handlers, handlers_code, is_from_handler, is_interruption
 from .errors import Refused
 
 # An object may pickle its own state, in `__getstate__`. The handles in such an inner pickle go
@@ -31,7 +30,6 @@ Collected = tuple[list[Handle], list[Any]]
 LOAD_HANDLE = Unpickling()
 # It follows the end of an outer pickle that holds the handles of inner ones.
 HAS_INNER = b"+"
-FINALIZE = weakref.finalize.__call__.__code__
 
 
 # Not every Python lets these hooks be set on the base classes.
@@ -351,7 +349,7 @@ def _is_for_outer_pickle(inner: InnerHandles) -> bool:
     """A signal's handler or a finalizer has only interrupted it, and a callback may outlast it."""
     frame, codes = sys._getframe().f_back, [FINALIZE, *handlers_code(inner.handlers)]
     while frame and frame.f_code is not _dump.__code__:
-        if frame.f_code.co_name == "__del__" or is_handler(frame, codes):
+        if is_interruption(frame, codes):
             return False
         frame = frame.f_back
     return frame is not None

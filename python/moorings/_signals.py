@@ -9,12 +9,15 @@ import functools
 import itertools
 import opcode
 import sys
+import weakref
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from types import CodeType, FrameType, TracebackType
 from typing import Any, TypeVar
 
 Result = TypeVar("Result")
+
+FINALIZE = weakref.finalize.__call__.__code__
 
 
 def last_call(function: Callable[..., Result], *arguments: Any) -> Result:
@@ -102,6 +105,11 @@ def is_handler(frame: FrameType, codes: list[CodeType | None]) -> bool:
         isinstance(number, int) and interrupted is frame.f_back
         for number, interrupted in itertools.pairwise(arguments)
     )
+
+
+def is_interruption(frame: FrameType, codes: list[CodeType | None]) -> bool:
+    """A handler or a finalizer, which the frame above it has not called."""
+    return frame.f_code.co_name == "__del__" or is_handler(frame, codes)
 
 
 def handlers_code(earlier: Iterable[Any]) -> list[CodeType | None]:

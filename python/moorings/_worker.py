@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any, Literal, NamedTuple, NoReturn, Self, Type
 
 from . import _forks, _native, _values
 from ._native import Handle, Message
-from ._signals import indirect_caller, last_call
+from ._signals import FINALIZE, handlers_code, indirect_caller, is_interruption, last_call
 from .errors import Refused, Unavailable
 
 if TYPE_CHECKING:
@@ -404,11 +404,17 @@ def _is_loading_a_pools_result() -> bool:
 
 
 def _is_pool_reading() -> bool:
-    """Whether a pool, a queue or the like is reading its pipe. It can't read those bytes again."""
+    """Whether a pool, a queue or the like is reading its pipe. It can't read those bytes again.
+
+    A signal's handler or a finalizer that has interrupted it is no part of that.
+    """
     frame: Any = sys._getframe()
+    between: list[Any] = []
     while frame := frame.f_back:
         if frame.f_code.co_name in ("get", "recv") and frame.f_globals.get("__name__") in _PIPES:
-            return True
+            codes = [FINALIZE, *handlers_code(())] if between else []
+            return not any(is_interruption(each, codes) for each in between)
+        between.append(frame)
     return False
 
 

@@ -140,7 +140,6 @@ Testers had no time for these. Each comes from reading, unless it says otherwise
 - A ticket's `ttl` stands still while its node is paused. About 70,000 closed groups that each keep one value would pass etcd's limit on a request.
 - A host that is shut off and alone may open no groups. `restore` can't run if every surviving node knows that it was expelled. Nodes that share a spill disk each count its room.
 - Seen: on starved cores a host that forwards for others nearly runs out of files, as in bug 89. Sockets that are still shaking hands are not counted.
-- Seen: after the test of bug 960, values were still stored 15 s later, so that test does not demand an empty store. An exception's traceback may keep its handle until a collection.
 - A forged lease makes a restore take a claim for lost.
 - A user's quota on the spill disk is probably not noticed until a write fails.
 - `os.system` in another thread can leave our stand-in for the handler of SIGINT in place. Ctrl-C still worked, 40 times of 40.

@@ -1141,6 +1141,10 @@ def test_a_handle_whose_element_has_no_text_may_be_in_an_exception(start, connec
         assert [type(each.exception(SECONDS)) for each in futures] == [ValueError] * 3
         assert client.submit(str, handle := a.put(np.array(1.5))).result(SECONDS) == "1.5"
         assert set(client.run(str, handle).values()) == {"1.5"}
+        del futures, handles, handle
+        # Dask leaves each exception that it has unpickled in a cycle with its traceback.
+        eventually(lambda: gc.collect() >= 0 and a.stats()["values"] == 0)
+        await_empty(a)
 
 
 def test_a_carried_handle_that_dask_has_pickled_lets_go_when_it_is_dropped(start, connect):

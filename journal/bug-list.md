@@ -391,3 +391,4 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1100](bug-1100-a-private-method-is-copied.md) | A lambda in a message made a script's private method use the sender's globals | fixed |
 | [1101](bug-1101-a-handler-inside-a-queues-get.md) | A signal's handler that interrupted a queue's `get` was taken for the queue | fixed |
 | [1102](bug-1102-an-exception-waits-for-a-collection.md) | Values were still stored after a Dask task's exception had had their handles | no bug |
+| [1103](bug-1103-a-handle-dropped-during-a-search.md) | An asyncio call raised `HandleDropped` when another task dropped its handle meanwhile | no bug |

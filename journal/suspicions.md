@@ -135,7 +135,6 @@ Testers had no time for these. Each comes from reading, unless it says otherwise
 - Seen once: over a million loads, with a call between each two, in a process that is killed beside its paused node, left a ticket open, as in bug 702.
 - A shuffle's ticket stays if its worker is killed while the scheduler's node is down, as in bug 425.
 - A stand-in's first load probably ignores `fetch(timeout=)`.
-- Seen: an asyncio call raises `HandleDropped` if another task drops a handle while it searches on a thread, as in bug 853.
 - A machine that is cloned while it runs has its original's seat, so a namesake skips the watch of bug 743.
 - A ticket's `ttl` stands still while its node is paused. About 70,000 closed groups that each keep one value would pass etcd's limit on a request.
 - A host that is shut off and alone may open no groups. `restore` can't run if every surviving node knows that it was expelled. Nodes that share a spill disk each count its room.

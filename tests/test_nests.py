@@ -722,6 +722,25 @@ ASYNCIO_CALLS = {
 }
 
 
+@pytest.mark.parametrize("call", ASYNCIO_CALLS)
+def test_a_call_whose_handle_is_dropped_during_its_search_raises_and_does_nothing(a, call):
+    async def drop_meanwhile():
+        with a.put(bytes(MB)) as handle:
+            value = SimpleNamespace(handle=handle, mask=mask)
+            task = asyncio.create_task(ASYNCIO_CALLS[call](aio.Worker(a), value))
+            await asyncio.sleep(0)
+        with pytest.raises(moorings.HandleDropped):
+            await task
+
+    a.put(Compressed(a.put(b"tide"))).drop()
+    mask = bz2.compress(bytes(8 * MB)) * 16
+    asyncio.run(drop_meanwhile())
+    with pytest.raises(moorings.Timeout):
+        a.recv(timeout=0.1)
+    assert a.published() == []
+    await_empty(a)
+
+
 @pytest.mark.parametrize("head", [b"", b"\x80\x04"], ids=["data", "pickle"])
 @pytest.mark.parametrize("call", ASYNCIO_CALLS)
 def test_the_loop_runs_during_a_long_search_and_can_cancel_it(a, call, head):

@@ -4,8 +4,10 @@
 
 **Found by.** A tester of the Dask support. fe3c4e0 fails too.
 
-**Cause.** `held` in `python/moorings/dask/_shuffles.py` lets a passing error of `anchors_of` escape, and Dask's buffer keeps it. By reading, the same goes for `open_ticket` in `hold`, and for `load`.
+**Cause.** `held` in `python/moorings/dask/_shuffles.py` let a passing error of `anchors_of` escape, and Dask's buffer kept it. The same went for `open_ticket` in `hold`, and for the loads as shards are received and read.
 
-**Still open.** There was no time to try a fix. `held` could try `anchors_of` and `hold` again every `RETRY_SECONDS` after a passing error, until the run is closed.
+**Fix.** Each of those is tried again every second after a passing error, until Dask closes the run. All can be repeated: a shard's pickle spends nothing, and a read that fails leaves its shards in place.
 
-**Test.** `test_a_shuffle_of_carried_handles_waits_for_a_backup` in `tests/test_dask.py` is expected to fail.
+**Cost.** A shuffle of handles waits for as long as the fault lasts, or until it is cancelled.
+
+**Test.** `test_a_shuffle_of_carried_handles_waits_for_a_backup` and `test_a_shard_waits_for_its_receivers_node` in `tests/test_dask.py`.

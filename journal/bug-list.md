@@ -379,7 +379,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [953](bug-953-old-removals-strike-reused-ticket-ids.md) | A host that was left out of a restore came back, and confirmed checkpoints were removed | fixed |
 | [954](bug-954-a-restore-skips-the-views-of-a-live-host.md) | A plain restore skipped the view of a live host, and lost its checkpoint | fixed |
 | [960](bug-960-a-handle-replaces-a-tasks-exception.md) | A handle to an array of no dimensions replaced a Dask task's exception | fixed |
-| [961](bug-961-a-passing-fault-fails-a-shuffle.md) | A passing fault fails a peer-to-peer rechunk for good | **open** |
+| [961](bug-961-a-passing-fault-fails-a-shuffle.md) | A passing fault fails a peer-to-peer rechunk for good | fixed |
 | [962](bug-962-shards-in-memory-are-void.md) | With Dask's shards in memory, a node's restart voids a rechunk's handles | fixed |
 | [963](bug-963-one-decorator-twice.md) | A `find_class` with the same decorator as its base's spends inner tickets early | fixed |
 | [980](bug-980-without-gives-up-a-live-newcomer.md) | `restore --without` a dead member also gives up a live newcomer | fixed |

@@ -1322,11 +1322,6 @@ def test_a_nodes_restart_in_a_shuffle_in_memory_loses_nothing(start, connect):
         assert all(map(is_right, future.result(SECONDS).flat, range(8)))
 
 
-class DidNotWait(Exception):
-    """A shuffle failed from `NotSaved`, which Dask passes on only as text."""
-
-
-@pytest.mark.xfail(strict=True, raises=DidNotWait, reason="bug 961")
 def test_a_shuffle_of_carried_handles_waits_for_a_backup(start, connect, tmp_path):
     def carried(seed):
         cells = tiles(seed)
@@ -1348,9 +1343,52 @@ def test_a_shuffle_of_carried_handles_waits_for_a_backup(start, connect, tmp_pat
         with contextlib.suppress(TimeoutError):
             wait(future, 8)
         cluster.nodes[1].restart()
-        if (error := future.exception(SECONDS)) and "NotSaved" in repr((error, error.__cause__)):
-            raise DidNotWait from error
-        assert all(map(is_right, future.result().flat, range(8)))
+        assert all(map(is_right, future.result(SECONDS).flat, range(8)))
+
+
+class WaitsInAShard:
+    """Its first load from what that module has pickled lasts until the test says so."""
+
+    def __init__(self, folder, module, is_load=False):
+        self.folder, self.module = folder, module
+        if is_load and not (folder / "loading").exists():
+            (folder / "loading").touch()
+            eventually((folder / "killed").exists, SECONDS)
+
+    def __reduce__(self):
+        is_shard = sys._getframe(1).f_globals["__name__"] == f"distributed.shuffle.{self.module}"
+        return WaitsInAShard, (self.folder, self.module, is_shard)
+
+
+@pytest.mark.parametrize(
+    ("module", "disk"),
+    [("_core", True), ("_pickle", True), ("_pickle", False)],
+    ids=["received", "read from disk", "read from memory"],
+)
+def test_a_shard_waits_for_its_receivers_node(start, connect, tmp_path, module, disk):
+    def tile():
+        cells = np.empty((1, 2), object)
+        cells[0, 0], cells[0, 1] = Opaque([WaitsInAShard(tmp_path, module), make(0)]), 0
+        return cells
+
+    cluster = start(3, carry_limit=1)
+    user = connect(cluster.nodes[0])
+    with (
+        dask.config.set({"distributed.p2p.storage.disk": disk}),
+        dask_on(cluster, (1, 1)) as client,
+    ):
+        block = dask.array.from_delayed(dask.delayed(tile)(), (1, 2), object)
+        plain = dask.array.from_array(np.zeros((1, 2), object), chunks=(1, 2))
+        columns = dask.array.concatenate([block, plain]).rechunk((2, 1), method="p2p")
+        future = client.compute(columns)
+        eventually((tmp_path / "loading").exists, SECONDS)
+        cluster.nodes[1].kill()
+        (tmp_path / "killed").touch()
+        time.sleep(2)
+        cluster.nodes[1].restart()
+        assert is_right(future.result(SECONDS)[0, 0].handle[1], 0)
+        del future
+        await_empty(user)
 
 
 class KillsAShuffleOnce:

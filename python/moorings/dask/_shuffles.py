@@ -15,8 +15,9 @@ import contextlib
 import pickle
 import queue
 import threading
+import time
 import weakref
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from types import SimpleNamespace
 from typing import Any, NamedTuple
 
@@ -29,12 +30,14 @@ from distributed.shuffle._pickle import pickle_bytelist
 from .. import Error, Expelled, Handle
 from . import _pickles
 from ._pickles import Anchor, LateHandle, own_worker
-from ._retries import PASSING_IN_A_LOAD, Retries
+from ._retries import PASSING, PASSING_IN_A_LOAD, Retries
 
 RETRY_SECONDS = 1
 HOLD_SECONDS = 5
 
 _plain_send: Any = ShuffleRun.send
+_plain_receive: Any = ShuffleRun.receive
+_plain_read: Any = ShuffleRun._read_from_disk
 _plain_close: Any = ShuffleRun.close
 _plain_capture_metrics: Any = ShuffleRun._capture_metrics
 _plain_write: Any = DiskShardsBuffer._process
@@ -50,6 +53,8 @@ _received: dict[int, bytes] = {}
 
 def install() -> None:
     ShuffleRun.send = send  # type: ignore[method-assign]
+    ShuffleRun.receive = receive_shards  # type: ignore[method-assign]
+    ShuffleRun._read_from_disk = read  # type: ignore[method-assign]
     ShuffleRun.close = close  # type: ignore[method-assign]
     ShuffleRun._capture_metrics = capture_metrics  # type: ignore[method-assign]
     DiskShardsBuffer._process = write  # type: ignore[method-assign]
@@ -61,6 +66,35 @@ def install() -> None:
 async def send(self: ShuffleRun[Any, Any], address: str, shards: Any) -> Any:
     async with held(self, shards, receive):
         return await _plain_send(self, address, shards)
+
+
+async def receive_shards(self: ShuffleRun[Any, Any], data: Any) -> Any:
+    async def unpickled() -> Any:
+        return pickle.loads(data) if isinstance(data, bytes) else data
+
+    return await _plain_receive(self, await patiently(self, PASSING_IN_A_LOAD, unpickled))
+
+
+def read(self: ShuffleRun[Any, Any], id: Any) -> Any:
+    """As `patiently`, on a task's thread."""
+    while True:
+        try:
+            return _plain_read(self, id)
+        except PASSING_IN_A_LOAD:
+            if self.closed:
+                raise
+        time.sleep(RETRY_SECONDS)
+
+
+async def patiently(run: Any, passing: Any, call: Callable[[], Awaitable[Any]]) -> Any:
+    """Dask would keep any error, and fail the whole shuffle with it."""
+    while True:
+        try:
+            return await call()
+        except passing:
+            if run.closed:
+                raise
+        await asyncio.sleep(RETRY_SECONDS)
 
 
 async def write(self: Any, id: str, shards: Any) -> Any:
@@ -129,9 +163,10 @@ async def held(run: Any, shards: Any, loader: Callable[[bytes], Handle]) -> Asyn
         return
     # The sender's ticket holds those that were received, even if this host's node has restarted.
     tickets = {it.id: _received[id(it)] for it in handles if loader is load and id(it) in _received}
-    anchors = await asyncio.to_thread(anchors_of, [it for it in handles if it.id not in tickets])
+    others = [it for it in handles if it.id not in tickets]
+    anchors = await patiently(run, PASSING, lambda: asyncio.to_thread(anchors_of, others))
     tickets |= {id_: anchor.ticket for id_, anchor in anchors.items()}
-    await hold(run, list(tickets.values()))
+    await patiently(run, PASSING_IN_A_LOAD, lambda: hold(run, list(tickets.values())))
 
     def reduce(handle: Handle) -> Any:  # A copy of the context may keep it, so it has no handle.
         return (loader, (tickets[handle.id],)) if handle.id in tickets else handle.__reduce__()

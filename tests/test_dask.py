@@ -1418,6 +1418,36 @@ def test_a_worker_that_is_killed_as_it_pickles_a_shard_leaves_nothing(start, con
         await_empty(user)
 
 
+class TicketStays(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=TicketStays, reason="bug 1104")
+def test_nor_does_one_that_is_killed_while_the_schedulers_node_is_down(start, connect, tmp_path):
+    def die_before_telling(frame, _event, _argument):
+        if frame.f_code.co_name == "__getattr__" and frame.f_locals.get("key") == "moorings_shards":
+            with contextlib.suppress(FileExistsError):
+                (tmp_path / "died").touch(exist_ok=False)
+                os.kill(os.getpid(), signal.SIGKILL)
+
+    cluster = start(3, expel_after=2)
+    connect(cluster.nodes[0])
+    with dask_on(cluster) as client:
+        user = connect(cluster.nodes[1])
+        cluster.nodes[0].kill()
+        client.run(sys.setprofile, die_before_telling)
+        blocks = [dask.array.from_delayed(dask.delayed(tiles)(i), (2, 2), object) for i in (0, 4)]
+        columns = dask.array.concatenate(blocks).rechunk((4, 1), method="p2p")
+        zeros = columns.map_blocks(lambda cells: np.zeros(cells.shape), dtype=float)
+        client.compute(zeros).result(SECONDS)
+        (tmp_path / "died").stat()
+        cluster.nodes[0].restart()
+        try:
+            await_empty(user)
+        except AssertionError as error:
+            raise TicketStays from error
+
+
 def test_an_answer_to_run_outlives_its_worker(client, a):
     left = address_of(client, "left")
     answers = client.run(lambda: Opaque([KillsItsSender(), make(1)]), workers=[left])

@@ -393,3 +393,4 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1102](bug-1102-an-exception-waits-for-a-collection.md) | Values were still stored after a Dask task's exception had had their handles | no bug |
 | [1103](bug-1103-a-handle-dropped-during-a-search.md) | An asyncio call raised `HandleDropped` when another task dropped its handle meanwhile | no bug |
 | [1104](bug-1104-a-shuffles-ticket-outlives-its-maker.md) | A shuffle's ticket stays if its worker is killed while the scheduler's node is down | **open** |
+| [1105](bug-1105-more-loads-than-the-notes-hold.md) | A process that ends just after a million scattered loads opens some tickets again | **open** |

@@ -132,7 +132,6 @@ Testers had no time for these. Each comes from reading, unless it says otherwise
 - A sweep may skip a confirmation if a discard's id is used again meanwhile. A restore that sees a ticket half saved may note only some of its groups.
 - An interrupted `restore --without` may vouch for names without those hosts' memory, so that a later one ignores their `unpublish`. A removal's revision is no part of a restore's horizon.
 - Seen: a full host whose worker has only the handle evicts the last good bytes of a value for their own repair, as in bug 842.
-- Seen once: over a million loads, with a call between each two, in a process that is killed beside its paused node, left a ticket open, as in bug 702.
 - A stand-in's first load probably ignores `fetch(timeout=)`.
 - A machine that is cloned while it runs has its original's seat, so a namesake skips the watch of bug 743.
 - A ticket's `ttl` stands still while its node is paused. About 70,000 closed groups that each keep one value would pass etcd's limit on a request.

@@ -177,3 +177,13 @@ fn the_node_knows_which_pins_are_taken_in_whatever_order_and_however_many() {
         }
     }
 }
+
+/// Bug 1105: the node takes back a load that is neither in the ring nor in these notes.
+#[test]
+#[should_panic(expected = "its ticket would be open again")]
+fn every_kept_load_is_noted_though_other_calls_come_between() {
+    let (_bell, node, worker, _file) = session();
+    let loads = (0..1_150_000).map(|load| 2 * load);
+    loads.clone().for_each(|load| worker.requests.note_kept_load(load));
+    assert!(node.kept_loads().flatten().eq(loads), "its ticket would be open again");
+}

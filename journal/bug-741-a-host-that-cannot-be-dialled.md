@@ -22,8 +22,12 @@ A false alarm costs copying.
 
 **Test.** `tests/test_shut_off_hosts.py`: the tests of a closed port, a drain and a put fail without the fix. In `crates/protocol/tests/unreadable.rs`, `a_backup_that_is_shut_off_is_replaced_before_an_owner_that_is_drained` and `a_node_that_joins_is_told_who_is_shut_off`.
 
-**Still open.** The verdict takes 3 to 9 s (up to a minute if connections open and then pass nothing), and the copying follows. If the other keeper dies or finishes a drain before then, the values are only on a host that can't serve them. They come back when its port is opened,
-but are lost if its node is restarted, as it must be to correct `--advertise`. An untried fix is a pull over a connection that the keeper dials.
-`test_a_value_outlives_its_owner_just_after_its_backups_port_is_closed` is expected to fail.
+**Second fix.** The verdict takes 3 to 9 s, and the copying follows. If the other keeper died or finished a drain before then, the values were only on a host that couldn't serve them, and were lost if it was restarted to correct `--advertise`.
+Now a puller whose dial fails asks the keeper, on their link, to dial it, and pulls on the connection that the keeper dials (`transport/reversal.rs`). So fetches, puts and repairs work wherever a connection opens one way or the other.
+Where none does, or no full packet passes, the two are cut apart, and pulls wait as they do for any cut.
+
+**Its cost.** One more message and kind of connection, in wire version 33. Behind a firewall that drops, the first short and the first long pull from each host wait 3 s. A peer whose dials fail for another reason is asked in vain, once a second for each of the two.
+
+**Its test.** `test_a_value_outlives_its_owner_just_after_its_backups_port_is_closed` and `test_values_leave_their_last_keeper_though_it_cannot_be_dialled` fail without it.
 
 **Attacked.** A tester reran the closed port and the wrong `--advertise`, and both passed; the four new tests of faults fail on the code before the fix. Nobody was shut off, and no call failed, in 13 runs of 45 s with saturated or lossy links, one-way cuts, detours, flapping links and pauses (three of them with one or three copies), and a restore beside a shut-off host worked. But the fix lost values that survived before: a name server that took 1.5 s, or was away, shut all four hosts off and stopped every put and repair (bug 910, 4 of 4 runs), and no repair went to a shut-off host that could pull though it was the only one left (bug 913, 2 of 2). Two hosts behind one firewall vouched for each other (bug 912), and the sound host of two stayed shut off, which hung a drain (bug 911).

@@ -304,7 +304,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [728](bug-728-a-lambda-copies-a-scripts-function.md) | A lambda in a message made a script's function use the sender's globals | fixed |
 | [729](bug-729-a-pause-of-the-keepers-spoils-a-dask-result.md) | A pause of a value's keepers made a lasting stand-in of a Dask result | fixed |
 | [740](bug-740-a-failed-command-strikes-later.md) | A `moorings unpublish` that had failed later removed a newer checkpoint | fixed |
-| [741](bug-741-a-host-that-cannot-be-dialled.md) | A host that couldn't be dialled counted as a backup | **partly open** |
+| [741](bug-741-a-host-that-cannot-be-dialled.md) | A host that couldn't be dialled counted as a backup | fixed |
 | [742](bug-742-a-renewed-certificate.md) | A renewed certificate for etcd was never read | fixed |
 | [743](bug-743-a-namesake.md) | A new host with a member's host name had that member taken for dead | fixed, but for bug 864 |
 | [744](bug-744-why-shows-no-holder.md) | `why` and `ls` said that a held value had no holder | fixed |

@@ -259,7 +259,6 @@ def test_a_pause_shuts_nobody_off(start):
     assert not any("could dial it back" in node.log.read_text() for node in nodes)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 741")
 @isolated
 def test_a_value_outlives_its_owner_just_after_its_backups_port_is_closed(start, connect, tmp_path):
     cluster = start(2, carry_limit=1)
@@ -272,3 +271,25 @@ def test_a_value_outlives_its_owner_just_after_its_backups_port_is_closed(start,
     handles = reader.recv(timeout=10).body
     bury(owner, backup)
     demand_all(handles)
+
+
+@pytest.mark.parametrize(
+    "rules", [CLOSED_PORT, [f"ip daddr HOST {OPENS} drop"]], ids=["reject", "drop"]
+)
+@isolated
+def test_values_leave_their_last_keeper_though_it_cannot_be_dialled(
+    start, connect, tmp_path, rules
+):
+    cluster = start(2, carry_limit=1)
+    owner, backup = cluster.nodes
+    values = [*VALUES, bytes(range(256)) * 40_000]
+    writer = connect(owner)
+    kept = [writer.put(value) for value in values]
+    afflict(backup.host, rules)
+    sound = cluster.add_node()
+    reader = connect(sound)
+    writer.send(reader.id, kept)
+    handles = reader.recv(timeout=10).body
+    bury(owner, backup)
+    eventually(lambda: copies_on(sound) >= sum(map(len, values)) // len(VALUES[0]), 40)
+    assert [handle.fetch(timeout=5) for handle in handles] == values

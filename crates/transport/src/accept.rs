@@ -18,9 +18,7 @@ use tokio::{
 use crate::{
     Event, Shared, dial_back, forward,
     handshake::{self, Failure, Purpose},
-    path,
-    peers::Lane,
-    question, serve,
+    path, question, serve,
 };
 
 /// Connections that have not yet proved themselves. Beyond this the oldest is closed, but one that
@@ -90,10 +88,7 @@ async fn admit(
         }
         Purpose::Bulk(lane) => {
             let pool = membership.pool(greeting.from);
-            let runtime = match lane {
-                Lane::Short => shared.short_runtime.clone(),
-                Lane::Long => shared.long_runtime.clone(),
-            };
+            let runtime = shared.runtime(lane).clone();
             let Ok(channel) = ({
                 let _context = runtime.enter();
                 session.into_channel().move_here()
@@ -106,6 +101,12 @@ async fn admit(
                     shared.complaints.make_if_garbled(greeting.from, &error);
                 }
             });
+        }
+        Purpose::Reversed(lane) => {
+            let _context = shared.runtime(lane).enter();
+            if let Ok(channel) = session.into_channel().move_here() {
+                membership.pool(greeting.from).take_reversed(lane, channel);
+            }
         }
         Purpose::Question => {
             tokio::spawn(question::answer(shared, session.into_channel()));

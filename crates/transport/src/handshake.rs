@@ -61,6 +61,8 @@ pub enum Purpose {
     Consult,
     /// The acceptor probes the dialer, and says how that went.
     DialBack,
+    /// Like `Bulk`, but it is the acceptor that pulls.
+    Reversed(Lane),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

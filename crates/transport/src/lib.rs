@@ -25,6 +25,7 @@ mod path;
 mod peers;
 mod pull;
 mod question;
+mod reversal;
 mod seal;
 mod serve;
 mod slab;
@@ -58,6 +59,7 @@ pub use crate::{
     handshake::VERSION,
     link::LinkStream,
     pace::{Stopwatch, paces::Pace},
+    peers::Lane,
     pull::{Pull, PullId},
     question::{Answerer, Consulted},
 };
@@ -67,7 +69,7 @@ use crate::{
     line::{LEAST_PASSED_ON_BYTES, Lines},
     pace::Role,
     path::Pathfinder,
-    peers::{Lane, Membership},
+    peers::Membership,
     pull::Place,
 };
 
@@ -115,6 +117,11 @@ pub enum Event {
         me: NodeId,
         peer: NodeId,
         outcome: DialBack,
+    },
+    /// A pull can't dial this peer, which should be asked on its link to [`Transport::dial_puller`].
+    ReversalWanted {
+        peer: NodeId,
+        lane: Lane,
     },
     /// Every byte has arrived and been checked. This can cross with a cancellation.
     Pulled {
@@ -196,6 +203,13 @@ impl Published {
 impl Shared {
     fn membership(&self) -> Option<Arc<Membership>> {
         lock(&self.membership).clone()
+    }
+
+    fn runtime(&self, lane: Lane) -> &runtime::Handle {
+        match lane {
+            Lane::Short => &self.short_runtime,
+            Lane::Long => &self.long_runtime,
+        }
     }
 
     fn warm(self: &Arc<Self>, peer: Peer) {
@@ -364,10 +378,7 @@ impl Transport {
     ) -> Pull {
         let id = PullId(self.next_pull.fetch_add(1, Ordering::Relaxed));
         let lane = slab.as_ref().map_or(Lane::for_len(into.len()), slab::lane_for);
-        let runtime = match lane {
-            Lane::Short => &self.shared.short_runtime,
-            Lane::Long => &self.shared.long_runtime,
-        };
+        let runtime = self.shared.runtime(lane);
         let (shared, slab) = (self.shared.clone(), slab.as_ref().map(slab::encode));
         let order = pull::Order { shared, id, value, offset, slab, lane, place };
         order.start(runtime, into, sources)
@@ -414,6 +425,17 @@ impl Transport {
             let (me, peer) = (membership.me, peer.node);
             (shared.on_event)(Event::DialledBack { me, peer, outcome });
         });
+    }
+
+    /// Opens a connection on which that peer can pull from this node.
+    pub fn dial_puller(&self, puller: Peer, lane: Lane) {
+        let Some(membership) = self.shared.membership() else { return };
+        self.shared.runtime(lane).spawn(reversal::make(
+            self.shared.clone(),
+            membership,
+            puller,
+            lane,
+        ));
     }
 
     /// Asks whichever node listens there to testify. It leads to one [`Event::Consulted`].

@@ -24,6 +24,7 @@ use crate::{
     lock,
     pace::paces::Paces,
     path::{Path, Taken},
+    reversal::Reversals,
     socket::{STALL_LIMIT, within},
     wire::{Next, Reply, Request},
 };
@@ -43,7 +44,7 @@ const IDLE_LIMIT: Duration = Duration::from_secs(30);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Long pulls have threads and connections of their own, and so never keep a short one waiting.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Lane {
     Short,
     Long,
@@ -81,6 +82,7 @@ impl Membership {
                 closed: self.ended.child_token(),
                 turns: [SHORT_PULLS_AT_ONCE, LONG_STRIPES_AT_ONCE]
                     .map(|n| Semaphore::new(n).into()),
+                reversals: Default::default(),
                 path: Arc::default(),
                 ahead: Mutex::default(),
                 warming: Semaphore::new(1),
@@ -155,6 +157,7 @@ pub struct Pool {
     pub ahead: Mutex<Ahead>,
     /// For each lane.
     turns: [Arc<Semaphore>; 2],
+    reversals: [Reversals; 2],
     /// However many pulls a silent peer lets down, it is dialed once at a time for their sake.
     warming: Semaphore,
     state: Mutex<PoolState>,
@@ -206,6 +209,11 @@ impl Pool {
         let _closed_once_unlocked = std::mem::take(&mut lock(&self.state).idle);
     }
 
+    pub fn take_reversed(&self, lane: Lane, channel: Channel) {
+        lock(&self.state).idle[lane as usize].push((Box::new(channel), Instant::now()));
+        self.reversals[lane as usize].note_arrival();
+    }
+
     pub async fn warm(&self, shared: &Shared, membership: &Membership, peer: &Peer) {
         let lane = Lane::Short;
         if lock(&self.state).idle[lane as usize].is_empty()
@@ -238,9 +246,11 @@ impl Pool {
             let mut channel = match pooled {
                 Some((channel, _)) => channel,
                 None => {
-                    let session =
-                        handshake::dial(shared, membership, peer, Purpose::Bulk(lane)).await?;
-                    Box::new(session.into_channel())
+                    match self.reversals[lane as usize].dial(shared, membership, peer, lane).await?
+                    {
+                        Some(channel) => Box::new(channel),
+                        None => continue,
+                    }
                 }
             };
             let (asked_at, path) = (Instant::now(), self.path.take());

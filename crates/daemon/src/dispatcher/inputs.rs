@@ -10,7 +10,7 @@ use tracing::warn;
 use super::{Dispatcher, steps::Step};
 use crate::{
     asking::ANSWER_WITHIN,
-    hearings::Asker,
+    hearings::{self, Asker},
     inbox::{Answer, Input},
     names::Verdict,
     pacing::Share,
@@ -133,6 +133,9 @@ impl Dispatcher {
             }
             transport::Event::DialledBack { me, peer, outcome } => {
                 self.dial_backs.on_outcome([me, peer], outcome, &mut self.host, self.now);
+            }
+            transport::Event::ReversalWanted { peer, lane } => {
+                hearings::ask_to_dial(&mut self.host, peer, lane);
             }
             transport::Event::Reached { peer } => self.host.on_reached(peer),
             transport::Event::Testify(answer) => {

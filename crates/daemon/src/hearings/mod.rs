@@ -21,7 +21,7 @@ use moorings_protocol::{
     Host, NodeId, Seen, Time, View, WorkerId,
     published::{News, PastNames, Sighting},
 };
-use moorings_transport::{Consulted, Transport};
+use moorings_transport::{Consulted, Lane, Transport};
 use serde::{Deserialize, Serialize};
 
 pub use self::tally::Heard;
@@ -29,7 +29,7 @@ use self::{
     departures::Departures,
     tally::{Tally, Word},
 };
-use crate::{calls::CallKey, past_claims::PastClaims, workers::Workers};
+use crate::{calls::CallKey, past_claims::PastClaims, peers, workers::Workers};
 
 /// Members that are well have answered by then. The rest are tried, in case their nodes have ended.
 const CONSULT_AFTER: Duration = Duration::from_millis(100);
@@ -72,8 +72,17 @@ pub enum Asker {
 
 #[derive(Serialize, Deserialize)]
 enum Aside {
-    Ask { hearing: u64, subject: Subject, after: Option<Sighting> },
-    Answer { hearing: u64, word: Word },
+    Ask {
+        hearing: u64,
+        subject: Subject,
+        after: Option<Sighting>,
+    },
+    Answer {
+        hearing: u64,
+        word: Word,
+    },
+    /// No part of a hearing: the sender wants to pull, and can't dial the receiver.
+    DialMe(Lane),
 }
 
 struct Hearing {
@@ -171,6 +180,10 @@ impl Hearings {
                 self.remember(&subject, host);
                 let word = self.word(&subject, after, host, workers);
                 send(host, from, &Aside::Answer { hearing, word });
+            }
+            Ok(Aside::DialMe(lane)) => {
+                let puller = peers::among(&[from], host);
+                puller.into_iter().for_each(|puller| self.transport.dial_puller(puller, lane));
             }
             Ok(Aside::Answer { hearing, word }) => {
                 if host.node().is_some_and(|node| node.view().number < word.view) {
@@ -310,6 +323,14 @@ impl Hearings {
             Subject::Renewals(..) | Subject::Claim { .. } | Subject::Presence => {}
         }
         word
+    }
+}
+
+/// Not of one that is unheard, on whose link the requests would only pile up.
+pub fn ask_to_dial(host: &mut Host, source: NodeId, lane: Lane) {
+    let is_member = host.node().is_some_and(|node| node.view().members.contains_key(&source));
+    if is_member && !host.health().unheard.contains(&source) {
+        send(host, source, &Aside::DialMe(lane));
     }
 }
 

@@ -37,7 +37,12 @@ impl Host {
 
     fn with(id: u32, config: Config) -> Self {
         let (sender, events) = mpsc::channel();
-        let transport = Transport::start(config, move |event| drop(sender.send(event))).unwrap();
+        // These hosts have no links on which to ask for a reversal.
+        let on_event = move |event| match event {
+            Event::ReversalWanted { .. } => {}
+            event => drop(sender.send(event)),
+        };
+        let transport = Transport::start(config, on_event).unwrap();
         transport.set_identity(Some((CLUSTER, NodeId(id))));
         Self { id: NodeId(id), transport, store: Store::new(1 << 30).unwrap(), events }
     }

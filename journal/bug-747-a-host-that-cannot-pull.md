@@ -7,7 +7,7 @@ A sound host died, and every repair chose that host as the least loaded. A secon
 
 **Cause.** As in [bug 741](bug-741-a-host-that-cannot-be-dialled.md), fitness came only from the links. The fix of [bug 795](bug-795-a-lossy-backup-is-never-replaced.md) replaces such a backup only after 30 s, only once, and not in a drain.
 
-**Fix.** That of bug 741. A dial-back fails in all three cases, so the host is shut off within seconds, whether or not a repair has tried it. Such hosts are passed over, in drains too, unless they can dial each other ([bug 912](bug-912-two-walled-hosts.md)).
+**Fix.** That of bug 741. A dial-back fails in all three cases, so the host is shut off within seconds, whether or not a repair has tried it. Such hosts are passed over, in drains too. For those that can dial each other, see [bug 912](bug-912-two-walled-hosts.md).
 A link that loses only some of its large packets may let dial-backs through. Since [bug 914](bug-914-a-trickle-keeps-a-lossy-backup.md), such a host has a trial as soon as its repair crawls, and is replaced within seconds, in drains too.
 
 **Cost.** See bugs 741 and 914. The workers of a host that only can't dial out could put before, and now can't.

@@ -364,8 +364,8 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [894](bug-894-dask-in-threads-keeps-a-stand-in.md) | With Dask in threads, a passing fault replaced a result by a lasting stand-in | fixed |
 | [895](bug-895-a-late-handle-sums-to-nought.md) | A stand-in for a handle could be iterated over | fixed |
 | [910](bug-910-slow-names-shut-every-host-off.md) | A slow or absent name service shut every host off | fixed |
-| [911](bug-911-the-sound-host-of-two.md) | The sound host of two shuts itself off | **partly open** |
-| [912](bug-912-two-walled-hosts.md) | Two hosts behind one firewall vouch for each other | **open** |
+| [911](bug-911-the-sound-host-of-two.md) | The sound host of two shuts itself off | fixed |
+| [912](bug-912-two-walled-hosts.md) | Two hosts behind one firewall vouch for each other | fixed |
 | [913](bug-913-no-repair-onto-the-only-host.md) | No repair went to a host that was shut off, though it was the only one left | fixed |
 | [914](bug-914-a-trickle-keeps-a-lossy-backup.md) | A lossy backup that got a value now and then was not replaced | fixed |
 | [920](bug-920-a-suspension-after-an-outage-expels.md) | A suspended job lost hosts if one host had just lacked the registry | fixed |

@@ -44,6 +44,10 @@ def await_warning(node):
     eventually(lambda: "could dial it back" in node.log.read_text(), 15)
 
 
+def last_verdict(node):
+    return [None, *re.findall("could dial it back|keeps copies again", node.log.read_text())][-1]
+
+
 def save(writer, reader):
     for value in VALUES:
         writer.send(reader.id, writer.put(value, timeout=20))
@@ -224,7 +228,6 @@ def test_a_host_that_is_left_alone_is_not_shut_off(start, connect, tmp_path):
         eventually(lambda: worker.stats()["under_replicated"] == 0)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 911")
 @isolated
 def test_the_second_of_two_hosts_can_be_drained_though_it_cannot_dial(start, connect, tmp_path):
     cluster = start(1, copies=1, carry_limit=1)
@@ -237,7 +240,6 @@ def test_the_second_of_two_hosts_can_be_drained_though_it_cannot_dial(start, con
             raise WrongAnswer(error) from error
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 912")
 @isolated
 def test_two_hosts_behind_one_firewall_do_not_vouch_for_each_other(start, connect, tmp_path):
     cluster = start(2)
@@ -249,6 +251,47 @@ def test_two_hosts_behind_one_firewall_do_not_vouch_for_each_other(start, connec
     for node in walled:
         verdicts = re.findall("could dial it back|keeps copies again", node.log.read_text())
         demand(verdicts[-1:] == ["could dial it back"], "its copies count")
+    assert not any("could dial it back" in node.log.read_text() for node in cluster.nodes[:2])
+    shell("nft flush ruleset")
+    for node in walled:
+        eventually(lambda node=node: last_verdict(node) == "keeps copies again")
+
+
+@isolated
+def test_the_two_oldest_hosts_of_four_do_not_wall_in_the_others(start, connect, tmp_path):
+    nodes = start(4).nodes
+    for node in nodes[:2]:
+        afflict(node.host, CLOSED_PORT)
+    time.sleep(15)
+    assert [last_verdict(node) == "could dial it back" for node in nodes] == [1, 1, 0, 0]
+
+
+@isolated
+def test_no_repair_goes_to_a_larger_side_that_gets_no_full_packets(start, connect, tmp_path):
+    cluster = start(3, carry_limit=1)
+    first, second, third = cluster.nodes
+    network, _, last = third.host.rpartition(".")
+    far = f"{network}.{int(last) + 1}-{network}.{int(last) + 4}"
+    ends = [("saddr", "daddr"), ("daddr", "saddr")]
+    afflict(far, [f"ip {a} HOST ip {b} != HOST meta length > 4000 drop" for a, b in ends])
+    reader = connect(third)
+    handles = save(connect(first), reader) + save(connect(second), reader)
+    for _ in range(4):
+        cluster.add_node()
+    time.sleep(15)
+    bury(first, third)
+    eventually(lambda: copies_on(third) == len(handles), 20)
+    bury(second, third)
+    assert [handle.fetch(timeout=5) for handle in handles] == VALUES * 2
+
+
+@isolated
+def test_a_cut_with_a_way_round_shuts_nobody_off(start, connect, tmp_path):
+    *far, third, near = nodes = start(4).nodes
+    afflict(near.host, [f"ip saddr != {third.host} {CLOSED_PORT[0]}"])
+    time.sleep(13)
+    assert not any(map(last_verdict, nodes))
+    assert all(f"{third.id} forwards all for it" in node.log.read_text() for node in far)
 
 
 def test_a_pause_shuts_nobody_off(start):

@@ -31,15 +31,8 @@ pub enum DialBack {
     Unclear,
 }
 
-/// It goes by the present path, and starts no search for another.
 pub async fn ask(shared: &Shared, membership: &Membership, peer: &Peer) -> DialBack {
-    let session = match membership.pool(peer.node).path.through() {
-        None => dial(shared, membership, peer, Purpose::DialBack).await,
-        third => (handshake::dial_through(third, shared, membership, peer, Purpose::DialBack)
-            .await)
-            .map_err(|_| DialBack::Unclear),
-    };
-    let mut channel = match session {
+    let mut channel = match dial(shared, membership, peer, Purpose::DialBack).await {
         Ok(session) => session.into_channel(),
         Err(outcome) => return outcome,
     };
@@ -66,7 +59,26 @@ pub async fn answer(
     _ = channel.send(&outcome.unwrap_or(DialBack::Worked)).await;
 }
 
+/// By the present path. A failure starts a search for another, so that a cut with a way round is no wall.
 async fn dial(
+    shared: &Shared,
+    membership: &Membership,
+    peer: &Peer,
+    purpose: Purpose,
+) -> Result<Session, DialBack> {
+    let path = membership.pool(peer.node).path.clone();
+    if let third @ Some(_) = path.through() {
+        let session = handshake::dial_through(third, shared, membership, peer, purpose).await;
+        return session.map_err(|_| DialBack::Unclear);
+    }
+    let session = dial_directly(shared, membership, peer, purpose).await;
+    if matches!(session, Err(DialBack::Failed)) {
+        path.doubt();
+    }
+    session
+}
+
+async fn dial_directly(
     shared: &Shared,
     membership: &Membership,
     peer: &Peer,
